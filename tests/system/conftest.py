@@ -2,11 +2,20 @@
 
 import os
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
+
+
+def pytest_collection_modifyitems(items):
+    """A known failure must fail, and by an assertion: an error in the test itself is not the known fault."""
+    known = tomllib.loads((ROOT / "tests/known_failures.toml").read_text())
+    for item in items:
+        if item.nodeid in known:
+            item.add_marker(pytest.mark.xfail(reason=known[item.nodeid], raises=AssertionError, strict=True))
 
 
 @pytest.fixture(scope="session")
