@@ -1,6 +1,7 @@
 // A vehicle: its nodes, its streams and the fault bound that it declares.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,12 +13,16 @@ namespace kestrel::vehicle {
 
 inline constexpr int kMinBitrate = 125'000;
 inline constexpr int kMaxBitrate = 1'000'000;
+inline constexpr Nanos kDefaultRemoval = std::chrono::milliseconds(20);
 
 struct Bound {
   int omissions = 2;  // k
   Nanos window = std::chrono::milliseconds(10);
-  int crashes = 2;  // f
+  int crashes = 2;                  // f
+  Nanos removal = kDefaultRemoval;  // from a node's failure to every member's view without it
 
+  // How long after its fault a node may still be removed. A shorter removal time does not shorten it.
+  [[nodiscard]] Nanos grace() const { return std::max(removal, kDefaultRemoval); }
   bool operator==(const Bound&) const = default;
 };
 

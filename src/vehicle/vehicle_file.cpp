@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kLongestName = 200;
 constexpr std::size_t kMaxClasses = 64;
+constexpr int kLongestRemovalBits = 20'000;
 
 std::string checked_name(const TomlTable& table, std::string_view key, std::string name) {
   const auto control = [](unsigned char letter) { return std::iscntrl(letter) != 0; };
@@ -25,12 +26,17 @@ std::string checked_name(const TomlTable& table, std::string_view key, std::stri
   return name;
 }
 
-Bound read_bound(const TomlTable& table) {
-  table.allow_only({"omissions", "window_ms", "crashes"});
+Bound read_bound(const TomlTable& table, int bitrate) {
+  table.allow_only({"omissions", "window_ms", "crashes", "removal_ms"});
   Bound bound;
   bound.omissions = table.integer("omissions", 0, 1000).value_or(bound.omissions);
   bound.window = table.time("window_ms", 1ms, 100us).value_or(bound.window);
   bound.crashes = table.integer("crashes", 0, kMaxComputers / 2).value_or(bound.crashes);
+  bound.removal = table.time("removal_ms", 1ms, 100us).value_or(bound.removal);
+  if (const Nanos longest = kLongestRemovalBits * Nanos{1s} / bitrate; bound.removal > longest) {
+    table.fail("removal_ms", fmt::format("removal_ms must be at most {}, which is {} bit times at {} bit/s",
+                                         toml_time(longest, 1ms), kLongestRemovalBits, bitrate));
+  }
   return bound;
 }
 
@@ -178,7 +184,7 @@ Vehicle parse_vehicle(std::string_view text, std::string_view source) {
   Vehicle vehicle;
   vehicle.name = checked_name(root, "name", root.text("name").value_or("vehicle"));
   vehicle.bitrate = root.integer("bitrate", kMinBitrate, kMaxBitrate).value_or(vehicle.bitrate);
-  vehicle.bound = read_bound(root.table("bound"));
+  vehicle.bound = read_bound(root.table("bound"), vehicle.bitrate);
   vehicle.hardware = read_hardware(root.table("hardware"));
   vehicle.classes = read_classes(root);
   for (const TomlTable& table : root.tables("node")) add_node(vehicle, table);
@@ -205,6 +211,8 @@ std::string to_toml(const Vehicle& vehicle) {
   std::string out = fmt::format("name = {}\nbitrate = {}\n", toml_string(vehicle.name), vehicle.bitrate);
   out += fmt::format("\n[bound]\nomissions = {}\nwindow_ms = {}\ncrashes = {}\n", vehicle.bound.omissions,
                      toml_time(vehicle.bound.window, 1ms), vehicle.bound.crashes);
+  if (vehicle.bound.removal != kDefaultRemoval)
+    out += fmt::format("removal_ms = {}\n", toml_time(vehicle.bound.removal, 1ms));
   out += to_toml(vehicle.hardware) + "\n[classes]\n";
   for (const MessageClass& each : vehicle.classes) {
     out += fmt::format("{} = {}\n", toml_key(each.name), toml_time(each.deadline, 1ms));

@@ -89,6 +89,22 @@ TEST(VehicleFile, ErrorsNameTheFileLineAndCause) {
   EXPECT_THAT([] { load_vehicle(kRoot); }, ThrowsMessage<InputError>(HasSubstr("Is a directory")));
 }
 
+TEST(VehicleFile, TheRemovalTimeIsAtMostTwentyThousandBitTimes) {
+  using namespace std::chrono_literals;
+  const auto with = [](const std::string& bitrate, const std::string& removal) {
+    return parse_vehicle("bitrate = " + bitrate + "\n" +
+                         edited("crashes = 0", "crashes = 0\nremoval_ms = " + removal));
+  };
+  EXPECT_EQ(parse_vehicle(kSmall).bound.removal, 20ms);
+  EXPECT_EQ(with("1_000_000", "5").bound.removal, 5ms);
+  EXPECT_EQ(with("1_000_000", "5").bound.grace(), 20ms);
+  const Vehicle slow = with("250_000", "80");
+  EXPECT_EQ(slow.bound.grace(), 80ms);
+  EXPECT_EQ(parse_vehicle(to_toml(slow)), slow);
+  EXPECT_THAT([&] { with("250_000", "80.1"); }, ThrowsMessage<InputError>(HasSubstr("at most 80")));
+  EXPECT_THAT([&] { with("1_000_000", "21"); }, ThrowsMessage<InputError>(HasSubstr("at most 20")));
+}
+
 TEST(VehicleFile, RefusesInputPastTheLimits) {
   std::string text = kSmall;
   for (int node = 2; node < kMaxNodes; ++node) text += "[[node]]\nname = \"n" + std::to_string(node) + "\"\n";
