@@ -19,6 +19,14 @@ shrunk both came down to the known case: one receiver sees the last-but-one bit 
 error flag. A slice of 1 in 101 had found none, because neighbouring placements fail together and share a batch. So
 the slice in the tests is a smoke test, not evidence. `--every-pair` keeps the full space available.
 
+**Inside the limits by construction.** The campaign used to excuse 464 of 20,000 runs afterwards, and an excused
+breach could hide others. Now the draw keeps to the limits and nothing is excused. Any fault can bring on a restart of
+the whole group, so tracking which computers are old or missing at that moment would need the protocol's own timing.
+Instead a run with old disks confines its single-computer faults to the same f. That gives up `leader` faults in about
+a quarter of the runs. Disks replaced in turn wait for a refill of the whole log, worked out from a rehearsal's idle
+capacity. Taking the idle capacity from the application load alone would ignore the protocol's own frames, and so
+call a disk refilled too soon. The log grows, so the turns do too: they stop at 5 million bit times.
+
 **A process for each run.** Threads would lose the whole campaign to one failed assertion. Forking costs little: the
 smallest runs take 1.3 ms each, fork included. Hangs are judged by processor time, so a busy host changes nothing.
 

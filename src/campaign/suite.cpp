@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "campaign/crc_escape.hpp"
+#include "campaign/disk_turns.hpp"
 #include "campaign/fault_mix.hpp"
 #include "campaign/vehicle_generator.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -13,6 +14,8 @@ namespace kestrel::campaign {
 namespace {
 
 constexpr std::uint64_t kFaultDraws = 1;
+constexpr double kNoGuardianShare = 0.1;
+constexpr double kDisksInTurnShare = 0.15;
 constexpr double kCrcEscapeShare = 0.04;
 constexpr std::uint64_t kWantedBatches = 20'000;
 
@@ -28,6 +31,8 @@ Suite::Suite(Plan plan) : plan_(std::move(plan)) {
   if (plan_.exhaustive) placements_.emplace(plan_.protocol, plan_.every_pair);
   if (!plan_.vehicle.empty()) vehicle_ = vehicle::parse_vehicle(plan_.vehicle);
   deploy::deploy(vehicle_.value_or(generated("nodes-3", 1)), plan_.protocol);
+  if (placements_) proved_ = is_proved(placements_->job(0));
+  if (vehicle_) proved_ = is_proved({*vehicle_, {}, plan_.protocol});
 }
 
 sim::Job Suite::job(std::uint64_t run) const {
@@ -38,14 +43,16 @@ sim::Job Suite::job(std::uint64_t run) const {
   job.protocol = plan_.protocol;
   job.vehicle = vehicle_ ? *vehicle_ : generated("random", seed);
   const auto duration = plan_.duration_ns != 0 ? std::optional(Nanos{plan_.duration_ns}) : std::nullopt;
-  job.scenario = random_scenario(job.vehicle, duration, random, plan_.relentless);
+  if (random.chance(kNoGuardianShare) && !vehicle_) job.vehicle.hardware.guardian = false;
+  const auto in_turn = random.chance(kDisksInTurnShare)
+                           ? disks_in_turn(job.vehicle, spare_capacity(job), duration, random)
+                           : std::nullopt;
+  job.scenario = in_turn ? *in_turn : random_scenario(job.vehicle, duration, random, plan_.relentless);
   if (random.chance(kCrcEscapeShare)) aim_crc_escape(job, random);
   return job;
 }
 
-std::string Suite::name_of(std::uint64_t run) const {
-  return placements_ ? fmt::format("placement-{}", run) : fmt::format("seed-{}", plan_.first_seed + run);
-}
+std::string Suite::name_of(std::uint64_t run) const { return fmt::format("{}-{}", unit(), number_of(run)); }
 
 std::string Suite::description() const {
   if (placements_) return fmt::format("protocol {}, {}", plan_.protocol, placements_->description());
@@ -65,7 +72,12 @@ shard::Job Suite::shard_job() const {
 Tally Suite::run_batch(std::uint64_t batch) const {
   Tally tally;
   for (std::uint64_t run = batch * batch_size(); run < std::min(size(), (batch + 1) * batch_size()); ++run) {
-    tally += run_trial(job(run), run);
+    const sim::Job drawn = job(run);
+    const bool proved = proved_ ? *proved_ : is_proved(drawn);
+    Tally trial = run_trial(drawn);
+    trial.proved_runs = proved ? 1 : 0;
+    for (Failure& failure : trial.failures) std::tie(failure.run, failure.proved) = std::tie(run, proved);
+    tally += trial;
   }
   return tally;
 }

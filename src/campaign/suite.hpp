@@ -29,6 +29,10 @@ class Suite {
 
   [[nodiscard]] std::uint64_t size() const { return placements_ ? placements_->size() : plan_.seeds; }
   [[nodiscard]] sim::Job job(std::uint64_t run) const;
+  [[nodiscard]] std::string_view unit() const { return placements_ ? "placement" : "seed"; }
+  [[nodiscard]] std::uint64_t number_of(std::uint64_t run) const {
+    return placements_ ? run : plan_.first_seed + run;
+  }
   [[nodiscard]] std::string name_of(std::uint64_t run) const;
   [[nodiscard]] std::string description() const;
   [[nodiscard]] const Plan& plan() const { return plan_; }
@@ -43,6 +47,7 @@ class Suite {
   Plan plan_;
   std::optional<vehicle::Vehicle> vehicle_;
   std::optional<Placements> placements_;
+  std::optional<bool> proved_;  // if all runs have one vehicle
 };
 
 }  // namespace kestrel::campaign

@@ -1,8 +1,9 @@
 #include "campaign/trial.hpp"
 
 #include <cmath>
+#include <set>
 
-#include "campaign/stated_limits.hpp"
+#include "analysis/analysis.hpp"
 #include "sim/in_memory.hpp"
 
 namespace kestrel::campaign {
@@ -10,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Tally tally_of(const sim::Job& job, verify::Verdict verdict) {
+Tally tally_of(verify::Verdict verdict) {
   Tally tally;
   tally.simulated_us = verdict.end.at / 1us;
   tally.within_bound_us = std::llround(static_cast<double>(tally.simulated_us) * verdict.share_within_bound);
@@ -18,15 +19,12 @@ Tally tally_of(const sim::Job& job, verify::Verdict verdict) {
   tally.marks = verdict.end.marks;
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
     const verify::Finding& finding = verdict.findings[promise];
-    if (!finding.claimed || finding.breaches == 0) continue;
+    if (!finding.claimed) continue;
+    std::set<std::string> checks;
     for (const verify::Violation& breach : finding.first) {
-      if (const auto limit = stated_limit(job, breach)) {
-        tally.past_limits[std::string(*limit)] = 1;
-        continue;
-      }
+      if (!checks.insert(breach.check).second) continue;
       tally.failures.push_back(
           {0, std::string(verify::kPromiseNames[promise]), breach.check, breach.what, breach.at.count()});
-      break;
     }
   }
   if (verdict.end.counters["late_wakes"] != 0) {
@@ -40,15 +38,21 @@ Tally tally_of(const sim::Job& job, verify::Verdict verdict) {
 
 Tally& Tally::operator+=(const Tally& other) {
   runs += other.runs;
+  proved_runs += other.proved_runs;
   failed_runs += other.failed_runs;
   simulated_us += other.simulated_us;
   within_bound_us += other.within_bound_us;
   messages += other.messages;
   for (const auto& [name, count] : other.marks) marks[name] += count;
   for (const auto& [name, count] : other.faults) faults[name] += count;
-  for (const auto& [name, count] : other.past_limits) past_limits[name] += count;
   failures.insert(failures.end(), other.failures.begin(), other.failures.end());
   return *this;
+}
+
+Tally sum_of(const std::map<std::uint64_t, Json>& tallies) {
+  Tally sum;
+  for (const auto& [batch, tally] : tallies) sum += tally;
+  return sum;
 }
 
 std::chrono::seconds patience(const sim::Job& job) {
@@ -56,9 +60,15 @@ std::chrono::seconds patience(const sim::Job& job) {
                    (5 + std::ssize(job.vehicle.nodes) / 2);
 }
 
-Tally run_trial(const sim::Job& job, std::uint64_t run) {
-  const Isolated outcome =
-      isolate([&] { return Json(tally_of(job, sim::run_in_memory(job))); }, patience(job));
+bool is_proved(const sim::Job& job) {
+  const auto prove = [&] {
+    return Json(analysis::schedulable(job.vehicle, analysis::analyze(job.vehicle, job.protocol)));
+  };
+  return analysis::can_analyze(job.protocol) && isolate(prove, patience(job)).result.value_or(false);
+}
+
+Tally run_trial(const sim::Job& job) {
+  const Isolated outcome = isolate([&] { return Json(tally_of(sim::run_in_memory(job))); }, patience(job));
   Tally tally;
   if (outcome.result) {
     tally = *outcome.result;
@@ -67,7 +77,6 @@ Tally run_trial(const sim::Job& job, std::uint64_t run) {
   }
   tally.runs = 1;
   tally.failed_runs = tally.failures.empty() ? 0 : 1;
-  for (Failure& failure : tally.failures) failure.run = run;
   for (const vehicle::Fault& fault : job.scenario.faults) ++tally.faults[std::string(name_of(fault.kind))];
   return tally;
 }

@@ -12,37 +12,43 @@ namespace kestrel::campaign {
 
 using Counts = std::map<std::string, std::uint64_t>;
 
-// The first breach of one promise in one run.
+// The first breach of one check in one run.
 struct Failure {
   std::uint64_t run = 0;  // its number in the suite
   std::string promise;    // or "program": the run crashed, hung or caught itself out
   std::string check;
   std::string what;
   std::int64_t at_ns = 0;
+  bool proved = false;  // its vehicle is
 
   [[nodiscard]] std::string group() const { return promise + "/" + check; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, run, promise, check, what, at_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, run, promise, check, what, at_ns, proved)
 
 // Whole numbers only, so that the sum does not depend on how runs were shared out.
 struct Tally {
   std::uint64_t runs = 0;
+  std::uint64_t proved_runs = 0;
   std::uint64_t failed_runs = 0;
   std::uint64_t simulated_us = 0;
   std::uint64_t within_bound_us = 0;
   std::uint64_t messages = 0;
   Counts marks;
-  Counts faults;       // as scripted, by kind
-  Counts past_limits;  // runs that missed a time which the product does not claim for them
+  Counts faults;  // as scripted, by kind
   std::vector<Failure> failures;
 
   Tally& operator+=(const Tally& other);
+  [[nodiscard]] double hours() const { return static_cast<double>(simulated_us) / 3.6e9; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, failed_runs, simulated_us, within_bound_us, messages, marks,
-                                   faults, past_limits, failures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, failed_runs, simulated_us, within_bound_us,
+                                   messages, marks, faults, failures)
+
+Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 
 // Runs and checks the job in a child process.
-Tally run_trial(const sim::Job& job, std::uint64_t run = 0);
+Tally run_trial(const sim::Job& job);
+// Whether `analyze` proves every time of the job's vehicle.
+bool is_proved(const sim::Job& job);
 // Far more processor time than a healthy run of the job takes.
 std::chrono::seconds patience(const sim::Job& job);
 

@@ -163,6 +163,7 @@ class Builder {
     vehicle_.bitrate = recipe_.bitrate;
     const auto factor = vehicle_.bit_time() / 1us;
     vehicle_.bound.window *= factor;
+    vehicle_.bound.removal *= factor;
     for (auto& each : vehicle_.classes) each.deadline *= factor;
     for (Stream& stream : vehicle_.streams) {
       stream.period *= factor;
@@ -200,7 +201,7 @@ Recipe random_recipe(Random& random) {
   Recipe recipe;
   recipe.bitrate =
       random.chance(0.8) ? 1'000'000 : random.pick(std::array{500'000, 500'000, 250'000, 125'000});
-  // Life-signs must come within 20 ms at any bitrate, so a slower bus has room for fewer nodes.
+  // All nodes must rejoin within 200 ms at any bitrate, so a slower bus has room for fewer nodes.
   const int most_nodes = recipe.bitrate == 1'000'000 ? kMaxNodes : 48 * recipe.bitrate / 1'000'000;
   recipe.nodes = random.between(3, std::min(most_nodes, random.chance(0.08) ? kMaxNodes : 12));
   recipe.crashes =

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "campaign/campaign.hpp"
+#include "campaign/report.hpp"
 #include "cli/command.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -30,7 +31,8 @@ class CampaignCommand : public Command {
             {"--shard", &shard_, "I/N: run only this part; `kestrel merge` reports on them all"},
             {"--out", &out_, "Where results go. Running again resumes (default runs/campaign-HASH)"},
             {"--jobs", &options_.jobs, "Runs at once"},
-            {"--examples", &options_.examples, "Failures to shrink for each check that failed"}};
+            {"--examples", &options_.examples, "Failures to shrink and save for each check that failed"},
+            {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"}};
   }
 
   int run() override {

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "campaign/campaign.hpp"
+#include "campaign/report.hpp"
 #include "cli/command.hpp"
 #include "fleet/fleet.hpp"
 
@@ -10,10 +10,10 @@ namespace {
 class MergeCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {
-        {"DIR", &folders_, "Folders written by `campaign --shard` or `fleet --shard`", kRequired},
-        {"--out", &out_, "Where the report goes (default: the first DIR)"},
-        {"--examples", &options_.examples, "Failures of a campaign to shrink for each check that failed"}};
+    return {{"DIR", &folders_, "Folders written by `campaign --shard` or `fleet --shard`", kRequired},
+            {"--out", &out_, "Where the report goes (default: the first DIR)"},
+            {"--examples", &options_.examples, "Failures of a campaign to save for each check that failed"},
+            {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"}};
   }
 
   int run() override {

@@ -153,9 +153,6 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
   alarmed_ |= reply.standing->interest.alarm;
   wakes_.set(node, reply.standing->interest, contains(loaded(), node));
   recorder_.add(reply);
-  for (const record::Event& event : reply.events) {
-    if (event.kind == record::EventKind::excluded) seat.member_since = event.at + turn.zero;
-  }
   if (reply.deliveries.empty()) return;
   viewed_ = true;
   seat.next_position = reply.deliveries.back().batch.first + reply.deliveries.back().entries;

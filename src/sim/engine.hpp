@@ -99,7 +99,6 @@ class Engine {
   struct Seat {
     std::uint64_t cursor = 0;
     Nanos caught_up{};
-    Nanos member_since{};  // its start, or when it last reported `excluded`
     protocol::Position next_position = 0;
     protocol::Status status;
     protocol::Marks marks;

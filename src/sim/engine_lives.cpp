@@ -1,5 +1,4 @@
 // Starting, stalling and killing a node, as the engine sees it.
-#include <map>
 #include "sim/engine.hpp"
 
 namespace kestrel::sim {
@@ -7,7 +6,7 @@ namespace kestrel::sim {
 void Engine::start(NodeId node, node::Turn turn) {
   seats_[node] = {};
   seats_[node].cursor = log_end_;
-  seats_[node].caught_up = seats_[node].member_since = now_;
+  seats_[node].caught_up = now_;
   alive_ |= only(node);
   wire_.power_on(node);
   wakes_.note_loss(only(node), now_);
@@ -113,15 +112,10 @@ void Engine::babble(NodeId node, BusSet buses, const std::optional<can::Frame>& 
   }
 }
 
-// A frame is recent until the node attempts a later one of the same stream or kind, or leaves the group. An
-// older one would be a forgery: once the sequence number has wrapped, it is bit for bit the stream's next
-// message.
+// The lowest identifier that the node has put on the wire as far back as the event log goes, in this life or
+// an earlier one. It may be older than many of the same stream, and nobody need have received it.
 std::optional<can::Frame> Engine::most_urgent_recent_frame(NodeId node) const {
-  std::map<std::pair<std::string_view, std::optional<StreamId>>, can::Frame> latest;
-  const auto note = [&](const can::Frame& frame) {
-    const deploy::FrameLabel label = deployment_.label(frame);
-    latest[{label.name, label.stream}] = frame;
-  };
+  std::optional<can::Frame> best;
   for (std::uint64_t i = log_end_ - std::min<std::uint64_t>(log_end_, ring_.size()); i != log_end_; ++i) {
     const wire::Report& report = ring_[i & (ring_.size() - 1)];
     const can::EventKind kind = report.event.kind;
@@ -129,15 +123,8 @@ std::optional<can::Frame> Engine::most_urgent_recent_frame(NodeId node) const {
         kind == can::EventKind::received
             ? contains(report.senders, node)
             : kind == can::EventKind::send_failed && contains(report.senders | report.receivers, node);
-    if (!attempted || report.event.at < seats_[node].member_since) continue;
-    note(report.event.frame);
-  }
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (const auto frame = wire_.attempt(node, bus)) note(*frame);
-  }
-  std::optional<can::Frame> best;
-  for (const auto& [kind, frame] : latest) {
-    if (!best || frame.arbitration_key() < best->arbitration_key()) best = frame;
+    if (!attempted) continue;
+    if (!best || report.event.frame.arbitration_key() <= best->arbitration_key()) best = report.event.frame;
   }
   return best;
 }

@@ -25,10 +25,18 @@ Context::Context(vehicle::Vehicle described, BusSet buses_in_use)
   verdict.latency.resize(vehicle.classes.size());
 }
 
+bool Context::is_shown(const Finding& finding, const char* check, Nanos at) {
+  return finding.first.size() < kShown || at < finding.first[kShown - 1].at ||
+         std::ranges::find(finding.first, check, &Violation::check) == finding.first.end();
+}
+
 void Context::keep(Finding& finding, const char* check, Nanos at, Description description) {
   finding.first.insert(std::ranges::upper_bound(finding.first, at, {}, &Violation::at),
                        {at, check, std::move(description.what), std::move(description.event)});
-  if (finding.first.size() > kShown) finding.first.pop_back();
+  if (finding.first.size() <= kShown) return;
+  const auto displaced = finding.first.begin() + kShown;
+  if (std::ranges::count(finding.first, displaced->check, &Violation::check) > 1)
+    finding.first.erase(displaced);
 }
 
 std::string Context::names(NodeSet nodes) const {

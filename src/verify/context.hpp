@@ -26,7 +26,7 @@ struct Context {
   void breach(Promise promise, const char* check, Nanos at, Describe describe) {
     Finding& finding = verdict[promise];
     ++finding.breaches;
-    if (finding.first.size() < kShown || at < finding.first.back().at) keep(finding, check, at, describe());
+    if (is_shown(finding, check, at)) keep(finding, check, at, describe());
   }
 
   // "imu-a", or "imu-a and 3 more".
@@ -44,6 +44,7 @@ struct Context {
 
  private:
   static constexpr std::size_t kShown = 5;
+  static bool is_shown(const Finding& finding, const char* check, Nanos at);
   static void keep(Finding& finding, const char* check, Nanos at, Description description);
 
   record::LineFormat format_;

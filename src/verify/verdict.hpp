@@ -37,7 +37,7 @@ struct Finding {
   bool claimed = true;  // breaches of a promise that the protocol does not make are only observations
   bool checked = true;  // false if there was nothing to check it against, such as no disks
   std::uint64_t breaches = 0;
-  std::vector<Violation> first;  // the earliest few
+  std::vector<Violation> first;  // the earliest few, and at least one of every check that failed
 };
 
 struct Tally {

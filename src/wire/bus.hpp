@@ -29,9 +29,6 @@ class Bus {
 
   [[nodiscard]] NodeSet powered() const { return powered_; }
   [[nodiscard]] bool sending(NodeId node, Nanos now) const;
-  [[nodiscard]] const can::Frame& attempt(NodeId node) const {
-    return context_.taps.mailboxes[node].attempt();
-  }
   [[nodiscard]] const Controller& controller(NodeId node, Nanos now);
 
  private:

@@ -115,11 +115,6 @@ bool Wire::sending(NodeId node) const {
   return std::ranges::any_of(state_->buses, [&](const Bus& bus) { return bus.sending(node, now()); });
 }
 
-std::optional<can::Frame> Wire::attempt(NodeId node, BusId bus) const {
-  const Bus& on = state_->buses.at(bus);
-  return on.sending(node, now()) ? std::optional(on.attempt(node)) : std::nullopt;
-}
-
 ErrorCounters Wire::counters(NodeId node, BusId bus) {
   const Controller& controller = state_->buses.at(bus).controller(node, now());
   return {controller.transmit_errors(), controller.receive_errors(), controller.state()};

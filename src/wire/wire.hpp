@@ -72,8 +72,6 @@ class Wire {
   [[nodiscard]] bool holds(NodeId node, BusId bus, int mailbox) const;
   // It has begun a frame on either bus, and has not yet lost arbitration, failed or finished.
   [[nodiscard]] bool sending(NodeId node) const;
-  // The frame that it is sending on that bus now.
-  [[nodiscard]] std::optional<can::Frame> attempt(NodeId node, BusId bus) const;
   [[nodiscard]] ErrorCounters counters(NodeId node, BusId bus);
   // Time taken by finished attempts, with their error frames and intermissions.
   [[nodiscard]] Nanos busy(BusId bus) const;

@@ -4,10 +4,12 @@
 #include <set>
 
 #include "campaign/crc_escape.hpp"
+#include "campaign/disk_turns.hpp"
 #include "campaign/fault_mix.hpp"
 #include "campaign/isolation.hpp"
 #include "campaign/placements.hpp"
 #include "campaign/shrink.hpp"
+#include "campaign/suite.hpp"
 #include "campaign/vehicle_generator.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -27,6 +29,19 @@ sim::Job random_job(std::uint64_t seed, std::optional<Nanos> duration = {}) {
   return job;
 }
 
+NodeSet disks_harmed(const Fault& fault) {
+  if (fault.disk == vehicle::DiskFate::kept && fault.kind != FaultKind::disk_corrupt) return 0;
+  return fault.kind == FaultKind::power_cycle ? fault.nodes : only(fault.node);
+}
+
+// Those that the fault could keep from a restart of the group, or give an old disk.
+NodeSet unfit_for_a_restart(const Fault& fault) {
+  if (fault.crash_sender || fault.node == vehicle::kAnyNode || fault.node == vehicle::kLeaderNode)
+    return ~NodeSet{0};
+  if (fault.node != kNoNode) return only(fault.node);
+  return fault.kind == FaultKind::split ? fault.nodes : disks_harmed(fault);
+}
+
 TEST(FaultMix, UsesEveryKindAndReplaysFromItsFile) {
   std::set<FaultKind> kinds;
   for (std::uint64_t seed = 1; seed <= 500; ++seed) {
@@ -35,12 +50,67 @@ TEST(FaultMix, UsesEveryKindAndReplaysFromItsFile) {
     NodeSet damaged = 0;
     for (const Fault& fault : job.scenario.faults) {
       kinds.insert(fault.kind);
-      if (fault.disk == vehicle::DiskFate::kept && fault.kind != FaultKind::disk_corrupt) continue;
-      damaged |= fault.kind == FaultKind::power_cycle ? fault.nodes : only(fault.node);
+      damaged |= disks_harmed(fault);
     }
     ASSERT_LE(std::popcount(damaged), job.vehicle.bound.crashes) << seed;
   }
   EXPECT_EQ(kinds.size(), vehicle::kFaultKindNames.size());
+}
+
+TEST(FaultMix, OldDisksAndMissingComputersAreAtMostF) {
+  int with_old_disks = 0;
+  for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
+    const sim::Job job = random_job(seed);
+    NodeSet unfit = 0;
+    bool old = false;
+    for (const Fault& fault : job.scenario.faults) {
+      unfit |= unfit_for_a_restart(fault);
+      old |= fault.disk == vehicle::DiskFate::old || fault.kind == FaultKind::disk_corrupt;
+    }
+    if (!old) continue;
+    ++with_old_disks;
+    ASSERT_LE(std::popcount(unfit & job.vehicle.computers()), job.vehicle.bound.crashes) << seed;
+  }
+  EXPECT_GT(with_old_disks, 200);
+}
+
+TEST(DisksInTurn, HarmMoreThanFButNeverMoreAtOnce) {
+  constexpr double kSpare = 0.6;
+  int every_disk = 0;
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    const vehicle::Vehicle vehicle = random_job(seed).vehicle;
+    vehicle::Random random(seed);
+    const auto scenario = disks_in_turn(vehicle, kSpare, {}, random);
+    if (!scenario) continue;
+    ASSERT_EQ(parse_scenario(to_toml(*scenario, vehicle), vehicle), *scenario) << seed;
+    std::map<NodeId, Nanos> lost_until;
+    for (const Fault& fault : scenario->faults) {
+      const Nanos back = fault.at + fault.restart_after.value_or(fault.length.value_or(0ns));
+      for_each_node(disks_harmed(fault),
+                    [&](NodeId node) { lost_until[node] = back + refill_time(vehicle, back, kSpare); });
+      ASSERT_LE(std::ranges::count_if(lost_until, [&](const auto& disk) { return disk.second > fault.at; }),
+                vehicle.bound.crashes)
+          << seed;
+    }
+    ASSERT_GT(std::ssize(lost_until), vehicle.bound.crashes) << seed;
+    every_disk += std::ssize(lost_until) == std::popcount(vehicle.computers()) ? 1 : 0;
+  }
+  EXPECT_GT(every_disk, 200);
+}
+
+TEST(Suite, SomeSeedsLackTheGuardianAndSomeReplaceMoreThanFDisks) {
+  const Suite suite({});
+  bool unguarded = false;
+  bool in_turn = false;
+  for (std::uint64_t run = 0; run < 100 && !(unguarded && in_turn); ++run) {
+    const sim::Job job = suite.job(run);
+    NodeSet harmed = 0;
+    for (const Fault& fault : job.scenario.faults) harmed |= disks_harmed(fault);
+    unguarded |= !job.vehicle.hardware.guardian;
+    in_turn |= std::popcount(harmed) > job.vehicle.bound.crashes;
+  }
+  EXPECT_TRUE(unguarded);
+  EXPECT_TRUE(in_turn);
 }
 
 TEST(CrcEscape, FindsTheKnownPair) {

@@ -111,6 +111,14 @@ TEST(Host, ABabblerStarvesABusWithoutGuardianRules) {
   EXPECT_EQ(probe.notes[1].events.back().frame.id, 0x100U);
 }
 
+TEST(Host, ABabblerRepeatsItsLowestIdentifierHoweverOld) {
+  Probe probe;
+  probe.id_step = 1;
+  probe.run(R"({kind = "babble", node = "a", bus = "a", own_frames = true, at_ms = 50.5})");
+  EXPECT_EQ(probe.notes[1].events.back().frame, probe.notes[1].events.front().frame);
+  EXPECT_GT(probe.notes[1].events.size(), 500);
+}
+
 TEST(Host, PausedSoftwareDoesNotBabble) {
   Probe probe;
   probe.run(R"({kind = "babble", node = "c", at_ms = 10, for_ms = 50},

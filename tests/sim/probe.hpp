@@ -46,7 +46,7 @@ struct Probe final : deploy::Deployment {
       }
     }
     void on_timer(Nanos now) override {
-      ports_.controllers.load(0, 0, {.id = 0x100, .dlc = 1, .data = {++count_}});
+      ports_.controllers.load(0, 0, {.id = 0x100 + probe_.id_step * count_, .dlc = 1, .data = {++count_}});
       next_timer_ = now + 1ms;
     }
     void on_synced(Nanos now, bool ok) override { notes().synced.push_back(ok ? now - started_ : kNever); }
@@ -98,7 +98,8 @@ struct Probe final : deploy::Deployment {
     return run_in_memory(job, extras).end.counters;
   }
 
-  bool echoes = false;  // node 1 answers each frame on bus b
+  bool echoes = false;        // node 1 answers each frame on bus b
+  std::uint32_t id_step = 0;  // from each of node 0's frames to the next
   protocol::Interest interest_of_b;
   mutable std::array<Notes, 3> notes;
 };

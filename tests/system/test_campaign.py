@@ -1,6 +1,7 @@
 """kestrel campaign and kestrel merge."""
 
 import json
+import re
 import shlex
 
 
@@ -45,13 +46,42 @@ def test_shards_resume_and_merge_into_the_report_of_one_machine(kestrel, tmp_pat
 def test_a_failure_is_shrunk_and_its_command_replays_it(kestrel, tmp_path):
     out = tmp_path / "it's here"
     report = kestrel(
-        "campaign", "--protocol", "totcan", "--seeds", 20, "--examples", 1, "--out", out, status=1
+        "campaign", "--protocol", "totcan", "--seeds", 60, "--examples", 1, "--out", out, status=1
     )
     assert summary(out)["failures"]["order/total-order"]["examples"][0]["faults"] <= 3
     replays = [line for line in report.stdout.splitlines() if line.strip().startswith("kestrel run")]
     assert len(replays) == len(summary(out)["failures"])
     for replay in replays:
         kestrel(*shlex.split(replay)[1:], status=1)
+
+
+def test_failures_are_counted_by_check_and_listed_without_shrinking(kestrel, tmp_path):
+    def campaign(folder, first, seeds, status=1):
+        options = "--protocol", "totcan", "--seed", first, "--seeds", seeds, "--no-shrink", "--examples", 1
+        return kestrel("campaign", *options, "--out", tmp_path / folder, status=status)
+
+    assert "shrinking" not in campaign("all", 11, 190).stderr
+    found = summary(tmp_path / "all")
+    broken = found["failures"]["order/total-order"]
+    assert broken["proved"] == {"count": 0, "runs": ""}
+    spans = [[int(end) for end in span.split("-")] for span in broken["unproved"]["runs"].split()]
+    seeds = [seed for span in spans for seed in range(span[0], span[-1] + 1)]
+    assert len(seeds) == broken["count"] <= found["failed_promises"]["order"]["count"] <= found["failed_runs"]
+    campaign("last", seeds[-1], 1)
+    (example,) = summary(tmp_path / "last")["failures"]["order/total-order"]["examples"]
+    assert example["faults"] == sum(summary(tmp_path / "last")["faults"].values())
+
+
+def test_runs_are_split_by_what_analyze_proves(kestrel, root, tmp_path):
+    proved = []
+    for deadline_ms in (100, 0.2):
+        vehicle = tmp_path / f"{deadline_ms}.toml"
+        text = (root / "examples/canely/vehicle.toml").read_text()
+        vehicle.write_text(re.sub(r"(?m)^(attitude|control) = .*", rf"\1 = {deadline_ms}", text))
+        out = tmp_path / f"out-{deadline_ms}"
+        kestrel("campaign", vehicle, "--protocol", "native", "--seeds", 3, "--out", out, status=None)
+        proved.append(summary(out)["proved_runs"])
+    assert proved == [3, 0]
 
 
 def test_a_new_leader_does_not_spin_while_it_hands_out_its_snapshot(kestrel, tmp_path):

@@ -1,0 +1,21 @@
+// Reports on any set of a campaign's shards.
+#pragma once
+
+#include <filesystem>
+
+#include "campaign/suite.hpp"
+
+namespace kestrel::campaign {
+
+struct ReportOptions {
+  int jobs = core_count();
+  int examples = 2;       // failures saved for each check that failed
+  bool as_drawn = false;  // save them without shrinking
+};
+
+// Prints the report, and writes FOLDER/summary.json and the examples under FOLDER/failures.
+// Returns how many runs failed. The same results give the same report, however they were shared out.
+std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
+                     const ReportOptions& options);
+
+}  // namespace kestrel::campaign
