@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 using vehicle::Fault;
 
+constexpr int kMostVictimsTried = 12;
+
 // False if a stream or a fault needs the node.
 bool remove_node(sim::Job& job, NodeId node) {
   vehicle::Vehicle& vehicle = job.vehicle;
@@ -38,6 +40,7 @@ class Shrinker {
       shorten();
       thin_out([](sim::Job & job) -> auto& { return job.scenario.faults; });
       simplify_faults();
+      name_victims();
       thin_out([](sim::Job & job) -> auto& { return job.vehicle.streams; });
       remove_nodes();
     } while (progress_);
@@ -98,6 +101,18 @@ class Shrinker {
           fault.restart_after.reset();
         }
       });
+    }
+  }
+
+  // Whom `any` or `leader` strikes depends on the other faults, so those cannot go until it has a name.
+  void name_victims() {
+    const int candidates = std::min(static_cast<int>(best_.vehicle.nodes.size()), kMostVictimsTried);
+    for (std::size_t index = 0; index < best_.scenario.faults.size(); ++index) {
+      const NodeId drawn = best_.scenario.faults[index].node;
+      if (drawn != vehicle::kAnyNode && drawn != vehicle::kLeaderNode) continue;
+      for (NodeId node = 0; node < candidates; ++node) {
+        if (attempt([&](sim::Job& job) { job.scenario.faults[index].node = node; })) break;
+      }
     }
   }
 
