@@ -16,7 +16,7 @@ target_link_options(kestrel_api PRIVATE LINKER:-Bsymbolic-functions)
 
 install(FILES kestrel.hpp DESTINATION ${headers})
 install(FILES ../node/application.hpp DESTINATION ${headers}/node)
-install(FILES ../vehicle/vehicle.hpp DESTINATION ${headers}/vehicle)
+install(FILES ../vehicle/vehicle.hpp ../vehicle/signal.hpp DESTINATION ${headers}/vehicle)
 install(DIRECTORY ../can ../protocol DESTINATION ${headers} FILES_MATCHING PATTERN *.hpp)
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/Kestrel)

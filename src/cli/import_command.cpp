@@ -28,6 +28,10 @@ vehicle::MessageClass read_class(const std::string& text) {
   return {text.substr(0, equals), from_ms(ms, "--classes")};
 }
 
+void check_name(std::string_view name, std::string_view option) {
+  if (const auto flaw = vehicle::name_flaw(name)) throw InputError(fmt::format("{}: {}", option, *flaw));
+}
+
 class ImportCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
@@ -46,21 +50,21 @@ class ImportCommand : public Command {
   int run() override {
     if (period_ms_) options_.default_period = from_ms(*period_ms_, "--default-period");
     for (const std::string& text : classes_) options_.classes.push_back(read_class(text));
+    check_names();
     const int bitrate = options_.bitrate.value_or(vehicle::kMaxBitrate);
     if (bitrate < vehicle::kMinBitrate || bitrate > vehicle::kMaxBitrate) {
       throw InputError("--bitrate must be from 125000 to 1000000");
     }
-    const dbc::Database database = dbc::parse_database(vehicle::read_text(file_), file_.string());
-    const dbc::Import result = dbc::import_vehicle(database, options_);
+    const dbc::Import result = dbc::import_vehicle(vehicle::read_text(file_), file_.string(), options_);
 
     const std::size_t streams = result.vehicle.streams.size();
-    const std::string summary = fmt::format(
-        "{} messages: {} streams, {} left out; {:.1f}% application load", database.messages.size(), streams,
-        database.messages.size() - streams, 100 * result.vehicle.application_load());
+    const std::string summary =
+        fmt::format("{} messages: {} streams, {} left out; {:.1f}% application load", result.messages,
+                    streams, result.messages - streams, 100 * result.vehicle.application_load());
     fmt::print("# From a DBC file of {}\n", summary);
     for (const dbc::Remark& remark : result.remarks) {
       if (remark.left_out) fmt::print("# {}\n", remark.text);
-      fmt::print(stderr, "{}{}: {}\n", database.source,
+      fmt::print(stderr, "{}{}: {}\n", file_.string(),
                  remark.line != 0 ? fmt::format(":{}", remark.line) : "", remark.text);
     }
     fmt::print("{}", vehicle::to_toml(result.vehicle));
@@ -69,6 +73,17 @@ class ImportCommand : public Command {
   }
 
  private:
+  void check_names() const {
+    check_name(options_.name, "--name");
+    check_name(options_.default_sender, "--default-sender");
+    for (const std::string& name : options_.computers) check_name(name, "--computers");
+    for (const vehicle::MessageClass& each : options_.classes) {
+      check_name(each.name, "--classes");
+      if (std::ranges::count(options_.classes, each.name, &vehicle::MessageClass::name) > 1)
+        throw InputError(fmt::format("--classes names {} twice", each.name));
+    }
+  }
+
   std::filesystem::path file_;
   std::optional<double> period_ms_;
   std::vector<std::string> classes_;

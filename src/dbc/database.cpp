@@ -4,137 +4,259 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
-#include <optional>
+#include <set>
+#include <utility>
 
-#include "dbc/statements.hpp"
-#include "vehicle/input_error.hpp"
+#include "dbc/signals.hpp"
+#include "dbc/splitter.hpp"
 
 namespace kestrel::dbc {
 namespace {
 
-constexpr std::array kUsedAttributes{kCycleTime, kSendType, kFrameFormat, kLongName, kBitrate};
-constexpr std::size_t kLongestWord = 128;
+// An attribute that Kestrel uses, and the keyword of what has it.
+struct Used {
+  std::string_view name;
+  std::string_view owner;
+};
+constexpr auto kUsed = std::to_array<Used>({{kBitrate, ""},
+                                            {kNodeLongName, "BU_"},
+                                            {kCycleTime, "BO_"},
+                                            {kFastCycleTime, "BO_"},
+                                            {kDelayTime, "BO_"},
+                                            {kSendType, "BO_"},
+                                            {kFrameFormat, "BO_"},
+                                            {kLongName, "BO_"},
+                                            {kSignalCycleTime, "SG_"},
+                                            {kSignalSendType, "SG_"},
+                                            {kSignalStartValue, "SG_"},
+                                            {kSignalLongName, "SG_"}});
 
-std::string printable(std::string_view word) {
-  std::string text(word.substr(0, kLongestWord));
-  std::replace_if(
-      text.begin(), text.end(), [](char letter) { return letter < ' ' || letter > '~'; }, '_');
-  return text;
+const Used* find_used(std::string_view name) {
+  const auto* found = std::ranges::find(kUsed, name, &Used::name);
+  return found == kUsed.end() ? nullptr : found;
 }
 
-std::optional<std::uint32_t> whole_number(std::string_view word) {
-  std::uint32_t value = 0;
-  const auto [end, error] = std::from_chars(word.data(), word.data() + word.size(), value);
-  return error == std::errc{} && end == word.data() + word.size() ? std::optional(value) : std::nullopt;
-}
-
-void add_node(std::vector<std::string>& nodes, std::string_view word) {
-  if (word != "Vector__XXX" && !word.empty()) nodes.push_back(printable(word));
+// Strict, so that a remark in some other notation cannot pass for a list of nodes.
+void add_nodes(std::vector<std::string>& nodes, const Statement& statement, std::size_t first) {
+  const auto fits = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter > 127 || letter == '_' || letter == '-' || letter == '.';
+  };
+  for (std::size_t index = first; index < statement.words.size(); ++index) {
+    const std::string name = statement.name(index, "node");
+    if (!std::ranges::all_of(name, fits) || name[0] == '-' || name[0] == '.')
+      throw Mistake{statement.line,
+                    fmt::format("{} cannot name a node; a comment starts with //", shown(name))};
+    if (name != kNobody) nodes.push_back(name);
+  }
 }
 
 class Reader {
  public:
-  explicit Reader(std::string_view source) { database_.source = source; }
-
-  Database read(const std::vector<Statement>& statements) {
-    if (statements.empty()) fail(1, "not a DBC file: it has no VERSION, BU_ or BO_ line");
+  Database read(std::string_view text) {
+    const std::vector<Statement> statements = split_statements(text, database_.remarks);
+    if (statements.empty()) throw Mistake{1, "not a DBC file: it has no VERSION, BU_ or BO_ line"};
     // Definitions first, wherever they stand.
+    std::vector<const Statement*> details;
     for (const Statement& statement : statements) {
-      const auto& words = statement.words;
-      if (words[0] == "BU_")
-        std::for_each(words.begin() + 1, words.end(), [&](auto word) { add_node(database_.nodes, word); });
-      if (words[0] == "BO_") read_message(statement);
-      if (words[0] == "BA_DEF_" && words.size() > 3 && words[3] == "ENUM") {
-        labels_[words[2]].assign(words.begin() + 4, words.end());
-      }
+      if (!read_definition(statement)) details.push_back(&statement);
     }
-    for (const Statement& statement : statements) {
-      const auto& words = statement.words;
-      if (words.size() < 3) continue;  // the NS_ section lists keywords on their own
-      if (words[0] == "BO_TX_BU_") read_senders(statement);
-      if (std::ranges::find(kUsedAttributes, words[1]) == kUsedAttributes.end()) continue;
-      if (words[0] == "BA_") read_attribute(statement);
-      if (words[0] == "BA_DEF_DEF_") defaults_[std::string(words[1])] = attribute(statement, words[2], true);
-    }
-    database_.attributes.insert(defaults_.begin(), defaults_.end());
-    for (Message& message : database_.messages) message.attributes.insert(defaults_.begin(), defaults_.end());
+    for (const Statement* statement : details) read_detail(*statement);
+    fill_in_defaults();
+    list_the_unused();
     return std::move(database_);
   }
 
  private:
-  [[noreturn]] void fail(int line, std::string_view cause) const {
-    throw vehicle::InputError(fmt::format("{}:{}: {}", database_.source, line, cause));
-  }
+  void remark(int line, std::string text) { database_.remarks.push_back({line, false, std::move(text)}); }
 
-  [[nodiscard]] std::uint32_t number(const Statement& statement, std::size_t index,
-                                     std::string_view what) const {
-    const auto value = whole_number(statement.words[index]);
-    if (!value) {
-      fail(statement.line, fmt::format("the {} \"{}\" is not a decimal number below 2^32", what,
-                                       printable(statement.words[index])));
+  bool read_definition(const Statement& statement) {
+    const auto& words = statement.words;
+    if (words[0] == "BU_") {
+      add_nodes(database_.nodes, statement, 1);
+    } else if (words[0] == "BO_") {
+      read_message(statement);
+    } else if (words[0] == "SG_") {
+      statement.expect(current_.has_value(), "a BO_ line before this signal");
+      add_signal(statement);
+    } else if (words[0] == "BA_DEF_") {
+      const auto kind = std::ranges::find(words, "ENUM");
+      if (kind != words.end()) enumerations_[kind[-1]].assign(kind + 1, words.end());
+    } else if (words[0] == "VAL_TABLE_" && words.size() > 1) {
+      value_tables_[words[1]] = &statement;
+    } else {
+      return words[0] == "VERSION" || words[0] == "NS_" || words[0] == "BS_";
     }
-    return *value;
+    return true;
   }
 
   void read_message(const Statement& statement) {
+    statement.expect(statement.words.size() >= 4, "BO_ IDENTIFIER NAME: BYTES SENDER");
+    Message message{.line = statement.line,
+                    .id = statement.count(1, "identifier"),
+                    .name = statement.name(2, "message"),
+                    .bytes = statement.count(3, "length")};
+    add_nodes(message.senders, statement, 4);
+    current_ = message.name == "VECTOR__INDEPENDENT_SIG_MSG" ? kPseudoMessage : database_.messages.size();
+    index_.emplace(message.id, *current_);
+    if (current_ != kPseudoMessage) database_.messages.push_back(std::move(message));
+  }
+
+  void add_signal(const Statement& statement) {
+    if (current_ == kPseudoMessage) {
+      unused_.insert("signals of no message");
+      return;
+    }
+    std::vector<Signal>& signals = database_.messages[*current_].signals;
+    if (signals.size() == vehicle::kMaxSignals)
+      throw Mistake{statement.line, fmt::format("a message has more than {} signals", vehicle::kMaxSignals)};
+    std::vector<std::string_view> receivers;
+    signals.push_back(read_signal(statement, receivers));
+    for (const std::string_view name : receivers) receivers_.emplace(name, &statement);
+  }
+
+  void read_detail(const Statement& statement) {
     const auto& words = statement.words;
-    if (words.size() == 1) return;
-    if (words.size() < 4) fail(statement.line, "expected BO_ IDENTIFIER NAME: BYTES SENDER");
-    if (words[2] == "VECTOR__INDEPENDENT_SIG_MSG") return;
-    Message message{statement.line,
-                    number(statement, 1, "identifier"),
-                    printable(words[2]),
-                    number(statement, 3, "length"),
-                    {},
-                    {}};
-    if (words.size() > 4) add_node(message.senders, words[4]);
-    const auto [known, fresh] = index_.emplace(message.id, database_.messages.size());
-    if (!fresh) message.same_id_as_line = database_.messages[known->second].line;
-    database_.messages.push_back(std::move(message));
-  }
-
-  // Null for an identifier that no message has: files keep attributes of deleted messages.
-  Message* message_at(const Statement& statement, std::size_t index) {
-    const auto found = index_.find(number(statement, index, "identifier"));
-    return found == index_.end() ? nullptr : &database_.messages[found->second];
-  }
-
-  void read_senders(const Statement& statement) {
-    Message* message = message_at(statement, 1);
-    for (std::size_t index = 2; message != nullptr && index < statement.words.size(); ++index) {
-      add_node(message->senders, statement.words[index]);
+    if (words[0] == "BO_TX_BU_") {
+      statement.expect(words.size() >= 2, "BO_TX_BU_ IDENTIFIER : SENDERS;");
+      if (Message* message = message_at(statement, 1)) add_nodes(message->senders, statement, 2);
+    } else if (words[0] == "BA_" || words[0] == "BA_DEF_DEF_") {
+      read_attribute(statement);
+    } else if (words[0] == "VAL_" || words[0] == "SIG_VALTYPE_" || words[0] == "SG_MUL_VAL_") {
+      read_signal_detail(statement);
+    } else {
+      unused_.insert(words[0] == "CM_" ? "comments" : std::string(words[0]));
     }
   }
 
-  Attribute attribute(const Statement& statement, std::string_view value, bool is_default) {
-    const auto& labels = labels_[statement.words[1]];
-    const auto index = whole_number(value);
-    return {printable(index && *index < labels.size() ? labels[*index] : value), statement.line, is_default};
+  void read_signal_detail(const Statement& statement) {
+    const auto& words = statement.words;
+    if (words[0] == "VAL_" && words.size() > 1 &&
+        std::isdigit(static_cast<unsigned char>(words[1][0])) == 0) {
+      unused_.insert("EV_");
+      return;
+    }
+    Signal* signal = signal_at(statement, 1);
+    if (signal == nullptr) return;
+    if (words[0] == "SIG_VALTYPE_") return read_value_type(statement, *signal);
+    if (words[0] == "SG_MUL_VAL_") return read_multiplexing(statement, *signal);
+    const auto table = words.size() == 4 ? value_tables_.find(words[3]) : value_tables_.end();
+    if (table == value_tables_.end()) return read_labels(statement, 3, *signal, database_.remarks);
+    read_labels(*table->second, 2, *signal, database_.remarks);
+  }
+
+  // Files keep the details of messages and signals that have been deleted.
+  std::nullptr_t ignore(const Statement& statement, std::string_view missing) {
+    if (reported_.emplace(missing).second)
+      remark(statement.line, fmt::format("the file has no {}, so what it says of that is ignored", missing));
+    return nullptr;
+  }
+
+  Message* message_at(const Statement& statement, std::size_t index) {
+    const std::uint32_t id = statement.count(index, "identifier");
+    const auto found = index_.find(id);
+    if (found == index_.end()) return ignore(statement, fmt::format("message {}", id));
+    return found->second == kPseudoMessage ? nullptr : &database_.messages[found->second];
+  }
+
+  Signal* signal_at(const Statement& statement, std::size_t index) {
+    statement.expect(statement.words.size() > index + 1, "a message's identifier and a signal's name");
+    Message* message = message_at(statement, index);
+    if (message == nullptr) return nullptr;
+    const std::string name = statement.name(index + 1, "signal");
+    for (Signal& signal : message->signals) {
+      if (signal.layout.name == name) return &signal;
+    }
+    return ignore(statement, fmt::format("signal {} in {}", name, message->name));
+  }
+
+  // Null if what has the attribute does not exist.
+  Attributes* owner_of(const Statement& statement, const Used& used) {
+    const auto& words = statement.words;
+    const auto expect = [&](std::size_t size, std::string_view owner) {
+      statement.expect(words.size() == size && (size == 3 || words[2] == used.owner),
+                       fmt::format("{} \"{}\" {}VALUE;", words[0], used.name, owner));
+    };
+    if (words[0] == "BA_DEF_DEF_" || used.owner.empty()) {
+      expect(3, "");
+      return words[0] == "BA_" ? &database_.attributes : &defaults_[used.owner];
+    }
+    if (used.owner == "BU_") {
+      expect(5, "BU_ NODE ");
+      return &database_.node_attributes[statement.name(3, "node")];
+    }
+    if (used.owner == "BO_") {
+      expect(5, "BO_ IDENTIFIER ");
+      Message* message = message_at(statement, 3);
+      return message == nullptr ? nullptr : &message->attributes;
+    }
+    expect(6, "SG_ IDENTIFIER SIGNAL ");
+    Signal* signal = signal_at(statement, 3);
+    return signal == nullptr ? nullptr : &signal->attributes;
   }
 
   void read_attribute(const Statement& statement) {
     const auto& words = statement.words;
-    const std::string name(words[1]);
-    if (name == kBitrate && words.size() == 3)
-      database_.attributes[name] = attribute(statement, words[2], false);
-    if (words[2] != "BO_") return;
-    if (words.size() != 5)
-      fail(statement.line, fmt::format("expected BA_ \"{}\" BO_ IDENTIFIER VALUE;", name));
-    if (Message* message = message_at(statement, 3))
-      message->attributes[name] = attribute(statement, words[4], false);
+    statement.expect(words.size() >= 2, "an attribute's name");
+    const bool is_default = words[0] == "BA_DEF_DEF_";
+    if (is_default && words.size() == 2) return;
+    const Used* used = find_used(words[1]);
+    const bool misplaced = used != nullptr && !is_default && words.size() > 3 && words[2] != used->owner &&
+                           words[2].ends_with('_');
+    if (used == nullptr || misplaced) {
+      if (!is_default || (!words[2].empty() && words[2] != "0"))
+        unused_.insert(statement.name(1, "attribute") + (misplaced ? " of " + shown(words[2]) : ""));
+      return;
+    }
+    Attributes* owner = owner_of(statement, *used);
+    if (owner == nullptr) return;
+    const Attribute fresh{value_of(statement), statement.line, is_default};
+    const Attribute old = std::exchange(owner->by_name[used->name], fresh);
+    if (old.line != 0 && old.value != fresh.value)
+      remark(fresh.line, fmt::format("this {} replaces that of line {}", used->name, old.line));
   }
 
+  std::string value_of(const Statement& statement) {
+    const auto& labels = enumerations_[statement.words[1]];
+    const auto index = static_cast<std::size_t>(parse_integer(statement.words.back()).value_or(-1));
+    return Statement{statement.line, {index < labels.size() ? labels[index] : statement.words.back()}}.text(
+        0, "value");
+  }
+
+  void fill_in_defaults() {
+    const auto fill = [&](Attributes& attributes, std::string_view owner) {
+      attributes.by_name.insert(defaults_[owner].by_name.begin(), defaults_[owner].by_name.end());
+    };
+    fill(database_.attributes, "");
+    for (Message& message : database_.messages) {
+      fill(message.attributes, "BO_");
+      for (Signal& signal : message.signals) fill(signal.attributes, "SG_");
+    }
+  }
+
+  void list_the_unused() {
+    const std::set<std::string> declared(database_.nodes.begin(), database_.nodes.end());
+    for (const auto& [name, statement] : receivers_) {
+      if (name != kNobody && !declared.contains(Statement{statement->line, {name}}.text(0, "receiver")))
+        remark(statement->line, fmt::format("the receiver {} is not in BU_, and makes no node", shown(name)));
+    }
+    if (!unused_.empty()) remark(0, fmt::format("not carried over: {}", fmt::join(unused_, ", ")));
+  }
+
+  static constexpr std::size_t kPseudoMessage = SIZE_MAX;
+
   Database database_;
-  Attributes defaults_;
-  std::map<std::uint32_t, std::size_t> index_;
-  std::map<std::string_view, std::vector<std::string_view>> labels_;
+  std::optional<std::size_t> current_;               // the message that the next signal belongs to
+  std::map<std::uint32_t, std::size_t> index_;       // the first message of each identifier
+  std::map<std::string_view, Attributes> defaults_;  // by Used::owner
+  std::map<std::string_view, std::vector<std::string_view>> enumerations_;
+  std::map<std::string_view, const Statement*> value_tables_;
+  std::map<std::string_view, const Statement*> receivers_;  // with the first mention of each
+  std::set<std::string> unused_;
+  std::set<std::string> reported_;
 };
 
 }  // namespace
 
-Database parse_database(std::string_view text, std::string_view source) {
-  return Reader(source).read(split_statements(text, source));
-}
+Database parse_database(std::string_view text) { return Reader().read(text); }
 
 }  // namespace kestrel::dbc

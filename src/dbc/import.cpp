@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
-#include <cmath>
 #include <set>
 
+#include "dbc/signals.hpp"
+#include "dbc/timing.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::dbc {
@@ -15,27 +15,15 @@ namespace {
 using namespace std::chrono_literals;
 using vehicle::InputError;
 
-Attribute attribute_of(const Attributes& attributes, std::string_view name) {
-  const auto found = attributes.find(name);
-  return found == attributes.end() ? Attribute{} : found->second;
-}
-
-// Tools name send types freely. These are the words for a cyclic or an unstated one.
-bool is_event_type(std::string type) {
-  for (char& letter : type) letter = static_cast<char>(std::tolower(letter));
-  for (const char* word : {"cycl", "period", "nomsgsendtype", "notused", "leerstring"}) {
-    if (type.find(word) != std::string::npos) return false;
-  }
-  return !type.empty();
-}
-
 class Importer {
  public:
-  Importer(const Database& database, const ImportOptions& options) : database_(database), options_(options) {}
+  Importer(const Database& database, const ImportOptions& options)
+      : database_(database), options_(options), remarks_(database.remarks) {}
 
   Import run() {
     vehicle_.name = options_.name;
     choose_bitrate();
+    check_long_node_names();
     add_computers();
     for (const Message& message : database_.messages) import_message(message);
     add_listeners();
@@ -46,7 +34,8 @@ class Importer {
                     "the periods",
                     100 * vehicle_.application_load()));
     }
-    return {std::move(vehicle_), std::move(remarks_)};
+    std::ranges::stable_sort(remarks_, {}, &Remark::line);
+    return {std::move(vehicle_), database_.messages.size(), std::move(remarks_)};
   }
 
  private:
@@ -54,39 +43,43 @@ class Importer {
   void leave_out(const Message& message, std::string_view reason) {
     remarks_.push_back({message.line, true, fmt::format("{} is left out: {}", message.name, reason)});
   }
-  [[noreturn]] void fail(int line, std::string_view cause) const {
-    throw InputError(fmt::format("{}:{}: {}", database_.source, line, cause));
-  }
-
-  // Zero if the attribute is not set.
-  [[nodiscard]] double number(const Attributes& attributes, std::string_view name) const {
-    const Attribute attribute = attribute_of(attributes, name);
-    double value = 0;
-    const char* end = attribute.value.data() + attribute.value.size();
-    if (std::from_chars(attribute.value.data(), end, value).ptr != end || !(value >= 0 && value <= 1e9)) {
-      fail(attribute.line, fmt::format("{} is \"{}\", not a number from 0 to 10^9", name, attribute.value));
-    }
-    return value;
-  }
 
   void choose_bitrate() {
-    const auto stated = options_.bitrate ? 0 : static_cast<int>(number(database_.attributes, kBitrate));
+    const auto stated = options_.bitrate ? 0 : static_cast<int>(database_.attributes.quantity(kBitrate));
     const bool usable = stated >= vehicle::kMinBitrate && stated <= vehicle::kMaxBitrate;
     vehicle_.bitrate = options_.bitrate.value_or(usable ? stated : vehicle::kMaxBitrate);
     if (stated != 0 && !usable) {
-      remark(attribute_of(database_.attributes, kBitrate).line,
+      remark(database_.attributes.get(kBitrate).line,
              fmt::format("Baudrate {} is outside 125 kbit/s to 1 Mbit/s; using 1 Mbit/s", stated));
     }
   }
 
-  // Nothing if the vehicle is full.
-  std::optional<NodeId> node(std::string name) {
-    if (vehicle::node_name_flaw(name)) {
+  [[nodiscard]] std::string long_node_name(const std::string& name) const {
+    const auto found = database_.node_attributes.find(name);
+    return found == database_.node_attributes.end() ? name : found->second.name_or(kNodeLongName, name);
+  }
+
+  void check_long_node_names() {
+    std::set<std::string> taken(database_.nodes.begin(), database_.nodes.end());
+    for (const auto& [name, attributes] : database_.node_attributes) {
+      if (long_node_name(name) == name || taken.insert(long_node_name(name)).second) continue;
+      throw Mistake{attributes.get(kNodeLongName).line,
+                    fmt::format("a second node is named {}", long_node_name(name))};
+    }
+  }
+
+  // By its short or long name. Nothing if the vehicle is full.
+  std::optional<NodeId> node(const std::string& given) {
+    std::string name = long_node_name(given);
+    const auto flaw = vehicle::node_name_flaw(name);
+    if (flaw) {
       std::replace(name.begin(), name.end(), '/', '_');
       name.insert(0, "node-");
     }
-    if (!vehicle_.find_node(name) && vehicle_.nodes.size() < kMaxNodes)
-      vehicle_.nodes.push_back({name, "ecu", {}});
+    if (!vehicle_.find_node(name) && vehicle_.nodes.size() < kMaxNodes) {
+      vehicle_.nodes.push_back({.name = name, .role = "ecu", .program = {}});
+      if (flaw) remark(0, fmt::format("node {} becomes {}: {}", given, name, *flaw));
+    }
     return vehicle_.find_node(name);
   }
 
@@ -96,7 +89,10 @@ class Importer {
     if (names.empty()) names = {"computer-1", "computer-2", "computer-3"};
     for (const std::string& name : names) {
       vehicle_.nodes[node(name).value()].role = "computer";
-      if (std::count(database_.nodes.begin(), database_.nodes.end(), name) == 0) {
+      const auto is_it = [&](const std::string& known) {
+        return known == name || long_node_name(known) == name;
+      };
+      if (std::ranges::none_of(database_.nodes, is_it)) {
         remark(0, fmt::format("added the computer {}; --computers can name the file's own nodes", name));
       }
     }
@@ -112,34 +108,26 @@ class Importer {
     }
   }
 
-  std::optional<Nanos> period_of(const Message& message) {
-    const Nanos cycle{std::llround(number(message.attributes, kCycleTime) * 1e6)};
-    const std::string type = attribute_of(message.attributes, kSendType).value;
-    const bool event = attribute_of(message.attributes, kCycleTime).is_default && is_event_type(type);
-    if (cycle >= 1us && !event) return cycle;
-    if (!options_.default_period) {
-      leave_out(
-          message,
-          fmt::format("no cycle time{}; --default-period supplies one",
-                      event && cycle > 0ns ? " (the default does not apply to send type " + type + ")" : ""));
-    }
-    return options_.default_period;
-  }
-
-  void check_identifier(const Message& message) {
-    if (message.id > 0x7FF && (message.id & kExtendedFlag) == 0) {
+  std::optional<vehicle::CanId> can_id_of(const Message& message) {
+    const std::uint32_t value = message.id & ~kExtendedFlag;
+    if (message.id > vehicle::kLastBaseId && message.id == value) {
       remark(message.line,
              fmt::format("{} has identifier {}, over 11 bits without the extended flag; write {} (bit 31 "
                          "set) if it has 29 bits",
                          message.name, message.id, message.id | kExtendedFlag));
     }
+    if (value <= vehicle::kLastExtendedId) return vehicle::CanId{value, message.id > vehicle::kLastBaseId};
+    remark(message.line,
+           fmt::format("{} has an identifier of over 29 bits, so it gets no can_id", message.name));
+    return std::nullopt;
   }
 
   std::string stream_name(const Message& message) {
-    const std::string full = attribute_of(message.attributes, kLongName).value;
-    const std::string& base = full.empty() ? message.name : full;
+    const std::string base = message.attributes.name_or(kLongName, message.name);
     std::string name = base;
     for (int copy = 2; !stream_names_.insert(name).second; ++copy) name = fmt::format("{}-{}", base, copy);
+    if (name != base)
+      remark(message.line, fmt::format("a second message is named {}, and becomes {}", base, name));
     return name;
   }
 
@@ -151,21 +139,21 @@ class Importer {
              fmt::format("{} has several senders; the stream goes to the first, {}", message.name, name));
     }
     const auto sender = node(name);
-    if (!sender) fail(message.line, fmt::format("more than {} senders and computers", kMaxNodes));
+    if (!sender) throw Mistake{message.line, fmt::format("more than {} senders and computers", kMaxNodes)};
     return *sender;
   }
 
   void import_message(const Message& message) {
-    check_identifier(message);
-    if (message.same_id_as_line != 0) {
-      return leave_out(message, fmt::format("line {} has the same identifier", message.same_id_as_line));
-    }
+    const auto can_id = can_id_of(message);
+    const int first_line = can_id ? lines_.emplace(*can_id, message.line).first->second : message.line;
+    if (first_line != message.line)
+      return leave_out(message, fmt::format("line {} has the same identifier", first_line));
     if (message.bytes > 8) return leave_out(message, fmt::format("over 8 bytes ({})", message.bytes));
-    const auto period = period_of(message);
-    if (!period) return;
+    const auto timing = timing_of(message, options_.default_period, remarks_);
+    if (!timing) return;
     if (vehicle_.streams.size() == kMaxStreams)
-      fail(message.line, fmt::format("more than {} streams", kMaxStreams));
-    if (attribute_of(message.attributes, kFrameFormat).value.ends_with("_FD")) {
+      throw Mistake{message.line, fmt::format("more than {} streams", kMaxStreams)};
+    if (message.attributes.get(kFrameFormat).value.ends_with("_FD")) {
       remark(message.line,
              fmt::format("{} is marked CAN FD, but fits a classic frame and becomes one", message.name));
     }
@@ -173,7 +161,10 @@ class Importer {
     stream.name = stream_name(message);
     stream.sender = sender_of(message);
     stream.bytes = static_cast<int>(message.bytes);
-    stream.period = *period;
+    stream.period = timing->period;
+    stream.min_gap = timing->min_gap;
+    stream.can_id = can_id;
+    stream.signals = usable_signals(message, remarks_);
   }
 
   // A stream gets the slowest class whose deadline is within its period, or else the most urgent.
@@ -210,12 +201,18 @@ class Importer {
   vehicle::Vehicle vehicle_;
   std::vector<Remark> remarks_;
   std::set<std::string> stream_names_;
+  std::map<vehicle::CanId, int> lines_;  // of the first message with each identifier
 };
 
 }  // namespace
 
-Import import_vehicle(const Database& database, const ImportOptions& options) {
-  Import result = Importer(database, options).run();
+Import import_vehicle(std::string_view text, std::string_view source, const ImportOptions& options) {
+  Import result;
+  try {
+    result = Importer(parse_database(text), options).run();
+  } catch (const Mistake& mistake) {
+    throw InputError(fmt::format("{}:{}: {}", source, mistake.line, mistake.cause));
+  }
   // The vehicle reader is the one judge of names and ranges.
   if (result.vehicle.application_load() <= 1)
     vehicle::parse_vehicle(to_toml(result.vehicle), "imported vehicle");

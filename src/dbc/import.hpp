@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "dbc/database.hpp"
+#include "dbc/statement.hpp"
 #include "vehicle/vehicle.hpp"
 
 namespace kestrel::dbc {
@@ -20,18 +20,14 @@ struct ImportOptions {
   std::vector<std::string> computers;          // empty: three are added
 };
 
-struct Remark {
-  int line = 0;  // 0 for the file as a whole
-  bool left_out = false;
-  std::string text;
-};
-
 struct Import {
   vehicle::Vehicle vehicle;
-  std::vector<Remark> remarks;  // each message is a stream or has exactly one left_out remark
+  std::size_t messages = 0;     // each is a stream or has a left_out remark
+  std::vector<Remark> remarks;  // in the order of their lines
 };
 
-// Throws InputError if no valid vehicle file could hold the result. One that overloads its bus gets a remark.
-Import import_vehicle(const Database& database, const ImportOptions& options);
+// Throws InputError, as "SOURCE:LINE: cause" if the text is at fault. A vehicle that overloads its bus gets a
+// remark.
+Import import_vehicle(std::string_view text, std::string_view source, const ImportOptions& options);
 
 }  // namespace kestrel::dbc

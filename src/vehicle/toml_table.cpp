@@ -6,7 +6,7 @@
 #include <cmath>
 #include <sstream>
 
-#include "vehicle/input_error.hpp"
+#include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::vehicle {
 namespace {
@@ -166,6 +166,11 @@ std::vector<TomlTable> TomlTable::tables(std::string_view key) const {
   std::vector<TomlTable> items;
   for (const toml::node& item : *array) items.emplace_back(*item.as_table(), title);
   return items;
+}
+
+std::string checked_name(const TomlTable& table, std::string_view key, std::string name) {
+  if (const auto flaw = name_flaw(name)) table.fail(key, *flaw);
+  return name;
 }
 
 NodeId node_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key,

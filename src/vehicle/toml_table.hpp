@@ -57,6 +57,8 @@ class TomlTable {
   std::string title_;
 };
 
+// Returns `name`, found under `key`, if it is fit to be one.
+std::string checked_name(const TomlTable& table, std::string_view key, std::string name);
 // Resolve `name`, found under `key`, and the name under "class".
 NodeId node_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key,
                   std::string_view name);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "can/units.hpp"
+#include "vehicle/signal.hpp"
 
 namespace kestrel::vehicle {
 
@@ -54,6 +55,17 @@ struct Node {
   bool operator==(const Node&) const = default;
 };
 
+inline constexpr std::uint32_t kLastBaseId = 0x7FF;
+inline constexpr std::uint32_t kLastExtendedId = 0x1FFFFFFF;
+
+// What the user's own tools know a stream by. It is never on the wire.
+struct CanId {
+  std::uint32_t value = 0;
+  bool extended = false;
+
+  auto operator<=>(const CanId&) const = default;
+};
+
 struct Stream {
   std::string name;
   NodeId sender = 0;
@@ -64,6 +76,8 @@ struct Stream {
   Nanos jitter{};
   std::optional<Nanos> min_gap;
   int burst = 1;
+  std::optional<CanId> can_id{};
+  std::vector<Signal> signals{};
 
   bool operator==(const Stream&) const = default;
 };

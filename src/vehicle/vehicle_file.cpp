@@ -6,6 +6,7 @@
 #include <set>
 
 #include "can/controller.hpp"
+#include "vehicle/signal_table.hpp"
 #include "vehicle/text_file.hpp"
 #include "vehicle/toml_table.hpp"
 
@@ -14,17 +15,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kLongestName = 200;
 constexpr std::size_t kMaxClasses = 64;
 constexpr int kLongestRemovalBits = 20'000;
-
-std::string checked_name(const TomlTable& table, std::string_view key, std::string name) {
-  const auto control = [](unsigned char letter) { return std::iscntrl(letter) != 0; };
-  if (name.empty() || name.size() > kLongestName || std::ranges::any_of(name, control)) {
-    table.fail(key, fmt::format("a name must be 1 to {} bytes, without control characters", kLongestName));
-  }
-  return name;
-}
 
 Bound read_bound(const TomlTable& table, int bitrate) {
   table.allow_only({"omissions", "window_ms", "crashes", "removal_ms"});
@@ -84,9 +76,21 @@ void add_node(Vehicle& vehicle, const TomlTable& table) {
   }
 }
 
+std::optional<CanId> read_can_id(const Vehicle& vehicle, const TomlTable& table) {
+  const std::optional<bool> extended = table.flag("extended_id");
+  if (extended) table.require({"can_id"});
+  const auto value = table.integer("can_id", 0U, extended.value_or(true) ? kLastExtendedId : kLastBaseId);
+  if (!value) return std::nullopt;
+  const CanId id{*value, extended.value_or(*value > kLastBaseId)};
+  const auto other = std::ranges::find(vehicle.streams, std::optional(id), &Stream::can_id);
+  if (other != vehicle.streams.end())
+    table.fail("can_id", fmt::format("stream {} has the same can_id", toml_string(other->name)));
+  return id;
+}
+
 Stream read_stream(const Vehicle& vehicle, const TomlTable& table) {
-  table.allow_only(
-      {"name", "sender", "class", "bytes", "period_ms", "offset_ms", "jitter_ms", "min_gap_ms", "burst"});
+  table.allow_only({"name", "sender", "class", "bytes", "period_ms", "offset_ms", "jitter_ms", "min_gap_ms",
+                    "burst", "can_id", "extended_id", "signals"});
   table.require({"name", "sender", "class", "bytes", "period_ms"});
   Stream stream{.name = checked_name(table, "name", *table.text("name")),
                 .sender = node_named(vehicle, table, "sender", *table.text("sender")),
@@ -96,7 +100,9 @@ Stream read_stream(const Vehicle& vehicle, const TomlTable& table) {
                 .offset = table.time("offset_ms", 1ms),
                 .jitter = table.time("jitter_ms", 1ms).value_or(0ns),
                 .min_gap = table.time("min_gap_ms", 1ms, 1us),
-                .burst = table.integer("burst", 1, 1000).value_or(1)};
+                .burst = table.integer("burst", 1, 1000).value_or(1),
+                .can_id = read_can_id(vehicle, table)};
+  stream.signals = read_signals(table, stream.bytes);
   if (stream.min_gap > stream.period) {
     table.fail("min_gap_ms", "min_gap_ms is longer than period_ms, which is the mean gap");
   }
@@ -162,10 +168,20 @@ std::string to_toml(const Stream& stream, const Vehicle& vehicle) {
   if (stream.jitter != 0ns) out += fmt::format("jitter_ms = {}\n", toml_time(stream.jitter, 1ms));
   if (stream.min_gap) out += fmt::format("min_gap_ms = {}\n", toml_time(*stream.min_gap, 1ms));
   if (stream.burst != 1) out += fmt::format("burst = {}\n", stream.burst);
-  return out;
+  if (stream.can_id) out += fmt::format("can_id = 0x{:03X}\n", stream.can_id->value);
+  if (stream.can_id && stream.can_id->extended) out += "extended_id = true\n";
+  return out + to_toml(stream.signals);
 }
 
 }  // namespace
+
+std::optional<std::string> name_flaw(std::string_view name) {
+  constexpr std::size_t kLongestName = 200;
+  const auto control = [](unsigned char letter) { return std::iscntrl(letter) != 0; };
+  if (!name.empty() && name.size() <= kLongestName && std::ranges::none_of(name, control))
+    return std::nullopt;
+  return fmt::format("a name must be 1 to {} bytes, without control characters", kLongestName);
+}
 
 std::optional<std::string> node_name_flaw(std::string_view name) {
   if (name == "any" || name == "leader" || name == "bus") {

@@ -16,6 +16,8 @@ Vehicle load_vehicle(const std::filesystem::path& file);
 Vehicle parse_vehicle(std::string_view text, std::string_view source = "vehicle");
 // parse_vehicle gives back an equal vehicle.
 std::string to_toml(const Vehicle& vehicle);
+// Why nothing in a vehicle can have this name, if so.
+std::optional<std::string> name_flaw(std::string_view name);
 // Why no node can have this name, if so.
 std::optional<std::string> node_name_flaw(std::string_view name);
 

@@ -3,6 +3,7 @@
 import json
 import tomllib
 
+import canmatrix.formats
 import pytest
 
 HEAD = 'VERSION ""\nNS_ :\n\tCM_\n\tBA_\n\tBO_TX_BU_\nBS_:\nBU_: Engine Dash\n'
@@ -18,6 +19,10 @@ def imported(kestrel, tmp_path):
         return tomllib.loads(result.stdout), result.stderr
 
     return run
+
+
+def signal(name, bits="0|8@1+"):
+    return f' SG_ {name} : {bits} (1,0) [0|0] "" Dash'
 
 
 def periods(vehicle):
@@ -56,7 +61,9 @@ def test_default_cycle_time_skips_event_messages(imported):
 @pytest.mark.parametrize("ending", ["\r\n", "\r"])
 def test_encoding_and_line_ends_do_not_matter(imported, ending):
     text = HEAD + 'BO_ 1 T: 1 Engine\n SG_ t : 0|8@1+ (1,0) [0|0] "°C" Dash\nBO_ 2 Long: 64 Dash\n' + CYCLE
-    assert imported(text.replace("\n", ending).encode("cp1252")) == imported(text.encode("utf-8-sig"))
+    vehicle, remarks = imported(text.replace("\n", ending).encode("cp1252"))
+    assert (vehicle, remarks) == imported(text.encode("utf-8-sig"))
+    assert vehicle["stream"][0]["signals"][0]["unit"] == "°C"
 
 
 @pytest.mark.parametrize(
@@ -87,11 +94,143 @@ def test_options_supply_classes_and_computers(imported):
         (b"time,id\n1,2\n", "not a DBC file"),
         (HEAD.encode("utf-16"), "UTF-16"),
         ("".join(f"BO_ {n} M{n}: 1 N{n}\n" for n in range(70)) + CYCLE, "more than 64"),
+        ("\ncoolant loop frames follow\n", ':9: "coolant" is no DBC keyword'),
+        ("coolant loop frames follow\n", ':8: "coolant" is no DBC keyword'),
+        ("; coolant loop\n", ':8: "coolant" is no DBC keyword'),
+        (" -- coolant loop\n", '"--" cannot name a node'),
+        ("BO_ 1 A: 8 Dash\nB0_ 2 B: 8 Dash\n", ':9: "B0_" is no DBC keyword'),
+        (CYCLE + 'CM_ "no semicolon"\nbo_ 2 B: 8 Dash\n', ':11: "bo_" is no DBC keyword'),
+        ("/* never ends\nBO_ 1 A: 8 Dash\n", ":8: this comment has no closing */"),
+        ('BA_ "DBName" "car;\nBO_ 1 A: 8 Dash\n' + CYCLE, ":8: this string has no closing quote"),
+        ('BO_ 1 A: 8 Dash\nBA_ "GenMsgCycleTime" BO_ 1 2,5;', ':9: expected BA_ "GenMsgCycleTime" BO_ IDENT'),
+        (' SG_ s : 0|8@1+ (1,0) [0|0] "" Dash\n', ":8: expected a BO_ line"),
+        ('BA_ "SystemNodeLongSymbol" BU_ Dash "Engine";', ":8: a second node is named Engine"),
+        (f"BO_ 1 {'A' * 201}: 8 Dash\n", ":8: the message is"),
     ],
-    ids=range(7),
+    ids=range(19),
 )
 def test_bad_files_are_refused(imported, body, cause):
     assert cause in imported(body, status=2)[1]
+
+
+@pytest.mark.parametrize("option", [["--name", ""], ["--default-sender", "a\tb"], ["--classes", "a=1,a=2"]])
+def test_a_bad_option_is_named(imported, option):
+    assert f"kestrel: {option[0]}" in imported("", *option, status=2)[1]
+
+
+@pytest.mark.parametrize("note", ["# coolant loop", "// coolant loop", "/* coolant\nBO_ 9 Old: 8 Dash */"])
+def test_a_note_by_hand_changes_nothing_wherever_it_stands(imported, note):
+    lines = [
+        *HEAD.splitlines()[-2:],
+        "BO_ 1 Flow: 8 Engine",
+        signal("litres"),
+        'CM_ "x"',
+        *CYCLE.splitlines(),
+    ]
+    clean, _ = imported("\n".join(lines).encode())
+    assert periods(clean) == {"Flow": 200}
+    for between in f"\n\n{note}\n", f" {note}\n":
+        assert imported((between.lstrip() + between.join(lines) + between).encode())[0] == clean
+
+
+def test_lists_may_wrap(imported):
+    body = "\tPump\n\tValve\nBO_ 1 Flow: 8 Pump\n" + signal("litres") + ",\nValve\n" + CYCLE
+    vehicle, _ = imported(body, "--computers", "Engine,Dash,Pump")
+    assert [node["name"] for node in vehicle["node"]] == ["Engine", "Dash", "Pump", "Valve"]
+
+
+def flow(imported, send_type, *attributes, options=()):
+    """The stream and the remarks for a message of that send type, in a file that defaults to 200 ms."""
+    body = f"BO_ 1 Flow: 8 Engine\n{signal('litres')}\n{signal('heat', '8|8@1+')}\n{CYCLE}"
+    body += f'BA_DEF_ BO_ "GenMsgSendType" ENUM "Cyclic","{send_type}";\nBA_ "GenMsgSendType" BO_ 1 1;\n'
+    vehicle, remarks = imported(body + "".join(f"BA_ {attribute};\n" for attribute in attributes), *options)
+    return vehicle.get("stream", [None])[0], remarks
+
+
+@pytest.mark.parametrize(
+    "send_type", ["NonCyclic", "not_cyclic", "Acyclic", "Aperiodic", "non-periodic", "IfActive", "Type7"]
+)
+def test_the_default_cycle_skips_every_type_that_is_not_cyclic(imported, send_type):
+    stream, remarks = flow(imported, send_type)
+    assert stream is None and "Flow is left out" in remarks and send_type in remarks
+
+
+@pytest.mark.parametrize("send_type", ["cyclicX", "FixedPeriodic", "CyclicIfActive", "NoMsgSendType"])
+def test_a_delay_time_does_not_make_a_cyclic_message_sporadic(imported, send_type):
+    stream, remarks = flow(imported, send_type, '"GenMsgDelayTime" BO_ 1 5')
+    assert stream["period_ms"] == 200 and "min_gap_ms" not in stream and "Flow" not in remarks
+
+
+@pytest.mark.parametrize(
+    "send_type, attributes",
+    [
+        ("EventPeriodic", []),
+        ("cyclicAndSpontanWithDelay", []),
+        ("Event", ['"GenMsgCycleTime" BO_ 1 200']),
+        ("Cyclic", ['"GenSigSendType" SG_ 1 heat "OnChange"']),
+    ],
+)
+def test_events_make_a_stream_sporadic_or_get_a_remark(imported, send_type, attributes):
+    stream, _ = flow(imported, send_type, *attributes, '"GenMsgDelayTime" BO_ 1 5')
+    assert (stream["period_ms"], stream["min_gap_ms"]) == (200, 5)
+    stream, remarks = flow(imported, send_type, *attributes)
+    assert stream["period_ms"] == 200 and "may send it more often" in remarks
+
+
+def test_a_fast_cycle_is_the_least_gap(imported):
+    assert flow(imported, "CyclicIfActiveFast", '"GenMsgCycleTimeFast" BO_ 1 20')[0]["min_gap_ms"] == 20
+
+
+@pytest.mark.parametrize("own", [[], ['"GenMsgCycleTime" BO_ 1 0'], ['"GenMsgCycleTime" BO_ 1 50']])
+def test_a_message_is_as_fast_as_its_fastest_signal(imported, tmp_path, own):
+    cycles = '"GenSigCycleTime" SG_ 1 litres 20', '"GenSigCycleTime" SG_ 1 heat 10'
+    stream, _ = flow(imported, "Cyclic", *cycles, *own)
+    assert stream["period_ms"] == 10
+    assert canmatrix.formats.loadp_flat(str(tmp_path / "in.dbc")).frames[0].effective_cycle_time == 10
+
+
+@pytest.mark.parametrize("computer", ["Engine", "Main_engine"])
+def test_long_names_replace_short_ones_everywhere(imported, computer):
+    body = f"BO_ 1 Flow: 8 Engine\n{signal('page M')}\n{signal('heat m1', '8|8@1+')}\n{CYCLE}"
+    body += 'BA_ "SystemNodeLongSymbol" BU_ Engine "Main_engine";\n'
+    body += f'BA_ "SystemMessageLongSymbol" BO_ 1 "{"Flüsse" * 25}";\n'
+    body += 'BA_ "SystemSignalLongSymbol" SG_ 1 page "Page_number";\n'
+    vehicle, remarks = imported(body, "--computers", f"{computer},Dash,Extra")
+    assert [node["name"] for node in vehicle["node"]] == ["Main_engine", "Dash", "Extra"]
+    (stream,) = vehicle["stream"]
+    assert (stream["name"], stream["sender"]) == ("Flüsse" * 25, "Main_engine")
+    assert stream["signals"][0]["name"] == stream["signals"][1]["multiplexer"] == "Page_number"
+    assert remarks.count("added the computer") == 1
+
+
+@pytest.mark.parametrize(
+    "extra, remark",
+    [
+        (signal("far", "60|8@1+"), ":9: Flow loses the signal far: it does not lie within"),
+        (signal("comma").replace("(1,0)", "(0,5,0)"), ":9: Flow loses the signal comma: expected SG_"),
+        (signal("orphan m1"), "Flow loses the signal orphan: the file does not say which"),
+        (signal("page M", "0|0@1+") + "\n" + signal("heat m1"), "heat: its multiplexer page is missing"),
+        (signal("twin") + "\n" + signal("twin"), ":10: Flow loses the signal twin"),
+        (signal("s").replace("Dash", "Radio"), 'the receiver "Radio" is not in BU_'),
+        (signal("s") + '\nBA_ "GenSigStartValue" SG_ 1 s 256;', "s cannot hold its GenSigStartValue"),
+        (signal("s") + '\nVAL_ 1 s 0.5 "half";', 's loses the label at "0.5"'),
+        ('VAL_ 1 gone 0 "off";', "the file has no signal gone in Flow"),
+        ('BA_ "GenMsgCycleTime" BO_ 2147483649 5;', ":9: the file has no message 2147483649"),
+        ('BA_ "CycleTime" BO_ 1 5;\nEV_ x: 0 [0|1] "" 0 1 DUMMY_NODE_VECTOR0 Dash;', "over: CycleTime, EV_"),
+        ('BA_ "GenMsgCycleTime" BO_ 1 5;\nBA_ "GenMsgCycleTime" BO_ 1 6;', "replaces that of line 9"),
+        (
+            'CM_ "unclosed;\nBO_ 2 Hidden: 8 Dash\nCM_ "next";',
+            ":9: this comment runs to line 11 and hides a BO_",
+        ),
+        ("BO_ 2 Flow: 8 Dash", "a second message is named Flow, and becomes Flow-2"),
+        ("BO_ 2 B: 8 bus", "node bus becomes node-bus"),
+        ("BO_ 2048 B: 8 Dash\nBO_ 2147485696 C: 8 Dash", "C is left out: line 9 has the same identifier"),
+    ],
+    ids=range(16),
+)
+def test_whatever_is_lost_or_changed_is_named(imported, extra, remark):
+    vehicle, remarks = imported(f"BO_ 1 Flow: 8 Engine\n{extra}\n{CYCLE}")
+    assert "Flow" in periods(vehicle) and remark in remarks
 
 
 def test_every_message_of_real_files_is_accounted_for(kestrel, shared_data):
@@ -110,6 +249,41 @@ def test_every_message_of_real_files_is_accounted_for(kestrel, shared_data):
         assert (
             len(periods(tomllib.loads(result.stdout))) == counts["messages"] - counts["longer_than_8_bytes"]
         )
+
+
+def test_the_signals_of_real_files_are_as_canmatrix_reads_them(kestrel, shared_data):
+    compared = 0
+    for file in (shared_data / "dbc").glob("*.dbc"):
+        result = kestrel("import", file, "--default-period", 500)
+        streams = {s["can_id"]: s for s in tomllib.loads(result.stdout).get("stream", [])}
+        for frame in canmatrix.formats.loadp_flat(str(file)).frames:
+            if f"{frame.name} is left out" in result.stderr or frame.name.startswith("VECTOR__"):
+                continue
+            stream = streams[frame.arbitration_id.id]
+            assert (stream["name"], stream["bytes"]) == (frame.name, frame.size)
+            assert stream.get("extended_id", False) == frame.arbitration_id.extended
+            kept = [
+                s for s in frame.signals if f"{frame.name} loses the signal {s.name}:" not in result.stderr
+            ]
+            assert [s["name"] for s in stream.get("signals", [])] == [s.name for s in kept]
+            for ours, theirs in zip(stream.get("signals", []), kept):
+                assert (ours["start_bit"], ours["bits"]) == (
+                    theirs.get_startbit(bit_numbering=1),
+                    theirs.size,
+                )
+                assert ("byte_order" not in ours) == theirs.is_little_endian
+                assert ours.get("type") == (
+                    "float" if theirs.is_float else "signed" if theirs.is_signed else None
+                )
+                assert (ours.get("scale", 1), ours.get("offset", 0)) == (
+                    float(theirs.factor),
+                    float(theirs.offset),
+                )
+                assert {int(raw) for raw in ours.get("labels", {})} == set(theirs.values)
+                assert ours.get("unit", "") == theirs.unit or not theirs.unit.isascii()
+                assert ("when" in ours) == (theirs.mux_val is not None)
+                compared += 1
+    assert compared > 4000
 
 
 def test_a_real_car_runs(kestrel, shared_data, tmp_path):
