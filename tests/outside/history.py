@@ -1,13 +1,14 @@
 """A run as an outsider sees it: the vehicle file and the output of `kestrel history`."""
 
 import json
-from collections import defaultdict
+from bisect import bisect_left
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
+from spans import MS, NEVER
+
 Line = dict[str, Any]
-NEVER = 1 << 62
 
 
 class Finding(NamedTuple):
@@ -18,13 +19,21 @@ class Finding(NamedTuple):
 
 class Vehicle:
     def __init__(self, toml: Line) -> None:
-        bound = {"omissions": 2, "window_ms": 10, "crashes": 2} | toml.get("bound", {})
-        self.k, self.f, self.window_us = bound["omissions"], bound["crashes"], int(bound["window_ms"] * 1000)
+        bound = {"omissions": 2, "window_ms": 10, "crashes": 2, "removal_ms": 20} | toml.get("bound", {})
+        hardware = {"guardian": True, "clock_ppm": 100} | toml.get("hardware", {})
+        self.k, self.f = bound["omissions"], bound["crashes"]
+        self.window_us, self.removal_us = round(bound["window_ms"] * MS), round(bound["removal_ms"] * MS)
+        # `removal_ms` shortens only the removal time, but lengthens every 20 ms.
+        self.grace_us = max(20 * MS, self.removal_us)
+        self.bit_us = 1e6 / toml.get("bitrate", 1_000_000)
+        self.guardian, self.clock_ppm = hardware["guardian"], hardware["clock_ppm"]
+        self.retention_us = hardware.get("disk_retention_s", NEVER) * 1000 * MS
         self.nodes = frozenset(node["name"] for node in toml["node"])
         self.computers = frozenset(node["name"] for node in toml["node"] if node.get("role") == "computer")
         self.majority = len(self.computers) // 2 + 1
-        self.streams = {stream["name"]: stream for stream in toml["stream"]}
-        self.deadline_us = {name: toml["classes"][s["class"]] * 1000 for name, s in self.streams.items()}
+        self.streams = {stream["name"]: stream for stream in toml.get("stream", [])}
+        self.deadline_us = {name: round(toml["classes"][s["class"]] * MS) for name, s in self.streams.items()}
+        self.shortest_deadline_us = min(self.deadline_us.values(), default=0)
 
 
 class Entry(NamedTuple):
@@ -46,6 +55,12 @@ class Delivery(NamedTuple):
     late: bool
 
 
+class View(NamedTuple):
+    t: int  # when any node first installed it
+    pos: int
+    members: frozenset[str]
+
+
 @dataclass
 class Stint:
     """One node's deliveries, from a joining view until it crashes or reports `excluded`."""
@@ -56,13 +71,15 @@ class Stint:
     got: list[Delivery] = field(default_factory=list)
     end: int = NEVER
     excluded: bool = False
+    removal: View | None = None  # the first later view without the node
 
-    def index(self, pos: int) -> int | None:
-        index = pos - self.got[0].pos
-        return index if 0 <= index < len(self.got) else None
+    @property
+    def left(self) -> int:
+        """When it stopped being a member, whether or not it knew."""
+        return min(self.end, self.removal.t if self.removal else NEVER)
 
 
-@dataclass
+@dataclass(eq=False)
 class Message:
     node: str
     life: int
@@ -74,8 +91,17 @@ class Message:
     outcomes: list[Line] = field(default_factory=list)
     pos: int | None = None
 
+    @property
     def outcome(self) -> str | None:
         return self.outcomes[0]["ev"] if self.outcomes else None
+
+    @property
+    def told(self) -> int:
+        return self.outcomes[0]["t"] if self.outcomes else NEVER
+
+    @property
+    def entry(self) -> Entry:
+        return Entry(self.stream, self.data)
 
     def __str__(self) -> str:
         return f"{self.stream} #{self.n} (life {self.life}, submitted at {self.t})"
@@ -84,8 +110,10 @@ class Message:
 class History:
     def __init__(self, vehicle: Vehicle, lines: Iterable[str]) -> None:
         self.vehicle = vehicle
-        self.stints: dict[str, list[Stint]] = {node: [] for node in vehicle.nodes}
+        self.stints: dict[str, list[Stint]] = {node: [] for node in sorted(vehicle.nodes)}
         self.messages: dict[tuple[str, int, int], Message] = {}
+        self.by_stream: dict[str, list[Message]] = {stream: [] for stream in vehicle.streams}
+        self.message_at: dict[int, Message] = {}  # filled by matching.py
         self.faults: list[Line] = []
         self.findings: list[Finding] = []
         self.end = 0
@@ -94,66 +122,80 @@ class History:
         self.faults.sort(key=lambda fault: fault["t"])
         self.all_stints = [stint for stints in self.stints.values() for stint in stints]
         self.end = max([self.end, *(stint.times[-1] for stint in self.all_stints)])
-        self._end_stints_at_crashes()
         self.agreed: dict[int, Entry] = {}
         self.first_seen: dict[int, int] = {}
         self._merge()
-        self.message_at: dict[int, Message] = {}
-        self._match()
+        self.positions = sorted(self.agreed)
+        self.views = [
+            View(self.first_seen[pos], pos, frozenset(self.agreed[pos].data))
+            for pos in self.positions
+            if self.agreed[pos].stream is None
+        ]
+        self._crashes = {
+            node: [fault["t"] for fault in self.faults if node in self.killed_by(fault)] + [NEVER]
+            for node in vehicle.nodes
+        }
+        for stint in self.all_stints:
+            stint.end = min(stint.end, self.next_crash(stint.node, stint.times[0]))
+            later = (view for view in self.views if view.pos > stint.got[0].pos)
+            stint.removal = next((view for view in later if stint.node not in view.members), None)
 
     def flag(self, promise: str, check: str, text: str) -> None:
         self.findings.append(Finding(promise, check, text))
 
+    def killed_by(self, fault: Line) -> frozenset[str]:
+        if fault["kind"] == "power_cycle" or (fault["kind"] == "resume" and "node" not in fault):
+            return self.vehicle.nodes
+        return frozenset([fault["node"]] if fault["kind"] == "crash" else [])
+
+    def next_crash(self, node: str, t: int) -> int:
+        return self._crashes[node][bisect_left(self._crashes[node], t)]
+
+    def holes(self) -> list[tuple[int, int]]:
+        """When the position before each jump, and the one after it, were first delivered."""
+        pairs = zip(self.positions, self.positions[1:])
+        return [(self.first_seen[a], self.first_seen[b]) for a, b in pairs if b != a + 1]
+
     def _read(self, lines: Iterable[str]) -> None:
-        # Nearly every line is a delivery whose tail other nodes repeat, so each tail is parsed once.
-        tails: dict[str, Delivery] = {}
+        # Nearly every line is a delivery, whose parts other lines repeat, so each part is parsed once.
+        receivers: dict[str, tuple[str, int]] = {}
+        deliveries: dict[str, Delivery] = {}
         for text in lines:
-            if text.startswith(('{"ev":"deliver","t":', '{"ev":"view","t":')):
-                _, t, node, life, tail = text.split(",", 4)
-                delivery = tails.get(tail)
-                if delivery is None:
-                    line = json.loads(text)
-                    late = line["ev"] == "deliver" and line["late"]
-                    delivery = tails[tail] = Delivery(line["pos"], Entry.of(line), late)
-                name, number = node[8:-1], int(life[7:])
-                stint = self._open.get(name)
-                if stint is None or stint.life != number:
-                    stint = self._open[name] = Stint(name, number)
-                    self.stints[name].append(stint)
-                stint.times.append(int(t[4:]))
-                stint.got.append(delivery)
-            else:
+            if not text.startswith(('{"ev":"deliver","t":', '{"ev":"view","t":')):
                 self._other(json.loads(text))
+                continue
+            _, t, rest = text.split(",", 2)
+            who, _, what = rest.partition(',"pos":')
+            if who not in receivers or what not in deliveries:
+                line = json.loads(text)
+                receivers[who] = line["node"], line["life"]
+                deliveries[what] = Delivery(line["pos"], Entry.of(line), line.get("late", False))
+            node, life = receivers[who]
+            stint = self._open.get(node)
+            if stint is None or stint.life != life:
+                stint = self._open[node] = Stint(node, life)
+                self.stints[node].append(stint)
+            stint.times.append(int(t.removeprefix('"t":')))
+            stint.got.append(deliveries[what])
 
     def _other(self, line: Line) -> None:
         self.end = max(self.end, line["t"])
         if line["ev"] == "fault":
             self.faults.append(line)
         elif line["ev"] == "excluded":
-            if stint := self._open.pop(line["node"], None):
-                stint.end, stint.excluded = line["t"], stint.life == line["life"]
+            if (stint := self._open.pop(line["node"], None)) and stint.life == line["life"]:
+                stint.end, stint.excluded = line["t"], True
         elif line["ev"] == "submit":
             stream, life, n = key = line["stream"], line["life"], line["n"]
             if key in self.messages or (n > 0 and (stream, life, n - 1) not in self.messages):
                 self.flag("Order", "numbering", str(line))
             deadline = line["t"] + self.vehicle.deadline_us[stream]
             self.messages[key] = Message(line["node"], life, stream, n, line["data"], line["t"], deadline)
+            self.by_stream[stream].append(self.messages[key])
         elif message := self.messages.get((line["stream"], line["life"], line["n"])):
             message.outcomes.append(line)
         else:
             self.flag("No silent failure", "outcome-without-submit", str(line))
-
-    def _end_stints_at_crashes(self) -> None:
-        self.crashed_at: dict[tuple[str, int], int] = {}
-        life = dict.fromkeys(self.vehicle.nodes, 1)
-        for fault in self.faults:
-            if fault["kind"] == "restart":
-                life[fault["node"]] += 1
-            elif fault["kind"] in ("crash", "power_cycle"):
-                for node in [fault["node"]] if fault["kind"] == "crash" else self.vehicle.nodes:
-                    self.crashed_at.setdefault((node, life[node]), fault["t"])
-        for stint in self.all_stints:
-            stint.end = min(stint.end, self.crashed_at.get((stint.node, stint.life), NEVER))
 
     def _merge(self) -> None:
         agreed, first_seen = self.agreed, self.first_seen
@@ -162,40 +204,4 @@ class History:
                 if agreed.setdefault(pos, entry) != entry:
                     self.flag("Agreement", "same-position", f"{stint.node} differs at position {pos}")
                 if t < first_seen.get(pos, NEVER):
-                    first_seen[pos] = t
-        self.positions = sorted(agreed)
-
-    def _match(self) -> None:
-        """Finds the submit behind each position: an `accept` names it, or else the data and order do."""
-        queues: dict[str, list[Message]] = defaultdict(list)
-        for message in self.messages.values():
-            queues[message.stream].append(message)
-            if message.outcome() == "accept":
-                message.pos = message.outcomes[0]["pos"]
-                if self.message_at.setdefault(message.outcomes[0]["pos"], message) is not message:
-                    self.flag("Durability", "position-accepted-twice", str(message))
-        last: dict[str, int] = defaultdict(lambda: -1)
-        rank = {id(message): i for queue in queues.values() for i, message in enumerate(queue)}
-        for pos in self.positions:
-            stream = self.agreed[pos].stream
-            if stream is None:
-                continue
-            found = self.message_at.get(pos) or self._guess(pos, queues[stream][last[stream] + 1 :])
-            if found is None or found.stream != stream:
-                self.flag("Agreement", "not-submitted-or-twice", f"{self.agreed[pos]} at position {pos}")
-                continue
-            if rank[id(found)] <= last[stream] or found.t > self.first_seen[pos]:
-                self.flag("Order", "stream-order", f"{found} at position {pos}")
-            found.pos, self.message_at[pos], last[stream] = pos, found, rank[id(found)]
-
-    def _guess(self, pos: int, later: list[Message]) -> Message | None:
-        fitting = []
-        for message in later:
-            if message.pos is not None or message.t > self.first_seen[pos]:
-                break
-            if message.data == self.agreed[pos].data:
-                fitting.append(message)
-        if not fitting:
-            return None
-        joined = max((s.times[0] for s in self.stints[fitting[0].node] if s.got[0].pos < pos), default=0)
-        return min(fitting, key=lambda message: (message.outcome() == "refuse", message.t < joined))
+                    first_seen[pos], agreed[pos] = t, entry

@@ -12,18 +12,18 @@ from pathlib import Path
 import cases
 from commands import check_commands
 from history import Finding
-from judge import Case, Result, run_case
+from judge import PROMISES, describe
+from runner import Case, Result, run_case
 
-PROMISES = "Agreement,Order,Timeliness,No silent failure,Durability,Membership,Recovery,Interface".split(",")
-VEHICLES = ["kestrel-9", *cases.SHAPES]
+VEHICLES = ["kestrel-9", "six-nodes", "hot", *cases.SHAPES]
 
 
 def attempt(case: Case | None, folder: Path) -> Result:
     """Without a case, checks the commands."""
     try:
-        result = run_case(case, folder) if case else Result(check_commands(folder), Counter(), [])
+        result = run_case(case, folder) if case else Result(check_commands(folder), Counter(), set())
     except Exception as error:
-        return Result([Finding("Interface", "run-failed", repr(error))], Counter(), [])
+        return Result([Finding("Interface", "run-failed", repr(error))], Counter(), set())
     if not result.findings and not result.own_verdict:
         shutil.rmtree(folder)
     return result
@@ -31,17 +31,20 @@ def attempt(case: Case | None, folder: Path) -> Result:
 
 def report(name: str, result: Result) -> None:
     if result.findings or result.own_verdict:
-        print(f"{name}  (`kestrel check`: {', '.join(result.own_verdict) or 'nothing'} broken)")
-    counts = Counter(finding.check for finding in result.findings)
-    for check, finding in {finding.check: finding for finding in reversed(result.findings)}.items():
-        print(f"    {finding.promise}/{check} x{counts[check]}: {finding.text}", flush=True)
+        ours = {finding.promise for finding in result.findings}.intersection(PROMISES)
+        differs = "" if ours == result.own_verdict else "  THE CHECKERS DIFFER"
+        print(
+            f"{name}  (`kestrel check`: {', '.join(sorted(result.own_verdict)) or 'nothing'} broken){differs}"
+        )
+    for line in describe(result.findings):
+        print("   ", line, flush=True)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument(
-        "--vehicles", nargs="+", default=VEHICLES, help="shapes in cases.py, or names in vehicles/"
+        "--vehicles", nargs="+", default=VEHICLES, help="hot, shapes in cases.py, or names in vehicles/"
     )
     parser.add_argument("--only", default="", help="a pattern for VEHICLE.SCRIPT.SEED")
     parser.add_argument("--jobs", type=int, default=8)
@@ -61,9 +64,9 @@ def main() -> int:
             result = future.result()
             report(name, result)
             totals += result.counts
-            broken.update({finding.promise for finding in result.findings} | set(result.own_verdict))
+            broken.update({finding.promise for finding in result.findings} | result.own_verdict)
     print(f"\n{len(chosen)} runs:", ", ".join(f"{count:,} {name}" for name, count in totals.most_common()))
-    for promise in PROMISES:
+    for promise in [*PROMISES, "Interface"]:
         print(f"  {promise:18}", f"BROKEN in {broken[promise]} runs" if broken[promise] else "held")
     if broken:
         print(f"The failing runs are in {out}")

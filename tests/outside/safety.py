@@ -1,76 +1,115 @@
-"""The promises that hold always, whatever the timing."""
+"""Agreement, Order, No silent failure and Durability: the promises that hold whatever the timing."""
 
-from history import NEVER, Entry, History, Line
-from timeline import MS, Timeline
+from bound import Bound
+from health import Health
+from history import Entry, History, Line, Message, Stint
+from spans import NEVER, Spans
 
 
-def check_order(history: History, timeline: Timeline) -> None:
+def check_stints(history: History) -> None:
     for node, stints in history.stints.items():
         last = -1
         for stint in stints:
-            first = stint.got[0]
+            first, positions = stint.got[0], [delivery.pos for delivery in stint.got]
             if first.entry.stream is not None or node not in first.entry.data:
                 history.flag("Agreement", "joining-view", f"{node} starts at position {first.pos}")
             if first.pos <= last:
                 history.flag("Order", "position-repeats", f"{node} at position {first.pos}")
-            last = stint.got[-1].pos
-            if [delivery.pos for delivery in stint.got] != list(range(first.pos, first.pos + len(stint.got))):
+            last = positions[-1]
+            whole = list(range(first.pos, first.pos + len(positions)))
+            if positions != whole:
                 history.flag("Order", "rise-by-one", f"{node} after position {first.pos}")
-            for _, pos, members in timeline.views:
-                if first.pos < pos < last and node not in members:
-                    history.flag("Agreement", "not-a-member", f"{node} delivers past its removal at {pos}")
-    for before, after in holes(history):
-        if not timeline.no_quorum.touches(before - 200 * MS, after):
-            history.flag("Order", "hole", f"positions jump at {after} although a quorum was correct")
+                if sorted(positions) != whole:
+                    history.flag("Agreement", "every-position-once", f"{node} after position {first.pos}")
+            if stint.removal and stint.removal.pos < last:
+                history.flag(
+                    "Agreement", "not-a-member", f"{node} delivers past position {stint.removal.pos}"
+                )
 
 
-def holes(history: History) -> list[tuple[int, int]]:
-    """When the position before each jump, and the one after it, were first delivered."""
-    pairs = zip(history.positions, history.positions[1:])
-    return [(history.first_seen[a], history.first_seen[b]) for a, b in pairs if b != a + 1]
+def check_holes(history: History, bound: Bound, wrongly_outside: dict[str, Spans]) -> None:
+    """A group cannot earn itself a restart by excluding correct computers."""
+    health = bound.health
+    lacking = {node: health.absent[node] & ~wrongly_outside[node] for node in history.vehicle.computers}
+    quorum_lost = bound.stalled | health.too_few_computers(lacking)
+    for before, after in history.holes():
+        if not quorum_lost.touches(before, after - 1):
+            history.flag("Order", "hole", f"positions jump at {after} although the group kept its quorum")
 
 
-def check_outcomes(history: History, timeline: Timeline) -> None:
-    promise, restarts = "No silent failure", holes(history)
+def check_outcomes(history: History, health: Health) -> None:
+    promise, holes = "No silent failure", history.holes()
+
+    def cannot_find_out(message: Message) -> bool:
+        """It lost its membership, and either never came back or came back to a restarted group."""
+        outside = health.outside[message.node]
+        if not outside.touches(message.t, message.told):
+            return False
+        back = outside.first_outside(message.told)
+        if back >= history.next_crash(message.node, message.t):
+            return True
+        return any(message.t <= after <= back for _, after in holes)
+
     for message in history.messages.values():
         if len(message.outcomes) > 1:
             history.flag(promise, "two-outcomes", str(message))
-        elif not message.outcomes and (message.node, message.life) not in history.crashed_at:
+        elif not message.outcomes and history.next_crash(message.node, message.t) == NEVER:
             history.flag(promise, "no-outcome", str(message))
-        elif message.outcome() == "refuse" and message.pos is not None:
+        elif message.outcome == "refuse" and message.pos is not None:
             history.flag(promise, "refused-but-delivered", f"{message} at position {message.pos}")
-        elif message.outcome() == "unknown":
-            told = message.outcomes[0]["t"]
-            if not any(before <= told and message.t <= after for before, after in restarts):
-                history.flag(promise, "unknown-without-group-restart", f"{message}, told at {told}")
+        elif message.outcome == "unknown" and message.told not in health.short_of_disks[message.node]:
+            if not cannot_find_out(message):
+                history.flag(promise, "needless-unknown", f"{message}, told at {message.told}")
+
+
+def check_late_flags(history: History, health: Health) -> None:
+    promise = "No silent failure"
     for stint in history.all_stints:
         for t, (pos, _, late) in zip(stint.times, stint.got):
-            if (delivered := history.message_at.get(pos)) is None:
+            if (message := history.message_at.get(pos)) is None:
                 continue
-            if t > delivered.deadline and not late:
-                if not timeline.paused[delivered.node].touches(delivered.t, t):
-                    history.flag(promise, "late-unflagged", f"{delivered} at {stint.node} at {t}")
-            if delivered.node == stint.node and delivered.life == stint.life:
-                if delivered.outcome() == "accept" and delivered.outcomes[0]["late"] != late:
-                    history.flag(promise, "accept-flag", str(delivered))
+            if t > message.deadline and not late and not health.paused[message.node].touches(message.t, t):
+                history.flag(promise, "late-unflagged", f"{message} takes {t - message.t} us to {stint.node}")
+            if message.node == stint.node and message.life == stint.life:
+                if message.outcome == "accept" and message.outcomes[0]["late"] != late:
+                    history.flag(promise, "accept-flag", str(message))
 
 
-def check_durability(history: History, timeline: Timeline, log_lines: list[Line]) -> None:
+def check_log(history: History, log_lines: list[Line]) -> None:
     log = {line["pos"]: Entry.of(line) for line in log_lines}
     if [line["pos"] for line in log_lines] != sorted(log):
         history.flag("Durability", "log-order", "the log repeats a position or is out of order")
     for pos, entry in log.items():
         if history.agreed.get(pos, entry) != entry:
             history.flag("Agreement", "log-differs", f"position {pos}")
-    accepted = {m.outcomes[0]["pos"]: m for m in history.messages.values() if m.outcome() == "accept"}
+    for message in history.messages.values():
+        if message.outcome != "accept":
+            continue
+        expired = message.pos not in log and history.end - message.t > history.vehicle.retention_us
+        if log.get(message.pos) != message.entry and not expired:
+            history.flag("Durability", "lost", f"{message} at position {message.pos}")
+
+
+def check_members_deliver(history: History, health: Health) -> None:
+    """What a node that is still a correct member at the end has not delivered, it never will."""
+
+    def stayed(stint: Stint) -> bool:
+        unfit = health.incorrect[stint.node] | health.catching_up[stint.node]
+        return stint.end == NEVER and history.end not in unfit
+
+    accepted = {m.outcomes[0]["pos"]: m for m in history.messages.values() if m.outcome == "accept"}
     for pos, message in accepted.items():
-        entry = Entry(message.stream, message.data)
-        if log.get(pos) != entry:
-            history.flag("Durability", "lost", f"{message} at position {pos}")
-        if history.agreed.get(pos) != entry:
+        if history.agreed.get(pos) != message.entry:
             history.flag("Durability", "accepted-undelivered", f"{message} at position {pos}")
-    newest = max(accepted, default=-1)
     for stint in history.all_stints:
-        stayed = stint.end == NEVER and not timeline.incorrect[stint.node].touches(stint.times[-1], NEVER)
-        if stayed and stint.got[-1].pos < newest:
-            history.flag("Durability", "member-behind", f"{stint.node} stops at {stint.got[-1].pos}")
+        first, last = stint.got[0].pos, stint.got[-1].pos
+        owed_until = last
+        if stayed(stint):
+            owed_until = stint.removal.pos if stint.removal else NEVER
+            # A position from the run's last moments may still be on its way.
+            if history.first_seen.get(last + 1, NEVER) < history.end - history.vehicle.grace_us:
+                if last + 1 < owed_until:
+                    history.flag("Agreement", "member-stops", f"{stint.node} stops at position {last}")
+        got = {delivery.pos for delivery in stint.got}
+        if skipped := [pos for pos in accepted.keys() - got if first < pos < owed_until]:
+            history.flag("Durability", "member-lacks", f"{stint.node} lacks position {min(skipped)}")

@@ -1,75 +1,43 @@
-"""A slice of tests/outside/run, and proof that its checker notices a doctored history."""
+"""A slice of tests/outside/run, and the command that judges any run."""
 
-import importlib
-import json
+import shutil
+import subprocess
 
+import cases
 import pytest
-
-
-@pytest.fixture(scope="module")
-def judge(root):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.syspath_prepend(root / "tests/outside")
-        yield importlib.import_module("judge")
+from commands import check_commands
+from judge import describe
+from runner import Case, load_vehicle, run_case
 
 
 @pytest.mark.parametrize("script", ["bursts", "power", "absences"])
-def test_promises_hold_seen_from_outside(judge, script, tmp_path):
-    result = judge.run_case(judge.Case("cubesat", script, 1), tmp_path / "run")
-    assert not result.findings
+def test_promises_hold_seen_from_outside(script, tmp_path):
+    result = run_case(Case("cubesat", script, 1), tmp_path / "run")
+    assert not describe(result.findings)
     assert result.counts["messages"] > 5000
 
 
-def test_the_commands_are_as_promised(judge, tmp_path):
-    assert not importlib.import_module("commands").check_commands(tmp_path / "run")
+def test_the_commands_are_as_promised(tmp_path):
+    assert not check_commands(tmp_path / "run")
 
 
-@pytest.fixture(scope="module")
-def recorded(judge, kestrel, tmp_path_factory):
-    folder = tmp_path_factory.mktemp("outside")
-    vehicle = judge.cases.make_vehicle("cubesat", load=0.2)
-    (folder / "vehicle.toml").write_text(judge.cases.to_toml(vehicle))
-    kestrel("run", folder / "vehicle.toml", "--duration", 0.4, "--out", folder / "out")
-    return vehicle, kestrel("history", folder / "out").stdout, kestrel("log", folder / "out").stdout
+@pytest.mark.parametrize("script", cases.SCRIPTS)
+def test_every_script_draws_a_scenario_that_kestrel_takes(kestrel, script, tmp_path):
+    vehicle = load_vehicle(Case("hot", script, 1), tmp_path)
+    vehicle["node"] = [{key: node[key] for key in ("name", "role")} for node in vehicle["node"]]
+    files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+    for file, document in zip(files, (vehicle, cases.make_scenario(vehicle, script, 1))):
+        file.write_text(cases.to_toml(document))
+    kestrel("run", *files, "--duration", 0.01, "--in-process", "--out", tmp_path / "out")
 
 
-def first(lines, ev, **fields):
-    return next(line for line in lines if line["ev"] == ev and fields.items() <= line.items())
+def test_the_judge_command_takes_any_run_folder(kestrel, root, six, tmp_path):
+    def judge(folder):
+        return subprocess.run([root / "tests/outside/judge.py", folder], capture_output=True, text=True)
 
-
-def crash_unnoticed(lines, log):
-    lines.append({"ev": "fault", "t": 100_000, "kind": "crash", "node": "n3"})
-
-
-def exclude_for_good(lines, log):
-    lines[:] = [line for line in lines if line["node"] != "n3" or line["t"] < 100_000]
-    lines.append({"ev": "excluded", "t": 100_000, "node": "n3", "life": 1})
-
-
-DOCTORINGS = {
-    "same-position": lambda lines, log: first(lines, "deliver", node="n3").update(data="00"),
-    "rise-by-one": lambda lines, log: lines.remove(first(lines, "deliver", node="n3", pos=9)),
-    "no-outcome": lambda lines, log: lines.remove(first(lines, "accept")),
-    "refused-but-delivered": lambda lines, log: first(lines, "accept").update(ev="refuse", reason="excluded"),
-    "unknown-without-group-restart": lambda lines, log: first(lines, "accept").update(ev="unknown"),
-    "late-unflagged": lambda lines, log: first(lines, "deliver", node="n3").update(t=300_000),
-    "deadline": lambda lines, log: first(lines, "deliver", node="n3").update(t=300_000, late=True),
-    "flagged-late": lambda lines, log: first(lines, "deliver", node="n3").update(late=True),
-    "accept-time": lambda lines, log: first(lines, "accept").update(t=300_000),
-    "lost": lambda lines, log: log.pop(5),
-    "removal-time": crash_unnoticed,
-    "correct-excluded": exclude_for_good,
-    "rejoin-time": exclude_for_good,
-}
-
-
-@pytest.mark.parametrize("check", [None, *DOCTORINGS])
-def test_a_doctored_history_is_noticed(judge, recorded, check):
-    vehicle, *texts = recorded
-    lines, log = ([json.loads(line) for line in text.splitlines()] for text in texts)
-    if check:
-        DOCTORINGS[check](lines, log)
-    history = judge.History(judge.Vehicle(vehicle), [json.dumps(x, separators=(",", ":")) for x in lines])
-    judge.check_promises(history, log)
-    found = {finding.check for finding in history.findings}
-    assert check in found if check else not found
+    out = tmp_path / "a run"
+    kestrel("run", six, "--duration", 0.2, "--out", out)
+    assert judge(out).returncode == 0
+    shutil.rmtree(out / "disks")
+    assert (judge(out).returncode, judge(out).stdout[:15]) == (1, "Durability/lost")
+    assert (judge(tmp_path).returncode, judge(tmp_path).stdout) == (2, "")

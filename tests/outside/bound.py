@@ -1,0 +1,144 @@
+"""Which stretches of a run were within the bound, which were outages, and which streams ran too fast."""
+
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Iterator
+
+from health import BUSES, Health, on
+from history import Line
+from spans import MS, NEVER, Spans, more_than
+
+RECOVERY_US = 500 * MS
+LONGEST_HARMLESS_BURST = 50
+LONGEST_ATTEMPT_BITS = 180  # a full frame with a 29-bit identifier, and an error frame
+ERROR_PASSIVE = 128
+
+
+class Bound:
+    """A window that breaks the bound counts from its end, so a fault never excuses an earlier breach."""
+
+    def __init__(self, health: Health) -> None:
+        self.health, self.history, self.vehicle = health, health.history, health.vehicle
+        self._omissions = {bus: self._lines("omission", bus) for bus in BUSES}
+        self._bursts = {bus: list(self._burst_spans(bus)) for bus in BUSES}
+
+        otherwise = self._too_many_faulty()
+        if not self.vehicle.guardian:
+            otherwise |= health.during("babble", "a") | health.during("babble", "b")
+        unfit = {
+            bus: health.apart[bus].extended(self.vehicle.window_us) | self._sender_faulty(bus)
+            for bus in BUSES
+        }
+        a, b = (unfit[bus] | self._lossy(bus, Spans()) for bus in BUSES)
+        self.beyond = (a & b) | otherwise
+        a, b = (unfit[bus] | self._lossy(bus, self._harmless_bursts(bus)) for bus in BUSES)
+        self.beyond_but_for_bursts = (a & b) | otherwise
+        self.unsettled = self.beyond.extended(RECOVERY_US)
+        self.no_deadline = {
+            name: self.unsettled | self._too_fast(stream).extended(RECOVERY_US)
+            for name, stream in self.vehicle.streams.items()
+        }
+
+        a, b = (self._jammed(bus) for bus in BUSES)
+        a_broken, b_broken = (health.during("bus_down", bus) | health.during("split", bus) for bus in BUSES)
+        self.outage = (a & (b | b_broken)) | (b & a_broken)
+        self.stalled = self.outage | health.no_quorum
+
+    def _lines(self, kind: str, bus: str) -> list[Line]:
+        return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]
+
+    def _burst_spans(self, bus: str) -> Iterator[tuple[int, int, int]]:
+        """The start, end and frames of each burst. It ends with the last frame that it destroys."""
+        times = [omission["t"] for omission in self._omissions[bus]]
+        for burst in self._lines("burst", bus):
+            hit = times[bisect_left(times, burst["t"]) :][: burst["frames"]]
+            yield burst["t"], max(hit, default=burst["t"]) + 1, burst["frames"]
+
+    def _harmless_bursts(self, bus: str) -> Spans:
+        """Those that may not cost a node its membership. Bursts that share a window count as one."""
+        bursts = self._bursts[bus]
+        clusters = Spans((start, end + self.vehicle.window_us) for start, end, _ in bursts).pairs
+        harmless = []
+        for first, last in clusters:
+            together = [burst for burst in bursts if first <= burst[0] < last]
+            frames = 0
+            for start, end, length in together:
+                frames += length
+                if frames <= LONGEST_HARMLESS_BURST:
+                    harmless.append((start, end))
+        return Spans(harmless)
+
+    def _lossy(self, bus: str, ignored: Spans) -> Spans:
+        """The ends of the windows that hold more than k omissions."""
+        times = [omission["t"] for omission in self._omissions[bus] if omission["t"] not in ignored]
+        window = self.vehicle.window_us
+        return Spans((last, first + window) for first, last in zip(times, times[self.vehicle.k :]))
+
+    def _sender_faulty(self, bus: str) -> Spans:
+        """While a sender has failed over one attempt in ten for long enough to be error-passive.
+
+        Only failures in windows that keep to k count, since the others break the bound by themselves.
+        """
+        lossy = self._lossy(bus, Spans())
+        failures: dict[str, list[int]] = defaultdict(list)
+        for omission in self._omissions[bus]:
+            if "node" in omission and omission["t"] not in lossy:
+                failures[omission["node"]].append(omission["t"])
+        faulty = []
+        for node, times in failures.items():
+            if 9 * len(times) < ERROR_PASSIVE:
+                continue
+            steps = sorted([(t, 9) for t in times] + [(t, -1) for t in self._successes(node)])
+            count = 0
+            for (t, step), (until, _) in zip(steps, steps[1:] + [(NEVER, 0)]):
+                count = min(max(count + step, 0), 2 * ERROR_PASSIVE)
+                if count >= ERROR_PASSIVE:
+                    faulty.append((t, until))
+        return Spans(faulty)
+
+    def _successes(self, node: str) -> list[int]:
+        """A history shows no good attempts: take the node's messages, life-signs and a computer's votes."""
+        history = self.history
+        times = [history.first_seen[pos] for pos, m in history.message_at.items() if m.node == node]
+        times += range(0, history.end, self.vehicle.removal_us // 2)
+        return times + list(set(history.first_seen.values()) if node in self.vehicle.computers else ())
+
+    def _too_many_faulty(self) -> Spans:
+        views, f = self.history.views, self.vehicle.f
+        ends = [view.t for view in views[1:]] + [NEVER]
+        lingering = (
+            incorrect & Spans((view.t, end) for view, end in zip(views, ends) if node in view.members)
+            for node, incorrect in self.health.incorrect.items()
+        )
+        computers = (self.health.absent[node] for node in self.vehicle.computers)
+        # Nodes install the first view at slightly different times, and are not outside it meanwhile.
+        started = min((view.t for view in views), default=NEVER)
+        first = [stint.times[0] for stint in self.history.all_stints if stint.got[0].pos == views[0].pos]
+        booting = Spans([(-NEVER, max(first, default=started))])
+        return more_than(f, lingering) | (more_than(f, computers) & ~booting)
+
+    def _jammed(self, bus: str) -> Spans:
+        """In a burst, or losing over half its frames to noise, aimed errors or an unguarded babbler."""
+        noise = [f for f in self.health.faults if f["kind"] == "noise" and on(f, bus)]
+        jammed = Spans((f["t"], f["until"]) for f in noise if f["frame_error_rate"] > 0.5)
+        jammed |= Spans((start, end) for start, end, _ in self._bursts[bus])
+        aimed = sorted(fault["t"] for kind in ("flip", "last_bit") for fault in self._lines(kind, bus))
+        attempt_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
+        jammed |= Spans((first, last) for first, last in zip(aimed, aimed[1:]) if last - first <= attempt_us)
+        return jammed if self.vehicle.guardian else jammed | self.health.during("babble", bus)
+
+    def _too_fast(self, stream: Line) -> Spans:
+        """The surges of its class, and each submit that comes sooner than its declared rate allows."""
+        surges = (f for f in self.health.faults if f["kind"] == "surge" and f["factor"] > 1)
+        pairs = [(f["t"], f["until"]) for f in surges if f["class"] == stream["class"]]
+        gap_us = stream.get("min_gap_ms", stream["period_ms"]) * MS * (1 - 2e-6 * self.vehicle.clock_ppm)
+        # Setting a node's clock may move a release by up to a frame.
+        slack_us = stream.get("jitter_ms", 0) * MS + LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
+        due: dict[tuple[int, int], float] = defaultdict(float)
+        for message in self.history.by_stream[stream["name"]]:
+            lane = message.life, message.n % stream.get("burst", 1)
+            if message.t < due[lane] - slack_us:
+                pairs.append((message.t, message.t + 1))
+                due[lane] = message.t
+            due[lane] = max(due[lane], message.t) + gap_us
+        return Spans(pairs)

@@ -1,0 +1,79 @@
+"""Timeliness, which also covers Recovery's "deadlines hold again"."""
+
+from bisect import bisect_right
+from collections import defaultdict
+
+from bound import Bound
+from history import History, Message
+from spans import MS, NEVER
+
+ACCEPT_US = 50 * MS
+
+
+def check_outcome_times(history: History, bound: Bound) -> None:
+    health = bound.health
+
+    def promised(message: Message, until: int) -> bool:
+        excuses = bound.no_deadline[message.stream], health.absent[message.node]
+        return not any(spans.touches(message.t, until) for spans in excuses)
+
+    for message in history.messages.values():
+        if message.outcome == "refuse" and promised(message, message.told):
+            history.flag("Timeliness", "refused", f"{message}: {message.outcomes[0]['reason']}")
+        if message.pos in history.first_seen:
+            due = history.first_seen[message.pos] + ACCEPT_US
+            accepted = message.told if message.outcome == "accept" else history.end
+            if accepted > due and promised(message, due):
+                if not health.catching_up[message.node].touches(message.t, due):
+                    history.flag("Timeliness", "accept-time", f"{message} is not accepted by {due}")
+
+
+def has_deadline(history: History, bound: Bound, message: Message, delivered: int) -> bool:
+    """Whether the run, the stream and the sender gave no excuse for a delivery at that time."""
+    health, sender = bound.health, message.node
+    until = min(delivered, message.deadline)
+    excuses = bound.no_deadline[message.stream], health.paused[sender], health.cut_off[sender]
+    if any(spans.touches(message.t, until) for spans in excuses):
+        return False
+    # What a babbler held back has no deadline while it catches up. What it sent in an earlier life has.
+    if health.babbling[sender].touches(message.t, until):
+        until = delivered
+    return not health.catching_up[sender].touches(
+        message.t, min(until, history.next_crash(sender, message.t))
+    )
+
+
+def check_deadlines(history: History, bound: Bound) -> dict[str, int]:
+    """Returns each stream's slowest delivery among those that had a deadline."""
+    health = bound.health
+    away = {node: health.absent[node] | health.catching_up[node] for node in history.vehicle.nodes}
+    slowest: dict[str, int] = defaultdict(int)
+
+    def owed(message: Message, node: str, t: int) -> bool:
+        present = not away[node].touches(message.t, min(t, message.deadline))
+        return present and has_deadline(history, bound, message, t)
+
+    for stint in history.all_stints:
+        for t, (pos, _, late) in zip(stint.times, stint.got):
+            m = history.message_at.get(pos)
+            if m is None or not (late or t > m.deadline or t - m.t > slowest[m.stream]):
+                continue
+            if not owed(m, stint.node, t):
+                continue
+            slowest[m.stream] = max(slowest[m.stream], t - m.t)
+            if t > m.deadline:
+                history.flag("Timeliness", "deadline", f"{m} takes {t - m.t} us to {stint.node}")
+            elif late and not health.absent[m.node].touches(m.t, t):
+                history.flag("Timeliness", "flagged-late", f"{m} after {t - m.t} us at {stint.node}")
+        for pos in history.positions[bisect_right(history.positions, stint.got[-1].pos) :]:
+            if pos >= (stint.removal.pos if stint.removal else NEVER):
+                break
+            m = history.message_at.get(pos)
+            if (
+                m
+                and m.deadline < min(stint.left, history.end)
+                and owed(m, stint.node, history.first_seen[pos])
+            ):
+                if not away[stint.node].touches(m.t, m.deadline):
+                    history.flag("Timeliness", "undelivered", f"{m} never reaches {stint.node}")
+    return slowest

@@ -1,0 +1,535 @@
+"""The outside checker: each check fails on a doctored history, and each excuse ends where its text ends."""
+
+import pytest
+from reports import check_analysis, check_diary, check_summary
+from story import NODES, Story
+
+
+@pytest.fixture
+def story():
+    return Story()
+
+
+def edge(name, excused, breach):
+    """Runs a test just inside an excuse, where it finds nothing, and just outside it."""
+    return pytest.mark.parametrize(f"{name}, broken", [(excused, False), (breach, True)])
+
+
+def expect(story, broken, *checks):
+    assert story.checks() == (set(checks) if broken else set())
+
+
+def test_a_perfect_history_passes_with_every_message_judged(story):
+    verdict = story.write().verdict()
+    assert not verdict.findings
+    assert verdict.held_to_deadline() == len(verdict.history.messages) == 300
+
+
+# Agreement and Order
+
+
+def swap_positions(story):
+    one, other = (story.find("deliver", node="w", pos=pos) for pos in (9, 10))
+    i, j = story.lines.index(one), story.lines.index(other)
+    story.lines[i], story.lines[j] = other, one
+
+
+def swap_messages(story):
+    one, other = story.outcome("urgent", 100), story.outcome("urgent", 105)
+    one["pos"], other["pos"] = other["pos"], one["pos"]
+    data = {line["pos"]: story.find("submit", stream="urgent", n=line["n"])["data"] for line in (one, other)}
+    for line in story.lines + story.log:
+        if line["ev"] == "deliver" and line["pos"] in data:
+            line["data"] = data[line["pos"]]
+    story.find("submit", 105, stream="urgent")["t"] = 100_001
+
+
+def add_position(story, data):
+    entry = {"pos": story.log[-1]["pos"] + 1, "stream": "urgent", "data": data, "late": True}
+    story.lines += [{"ev": "deliver", "t": 999_000, "node": node, "life": 1} | entry for node in NODES]
+
+
+def rejoin_in_the_past(story):
+    story.lines += [{"ev": "excluded", "t": 999_000, "node": "w", "life": 1}, story.find("view", node="w")]
+
+
+def stop_delivering(story, at):
+    story.drop(lambda line: line["ev"] == "deliver" and line["node"] == "w" and line["t"] > at * 1000)
+
+
+DOCTORINGS = {
+    "same-position": lambda s: s.find("deliver", node="w").update(data="00"),
+    "joining-view": lambda s: s.lines.remove(s.find("view", node="w")),
+    "every-position-once": lambda s: s.lines.remove(s.find("deliver", node="w", pos=9)),
+    "rise-by-one": swap_positions,
+    "position-repeats": rejoin_in_the_past,
+    "stream-order": swap_messages,
+    "numbering": lambda s: s.lines.append(s.find("submit")),
+    "not-submitted-or-twice": lambda s: add_position(s, "abcdef"),
+    "member-stops": lambda s: stop_delivering(s, 500),
+    "log-differs": lambda s: s.log[0].update(members=["a"]),
+    "no-outcome": lambda s: s.lines.remove(s.find("accept")),
+    "two-outcomes": lambda s: s.lines.append(s.find("accept")),
+    "outcome-without-submit": lambda s: s.lines.append(s.find("accept") | {"n": 9999}),
+    "refused-but-delivered": lambda s: s.find("accept").update(ev="refuse", reason="excluded"),
+    "needless-unknown": lambda s: s.find("accept").update(ev="unknown"),
+    "accept-flag": lambda s: s.find("accept").update(late=True),
+    "lost": lambda s: s.log.pop(5),
+    "log-order": lambda s: s.log.append(s.log[3]),
+    "accepted-undelivered": lambda s: s.find("accept").update(pos=9999),
+    "member-lacks": lambda s: s.lines.remove(s.find("deliver", node="w", pos=9)),
+    "undelivered": lambda s: stop_delivering(s, 500),
+}
+
+
+@pytest.mark.parametrize("check", DOCTORINGS)
+def test_a_doctored_history_is_noticed(story, check):
+    DOCTORINGS[check](story.write())
+    assert check in story.checks()
+
+
+def test_two_equal_messages_cannot_share_a_position(story):
+    story.payload, story.releases["urgent"] = "00", [100, 100.1]
+    story.write().outcome("urgent", 100.1).update(pos=story.outcome("urgent", 100)["pos"])
+    assert "position-accepted-twice" in story.checks()
+
+
+def test_a_message_delivered_twice_is_noticed(story):
+    add_position(story.write(), story.find("submit", 995, stream="urgent")["data"])
+    assert story.checks() == {"not-submitted-or-twice"}
+
+
+def test_a_faulty_node_must_agree_too(story):
+    story.fault("pause", 100, 103, node="w").write().find("deliver", 101, node="w").update(data="00")
+    assert story.checks() == {"same-position"}
+
+
+def test_a_removed_node_delivers_nothing_more(story):
+    story.fault("pause", 100, node="w").view(110, without="w").write()
+    for line in (story.find("view", 110, node="a"), story.find("deliver", 110, node="a")):
+        story.lines.append(line | {"node": "w"})
+    assert story.checks() == {"not-a-member"}
+
+
+@edge("until", 1100, 900)
+def test_only_a_node_that_is_faulty_at_the_end_may_stay_behind(story, until, broken):
+    stop_delivering(story.fault("babble", 500, until, node="w").write(), 500)
+    expect(story, broken, "member-stops", "member-lacks", "undelivered")
+
+
+@edge("crashed", "ab", "a")
+def test_positions_jump_only_after_the_quorum_was_lost(story, crashed, broken):
+    for node in crashed:
+        story.crash(node, 102, restart=105)
+    story.restart_group(110, 150).write()
+    assert ("hole" in story.checks()) == broken
+
+
+def test_equal_payloads_are_told_apart(story):
+    """The first of two equal messages dies with its sender, and the second is on time."""
+    story.payload = "00"
+    story.crash("u", 100.2, restart=101).view(102).crash("u", 110.2).view(112, without="u").write()
+    story.lines.remove(story.outcome("urgent", 105))
+    assert not story.checks()
+
+
+# No silent failure
+
+
+@edge("crash", 105, 99)
+def test_only_a_later_crash_excuses_a_missing_outcome(story, crash, broken):
+    story.crash("u", crash, restart=crash + 0.1).view(crash + 0.2).write()
+    expect(story.never_deliver("urgent", 100, None, 0), broken, "no-outcome")
+
+
+@edge("restarted", True, False)
+def test_a_sender_that_comes_back_must_ask_unless_the_group_restarted(story, restarted, broken):
+    if restarted:
+        story.fault("bus_down", 102, 140, bus="both").restart_group(130, 150)
+    else:
+        story.fault("link_down", 102, 140, node="u", bus="both").absence("u", 112, back=150)
+    expect(story.write().never_deliver("urgent", 100, "unknown", 150), broken, "needless-unknown")
+
+
+@edge("removed", True, False)
+def test_unknown_at_shutdown_needs_a_lost_membership(story, removed, broken):
+    story.fault("babble", 990, node="u")
+    if removed:
+        story.view(997, without="u")
+    expect(story.write().never_deliver("urgent", 985, "unknown", 1001), broken, "needless-unknown")
+
+
+@edge("full", "ab", "a")
+def test_unknown_is_allowed_while_most_disks_cannot_be_written(story, full, broken):
+    for node in full:
+        story.fault("disk_full", 990, node=node)
+    expect(story.write().never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
+
+
+@edge("by", 1.5, 1.501)
+def test_a_delivery_past_its_deadline_is_flagged_beyond_the_bound_too(story, by, broken):
+    story.burst("a", 90, 5).burst("b", 90, 5).write().delay("w", "urgent", 100, by, late=False)
+    expect(story, broken, "late-unflagged")
+
+
+@pytest.mark.parametrize(
+    "kind, until, broken", [("pause", 100.001, 0), ("pause", 100, 1), ("babble", 101, 1)]
+)
+def test_only_a_pause_of_the_sender_in_between_excuses_a_missing_flag(story, kind, until, broken):
+    story.fault(kind, 99, until, node="u").write().delay("w", "urgent", 100, 2, late=False)
+    expect(story, broken, "late-unflagged")
+
+
+# Durability
+
+
+@edge("retention_s", 0.9, 1.1)
+def test_only_the_retention_limit_takes_entries_from_the_log(story, retention_s, broken):
+    story.vehicle["hardware"]["disk_retention_s"] = retention_s
+    del story.write().log[:10]
+    expect(story, broken, "lost")
+
+
+def test_a_loss_past_the_limits_is_still_reported(story):
+    for node in "abc":
+        story.crash(node, 102, restart=105, disk="empty").fault("disk_full", 50, 60, node=node)
+    del story.restart_group(110, 150).write().log[:10]
+    assert story.checks() == {"lost"}
+
+
+# Timeliness, and what is within the bound
+
+
+def late_at_600(story):
+    """The urgent message of 600 ms is due at 602 ms, and one node gets it at 602.5 ms."""
+    return story.write().delay("w", "urgent", 600, 2)
+
+
+@edge("by", 1.5, 1.501)
+def test_the_deadline(story, by, broken):
+    story.write().delay("w", "urgent", 600, by, late=broken)
+    expect(story, broken, "deadline")
+
+
+def test_a_timely_message_is_not_flagged(story):
+    assert story.write().delay("w", "urgent", 600, 0).checks() == {"flagged-late"}
+
+
+@edge("at", 650.5, 650.501)
+def test_accept_follows_within_50_ms(story, at, broken):
+    story.write().outcome("urgent", 600).update(t=round(at * 1000))
+    expect(story, broken, "accept-time")
+
+
+@edge("paused", 650.5, 650.6)
+def test_accept_may_wait_for_a_paused_sender(story, paused, broken):
+    story.fault("pause", paused, 655, node="u").write().outcome("urgent", 600).update(t=660_000)
+    expect(story, broken, "accept-time")
+
+
+@edge("cut", 601, 601.1)
+def test_a_correct_member_is_never_refused(story, cut, broken):
+    story.fault("link_down", cut, 603, node="u", bus="both").write()
+    expect(story.never_deliver("urgent", 600, "refuse", 601, reason="no_quorum"), broken, "refused")
+
+
+@edge("third", 599.9, 600)
+def test_more_than_k_omissions_on_the_only_bus_are_beyond_the_bound(story, third, broken):
+    story.fault("bus_down", 0, bus="b").omissions("a", 590, 595, third)
+    expect(late_at_600(story), broken, "deadline")
+
+
+def test_the_other_bus_may_be_in_a_burst(story):
+    assert late_at_600(story.burst("b", 595, 50).omissions("a", 598, 599)).checks() == {"deadline"}
+
+
+@edge("at", 602, 602.1)
+def test_a_later_fault_excuses_nothing(story, at, broken):
+    story.fault("bus_down", 0, bus="b").omissions("a", at - 2, at - 1, at)
+    expect(late_at_600(story), broken, "deadline")
+
+
+@edge("until", 90.001, 90)
+def test_deadlines_hold_500_ms_after_the_last_bad_window(story, until, broken):
+    story.fault("link_down", 50, until, node="v", bus="a").fault("link_down", 50, until, node="w", bus="b")
+    expect(late_at_600(story), broken, "deadline")
+
+
+@edge("second", 509.9, 510)
+def test_one_bus_must_serve_for_a_whole_window(story, second, broken):
+    story.fault("bus_down", 400, 500, bus="a").fault("split", second, 550, bus="b", side=["a", "w"])
+    expect(late_at_600(story), broken, "deadline")
+
+
+@edge("every", 16, 30)
+def test_a_sender_may_fail_one_attempt_in_ten(story, every, broken):
+    """`u` is credited with 300 good attempts a second, so one in ten fails if that is every 30 ms."""
+    times = range(0, 1000, every)
+    story.fault("bus_down", 0, bus="b").omissions("a", *times, node="u")
+    expect(late_at_600(story), broken, "deadline")
+
+
+@edge("second", 504.9, 505)
+def test_at_most_f_faulty_nodes_are_in_the_view(story, second, broken):
+    story.crash("v", 500).view(505, without="v").fault("pause", second, 507, node="w")
+    expect(late_at_600(story), broken, "deadline")
+
+
+@edge("second", 549.9, 550)
+def test_at_most_f_computers_are_outside_or_faulty(story, second, broken):
+    story.crash("a", 500, restart=510).view(505, without="a").view(550).fault("pause", second, 552, node="b")
+    expect(late_at_600(story), broken, "deadline")
+
+
+def test_a_node_that_is_catching_up_does_not_count_against_f(story):
+    story.fault("pause", 500, 502, node="v").fault("pause", 502, 504, node="c")
+    assert late_at_600(story).checks() == {"deadline"}
+
+
+@edge("guardian", False, True)
+def test_a_babbler_is_beyond_the_bound_only_without_a_guardian(story, guardian, broken):
+    story.vehicle["hardware"]["guardian"] = guardian
+    expect(late_at_600(story.fault("babble", 500, 502, node="v", bus="a")), broken, "deadline")
+
+
+@pytest.mark.parametrize(
+    "kind, until, broken", [("urgent", 100.001, 0), ("urgent", 100, 1), ("slow", 700, 1)]
+)
+def test_a_surge_costs_only_its_own_streams_500_ms(story, kind, until, broken):
+    expect(late_at_600(story.fault("surge", 50, until, class_=kind, factor=1.01)), broken, "deadline")
+
+
+@pytest.mark.parametrize("early, at, broken", [(0.2, 200, 0), (0.15, 200, 1), (0.2, 100, 1)])
+def test_a_stream_that_runs_fast_by_itself_loses_500_ms(story, early, at, broken):
+    story.releases["urgent"][at // 5] -= early
+    expect(late_at_600(story), broken, "deadline")
+
+
+@pytest.mark.parametrize("kind", ["pause", "link_down", "bus_off"])
+@edge("at", 602, 602.1)
+def test_a_sender_paused_or_cut_off_in_between_has_no_deadline(story, kind, at, broken):
+    expect(late_at_600(story.fault(kind, at, 604, node="u", bus="both")), broken, "deadline")
+
+
+def test_a_crashed_senders_message_keeps_its_deadline(story):
+    story.crash("u", 600.1, restart=601).view(606)
+    assert late_at_600(story).checks() == {"deadline"}
+
+
+@edge("until", 602.4, 603)
+def test_a_babblers_message_keeps_its_deadline_until_it_is_catching_up(story, until, broken):
+    expect(late_at_600(story.fault("babble", 600.1, until, node="u")), broken, "deadline")
+
+
+@pytest.mark.parametrize("node", ["u", "w"])
+@edge("until", 595.001, 595)
+def test_catching_up_ends_with_a_new_urgent_message_on_time(story, node, until, broken):
+    expect(late_at_600(story.fault("pause", 590, until, node=node)), broken, "deadline")
+
+
+@edge("until", 580.001, 580)
+def test_catching_up_lasts_20_ms_at_most(story, until, broken):
+    story.releases["urgent"] = [600]
+    expect(late_at_600(story.fault("pause", 575, until, node="w")), broken, "deadline")
+
+
+def test_catching_up_excuses_nobody_else(story):
+    assert late_at_600(story.fault("pause", 598, 599, node="v")).checks() == {"deadline"}
+
+
+# Membership
+
+FAILURES = {
+    "crash": lambda s: s.crash("w", 100),
+    "pause": lambda s: s.fault("pause", 100, node="w"),
+    "link_down": lambda s: s.fault("link_down", 100, node="w", bus="both"),
+    "bus_off": lambda s: s.fault("bus_off", 100, node="w", bus="both"),
+    "split": lambda s: s.fault("split", 100, side=["w"], bus="both"),
+}
+
+
+@pytest.mark.parametrize("failure", FAILURES)
+@edge("at", 120, 120.001)
+def test_a_failed_node_is_out_in_20_ms(story, failure, at, broken):
+    expect(FAILURES[failure](story).view(at, without="w").write(), broken, "removal-time")
+
+
+@edge("until", 120, 120.001)
+def test_a_node_that_has_recovered_may_stay(story, until, broken):
+    expect(story.fault("pause", 100, until, node="w").write(), broken, "removal-time")
+
+
+@edge("at", 110, 110.001)
+def test_a_vehicle_may_shorten_the_removal_time(story, at, broken):
+    story.vehicle["bound"]["removal_ms"] = 10
+    expect(story.crash("w", 100).view(at, without="w").write(), broken, "removal-time")
+
+
+def crash_two_computers(story):
+    story.crash("a", 105, restart=110).crash("b", 105, restart=110)
+
+
+PAUSES = {  # each lasts 5 ms
+    "dead buses": lambda s: s.fault("bus_down", 105, 110, bus="both"),
+    "bursts": lambda s: s.burst("a", 105.001, 50).burst("b", 105.002, 50),
+    "burst and cut": lambda s: s.burst("a", 105.001, 50).fault("split", 90, 130, bus="b", side=["v"]),
+    "noise": lambda s: s.fault("noise", 105, 110, bus="both", frame_error_rate=0.51),
+    "no quorum": crash_two_computers,
+}
+
+
+@pytest.mark.parametrize("pause", PAUSES)
+@edge("at", 124.99, 125.01)
+def test_the_removal_clock_only_pauses(story, pause, at, broken):
+    story.releases["urgent"] = []
+    PAUSES[pause](story)
+    expect(story.crash("w", 100).view(at, without="w").write(), broken, "removal-time")
+
+
+NO_PAUSES = {
+    "one burst": lambda s: s.burst("a", 105, 50),
+    "burst and link": lambda s: s.burst("a", 105, 50).fault("link_down", 90, 130, bus="b", node="v"),
+    "noise": lambda s: s.fault("noise", 105, 110, bus="both", frame_error_rate=0.5),
+    "over f": lambda s: s.fault("pause", 105, 110, node="v"),
+}
+
+
+@pytest.mark.parametrize("fault", NO_PAUSES)
+def test_the_removal_clock_runs_beyond_the_bound(story, fault):
+    NO_PAUSES[fault](story)
+    assert story.crash("w", 100).view(120.01, without="w").write().checks() == {"removal-time"}
+
+
+@edge("guardian", False, True)
+def test_an_unguarded_babbler_jams_the_buses(story, guardian, broken):
+    story.vehicle["hardware"]["guardian"] = guardian
+    story.fault("babble", 105, 110, node="v", bus="both").crash("w", 100).view(124, without="w")
+    expect(story.write(), broken, "removal-time")
+
+
+@edge("gap", 0.18, 0.19)
+def test_errors_aimed_at_every_frame_jam_a_bus(story, gap, broken):
+    for i in range(30):
+        story.fault("flip", 105 + gap * i, bus="a")
+    story.fault("bus_down", 0, bus="b").crash("w", 100).view(124, without="w")
+    expect(story.write(), broken, "removal-time")
+
+
+@edge("until", 115.001, 115)
+def test_a_member_that_is_catching_up_may_see_a_removal_later(story, until, broken):
+    story.releases["slow"] = []
+    story.crash("w", 100).fault("pause", 112, until, node="v").view(119, without="w").write()
+    story.find("view", 119, node="v").update(t=120_400)
+    expect(story, broken, "removal-time")
+
+
+@pytest.mark.parametrize("check", ["correct-excluded", "correct-removed"])
+@edge("at", 122, 122.001)
+def test_a_node_may_be_removed_for_20_ms_after_its_fault(story, check, at, broken):
+    story.fault("pause", 100, 102, node="w")
+    if check == "correct-removed":
+        story.view(at, without="w").exclude("w", at + 1).view(150).write()
+    else:
+        story.absence("w", at, back=150).write()
+    expect(story, broken, check)
+
+
+@pytest.mark.parametrize("only_bus", [False, True])
+@edge("frames", 51, 50)
+def test_a_burst_of_50_frames_removes_nobody(story, only_bus, frames, broken):
+    story.burst("a", 100, frames)
+    if only_bus:
+        story.fault("link_down", 0, node="w", bus="b")
+    else:
+        story.burst("b", 100, frames)
+    expect(story.absence("w", 108, back=150).write(), broken, "correct-excluded")
+
+
+@edge("at", 109.9, 110.1)
+def test_having_been_beyond_the_bound_excuses_no_removal(story, at, broken):
+    story.fault("bus_down", 0, bus="b").omissions("a", 100, 101, 102)
+    expect(story.absence("w", at, back=150).write(), broken, "correct-excluded")
+
+
+def test_a_group_that_excludes_itself_has_no_excuse(story):
+    assert story.restart_group(110, 150).write().checks() == {"correct-excluded", "hole"}
+
+
+# Recovery
+
+
+@edge("back", 350, 350.001)
+def test_a_healthy_node_is_back_in_200_ms(story, back, broken):
+    story.crash("w", 100, restart=150).view(110, without="w").view(back)
+    expect(story.write(), broken, "rejoin-time")
+
+
+@edge("back", 380, 380.001)
+def test_outages_do_not_count_towards_rejoining(story, back, broken):
+    story.fault("noise", 200, 230, bus="both", frame_error_rate=0.9)
+    story.crash("w", 100, restart=150).view(110, without="w").view(back)
+    expect(story.write(), broken, "rejoin-time")
+
+
+@pytest.mark.parametrize("disk, back, broken", [("empty", 700, 0), ("empty", 700.1, 1), ("old", 700, 1)])
+def test_an_empty_disk_makes_no_quorum_while_a_computer_is_missing(story, disk, back, broken):
+    story.crash("a", 102, restart=105, disk=disk).crash("b", 102, restart=500).restart_group(110, back)
+    expect(story.write(), broken, "rejoin-time")
+
+
+# What else a run reports
+
+SUMMARY = {
+    "submitted": 300,
+    "accepted": 300,
+    "refused": 0,
+    "late": 0,
+    "violations": 0,
+    "bus_load": {"a": 0.1, "b": 0.1},
+    "wall_s": 1,
+    "simulated_s": 1.1,
+    "max_latency_us": {"urgent": 500, "slow": 500},
+    "max_latency_within_bound_us": {"urgent": 500, "slow": 500},
+    "max_removal_us": 10_000,
+}
+LIES = {
+    "submitted": 299,
+    "accepted": 299,
+    "refused": 1,
+    "late": 1,
+    "violations": 1,
+    "bus_load": {"a": 0.01, "b": 0.01},
+    "wall_s": 0,
+    "simulated_s": 0.9,
+    "max_latency_us": {"urgent": 498, "slow": 500},
+    "max_latency_within_bound_us": {"urgent": 500},
+    "max_removal_us": 9_998,
+}
+
+
+@pytest.mark.parametrize("key", [None, *LIES])
+def test_a_doctored_summary_is_noticed(story, key):
+    verdict = story.crash("w", 100).view(110, without="w").write().verdict()
+    check_summary(verdict, SUMMARY | ({key: LIES[key]} if key else {}), status=0)
+    assert bool(verdict.findings) == bool(key)
+
+
+@edge("worst_us", 500, 499)
+def test_no_delivery_is_slower_than_the_analysis(story, worst_us, broken):
+    verdict = story.write().verdict()
+    check_analysis(verdict, {"streams": [{"name": "urgent", "worst_us": worst_us}]})
+    assert [finding.check for finding in verdict.findings] == ["analysis-exceeded"] * broken
+
+
+@pytest.mark.parametrize("check", [None, "history-differs", "fetched-differs", "replay"])
+def test_a_diary_that_differs_is_noticed(story, check):
+    verdict = story.write().verdict()
+    diary = [{"ev": "missed", "range": [1, 4]}, *(line | {"ev": "fetched"} for line in story.log[1:4])]
+    if check == "history-differs":
+        diary.append(story.find("deliver"))
+    elif check == "fetched-differs":
+        diary[1]["data"] = "00"
+    elif check == "replay":
+        diary.pop()
+    check_diary(verdict, diary)
+    assert [finding.check for finding in verdict.findings] == ([check] if check else [])
