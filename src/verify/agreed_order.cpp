@@ -19,9 +19,11 @@ AgreedOrder::AgreedOrder(Context& context, Submits& submits, Membership& members
     : context_(context),
       submits_(submits),
       membership_(membership),
-      matching_(context, submits),
       timeliness_(context, submits),
-      durability_(context) {}
+      matching_(context, submits, timeliness_),
+      unknowns_(context),
+      durability_(context),
+      limits_(context) {}
 
 Slot* AgreedOrder::find(Position position) {
   const Position number = position / kPageSlots;
@@ -65,8 +67,8 @@ void AgreedOrder::on_delivery(const record::Delivery& delivery) {
                             context_.line(slot->first_at, slot->first_node, position, slot->entry)),
                 context_.line(delivery.at, node, position, entry)};
       });
-    } else if (slot->matched) {
-      timeliness_.on_delivery(delivery.at, delivery.nodes, position, entry, *slot);
+    } else {
+      matching_.on_delivery(delivery.at, delivery.nodes, position, entry, *slot);
     }
     if (entry.is_view()) on_view(delivery, position, entry);
   }
@@ -110,18 +112,11 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   slot.entry = entry;
   slot.first_node = node;
   slot.first_at = at;
-  slot.last_at = kLongAgo;
   used_ = std::max(used_, position + 1);
   if (position < settled_) durability_.on_delivered(position, entry);
   ++(entry.is_view() ? context_.verdict.tally.views : context_.verdict.tally.delivered);
-  const Message* message = entry.is_view() ? nullptr : matching_.match(at, node, position, entry);
-  if (message == nullptr) return;
-  slot.matched = true;
-  slot.submitted = message->submitted;
-  slot.deadline = message->submitted + context_.vehicle.deadline(context_.vehicle.streams[entry.stream]);
-  slot.life = message->life;
-  slot.n = message->n;
-  if (message->outcome == record::EventKind::accept) slot.accepted_at = message->ended;
+  // A settled position may be forgotten at any time.
+  if (!entry.is_view()) matching_.add(position, slot, position >= settled_);
 }
 
 void AgreedOrder::on_view(const record::Delivery& delivery, Position position, const Entry& view) {
@@ -129,6 +124,7 @@ void AgreedOrder::on_view(const record::Delivery& delivery, Position position, c
   if (position >= view_end_) {
     view_end_ = position + 1;
     membership_.on_new_view(delivery.at, lowest(delivery.nodes), position, view);
+    limits_.on_new_view(view.members(), entries());
     context_.situation.on_new_view(view.members());
   }
   membership_.update();
@@ -136,7 +132,12 @@ void AgreedOrder::on_view(const record::Delivery& delivery, Position position, c
 
 void AgreedOrder::on_outcome(const record::Event& event, Message& message) {
   timeliness_.on_outcome(event, message);
-  if (event.kind != record::EventKind::accept) return;
+  if (event.kind == record::EventKind::unknown) unknowns_.add(event, message.submitted);
+  if (event.kind == record::EventKind::accept) on_accept(event, message);
+  matching_.reconsider(event.stream);
+}
+
+void AgreedOrder::on_accept(const record::Event& event, Message& message) {
   durability_.on_accept(event, message.content());
   if (!highest_accept_ || event.position > highest_accept_->position) highest_accept_ = event;
   if (!message.delivered()) {
@@ -160,7 +161,7 @@ void AgreedOrder::judge_early_accepts(Nanos before) {
     if (filled && slot->entry.same_content(early_accepts_.front().content)) continue;
     const Timeline& timeline = context_.situation.timeline();
     if (!filled &&
-        timeline.throughout(early_accepts_.front().submitted, context_.situation.now()).members == 0)
+        timeline.throughout(early_accepts_.front().submitted, context_.situation.now()).members() == 0)
       continue;
     context_.breach(Promise::durability, "accepted-undelivered", accept.at, [&]() -> Description {
       return {"no member delivered this message at its position", context_.line(accept)};
@@ -172,8 +173,9 @@ void AgreedOrder::settle(Nanos before) {
   for (auto page = pages_.lower_bound(settled_ / kPageSlots); page != pages_.end(); ++page) {
     const Position first = page->first * kPageSlots;
     for (Position position = std::max(settled_, first); position - first < kPageSlots; ++position) {
-      const Slot& slot = (*page->second)[position - first];
+      Slot& slot = (*page->second)[position - first];
       if (!slot.filled()) continue;
+      if (slot.undecided) return;
       if (std::max(slot.first_at + kAcceptTime, slot.matched ? slot.deadline : kLongAgo) >= before) return;
       if (position != settled_ && settled_at_ != kLongAgo) settle_hole(position, slot);
       if (slot.matched) timeliness_.settle(position, slot);
@@ -187,7 +189,7 @@ void AgreedOrder::settle(Nanos before) {
 void AgreedOrder::settle_hole(Position position, const Slot& slot) {
   holes_[position] = settled_;
   const Nanos from = std::min(settled_at_, slot.first_at);  // a stalled node may have delivered the last one
-  if (!context_.situation.timeline().throughout(from, slot.first_at).quorum) return;
+  if (!context_.situation.timeline().throughout(from, slot.first_at).group_stands) return;
   context_.breach(Promise::order, "hole", slot.first_at, [&]() -> Description {
     return {fmt::format("positions jumped from {} although the group had not restarted", settled_ - 1),
             context_.line(slot.first_at, slot.first_node, position, slot.entry)};
@@ -206,7 +208,7 @@ void AgreedOrder::forget_pages() {
   std::erase_if(pages_, [&](const auto& old) {
     const Position first = old.first * kPageSlots;
     return old.first < recent && std::ranges::none_of(pinned_, [&](Position pin) {
-             return pin != 0 && first + kPageSlots > pin && first < pin + kKeptPositions;
+             return pin != 0 && first + kKeptPositions > pin && first < pin + kKeptPositions;
            });
   });
   last_page_ = {};
@@ -214,34 +216,55 @@ void AgreedOrder::forget_pages() {
 
 void AgreedOrder::sweep() {
   const Nanos now = context_.situation.now();
-  timeliness_.settle_refusals(now);
+  matching_.sweep(now - kRemembered / 2);
+  unknowns_.sweep();
+  timeliness_.settle_refusals(now - context_.vehicle.bound.grace());
   judge_early_accepts(now - kEarlyAcceptWait);
   settle(now);
   forget_pages();
 }
 
-void AgreedOrder::judge_final_positions() {
-  if (!highest_accept_) return;
+// A run that ends in an outage leaves no way to catch up.
+NodeSet AgreedOrder::behind(Position position, Nanos since) const {
   const Situation& situation = context_.situation;
-  NodeSet behind = 0;
-  for_each_node(situation.timeline().throughout(highest_accept_->at - kAcceptTime, situation.now()).members,
-                [&](NodeId node) {
-                  if (next_[node] <= highest_accept_->position) behind |= only(node);
-                });
-  if (behind == 0) return;
-  context_.breach(Promise::durability, "member-behind", highest_accept_->at, [&]() -> Description {
-    return {
-        fmt::format("{} stayed a correct member, but never delivered this message", context_.names(behind)),
-        context_.line(*highest_accept_)};
+  const Standing standing =
+      situation.timeline().throughout(std::max(since, situation.now() - kRejoinTime), situation.now());
+  NodeSet nodes = 0;
+  for_each_node(standing.no_outage ? standing.members() : 0, [&](NodeId node) {
+    if (next_[node] <= position) nodes |= only(node);
+  });
+  return nodes;
+}
+
+void AgreedOrder::judge_final_positions() {
+  const NodeSet lacking =
+      highest_accept_ ? behind(highest_accept_->position, highest_accept_->at - kAcceptTime) : 0;
+  if (lacking != 0) {
+    context_.breach(Promise::durability, "member-behind", highest_accept_->at, [&]() -> Description {
+      return {fmt::format("{} stayed a correct member, but never delivered this message",
+                          context_.names(lacking)),
+              context_.line(*highest_accept_)};
+    });
+  }
+  const Slot* last = used_ == 0 ? nullptr : find(used_ - 1);
+  if (last == nullptr || last->first_at + kRejoinTime > context_.situation.now()) return;
+  const NodeSet stopped = behind(used_ - 1, last->first_at) & ~lacking;
+  if (stopped == 0) return;
+  context_.breach(Promise::agreement, "stopped-short", last->first_at, [&]() -> Description {
+    return {fmt::format("{} stayed a correct member, but never delivered this", context_.names(stopped)),
+            context_.line(last->first_at, last->first_node, used_ - 1, last->entry)};
   });
 }
 
 void AgreedOrder::finish(const Log& log) {
+  matching_.sweep(kNever);
+  unknowns_.on_shutdown(context_.situation.now());
   timeliness_.settle_refusals(kNever);
   judge_early_accepts(kNever);
   settle(kNever);
   if (context_.verdict.finished) judge_final_positions();
   durability_.finish(log);
+  limits_.finish();
 }
 
 }  // namespace kestrel::verify

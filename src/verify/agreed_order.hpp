@@ -6,9 +6,11 @@
 
 #include "verify/deliveries.hpp"
 #include "verify/durability.hpp"
+#include "verify/limits.hpp"
 #include "verify/matching.hpp"
 #include "verify/membership.hpp"
 #include "verify/timeliness.hpp"
+#include "verify/unknowns.hpp"
 
 namespace kestrel::verify {
 
@@ -18,7 +20,8 @@ class AgreedOrder final : public Deliveries {
 
   void on_delivery(const record::Delivery& delivery) override;
   void on_outcome(const record::Event& event, Message& message) override;
-  void on_fault(const record::Fault& fault) override { durability_.on_fault(fault, used_); }
+  void on_fault(const record::Fault& fault) override { limits_.on_fault(fault, entries()); }
+  void on_end(Nanos at) override { unknowns_.on_shutdown(at); }
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
   void finish(const Log& log) override;
@@ -34,11 +37,17 @@ class AgreedOrder final : public Deliveries {
   void on_jump(const record::Delivery& delivery, NodeId node);
   void fill(Slot& slot, Nanos at, NodeId node, record::Position position, const record::Entry& entry);
   void on_view(const record::Delivery& delivery, record::Position position, const record::Entry& view);
+  void on_accept(const record::Event& event, Message& message);
   void settle(Nanos before);
   void settle_hole(record::Position position, const Slot& slot);
   void forget_pages();
   void judge_early_accepts(Nanos before);
   void judge_final_positions();
+  // The members that have long had the chance to deliver a position, and have not.
+  [[nodiscard]] NodeSet behind(record::Position position, Nanos since) const;
+  [[nodiscard]] std::uint64_t entries() const {
+    return context_.verdict.tally.delivered + context_.verdict.tally.views;
+  }
 
   Slot* find(record::Position position);
   // Null if the position has been forgotten.
@@ -47,9 +56,11 @@ class AgreedOrder final : public Deliveries {
   Context& context_;
   Submits& submits_;
   Membership& membership_;
-  Matching matching_;
   Timeliness timeliness_;
+  Matching matching_;
+  Unknowns unknowns_;
   Durability durability_;
+  Limits limits_;
 
   std::map<record::Position, std::unique_ptr<Page>> pages_;
   std::pair<record::Position, Page*> last_page_{};

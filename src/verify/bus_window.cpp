@@ -1,19 +1,17 @@
 #include "verify/bus_window.hpp"
 
+#include <utility>
+
 namespace kestrel::verify {
 namespace {
 
 constexpr int kToleratedBurst = 50;
 constexpr int kErrorPassive = 128;
 constexpr int kBusOff = 256;
-constexpr int kLongestAttemptBits = can::worst_bits(8, true) + 23;  // with an error frame
 // A burst whose frames stop coming, because senders back off, no longer blocks the bus.
 constexpr Nanos kBurstSilence = std::chrono::milliseconds(5);
 
 }  // namespace
-
-BusWindow::BusWindow(const vehicle::Vehicle& vehicle)
-    : bound_(vehicle.bound), longest_attempt_(kLongestAttemptBits * vehicle.bit_time()) {}
 
 void BusWindow::Omissions::add(Nanos at, const vehicle::Bound& bound) {
   times.push_back(at);
@@ -37,7 +35,7 @@ void BusWindow::add_omission(Nanos at) {
   all_.add(at, bound_);
   const bool in_burst = burst_left_ > 0;
   if (!in_burst || burst_total_ > kToleratedBurst) outside_bursts_.add(at, bound_);
-  if (in_burst) burst_until_ = at + (--burst_left_ > 0 ? kBurstSilence : longest_attempt_);
+  if (in_burst) burst_until_ = at + (--burst_left_ > 0 ? kBurstSilence : Nanos{0});
 }
 
 void BusWindow::add_attempt(const record::Attempt& attempt) {
@@ -53,13 +51,18 @@ void BusWindow::add_attempt(const record::Attempt& attempt) {
 }
 
 bool BusWindow::good(Nanos now, NodeSet correct) {
-  for (; !coming_.empty() && coming_.front().from <= now; coming_.pop_front())
-    faulty_ = coming_.front().nodes;
+  for (; !coming_.empty() && coming_.front().from <= now; coming_.pop_front()) {
+    const NodeSet before = std::exchange(faulty_, coming_.front().nodes);
+    if (now < burst_until_ + bound_.window && burst_total_ <= kToleratedBurst)
+      faulty_by_burst_ |= faulty_ & ~before;
+    faulty_by_burst_ &= faulty_;
+  }
   return now >= joined_since_ + bound_.window && now >= all_.clear_from && (faulty_ & correct) == 0;
 }
 
-bool BusWindow::good_but_for_a_burst(Nanos now) const {
-  return now >= joined_since_ + bound_.window && now >= outside_bursts_.clear_from;
+bool BusWindow::good_but_for_a_burst(Nanos now, NodeSet correct) const {
+  return now >= joined_since_ + bound_.window && now >= outside_bursts_.clear_from &&
+         (faulty_ & ~faulty_by_burst_ & correct) == 0;
 }
 
 Nanos BusWindow::next_change(Nanos now) const {

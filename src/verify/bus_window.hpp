@@ -10,7 +10,7 @@ namespace kestrel::verify {
 
 class BusWindow {
  public:
-  explicit BusWindow(const vehicle::Vehicle& vehicle);
+  explicit BusWindow(const vehicle::Vehicle& vehicle) : bound_(vehicle.bound) {}
 
   void set_joining(Nanos now, bool joining);
   void add_omission(Nanos at);
@@ -20,8 +20,8 @@ class BusWindow {
   // Whether the window that ends now is good.
   [[nodiscard]] bool good(Nanos now, NodeSet correct);
   // The same, not counting one burst of up to 50 frames, which must never get a node removed.
-  [[nodiscard]] bool good_but_for_a_burst(Nanos now) const;
-  [[nodiscard]] bool usable(Nanos now) const { return joined_since_ != kNever && now >= burst_until_; }
+  [[nodiscard]] bool good_but_for_a_burst(Nanos now, NodeSet correct) const;
+  [[nodiscard]] bool in_burst(Nanos now) const { return now < burst_until_; }
   // The first time after `now` at which one of those may change by itself.
   [[nodiscard]] Nanos next_change(Nanos now) const;
 
@@ -39,7 +39,6 @@ class BusWindow {
   };
 
   vehicle::Bound bound_;
-  Nanos longest_attempt_;
   Nanos joined_since_ = kLongAgo;  // kNever while it does not join
   Omissions all_;
   Omissions outside_bursts_;
@@ -54,6 +53,7 @@ class BusWindow {
   NodeSet faulty_ahead_ = 0;
   std::deque<FaultySenders> coming_;
   NodeSet faulty_ = 0;
+  NodeSet faulty_by_burst_ = 0;
 };
 
 }  // namespace kestrel::verify

@@ -86,7 +86,7 @@ void Checker::on_event(const record::Event& event) {
   state_->advance(event.at);
   Situation& situation = state_->context.situation;
   if (event.kind == record::EventKind::submit) {
-    situation.on_submit(event);
+    state_->context.rates.on_submit(event, situation.health());
     state_->submits.on_submit(event);
   } else if (event.kind == record::EventKind::excluded) {
     state_->membership.on_excluded(event);
@@ -125,6 +125,7 @@ void Checker::on_attempts(std::span<const record::Attempt> attempts) {
 void Checker::on_progress(Nanos at) { state_->progress = at; }
 
 void Checker::on_end(const record::RunEnd& end) {
+  state_->deliveries->on_end(end.at);
   state_->context.verdict.end = end;
   state_->context.verdict.finished = true;
 }
@@ -142,6 +143,7 @@ Verdict Checker::finish(const Log& log) {
   state_->deliveries->finish(log);
 
   verdict.load = state_->load.until(verdict.end.submits_end);
+  verdict.quorum_lost_at = situation.quorum_lost_at();
   verdict.beyond_bound = situation.beyond_bound();
   if (situation.now() > Nanos{0}) {
     verdict.share_within_bound = 1 - Seconds(situation.time_beyond_bound()) / situation.now();

@@ -20,7 +20,7 @@ std::string millis(Nanos time) {
 }
 
 Context::Context(vehicle::Vehicle described, BusSet buses_in_use)
-    : vehicle(std::move(described)), situation(vehicle, buses_in_use), format_(vehicle) {
+    : vehicle(std::move(described)), situation(vehicle, buses_in_use), rates(vehicle), format_(vehicle) {
   lives.fill(1);
   verdict.latency.resize(vehicle.classes.size());
 }

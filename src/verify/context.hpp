@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "record/json_lines.hpp"
+#include "verify/rates.hpp"
 #include "verify/situation.hpp"
 #include "verify/verdict.hpp"
 
@@ -29,6 +30,11 @@ struct Context {
     if (is_shown(finding, check, at)) keep(finding, check, at, describe());
   }
 
+  // Whether Timeliness is promised to a stream over all of a stretch.
+  [[nodiscard]] bool timely(StreamId stream, Nanos from, Nanos to) const {
+    return situation.timely(from, to) && rates.kept(stream, from, to);
+  }
+
   // "imu-a", or "imu-a and 3 more".
   [[nodiscard]] std::string names(NodeSet nodes) const;
   [[nodiscard]] const std::string& name(NodeId node) const { return vehicle.nodes[node].name; }
@@ -39,6 +45,7 @@ struct Context {
 
   const vehicle::Vehicle vehicle;
   Situation situation;
+  Rates rates;
   std::array<std::uint32_t, kMaxNodes> lives{};
   Verdict verdict;
 

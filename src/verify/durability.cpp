@@ -1,34 +1,12 @@
 #include "verify/durability.hpp"
 
-#include <algorithm>
-
 namespace kestrel::verify {
-namespace {
-
-// Disks lost this close together count as lost at once: none has had time to be refilled.
-constexpr Nanos kLostTogether = std::chrono::seconds(1);
-
-}  // namespace
-
-Durability::Durability(Context& context) : context_(context) { disk_lost_at_.fill(kLongAgo); }
 
 void Durability::on_accept(const record::Event& accept, const record::Entry& content) {
   if (accepted_.add(accept.position, content)) return;
   context_.breach(Promise::durability, "accept-position", accept.at, [&]() -> Context::Description {
     return {"another message was already accepted at this position", context_.line(accept)};
   });
-}
-
-void Durability::on_fault(const record::Fault& fault, record::Position used) {
-  using record::FaultKind;
-  if (fault.disk == record::Disk::kept && fault.kind != FaultKind::disk_corrupt) return;
-  const NodeSet nodes = fault.kind == FaultKind::power_cycle ? fault.side
-                        : fault.node != kNoNode              ? only(fault.node)
-                                                             : 0;
-  for_each_node(nodes & context_.vehicle.computers(), [&](NodeId node) { disk_lost_at_[node] = fault.at; });
-  const auto lost =
-      std::ranges::count_if(disk_lost_at_, [&](Nanos at) { return at + kLostTogether > fault.at; });
-  if (lost > context_.vehicle.bound.crashes) promised_from_ = used;
 }
 
 void Durability::report(Promise promise, const char* check, const Ledger::Discrepancy& found,
@@ -45,7 +23,7 @@ void Durability::finish(const Log& log) {
   if (!log.scan) return;
   Ledger::Discrepancy conflicts;
   Ledger::Discrepancy holes;
-  const record::Position promised_from = std::max(log.retained_from, promised_from_);
+  const record::Position promised_from = context_.vehicle.hardware.disk_retention ? log.retained_from : 0;
   std::optional<record::Position> previous;
   log.scan([&](record::Position position, const record::Entry& entry) {
     if (previous == position && conflicts.count++ == 0) conflicts.first = position;

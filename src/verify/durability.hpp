@@ -9,14 +9,12 @@ namespace kestrel::verify {
 
 class Durability {
  public:
-  explicit Durability(Context& context);
+  explicit Durability(Context& context) : context_(context) {}
 
   void on_delivered(record::Position position, const record::Entry& entry) {
     delivered_.add(position, entry);
   }
   void on_accept(const record::Event& accept, const record::Entry& content);
-  // `used`: one past the highest position delivered so far.
-  void on_fault(const record::Fault& fault, record::Position used);
   void finish(const Log& log);
 
  private:
@@ -25,8 +23,6 @@ class Durability {
   Context& context_;
   Ledger accepted_;
   Ledger delivered_;
-  std::array<Nanos, kMaxNodes> disk_lost_at_{};
-  record::Position promised_from_ = 0;
 };
 
 }  // namespace kestrel::verify

@@ -18,38 +18,35 @@ NodeSet neighbours(NodeSet nodes, const std::vector<NodeSet>& segments) {
   return reached;
 }
 
-NodeSet connected(NodeSet nodes, const std::vector<NodeSet>& segments) {
-  for (NodeSet before = 0; before != nodes;) {
-    before = nodes;
-    nodes = neighbours(nodes, segments);
-  }
-  return nodes;
-}
-
 }  // namespace
+
+NodeSet disks_harmed(const Fault& fault) {
+  if (fault.disk == record::Disk::kept) return 0;
+  return fault.kind == FaultKind::power_cycle ? fault.side : node_of(fault);
+}
 
 FaultsInForce::FaultsInForce(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
     : all_(vehicle.all_nodes()), computers_(vehicle.computers()), buses_in_use_(buses_in_use) {}
 
 void FaultsInForce::add(const Fault& fault) {
-  const auto end_pauses = [this](NodeSet nodes) {
-    std::erase_if(lasting_, [&](const Fault& one) {
-      return one.kind == FaultKind::pause && (node_of(one) & nodes) != 0;
-    });
+  const auto end = [this](FaultKind kind, NodeSet nodes) {
+    std::erase_if(lasting_,
+                  [&](const Fault& one) { return one.kind == kind && (node_of(one) & nodes) != 0; });
   };
   switch (fault.kind) {
     case FaultKind::crash:
     case FaultKind::power_cycle: {
       const NodeSet killed = fault.kind == FaultKind::crash ? node_of(fault) : all_;
       crashed_ |= killed;
-      end_pauses(killed);
+      end(FaultKind::pause, killed);
+      end(FaultKind::babble, killed);
       break;
     }
     case FaultKind::restart:
       crashed_ &= ~(fault.node == kNoNode ? all_ : node_of(fault));
       break;
     case FaultKind::resume:
-      end_pauses(node_of(fault));
+      end(FaultKind::pause, node_of(fault));
       if (fault.node == kNoNode) lasting_.clear();
       break;
     case FaultKind::pause:
@@ -57,6 +54,7 @@ void FaultsInForce::add(const Fault& fault) {
     case FaultKind::bus_off:
     case FaultKind::bus_down:
     case FaultKind::split:
+    case FaultKind::noise:
     case FaultKind::babble:
     case FaultKind::surge:
     case FaultKind::disk_full:
@@ -74,8 +72,16 @@ Nanos FaultsInForce::next_end() const {
   return next;
 }
 
-bool FaultsInForce::has_majority(NodeSet nodes) const {
-  return 2 * std::popcount(nodes & computers_) > std::popcount(computers_);
+BusSet FaultsInForce::noisy_buses() const {
+  BusSet noisy = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    double surviving = 1;
+    for (const Fault& fault : lasting_) {
+      if (fault.kind == FaultKind::noise && (fault.buses & bus_bit(bus)) != 0) surviving *= 1 - fault.factor;
+    }
+    if (surviving < 0.5) noisy |= bus_bit(bus);
+  }
+  return noisy;
 }
 
 std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
@@ -98,32 +104,34 @@ std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
 Health FaultsInForce::health_at(Nanos now) {
   std::erase_if(lasting_, [&](const Fault& fault) { return fault.until <= now; });
   Health health;
-  NodeSet babbling = 0;
+  health.crashed = crashed_;
   for (const Fault& fault : lasting_) {
     if (fault.kind == FaultKind::pause) health.paused |= node_of(fault);
-    if (fault.kind == FaultKind::babble) babbling |= node_of(fault) & ~crashed_;
-    if (fault.kind == FaultKind::surge && fault.factor > 1) health.surge = true;
+    if (fault.kind == FaultKind::babble) {
+      health.babbling |= node_of(fault);
+      health.babbled |= fault.buses;
+    }
+    if (fault.kind == FaultKind::split) health.split |= fault.buses;
+    if (fault.kind == FaultKind::surge && fault.factor > 1 && fault.class_index >= 0)
+      health.surging |= std::uint64_t{1} << fault.class_index;
     if (fault.kind == FaultKind::disk_full || fault.kind == FaultKind::sync_fail)
       health.bad_disks |= node_of(fault);
   }
-  health.babble = babbling != 0;
+  health.noisy = noisy_buses();
 
-  const NodeSet able = all_ & ~crashed_ & ~health.paused & ~babbling;
-  const std::array by_bus{segments(0, able), segments(1, able)};
+  const NodeSet awake = all_ & ~crashed_ & ~health.paused;
+  const std::array by_bus{segments(0, awake), segments(1, awake)};
   std::vector<NodeSet> both = by_bus[0];
   both.insert(both.end(), by_bus[1].begin(), by_bus[1].end());
-  for_each_node(able, [&](NodeId node) {
-    if (has_majority(neighbours(only(node), both))) {
-      health.correct |= only(node);
-    } else if (has_majority(connected(only(node), both))) {
-      health.relayed |= only(node);
-    }
+  NodeSet reaching = 0;
+  for_each_node(awake, [&](NodeId node) {
+    if (majority(neighbours(only(node), both) & ~health.babbling, computers_)) reaching |= only(node);
   });
-  const NodeSet reachable = health.correct | health.relayed;
-  health.hindered = all_ & ~crashed_ & ~health.correct;
-  health.failed = crashed_ | health.paused | (able & ~reachable);
+  health.correct = reaching & ~health.babbling;
+  health.hindered = all_ & ~crashed_ & ~reaching;
+  health.failed = all_ & ~reaching;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (std::ranges::any_of(by_bus[bus], [&](NodeSet part) { return (reachable & ~part) == 0; })) {
+    if (std::ranges::any_of(by_bus[bus], [&](NodeSet part) { return (health.correct & ~part) == 0; })) {
       health.joining |= 1U << bus;
     }
   }

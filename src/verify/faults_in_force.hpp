@@ -12,14 +12,24 @@ namespace kestrel::verify {
 struct Health {
   NodeSet correct = 0;
   NodeSet failed = 0;    // crashed, paused, cut off or bus-off on both buses: these must be removed
-  NodeSet hindered = 0;  // running, but paused, babbling or cut off
+  NodeSet hindered = 0;  // running, but paused or cut off
+  NodeSet crashed = 0;
+  NodeSet babbling = 0;
   NodeSet paused = 0;
-  NodeSet relayed = 0;    // these reach a majority of the computers only through other nodes
-  NodeSet bad_disks = 0;  // full, or failing to sync
-  BusSet joining = 0;     // the buses that each join all correct and relayed nodes
-  bool babble = false;
-  bool surge = false;
+  NodeSet bad_disks = 0;      // full, or failing to sync
+  std::uint64_t surging = 0;  // classes
+  BusSet joining = 0;         // the buses that each join all correct nodes
+  BusSet split = 0;
+  BusSet noisy = 0;    // losing over half their frames
+  BusSet babbled = 0;  // with or without a guardian
 };
+
+constexpr bool majority(NodeSet nodes, NodeSet computers) {
+  return 2 * std::popcount(nodes & computers) > std::popcount(computers);
+}
+
+// The nodes whose disks this line makes old or empty.
+NodeSet disks_harmed(const record::Fault& fault);
 
 class FaultsInForce {
  public:
@@ -33,7 +43,7 @@ class FaultsInForce {
 
  private:
   [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet able) const;
-  [[nodiscard]] bool has_majority(NodeSet nodes) const;
+  [[nodiscard]] BusSet noisy_buses() const;
 
   NodeSet all_;
   NodeSet computers_;

@@ -20,12 +20,11 @@ std::chrono::microseconds top_of(std::size_t bin) {
 
 }  // namespace
 
-void ClassLatency::add(const TimedMessage& message, bool within_bound) {
+void ClassLatency::add(const TimedMessage& message) {
   const std::size_t bin = bin_of(std::max(message.latency, Nanos{0}) / std::chrono::microseconds(1));
   if (bin >= bins_.size()) bins_.resize(bin + 1);
   ++bins_[bin];
   ++count;
-  if (within_bound) worst_within_bound = std::max(worst_within_bound, message.latency);
   raise_worst(message);
 }
 

@@ -1,6 +1,7 @@
 // One class's delivery times, in flat memory.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -15,12 +16,13 @@ struct TimedMessage {
   StreamId stream = 0;
 };
 
-// From submit to delivery at the last correct member, for messages whose sender was not paused or cut off.
+// From submit to delivery at the last correct node, for messages whose sender was not paused or cut off.
 class ClassLatency {
  public:
-  void add(const TimedMessage& message, bool within_bound);
+  void add(const TimedMessage& message);
   // A message that was already added has reached another member.
   void raise_worst(const TimedMessage& message);
+  void raise_worst_within_bound(Nanos latency) { worst_within_bound = std::max(worst_within_bound, latency); }
   // Rounded up, by less than 1%.
   [[nodiscard]] Nanos percentile(double share) const;
 

@@ -50,7 +50,7 @@ LocalOrders::Spread* LocalOrders::spread_of(const Message& message) {
 Message* LocalOrders::match(NodeId node, const record::Entry& entry) {
   const auto owed = [&](const Message& message) {
     const Situation& situation = context_.situation;
-    return contains(situation.timeline().throughout(message.submitted, situation.now()).members, node);
+    return contains(situation.timeline().throughout(message.submitted, situation.now()).members(), node);
   };
   Message* lacking = nullptr;
   int had = 0;
@@ -93,7 +93,7 @@ void LocalOrders::on_message(Nanos at, NodeId node, record::Position position, c
     return;
   }
   spread->delivered |= only(node);
-  if (contains(context_.situation.timeline().throughout(message->submitted, at).members, node))
+  if (contains(context_.situation.timeline().throughout(message->submitted, at).members(), node))
     spread->last_at = at;
   if (message->position < highest_[node]) {
     spread->inverted |= only(node);
@@ -107,7 +107,7 @@ void LocalOrders::judge(const Spread& spread) {
   const vehicle::Stream& stream = context_.vehicle.streams[message.stream];
   const Situation& situation = context_.situation;
   const Nanos until = std::min(message.first_delivered + kSpreadTime, situation.now());
-  const NodeSet members = situation.timeline().throughout(message.submitted, until).members;
+  const NodeSet members = situation.timeline().throughout(message.submitted, until).members();
 
   const NodeSet lacking = members & ~spread.delivered;
   if (lacking != 0 && lacking != members && message.first_delivered + kCutOffByEnd <= until) {
@@ -140,9 +140,13 @@ void LocalOrders::judge(const Spread& spread) {
   if (!contains(situation.timeline().throughout(message.submitted, spread.last_at).unhindered, stream.sender))
     return;
   const Nanos latency = spread.last_at - message.submitted;
-  const bool timely = situation.timely(message.submitted, spread.last_at);
-  context_.verdict.latency[stream.class_index].add({message.submitted, latency, message.n, message.stream},
-                                                   timely);
+  const bool timely = context_.timely(message.stream, message.submitted, spread.last_at);
+  ClassLatency& latencies = context_.verdict.latency[stream.class_index];
+  latencies.add({message.submitted, latency, message.n, message.stream});
+  if (timely) {
+    ++context_.verdict.tally.judged;
+    latencies.raise_worst_within_bound(latency);
+  }
   if (timely && latency > context_.vehicle.deadline(stream)) {
     context_.breach(Promise::timeliness, "deadline", spread.last_at, [&]() -> Description {
       return {fmt::format("{} took {}, past its deadline of {}", submits_.name(message), millis(latency),

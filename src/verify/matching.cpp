@@ -1,48 +1,116 @@
 #include "verify/matching.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel::verify {
 
-Message* Matching::match(Nanos at, NodeId node, record::Position position, const record::Entry& entry) {
-  Message* message = next_in_order(position, entry);
-  if (message == nullptr) message = explain(at, node, position, entry);
-  if (message != nullptr) {
-    message->first_delivered = at;
-    message->position = position;
+void Matching::add(record::Position position, Slot& slot, bool may_wait) {
+  const StreamId stream = slot.entry.stream;
+  if (!may_wait || !doubts_.contains(stream)) {
+    find_candidates(position, slot);
+    if (candidates_.size() <= 1 || !may_wait) {
+      attach(position, slot, candidates_.empty() ? explain(position, slot) : candidates_.front());
+      return;
+    }
   }
-  return message;
+  slot.undecided = true;
+  doubts_[stream].push_back({position, &slot, {}});
 }
 
-// The oldest message with this data since the stream's last delivered one. One that its sender submitted
-// before it last joined, or has given up on, was probably lost; it is taken only if nothing else fits.
-Message* Matching::next_in_order(record::Position position, const record::Entry& entry) {
-  std::vector<Message>& messages = submits_.of_stream(entry.stream);
-  const Nanos joined = context_.situation.joined_at(context_.vehicle.streams[entry.stream].sender);
+void Matching::on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
+                           Slot& slot) {
+  if (slot.matched) {
+    timeliness_.on_delivery(at, nodes, position, entry, slot);
+  } else if (slot.undecided) {
+    std::deque<Doubt>& doubts = doubts_.at(entry.stream);
+    std::ranges::find(std::views::reverse(doubts), position, &Doubt::position)
+        ->sightings.push_back({at, nodes, entry});
+  }
+}
+
+void Matching::sweep(Nanos stale) {
+  for (auto next = doubts_.begin(); next != doubts_.end();) decide((next++)->first, stale);
+}
+
+void Matching::decide(StreamId stream, Nanos stale) {
+  const auto found = doubts_.find(stream);
+  if (found == doubts_.end()) return;
+  for (std::deque<Doubt>& doubts = found->second; !doubts.empty(); doubts.pop_front()) {
+    const Doubt& doubt = doubts.front();
+    Slot& slot = *doubt.slot;
+    find_candidates(doubt.position, slot);
+    const auto open = [](const Message* message) { return message->ended == kNever; };
+    if (candidates_.size() > 1 && slot.first_at >= stale && std::ranges::any_of(candidates_, open)) return;
+    attach(doubt.position, slot, candidates_.empty() ? explain(doubt.position, slot) : likeliest(doubt));
+    for (const auto& [at, nodes, entry] : doubt.sightings)
+      on_delivery(at, nodes, doubt.position, entry, slot);
+  }
+  doubts_.erase(found);
+}
+
+// The messages with this data that come after the stream's last delivered one. An accept settles the matter,
+// since it names the position.
+void Matching::find_candidates(record::Position position, const Slot& slot) {
+  std::vector<Message>& messages = submits_.of_stream(slot.entry.stream);
   const auto last = std::find_if(messages.rbegin(), messages.rend(), [&](const Message& message) {
     return message.delivered() && message.position < position;
   });
-  Message* doubtful = nullptr;
+  candidates_.clear();
   for (Message& message : std::span(last.base(), messages.end())) {
-    if (message.delivered()) break;  // at a later position
-    if (!message.carries(entry) || message.refused()) continue;
-    if (message.outcome == record::EventKind::accept) {
-      if (message.position == position) return &message;
-    } else if (message.ended == kNever && message.submitted >= joined) {
-      return &message;
-    } else if (doubtful == nullptr || (doubtful->submitted < joined && message.submitted >= joined)) {
-      doubtful = &message;
+    if (message.delivered() || message.submitted > slot.first_at) break;
+    if (!message.carries(slot.entry) || message.refused()) continue;
+    if (message.outcome != record::EventKind::accept) {
+      candidates_.push_back(&message);
+    } else if (message.position == position) {
+      candidates_ = {&message};
+      break;
     }
   }
-  return doubtful;
 }
 
-Message* Matching::explain(Nanos at, NodeId node, record::Position position, const record::Entry& entry) {
+// No outcome will tell, so it is the oldest that explains the late flags. That leaves most for later
+// positions.
+Message* Matching::likeliest(const Doubt& doubt) const {
+  const vehicle::Stream& stream = context_.vehicle.streams[doubt.slot->entry.stream];
+  const auto explains_flags = [&](const Message* message) {
+    const Nanos deadline = message->submitted + context_.vehicle.deadline(stream);
+    return std::ranges::none_of(doubt.sightings, [&](const Sighting& one) {
+      return one.at > deadline && !one.entry.late &&
+             timeliness_.must_flag(stream.sender, message->submitted, one.at);
+    });
+  };
+  // What a sender submitted before it last joined was probably lost.
+  const Nanos joined = context_.situation.joined_at(stream.sender);
+  const auto likely = [&](const Message* message) {
+    return explains_flags(message) && (message->submitted >= joined || doubt.slot->first_at <= joined);
+  };
+  auto found = std::ranges::find_if(candidates_, likely);
+  if (found == candidates_.end()) found = std::ranges::find_if(candidates_, explains_flags);
+  return found != candidates_.end() ? *found : candidates_.front();
+}
+
+void Matching::attach(record::Position position, Slot& slot, Message* message) {
+  slot.undecided = false;
+  if (message == nullptr) return;
+  message->first_delivered = slot.first_at;
+  message->position = position;
+  slot.matched = true;
+  slot.submitted = message->submitted;
+  slot.deadline = message->submitted + context_.vehicle.deadline(context_.vehicle.streams[message->stream]);
+  slot.life = message->life;
+  slot.n = message->n;
+  if (message->outcome == record::EventKind::accept) slot.accepted_at = message->ended;
+}
+
+// No submit fits in order: says what is wrong.
+Message* Matching::explain(record::Position position, const Slot& slot) {
+  const record::Entry& entry = slot.entry;
   Message* overtaken = nullptr;
   const Message* repeated = nullptr;
   const Message* refused = nullptr;
   for (Message& message : submits_.of_stream(entry.stream)) {
-    if (!message.carries(entry)) continue;
+    if (!message.carries(entry) || message.submitted > slot.first_at) continue;
     if (message.refused()) {
       refused = &message;
     } else if (message.delivered()) {
@@ -52,8 +120,8 @@ Message* Matching::explain(Nanos at, NodeId node, record::Position position, con
     }
   }
   const auto report = [&](Promise promise, const char* check, const std::string& what) {
-    context_.breach(promise, check, at, [&]() -> Context::Description {
-      return {what, context_.line(at, node, position, entry)};
+    context_.breach(promise, check, slot.first_at, [&]() -> Context::Description {
+      return {what, context_.line(slot.first_at, slot.first_node, position, entry)};
     });
   };
   if (overtaken != nullptr && overtaken->outcome == record::EventKind::accept &&

@@ -1,23 +1,52 @@
-// Finds the submit behind a position. A delivery names only its stream and its data, which may well repeat.
+// Finds the submit behind a position, and passes its deliveries on to be timed. A delivery names only its
+// stream and its data, which may well repeat. If several submits fit, the position waits for their outcomes.
 #pragma once
 
-#include "verify/submits.hpp"
+#include <deque>
+#include <map>
+
+#include "verify/timeliness.hpp"
 
 namespace kestrel::verify {
 
 class Matching {
  public:
-  Matching(Context& context, Submits& submits) : context_(context), submits_(submits) {}
+  Matching(Context& context, Submits& submits, Timeliness& timeliness)
+      : context_(context), submits_(submits), timeliness_(timeliness) {}
 
-  // Call for the first delivery of each position. Null if no submit explains it.
-  Message* match(Nanos at, NodeId node, record::Position position, const record::Entry& entry);
+  // Call for the first delivery of each message. The slot must stay where it is while it is `undecided`.
+  void add(record::Position position, Slot& slot, bool may_wait);
+  void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
+                   Slot& slot);
+  // One of the stream's messages has an outcome.
+  void reconsider(StreamId stream) { decide(stream, kLongAgo); }
+  // Decides what crashes have settled, and whatever was first delivered before `stale`.
+  void sweep(Nanos stale);
 
  private:
-  Message* next_in_order(record::Position position, const record::Entry& entry);
-  Message* explain(Nanos at, NodeId node, record::Position position, const record::Entry& entry);
+  struct Sighting {
+    Nanos at{};
+    NodeSet nodes = 0;
+    record::Entry entry;
+  };
+  struct Doubt {
+    record::Position position = 0;
+    Slot* slot = nullptr;
+    std::vector<Sighting> sightings;
+  };
+
+  void decide(StreamId stream, Nanos stale);
+  // Fills candidates_, oldest first.
+  void find_candidates(record::Position position, const Slot& slot);
+  [[nodiscard]] Message* likeliest(const Doubt& doubt) const;
+  void attach(record::Position position, Slot& slot, Message* message);
+  Message* explain(record::Position position, const Slot& slot);
 
   Context& context_;
   Submits& submits_;
+  Timeliness& timeliness_;
+  std::map<StreamId, std::deque<Doubt>> doubts_;
+  std::vector<Message*> candidates_;
 };
 
 }  // namespace kestrel::verify

@@ -1,98 +1,111 @@
 #include "verify/membership.hpp"
 
+#include <utility>
+
 namespace kestrel::verify {
-namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Nanos kRemovalTime = 20ms;
-constexpr Nanos kReturnTime = 200ms;
-
-}  // namespace
-
 Membership::Membership(Context& context) : context_(context) { update(); }
 
+Membership::Onset Membership::onset() const {
+  return {std::max(context_.situation.now(), 0ns), context_.situation.clock()};
+}
+
 void Membership::on_fault(const record::Fault& fault) {
-  last_fault_ = fault;
+  if (fault.kind != record::FaultKind::omission) {
+    last_fault_ = fault;
+    // Without a quorum every node counts as cut off, but this one's own fault is what it will be removed for.
+    if (fault.node != kNoNode && failures_[fault.node].onset.clock == onset().clock)
+      failed_ &= ~only(fault.node);
+  }
   update();
 }
 
 void Membership::update() {
   const Situation& situation = context_.situation;
-  const Nanos now = situation.now();
   for_each_node(situation.health().failed & ~failed_, [&](NodeId node) {
-    failures_[node] = {now, situation.lost_time(), last_fault_};
+    failures_[node] = {onset(), last_fault_};
   });
   failed_ = situation.health().failed;
 
   const Standing& standing = situation.timeline().now();
-  const NodeSet waiting = situation.can_admit() ? standing.correct & ~standing.members : 0;
-  for_each_node(waiting & ~waiting_, [&](NodeId node) { waiting_since_[node] = std::max(now, 0ns); });
+  const NodeSet waiting = situation.quorum_lost_at() ? 0 : standing.correct & ~standing.in_group;
+  for_each_node(waiting & ~waiting_, [&](NodeId node) { waits_[node] = onset(); });
   waiting_ = waiting;
+  late_back_ &= waiting;
 
   next_due_ = kNever;
   for_each_node(failed_, [&](NodeId node) { judge_removal(node); });
-  for_each_node(waiting_, [&](NodeId node) { judge_return(node); });
+  for_each_node(waiting_ & ~late_back_, [&](NodeId node) { judge_return(node); });
+}
+
+bool Membership::expired(const Onset& onset, Nanos allowed) {
+  const Situation& situation = context_.situation;
+  const Nanos left = allowed - (situation.clock() - onset.clock);
+  if (left < 0ns) return true;
+  // While the clock is paused, the next change of situation is soon enough to look again.
+  if (situation.clock_runs()) next_due_ = std::min(next_due_, std::max(situation.now(), 0ns) + left + 1ns);
+  return false;
 }
 
 void Membership::judge_removal(NodeId node) {
   Failure& failure = failures_[node];
-  if (failure.judged) return;
+  const Nanos allowed = context_.vehicle.bound.removal;
+  if (failure.reported || !expired(failure.onset, allowed)) return;
   const Situation& situation = context_.situation;
-  const Nanos now = situation.now();
-  const Nanos due = failure.at + kRemovalTime + (situation.lost_time() - failure.lost_time);
-  if (now <= due) {
-    // While time is being lost, the next change of situation is soon enough to look again.
-    if (!situation.losing_time()) next_due_ = std::min(next_due_, due + 1ns);
-    return;
-  }
-  failure.judged = true;
-  NodeSet slow = 0;
-  for_each_node(situation.timeline().throughout(now - kRemovalTime, now).members, [&](NodeId member) {
-    if (contains(installed_[member], node)) slow |= only(member);
-  });
+  const Standing& standing = situation.timeline().now();
+  // The loss of a quorum has paused the clock, so it earns no grace on top. From then on the node must stay
+  // out of the view of every member that has had time to catch up.
+  const NodeSet owing = std::exchange(failure.overdue, true)
+                            ? standing.bound_by_deadlines()
+                            : standing.members() & ~situation.recovering_alone();
+  const NodeSet slow = owing & counted_by_[node];
   if (slow == 0) return;
-  context_.breach(Promise::membership, "removal-time", due, [&]() -> Context::Description {
-    return {fmt::format("{} failed at {}, and {} later was still in the view of {}", context_.name(node),
-                        millis(failure.at), millis(due - failure.at), context_.names(slow)),
-            context_.line(failure.cause)};
+  failure.reported = true;
+  const Nanos now = situation.now();
+  context_.breach(Promise::membership, "removal-time", now - 1ns, [&]() -> Context::Description {
+    const Nanos paused = now - failure.onset.at - (situation.clock() - failure.onset.clock);
+    return {
+        fmt::format(
+            "{} failed at {}, and {} later{} was still in the view of {}", context_.name(node),
+            millis(failure.onset.at), millis(now - failure.onset.at),
+            paused > 0ns ? fmt::format(", {} of it in an outage or without a quorum,", millis(paused)) : "",
+            context_.names(slow)),
+        context_.line(failure.cause)};
   });
 }
 
 void Membership::judge_return(NodeId node) {
-  const Nanos due = waiting_since_[node] + kReturnTime;
-  if (context_.situation.now() <= due) {
-    next_due_ = std::min(next_due_, due + 1ns);
-    return;
-  }
+  if (!expired(waits_[node], kRejoinTime)) return;
+  late_back_ |= only(node);
+  const Nanos due = context_.situation.now() - 1ns;
   context_.breach(Promise::recovery, "rejoin-time", due, [&]() -> Context::Description {
     return {fmt::format("{} was healthy and had a quorum from {}, but was not a member {} later",
-                        context_.name(node), millis(waiting_since_[node]), millis(kReturnTime))};
+                        context_.name(node), millis(waits_[node].at), millis(due - waits_[node].at))};
   });
-  waiting_since_[node] = kNever;
 }
 
 void Membership::on_view(Nanos at, NodeSet nodes, NodeSet members) {
+  const Situation& situation = context_.situation;
+  const NodeSet owing = nodes & situation.timeline().now().members() & ~situation.recovering_alone();
   for_each_node(failed_ & ~members, [&](NodeId removed) {
-    const Nanos failed_at = failures_[removed].at;
-    for_each_node(nodes & context_.situation.timeline().throughout(failed_at, at).members,
-                  [&](NodeId member) {
-                    if (!contains(installed_[member], removed)) return;
-                    context_.verdict.max_removal = std::max(context_.verdict.max_removal, at - failed_at);
-                  });
+    if ((owing & counted_by_[removed]) == 0) return;
+    context_.verdict.max_removal = std::max(context_.verdict.max_removal, at - failures_[removed].onset.at);
   });
-  for_each_node(nodes, [&](NodeId node) { installed_[node] = members; });
+  for_each_node(context_.vehicle.all_nodes(), [&](NodeId node) {
+    counted_by_[node] = contains(members, node) ? counted_by_[node] | nodes : counted_by_[node] & ~nodes;
+  });
 }
 
-// A removal may already be under way when its node recovers, so a node is safe only once it has been correct
-// for as long as a removal may take. Past the bound, that is as long as recovery may take.
+// A group that has lost its quorum starts again without its members, who need a moment to notice.
 NodeSet Membership::beyond_suspicion() const {
   const Timeline& timeline = context_.situation.timeline();
   const Nanos now = context_.situation.now();
-  const Standing lately = timeline.throughout(now - kReturnTime, now);
-  if (!lately.calm) return 0;
-  return timeline.now().members &
-         (lately.within_bound ? timeline.throughout(now - kRemovalTime, now) : lately).correct;
+  const Standing standing = timeline.throughout(now, now);
+  const Nanos lately = std::max(now - context_.vehicle.bound.grace(), 1ns);
+  if (!standing.calm || !timeline.throughout(lately, now).group_stands) return 0;
+  return timeline.now().members() & standing.established;
 }
 
 void Membership::on_new_view(Nanos at, NodeId node, record::Position position, const record::Entry& view) {

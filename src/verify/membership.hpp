@@ -20,13 +20,21 @@ class Membership {
   void on_excluded(const record::Event& event);
 
  private:
-  struct Failure {
+  // When something began, in bus time and by the situation's clock.
+  struct Onset {
     Nanos at{};
-    Nanos lost_time{};  // the situation's total then
+    Nanos clock{};
+  };
+  struct Failure {
+    Onset onset;
     record::Fault cause;
-    bool judged = false;
+    bool overdue = false;
+    bool reported = false;
   };
 
+  [[nodiscard]] Onset onset() const;
+  // Whether more than `allowed` has run off the clock. If not, asks to be woken when it has.
+  bool expired(const Onset& onset, Nanos allowed);
   void judge_removal(NodeId node);
   void judge_return(NodeId node);
   [[nodiscard]] NodeSet beyond_suspicion() const;
@@ -34,9 +42,10 @@ class Membership {
   Context& context_;
   NodeSet failed_ = 0;
   NodeSet waiting_ = 0;  // healthy, but not members
+  NodeSet late_back_ = 0;
   std::array<Failure, kMaxNodes> failures_{};
-  std::array<Nanos, kMaxNodes> waiting_since_{};
-  std::array<NodeSet, kMaxNodes> installed_{};  // each node's own latest view
+  std::array<Onset, kMaxNodes> waits_{};
+  std::array<NodeSet, kMaxNodes> counted_by_{};  // the nodes whose own latest view has this one
   record::Fault last_fault_;
   Nanos next_due_ = kNever;
 };

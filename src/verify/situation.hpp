@@ -1,6 +1,8 @@
 // Who is correct, who is a member, and whether the run is within its bound, as the history unfolds.
 #pragma once
 
+#include <optional>
+
 #include "verify/bus_window.hpp"
 #include "verify/faults_in_force.hpp"
 #include "verify/timeline.hpp"
@@ -8,8 +10,9 @@
 
 namespace kestrel::verify {
 
-// After a return to the bound, deadlines need not hold for this long.
+// After a return to the bound, or to a stream's declared rate, deadlines need not hold for this long.
 inline constexpr Nanos kDeadlineRecovery = std::chrono::milliseconds(500);
+inline constexpr Nanos kRejoinTime = std::chrono::milliseconds(200);
 
 class Situation {
  public:
@@ -24,33 +27,43 @@ class Situation {
 
   void on_fault(const record::Fault& fault);
   void on_attempts(std::span<const record::Attempt> attempts);
-  void on_submit(const record::Event& submit);
   void on_start(NodeId node);
   void on_joined(NodeSet nodes);
   void on_excluded(NodeId node);
   void on_new_view(NodeSet members);
+  // These nodes have delivered a message of the most urgent class on time.
+  void on_urgent_delivery(NodeSet nodes, Nanos submitted) {
+    if ((nodes & unsteady_) != 0) [[unlikely]]
+      end_grace(nodes, submitted);
+  }
 
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] const Health& health() const { return health_; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
   [[nodiscard]] NodeSet view() const { return view_; }
   [[nodiscard]] Nanos joined_at(NodeId node) const { return joined_at_[node]; }
-  [[nodiscard]] bool paused_since(NodeId node, Nanos at) const { return paused_until_[node] >= at; }
-  // Whether deadlines are promised over all of a stretch.
+  // Those whose grace follows a fault of their own, and not the whole group's loss of its quorum.
+  [[nodiscard]] NodeSet recovering_alone() const { return unsteady_ & recovered_alone_; }
+  // Whether the bound lets deadlines be promised over all of a stretch.
   [[nodiscard]] bool timely(Nanos from, Nanos to) const {
     return timeline_.last_beyond(to) + kDeadlineRecovery < from;
   }
-  // The total time so far without a quorum or with both buses unusable, which a removal may add.
-  [[nodiscard]] Nanos lost_time() const { return lost_time_ + (losing_time_ ? now_ - refreshed_ : Nanos{0}); }
-  [[nodiscard]] bool losing_time() const { return losing_time_; }
-  // Whether a node outside the group could get in.
-  [[nodiscard]] bool can_admit() const;
+  // Since when there has been no quorum, if there is none.
+  [[nodiscard]] std::optional<Nanos> quorum_lost_at() const { return quorum_lost_at_; }
+  // The clock of removals and rejoins, which pauses in an outage and without a quorum.
+  [[nodiscard]] Nanos clock() const { return clock_ + (clock_runs_ ? run_time_since_refresh() : Nanos{0}); }
+  [[nodiscard]] bool clock_runs() const { return clock_runs_; }
   [[nodiscard]] Nanos time_beyond_bound() const { return time_beyond_; }
   [[nodiscard]] const std::vector<Stretch>& beyond_bound() const { return beyond_; }
 
  private:
   [[nodiscard]] std::string_view excess_other_than_omissions() const;
+  [[nodiscard]] Nanos run_time_since_refresh() const;
+  [[nodiscard]] bool in_outage() const;
+  [[nodiscard]] bool has_quorum() const;
   void account();
+  void follow_recoveries(NodeSet correct_before);
+  void end_grace(NodeSet nodes, Nanos submitted);
 
   const vehicle::Vehicle& vehicle_;
   NodeSet computers_;
@@ -61,15 +74,18 @@ class Situation {
   NodeSet view_ = 0;
   NodeSet joined_ = 0;
   NodeSet restarted_ = 0;  // and not yet rejoined: a view that names them means their earlier life
+  NodeSet blank_ = 0;      // computers that lost their disks and have not rejoined
+  NodeSet removable_ = 0;  // correct, but for less than the grace
+  NodeSet unsteady_ = 0;   // of those, the ones that have no deadlines yet
+  NodeSet recovered_alone_ = 0;
+  std::array<Nanos, kMaxNodes> recovered_at_{};
   std::array<Nanos, kMaxNodes> joined_at_{};
-  std::array<Nanos, kMaxNodes> paused_until_{};
-  std::vector<Nanos> earliest_submit_;  // by stream, if it is to keep its rate
-  Nanos over_rate_until_ = kLongAgo;
   Nanos now_ = kLongAgo;
   Nanos refreshed_ = kLongAgo;
   Nanos next_change_ = kLongAgo;
-  bool losing_time_ = false;
-  Nanos lost_time_{};
+  std::optional<Nanos> quorum_lost_at_;
+  bool clock_runs_ = true;
+  Nanos clock_{};
   Nanos time_beyond_{};
   std::string_view excess_;  // empty while within the bound
   std::vector<Stretch> beyond_;

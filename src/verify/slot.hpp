@@ -10,9 +10,12 @@ namespace kestrel::verify {
 struct Slot {
   record::Entry entry;  // as first delivered
   NodeId first_node = kNoNode;
-  bool matched = false;  // a message whose submit is known
+  bool matched = false;    // a message whose submit is known
+  bool undecided = false;  // a message that several submits would explain
+  bool judged = false;     // settled, and held to its deadline
   Nanos first_at{};
-  Nanos last_at{};  // at a node that had been a correct member since the submit
+  Nanos last_at = kLongAgo;        // at a node that had been correct since the submit
+  Nanos last_bound_at = kLongAgo;  // at one that had been bound by deadlines
   Nanos submitted{};
   Nanos deadline = kNever;
   Nanos accepted_at = kNever;

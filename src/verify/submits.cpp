@@ -101,7 +101,8 @@ void Submits::end_lives(NodeSet nodes, Nanos crashed_at) {
 void Submits::sweep() {
   const Nanos horizon = context_.situation.now() - kKept;
   // A stalled node may still deliver what nobody else did.
-  const bool stalled = ~context_.situation.timeline().throughout(horizon, kNever).unhindered != 0;
+  const Standing lately = context_.situation.timeline().throughout(horizon, kNever);
+  const bool stalled = (context_.vehicle.all_nodes() & lately.alive & ~lately.correct) != 0;
   for (Stream& stream : streams_) {
     std::vector<Message>& messages = stream.messages;
     const auto last = std::find_if(messages.rbegin(), messages.rend(),

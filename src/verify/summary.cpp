@@ -19,6 +19,8 @@ constexpr std::array<const char*, kBusCount> kBusNames{"a", "b"};
 std::int64_t micros(Nanos time) { return std::chrono::ceil<std::chrono::microseconds>(time).count(); }
 double seconds(Nanos time) { return Seconds(time).count(); }
 double rounded(double share) { return std::round(share * 1e5) / 1e5; }
+// Rounded down, so that only all of it shows as 100.
+double percent(double share) { return std::floor(1000 * share) / 10; }
 double total(const std::array<double, kUseCount>& uses) {
   return std::accumulate(uses.begin(), uses.end(), 0.0);
 }
@@ -64,8 +66,7 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   const Tally& tally = verdict.tally;
   std::string text = fmt::format(
       "{}, protocol {}, seed {}: {:.3f} s of bus time, {:.1f}% of it within the bound\n", info.vehicle.name,
-      info.protocol, info.seed, seconds(verdict.end.at), std::floor(1000 * verdict.share_within_bound) / 10);
-  if (!verdict.finished) text += "The run was killed, so messages that were still open are not judged.\n";
+      info.protocol, info.seed, seconds(verdict.end.at), percent(verdict.share_within_bound));
   text += fmt::format("  messages  {} submitted, {} accepted, {} refused, {} unknown, {} flagged late\n",
                       tally.submitted, tally.accepted, tally.refused, tally.unknown, tally.late);
   if (tally.refused + tally.late != 0) {
@@ -100,6 +101,51 @@ std::string promise_text(std::string title, const Finding& finding) {
   return first.event.empty() ? text : fmt::format("{}      {}\n", text, first.event);
 }
 
+// What keeps a verdict from covering the whole of the intended run.
+std::vector<std::string> not_judged(const Verdict& verdict) {
+  std::vector<std::string> gaps;
+  const double end = seconds(verdict.end.at);
+  if (!verdict.finished) {
+    gaps.push_back(fmt::format(
+        "the messages still open at {:.3f} s and all that followed, since the record is cut short there",
+        end));
+  } else if (verdict.end.counters.contains("interrupted")) {
+    gaps.push_back(fmt::format("the rest of the scenario, since the run was stopped early, at {:.3f} s",
+                               seconds(verdict.end.submits_end)));
+  }
+  if (verdict.quorum_lost_at) {
+    gaps.push_back(fmt::format(
+        "deadlines, removals and rejoins from {:.3f} s, when the quorum was lost and never came back",
+        seconds(*verdict.quorum_lost_at)));
+  }
+  const Finding& durability = verdict[Promise::durability];
+  if (durability.claimed && !durability.checked) gaps.emplace_back("the disks, which were not at hand");
+  return gaps;
+}
+
+std::string last_line(const record::RunInfo& info, const Verdict& verdict) {
+  const std::vector<std::string> gaps = not_judged(verdict);
+  const auto claimed = std::ranges::count(verdict.findings, true, &Finding::claimed);
+  std::string line;
+  if (verdict.violations() != 0) {
+    line = "A promise was broken.";
+    if (const auto& passed = verdict.passed_limit)
+      line += fmt::format(" The run was past a stated limit: at {}, {}.", millis(passed->at), passed->limit);
+  } else if (claimed == 0) {
+    line = fmt::format("{} makes none of these promises.", info.protocol);
+  } else if (claimed != std::ssize(verdict.findings)) {
+    line = fmt::format("What {} claims held. It does not make the other promises.", info.protocol);
+  } else {
+    line = gaps.empty() ? "All promises held." : "No promise was broken in what was judged.";
+  }
+  if (verdict[Promise::timeliness].claimed && verdict.share_judged() < 1) {
+    line +=
+        fmt::format(" Deadlines were judged for {:.1f}% of the messages.", percent(verdict.share_judged()));
+  }
+  if (!gaps.empty()) line += fmt::format(" Not judged: {}.", fmt::join(gaps, "; "));
+  return line + '\n';
+}
+
 }  // namespace
 
 std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
@@ -112,6 +158,8 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"wall_s", verdict.end.wall_s},
                {"violations", verdict.violations()},
                {"share_within_bound", verdict.share_within_bound},
+               {"share_judged", verdict.share_judged()},
+               {"not_judged", not_judged(verdict)},
                {"submitted", tally.submitted},
                {"accepted", tally.accepted},
                {"refused", tally.refused},
@@ -146,24 +194,13 @@ void write_summary(const std::filesystem::path& directory, const record::RunInfo
 std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
   std::string text = figures_text(info, verdict) + '\n';
   bool breached = false;
-  int claimed = 0;
   for (std::size_t index = 0; const Finding& finding : verdict.findings) {
     text += promise_text(std::string(kPromiseNames[index++]), finding);
     breached |= finding.breaches != 0;
-    claimed += finding.claimed ? 1 : 0;
   }
-  if (verdict.violations() != 0) {
-    text += "\nA promise was broken.\n";
-  } else if (claimed == std::ssize(verdict.findings)) {
-    text +=
-        verdict[Promise::durability].checked ? "\nAll promises held.\n" : "\nAll checked promises held.\n";
-  } else if (claimed == 0) {
-    text += fmt::format("\n{} makes none of these promises.\n", info.protocol);
-  } else {
-    text += fmt::format("\nWhat {} claims held. It does not make the other promises.\n", info.protocol);
-  }
+  text += '\n';
   if (breached && !info.replay_command.empty()) text += fmt::format("Replay with: {}\n", info.replay_command);
-  return text;
+  return text + last_line(info, verdict);
 }
 
 }  // namespace kestrel::verify

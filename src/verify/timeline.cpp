@@ -16,11 +16,17 @@ Standing Timeline::combine(Nanos from, Nanos to) const {
   Standing held = step->standing;
   for (++step; step != steps_.end() && step->since <= to; ++step) {
     held.correct &= step->standing.correct;
-    held.members &= step->standing.members;
+    held.in_group &= step->standing.in_group;
     held.unhindered &= step->standing.unhindered;
+    held.alive &= step->standing.alive;
+    held.unpaused &= step->standing.unpaused;
+    held.established &= step->standing.established;
+    held.steady &= step->standing.steady;
     held.within_bound &= step->standing.within_bound;
     held.calm &= step->standing.calm;
-    held.quorum &= step->standing.quorum;
+    held.group_stands &= step->standing.group_stands;
+    held.no_outage &= step->standing.no_outage;
+    held.disks_writable &= step->standing.disks_writable;
   }
   return held;
 }

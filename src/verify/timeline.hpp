@@ -7,15 +7,26 @@
 
 namespace kestrel::verify {
 
+// How far back the checker can look.
+inline constexpr Nanos kRemembered = std::chrono::seconds(60);
+
 // How things stand at an instant, or what held throughout a stretch.
 struct Standing {
   NodeSet correct = 0;
-  NodeSet members = 0;               // correct, in the view, and past their joining view
-  NodeSet unhindered = ~NodeSet{0};  // not paused, babbling or cut off, though perhaps crashed
+  NodeSet in_group = 0;              // in the view, past their joining view, and not `excluded`
+  NodeSet unhindered = ~NodeSet{0};  // not paused or cut off, though perhaps crashed or babbling
+  NodeSet alive = ~NodeSet{0};
+  NodeSet unpaused = ~NodeSet{0};
+  NodeSet established = ~NodeSet{0};  // not in the grace after a fault, in which they may still be removed
+  NodeSet steady = ~NodeSet{0};       // not in the part of that grace which has no deadlines
   bool within_bound = true;
-  bool calm = true;    // within the bound, or beyond it only by a burst of up to 50 frames
-  bool quorum = true;  // a majority of the computers are correct members
+  bool calm = true;          // within the bound, or beyond it only by a burst of up to 50 frames
+  bool group_stands = true;  // a majority of the computers are members
+  bool no_outage = true;
+  bool disks_writable = true;  // it is not so that most disks cannot be reached or written
 
+  [[nodiscard]] NodeSet members() const { return correct & in_group; }
+  [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }
   bool operator==(const Standing&) const = default;
 };
 

@@ -18,8 +18,10 @@ class Timeliness {
                    Slot& slot);
   void on_outcome(const record::Event& event, Message& message);
   // Call once the deadline and the time to accept have both passed, or the run has ended.
-  void settle(record::Position position, const Slot& slot);
+  void settle(record::Position position, Slot& slot);
   void settle_refusals(Nanos before);
+  // Whether a delivery at `at`, if past its deadline, must say so.
+  [[nodiscard]] bool must_flag(NodeId sender, Nanos submitted, Nanos at) const;
 
  private:
   struct Refusal {
@@ -29,6 +31,10 @@ class Timeliness {
 
   void on_past_deadline(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
                         const Slot& slot);
+  void judge_accept(record::Position position, const Slot& slot);
+  void judge_flags(record::Position position, const Slot& slot, NodeSet missed);
+  [[nodiscard]] bool sender_unhindered(const Slot& slot, Nanos until) const;
+  [[nodiscard]] bool sender_in_grace(const Slot& slot) const;
   void compare_sender_flags(Nanos at, Message& message, bool late);
   void breach(const char* check, Nanos at, record::Position position, const Slot& slot,
               const std::string& what);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -47,6 +48,7 @@ struct Tally {
   std::uint64_t unknown = 0;
   std::uint64_t delivered = 0;  // messages, however many nodes delivered each
   std::uint64_t late = 0;       // messages that some node flagged
+  std::uint64_t judged = 0;     // messages that were held to their deadline
   std::uint64_t views = 0;
   std::uint64_t refused_from_correct = 0;  // within the bound or not
   std::uint64_t late_between_correct = 0;
@@ -59,13 +61,21 @@ struct Stretch {
   std::string_view cause;  // of its start
 };
 
+// One of the stated limits of the promises that hold "always".
+struct PassedLimit {
+  Nanos at{};
+  std::string limit;
+};
+
 struct Verdict {
   std::array<Finding, kPromiseNames.size()> findings;
   Tally tally;
   std::vector<ClassLatency> latency;  // by class
   Nanos max_removal{};
   double share_within_bound = 1;
-  std::vector<Stretch> beyond_bound;  // if there are many, close ones are merged
+  std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
+  std::optional<Nanos> quorum_lost_at;  // for good
+  std::optional<PassedLimit> passed_limit;
   Load load{};
   bool finished = false;  // the run ended in good order, and was not killed
   record::RunEnd end;
@@ -74,6 +84,10 @@ struct Verdict {
     return findings[static_cast<std::size_t>(promise)];
   }
   [[nodiscard]] Finding& operator[](Promise promise) { return findings[static_cast<std::size_t>(promise)]; }
+  [[nodiscard]] double share_judged() const {
+    return tally.submitted == 0 ? 1
+                                : static_cast<double>(tally.judged) / static_cast<double>(tally.submitted);
+  }
   // Breaches of the promises that the protocol makes. The exit status is 1 unless this is 0.
   [[nodiscard]] std::uint64_t violations() const {
     std::uint64_t total = 0;

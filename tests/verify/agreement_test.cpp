@@ -6,7 +6,9 @@ namespace {
 using Agreement = StoryTest;
 using Order = StoryTest;
 using Durability = StoryTest;
+using EqualPayloads = StoryTest;
 using testing::Contains;
+using testing::HasSubstr;
 
 TEST_F(Agreement, AFaultlessRunPassesAndIsCounted) {
   const Verdict verdict = judge();
@@ -95,7 +97,7 @@ TEST_F(Agreement, AllZeroMessagesAreMatchedPastRefusedAndLostOnes) {
   restart(kSun);
   wait(1ms);
   outcome(submit(kAngle), EventKind::refuse);
-  wait(10ms);
+  wait(30ms);
   view(kAll);
   send(kAngle, 3ms);
   EXPECT_THAT(breaches(), IsEmpty());
@@ -210,17 +212,47 @@ TEST_F(Durability, AnUnacceptedTailAndWhatRetentionDroppedMayBeMissing) {
   log.erase(tail);
   log.erase(1);
   retained_from = 2;
+  EXPECT_THAT(breaches(), ElementsAre("durability/lost")) << "the user set no limit";
+  vehicle().hardware.disk_retention = 50ms;
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
-TEST_F(Durability, SurvivesFLostDisksButIsNotPromisedPastThat) {
+TEST_F(Durability, ALossPastFDisksIsStillABreachAndSaysSo) {
   log.erase(4);
   power_cycle();
   faults.front().disk = record::Disk::empty;
   faults.front().side = only(kFcA);
   EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
+  EXPECT_FALSE(judge().passed_limit);
   faults.front().side |= only(kFcB);
-  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
+  EXPECT_THAT(judge()[Promise::durability].first.front().what, HasSubstr("past a stated limit"));
+}
+
+TEST_F(Durability, ADiskCountsAsLostUntilTheBusesCouldHaveRefilledIt) {
+  for (const auto& [gap, passed] : {std::pair(10ms, true), {200ms, false}}) {
+    Story story;
+    story.traffic(10s);
+    for (const NodeId node : {kFcA, kFcB, kFcC}) {
+      story.crash(node);
+      story.faults.back().disk = record::Disk::empty;
+      story.restart(node);
+      story.view(kAll);
+      story.wait(gap);
+    }
+    EXPECT_EQ(story.judge().passed_limit.has_value(), passed);
+  }
+}
+
+TEST_F(Durability, ARestartThatFindsMoreThanFComputersMissingOrOldIsPastALimit) {
+  fault(FaultKind::power_cycle).side = only(kFcA);
+  for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
+  wait(50ms);
+  view(kAll & ~only(kFcC));
+  EXPECT_FALSE(judge().passed_limit);
+  faults.front().disk = record::Disk::old;
+  EXPECT_THAT(judge().passed_limit,
+              testing::Optional(testing::Field(&PassedLimit::limit, HasSubstr("restarted"))));
 }
 
 TEST_F(Durability, CatchesAnAcceptThatNamesTheWrongPosition) {
@@ -240,6 +272,71 @@ TEST_F(Durability, CatchesAMemberThatFallsSilentEvenBeyondTheBound) {
   omissions(kBothBuses, 5);
   drop_delivery(kSun, send(kRate));
   EXPECT_THAT(breaches(), ElementsAre("durability/member-behind"));
+}
+
+TEST_F(Durability, AMemberBehindIsExcusedOnlyIfTheRunEndsInAnOutage) {
+  omissions(kBothBuses, 5);
+  drop_delivery(kSun, send(kRate));
+  fault(FaultKind::noise, kNoNode, kBothBuses).factor = 1;
+  wait(1s);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().until = now - 201ms;
+  EXPECT_THAT(breaches(), ElementsAre("durability/member-behind"));
+}
+
+TEST_F(Agreement, CatchesAMemberThatNeverDeliversTheLastPositionAlthoughNobodyAcceptedIt) {
+  view(kAll);
+  drop_delivery(kSun, next - 1);
+  wait(199ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  wait(1ms);
+  EXPECT_THAT(breaches(), ElementsAre("agreement/stopped-short"));
+}
+
+TEST_F(EqualPayloads, AMessageThatIsRefusedLaterIsNotTakenForTheOneThatOvertookIt) {
+  omissions(kBothBuses, 3);
+  const record::Event stuck = submit(kAngle);
+  wait(300ms);
+  send(kAngle, 3ms);
+  outcome(stuck, EventKind::refuse);
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().latency[1].worst, 3ms);
+}
+
+TEST_F(EqualPayloads, ALateMessageDoesNotPassForALaterOne) {
+  omissions(kBothBuses, 3);
+  const record::Event first = submit(kAngle);
+  wait(60ms);
+  const record::Event second = submit(kAngle);
+  outcome(first, EventKind::accept, order(first), 8ms);
+  outcome(second, EventKind::accept, order(second), 8ms);
+  wait(10ms);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/late-flag"));
+  EXPECT_EQ(judge().latency[1].worst, 61ms);
+}
+
+TEST_F(EqualPayloads, AcceptsShowThatTwoWereSwapped) {
+  const record::Event first = submit(kAngle);
+  const record::Event second = submit(kAngle);
+  outcome(second, EventKind::accept, order(second), 5ms);
+  outcome(first, EventKind::accept, order(first), 5ms);
+  wait(10ms);
+  EXPECT_THAT(breaches(), ElementsAre("order/stream-order"));
+}
+
+TEST_F(EqualPayloads, WithNoOutcomeADeliveryIsLateOnlyIfItIsLateForEverySubmit) {
+  omissions(kBothBuses, 3);
+  submit(kAngle);
+  wait(40ms);
+  const record::Event second = submit(kAngle);
+  wait(1ms);
+  crash(kSun);
+  view(members);
+  const Position position = order(second, 48ms);
+  wait(100ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  delivery(kImu, position).by.at += 2ms;
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/late-flag"));
 }
 
 }  // namespace

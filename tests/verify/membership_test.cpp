@@ -33,16 +33,16 @@ TEST_F(Membership, ANodeThatRecoversInTimeNeedNotBeRemoved) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
-TEST_F(Membership, OnlyTimeWithBothBusesUnusableIsAdded) {
+TEST_F(Membership, ABurstBesideADeadBusPausesTheClockForAsLongAsItLasts) {
   crash(kSun);
   fault(FaultKind::bus_down, kNoNode, 1, 100ms);
   fault(FaultKind::burst, kNoNode, 2).frames = 50;
   omissions(2, 50);
-  wait(19ms);
+  wait(19900us);
   view(members);
   wait(10ms);
   EXPECT_THAT(breaches(), IsEmpty());
-  delivery(kImu, next - 1).by.at += 2ms;
+  delivery(kImu, next - 1).by.at += 1ns;
   EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
 }
 
@@ -99,6 +99,179 @@ TEST_F(Recovery, TheClockRunsOnlyWithAQuorum) {
   view(kAll & ~only(kFcB));
   traffic(100ms);
   EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Membership, TheVehicleSetsTheRemovalTime) {
+  crash(kSun);
+  wait(10ms);
+  view(members);
+  wait(20ms);
+  vehicle().bound.removal = 10ms;
+  EXPECT_THAT(breaches(), IsEmpty());
+  vehicle().bound.removal = 9999us;
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, ALostQuorumPausesTheClockWithoutStartingItAgain) {
+  crash(kSun);
+  wait(12ms);
+  fault(FaultKind::bus_down, kNoNode, kBothBuses, 7ms);
+  wait(15ms);
+  view(members);
+  wait(30ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().max_removal, 27ms);
+  delivery(kImu, next - 1).by.at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, OneJammedBusIsAnOutageOnlyIfTheOtherIsJammedDownOrCut) {
+  for (const FaultKind other :
+       {FaultKind::noise, FaultKind::bus_down, FaultKind::split, FaultKind::link_down, FaultKind::flip}) {
+    Story story;
+    story.crash(kSun);
+    story.fault(FaultKind::noise, kNoNode, 1).factor = 0.6;
+    record::Fault& fault = story.fault(other, kImu, 2);
+    fault.factor = 0.6;
+    fault.side = only(kImu);
+    story.wait(50ms);
+    EXPECT_EQ(story.judge().violations(), other == FaultKind::flip ? 1 : 0) << static_cast<int>(other);
+  }
+}
+
+TEST_F(Membership, ABabblerJamsItsBusesOnlyWithoutAGuardian) {
+  crash(kSun);
+  fault(FaultKind::babble, kImu, kBothBuses);
+  wait(50ms);
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+  vehicle().hardware.guardian = false;
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Membership, TheClockRunsBeyondTheBound) {
+  fault(FaultKind::link_down, kFcA, 1);
+  fault(FaultKind::link_down, kImu, 2);
+  fault(FaultKind::disk_full, kFcB);
+  fault(FaultKind::disk_full, kFcC);
+  crash(kSun);
+  wait(21ms);
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, TheClockRunsForComputersThatAreCorrectButNotYetMembers) {
+  for (const NodeId node : {kFcA, kFcB}) {
+    crash(node);
+    restart(node);
+  }
+  crash(kSun);
+  wait(21ms);
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, AMemberThatHasJustRecoveredOwesTheViewOnlyOnceItsGraceIsOver) {
+  crash(kSun);
+  wait(5ms);
+  fault(FaultKind::pause, kImu, 0, 10ms);
+  view(members);
+  delivery(kImu, next - 1).by.at += 29ms;
+  wait(50ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  delivery(kImu, next - 1).by.at += 2ms;
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, CatchesAFailedNodeThatIsLetBackIn) {
+  crash(kSun);
+  view(members);
+  wait(50ms);
+  deliver(members, next++, Entry::view(kAll));
+  wait(1ms);
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, ARecoveredNodeMayBeRemovedForTwentyMillisecondsAndNoLonger) {
+  fault(FaultKind::pause, kSun, 0, 5ms);
+  wait(25ms);
+  view(kAll & ~only(kSun));
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().until -= 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-removed"));
+  vehicle().bound.removal = 21ms;
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Membership, BeingBeyondTheBoundExcusesAnExclusionButHavingBeenDoesNot) {
+  omissions(kBothBuses, 3, 0ns);
+  wait(9ms);
+  excluded(kSun);
+  wait(10ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at += 2ms;
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
+}
+
+TEST_F(Membership, ABurstOnANodesOnlyBusIsNoExcuse) {
+  fault(FaultKind::link_down, kSun, 2);
+  wait(20ms);
+  fault(FaultKind::burst, kNoNode, 1).frames = 50;
+  omissions(1, 50);
+  excluded(kSun);
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
+}
+
+TEST_F(Membership, MembersOfAGroupThatRestartedHaveTheGraceToNotice) {
+  for (const NodeId node : {kFcA, kFcB}) {
+    crash(node);
+    wait(1ms);
+    restart(node);
+    wait(1ms);
+  }
+  wait(30ms);
+  members = kAll;
+  view(kAll);
+  wait(19ms);
+  excluded(kSun);
+  wait(10ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at += 2ms;
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
+}
+
+TEST_F(Recovery, AnOutageIsNotCountedButDoesNotStartTheClockAgain) {
+  crash(kSun);
+  view(members);
+  restart(kSun);
+  wait(100ms);
+  fault(FaultKind::noise, kNoNode, kBothBuses, 50ms).factor = 0.9;
+  wait(150ms);
+  view(kAll);
+  wait(1ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  delivery(kSun, next - 1).by.at += 1us;
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+}
+
+TEST_F(Recovery, FullDisksAreNoExcuse) {
+  fault(FaultKind::disk_full, kFcA);
+  fault(FaultKind::disk_full, kFcB);
+  crash(kSun);
+  view(members);
+  restart(kSun);
+  wait(201ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+}
+
+TEST_F(Recovery, AnEmptyDiskIsNoPartOfAQuorumWhileAComputerIsMissing) {
+  fault(FaultKind::power_cycle).side = only(kFcA);
+  for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
+  wait(300ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+  faults.front().disk = record::Disk::empty;
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().quorum_lost_at, faults.front().at);
+  restart(kFcC);
+  wait(201ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
 }
 
 }  // namespace

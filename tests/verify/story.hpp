@@ -45,6 +45,7 @@ class Story {
     view(kAll);
   }
 
+  vehicle::Vehicle& vehicle() { return info_.vehicle; }
   void wait(Nanos time) { now += time; }
 
   record::Event submit(StreamId stream) {

@@ -5,7 +5,8 @@ namespace {
 
 using Timeliness = StoryTest;
 using NoSilentFailure = StoryTest;
-using Bound = StoryTest;
+using Grace = StoryTest;
+using Unknown = StoryTest;
 
 TEST_F(Timeliness, TheDeadlineItselfIsInTime) {
   send(kRate, 2ms);
@@ -109,118 +110,179 @@ TEST_F(NoSilentFailure, CatchesAnAcceptWhoseFlagIsNotTheSendersOwn) {
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/accept-flag"));
 }
 
-TEST_F(Bound, OneGoodBusIsEnough) {
-  omissions(1, 50);
-  omissions(2, 2);
-  EXPECT_EQ(judge().share_within_bound, 1);
+TEST_F(NoSilentFailure, APauseThatEndedBeforeTheSubmitDoesNotExcuseAMissingFlag) {
+  fault(FaultKind::pause, kImu, 0, 1ms);
+  wait(1ms);
+  send(kRate, 4ms);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/late-flag"));
 }
 
-TEST_F(Bound, EndsAtOmissionKPlusOneAndReturnsWhenTheFirstLeavesTheWindow) {
-  fault(FaultKind::bus_down, kNoNode, 2);
-  omissions(1, 6, 5ms);
-  wait(20ms);
-  EXPECT_THAT(judge().beyond_bound, IsEmpty());
-  const Nanos start = now;
-  omissions(1, 3, 4ms);
-  const Verdict verdict = judge();
-  ASSERT_EQ(verdict.beyond_bound.size(), 1);
-  EXPECT_EQ(verdict.beyond_bound[0].from, start + 8ms);
-  EXPECT_EQ(verdict.beyond_bound[0].to, start + 10ms);
-  EXPECT_NEAR(verdict.share_within_bound, 1 - 2.0 / 162, 1e-4);
-}
-
-TEST_F(Bound, NeedsOneBusThatJoinsAllCorrectNodes) {
-  fault(FaultKind::link_down, kImu, 1);
-  wait(20ms);
-  EXPECT_EQ(judge().share_within_bound, 1);
-  fault(FaultKind::bus_off, kSun, 2);
-  wait(20ms);
-  EXPECT_LT(judge().share_within_bound, 1);
-}
-
-TEST_F(Bound, ASideWithoutAMajorityIsNotCorrectSoTheRestAreJoined) {
-  fault(FaultKind::split, kNoNode, kBothBuses).side = only(kSun);
+TEST_F(NoSilentFailure, ASenderKilledWhileStillPausedHasCrashedButOneThatWokeHasNot) {
+  submit(kRate);
+  wait(1ms);
+  fault(FaultKind::pause, kImu);
   wait(10ms);
-  EXPECT_EQ(judge().share_within_bound, 1);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().until = now - 1ms;
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/no-outcome"));
 }
 
-TEST_F(Bound, CountsFailedNodesOnlyWhileTheyAreInTheView) {
-  crash(kSun);
-  wait(5ms);
-  view(members);
-  crash(kFcA);
-  wait(5ms);
-  EXPECT_EQ(judge().share_within_bound, 1);
+TEST_F(Timeliness, ARefusalIsNotExcusedByWhatHappensAfterTheDeadline) {
+  outcome(submit(kRate), EventKind::refuse, 0, 5ms);
+  wait(1900us);
+  omissions(kBothBuses, 3, 0ns);
+  wait(10ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  for (record::Fault& omission : faults) omission.at += 200us;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
+}
+
+TEST_F(Timeliness, NoAcceptIsDueWhileMostDisksCannotBeWritten) {
+  fault(FaultKind::disk_full, kFcA, 0, 60ms);
+  const record::Event message = submit(kRate);
+  outcome(message, EventKind::accept, order(message), 70ms);
+  wait(100ms);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time"));
+  faults.push_back(faults.back());
+  faults.back().node = kFcB;
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Timeliness, ABabblersMessageIsDueUnlessItComesInTheGraceAfterwardsAndAlwaysCountsInTheLatency) {
+  fault(FaultKind::babble, kImu, 1, 5ms).at += 10us;
+  send(kRate, 4ms, true);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+  faults.back().until -= 2ms;
+  const Verdict verdict = judge();
+  EXPECT_EQ(verdict.violations(), 0);
+  EXPECT_EQ(verdict.latency[0].worst, 4ms);
+  EXPECT_EQ(verdict.latency[0].worst_within_bound, 1ms);
+}
+
+TEST_F(Timeliness, ADeliveryLongAfterItsDeadlineStillCountsAsWithinTheBound) {
+  Delivered& slow = delivery(kSun, send(kRate));
+  slow.by.at += 399ms;
+  slow.entry.late = true;
+  wait(500ms);
+  EXPECT_EQ(judge().latency[0].worst_within_bound, 400ms);
+}
+
+TEST_F(Grace, ARecoveredSendersMessagesHaveNoDeadlineForTwentyMilliseconds) {
+  fault(FaultKind::link_down, kImu, kBothBuses, 1ms);
+  wait(21ms);
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().until -= 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+}
+
+TEST_F(Grace, EndsWithTheFirstNewUrgentMessageOnTime) {
+  fault(FaultKind::pause, kSun, 0, 1ms);
+  wait(2ms);
+  send(kRate);
+  Delivered& slow = delivery(kSun, send(kRate));
+  slow.by.at += 2ms;
+  slow.entry.late = true;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+  faults.back().until += 1500us;  // now the first of the two was submitted during the pause
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Grace, IsNotEndedByALessUrgentMessage) {
+  fault(FaultKind::pause, kImu, 0, 1ms);
+  wait(2ms);
+  send(kAngle);
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Grace, ExcusesNobodyElse) {
+  fault(FaultKind::pause, kSun, 0, 1ms);
+  wait(2ms);
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+}
+
+TEST_F(Grace, AfterARestartDoesNotCoverTheLifeBefore) {
+  const record::Event message = submit(kRate);
+  wait(100us);
   crash(kImu);
-  wait(5ms);
-  EXPECT_LT(judge().share_within_bound, 1);
+  wait(100us);
+  restart(kImu);
+  order(message, 3ms, true);
+  wait(10ms);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
-TEST_F(Bound, ResumingARunEndsItsEarlierFaults) {
-  fault(FaultKind::link_down, kSun, kBothBuses);
-  fault(FaultKind::resume);
-  power_cycle();
-  traffic(100ms);
+TEST_F(Grace, ExcusesARefusalOnlyIfTheSenderIsThenRemoved) {
+  fault(FaultKind::pause, kImu, 0, 1ms);
+  wait(2ms);
+  outcome(submit(kRate), EventKind::refuse);
+  wait(30ms);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
+  wait(-20ms);
+  excluded(kImu);
+  wait(20ms);
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
-TEST_F(Bound, CountsComputersOutsideTheView) {
-  crash(kFcA);
-  view(members);
-  restart(kFcA);
+TEST_F(Unknown, IsABreachForASenderThatStayedAMemberEvenAtShutdownAndBeyondTheBound) {
+  const record::Event message = submit(kRate);
+  omissions(kBothBuses, 3);
+  wait(1s);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+}
+
+TEST_F(Unknown, IsAllowedWhileMostDisksCannotBeWritten) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::disk_full, kFcA);
+  wait(1s);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
   crash(kFcB);
-  wait(5ms);
-  EXPECT_THAT(judge().beyond_bound,
-              ElementsAre(testing::Field(&Stretch::cause, "more than f computers out")));
-}
-
-TEST_F(Bound, ARestartedComputerIsOutsideTheViewUntilItRejoins) {
-  crash(kFcA);
-  wait(1ms);
-  restart(kFcA);
-  wait(1ms);
-  EXPECT_THAT(judge().beyond_bound, IsEmpty());
-  crash(kFcB);
-  wait(5ms);
-  EXPECT_THAT(judge().beyond_bound,
-              ElementsAre(testing::Field(&Stretch::cause, "more than f computers out")));
-}
-
-TEST_F(Bound, SeesAStreamOverItsRateFromTheSubmitsAlone) {
-  wait(-1ms);
-  send(kRate, 5ms, true);
   EXPECT_THAT(breaches(), IsEmpty());
-  EXPECT_LT(judge().share_within_bound, 1);
 }
 
-TEST_F(Bound, ASurgeEndsWhenItsLineSaysEvenIfTheNextReleaseIsEarly) {
-  const Nanos until = fault(FaultKind::surge, kNoNode, 0, 1ms).until;
-  faults.back().factor = 5;
-  send(kRate);
-  wait(-1ms);
-  send(kRate);
-  EXPECT_EQ(judge().beyond_bound.back().to, until);
-}
-
-TEST_F(Bound, ASenderThatCanCallsFaultySpoilsItsBus) {
-  fault(FaultKind::bus_down, kNoNode, 2);
-  for (int failures = 1; failures <= 16; ++failures) {
-    EXPECT_EQ(judge().share_within_bound, 1);
-    attempts.push_back(
-        {.start = now, .end = now + 100us, .senders = only(kImu), .error = record::WireError::bit});
-    omissions(1, 1, 6ms);
-  }
-  EXPECT_LT(judge().share_within_bound, 1);
-}
-
-TEST_F(Bound, DeadlinesMustHoldAgainAfterHalfASecond) {
-  fault(FaultKind::surge, kNoNode, 0, 10ms).factor = 5;
-  traffic(500ms);
-  send(kRate, 5ms, true);
+TEST_F(Unknown, IsAllowedInAnOutage) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::noise, kNoNode, kBothBuses).factor = 0.51;
+  wait(1s);
+  outcome(message, EventKind::unknown);
   EXPECT_THAT(breaches(), IsEmpty());
-  wait(1ms);
-  send(kRate, 5ms, true);
-  EXPECT_THAT(breaches(), ElementsAre("recovery/deadline"));
+  faults.back().factor = 0.5;
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+}
+
+TEST_F(Unknown, ASenderThatWasMerelyExcludedMustAskWhenItIsBack) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::pause, kImu, 0, 30ms);
+  view(kAll & ~only(kImu));
+  wait(31ms);
+  excluded(kImu);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), IsEmpty()) << "the run ends before it is back";
+  wait(50ms);
+  view(kAll);
+  wait(300ms);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  events.back().at = now;
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  vehicle().hardware.disk_retention = 100ms;
+  EXPECT_THAT(breaches(), IsEmpty()) << "the log may have dropped the answer";
+}
+
+TEST_F(Unknown, IsAllowedAfterARestartOfTheGroup) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::bus_down, kNoNode, kBothBuses, 50ms);
+  wait(40ms);
+  for_each_node(kAll, [&](NodeId node) { excluded(node); });
+  wait(60ms);
+  next += 1000;
+  view(kAll);
+  outcome(message, EventKind::unknown);
+  wait(1s);
+  EXPECT_THAT(breaches(), IsEmpty());
 }
 
 }  // namespace

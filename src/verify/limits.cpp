@@ -1,0 +1,106 @@
+#include "verify/limits.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::verify {
+namespace {
+
+// Each entry is sent again as the plain frame that it first was, in the time that both buses have to spare.
+double refill_rate(const vehicle::Vehicle& vehicle) {
+  double messages_per_second = 0;
+  for (const vehicle::Stream& stream : vehicle.streams)
+    messages_per_second += stream.burst / Seconds(stream.period).count();
+  const double load = vehicle.application_load();
+  return load > 0 ? kBusCount * std::max(0.0, 1 - load) * messages_per_second / load : vehicle.bitrate;
+}
+
+}  // namespace
+
+Limits::Limits(Context& context)
+    : context_(context),
+      computers_(context.vehicle.computers()),
+      refill_per_second_(refill_rate(context.vehicle)),
+      writing_(computers_) {}
+
+void Limits::add(NodeSet holders, double entries) {
+  if (entries <= 0) return;
+  const auto same = std::ranges::find(stocks_, holders, &Stock::holders);
+  if (same != stocks_.end()) {
+    same->entries += entries;
+  } else {
+    stocks_.push_back({holders, entries});
+  }
+}
+
+// Fewest copies first. One broadcast serves every disk that lacks the entry.
+void Limits::refill(double entries) {
+  std::vector<Stock> before = std::exchange(stocks_, {});
+  std::ranges::stable_sort(before, {}, [](const Stock& stock) { return std::popcount(stock.holders); });
+  for (const Stock& stock : before) {
+    const bool can_copy = (stock.holders & writing_) != 0 && (writing_ & ~stock.holders) != 0;
+    const double copied = can_copy ? std::min(entries, stock.entries) : 0;
+    entries -= copied;
+    add(stock.holders | writing_, copied);
+    add(stock.holders, stock.entries - copied);
+  }
+}
+
+void Limits::catch_up(std::uint64_t entries) {
+  const Situation& situation = context_.situation;
+  refill(refill_per_second_ * Seconds(situation.now() - std::exchange(caught_up_, situation.now())).count());
+  if (writing_ != 0) add(writing_, static_cast<double>(entries - std::exchange(entries_, entries)));
+  writing_ = computers_ & situation.health().correct & ~situation.health().bad_disks;
+}
+
+void Limits::on_fault(const record::Fault& fault, std::uint64_t entries) {
+  if (fault.kind == record::FaultKind::omission) return;
+  catch_up(entries);
+  const NodeSet harmed = disks_harmed(fault) & computers_;
+  if (harmed == 0) return;
+  harmed_ |= harmed;
+  if (fault.disk == record::Disk::old) {
+    old_ |= harmed;
+  } else {
+    for (const Stock& stock : std::exchange(stocks_, {})) add(stock.holders & ~harmed, stock.entries);
+  }
+  if (std::popcount(harmed_) > context_.vehicle.bound.crashes) {
+    pass("more than f disks were lost or old at once");
+  } else if (std::ranges::find(stocks_, NodeSet{0}, &Stock::holders) != stocks_.end()) {
+    pass("more than f disks were lost before both buses could have refilled them");
+  }
+}
+
+void Limits::on_new_view(NodeSet members, std::uint64_t entries) {
+  catch_up(entries);
+  const Situation& situation = context_.situation;
+  const NodeSet missing = computers_ & ~situation.health().correct;
+  const bool restarts = situation.view() != 0 &&
+                        !situation.timeline().throughout(situation.now(), situation.now()).group_stands;
+  if (restarts && std::popcount(missing | old_) > context_.vehicle.bound.crashes) {
+    pass("the group restarted with more than f computers missing or on an old disk");
+  }
+  const NodeSet back = members & situation.health().correct;
+  harmed_ &= ~back;
+  old_ &= ~back;
+}
+
+void Limits::pass(std::string limit) {
+  std::optional<PassedLimit>& passed = context_.verdict.passed_limit;
+  if (!passed) passed = {context_.situation.now(), std::move(limit)};
+}
+
+void Limits::finish() {
+  const std::optional<PassedLimit>& passed = context_.verdict.passed_limit;
+  if (!passed) return;
+  for (const Promise promise : {Promise::agreement, Promise::order, Promise::no_silent_failure,
+                                Promise::durability, Promise::recovery}) {
+    for (Violation& violation : context_.verdict[promise].first) {
+      if (violation.at < passed->at) continue;
+      violation.what +=
+          fmt::format(" (the run was past a stated limit: at {}, {})", millis(passed->at), passed->limit);
+    }
+  }
+}
+
+}  // namespace kestrel::verify

@@ -1,0 +1,45 @@
+// Notices when a run passes a stated limit of "always". That explains a breach, and never excuses one.
+// The other two limits, on clock drift and forged frames, do not show in a history.
+#pragma once
+
+#include <vector>
+
+#include "verify/context.hpp"
+
+namespace kestrel::verify {
+
+class Limits {
+ public:
+  explicit Limits(Context& context);
+
+  // `entries`: how many the log has had so far.
+  void on_fault(const record::Fault& fault, std::uint64_t entries);
+  // Call before the situation takes note.
+  void on_new_view(NodeSet members, std::uint64_t entries);
+  // Adds the limit to each later breach of a promise that holds "always".
+  void finish();
+
+ private:
+  // Entries that the same disks would hold, had refills been as fast as they can be.
+  struct Stock {
+    NodeSet holders = 0;
+    double entries = 0;
+  };
+
+  void catch_up(std::uint64_t entries);
+  void refill(double entries);
+  void add(NodeSet holders, double entries);
+  void pass(std::string limit);
+
+  Context& context_;
+  NodeSet computers_;
+  double refill_per_second_;
+  std::vector<Stock> stocks_;
+  NodeSet writing_;  // since the last catch-up
+  Nanos caught_up_{};
+  std::uint64_t entries_ = 0;
+  NodeSet harmed_ = 0;  // lost or old, and not yet back in a view
+  NodeSet old_ = 0;
+};
+
+}  // namespace kestrel::verify

@@ -1,0 +1,38 @@
+#include "verify/rates.hpp"
+
+#include <algorithm>
+
+namespace kestrel::verify {
+namespace {
+
+// Releases follow each node's idea of vehicle time, which moves a little whenever it is corrected.
+constexpr Nanos kClockSlack = std::chrono::microseconds(50);
+
+}  // namespace
+
+// A leaky bucket that lets through what the stream declares: its burst, its jitter and clock drift. In a
+// surge a sporadic stream may keep its least gap, but it exceeds its mean rate.
+void Rates::on_submit(const record::Event& submit, const Health& health) {
+  const vehicle::Stream& stream = vehicle_.streams[submit.stream];
+  Meter& meter = meters_[submit.stream];
+  const Nanos gap = stream.min_gap.value_or(stream.period);
+  const Nanos share = gap / stream.burst;
+  const Nanos drift{
+      static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_.hardware.clock_ppm * 1e-6)};
+  const Nanos filled = std::max(meter.drained_at, submit.at) + share - drift;
+  const Nanos brim = submit.at + gap + stream.jitter + kClockSlack;
+  meter.drained_at = std::min(filled, brim);
+  if (filled <= brim && (health.surging >> stream.class_index & 1) == 0) return;
+
+  if (meter.lapses.empty() || meter.lapses.back().to < submit.at) meter.lapses.push_back({submit.at});
+  meter.lapses.back().to = submit.at + kDeadlineRecovery;
+  while (meter.lapses.front().to < submit.at - kRemembered) meter.lapses.pop_front();
+}
+
+bool Rates::kept(StreamId stream, Nanos from, Nanos to) const {
+  const std::deque<Lapse>& lapses = meters_[stream].lapses;
+  const auto next = std::ranges::lower_bound(lapses, from, {}, &Lapse::to);
+  return next == lapses.end() || next->from > to;
+}
+
+}  // namespace kestrel::verify

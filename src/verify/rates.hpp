@@ -1,0 +1,33 @@
+// Which streams have exceeded their declared rates, and so lost their own Timeliness for a while.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "verify/situation.hpp"
+
+namespace kestrel::verify {
+
+class Rates {
+ public:
+  explicit Rates(const vehicle::Vehicle& vehicle) : vehicle_(vehicle), meters_(vehicle.streams.size()) {}
+
+  void on_submit(const record::Event& submit, const Health& health);
+  // Whether the stream had its Timeliness over all of a stretch.
+  [[nodiscard]] bool kept(StreamId stream, Nanos from, Nanos to) const;
+
+ private:
+  struct Lapse {
+    Nanos from{};
+    Nanos to{};
+  };
+  struct Meter {
+    Nanos drained_at = kLongAgo;  // when the bucket will be empty
+    std::deque<Lapse> lapses;
+  };
+
+  const vehicle::Vehicle& vehicle_;
+  std::vector<Meter> meters_;
+};
+
+}  // namespace kestrel::verify
