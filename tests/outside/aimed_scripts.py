@@ -155,7 +155,7 @@ class AimedScript(Script):
         self.now_ms += 200 - gap_ms
 
     def disk_refills(self) -> Iterator[Line]:
-        """Every disk, f at a time, as soon as the ones before could have been refilled whole."""
+        """Three lots of f disks, each as soon as the ones before could have been refilled whole."""
         computers, ready_ms = self.draw.sample(self.computers, len(self.computers)), self.now_ms
         for first in range(0, min(len(computers), 3 * self.f), self.f):
             self.now_ms = ready_ms

@@ -128,16 +128,18 @@ class Bound:
         return jammed if self.vehicle.guardian else jammed | self.health.during("babble", bus)
 
     def _too_fast(self, stream: Line) -> Spans:
-        """The surges of its class, and each submit that comes sooner than its declared rate allows."""
-        surges = (f for f in self.health.faults if f["kind"] == "surge" and f["factor"] > 1)
-        pairs = [(f["t"], f["until"]) for f in surges if f["class"] == stream["class"]]
+        """Each submit that comes sooner than the stream's period, burst and jitter allow."""
+        faults = (f for f in self.health.faults if f["kind"] == "surge" and f["class"] == stream["class"])
+        surges = Spans((f["t"], f["until"]) for f in faults if f["factor"] > 1)
         gap_us = stream.get("min_gap_ms", stream["period_ms"]) * MS * (1 - 2e-6 * self.vehicle.clock_ppm)
-        # Setting a node's clock may move a release by up to a frame.
-        slack_us = stream.get("jitter_ms", 0) * MS + LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
+        jitter_us = stream.get("jitter_ms", 0) * MS
+        # Outside a surge, a slightly early release is taken for a clock that has just been set.
+        step_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
         due: dict[tuple[int, int], float] = defaultdict(float)
+        pairs = []
         for message in self.history.by_stream[stream["name"]]:
             lane = message.life, message.n % stream.get("burst", 1)
-            if message.t < due[lane] - slack_us:
+            if message.t < due[lane] - jitter_us - (1 if message.t in surges else step_us):
                 pairs.append((message.t, message.t + 1))
                 due[lane] = message.t
             due[lane] = max(due[lane], message.t) + gap_us

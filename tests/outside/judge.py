@@ -35,7 +35,7 @@ class Verdict:
         health = Health(history)
         self.bound = bound = Bound(health)
         safety.check_stints(history)
-        safety.check_outcomes(history, health)
+        safety.check_outcomes(history, bound)
         safety.check_late_flags(history, health)
         safety.check_log(history, log)
         safety.check_members_deliver(history, health)

@@ -1,7 +1,7 @@
 """Finds the submit behind each delivered position, since a `deliver` line does not name it."""
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from history import History, Message
 
@@ -29,23 +29,32 @@ def _match_stream(history: History, submits: list[Message], positions: list[int]
     for message in submits:
         if message.pos is None:
             unclaimed[message.data].append(message)
-    floors, floor = [], -1
+
+    def candidates(pos: int) -> list[Message]:
+        equal = unclaimed[history.agreed[pos].data]
+        return equal[: bisect_right(equal, history.first_seen[pos], key=lambda message: message.t)]
+
+    # Each position that can be explained, and the rank of the last accepted message before it.
+    floors: dict[int, int] = {}
+    needed: Counter[object] = Counter()
+    floor = -1
     for pos in positions:
-        floors.append(floor)
-        floor = rank[history.message_at[pos]] if pos in history.message_at else floor
+        if pos in history.message_at:
+            floors[pos] = floor = rank[history.message_at[pos]]
+        elif len(candidates(pos)) > needed[history.agreed[pos].data]:
+            needed[history.agreed[pos].data] += 1
+            floors[pos] = floor
+        else:
+            history.flag("Agreement", "not-submitted-or-twice", f"{history.agreed[pos]} at position {pos}")
 
     ceiling = len(submits)
-    for pos, floor in zip(reversed(positions), reversed(floors)):
+    for pos, floor in reversed(floors.items()):
         if pos not in history.message_at:
-            equal = unclaimed[history.agreed[pos].data]
-            earlier = equal[: bisect_right(equal, history.first_seen[pos], key=lambda message: message.t)]
-            if not earlier:
-                history.flag("Agreement", "not-submitted-or-twice", f"{history.agreed[pos]} at {pos}")
-                continue
-            found = max(earlier, key=lambda m: (floor < rank[m] < ceiling, m.outcome != "refuse", rank[m]))
-            equal.remove(found)
+            fitting = candidates(pos) or unclaimed[history.agreed[pos].data]
+            found = max(fitting, key=lambda m: (floor < rank[m] < ceiling, m.outcome != "refuse", rank[m]))
+            unclaimed[found.data].remove(found)
             found.pos, history.message_at[pos] = pos, found
         message = history.message_at[pos]
-        if rank[message] >= ceiling:
+        if rank[message] >= ceiling or message.t > history.first_seen[pos]:
             history.flag("Order", "stream-order", f"{message} at position {pos}")
         ceiling = rank[message]

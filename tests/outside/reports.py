@@ -21,8 +21,9 @@ def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
         for t, delivery in zip(stint.times, stint.got):
             if (message := history.message_at.get(delivery.pos)) and t - message.t > slowest[message.stream]:
                 slowest[message.stream] = t - message.t
+    flagged = len(late & history.message_at.keys())
     outcomes = Counter(message.outcome for message in history.messages.values())
-    expected = {"submitted": len(history.messages), "accepted": outcomes["accept"], "late": len(late)}
+    expected = {"submitted": len(history.messages), "accepted": outcomes["accept"], "late": flagged}
     for key, value in (expected | {"refused": outcomes["refuse"]}).items():
         if summary[key] != value:
             wrong(f"{key} is {summary[key]}, and {value} in the history")

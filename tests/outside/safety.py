@@ -37,8 +37,8 @@ def check_holes(history: History, bound: Bound, wrongly_outside: dict[str, Spans
             history.flag("Order", "hole", f"positions jump at {after} although the group kept its quorum")
 
 
-def check_outcomes(history: History, health: Health) -> None:
-    promise, holes = "No silent failure", history.holes()
+def check_outcomes(history: History, bound: Bound) -> None:
+    promise, health, holes = "No silent failure", bound.health, history.holes()
 
     def cannot_find_out(message: Message) -> bool:
         """It lost its membership, and either never came back or came back to a restarted group."""
@@ -58,15 +58,15 @@ def check_outcomes(history: History, health: Health) -> None:
         elif message.outcome == "refuse" and message.pos is not None:
             history.flag(promise, "refused-but-delivered", f"{message} at position {message.pos}")
         elif message.outcome == "unknown" and message.told not in health.short_of_disks[message.node]:
-            if not cannot_find_out(message):
+            if message.told not in bound.outage and not cannot_find_out(message):
                 history.flag(promise, "needless-unknown", f"{message}, told at {message.told}")
 
 
 def check_late_flags(history: History, health: Health) -> None:
     promise = "No silent failure"
     for stint in history.all_stints:
-        for t, (pos, _, late) in zip(stint.times, stint.got):
-            if (message := history.message_at.get(pos)) is None:
+        for t, (pos, entry, late) in zip(stint.times, stint.got):
+            if (message := history.message_at.get(pos)) is None or entry != history.agreed[pos]:
                 continue
             if t > message.deadline and not late and not health.paused[message.node].touches(message.t, t):
                 history.flag(promise, "late-unflagged", f"{message} takes {t - message.t} us to {stint.node}")

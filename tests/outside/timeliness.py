@@ -54,11 +54,11 @@ def check_deadlines(history: History, bound: Bound) -> dict[str, int]:
         return present and has_deadline(history, bound, message, t)
 
     for stint in history.all_stints:
-        for t, (pos, _, late) in zip(stint.times, stint.got):
+        for t, (pos, entry, late) in zip(stint.times, stint.got):
             m = history.message_at.get(pos)
             if m is None or not (late or t > m.deadline or t - m.t > slowest[m.stream]):
                 continue
-            if not owed(m, stint.node, t):
+            if entry != history.agreed[pos] or not owed(m, stint.node, t):
                 continue
             slowest[m.stream] = max(slowest[m.stream], t - m.t)
             if t > m.deadline:
@@ -69,11 +69,8 @@ def check_deadlines(history: History, bound: Bound) -> dict[str, int]:
             if pos >= (stint.removal.pos if stint.removal else NEVER):
                 break
             m = history.message_at.get(pos)
-            if (
-                m
-                and m.deadline < min(stint.left, history.end)
-                and owed(m, stint.node, history.first_seen[pos])
-            ):
-                if not away[stint.node].touches(m.t, m.deadline):
-                    history.flag("Timeliness", "undelivered", f"{m} never reaches {stint.node}")
+            if m is None or m.deadline >= min(stint.left, history.end):
+                continue
+            if owed(m, stint.node, max(m.deadline, history.first_seen[pos])):
+                history.flag("Timeliness", "undelivered", f"{m} never reaches {stint.node}")
     return slowest

@@ -104,6 +104,11 @@ def test_a_faulty_node_must_agree_too(story):
     assert story.checks() == {"same-position"}
 
 
+def test_another_entry_at_a_position_is_not_taken_for_a_late_one(story):
+    story.write().delay("w", "urgent", 100, 2, late=False).find("deliver", 100, node="w").update(data="00")
+    assert story.checks() == {"same-position"}
+
+
 def test_a_removed_node_delivers_nothing_more(story):
     story.fault("pause", 100, node="w").view(110, without="w").write()
     for line in (story.find("view", 110, node="a"), story.find("deliver", 110, node="a")):
@@ -131,6 +136,13 @@ def test_equal_payloads_are_told_apart(story):
     story.crash("u", 100.2, restart=101).view(102).crash("u", 110.2).view(112, without="u").write()
     story.lines.remove(story.outcome("urgent", 105))
     assert not story.checks()
+
+
+def test_a_repeat_of_an_equal_payload_does_not_shift_the_others(story):
+    story.payload, story.releases["urgent"] = "00", [985, 990]
+    story.crash("u", 992).write().drop(lambda line: line["ev"] == "accept" and line["stream"] == "urgent")
+    add_position(story, "00")
+    assert story.checks() == {"not-submitted-or-twice"}
 
 
 # No silent failure
@@ -164,6 +176,12 @@ def test_unknown_is_allowed_while_most_disks_cannot_be_written(story, full, brok
     for node in full:
         story.fault("disk_full", 990, node=node)
     expect(story.write().never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
+
+
+@edge("rate", 0.6, 0.4)
+def test_unknown_is_allowed_in_an_outage(story, rate, broken):
+    story.fault("noise", 990, bus="both", frame_error_rate=rate).write()
+    expect(story.never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
 
 
 @edge("by", 1.5, 1.501)
@@ -249,6 +267,14 @@ def test_a_later_fault_excuses_nothing(story, at, broken):
     expect(late_at_600(story), broken, "deadline")
 
 
+@edge("at", 602, 602.1)
+def test_a_message_may_be_missed_if_the_bound_breaks_by_its_deadline(story, at, broken):
+    story.releases["slow"] = []
+    story.fault("bus_down", 0, bus="b").omissions("a", at - 2, at - 1, at).absence("w", 603, back=650).write()
+    story.drop(lambda line: line["ev"] == "deliver" and line["node"] == "w" and line["t"] == 600_500)
+    expect(story, broken, "undelivered")
+
+
 @edge("until", 90.001, 90)
 def test_deadlines_hold_500_ms_after_the_last_bad_window(story, until, broken):
     story.fault("link_down", 50, until, node="v", bus="a").fault("link_down", 50, until, node="w", bus="b")
@@ -292,11 +318,14 @@ def test_a_babbler_is_beyond_the_bound_only_without_a_guardian(story, guardian, 
     expect(late_at_600(story.fault("babble", 500, 502, node="v", bus="a")), broken, "deadline")
 
 
-@pytest.mark.parametrize(
-    "kind, until, broken", [("urgent", 100.001, 0), ("urgent", 100, 1), ("slow", 700, 1)]
-)
-def test_a_surge_costs_only_its_own_streams_500_ms(story, kind, until, broken):
-    expect(late_at_600(story.fault("surge", 50, until, class_=kind, factor=1.01)), broken, "deadline")
+@pytest.mark.parametrize("kind, last, broken", [("urgent", 105, 0), ("urgent", 100, 1), ("slow", 591, 1)])
+def test_a_surge_costs_only_its_own_streams_500_ms(story, kind, last, broken):
+    story.releases[kind][story.releases[kind].index(last)] -= 0.01
+    expect(late_at_600(story.fault("surge", 50, last, class_=kind, factor=1.01)), broken, "deadline")
+
+
+def test_a_stream_that_keeps_its_rate_in_a_surge_keeps_its_deadline(story):
+    assert late_at_600(story.fault("surge", 50, class_="urgent", factor=2)).checks() == {"deadline"}
 
 
 @pytest.mark.parametrize("early, at, broken", [(0.2, 200, 0), (0.15, 200, 1), (0.2, 100, 1)])
