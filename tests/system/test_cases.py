@@ -51,3 +51,7 @@ def test_it_comes_out_as_expected(name, result):
     status, broken = EXPECTED[CASES[name]["expect"]]
     assert result["own"] == result["outside"] == broken, result["details"]
     assert result["statuses"] == [status, status], result["details"]
+
+
+def test_the_checkers_agree(result):
+    assert result["own"] == result["outside"], result["details"]
