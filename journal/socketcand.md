@@ -33,3 +33,21 @@ frames and raise error flags, so it is switched on only by the first frame that 
 version that pads identifiers, and tcpdump.org's page on `LINKTYPE_CAN_SOCKETCAN`. socketcand's document shows data
 bytes with spaces and an `rtr` message; its server writes one unbroken hex string and no remote frames, and that is
 what python-can reads, so Kestrel follows the server.
+
+**Remote or empty.** python-can writes `< send 7E0 0  >` for a remote frame of length 0 and for an empty data frame, so
+one of the two must be mishandled. A refusal is seen at once, and a wrong frame on a bus is not, so both are refused
+unless the user says which is meant. Other clients write no empty data field and are not affected.
+
+**Closing at once.** The first guess was that the gateway dropped a closed client's queue. It did not: the frames never
+left the client. Nagle's algorithm holds each until the one before is acknowledged, and closing a socket with unread data
+resets it and discards them. In a small model of the two ends, 1 or 2 of 5 frames arrived. Asking for prompt
+acknowledgements after every write made that 5 in 13 of 18 trials, but of 100 frames usually 15 or fewer, since Linux
+gives only 16 prompt acknowledgements in a row. No server can do better, so the gateway also reports every reset that
+follows data with no empty read between.
+
+**Stale frames.** An age limit on every frame would drop the tail of a long burst, which a client may send on purpose.
+So frames expire only while the bus has taken none for the same time. Clients take turns, or one's burst would make
+another's single frame seconds late.
+
+**Timestamps** start at Unix time 10^9. `log2asc` takes a time below 1 s for "no frame yet", and no first line can
+work round that. The gateway and pcapng follow the log, so that a frame has one time in every tool.

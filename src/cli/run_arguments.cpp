@@ -31,15 +31,16 @@ sim::Nodes nodes_for(const std::string& transport) {
 std::function<sim::Attendant()> socketcand_guest(const RunArguments& given, const sim::Job& job) {
   if (!given.socketcand_port) {
     if (given.socketcand_errors) throw vehicle::InputError("--socketcand-errors needs --socketcand PORT");
+    if (given.socketcand_empty) throw vehicle::InputError("--socketcand-empty needs --socketcand PORT");
     return {};
   }
   if (!given.realtime) throw vehicle::InputError("--socketcand needs --realtime");
   if (!std::in_range<std::uint16_t>(*given.socketcand_port)) {
     throw vehicle::InputError("--socketcand takes a port from 1 to 65535, or 0 for any free one");
   }
-  return std::bind_front(
-      gateway::serve, job,
-      gateway::Options{static_cast<std::uint16_t>(*given.socketcand_port), given.socketcand_errors});
+  return std::bind_front(gateway::serve, job,
+                         gateway::Options{static_cast<std::uint16_t>(*given.socketcand_port),
+                                          given.socketcand_errors, given.socketcand_empty});
 }
 
 }  // namespace
@@ -73,6 +74,8 @@ void RunArguments::add_single_vehicle_arguments(std::vector<Argument>& to) {
              {"--socketcand", &socketcand_port,
               "With --realtime: serve socketcand clients on this loopback port (29536 is usual)"},
              {"--socketcand-errors", &socketcand_errors, "Forward error frames to those clients too"},
+             {"--socketcand-empty", &socketcand_empty,
+              "Send python-can's empty frames as data frames; its remote frames look the same"},
              {"--listen", &listen,
               "Also accept peers at HOST:PORT, with the token in KESTREL_TOKEN or DIR/token"}});
 }

@@ -28,6 +28,7 @@ struct RunArguments {
   std::string listen;
   std::optional<int> socketcand_port;
   bool socketcand_errors = false;
+  bool socketcand_empty = false;
 
   std::vector<Argument> common();
   void add_node_arguments(std::vector<Argument>& to);

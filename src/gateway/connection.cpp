@@ -27,12 +27,20 @@ std::vector<Request> Connection::receive() {
   std::array<char, 4096> bytes{};
   const ssize_t size = ::recv(socket_.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
   if (size <= 0) {
+    reset_ |= size < 0 && errno == ECONNRESET;
+    sending_ &= size == 0 || errno != EAGAIN;
     ended_ |= size == 0 || (errno != EAGAIN && errno != EINTR);
     return {};
   }
-  enable(socket_, TCP_QUICKACK);  // python-can's next frame waits for the acknowledgement
+  sending_ = true;
+  acknowledge_promptly();
   return parser_.feed({bytes.data(), static_cast<std::size_t>(size)});
 }
+
+// python-can's socket holds each frame back until the one before is acknowledged, and drops what it holds if
+// it is closed with frames unread. Linux goes back to delayed acknowledgements whenever we answer soon after
+// a request.
+void Connection::acknowledge_promptly() { enable(socket_, TCP_QUICKACK); }
 
 void Connection::reply(std::string_view text) {
   post(text);
@@ -63,7 +71,9 @@ void Connection::write_some() {
   const ssize_t size = ::send(socket_.get(), outbox_.data() + written_, outbox_.size() - written_, kQuietly);
   if (size >= 0) {
     written_ += static_cast<std::size_t>(size);
+    acknowledge_promptly();
   } else if (errno != EAGAIN && errno != EINTR) {
+    reset_ |= errno == ECONNRESET;
     written_ = outbox_.size();  // it has gone, but what it sent before that is still to be read
   }
   if (written_ * 2 < outbox_.size()) return;

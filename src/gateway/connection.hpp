@@ -24,9 +24,12 @@ class Connection {
 
   // The client has gone, and all that it sent has been received.
   [[nodiscard]] bool ended() const { return ended_; }
+  // It reset the connection while still sending, so its kernel may have thrown its last requests away.
+  [[nodiscard]] bool cut_short() const { return reset_ && sending_; }
 
  private:
   void write_some();
+  void acknowledge_promptly();
 
   link::Fd socket_;
   RequestParser parser_;
@@ -34,6 +37,8 @@ class Connection {
   std::size_t written_ = 0;
   std::optional<link::WallClock::time_point> fence_until_;
   bool ended_ = false;
+  bool reset_ = false;
+  bool sending_ = false;  // no read has come back empty since its last bytes
 };
 
 }  // namespace kestrel::gateway

@@ -1,16 +1,22 @@
 #include "gateway/foreign_node.hpp"
 
+#include <utility>
+
 namespace kestrel::gateway {
 namespace {
 
 // One frame in so many bit times.
 constexpr int kOutrankingPeriodBits = 10'000;
 constexpr int kBackgroundPeriodBits = 1'000;
+// Ten times the longest that the guardian holds a frame.
+constexpr int kPatienceBits = 100'000;
 
 }  // namespace
 
 ForeignNode::ForeignNode(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment)
-    : deployment_(deployment), node_(vehicle.nodes.size()), bit_time_(vehicle.bit_time()) {}
+    : deployment_(deployment),
+      node_(static_cast<NodeId>(vehicle.nodes.size())),
+      bit_time_(vehicle.bit_time()) {}
 
 std::optional<std::string_view> ForeignNode::objection(const can::Frame& frame) const {
   if (node_ >= kMaxNodes) return "the buses have no room for a 65th node";
@@ -24,33 +30,55 @@ std::optional<std::string_view> ForeignNode::objection(const can::Frame& frame) 
   return {};
 }
 
-void ForeignNode::queue(BusId bus, const can::Frame& frame, ClientId client) {
-  queues_.at(bus).push_back({frame, client});
+std::vector<Parcel> ForeignNode::feed(wire::Wire& wire, Nanos now) {
+  std::vector<Parcel> expired;
+  for (BusId bus = 0; bus < kBusCount; ++bus) feed(wire, bus, now, expired);
+  return expired;
 }
 
-void ForeignNode::feed(wire::Wire& wire) {
-  const auto node = static_cast<NodeId>(node_);
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    std::deque<Parcel>& queue = queues_[bus];
-    if (queue.empty()) continue;
-    // Only now, so that watching never changes a run.
-    if (!contains(wire.powered(), node)) {
-      const std::uint32_t boundary = can::Frame{.id = kFirstBackgroundId}.arbitration_key();
-      wire.set_guardian(
-          node, std::array{can::GuardianRule{0, boundary - 1, kOutrankingPeriodBits * bit_time_},
-                           can::GuardianRule{boundary, UINT32_MAX, kBackgroundPeriodBits * bit_time_}});
-      wire.power_on(node);
+void ForeignNode::feed(wire::Wire& wire, BusId bus, Nanos now, std::vector<Parcel>& expired) {
+  Lane& lane = lanes_[bus];
+  const Nanos too_old = now - kPatienceBits * bit_time_;
+  // Frames that only wait for their client's earlier ones are not stale: the client chose that rate.
+  if (lane.last_sent_at < too_old) {
+    lane.queue.expire(too_old, expired);
+    if (lane.loaded && lane.loaded->queued_at < too_old && wire.holds(node_, bus, 0)) {
+      wire.abort(node_, bus, 0);
+      lane.aborted = true;
     }
-    if (wire.holds(node, bus, 0)) continue;
-    if (loaded_[bus]) queue.pop_front();
-    loaded_[bus] = !queue.empty();
-    if (loaded_[bus]) wire.load(node, bus, 0, queue.front().frame);
   }
+  // An attempt that has begun may still succeed.
+  if (lane.loaded && (lane.aborted ? wire.sending(node_) : wire.holds(node_, bus, 0))) return;
+  if (std::exchange(lane.aborted, false)) expired.push_back(*lane.loaded);
+  lane.loaded = lane.queue.pop();
+  if (!lane.loaded) return;
+  // Only now, so that watching never changes a run.
+  if (!contains(wire.powered(), node_)) switch_on(wire);
+  wire.load(node_, bus, 0, lane.loaded->frame);
 }
 
-std::optional<ClientId> ForeignNode::origin(const record::Attempt& attempt) const {
-  if (!loaded_.at(attempt.bus) || queues_[attempt.bus].front().frame != attempt.frame) return {};
-  return queues_[attempt.bus].front().client;
+void ForeignNode::switch_on(wire::Wire& wire) const {
+  const std::uint32_t boundary = can::Frame{.id = kFirstBackgroundId}.arbitration_key();
+  wire.set_guardian(node_,
+                    std::array{can::GuardianRule{0, boundary - 1, kOutrankingPeriodBits * bit_time_},
+                               can::GuardianRule{boundary, UINT32_MAX, kBackgroundPeriodBits * bit_time_}});
+  wire.power_on(node_);
+}
+
+std::optional<ClientId> ForeignNode::witness(const record::Attempt& attempt) {
+  Lane& lane = lanes_.at(attempt.bus);
+  if (!lane.loaded || lane.loaded->frame != attempt.frame) return {};
+  if (attempt.sent) {
+    lane.aborted = false;
+    lane.last_sent_at = attempt.end;
+  }
+  return lane.loaded->client;
+}
+
+std::size_t ForeignNode::unsent() const {
+  std::size_t count = 0;
+  for (const Lane& lane : lanes_) count += lane.queue.size() + (lane.loaded ? 1 : 0);
+  return count;
 }
 
 }  // namespace kestrel::gateway

@@ -2,17 +2,15 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <optional>
 #include <string_view>
 
 #include "deploy/deployment.hpp"
+#include "gateway/send_queue.hpp"
 #include "record/events.hpp"
 #include "wire/wire.hpp"
 
 namespace kestrel::gateway {
-
-using ClientId = std::uint64_t;
 
 // Identifiers from here on lose to every frame of the default protocol.
 inline constexpr std::uint32_t kFirstBackgroundId = 0x7E0;
@@ -23,24 +21,32 @@ class ForeignNode {
 
   // Why this frame must not be sent, if so.
   [[nodiscard]] std::optional<std::string_view> objection(const can::Frame& frame) const;
-  // Frames go in the order in which they were queued.
-  void queue(BusId bus, const can::Frame& frame, ClientId client);
-  void feed(wire::Wire& wire);
+  void queue(BusId bus, const Parcel& parcel) { lanes_.at(bus).queue.push(parcel); }
+  // Returns the frames that it has given up on, because they grew old while their bus took none.
+  std::vector<Parcel> feed(wire::Wire& wire, Nanos now);
+  // Call for every attempt. Returns the client whose frame it was.
+  std::optional<ClientId> witness(const record::Attempt& attempt);
 
-  [[nodiscard]] std::size_t backlog(BusId bus) const { return queues_.at(bus).size(); }
-  [[nodiscard]] std::optional<ClientId> origin(const record::Attempt& attempt) const;
+  [[nodiscard]] bool has_room(BusId bus, ClientId client) const {
+    return lanes_.at(bus).queue.has_room(client);
+  }
+  [[nodiscard]] std::size_t unsent() const;
 
  private:
-  struct Parcel {
-    can::Frame frame;
-    ClientId client = 0;
+  struct Lane {
+    SendQueue queue;
+    std::optional<Parcel> loaded;  // in the mailbox, or on the wire
+    bool aborted = false;          // and no attempt has succeeded since
+    Nanos last_sent_at = kLongAgo;
   };
 
+  void feed(wire::Wire& wire, BusId bus, Nanos now, std::vector<Parcel>& expired);
+  void switch_on(wire::Wire& wire) const;
+
   const deploy::Deployment& deployment_;
-  std::size_t node_;
+  NodeId node_;
   Nanos bit_time_;
-  std::array<std::deque<Parcel>, kBusCount> queues_;
-  std::array<bool, kBusCount> loaded_{};  // the front of the queue is in the mailbox
+  std::array<Lane, kBusCount> lanes_;
 };
 
 }  // namespace kestrel::gateway

@@ -4,6 +4,7 @@
 #include <linux/can/error.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <list>
 
 #include "gateway/connection.hpp"
@@ -17,9 +18,8 @@ namespace {
 
 // Further connections wait in the kernel's queue.
 constexpr std::size_t kMostClients = 256;
-// Beyond this, a bus's clients are not read, so TCP holds their frames back.
-constexpr std::size_t kLongestBacklog = 4096;
-constexpr std::uint64_t kRefusalsShown = 20;
+// Of each kind of loss.
+constexpr std::uint64_t kMostShown = 20;
 
 struct Client {
   Connection connection;
@@ -27,6 +27,7 @@ struct Client {
   std::optional<BusId> bus{};
   bool raw = false;
   bool overflowed = false;
+  std::uint64_t frames = 0;  // that it has sent
 };
 
 template <class... Values>
@@ -51,18 +52,22 @@ class Gateway {
     now_ = simulation.vehicle_time();
     admit_clients();
     for (Client& client : clients_) {
-      if (!client.bus || node_.backlog(*client.bus) < kLongestBacklog) read_requests(client);
+      // TCP holds back the frames of one that is not read.
+      if (!client.bus || node_.has_room(*client.bus, client.id)) read_requests(client);
       client.connection.flush();
+      if (client.connection.ended() && client.connection.cut_short() && client.frames > 0)
+        report_reset(client);
     }
     clients_.remove_if([](const Client& client) { return client.connection.ended(); });
-    node_.feed(simulation.engine().wire());
+    for (const Parcel& parcel : node_.feed(simulation.engine().wire(), now_)) report_expiry(parcel);
   }
 
   void show(const record::Attempt& attempt) {
+    const std::optional<ClientId> origin = node_.witness(attempt);
     if (clients_.empty()) return;
     // socketcand has no form for a remote frame that python-can reads, and does not echo to the sender.
     if (const auto seen = trace::frame_of(attempt, bit_time_); seen && !seen->frame.remote) {
-      broadcast(attempt.bus, frame_message(seen->frame, seen->at), node_.origin(attempt));
+      broadcast(attempt.bus, frame_message(seen->frame, seen->at), origin);
     }
     if (const auto error = trace::error_of(attempt, bit_time_); error && options_.forward_errors) {
       broadcast(attempt.bus, error_message(error->frame.error_class, error->at), {});
@@ -71,9 +76,10 @@ class Gateway {
 
   void finish() {
     for (Client& client : clients_) client.connection.flush();
-    if (refusals_ > kRefusalsShown) tell_user("{} requests were refused in all", refusals_);
-    const std::size_t unsent = node_.backlog(0) + node_.backlog(1);
-    if (unsent > 0) tell_user("the run ended with at least {} frames unsent", unsent);
+    if (refusals_ > kMostShown) tell_user("{} requests were refused in all", refusals_);
+    if (expiries_ > kMostShown) tell_user("{} frames were dropped in all", expiries_);
+    if (resets_ > kMostShown) tell_user("{} clients may have lost frames by closing", resets_);
+    if (node_.unsent() > 0) tell_user("the run ended with at least {} frames unsent", node_.unsent());
   }
 
  private:
@@ -116,19 +122,42 @@ class Gateway {
   }
 
   void answer(Client& client, const Send& send) {
-    const auto objection = client.bus ? node_.objection(send.frame) : "no bus is open";
+    auto objection = client.bus ? node_.objection(send.frame) : "no bus is open";
+    if (!objection && send.may_be_remote && !options_.send_empty)
+      objection =
+          "python-can writes a remote frame and an empty one alike; --socketcand-empty sends both as data";
+    ++client.frames;
     if (objection) {
       refuse(client, wire::format_frame(send.frame), *objection);
     } else {
-      node_.queue(*client.bus, send.frame, client.id);
+      node_.queue(*client.bus, {send.frame, client.id, now_});
     }
   }
 
   void answer(Client& client, const Malformed& malformed) { refuse(client, "a request", malformed.cause); }
 
-  // In raw mode, python-can from 4.6 raises on an error in words.
   void refuse(Client& client, std::string_view what, std::string_view cause) {
-    if (++refusals_ <= kRefusalsShown) tell_user("refused {}: {}", what, cause);
+    if (++refusals_ <= kMostShown) tell_user("refused {}: {}", what, cause);
+    post_failure(client, cause);
+  }
+
+  void report_expiry(const Parcel& parcel) {
+    constexpr std::string_view kCause = "the bus is taking no frames";
+    if (++expiries_ <= kMostShown) tell_user("dropped {}: {}", wire::format_frame(parcel.frame), kCause);
+    const auto client = std::ranges::find(clients_, parcel.client, &Client::id);
+    if (client != clients_.end()) post_failure(*client, kCause);
+  }
+
+  void report_reset(const Client& client) {
+    if (++resets_ > kMostShown) return;
+    tell_user(
+        "client {} closed while sending: {} frames arrived, and any later ones are lost; wait 0.1 s before "
+        "closing",
+        client.id, client.frames);
+  }
+
+  // In raw mode, python-can from 4.6 raises on an error in words.
+  void post_failure(Client& client, std::string_view cause) const {
     client.connection.post(client.raw ? error_message(CAN_ERR_TX_TIMEOUT, now_)
                                       : fmt::format("< error {} >", cause));
   }
@@ -149,6 +178,8 @@ class Gateway {
   std::list<Client> clients_;
   ClientId clients_seen_ = 0;
   std::uint64_t refusals_ = 0;
+  std::uint64_t expiries_ = 0;
+  std::uint64_t resets_ = 0;
   Nanos now_{};
 };
 

@@ -11,6 +11,7 @@ namespace kestrel::gateway {
 struct Options {
   std::uint16_t port = 0;  // 0 takes any free one
   bool forward_errors = false;
+  bool send_empty = false;  // take Send::may_be_remote for a data frame
 };
 
 // Starts to listen, and says where on standard error. Throws vehicle::InputError if the port is taken.

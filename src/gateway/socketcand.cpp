@@ -37,7 +37,7 @@ Request parse_open(std::string_view name) {
   return Open{};
 }
 
-Request parse_send(Words words) {
+Request parse_send(Words words, bool ends_with_empty_field) {
   if (words.size() < 2) return Malformed{"send needs an identifier and a length"};
   const auto id = hex(words[0], 0x1FFFFFFF);
   if (!id || words[0].size() > 8) return Malformed{"the identifier is not hex up to 1FFFFFFF"};
@@ -53,7 +53,7 @@ Request parse_send(Words words) {
     if (!byte) return Malformed{"a data byte is not hex up to FF"};
     frame.data[frame.dlc++] = static_cast<std::uint8_t>(*byte);
   }
-  return Send{frame};
+  return Send{frame, frame.dlc == 0 && ends_with_empty_field};
 }
 
 Request parse(std::string_view text) {
@@ -63,7 +63,7 @@ Request parse(std::string_view text) {
   if (words.size() == 1 && words[0] == "bcmmode") return Bare::bcmmode;
   if (words.size() == 1 && words[0] == "echo") return Bare::echo;
   if (words.size() == 2 && words[0] == "open") return parse_open(words[1]);
-  if (!words.empty() && words[0] == "send") return parse_send(Words(words).subspan(1));
+  if (!words.empty() && words[0] == "send") return parse_send(Words(words).subspan(1), text.ends_with("  "));
   return Malformed{"unknown command"};
 }
 
@@ -88,12 +88,12 @@ std::vector<Request> RequestParser::feed(std::string_view bytes) {
 
 // An empty payload leaves two spaces, which python-can needs.
 std::string frame_message(const can::Frame& frame, Nanos at) {
-  return fmt::format(" < frame {} {} {} >", wire::format_id(frame), trace::format_seconds(at),
+  return fmt::format(" < frame {} {} {} >", wire::format_id(frame), trace::format_timestamp(at),
                      wire::format_data(frame));
 }
 
 std::string error_message(std::uint32_t error_class, Nanos at) {
-  return fmt::format(" < error {:03X} {} >", error_class, trace::format_seconds(at));
+  return fmt::format(" < error {:03X} {} >", error_class, trace::format_timestamp(at));
 }
 
 }  // namespace kestrel::gateway

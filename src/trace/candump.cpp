@@ -21,7 +21,7 @@ void write_candump(const record::Reader& run, const Window& window, std::FILE* o
     }
   };
   Timeline().play(run, window, describe, [&](Nanos at, const std::string& line) {
-    fmt::print(out, "({}) {}\n", format_seconds(at), line);
+    fmt::print(out, "({}) {}\n", format_timestamp(at), line);
   });
 }
 

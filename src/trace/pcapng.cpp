@@ -56,7 +56,7 @@ std::string socketcan(std::uint32_t id_and_flags, std::uint8_t dlc, const can::B
 }
 
 std::string packet(BusId bus, Nanos at, const std::string& content, const std::string& options = {}) {
-  const auto time = static_cast<std::uint64_t>(at.count());
+  const auto time = static_cast<std::uint64_t>((kEpoch + at).count());
   const std::string header = pack(std::uint32_t{bus}, static_cast<std::uint32_t>(time >> 32),
                                   static_cast<std::uint32_t>(time), kPacketSize, kPacketSize);
   return block(kEnhancedPacket, header + content, options);

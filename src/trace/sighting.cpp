@@ -81,8 +81,8 @@ ErrorFrame error_frame(const record::Attempt& attempt) {
 
 }  // namespace
 
-std::string format_seconds(Nanos time) {
-  const auto micros = std::chrono::duration_cast<std::chrono::microseconds>(time).count();
+std::string format_timestamp(Nanos time) {
+  const auto micros = std::chrono::duration_cast<std::chrono::microseconds>(kEpoch + time).count();
   return fmt::format("{}.{:06}", micros / 1'000'000, micros % 1'000'000);
 }
 

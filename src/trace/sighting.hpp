@@ -11,8 +11,12 @@ namespace kestrel::trace {
 
 inline constexpr std::array<std::string_view, kBusCount> kInterfaceNames{"can0", "can1"};
 
-// Six decimals, which can-utils insists on.
-std::string format_seconds(Nanos time);
+// The Unix time that stands for vehicle time 0. Tools take a time below 1 s for one that is not set, and with
+// this round number the vehicle time can still be read off.
+inline constexpr std::chrono::seconds kEpoch{1'000'000'000};
+
+// A vehicle time as Unix seconds, with the six decimals that can-utils insists on.
+std::string format_timestamp(Nanos time);
 
 // As in linux/can/error.h.
 struct ErrorFrame {

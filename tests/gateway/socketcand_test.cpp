@@ -24,9 +24,14 @@ TEST(Socketcand, ReadsTheHandshake) {
 
 TEST(Socketcand, EightDigitsOrALargeValueMeanExtended) {
   EXPECT_THAT(
-      parse("< send 123 1 1 >< send 00000123 1 1 >< send 5 2 1 f1 >< send 800 0  >< send 1AAAAAAA 0  >"),
+      parse("< send 123 1 1 >< send 00000123 1 1 >< send 5 2 1 f1 >< send 800 0 >< send 1AAAAAAA 0 >"),
       ElementsAre(send("123#01"), send("00000123#01"), send("005#01F1"), send("00000800#"),
                   send("1AAAAAAA#")));
+}
+
+TEST(Socketcand, AnEmptyDataFieldMayStandForARemoteFrame) {
+  EXPECT_THAT(parse("< send 7E0 0  >< send 7E0 0 >< send 7E0 1 1  >"),
+              ElementsAre(Send{wire::parse_frame("7E0#"), true}, send("7E0#"), send("7E0#01")));
 }
 
 TEST(Socketcand, RefusesWhatItCannotSendAndCarriesOn) {
@@ -42,13 +47,13 @@ TEST(Socketcand, RefusesWhatItCannotSendAndCarriesOn) {
 
 TEST(Socketcand, WritesWhatPythonCanReads) {
   EXPECT_EQ(frame_message(wire::parse_frame("023#1A220344"), 23'424'242us),
-            " < frame 023 23.424242 1A220344 >");
-  EXPECT_EQ(frame_message(wire::parse_frame("00000123#"), 5us), " < frame 00000123 0.000005  >");
-  EXPECT_EQ(error_message(0x88, 1500ms), " < error 088 1.500000 >");
+            " < frame 023 1000000023.424242 1A220344 >");
+  EXPECT_EQ(frame_message(wire::parse_frame("00000123#"), 5us), " < frame 00000123 1000000000.000005  >");
+  EXPECT_EQ(error_message(0x88, 1500ms), " < error 088 1000000001.500000 >");
 }
 
 std::string as_request(const can::Frame& frame) {
-  return fmt::format("< send {} {:X} {:x} >", wire::format_id(frame), frame.dlc,
+  return fmt::format("< send {} {:X}{}{:x} >", wire::format_id(frame), frame.dlc, frame.dlc > 0 ? " " : "",
                      fmt::join(std::span(frame.data).first(frame.size()), " "));
 }
 

@@ -68,6 +68,7 @@ bit = -1
 seen_by = ["fc"]
 at_ms = 400.9
 """
+EPOCH = 1_000_000_000
 BIT, CRC, FORM, OVERLOAD = "0000010A00000000", "0000000800000000", "0000021A00000000", "0000201200000000"
 
 
@@ -110,7 +111,9 @@ def test_candump_has_each_submitted_payload_and_each_error(kestrel, run):
     carried = [data.lower() for _, _, identifier, data in lines if len(identifier) == 3 and data]
     assert len(submitted) == 160
     assert carried == submitted[:31] + submitted[30:], "the last-bit error makes the only duplicate"
-    errors = [(int(time * 1000), data) for time, _, identifier, data in lines if identifier == "20000088"]
+    errors = [
+        (int((time - EPOCH) * 1000), data) for time, _, identifier, data in lines if identifier == "20000088"
+    ]
     assert errors == [(101, BIT), (201, CRC), (301, FORM), (401, OVERLOAD)]
     assert [line[0] for line in lines] == sorted(line[0] for line in lines)
 
@@ -134,6 +137,15 @@ def test_python_can_and_can_utils_read_every_line(kestrel, request, which, tmp_p
     long_form = tool("log2long", input=(tmp_path / "run.log").read_text())
     assert len(long_form.splitlines()) == len(lines)
     assert long_form.count("ERRORFRAME") == sum(message.is_error_frame for message in messages)
+
+
+def test_log2asc_keeps_the_times_of_the_first_second(kestrel, run):
+    text = tool("log2asc", "can0", "can1", input=kestrel("export", run).stdout)
+    assert len(re.findall("^date ", text, re.M)) == 1
+    times = [time for time, *_ in candump(kestrel, run)]
+    converted = [float(time) for time in re.findall(r"^ +(\d+\.\d{6}) ", text, re.M)]
+    assert converted == pytest.approx([time - times[0] for time in times], abs=5e-7)
+    assert times[0] < EPOCH + 0.01 and times[-1] > EPOCH + 1.5
 
 
 def tshark(file, *fields):
@@ -197,6 +209,23 @@ def test_sigrok_decodes_a_window(kestrel, request, which, bitrate, tmp_path):
     expected = [(int(line[2], 16), line[3].strip("R")) for line in candump(kestrel, folder, *window)]
     assert len(expected) > 10
     assert sigrok(tmp_path / "run.vcd", bitrate) == expected
+
+
+@pytest.mark.parametrize("protocol", ["kestrel", "edcan", "relcan", "totcan", "native"])
+def test_sigrok_decodes_every_frame_of_a_run(kestrel, six, protocol, tmp_path):
+    """It misreads a remote frame whose length code is not 0, and any length code over 8."""
+    # A node leaves and joins, with no error frame, which sigrok does not know.
+    (tmp_path / "pause.toml").write_text(
+        'duration_s = 0.2\nfault = [{kind = "pause", node = "leader", at_ms = 20, for_ms = 60}]'
+    )
+    run = tmp_path / "run"
+    result = kestrel("run", six, tmp_path / "pause.toml", "--protocol", protocol, "--out", run, status=None)
+    assert result.returncode in (0, 1), result.stderr
+    kestrel("export", run, "--out", tmp_path / "run.vcd", "--bus", "a")
+    lines = candump(kestrel, run, "--bus", "a")
+    expected = [(int(identifier, 16), data.partition("R")[0]) for _, _, identifier, data in lines]
+    assert len(expected) > 50
+    assert sigrok(tmp_path / "run.vcd", 1_000_000) == expected
 
 
 def test_the_vcd_shows_a_flipped_bit_its_error_frame_and_the_retry(kestrel, run, tmp_path):

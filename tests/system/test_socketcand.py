@@ -73,6 +73,13 @@ def receive(bus, identifier, count):
     return found
 
 
+def receive_for(bus, seconds):
+    """Lets that much vehicle time pass, from the next frame on."""
+    end = bus.recv(30).timestamp + seconds
+    while bus.recv(30).timestamp < end:
+        pass
+
+
 def read_until(client, pattern, count=1):
     text = b""
     deadline = time.monotonic() + 60
@@ -128,7 +135,7 @@ def test_a_late_reader_gets_1000_numbered_frames_and_all_else_exactly_as_logged(
 def test_the_width_of_an_identifier_is_its_format_in_every_trace(start, kestrel, tmp_path):
     run = start("nodes-3", "--protocol", "native")
     with run.raw() as watcher, run.raw() as sender:
-        sender.sendall(b"< send 123 1 1 >< send 00000123 1 1 >< send 123 8 1 2 3 4 5 6 7 8 >< send 124 0  >")
+        sender.sendall(b"< send 123 1 1 >< send 00000123 1 1 >< send 123 8 1 2 3 4 5 6 7 8 >< send 124 0 >")
         text = read_until(watcher, rb"< frame 124 \S+  >")
     expected = [("123", "01"), ("00000123", "01"), ("123", "0102030405060708")]
     assert re.findall(r" < frame (0*123) \d+\.\d{6} (\w*) >", text) == expected
@@ -176,10 +183,79 @@ def test_frames_sent_while_time_stands_still_each_appear_once(start):
     assert re.findall(r"7E0#(\w+)", run.finish()) == [f"{n:04X}" for n in range(10)]
 
 
+def test_a_remote_frame_never_becomes_a_data_frame(start):
+    run = start("nodes-3")
+    with run.bus() as watcher, run.bus() as sender:
+        for length in range(9):
+            sender.send(
+                can.Message(arbitration_id=0x7E1, is_extended_id=False, is_remote_frame=True, dlc=length)
+            )
+        sender.send(numbered(1))
+        receive(watcher, 0x7E0, 1)
+    assert " 7E1#" not in run.finish()
+    assert run.log.read_text().count("socketcand: refused") == 9
+
+
+@pytest.mark.parametrize("count", [5, 100])
+def test_a_client_that_closes_at_once_loses_no_frame_unreported(start, count):
+    run = start("nodes-3")
+    with run.bus() as watcher:
+        with run.bus() as sender:
+            assert sender.recv(30)
+            receive_for(watcher, 0.3)  # while frames pile up unread at the sender
+            for number in range(count):
+                sender.send(numbered(number))
+        receive_for(watcher, 1)
+    sent = re.findall(r" 7E0#(\w+)", run.finish())
+    assert sent == [f"{number:04X}" for number in range(len(sent))]
+    assert len(sent) == count or f"closed while sending: {len(sent)} frames arrived" in run.log.read_text()
+
+
+def test_a_client_that_waits_before_it_closes_gets_no_warning(start):
+    run = start("nodes-3")
+    with run.bus() as watcher:
+        with run.bus() as sender:
+            for number in range(20):
+                sender.send(numbered(number))
+            receive(watcher, 0x7E0, 20)
+            receive_for(watcher, 0.1)
+        receive_for(watcher, 0.1)
+    assert run.finish().count(" 7E0#") == 20 and "closed while" not in run.log.read_text()
+
+
+@pytest.mark.parametrize(
+    "fault", [["bus_down"], ["bus_down", "stuck=dominant"], ["noise", "frame_error_rate=1"]], ids=" ".join
+)
+def test_frames_for_a_bus_that_takes_none_are_dropped_and_not_sent_late(start, kestrel, fault):
+    run = start("nodes-3")
+    with run.raw() as client:
+        read_until(client, b"< frame ")
+        kestrel("inject", run.folder, *fault, "bus=a", "for_ms=2000")
+        client.sendall(b"< send 7E1 1 0 >" * 50)
+        read_until(client, b"< error 001 ", 50)
+        with run.bus() as watcher:
+            assert watcher.recv(30)
+            receive_for(watcher, 0.1)
+            client.sendall(b"< send 7E0 1 0 >")
+            receive(watcher, 0x7E0, 1)
+    assert " 7E1#" not in run.finish()
+    assert "50 frames were dropped" in run.log.read_text()
+
+
+def test_one_clients_backlog_does_not_hold_up_anothers_frame(start):
+    run = start("nodes-3")
+    with run.bus() as watcher, run.raw() as flooder, run.raw() as sender:
+        with stopped(run):
+            flooder.sendall(b"< send 7E1 0 >" * 250)
+            sender.sendall(b"< send 7E0 0 >")
+        receive(watcher, 0x7E0, 1)
+    assert run.finish().partition(" 7E0#")[0].count(" 7E1#") <= 1
+
+
 def test_watching_does_not_change_the_run(start, kestrel, root, tmp_path):
     run = start("nodes-3")
     with run.raw() as client:
-        read_until(client, rb"< frame \w+ (0\.[3-9]|[1-9])")
+        read_until(client, rb"< frame \w+ 10{8}(0\.[3-9]|[1-9])")
     run.finish()
     kestrel("run", root / "vehicles/nodes-3.toml", "--duration", 1, "--out", tmp_path / "alone")
     watched, alone = (
@@ -213,7 +289,7 @@ def test_a_flood_is_held_to_the_guardians_rate_and_not_echoed(start):
 
 
 def test_bad_requests_and_garbage_harm_neither_the_run_nor_other_clients(start):
-    run = start("nodes-3")
+    run = start("nodes-3", "--socketcand-empty")
     with run.connect() as lost:
         lost.sendall(b"< open eth0 >")
         assert lost.recv(256) == b"< error could not open bus >"

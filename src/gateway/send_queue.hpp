@@ -1,0 +1,39 @@
+// The frames that outside clients have for one bus. Each client's keep their order, and clients take turns,
+// so one that floods delays only itself.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "can/frame.hpp"
+#include "can/units.hpp"
+
+namespace kestrel::gateway {
+
+using ClientId = std::uint64_t;
+
+struct Parcel {
+  can::Frame frame;
+  ClientId client = 0;
+  Nanos queued_at{};
+};
+
+class SendQueue {
+ public:
+  void push(const Parcel& parcel);
+  std::optional<Parcel> pop();
+  // Moves those queued before `time` to `expired`.
+  void expire(Nanos time, std::vector<Parcel>& expired);
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] bool has_room(ClientId client) const;
+
+ private:
+  std::map<ClientId, std::deque<Parcel>> by_client_;  // none is empty
+  ClientId last_served_ = 0;
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel::gateway
