@@ -14,8 +14,11 @@ find_package(fmt QUIET)
 if(NOT fmt_FOUND)
   message(FATAL_ERROR "Libraries are missing. Run scripts/setup, or install those in scripts/packages.txt.")
 endif()
-find_package(GTest REQUIRED)
-enable_testing()
+option(BUILD_TESTING "Build the unit tests" ON)
+if(BUILD_TESTING)
+  find_package(GTest REQUIRED)
+  enable_testing()
+endif()
 
 # Each folder under src/ is one library and names what it depends on.
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt)

@@ -9,7 +9,7 @@ function(kestrel_folder name)
   set_property(GLOBAL APPEND PROPERTY kestrel_libraries kestrel_${name})
 
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cpp)
-  if(tests)
+  if(tests AND BUILD_TESTING)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE kestrel_${name} GTest::gmock GTest::gtest_main)
     target_compile_definitions(${name}_test PRIVATE KESTREL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")

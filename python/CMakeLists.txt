@@ -3,7 +3,7 @@ set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter that the 
 find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 
-pybind11_add_module(_core MODULE NO_EXTRAS core.cpp)
+pybind11_add_module(_core MODULE NO_EXTRAS core.cpp signals.cpp)
 target_link_libraries(_core PRIVATE Kestrel::Kestrel)
 set(package ${CMAKE_CURRENT_BINARY_DIR}/kestrel)
 set_target_properties(_core PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package})
@@ -14,6 +14,17 @@ foreach(source IN LISTS sources)
 endforeach()
 
 set(destination lib/python3/dist-packages/kestrel)
-set_target_properties(_core PROPERTIES INSTALL_RPATH $ORIGIN/../../../../${CMAKE_INSTALL_LIBDIR})
+set_target_properties(_core PROPERTIES INSTALL_RPATH "$ORIGIN;$ORIGIN/../../../../${CMAKE_INSTALL_LIBDIR}")
 install(TARGETS _core DESTINATION ${destination})
 install(FILES ${sources} DESTINATION ${destination})
+
+# What packaging/kestrel_build.py packs for pip. A wheel holds no links, so the library goes by its soname alone.
+set(wheel COMPONENT wheel EXCLUDE_FROM_ALL)
+set(data kestrel-${PROJECT_VERSION}.data/data/share/kestrel)
+install(TARGETS _core LIBRARY DESTINATION kestrel ${wheel})
+install(TARGETS kestrel RUNTIME DESTINATION kestrel/bin ${wheel})
+install(FILES $<TARGET_FILE:kestrel_api> RENAME $<TARGET_SONAME_FILE_NAME:kestrel_api> DESTINATION kestrel ${wheel})
+install(FILES ${sources} DESTINATION kestrel ${wheel})
+install(FILES ../LICENSE DESTINATION ${data} ${wheel})
+install(DIRECTORY ../vehicles ../scenarios ../examples ../docs DESTINATION ${data} USE_SOURCE_PERMISSIONS ${wheel}
+  PATTERN __pycache__ EXCLUDE)

@@ -4,6 +4,8 @@
 
 #include <kestrel.hpp>
 
+#include "signals.hpp"
+
 namespace py = pybind11;
 
 namespace kestrel::python {
@@ -28,6 +30,24 @@ class Node {
       if (stream.sender == host().self()) names.push_back(stream.name);
     }
     return names;
+  }
+
+  [[nodiscard]] const vehicle::Stream& stream_named(std::string_view name) const {
+    return host().vehicle().streams[host().stream(name)];
+  }
+
+  [[nodiscard]] node::Serial submit_signals(std::string_view stream, const py::dict& values) const {
+    return host().submit(host().stream(stream), encode_signals(stream_named(stream), values));
+  }
+
+  [[nodiscard]] py::dict decode(const py::object& message) const {
+    if (!py::hasattr(message, "stream")) throw py::type_error("decode takes a kestrel.Message");
+    return decode_signals(stream_named(message.attr("stream").cast<std::string>()),
+                          message.attr("data").cast<std::string>());
+  }
+
+  [[nodiscard]] py::dict signals(std::string_view stream) const {
+    return describe_signals(stream_named(stream));
   }
 
   [[nodiscard]] node::Serial submit(std::string_view stream, const py::bytes& data) const {
@@ -108,6 +128,9 @@ void define(py::module_& module) {
       .def_property_readonly("now_ns", [](const Node& n) { return n.host().now().count(); })
       .def_property_readonly("streams", &Node::own_streams)
       .def("submit", &Node::submit, py::arg("stream"), py::arg("data"))
+      .def("submit", &Node::submit_signals, py::arg("stream"), py::arg("data"))
+      .def("decode", &Node::decode, py::arg("message"))
+      .def("signals", &Node::signals, py::arg("stream"))
       .def(
           "set_timer",
           [](const Node& n, std::optional<std::int64_t> at_ns) {

@@ -2,6 +2,7 @@
 
 from kestrel._core import Node
 from kestrel.application import MS, SECOND, US, Application, Message, Refusal, View, run
+from kestrel.signals import Signal
 from kestrel.simulation import Fault, KestrelError, Run, Simulation, analyze
 
 __all__ = [
@@ -15,6 +16,7 @@ __all__ = [
     "Node",
     "Refusal",
     "Run",
+    "Signal",
     "Simulation",
     "View",
     "analyze",

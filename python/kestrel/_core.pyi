@@ -1,6 +1,9 @@
 # Black lays stubs out more tightly than flake8 likes.
 # flake8: noqa: E301,E302
-from kestrel.application import Application
+from typing import Any
+
+from kestrel.application import Application, Message
+from kestrel.signals import Signal
 
 class Node:
     """The node, as its application sees it. Every call may be made from inside any callback."""
@@ -16,8 +19,15 @@ class Node:
     @property
     def streams(self) -> list[str]:
         """The streams that this node sends."""
-    def submit(self, stream: str, data: bytes) -> int:
-        """Returns the message's number in its stream. ValueError for a wrong stream or size."""
+    def submit(self, stream: str, data: bytes | dict[str, Any]) -> int:
+        """Takes bytes, or signals by name, each a number or a label. Returns the message's number in its stream.
+
+        ValueError for a wrong stream, size, signal or value.
+        """
+    def decode(self, message: Message) -> dict[str, float]:
+        """The signals that the message carries. One that can only be whole is an int."""
+    def signals(self, stream: str) -> dict[str, Signal]:
+        """The units, limits and labels of a stream's signals."""
     def set_timer(self, at_ns: int | None) -> None:
         """Asks for one on_timer at that vehicle time, in place of any earlier request."""
     def replay(self, first: int, end: int) -> bool:

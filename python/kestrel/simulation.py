@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sysconfig
 import tempfile
 import time
 from collections.abc import Iterator, Sequence
@@ -11,6 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from types import TracebackType
 from typing import Any
+
+from kestrel._command import PROGRAM
 
 Line = dict[str, Any]
 Value = str | int | float | bool | Sequence[str]
@@ -31,7 +34,9 @@ class Fault:
 
 
 def _program() -> str:
-    program = shutil.which(os.environ.get("KESTREL", "kestrel"))
+    # A pip installation has its own, whether or not its environment is activated.
+    own = shutil.which("kestrel", path=sysconfig.get_path("scripts")) if PROGRAM.exists() else None
+    program = shutil.which(os.environ.get("KESTREL", own or "kestrel"))
     if program is None:
         raise KestrelError("the kestrel program is not on the PATH, and KESTREL does not name it")
     return program

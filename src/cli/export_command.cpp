@@ -1,10 +1,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "cli/command.hpp"
+#include "cli/named.hpp"
+#include "cli/time_window.hpp"
+#include "deploy/deployment.hpp"
 #include "record/chunk_file.hpp"
+#include "trace/delivered.hpp"
 #include "trace/export.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -23,29 +26,28 @@ constexpr auto kFormats = std::to_array<Format>({{"candump", ".log", trace::writ
                                                  {"vcd", ".vcd", trace::write_vcd},
                                                  {"dbc", ".dbc", trace::write_dbc}});
 
-Nanos from_milliseconds(double milliseconds) {
-  constexpr double kLatest = 1e12;
-  if (std::isnan(milliseconds) || milliseconds < 0 || milliseconds > kLatest) {
-    throw InputError("--from-ms and --to-ms must be from 0 to 1e12");
-  }
-  return Nanos{std::llround(milliseconds * 1e6)};
-}
-
 class ExportCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
     return {{"DIR", &directory_, "The folder of a run", kRequired},
             {"--format", &format_, "candump, pcapng, vcd or dbc. Default: by --out's extension, or candump"},
             {"--out", &file_, "The file to write (.log, .pcapng, .vcd, .dbc). Default: standard output"},
+            {"--delivered", &delivered_,
+             "The messages as delivered, in the agreed order and under their streams' can_id"},
+            {"--node", &node_, "With --delivered: as this node got them"},
             {"--bus", &bus_, "a, b or both"},
-            {"--from-ms", &from_ms_, "Only frames that start at or after this vehicle time"},
-            {"--to-ms", &to_ms_, "Only frames that start before this vehicle time"}};
+            {"--from-ms", &times_.from_ms, "Only frames that start at or after this vehicle time"},
+            {"--to-ms", &times_.to_ms, "Only frames that start before this vehicle time"}};
   }
 
   int run() override {
     const Format& format = chosen_format();
     const trace::Window window = chosen_window();
+    if (node_ && !delivered_) throw InputError("--node needs --delivered");
+    if (delivered_ && (format.name != "candump" || window.buses != kBothBuses))
+      throw InputError("--delivered writes a candump log (.log), and takes no --bus");
     const record::Reader reader(directory_);
+    const std::optional<NodeId> node = delivered_ ? chosen_node(reader.info()) : std::nullopt;
     if (std::error_code absent;
         std::filesystem::equivalent(file_, directory_ / record::kRecordFile, absent)) {
       throw InputError("--out must not be the run's own record");
@@ -54,7 +56,12 @@ class ExportCommand final : public Command {
         file_.empty() ? nullptr : std::fopen(file_.c_str(), "wb"), std::fclose);
     std::FILE* out = file_.empty() ? stdout : file.get();
     if (out == nullptr) fail_to_write();
-    format.write(reader, window, out);
+    if (!delivered_) {
+      format.write(reader, window, out);
+    } else if (const std::size_t left_out = trace::write_delivered(reader, window, node, out)) {
+      fmt::print(stderr, "kestrel: {} messages of over {} bytes fit no frame; 'kestrel history' has them\n",
+                 left_out, trace::kLongestFdFrame);
+    }
     if (std::fflush(out) != 0 || std::ferror(out) != 0) fail_to_write();
     return kExitOk;
   }
@@ -70,14 +77,19 @@ class ExportCommand final : public Command {
   }
 
   [[nodiscard]] trace::Window chosen_window() const {
-    trace::Window window{from_milliseconds(from_ms_), to_ms_ ? from_milliseconds(*to_ms_) : kNever};
-    if (window.to <= window.from) throw InputError("--to-ms must be later than --from-ms");
+    trace::Window window{times_.from(), times_.to()};
     if (bus_ == "a" || bus_ == "b") {
       window.buses = bus_ == "a" ? 1 : 2;
     } else if (bus_ != "both") {
       throw InputError(fmt::format("unknown bus {:?}: use a, b or both", bus_));
     }
     return window;
+  }
+
+  [[nodiscard]] std::optional<NodeId> chosen_node(const record::RunInfo& run) const {
+    if (node_) return static_cast<NodeId>(index_named(run.vehicle.nodes, *node_, "node"));
+    if (run.protocol == deploy::kDefaultProtocol) return std::nullopt;
+    throw InputError(fmt::format("under {} each node has an order of its own, so give --node", run.protocol));
   }
 
   [[noreturn]] void fail_to_write() const {
@@ -89,12 +101,13 @@ class ExportCommand final : public Command {
   std::filesystem::path file_;
   std::optional<std::string> format_;
   std::string bus_ = "both";
-  double from_ms_ = 0;
-  std::optional<double> to_ms_;
+  TimeWindow times_;
+  bool delivered_ = false;
+  std::optional<std::string> node_;
 };
 
 const bool kListed = list<ExportCommand>(
-    "export", "Write a run's frames as a candump log, pcapng or bit-level VCD, or its identifiers as DBC",
+    "export", "Write a run's frames, identifiers or delivered messages in the formats of other CAN tools",
     "kestrel export runs/mission --out burst.vcd --from-ms 2200 --to-ms 2205");
 
 }  // namespace

@@ -1,4 +1,7 @@
 #include "cli/command.hpp"
+#include "cli/named.hpp"
+#include "cli/time_window.hpp"
+#include "record/history_filter.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 
@@ -8,24 +11,66 @@ namespace {
 class HistoryCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"DIR", &directory_, "The folder of a run", kRequired}};
+    return {
+        {"DIR", &directory_, "The folder of a run", kRequired},
+        {"--node", &nodes_, "NAME,...: only the lines of these nodes"},
+        {"--stream", &streams_, "NAME,...: only the lines of these streams"},
+        {"--event", &events_, fmt::format("Only these of {}", fmt::join(record::history_event_names(), ","))},
+        {"--signal", &signals_, "NAME,...: only the lines that carry one of these signals"},
+        {"--from-ms", &times_.from_ms, "Only the lines at or after this time"},
+        {"--to-ms", &times_.to_ms, "Only the lines before this time"}};
   }
 
   int run() override {
     const record::Reader reader(directory_);
-    record::HistoryPrinter printer(reader.info().vehicle, stdout);
-    reader.replay(printer, {.attempts = false});
+    const vehicle::Vehicle& vehicle = reader.info().vehicle;
+    const record::HistoryQuery query = chosen_query(vehicle);
+    record::HistoryPrinter printer(vehicle, stdout);
+    record::HistoryFilter filter(vehicle, query, printer);
+    // From the start, since the record says only once which life a node is in.
+    reader.replay(filter, {.attempts = false, .to = query.to});
     printer.flush();
     return kExitOk;
   }
 
  private:
+  [[nodiscard]] record::HistoryQuery chosen_query(const vehicle::Vehicle& vehicle) const {
+    record::HistoryQuery query;
+    if (times_.from() > Nanos{0}) query.from = times_.from();
+    query.to = times_.to();
+    for (const std::string& name : nodes_)
+      query.nodes |= only(static_cast<NodeId>(index_named(vehicle.nodes, name, "node")));
+    for (const std::string& name : streams_)
+      query.streams.insert(static_cast<StreamId>(index_named(vehicle.streams, name, "stream")));
+    for (const std::string& name : events_) {
+      const auto known = record::history_event_names();
+      if (std::ranges::count(known, name) == 0)
+        throw vehicle::InputError(
+            fmt::format("--event: {:?} is not one of {}", name, fmt::join(known, ", ")));
+      query.events.insert(name);
+    }
+    for (const std::string& name : signals_) {
+      const auto has_it = [&](const vehicle::Stream& stream) {
+        return find_signal(stream.signals, name) != nullptr;
+      };
+      if (std::ranges::none_of(vehicle.streams, has_it))
+        throw vehicle::InputError(fmt::format("--signal: the run's vehicle has no signal {:?}", name));
+      query.signals.insert(name);
+    }
+    return query;
+  }
+
   std::filesystem::path directory_;
+  std::vector<std::string> nodes_;
+  std::vector<std::string> streams_;
+  std::vector<std::string> events_;
+  std::vector<std::string> signals_;
+  TimeWindow times_;
 };
 
 const bool kListed =
     list<HistoryCommand>("history", "Print what the nodes' applications sent and got, as JSON Lines",
-                         "kestrel history runs/mission | grep '\"ev\":\"view\"'");
+                         "kestrel history runs/mission --node fc-a --event view,excluded --from-ms 2000");
 
 }  // namespace
 }  // namespace kestrel::cli

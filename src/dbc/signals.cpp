@@ -10,6 +10,7 @@ namespace kestrel::dbc {
 namespace {
 
 using vehicle::SignalType;
+using vehicle::SignalValue;
 
 constexpr std::string_view kSignalForm =
     "SG_ NAME : START|BITS@1+ (SCALE,OFFSET) [MIN|MAX] \"UNIT\" RECEIVERS";
@@ -67,10 +68,17 @@ std::size_t read_layout(const Statement& statement, Signal& signal) {
 }
 
 // Files often give a signed signal's raw value as its bit pattern, such as 255 for -1.
-double as_raw(const vehicle::Signal& signal, double written) {
-  const double count = std::ldexp(1.0, signal.bits);
+SignalValue as_raw(const vehicle::Signal& signal, SignalValue written) {
+  const SignalValue count = std::ldexp(SignalValue{1}, signal.bits);
   const bool pattern = signal.type == SignalType::signed_integer && written >= count / 2 && written < count;
   return pattern ? written - count : written;
+}
+
+void sign_labels(vehicle::Signal& signal) {
+  for (const auto& [written, label] : std::exchange(signal.labels, {})) {
+    const auto raw = static_cast<std::int64_t>(as_raw(signal, written));
+    signal.labels.emplace(signal.labels.contains(raw) ? written : raw, label);
+  }
 }
 
 void take_start_value(const Signal& source, vehicle::Signal& signal, std::vector<Remark>& remarks) {
@@ -78,7 +86,7 @@ void take_start_value(const Signal& source, vehicle::Signal& signal, std::vector
   if (start.value.empty()) return;
   const auto written = parse_real(start.value);
   if (written && signal.holds_raw(as_raw(signal, *written))) {
-    signal.initial_raw = as_raw(signal, *written);
+    signal.initial_raw = static_cast<double>(as_raw(signal, *written));
     return;
   }
   remarks.push_back({start.line, false,
@@ -189,8 +197,10 @@ std::vector<vehicle::Signal> usable_signals(const Message& message, std::vector<
       sources.erase(sources.begin() + index);
     }
   }
-  for (std::size_t index = 0; index < signals.size(); ++index)
+  for (std::size_t index = 0; index < signals.size(); ++index) {
+    sign_labels(signals[index]);
     take_start_value(*sources[index], signals[index], remarks);
+  }
   return signals;
 }
 

@@ -97,6 +97,10 @@ int Launcher::become(NodeId node) const {
   attachment_.put_in_environment(named.name);
   ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   std::vector<char*> arguments;
+  char* python = std::getenv("KESTREL_PYTHON");
+  if (python != nullptr && *python != '\0' && named.program[0].ends_with(".py") &&
+      named.program[0].find('/') != std::string::npos)
+    arguments.push_back(python);
   for (const std::string& word : named.program) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
   ::execvp(arguments[0], arguments.data());

@@ -48,7 +48,28 @@ std::string_view closing(const Entry& entry) { return entry.is_view() ? "}\n" : 
 LineFormat::LineFormat(const vehicle::Vehicle& vehicle)
     : nodes_(quoted_names(vehicle.nodes)),
       streams_(quoted_names(vehicle.streams)),
-      classes_(quoted_names(vehicle.classes)) {}
+      classes_(quoted_names(vehicle.classes)) {
+  for (const vehicle::Stream& stream : vehicle.streams)
+    signals_.push_back({stream.signals, quoted_names(stream.signals)});
+}
+
+void LineFormat::append_signals(std::string& out, StreamId stream, std::span<const std::uint8_t> data) const {
+  const auto& [layouts, names] = signals_.at(stream);
+  if (layouts.empty()) return;
+  out += R"(,"signals":{)";
+  for (const auto [signal, value] : vehicle::decode(layouts, data)) {
+    if (out.back() != '{') out += ',';
+    out.append(names[signal - layouts.data()]) += ':';
+    if (!signal->is_whole()) {
+      out += nlohmann::json(static_cast<double>(value)).dump();  // null unless it is finite
+    } else if (value < 0) {
+      append_number(out, "", static_cast<std::int64_t>(value));
+    } else {
+      append_number(out, "", static_cast<std::uint64_t>(value));
+    }
+  }
+  out += '}';
+}
 
 void LineFormat::append_origin(std::string& out, Nanos at, NodeId node, std::uint32_t life) const {
   append_number(out, R"(,"t":)", micros(at));
@@ -73,6 +94,7 @@ void LineFormat::append_content(std::string& out, Position position, const Entry
   } else {
     out.append(R"(,"stream":)").append(streams_.at(entry.stream));
     append_data(out, entry.data, entry.size);
+    append_signals(out, entry.stream, std::span(entry.data).first(entry.size));
   }
 }
 
@@ -96,7 +118,10 @@ void LineFormat::append(std::string& out, const Event& event) const {
     out.append(R"(,"stream":)").append(streams_.at(event.stream));
     append_number(out, R"(,"n":)", event.n);
   }
-  if (event.kind == EventKind::submit) append_data(out, event.data, event.size);
+  if (event.kind == EventKind::submit) {
+    append_data(out, event.data, event.size);
+    append_signals(out, event.stream, std::span(event.data).first(event.size));
+  }
   if (event.kind == EventKind::accept) append_number(out, R"(,"pos":)", event.position);
   if (event.kind == EventKind::refuse) {
     out.append(R"(,"reason":")").append(name_of(event.reason, kRefusalNames)) += '"';

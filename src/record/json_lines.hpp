@@ -33,12 +33,19 @@ class LineFormat {
 
   void append_origin(std::string& out, Nanos at, NodeId node, std::uint32_t life) const;
   void append_content(std::string& out, Position position, const Entry& entry) const;
+  void append_signals(std::string& out, StreamId stream, std::span<const std::uint8_t> data) const;
   void append_nodes(std::string& out, NodeSet nodes) const;
 
   // As JSON strings.
   std::vector<std::string> nodes_;
   std::vector<std::string> streams_;
   std::vector<std::string> classes_;
+
+  struct Signals {
+    std::vector<vehicle::Signal> layouts;
+    std::vector<std::string> names;  // as JSON strings
+  };
+  std::vector<Signals> signals_;  // of each stream
 };
 
 class HistoryPrinter final : public Observer {

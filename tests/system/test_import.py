@@ -279,7 +279,10 @@ def test_the_signals_of_real_files_are_as_canmatrix_reads_them(kestrel, shared_d
                     float(theirs.factor),
                     float(theirs.offset),
                 )
-                assert {int(raw) for raw in ours.get("labels", {})} == set(theirs.values)
+                patterns = 2**theirs.size
+                assert {int(raw) % patterns for raw in ours.get("labels", {})} == {
+                    raw % patterns for raw in theirs.values
+                }
                 assert ours.get("unit", "") == theirs.unit or not theirs.unit.isascii()
                 assert ("when" in ours) == (theirs.mux_val is not None)
                 compared += 1

@@ -1,0 +1,107 @@
+#include "trace/delivered.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "disk/range_set.hpp"
+#include "trace/sighting.hpp"
+#include "vehicle/input_error.hpp"
+#include "wire/notation.hpp"
+
+namespace kestrel::trace {
+namespace {
+
+using Visit = std::function<void(Nanos at, const record::Entry&)>;
+
+// Far from the identifiers that people choose, so that their DBC file does not claim these.
+constexpr std::uint32_t kFirstSpareId = 0x1F000000;
+
+void for_each_delivery(const record::Reader& run, const std::function<void(const record::Delivery&)>& visit) {
+  struct Adapter final : record::Observer {
+    explicit Adapter(const std::function<void(const record::Delivery&)>& to) : target(to) {}
+    void on_delivery(const record::Delivery& delivery) override { target(delivery); }
+    const std::function<void(const record::Delivery&)>& target;
+  } adapter(visit);
+  run.replay(adapter, {.attempts = false});
+}
+
+// A joiner can deliver its first view before anyone has delivered the position below, and positions jump when
+// the group restarts. A first pass tells the two apart.
+void play_agreed_order(const record::Reader& run, const Visit& visit) {
+  disk::RangeSet positions;
+  for_each_delivery(run, [&](const record::Delivery& delivery) {
+    positions.add({delivery.first, delivery.first + delivery.entries.size()});
+  });
+
+  std::map<record::Position, record::Entry> early;
+  auto due = positions.from(0);
+  for_each_delivery(run, [&](const record::Delivery& delivery) {
+    for (record::Position position = delivery.first; const record::Entry& entry : delivery.entries) {
+      if (due && position >= due->first) early.emplace(position, entry);
+      ++position;
+    }
+    for (; !early.empty() && early.begin()->first == due->first; early.erase(early.begin())) {
+      visit(delivery.at, early.begin()->second);
+      due = positions.from(due->first + 1);
+    }
+  });
+}
+
+void play_node(const record::Reader& run, NodeId node, const Visit& visit) {
+  for_each_delivery(run, [&](const record::Delivery& delivery) {
+    if (!contains(delivery.nodes, node)) return;
+    for (const record::Entry& entry : delivery.entries) visit(delivery.at, entry);
+  });
+}
+
+std::vector<vehicle::CanId> identifiers_of(const std::vector<vehicle::Stream>& streams) {
+  std::vector<vehicle::CanId> ids;
+  std::set<vehicle::CanId> taken;
+  for (const vehicle::Stream& stream : streams) {
+    ids.push_back(
+        stream.can_id.value_or(vehicle::CanId{kFirstSpareId + static_cast<StreamId>(ids.size()), true}));
+    if (taken.insert(ids.back()).second) continue;
+    throw vehicle::InputError(fmt::format(
+        "stream {} would share the identifier {:X} with one that has no can_id; give each its own",
+        stream.name, ids.back().value));
+  }
+  return ids;
+}
+
+}  // namespace
+
+std::string format_message(vehicle::CanId id, std::span<const std::uint8_t> data) {
+  constexpr auto kFdLengths = std::to_array<std::size_t>({12, 16, 20, 24, 32, 48, kLongestFdFrame});
+  const bool classic = data.size() <= sizeof(can::Bytes);
+  const std::size_t padding = classic ? 0 : *std::ranges::lower_bound(kFdLengths, data.size()) - data.size();
+  return fmt::format("{}{}{:02X}{}", wire::format_id({.id = id.value, .extended = id.extended}),
+                     classic ? "#" : "##0", fmt::join(data, ""), std::string(2 * padding, '0'));
+}
+
+std::size_t write_delivered(const record::Reader& run, const Window& window, std::optional<NodeId> node,
+                            std::FILE* out) {
+  const std::vector<vehicle::CanId> ids = identifiers_of(run.info().vehicle.streams);
+  std::size_t too_long = 0;
+  const Visit write = [&](Nanos at, const record::Entry& entry) {
+    if (entry.is_view() || at < window.from || at >= window.to) return;
+    const auto data = std::span(entry.data).first(entry.size);
+    if (data.size() > kLongestFdFrame) {
+      ++too_long;
+      return;
+    }
+    fmt::print(out, "({}) {} {}\n", format_timestamp(at), kInterfaceNames[0],
+               format_message(ids.at(entry.stream), data));
+  };
+  if (node) {
+    play_node(run, *node, write);
+  } else {
+    play_agreed_order(run, write);
+  }
+  return too_long;
+}
+
+}  // namespace kestrel::trace

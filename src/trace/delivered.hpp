@@ -1,0 +1,21 @@
+// What the applications got, as if each message had been one plain frame under the user's own identifier.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "trace/export.hpp"
+
+namespace kestrel::trace {
+
+inline constexpr std::size_t kLongestFdFrame = 64;
+
+// In cansend's notation. Over 8 bytes it is a CAN FD frame, padded with zeros to a length that those have.
+std::string format_message(vehicle::CanId id, std::span<const std::uint8_t> data);
+
+// Writes a candump log of every position that some node delivered, once and in order, stamped with its first
+// delivery; or else of one node's deliveries. Returns how many messages were too long for any frame.
+std::size_t write_delivered(const record::Reader& run, const Window& window, std::optional<NodeId> node,
+                            std::FILE* out);
+
+}  // namespace kestrel::trace
