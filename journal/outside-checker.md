@@ -29,5 +29,10 @@ The checker was rewritten from the text, without reading `src/verify`. Every con
 - Where two eras shared positions, a node's delivery was timed against the other era's message: 35,309 false
   `late-unflagged` in `era-reuse-48`. The entry must now be equal first.
 - A message that a node never got was judged by the bound up to its first delivery elsewhere, not up to its deadline.
+- A burst was taken for one stretch from its first frame to its last. The protocol stops using a bus that fails, so one
+  burst lasted 288 ms and paused every clock. Cutting it at the first gap then let its remaining frames excuse a
+  removal. It is now a series of stretches.
+- A computer that reported `excluded` was counted as outside the view at once, which let a protocol put its own run
+  beyond the bound.
 
-The last three were found by judging the cases and 500 random runs with both checkers and reading each difference.
+All but the first were found by judging the cases and 4,000 random runs with both checkers and reading the differences.

@@ -48,11 +48,16 @@ class Bound:
         return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]
 
     def _burst_spans(self, bus: str) -> Iterator[tuple[int, int, int]]:
-        """The start, end and frames of each burst. It ends with the last frame that it destroys."""
+        """The start, end and frames of each stretch of a burst. A burst rests while no frame is tried."""
         times = [omission["t"] for omission in self._omissions[bus]]
         for burst in self._lines("burst", bus):
-            hit = times[bisect_left(times, burst["t"]) :][: burst["frames"]]
-            yield burst["t"], max(hit, default=burst["t"]) + 1, burst["frames"]
+            start, last, frames = burst["t"], burst["t"], 0
+            for t in times[bisect_left(times, start) :][: burst["frames"]]:
+                if t - last > self.vehicle.window_us:
+                    yield start, last + 1, frames
+                    start, frames = t, 0
+                last, frames = t, frames + 1
+            yield start, last + 1, frames
 
     def _harmless_bursts(self, bus: str) -> Spans:
         """Those that may not cost a node its membership. Bursts that share a window count as one."""
@@ -103,6 +108,14 @@ class Bound:
         times += range(0, history.end, self.vehicle.removal_us // 2)
         return times + list(set(history.first_seen.values()) if node in self.vehicle.computers else ())
 
+    def _out_of_view(self, node: str) -> Spans:
+        """From a crash or a removal until the node has joined. Excluding itself does not put it there."""
+        inside = []
+        for stint in self.history.stints[node]:
+            crash = self.history.next_crash(node, stint.times[0])
+            inside.append((stint.times[0], min(crash, stint.removal.t if stint.removal else NEVER)))
+        return ~Spans(inside)
+
     def _too_many_faulty(self) -> Spans:
         views, f = self.history.views, self.vehicle.f
         ends = [view.t for view in views[1:]] + [NEVER]
@@ -110,7 +123,7 @@ class Bound:
             incorrect & Spans((view.t, end) for view, end in zip(views, ends) if node in view.members)
             for node, incorrect in self.health.incorrect.items()
         )
-        computers = (self.health.absent[node] for node in self.vehicle.computers)
+        computers = (self._out_of_view(n) | self.health.incorrect[n] for n in self.vehicle.computers)
         # Nodes install the first view at slightly different times, and are not outside it meanwhile.
         started = min((view.t for view in views), default=NEVER)
         first = [stint.times[0] for stint in self.history.all_stints if stint.got[0].pos == views[0].pos]

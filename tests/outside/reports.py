@@ -36,7 +36,13 @@ def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
     least = min(0.5, unstuffed_bits * history.vehicle.bit_us / simulated_us)
     if not (least < max(loads) <= 1 and summary["wall_s"] > 0 and simulated_us >= history.end):
         wrong(f"bus_load {loads}, or a time, is implausible")
-    for key, times in (("max_latency_us", slowest), ("max_latency_within_bound_us", verdict.slowest_us)):
+    # Where some messages had no deadline, the two checkers may draw that line a little differently.
+    surged = any(fault["kind"] == "surge" for fault in history.faults)
+    all_judged = verdict.held_to_deadline() == len(history.messages) and not surged
+    if all_judged and summary["share_judged"] < 0.99:
+        wrong(f"share_judged is {summary['share_judged']}, but every message had a deadline")
+    within_bound = verdict.slowest_us if all_judged else {}
+    for key, times in (("max_latency_us", slowest), ("max_latency_within_bound_us", within_bound)):
         for stream, took in times.items():
             if took > summary[key].get(history.vehicle.streams[stream]["class"], 0) + 1:
                 wrong(f"{key} is under the {took} us that {stream} took")

@@ -307,6 +307,12 @@ def test_at_most_f_computers_are_outside_or_faulty(story, second, broken):
     expect(late_at_600(story), broken, "deadline")
 
 
+@edge("removed", 503, 512)
+def test_a_computer_that_excludes_itself_counts_only_once_it_is_removed(story, removed, broken):
+    story.fault("pause", 500, 501, node="a").exclude("a", 502).view(removed, without="a").view(550)
+    expect(late_at_600(story.fault("pause", 504, 506, node="b")), broken, "deadline")
+
+
 def test_a_node_that_is_catching_up_does_not_count_against_f(story):
     story.fault("pause", 500, 502, node="v").fault("pause", 502, 504, node="c")
     assert late_at_600(story).checks() == {"deadline"}
@@ -436,6 +442,12 @@ def test_an_unguarded_babbler_jams_the_buses(story, guardian, broken):
     expect(story.write(), broken, "removal-time")
 
 
+@edge("second", 115, 115.001)
+def test_a_burst_is_no_outage_while_no_frame_is_tried(story, second, broken):
+    story.fault("bus_down", 0, bus="b").fault("burst", 104, bus="a", frames=2).omissions("a", 105, second)
+    expect(story.crash("w", 100).view(124, without="w").write(), broken, "removal-time")
+
+
 @edge("gap", 0.18, 0.19)
 def test_errors_aimed_at_every_frame_jam_a_bus(story, gap, broken):
     for i in range(30):
@@ -474,6 +486,12 @@ def test_a_burst_of_50_frames_removes_nobody(story, only_bus, frames, broken):
     expect(story.absence("w", 108, back=150).write(), broken, "correct-excluded")
 
 
+def test_a_burst_that_rests_and_goes_on_removes_nobody(story):
+    story.fault("bus_down", 0, bus="b").fault("burst", 80, bus="a", frames=5)
+    story.omissions("a", 81, 100, 101, 102, 103)
+    assert story.absence("w", 104, back=150).write().checks() == {"correct-excluded"}
+
+
 @edge("at", 109.9, 110.1)
 def test_having_been_beyond_the_bound_excuses_no_removal(story, at, broken):
     story.fault("bus_down", 0, bus="b").omissions("a", 100, 101, 102)
@@ -508,39 +526,27 @@ def test_an_empty_disk_makes_no_quorum_while_a_computer_is_missing(story, disk, 
 
 # What else a run reports
 
-SUMMARY = {
-    "submitted": 300,
-    "accepted": 300,
-    "refused": 0,
-    "late": 0,
-    "violations": 0,
-    "bus_load": {"a": 0.1, "b": 0.1},
-    "wall_s": 1,
-    "simulated_s": 1.1,
-    "max_latency_us": {"urgent": 500, "slow": 500},
-    "max_latency_within_bound_us": {"urgent": 500, "slow": 500},
-    "max_removal_us": 10_000,
-}
-LIES = {
-    "submitted": 299,
-    "accepted": 299,
-    "refused": 1,
-    "late": 1,
-    "violations": 1,
-    "bus_load": {"a": 0.01, "b": 0.01},
-    "wall_s": 0,
-    "simulated_s": 0.9,
-    "max_latency_us": {"urgent": 498, "slow": 500},
-    "max_latency_within_bound_us": {"urgent": 500},
-    "max_removal_us": 9_998,
+SUMMARY = {  # the truth, and a lie
+    "submitted": (300, 299),
+    "accepted": (300, 299),
+    "refused": (0, 1),
+    "late": (0, 1),
+    "violations": (0, 1),
+    "bus_load": ({"a": 0.1, "b": 0.1}, {"a": 0.01, "b": 0.01}),
+    "wall_s": (1, 0),
+    "simulated_s": (1.1, 0.9),
+    "max_latency_us": ({"urgent": 500, "slow": 500}, {"urgent": 498, "slow": 500}),
+    "max_latency_within_bound_us": ({"urgent": 500, "slow": 500}, {"urgent": 500}),
+    "max_removal_us": (10_000, 9_998),
+    "share_judged": (1.0, 0.9),
 }
 
 
-@pytest.mark.parametrize("key", [None, *LIES])
-def test_a_doctored_summary_is_noticed(story, key):
+@pytest.mark.parametrize("lie", [None, *SUMMARY])
+def test_a_doctored_summary_is_noticed(story, lie):
     verdict = story.crash("w", 100).view(110, without="w").write().verdict()
-    check_summary(verdict, SUMMARY | ({key: LIES[key]} if key else {}), status=0)
-    assert bool(verdict.findings) == bool(key)
+    check_summary(verdict, {key: values[key == lie] for key, values in SUMMARY.items()}, status=0)
+    assert bool(verdict.findings) == bool(lie)
 
 
 @edge("worst_us", 500, 499)
