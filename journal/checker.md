@@ -10,7 +10,7 @@ sender was paused in between", "within 500 ms of the return to the bound"), chec
 | Exemptions | One timeline of who was correct and a member, and whether the run was within the bound. Each check asks what held throughout its own stretch. | Marking open messages whenever a fault arrives repeats the rules in every check. |
 | When to judge a message | Once its deadline and its time to accept have passed, at sweeps on fixed times. Live and recorded checks then agree. | Judging at delivery cannot see a node that never delivers. |
 | Comparing with the disks | Two sums for each block of 4,096 positions. Their ratio locates a single changed entry. | Keeping every accepted message grows by over 100 kB a second. A second pass needs a record, which campaigns do not write. |
-| Repeated payloads | The oldest fitting message, passing over those from before the sender last joined. | Waiting for each `accept` fails for senders that crash. |
+| Repeated payloads | Wait for the outcomes, and guess only if none will come ([excuses](checker-excuses.md)). | The oldest fitting message, at once: it may be refused later. |
 
 An hour of the mission is checked in 15 MB, against 8 MB for ten seconds.
 

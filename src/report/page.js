@@ -12,6 +12,7 @@ function showBadge(id, summaries) {
   const rulings = summaries.flatMap(summary => Object.values(summary.promises).map(promise => promise.verdict));
   const [className, textContent] =
     rulings.includes("broken") ? ["broken", "A promise was broken"]
+    : summaries.some(summary => summary.not_judged.length) ? ["", "Not all of it was judged"]
     : rulings.every(ruling => ruling === "held") ? ["held", "All promises held"]
     : rulings.includes("held") ? ["held", "What it claims held"]
     : ["", "It makes none of these promises"];

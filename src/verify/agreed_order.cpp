@@ -115,6 +115,9 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   used_ = std::max(used_, position + 1);
   if (position < settled_) durability_.on_delivered(position, entry);
   ++(entry.is_view() ? context_.verdict.tally.views : context_.verdict.tally.delivered);
+  std::erase_if(early_accepts_, [&](const EarlyAccept& early) {
+    return early.event.position == position && early.content.same_content(entry);
+  });
   // A settled position may be forgotten at any time.
   if (!entry.is_view()) matching_.add(position, slot, position >= settled_);
 }
@@ -142,7 +145,9 @@ void AgreedOrder::on_accept(const record::Event& event, Message& message) {
   if (!highest_accept_ || event.position > highest_accept_->position) highest_accept_ = event;
   if (!message.delivered()) {
     message.position = event.position;
-    early_accepts_.push_back({event, message.content(), message.submitted});
+    const Slot* slot = find(event.position);
+    if (slot == nullptr || !slot->filled() || !message.carries(slot->entry))
+      early_accepts_.push_back({event, message.content(), message.submitted});
     return;
   }
   if (Slot* slot = find(message.position)) slot->accepted_at = event.at;
@@ -158,7 +163,6 @@ void AgreedOrder::judge_early_accepts(Nanos before) {
     const record::Event& accept = early_accepts_.front().event;
     const Slot* slot = find(accept.position);
     const bool filled = slot != nullptr && slot->filled();
-    if (filled && slot->entry.same_content(early_accepts_.front().content)) continue;
     const Timeline& timeline = context_.situation.timeline();
     if (!filled &&
         timeline.throughout(early_accepts_.front().submitted, context_.situation.now()).members() == 0)

@@ -22,11 +22,13 @@ class ClassLatency {
   void add(const TimedMessage& message);
   // A message that was already added has reached another member.
   void raise_worst(const TimedMessage& message);
+  void raise_worst_anywhere(Nanos latency) { worst_anywhere = std::max(worst_anywhere, latency); }
   void raise_worst_within_bound(Nanos latency) { worst_within_bound = std::max(worst_within_bound, latency); }
   // Rounded up, by less than 1%.
   [[nodiscard]] Nanos percentile(double share) const;
 
   Nanos worst{};
+  Nanos worst_anywhere{};  // with faulty senders and receivers too
   Nanos worst_within_bound{};
   TimedMessage slowest;
   std::uint64_t count = 0;

@@ -93,6 +93,8 @@ void LocalOrders::on_message(Nanos at, NodeId node, record::Position position, c
     return;
   }
   spread->delivered |= only(node);
+  context_.verdict.latency[context_.vehicle.streams[entry.stream].class_index].raise_worst_anywhere(
+      at - message->submitted);
   if (contains(context_.situation.timeline().throughout(message->submitted, at).members(), node))
     spread->last_at = at;
   if (message->position < highest_[node]) {

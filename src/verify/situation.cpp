@@ -153,6 +153,7 @@ void Situation::refresh() {
   const std::string_view other = excess_other_than_omissions();
   excess_ = booting ? "" : !other.empty() ? other : good ? "" : "more than k omissions on every whole bus";
 
+  const NodeSet members = health_.correct & joined_ & view_;
   const Standing standing{.correct = health_.correct,
                           .in_group = joined_ & view_,
                           .unhindered = ~health_.hindered,
@@ -162,9 +163,9 @@ void Situation::refresh() {
                           .steady = ~unsteady_,
                           .within_bound = excess_.empty(),
                           .calm = booting || (other.empty() && good_but_for_a_burst),
-                          .group_stands = majority(health_.correct & joined_ & view_, computers_),
+                          .group_stands = majority(members, computers_),
                           .no_outage = !in_outage(),
-                          .disks_writable = !majority(~health_.correct | health_.bad_disks, computers_)};
+                          .disks_writable = !majority(~members | health_.bad_disks, computers_)};
   quorum_lost_at_ = has_quorum() ? std::nullopt : std::optional(quorum_lost_at_.value_or(now_));
   clock_runs_ = standing.no_outage && !quorum_lost_at_;
   timeline_.set(now_, standing);

@@ -51,6 +51,7 @@ void add_latency(Json& summary, const vehicle::Vehicle& vehicle, const Verdict& 
     const std::string& name = vehicle.classes[index].name;
     const ClassLatency& latency = verdict.latency[index];
     summary["max_latency_us"][name] = micros(latency.worst);
+    summary["max_latency_anywhere_us"][name] = micros(latency.worst_anywhere);
     summary["max_latency_within_bound_us"][name] = micros(latency.worst_within_bound);
     summary["latency_us"][name] = {{"deadline", micros(vehicle.classes[index].deadline)},
                                    {"messages", latency.count},

@@ -23,7 +23,7 @@ struct Standing {
   bool calm = true;          // within the bound, or beyond it only by a burst of up to 50 frames
   bool group_stands = true;  // a majority of the computers are members
   bool no_outage = true;
-  bool disks_writable = true;  // it is not so that most disks cannot be reached or written
+  bool disks_writable = true;  // false while most disks are failing, or on computers that are not members
 
   [[nodiscard]] NodeSet members() const { return correct & in_group; }
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }

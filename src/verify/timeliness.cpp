@@ -17,6 +17,7 @@ void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position,
     slot.flagged |= nodes;
   }
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
+  context_.verdict.latency[stream.class_index].raise_worst_anywhere(at - slot.submitted);
   const Standing in_flight = context_.situation.timeline().throughout(slot.submitted, at);
   if ((nodes & in_flight.correct) != 0) slot.last_at = at;
   if ((nodes & in_flight.bound_by_deadlines()) != 0) slot.last_bound_at = at;

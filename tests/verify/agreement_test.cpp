@@ -315,6 +315,22 @@ TEST_F(EqualPayloads, ALateMessageDoesNotPassForALaterOne) {
   EXPECT_EQ(judge().latency[1].worst, 61ms);
 }
 
+TEST_F(EqualPayloads, AcceptsThatComeManyPositionsLaterStillSettleTheMatch) {
+  omissions(kBothBuses, 3);
+  const record::Event first = submit(kAngle);
+  const record::Event second = submit(kAngle);
+  const Position position = order(first);
+  order(second);
+  for (const Nanos end = now + 1s; now < end; wait(100us)) {
+    const record::Event other = submit(kRate);
+    outcome(other, EventKind::accept, order(other), 5ms);
+  }
+  outcome(first, EventKind::accept, position);
+  outcome(second, EventKind::accept, position + 1);
+  wait(1s);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(EqualPayloads, AcceptsShowThatTwoWereSwapped) {
   const record::Event first = submit(kAngle);
   const record::Event second = submit(kAngle);

@@ -159,6 +159,17 @@ TEST_F(Timeliness, ABabblersMessageIsDueUnlessItComesInTheGraceAfterwardsAndAlwa
   EXPECT_EQ(verdict.latency[0].worst_within_bound, 1ms);
 }
 
+TEST_F(Timeliness, ADeliveryAtANodeThatWasPausedHasAFigureOfItsOwn) {
+  fault(FaultKind::pause, kSun, 0, 7ms);
+  Delivered& slow = delivery(kSun, send(kRate));
+  slow.by.at += 6ms;
+  slow.entry.late = true;
+  const Verdict verdict = judge();
+  EXPECT_EQ(verdict.violations(), 0);
+  EXPECT_EQ(verdict.latency[0].worst, 1ms);
+  EXPECT_EQ(verdict.latency[0].worst_anywhere, 7ms);
+}
+
 TEST_F(Timeliness, ADeliveryLongAfterItsDeadlineStillCountsAsWithinTheBound) {
   Delivered& slow = delivery(kSun, send(kRate));
   slow.by.at += 399ms;

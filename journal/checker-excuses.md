@@ -1,0 +1,29 @@
+# What the checker may excuse
+
+**Problem.** A run lost 19,748 of 44,820 accepted messages and ended in "All promises held". Of 27 runs known to go
+wrong, several exited 0. Each excuse had been added to quiet one alarm, and none was in the promises.
+
+**Decision.** The checker follows the promises' text sentence by sentence. With that, all 27 runs, as the 0.1.0
+protocol and babbler make them, fail by the check that their description names. 318 of 3,000 campaign seeds failed.
+The shipped scenarios still pass, with 99.9% of the mission's messages held to their deadline.
+
+| Question | Taken | Not taken |
+| --- | --- | --- |
+| More than f disks lost | Always a breach. A model of the fastest refill only adds a note. | Waiving what came before: it hid the loss above. |
+| When that note is due | More than f disks are harmed before any is back, or the model loses an entry's last copy. It notes both `disks-lost` runs and neither `disk-refill` run. | Counting every disk that is not yet full again. By a rough sum it would blame the user for `disk-refill-48`, which a protocol can survive. |
+| Outages and lost quorums | One clock that pauses, for removals and rejoins. | Asking who was a member for the last 20 ms. After an outage nobody was, so nothing was checked. |
+| The grace and that clock | Only a member's own fault delays its view. | A grace for all after a lost quorum, which starts the clock again. |
+| A node that reaches a majority only through relays | Cut off. | Neither correct nor failed, which promised nothing either way. |
+| A babbler without a guardian | It jams its buses, so both make an outage. | No allowance: no protocol can send a frame then. |
+| Failing disks | They put off the `accept` and allow `unknown`, if most fail. | Counting them against f, which switched off deadlines that do not need a disk. |
+| Equal payloads | The position waits for the outcomes, with its deliveries kept aside. | The oldest fitting message, at once. If that one is refused later, an innocent run breaks two promises. |
+
+**Wrong guesses.**
+
+- I took `max_latency_us` to be low because it left out paused receivers, and counted every delivery. The mission's
+  attitude figure went from under 1.6 ms to 60 ms, the length of a pause. The runs that had raised the complaint all
+  had babbling senders, which the promises do not excuse. Those now count, and the other figure has its own field.
+- Waiting for outcomes made an old shortcut fail. An `accept` for a message not yet matched was compared 400 ms later,
+  when its position could already be forgotten. A campaign seed with stuffed payloads showed the false alarm.
+- Giving up the search through a junk-filled segment seemed safe, since the other disks cover it. But new blocks
+  went behind the junk, where the next start would not find them. Such a segment is now sealed.
