@@ -1,15 +1,36 @@
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "cli/command.hpp"
 #include "disk/agreed_log.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 #include "vehicle/input_error.hpp"
+#include "verify/checker.hpp"
+#include "verify/ledger.hpp"
 
 namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kPrintBytes = 1U << 16;
+
+// Disks cannot show what is missing from all of them, but the record knows which positions were accepted.
+class Accepted final : public record::Observer {
+ public:
+  explicit Accepted(const record::Reader& reader) {
+    try {
+      reader.replay(*this, {.attempts = false});
+    } catch (const vehicle::InputError& error) {
+      fmt::print(stderr, "kestrel: cannot tell whether the log is whole, since {}\n", error.what());
+    }
+  }
+  void on_event(const record::Event& event) override {
+    if (event.kind == record::EventKind::accept) positions.add(event.position, {});
+  }
+
+  verify::Ledger positions;
+};
 
 class LogCommand final : public Command {
  public:
@@ -18,33 +39,64 @@ class LogCommand final : public Command {
   }
 
   int run() override {
-    // The record gives the names of the nodes and streams, and nothing else.
-    const vehicle::Vehicle vehicle = record::Reader(directory_).info().vehicle;
-    const record::LineFormat format(vehicle);
+    // What is printed comes from the disks alone. The record gives the names of the nodes and streams.
+    const record::Reader reader(directory_);
+    const vehicle::Vehicle& vehicle = reader.info().vehicle;
+    if (!verify::keeps_log(reader.info().protocol)) {
+      fmt::print(stderr, "kestrel: {} keeps no log\n", reader.info().protocol);
+      return kExitOk;
+    }
+    // Before the disks, which in a live run can then only be further on.
+    Accepted accepted(reader);
+    name_blank_disks(vehicle);
     disk::AgreedLog log(disk::disks_of_run(directory_));
+    const bool agreed = print(log, vehicle, accepted.positions);
+    const auto lost = accepted.positions.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
+    if (lost.count != 0) {
+      fmt::print(stderr, "kestrel: the disks lack {} of the accepted messages, the first at position {}\n",
+                 lost.count, lost.first);
+    }
+    if (!log_has_entries_)
+      throw vehicle::InputError(fmt::format("{}: no disk has a log that can be read", directory_.string()));
+    return agreed && lost.count == 0 ? kExitOk : kExitBroken;
+  }
+
+ private:
+  void name_blank_disks(const vehicle::Vehicle& vehicle) const {
+    for_each_node(vehicle.computers(), [&](NodeId node) {
+      const std::filesystem::path folder = disk::disk_folder(directory_, node);
+      if (disk::DiskLog(disk::file_medium(folder)).held_from(0)) return;
+      fmt::print(stderr, "kestrel: {}: the disk of {} {}\n", folder.string(), vehicle.nodes[node].name,
+                 is_directory(folder) ? "is empty or ruined" : "is missing");
+    });
+  }
+
+  // False if two disks differ.
+  bool print(disk::AgreedLog& log, const vehicle::Vehicle& vehicle, verify::Ledger& accepted) {
+    const record::LineFormat format(vehicle);
     std::string text;
-    int status = kExitOk;
+    bool agreed = true;
     while (const auto logged = log.next()) {
       const disk::Entry& entry = logged->entry;
       if (entry.is_view() ? (entry.members() & ~vehicle.all_nodes()) != 0
                           : entry.stream >= vehicle.streams.size()) {
         throw vehicle::InputError(fmt::format("{}: the disks are from another vehicle", directory_.string()));
       }
-      if (logged->conflict && status == kExitOk) {
+      if (logged->conflict && std::exchange(agreed, false))
         fmt::print(stderr, "kestrel: the disks differ, first at position {}\n", logged->position);
-        status = kExitBroken;
-      }
+      log_has_entries_ = true;
+      accepted.compare(logged->position, {});
       format.append_logged(text, logged->position, {entry.data, entry.stream, entry.size});
       if (text.size() < kPrintBytes) continue;
       fmt::print("{}", text);
       text.clear();
     }
     fmt::print("{}", text);
-    return status;
+    return agreed;
   }
 
- private:
   std::filesystem::path directory_;
+  bool log_has_entries_ = false;
 };
 
 const bool kListed =

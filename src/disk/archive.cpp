@@ -7,6 +7,10 @@ namespace {
 
 constexpr std::size_t kCheckedOnOpening = 3;  // sealed segments
 constexpr std::size_t kRecentIndexes = 4;
+// The search for blocks past damage gives up on a segment after this much work: a unit for each byte that it
+// steps over, or for each kChecksumBytesPerUnit that it sums in vain. A segment of pure noise takes a 16th.
+constexpr std::size_t kDamageBudget = 1U << 24;
+constexpr std::size_t kChecksumBytesPerUnit = 64;
 
 void add_to(Summary& total, const Summary& part) {
   total.stamp.raise_to(part.stamp);
@@ -53,14 +57,26 @@ Archive::Archive(Medium& medium) : medium_(medium) {
 
 SegmentIndex Archive::scan(SegmentId id, std::size_t limit) {
   SegmentIndex index{.id = id, .summary = {}, .places = {}, .size = std::min(medium_.size(id), limit)};
-  const Buffer bytes = medium_.read(id, 0, index.size);
-  for (std::size_t offset = 0; offset < bytes.size();) {
-    const auto block = parse_block(std::span(bytes).subspan(offset), offset);
+  Buffer window;
+  std::span<const std::uint8_t> rest;  // of the window, from `offset`
+  bool read_all = false;
+  for (std::size_t offset = 0, wasted = 0; !index.given_up; index.given_up = wasted > kDamageBudget) {
+    if (rest.size() < kMaxBlockBytes && !read_all) {
+      window = medium_.read(id, offset, std::min(index.size - offset, 2 * kMaxBlockBytes));
+      rest = window;
+      read_all = window.size() < 2 * kMaxBlockBytes;
+    }
+    if (rest.empty()) break;
+    const auto block = parse_block(rest, offset);
     if (block) {
       index.summary.stamp.raise_to(block->stamp);
       index.add(block->run, offset, block->size);
+    } else {
+      wasted += 1 + claimed_size(rest) / kChecksumBytesPerUnit;
     }
-    offset += block ? block->size : 1;  // a damaged block's size cannot be trusted
+    const std::size_t step = block ? block->size : 1;  // a damaged block's size cannot be trusted
+    offset += step;
+    rest = rest.subspan(step);
   }
   return index;
 }

@@ -19,6 +19,7 @@ struct SegmentIndex {
   Summary summary;
   std::vector<BlockPlace> places;
   std::size_t size = 0;  // in bytes, damage included
+  bool given_up = false;  // it has too much damage to search, so nothing written after that would be found
 
   void add(const Run& run, std::size_t offset, std::size_t bytes);
 };

@@ -13,8 +13,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "the format is little-endian");
 
 constexpr std::uint32_t kMagic = 0x474F4C4B;  // "KLOG"
-constexpr std::size_t kMaxBlockBytes = 1U << 22;
-constexpr int kSizeShift = 12;  // an entry's tag is its size above its stream
+constexpr int kSizeShift = 12;                // an entry's tag is its size above its stream
 constexpr std::uint16_t kStreamMask = (1U << kSizeShift) - 1;
 static_assert(kMaxStreams < kStreamMask);
 
@@ -67,6 +66,10 @@ class Cursor {
   std::span<const std::uint8_t> rest_;
   bool ok_ = true;
 };
+
+Header header_of(std::span<const std::uint8_t> bytes) {
+  return std::bit_cast<Header>(Cursor(bytes).take<std::array<std::uint8_t, sizeof(Header)>>());
+}
 
 template <class WriteBody>
 void append_block(Buffer& to, std::size_t offset, Kind kind, const Stamp& stamp, WriteBody write_body) {
@@ -165,10 +168,16 @@ void append_summary(Buffer& to, std::size_t offset, const Summary& summary) {
   });
 }
 
+std::size_t claimed_size(std::span<const std::uint8_t> bytes) {
+  const Header header = header_of(bytes);
+  const bool plausible = header.magic == kMagic && header.size >= sizeof(Header) &&
+                         header.size <= std::min(bytes.size(), kMaxBlockBytes);
+  return plausible ? header.size : 0;
+}
+
 std::optional<Block> parse_block(std::span<const std::uint8_t> bytes, std::size_t offset) {
-  const auto header = Cursor(bytes).take<std::array<std::uint8_t, sizeof(Header)>>();
-  const auto [magic, size, sum, version, kind, era, retained_from] = std::bit_cast<Header>(header);
-  if (magic != kMagic || size < sizeof(Header) || size > std::min(bytes.size(), kMaxBlockBytes)) return {};
+  if (claimed_size(bytes) == 0) return {};
+  const auto [magic, size, sum, version, kind, era, retained_from] = header_of(bytes);
   bytes = bytes.first(size);
   if (sum != checksum(bytes, offset)) return {};
   if (version != kFormatVersion) {
@@ -187,7 +196,7 @@ std::optional<Summary> read_summary(Medium& medium, SegmentId segment) {
   if (size < sizeof(Header)) return {};
   const Buffer last = medium.read(segment, size - sizeof(std::uint32_t), sizeof(std::uint32_t));
   const std::size_t offset = Cursor(last).take<std::uint32_t>();
-  if (offset >= size) return {};
+  if (offset >= size || size - offset > kMaxBlockBytes) return {};
   auto block = parse_block(medium.read(segment, offset, size - offset), offset);
   if (!block || offset + block->size != size) return {};
   return std::move(block->summary);

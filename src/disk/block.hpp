@@ -13,6 +13,7 @@ namespace kestrel::disk {
 
 inline constexpr std::uint16_t kFormatVersion = 1;
 inline constexpr std::size_t kBlockEntries = 256;  // the most that one damaged byte can cost
+inline constexpr std::size_t kMaxBlockBytes = 1U << 22;
 
 // An intact block in a format that this program does not know. Treating it as damage would lose its entries.
 struct VersionError : std::runtime_error {
@@ -67,6 +68,8 @@ struct Block {
 // can pass for a block.
 void append_run(Buffer& to, std::size_t offset, const Stamp& stamp, const Run& run);
 void append_summary(Buffer& to, std::size_t offset, const Summary& summary);
+// The size that the header at the start of `bytes` claims, or 0 if no block could start there.
+std::size_t claimed_size(std::span<const std::uint8_t> bytes);
 // The intact block that `bytes` starts with, if any. Throws VersionError.
 std::optional<Block> parse_block(std::span<const std::uint8_t> bytes, std::size_t offset);
 // The summary that ends a segment, if it is there and intact.

@@ -51,7 +51,8 @@ void DiskLog::keep(Position first, std::span<const Entry> entries) {
 void DiskLog::write_era(std::uint32_t era) { stamp_.era = std::max(stamp_.era, era); }
 
 void DiskLog::sync() {
-  if (fault_ != DiskFault::full && archive_.tail().size >= options_.segment_bytes) seal_tail();
+  const bool tail_is_done = archive_.tail().size >= options_.segment_bytes || archive_.tail().given_up;
+  if (fault_ != DiskFault::full && tail_is_done) seal_tail();
   // A new stamp goes in two blocks of its own, so that it survives damage to any one.
   Batch& batch =
       batch_.emplace(Batch{stamp_, unsynced_.size(), stamp_on_disk_ == stamp_ ? 0U : 2U, {}, false});

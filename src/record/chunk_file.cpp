@@ -21,6 +21,8 @@ constexpr std::string_view kMagic = "KESTREL-RUN\n";
 constexpr std::uint32_t kVersion = 1;
 constexpr int kCompressionLevel = 1;
 constexpr std::size_t kLargestChunk = std::size_t{1} << 30;
+// Far more than a power loss leaves unsynced.
+constexpr std::uintmax_t kLongestZeroTail = std::uintmax_t{64} << 20;
 
 std::uint64_t checksum_of(const ChunkHeader& header) {
   return XXH3_64bits(&header, offsetof(ChunkHeader, header_checksum));
@@ -111,6 +113,7 @@ std::optional<ChunkHeader> ChunkReader::next() {
     if (only_zeros_from(offset_ + sizeof header_)) return {};
     throw_damaged("a chunk's header fails its checksum");
   }
+  if (header_.stored_size > kLargestChunk) throw_damaged("a chunk is too large");
   if (size_ - offset_ - sizeof header_ < header_.stored_size) return {};
   const std::uintmax_t end = offset_ + sizeof header_ + header_.stored_size;
   if (only_zeros_from(end - 1) && !read_body(offset_ + sizeof header_)) return {};
@@ -121,7 +124,14 @@ std::optional<ChunkHeader> ChunkReader::next() {
 // After a power loss, a file system may show the unwritten end of a file as zeros.
 bool ChunkReader::only_zeros_from(std::uintmax_t offset) {
   in_.seekg(static_cast<std::streamoff>(offset));
-  return std::all_of(std::istreambuf_iterator<char>(in_), {}, [](char byte) { return byte == 0; });
+  for (std::uintmax_t next = offset; next < size_; ++next) {
+    if (in_.rdbuf()->sbumpc() != 0) return false;
+    if (next - offset < kLongestZeroTail) continue;
+    throw_damaged(
+        fmt::format("over {} MiB of zeros follow its first {} bytes", kLongestZeroTail >> 20, offset_)
+            .c_str());
+  }
+  return true;
 }
 
 // False if it fails its checksum.

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 #include <unordered_map>
+#include <utility>
 
 #include "record/json_lines.hpp"
 #include "record/sequencer.hpp"
@@ -20,20 +21,69 @@ using vehicle::InputError;
 
 constexpr double kLatestMicros = 1e15;
 
-template <class Enum, std::size_t N>
-Enum named(const json& value, const std::array<std::string_view, N>& names) {
-  const auto found = std::ranges::find(names, value.get<std::string>());
-  if (found == names.end()) {
-    throw InputError(fmt::format("{} is not one of {}", value.dump(), fmt::join(names, ", ")));
+// One line's fields. Errors name the field.
+class Line {
+ public:
+  explicit Line(const std::string& text) : fields_(json::parse(text, nullptr, false)) {
+    if (!fields_.is_object()) throw InputError("the line is not a JSON object");
   }
-  return static_cast<Enum>(found - names.begin());
-}
 
-Nanos time_of(const json& value) {
-  const auto micros = value.get<double>();
-  if (std::abs(micros) > kLatestMicros) throw InputError("the time is out of range");
-  return Nanos{std::llround(micros * 1000)};
-}
+  [[nodiscard]] bool has(const char* key) const { return fields_.contains(key); }
+  [[nodiscard]] std::string text(const char* key) const { return field(key, &json::is_string, "text"); }
+  [[nodiscard]] bool flag(const char* key) const { return field(key, &json::is_boolean, "true or false"); }
+  [[nodiscard]] double number(const char* key) const { return field(key, &json::is_number, "a number"); }
+
+  template <class Count>
+  [[nodiscard]] Count count(const char* key) const {
+    const std::uint64_t value = field(key, &json::is_number_unsigned, "a whole number, 0 or more");
+    if (!std::in_range<Count>(value)) throw InputError(fmt::format("\"{}\" is too large", key));
+    return static_cast<Count>(value);
+  }
+
+  [[nodiscard]] Nanos time(const char* key) const {
+    const double micros = number(key);
+    if (std::abs(micros) > kLatestMicros) throw InputError(fmt::format("\"{}\" is out of range", key));
+    return Nanos{std::llround(micros * 1000)};
+  }
+
+  [[nodiscard]] std::vector<std::string> texts(const char* key) const {
+    const json& list = field(key, &json::is_array, "a list of names");
+    if (!std::ranges::all_of(list, &json::is_string))
+      throw InputError(fmt::format("\"{}\" must be a list of names", key));
+    return list;
+  }
+
+  template <class Enum>
+  [[nodiscard]] Enum choice(const char* key, std::span<const std::string_view> names) const {
+    const auto found = std::ranges::find(names, text(key));
+    if (found == names.end()) {
+      throw InputError(fmt::format("\"{}\" is {}, but must be one of {}", key, fields_[key].dump(),
+                                   fmt::join(names, ", ")));
+    }
+    return static_cast<Enum>(found - names.begin());
+  }
+
+ private:
+  [[nodiscard]] const json& field(const char* key, bool (json::*fits)() const noexcept,
+                                  const char* wanted) const {
+    if (!has(key)) throw InputError(fmt::format("the field \"{}\" is missing", key));
+    const json& value = fields_[key];
+    if ((value.*fits)()) return value;
+    throw InputError(fmt::format("\"{}\" is {}, but must be {}", key,
+                                 value.is_primitive() ? value.dump() : "a list or object", wanted));
+  }
+
+  json fields_;
+};
+
+// The kinds of event first, in their order.
+enum class LineKind : std::uint8_t { deliver = kEventNames.size(), view, fault };
+constexpr auto kLineNames = [] {
+  std::array<std::string_view, kEventNames.size() + 3> names{};
+  std::ranges::copy(std::array{"deliver", "view", "fault"},
+                    std::ranges::copy(kEventNames, names.begin()).out);
+  return names;
+}();
 
 std::uint8_t parse_data(const std::string& hex, can::Bytes& data) {
   bool valid = hex.size() % 2 == 0 && hex.size() <= 2 * data.size();
@@ -51,17 +101,19 @@ class Parser {
     for (StreamId id = 0; const vehicle::Stream& stream : vehicle.streams) streams_[stream.name] = id++;
   }
 
-  void add(const json& line) {
-    const Nanos at = time_of(line.at("t"));
+  void add(const Line& line) {
+    const auto kind = line.choice<LineKind>("ev", kLineNames);
+    const Nanos at = line.time("t");
     end_.at = std::max(end_.at, at);
-    const json& kind = line.at("ev");
-    if (kind == "fault") {
+    if (kind == LineKind::fault) {
       sink_.add(fault_of(line, at));
-    } else if (kind == "deliver" || kind == "view") {
-      const Entry entry = kind == "view" ? Entry::view(nodes_of(line.at("members"))) : message_of(line);
-      sink_.add(Batch{at, line.at("pos"), line.at("life"), node_of(line.at("node"))}, {&entry, 1});
+    } else if (kind == LineKind::deliver || kind == LineKind::view) {
+      const Entry entry = kind == LineKind::view ? Entry::view(nodes_of(line, "members")) : message_of(line);
+      sink_.add(Batch{at, line.count<Position>("pos"), line.count<std::uint32_t>("life"),
+                      node_named(line.text("node"))},
+                {&entry, 1});
     } else {
-      sink_.add(event_of(line, at));
+      sink_.add(event_of(line, at, static_cast<EventKind>(kind)));
     }
   }
 
@@ -71,62 +123,63 @@ class Parser {
   }
 
  private:
-  [[nodiscard]] NodeId node_of(const json& name) const {
-    const auto node = vehicle_.find_node(name.get<std::string>());
-    if (!node) throw InputError("the vehicle has no node " + name.dump());
+  [[nodiscard]] NodeId node_named(const std::string& name) const {
+    const auto node = vehicle_.find_node(name);
+    if (!node) throw InputError("the vehicle has no node " + json(name).dump());
     return *node;
   }
 
-  [[nodiscard]] NodeSet nodes_of(const json& names) const {
+  [[nodiscard]] NodeSet nodes_of(const Line& line, const char* key) const {
     NodeSet nodes = 0;
-    for (const json& name : names) nodes |= only(node_of(name));
+    for (const std::string& name : line.texts(key)) nodes |= only(node_named(name));
     return nodes;
   }
 
-  [[nodiscard]] StreamId stream_of(const json& name) const {
-    const auto found = streams_.find(name.get<std::string>());
-    if (found == streams_.end()) throw InputError("the vehicle has no stream " + name.dump());
+  [[nodiscard]] StreamId stream_of(const Line& line) const {
+    const std::string name = line.text("stream");
+    const auto found = streams_.find(name);
+    if (found == streams_.end()) throw InputError("the vehicle has no stream " + json(name).dump());
     return found->second;
   }
 
-  [[nodiscard]] Entry message_of(const json& line) const {
-    Entry entry{.stream = stream_of(line.at("stream")), .late = line.at("late")};
-    entry.size = parse_data(line.at("data"), entry.data);
+  [[nodiscard]] Entry message_of(const Line& line) const {
+    Entry entry{.stream = stream_of(line), .late = line.flag("late")};
+    entry.size = parse_data(line.text("data"), entry.data);
     return entry;
   }
 
-  [[nodiscard]] Event event_of(const json& line, Nanos at) const {
+  [[nodiscard]] Event event_of(const Line& line, Nanos at, EventKind kind) const {
     Event event{.at = at,
-                .life = line.at("life"),
-                .node = node_of(line.at("node")),
-                .kind = named<EventKind>(line.at("ev"), kEventNames)};
-    if (event.kind == EventKind::excluded) return event;
-    event.stream = stream_of(line.at("stream"));
-    event.n = line.at("n");
-    if (event.kind == EventKind::submit) event.size = parse_data(line.at("data"), event.data);
-    if (event.kind == EventKind::refuse) event.reason = named<Refusal>(line.at("reason"), kRefusalNames);
-    if (event.kind == EventKind::accept) {
-      event.position = line.at("pos");
-      event.late = line.at("late");
+                .life = line.count<std::uint32_t>("life"),
+                .node = node_named(line.text("node")),
+                .kind = kind};
+    if (kind == EventKind::excluded) return event;
+    event.stream = stream_of(line);
+    event.n = line.count<std::uint32_t>("n");
+    if (kind == EventKind::submit) event.size = parse_data(line.text("data"), event.data);
+    if (kind == EventKind::refuse) event.reason = line.choice<Refusal>("reason", kRefusalNames);
+    if (kind == EventKind::accept) {
+      event.position = line.count<Position>("pos");
+      event.late = line.flag("late");
     }
     return event;
   }
 
-  [[nodiscard]] Fault fault_of(const json& line, Nanos at) const {
-    Fault fault{.at = at,
-                .factor = line.value("factor", line.value("frame_error_rate", 0.0)),
-                .frames = line.value("frames", 0),
-                .kind = named<FaultKind>(line.at("kind"), kFaultNames)};
-    if (line.contains("until")) fault.until = time_of(line["until"]);
-    if (line.contains("node")) fault.node = node_of(line["node"]);
-    if (line.contains("bus"))
-      fault.buses = (named<BusSet>(line["bus"], vehicle::kBusChoiceNames) + 1) & kBothBuses;
-    if (line.contains("disk")) fault.disk = named<Disk>(line["disk"], vehicle::kDiskFateNames);
-    if (line.contains(side_key(fault.kind))) fault.side = nodes_of(line[side_key(fault.kind)]);
-    if (line.contains("class")) {
-      fault.class_index =
-          static_cast<std::int16_t>(vehicle_.find_class(line.value("class", "")).value_or(-1));
+  [[nodiscard]] Fault fault_of(const Line& line, Nanos at) const {
+    Fault fault{.at = at, .kind = line.choice<FaultKind>("kind", kFaultNames)};
+    for (const char* key : {"frame_error_rate", "factor"}) {
+      if (line.has(key)) fault.factor = line.number(key);
     }
+    if (line.has("frames")) fault.frames = line.count<std::int32_t>("frames");
+    if (line.has("until")) fault.until = line.time("until");
+    if (line.has("node")) fault.node = node_named(line.text("node"));
+    if (line.has("bus"))
+      fault.buses = (line.choice<BusSet>("bus", vehicle::kBusChoiceNames) + 1) & kBothBuses;
+    if (line.has("disk")) fault.disk = line.choice<Disk>("disk", vehicle::kDiskFateNames);
+    if (const std::string key(side_key(fault.kind)); line.has(key.c_str()))
+      fault.side = nodes_of(line, key.c_str());
+    if (line.has("class"))
+      fault.class_index = static_cast<std::int16_t>(vehicle_.find_class(line.text("class")).value_or(-1));
     return fault;
   }
 
@@ -146,9 +199,7 @@ void parse_history(std::istream& lines, std::string_view source, const vehicle::
     ++number;
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     try {
-      parser.add(json::parse(line));
-    } catch (const json::exception& error) {
-      throw InputError(fmt::format("{}:{}: {}", source, number, error.what()));
+      parser.add(Line(line));
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: {}", source, number, error.what()));
     }

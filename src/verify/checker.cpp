@@ -27,6 +27,8 @@ const PublishedClaims* published(std::string_view protocol) {
 
 }  // namespace
 
+bool keeps_log(std::string_view protocol) { return published(protocol) == nullptr; }
+
 struct Checker::State {
   State(const vehicle::Vehicle& vehicle, const PublishedClaims* claims)
       : context(vehicle, claims != nullptr ? 1 : kBothBuses) {

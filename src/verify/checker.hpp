@@ -9,6 +9,9 @@
 
 namespace kestrel::verify {
 
+// The published protocols do not.
+bool keeps_log(std::string_view protocol);
+
 class Checker final : public record::Observer {
  public:
   explicit Checker(const record::RunInfo& info);

@@ -1,9 +1,12 @@
 """`history` and `check` on real runs: the same verdict from every source, and doctored histories caught."""
 
 import json
+import os
 import shutil
+import signal
 
 import pytest
+from running import Running
 
 SCENARIO = """
 duration_s = 0.6
@@ -92,3 +95,64 @@ def test_a_misspelt_protocol_is_refused(kestrel, root, tmp_path):
     (tmp_path / "history.jsonl").touch()
     files = "--history", tmp_path / "history.jsonl", "--vehicle", root / "vehicles/six-nodes.toml"
     assert "unknown protocol" in kestrel("check", *files, "--protocol", "totcn", status=2).stderr
+
+
+def last_line(result):
+    return result.stdout.splitlines()[-1]
+
+
+def test_the_last_line_is_plain_only_if_everything_was_judged(kestrel, six, tmp_path):
+    result = kestrel("run", six, "--duration", 0.2, "--in-process", "--out", tmp_path)
+    assert last_line(result) == "All promises held."
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert (summary["share_judged"], summary["not_judged"]) == (1, [])
+
+
+def test_the_last_line_says_that_the_record_is_cut_short(kestrel, run, tmp_path):
+    cut = shutil.copytree(run, tmp_path / "run")
+    os.truncate(cut / "record.kr", (cut / "record.kr").stat().st_size * 2 // 3)
+    line = last_line(kestrel("check", cut))
+    assert "All promises held" not in line and "the record is cut short" in line
+
+
+def test_the_last_line_says_that_the_run_was_stopped_early(binary, kestrel, six, tmp_path):
+    arguments = ["run", six, "--duration", 600, "--realtime", "--out", tmp_path / "run"]
+    with Running(binary, arguments, tmp_path / "run", tmp_path / "log") as running:
+        running.run_on(0.1)
+        running.process.send_signal(signal.SIGINT)
+        running.process.wait()
+    line = last_line(kestrel("check", tmp_path / "run"))
+    assert "All promises held" not in line and "the run was stopped early" in line
+    assert line in (tmp_path / "log").read_text()
+
+
+def test_the_last_line_says_that_the_quorum_never_came_back(kestrel, six, tmp_path):
+    crashes = [f'[[fault]]\nkind = "crash"\nnode = "{node}"\nat_ms = 100\n' for node in ("fc-a", "fc-b")]
+    (tmp_path / "scenario.toml").write_text("duration_s = 0.3\n" + "".join(crashes))
+    line = last_line(
+        kestrel("run", six, tmp_path / "scenario.toml", "--in-process", "--out", tmp_path / "run")
+    )
+    assert "All promises held" not in line
+    assert "from 0.100 s, when the quorum was lost and never came back" in line
+    assert 0.2 < json.loads((tmp_path / "run/summary.json").read_text())["share_judged"] < 1
+
+
+VIEW = {"ev": "view", "t": 0, "node": "fc-a", "life": 1, "pos": 0, "members": ["fc-a"]}
+
+
+@pytest.mark.parametrize(
+    "line, message",
+    [
+        (VIEW | {"ev": "Deliver"}, "one of submit, accept, refuse, unknown, excluded, deliver, view, fault"),
+        (VIEW | {"t": "0"}, '"t" is "0", but must be a number'),
+        (VIEW | {"pos": -1}, '"pos" is -1, but must be a whole number'),
+        (VIEW | {"life": 2**32}, '"life" is too large'),
+        (VIEW | {"members": [1]}, '"members" must be a list of names'),
+        (VIEW | {"ev": "deliver"}, 'the field "stream" is missing'),
+        ([VIEW], "not a JSON object"),
+    ],
+)
+def test_a_bad_history_line_is_explained(kestrel, six, tmp_path, line, message):
+    (tmp_path / "h.jsonl").write_text(f"{json.dumps(VIEW)}\n{json.dumps(line)}\n")
+    error = kestrel("check", "--history", tmp_path / "h.jsonl", "--vehicle", six, status=2).stderr
+    assert "h.jsonl:2: " in error and message in error
