@@ -48,10 +48,14 @@ def _match_stream(history: History, submits: list[Message], positions: list[int]
             history.flag("Agreement", "not-submitted-or-twice", f"{history.agreed[pos]} at position {pos}")
 
     ceiling = len(submits)
+    accepted = {message.data for message in submits if message.outcome == "accept"}
     for pos, floor in reversed(floors.items()):
         if pos not in history.message_at:
             fitting = candidates(pos) or unclaimed[history.agreed[pos].data]
             found = max(fitting, key=lambda m: (floor < rank[m] < ceiling, m.outcome != "refuse", rank[m]))
+            if not floor < rank[found] < ceiling and found.data in accepted:
+                history.flag("Agreement", "not-submitted-or-twice", f"{found.entry} again at position {pos}")
+                continue
             unclaimed[found.data].remove(found)
             found.pos, history.message_at[pos] = pos, found
         message = history.message_at[pos]

@@ -145,6 +145,13 @@ def test_a_repeat_of_an_equal_payload_does_not_shift_the_others(story):
     assert story.checks() == {"not-submitted-or-twice"}
 
 
+def test_a_repeat_is_not_taken_for_an_old_refused_message(story):
+    story.payload = "00"
+    story.fault("pause", 100, 101, node="u").write().never_deliver("urgent", 100, "refuse", 101, reason="")
+    add_position(story, "00")
+    assert story.checks() == {"not-submitted-or-twice"}
+
+
 # No silent failure
 
 
