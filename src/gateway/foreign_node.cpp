@@ -8,7 +8,8 @@ namespace {
 // One frame in so many bit times.
 constexpr int kOutrankingPeriodBits = 10'000;
 constexpr int kBackgroundPeriodBits = 1'000;
-// Ten times the longest that the guardian holds a frame.
+// Twice the longest that the guardian holds a frame.
+constexpr int kLongWaitBits = 2 * kOutrankingPeriodBits;
 constexpr int kPatienceBits = 100'000;
 
 }  // namespace
@@ -30,31 +31,42 @@ std::optional<std::string_view> ForeignNode::objection(const can::Frame& frame) 
   return {};
 }
 
+void ForeignNode::queue(BusId bus, const can::Frame& frame, ClientId client) {
+  Lane& lane = lanes_.at(bus);
+  lane.queue.push({frame, client, lane.time_blocked});
+}
+
 std::vector<Parcel> ForeignNode::feed(wire::Wire& wire, Nanos now) {
+  const Nanos elapsed = now - std::exchange(now_, now);
   std::vector<Parcel> expired;
-  for (BusId bus = 0; bus < kBusCount; ++bus) feed(wire, bus, now, expired);
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    Lane& lane = lanes_[bus];
+    lane.blocked |= lane.loaded && now - lane.loaded_at > kLongWaitBits * bit_time_;
+    if (lane.blocked) lane.time_blocked += elapsed;
+    feed(wire, bus, expired);
+  }
   return expired;
 }
 
-void ForeignNode::feed(wire::Wire& wire, BusId bus, Nanos now, std::vector<Parcel>& expired) {
+void ForeignNode::feed(wire::Wire& wire, BusId bus, std::vector<Parcel>& expired) {
   Lane& lane = lanes_[bus];
-  const Nanos too_old = now - kPatienceBits * bit_time_;
-  // Frames that only wait for their client's earlier ones are not stale: the client chose that rate.
-  if (lane.last_sent_at < too_old) {
-    lane.queue.expire(too_old, expired);
-    if (lane.loaded && lane.loaded->queued_at < too_old && wire.holds(node_, bus, 0)) {
-      wire.abort(node_, bus, 0);
-      lane.aborted = true;
-    }
+  const Nanos too_old = lane.time_blocked - kPatienceBits * bit_time_;
+  lane.queue.expire(too_old, expired);
+  if (lane.loaded && wire.holds(node_, bus, 0)) {
+    if (lane.loaded->queued_at >= too_old) return;
+    wire.abort(node_, bus, 0);
+    lane.aborted = lane.lost = true;
   }
   // An attempt that has begun may still succeed.
-  if (lane.loaded && (lane.aborted ? wire.sending(node_) : wire.holds(node_, bus, 0))) return;
-  if (std::exchange(lane.aborted, false)) expired.push_back(*lane.loaded);
+  if (lane.aborted && wire.sending(node_)) return;
+  lane.aborted = false;
+  if (std::exchange(lane.lost, false)) expired.push_back(*lane.loaded);
   lane.loaded = lane.queue.pop();
   if (!lane.loaded) return;
   // Only now, so that watching never changes a run.
   if (!contains(wire.powered(), node_)) switch_on(wire);
   wire.load(node_, bus, 0, lane.loaded->frame);
+  lane.loaded_at = now_;
 }
 
 void ForeignNode::switch_on(wire::Wire& wire) const {
@@ -68,10 +80,8 @@ void ForeignNode::switch_on(wire::Wire& wire) const {
 std::optional<ClientId> ForeignNode::witness(const record::Attempt& attempt) {
   Lane& lane = lanes_.at(attempt.bus);
   if (!lane.loaded || lane.loaded->frame != attempt.frame) return {};
-  if (attempt.sent) {
-    lane.aborted = false;
-    lane.last_sent_at = attempt.end;
-  }
+  lane.blocked = !attempt.sent || !attempt.accepted;
+  if (attempt.sent) lane.lost = !attempt.accepted;  // noise can forge an acknowledgement
   return lane.loaded->client;
 }
 

@@ -21,8 +21,8 @@ class ForeignNode {
 
   // Why this frame must not be sent, if so.
   [[nodiscard]] std::optional<std::string_view> objection(const can::Frame& frame) const;
-  void queue(BusId bus, const Parcel& parcel) { lanes_.at(bus).queue.push(parcel); }
-  // Returns the frames that it has given up on, because they grew old while their bus took none.
+  void queue(BusId bus, const can::Frame& frame, ClientId client);
+  // Returns the frames that it has given up on, because their bus held them up or no node got them.
   std::vector<Parcel> feed(wire::Wire& wire, Nanos now);
   // Call for every attempt. Returns the client whose frame it was.
   std::optional<ClientId> witness(const record::Attempt& attempt);
@@ -36,16 +36,22 @@ class ForeignNode {
   struct Lane {
     SendQueue queue;
     std::optional<Parcel> loaded;  // in the mailbox, or on the wire
-    bool aborted = false;          // and no attempt has succeeded since
-    Nanos last_sent_at = kLongAgo;
+    Nanos loaded_at{};
+    bool aborted = false;
+    bool lost = false;     // it has left the mailbox, and no node has it
+    bool blocked = false;  // from a failed attempt or a long wait until a frame gets through
+    // The clock by which frames age. Waiting for a client's earlier frames does not count: it chose that
+    // rate.
+    Nanos time_blocked{};
   };
 
-  void feed(wire::Wire& wire, BusId bus, Nanos now, std::vector<Parcel>& expired);
+  void feed(wire::Wire& wire, BusId bus, std::vector<Parcel>& expired);
   void switch_on(wire::Wire& wire) const;
 
   const deploy::Deployment& deployment_;
   NodeId node_;
   Nanos bit_time_;
+  Nanos now_{};
   std::array<Lane, kBusCount> lanes_;
 };
 

@@ -130,7 +130,7 @@ class Gateway {
     if (objection) {
       refuse(client, wire::format_frame(send.frame), *objection);
     } else {
-      node_.queue(*client.bus, {send.frame, client.id, now_});
+      node_.queue(*client.bus, send.frame, client.id);
     }
   }
 
@@ -142,7 +142,7 @@ class Gateway {
   }
 
   void report_expiry(const Parcel& parcel) {
-    constexpr std::string_view kCause = "the bus is taking no frames";
+    constexpr std::string_view kCause = "the bus is not working";
     if (++expiries_ <= kMostShown) tell_user("dropped {}: {}", wire::format_frame(parcel.frame), kCause);
     const auto client = std::ranges::find(clients_, parcel.client, &Client::id);
     if (client != clients_.end()) post_failure(*client, kCause);

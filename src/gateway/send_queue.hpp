@@ -17,7 +17,7 @@ using ClientId = std::uint64_t;
 struct Parcel {
   can::Frame frame;
   ClientId client = 0;
-  Nanos queued_at{};
+  Nanos queued_at{};  // by any clock that does not go back
 };
 
 class SendQueue {

@@ -13,6 +13,8 @@ from contextlib import contextmanager
 import can
 import pytest
 
+EPOCH = 1_000_000_000
+
 
 class Run:
     def __init__(self, binary, folder, vehicle, *options):
@@ -230,16 +232,20 @@ def test_frames_for_a_bus_that_takes_none_are_dropped_and_not_sent_late(start, k
     run = start("nodes-3")
     with run.raw() as client:
         read_until(client, b"< frame ")
-        kestrel("inject", run.folder, *fault, "bus=a", "for_ms=2000")
-        client.sendall(b"< send 7E1 1 0 >" * 50)
-        read_until(client, b"< error 001 ", 50)
+        said = kestrel("inject", run.folder, *fault, "bus=a", "for_ms=2000").stdout
+        back = EPOCH + float(re.search(r"at (\S+) s", said)[1]) + 2
+        client.sendall(b"".join(b"< send 7E1 1 %x >" % number for number in range(50)))
         with run.bus() as watcher:
-            assert watcher.recv(30)
-            receive_for(watcher, 0.1)
-            client.sendall(b"< send 7E0 1 0 >")
+            while watcher.recv(30).timestamp < back + 0.1:
+                pass
+            client.sendall(b"< send 7E0 1 0 >< echo >")
             receive(watcher, 0x7E0, 1)
-    assert " 7E1#" not in run.finish()
-    assert "50 frames were dropped" in run.log.read_text()
+        told = read_until(client, b"< echo >").count("< error 001 ")
+    # Noise may strike a bit that does not matter, and let a frame through.
+    sent = re.findall(r"\((\S+)\) can0 7E1#(\w+)", run.finish())
+    assert all(fault[0] == "noise" and float(time) < back - 0.01 for time, _ in sent)
+    assert told + len({data for _, data in sent}) >= 50 >= told
+    assert f"{told} frames were dropped" in run.log.read_text()
 
 
 def test_one_clients_backlog_does_not_hold_up_anothers_frame(start):
