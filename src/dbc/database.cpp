@@ -84,7 +84,7 @@ class Reader {
     } else if (words[0] == "VAL_TABLE_" && words.size() > 1) {
       value_tables_[words[1]] = &statement;
     } else {
-      return words[0] == "VERSION" || words[0] == "NS_" || words[0] == "BS_";
+      return words[0] == "VERSION" || words[0] == "NS_" || (words[0] == "BS_" && words.size() == 1);
     }
     return true;
   }
@@ -130,9 +130,8 @@ class Reader {
 
   void read_signal_detail(const Statement& statement) {
     const auto& words = statement.words;
-    if (words[0] == "VAL_" && words.size() > 1 &&
-        std::isdigit(static_cast<unsigned char>(words[1][0])) == 0) {
-      unused_.insert("EV_");
+    if (words[0] == "VAL_" && words.size() > 1 && !parse_integer(words[1])) {
+      unused_.insert("VAL_ of " + shown(words[1]));
       return;
     }
     Signal* signal = signal_at(statement, 1);
@@ -145,16 +144,16 @@ class Reader {
   }
 
   // Files keep the details of messages and signals that have been deleted.
-  std::nullptr_t ignore(const Statement& statement, std::string_view missing) {
+  std::nullptr_t ignore(int line, std::string_view missing) {
     if (reported_.emplace(missing).second)
-      remark(statement.line, fmt::format("the file has no {}, so what it says of that is ignored", missing));
+      remark(line, fmt::format("the file has no {}, so what it says of that is ignored", missing));
     return nullptr;
   }
 
   Message* message_at(const Statement& statement, std::size_t index) {
     const std::uint32_t id = statement.count(index, "identifier");
     const auto found = index_.find(id);
-    if (found == index_.end()) return ignore(statement, fmt::format("message {}", id));
+    if (found == index_.end()) return ignore(statement.line, fmt::format("message {}", id));
     return found->second == kPseudoMessage ? nullptr : &database_.messages[found->second];
   }
 
@@ -166,7 +165,7 @@ class Reader {
     for (Signal& signal : message->signals) {
       if (signal.layout.name == name) return &signal;
     }
-    return ignore(statement, fmt::format("signal {} in {}", name, message->name));
+    return ignore(statement.line, fmt::format("signal {} in {}", name, message->name));
   }
 
   // Null if what has the attribute does not exist.
@@ -234,10 +233,15 @@ class Reader {
   }
 
   void list_the_unused() {
-    const std::set<std::string> declared(database_.nodes.begin(), database_.nodes.end());
+    std::set<std::string> declared(database_.nodes.begin(), database_.nodes.end());
     for (const auto& [name, statement] : receivers_) {
       if (name != kNobody && !declared.contains(Statement{statement->line, {name}}.text(0, "receiver")))
         remark(statement->line, fmt::format("the receiver {} is not in BU_, and makes no node", shown(name)));
+    }
+    for (const Message& message : database_.messages)
+      declared.insert(message.senders.begin(), message.senders.end());
+    for (const auto& [name, attributes] : database_.node_attributes) {
+      if (!declared.contains(name)) ignore(attributes.get(kNodeLongName).line, "node " + name);
     }
     if (!unused_.empty()) remark(0, fmt::format("not carried over: {}", fmt::join(unused_, ", ")));
   }

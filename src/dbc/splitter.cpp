@@ -88,7 +88,7 @@ class Splitter {
     // NS_ lists keywords, each alone on its line.
     const bool listed =
         keyword() == "NS_" && !is_line_keyword(word) && ends_line(skip_blanks(at_ + word.size()));
-    if ((closed_ || line_ != last_line_) && is_keyword(word) && !listed) {
+    if ((closed_ || line_ != last_line_ || is_line_keyword(keyword())) && is_keyword(word) && !listed) {
       statements_.push_back({line_, {}});
       closed_ = false;
     } else {

@@ -70,7 +70,8 @@ Signal read_signal(const TomlTable& table) {
 
 // toml++ will not take an integer past 2^53 for a real number.
 std::string toml_real(double value) {
-  return std::abs(value) < 0x1p53 ? fmt::format("{}", value) : fmt::format("{:#}", value);
+  const std::string text = fmt::to_string(value);
+  return std::abs(value) < 0x1p53 || text.find('e') != std::string::npos ? text : text + ".0";
 }
 
 std::string to_toml(const Signal& signal) {

@@ -139,6 +139,11 @@ def test_lists_may_wrap(imported):
     assert [node["name"] for node in vehicle["node"]] == ["Engine", "Dash", "Pump", "Valve"]
 
 
+def test_statements_may_share_a_line(imported):
+    lines = ["BU_: Pump Dash", "BO_ 1 Flow: 8 Pump", signal("litres"), *CYCLE.splitlines()]
+    assert imported(" ".join(lines).encode())[0] == imported("\n".join(lines).encode())[0]
+
+
 def flow(imported, send_type, *attributes, options=()):
     """The stream and the remarks for a message of that send type, in a file that defaults to 200 ms."""
     body = f"BO_ 1 Flow: 8 Engine\n{signal('litres')}\n{signal('heat', '8|8@1+')}\n{CYCLE}"
@@ -223,10 +228,13 @@ def test_long_names_replace_short_ones_everywhere(imported, computer):
             ":9: this comment runs to line 11 and hides a BO_",
         ),
         ("BO_ 2 Flow: 8 Dash", "a second message is named Flow, and becomes Flow-2"),
+        ('BA_ "SystemNodeLongSymbol" BU_ Gone "Long";', ":9: the file has no node Gone"),
+        ("BS_: 500 : 12,34", "not carried over: BS_"),
+        ('VAL_ "" 0 "off";', 'not carried over: VAL_ of ""'),
         ("BO_ 2 B: 8 bus", "node bus becomes node-bus"),
         ("BO_ 2048 B: 8 Dash\nBO_ 2147485696 C: 8 Dash", "C is left out: line 9 has the same identifier"),
     ],
-    ids=range(16),
+    ids=range(19),
 )
 def test_whatever_is_lost_or_changed_is_named(imported, extra, remark):
     vehicle, remarks = imported(f"BO_ 1 Flow: 8 Engine\n{extra}\n{CYCLE}")

@@ -95,7 +95,7 @@ TEST(Signals, AValueThatCannotBeSentIsRefusedByName) {
 TEST(Signals, EveryKeySurvivesBeingWrittenAndRead) {
   const Vehicle vehicle =
       with_stream("can_id = 0x12\nextended_id = true\nsignals = [" + std::string(kMultiplexed) + R"(
-      {name = "x", start_bit = 39, bits = 32, byte_order = "big", type = "float", min = -3.4e38, max = 9.1e15},
+      {name = "x", start_bit = 39, bits = 32, byte_order = "big", type = "float", min = -1e38, max = 9.1e15},
       {name = "y", start_bit = 24, bits = 2, type = "signed", unit = "°C", labels = {-1 = "a\n\"b\"", 1 = ""}}])");
   EXPECT_EQ(parse_vehicle(to_toml(vehicle)), vehicle);
   EXPECT_EQ(vehicle.streams[0].can_id, (CanId{0x12, true}));
