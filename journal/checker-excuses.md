@@ -18,6 +18,12 @@ The shipped scenarios still pass, with 99.9% of the mission's messages held to t
 | Failing disks | They put off the `accept` and allow `unknown`, if most fail. | Counting them against f, which switched off deadlines that do not need a disk. |
 | Equal payloads | The position waits for the outcomes, with its deliveries kept aside. | The oldest fitting message, at once. If that one is refused later, an innocent run breaks two promises. |
 
+**Against the outside checker.** Both name the same promises on the 27 runs. On 107 campaign failures they differed on
+8. One was a false alarm here: a node cut off just after the others had delivered was blamed for its `late` flag. Four
+were deadlines missed soon after a return to the bound, which now count against Timeliness as well as Recovery. In the
+other three the outside checker alone saw an exclusion during boot, one while a sender was probably still error-passive,
+and a hole after all members had excluded themselves. I read the promises as allowing those.
+
 **Wrong guesses.**
 
 - I took `max_latency_us` to be low because it left out paused receivers, and counted every delivery. The mission's

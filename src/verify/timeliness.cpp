@@ -1,26 +1,29 @@
 #include "verify/timeliness.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::verify {
 
-// A missed deadline soon after the time allowed for recovery is a failure to recover.
-Promise Timeliness::promise_at(Nanos at) const {
-  const bool recovering = context_.situation.timeline().last_beyond(at) + 2 * kDeadlineRecovery > at;
-  return recovering ? Promise::recovery : Promise::timeliness;
+// Soon after the time allowed for recovery, it is also a failure to recover.
+template <class Describe>
+void Timeliness::report(const char* check, Nanos submitted, Nanos at, Describe describe) {
+  context_.breach(Promise::timeliness, check, at, describe);
+  if (context_.situation.timeline().last_beyond(submitted) + 2 * kDeadlineRecovery > submitted)
+    context_.breach(Promise::recovery, check, at, describe);
 }
 
 void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
                              Slot& slot) {
-  if (entry.late) {
-    if (slot.flagged == 0) ++context_.verdict.tally.late;
-    slot.flagged |= nodes;
-  }
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
   context_.verdict.latency[stream.class_index].raise_worst_anywhere(at - slot.submitted);
   const Standing in_flight = context_.situation.timeline().throughout(slot.submitted, at);
   if ((nodes & in_flight.correct) != 0) slot.last_at = at;
   if ((nodes & in_flight.bound_by_deadlines()) != 0) slot.last_bound_at = at;
+  if (entry.late) {
+    if (!std::exchange(slot.flagged, true)) ++context_.verdict.tally.late;
+    slot.flagged_by_bound |= nodes & in_flight.bound_by_deadlines();
+  }
   if (at <= slot.deadline) {
     slot.on_time |= nodes;
     if (context_.vehicle.deadline(stream) == context_.vehicle.classes.front().deadline)
@@ -103,7 +106,7 @@ void Timeliness::settle_refusals(Nanos before) {
     ++context_.verdict.tally.refused_from_correct;
     if (!context_.timely(event.stream, submitted, std::min(event.at, until))) continue;
     ++context_.verdict.tally.judged;
-    context_.breach(promise_at(submitted), "refused", event.at, [&]() -> Context::Description {
+    report("refused", submitted, event.at, [&]() -> Context::Description {
       return {"a correct member's message was refused, within the bound", context_.line(event)};
     });
   }
@@ -111,7 +114,7 @@ void Timeliness::settle_refusals(Nanos before) {
 
 void Timeliness::breach(const char* check, Nanos at, record::Position position, const Slot& slot,
                         const std::string& what) {
-  context_.breach(promise_at(slot.submitted), check, at, [&]() -> Context::Description {
+  report(check, slot.submitted, at, [&]() -> Context::Description {
     const Message message{.submitted = slot.submitted,
                           .data = slot.entry.data,
                           .life = slot.life,
@@ -138,7 +141,7 @@ void Timeliness::settle(record::Position position, Slot& slot) {
                        slot.last_bound_at > slot.deadline ? "; it took " + millis(took) : ""));
   }
   judge_accept(position, slot);
-  if (slot.flagged != 0 && slot.last_bound_at != kLongAgo) judge_flags(position, slot, missed);
+  if (slot.flagged_by_bound != 0) judge_flags(position, slot, missed);
 
   ClassLatency& latencies = context_.verdict.latency[context_.vehicle.streams[slot.entry.stream].class_index];
   if (slot.judged) {
@@ -165,8 +168,8 @@ void Timeliness::judge_accept(record::Position position, const Slot& slot) {
 void Timeliness::judge_flags(record::Position position, const Slot& slot, NodeSet missed) {
   const NodeSet bound =
       context_.situation.timeline().throughout(slot.submitted, slot.last_bound_at).bound_by_deadlines();
-  const NodeSet flagged = slot.flagged & bound;
-  if (flagged == 0 || !contains(bound, context_.vehicle.streams[slot.entry.stream].sender)) return;
+  const NodeSet flagged = slot.flagged_by_bound;
+  if (!contains(bound, context_.vehicle.streams[slot.entry.stream].sender)) return;
   ++context_.verdict.tally.late_between_correct;
   if ((flagged & ~missed) != 0 && context_.timely(slot.entry.stream, slot.submitted, slot.last_bound_at)) {
     breach("flagged-late", slot.last_bound_at, position, slot,

@@ -38,7 +38,8 @@ class Timeliness {
   void compare_sender_flags(Nanos at, Message& message, bool late);
   void breach(const char* check, Nanos at, record::Position position, const Slot& slot,
               const std::string& what);
-  [[nodiscard]] Promise promise_at(Nanos at) const;
+  template <class Describe>
+  void report(const char* check, Nanos submitted, Nanos at, Describe describe);
 
   Context& context_;
   Submits& submits_;

@@ -101,7 +101,7 @@ TEST_F(Bound, DeadlinesMustHoldAgainAfterHalfASecond) {
   send(kRate, 5ms, true);
   EXPECT_THAT(breaches(), IsEmpty());
   send(kRate, 5ms, true);
-  EXPECT_THAT(breaches(), ElementsAre("recovery/deadline"));
+  EXPECT_THAT(breaches(), ElementsAre("recovery/deadline", "timeliness/deadline"));
 }
 
 TEST_F(Bound, ABabblerCountsOnlyWithoutAGuardian) {

@@ -170,6 +170,15 @@ TEST_F(Timeliness, ADeliveryAtANodeThatWasPausedHasAFigureOfItsOwn) {
   EXPECT_EQ(verdict.latency[0].worst_anywhere, 7ms);
 }
 
+TEST_F(Timeliness, ANodeThatIsCutOffJustAfterTheOthersDeliveredMayFlagItsOwnDelivery) {
+  fault(FaultKind::link_down, kSun, kBothBuses, 3ms).at += 1100us;
+  Delivered& slow = delivery(kSun, send(kRate));
+  slow.by.at += 3ms;
+  slow.entry.late = true;
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().tally.late_between_correct, 0);
+}
+
 TEST_F(Timeliness, ADeliveryLongAfterItsDeadlineStillCountsAsWithinTheBound) {
   Delivered& slow = delivery(kSun, send(kRate));
   slow.by.at += 399ms;
