@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <limits>
 #include <nlohmann/json.hpp>
 #include <unordered_map>
-#include <utility>
 
 #include "record/json_lines.hpp"
 #include "record/sequencer.hpp"
@@ -24,7 +24,7 @@ constexpr double kLatestMicros = 1e15;
 // One line's fields. Errors name the field.
 class Line {
  public:
-  explicit Line(const std::string& text) : fields_(json::parse(text, nullptr, false)) {
+  explicit Line(const std::string& text) : fields_(json::parse(text)) {
     if (!fields_.is_object()) throw InputError("the line is not a JSON object");
   }
 
@@ -35,9 +35,13 @@ class Line {
 
   template <class Count>
   [[nodiscard]] Count count(const char* key) const {
-    const std::uint64_t value = field(key, &json::is_number_unsigned, "a whole number, 0 or more");
-    if (!std::in_range<Count>(value)) throw InputError(fmt::format("\"{}\" is too large", key));
-    return static_cast<Count>(value);
+    constexpr const char* kWanted = "a whole number, 0 or more";
+    const json& value = field(key, &json::is_number, kWanted);
+    const double rough = value;
+    if (rough < 0 || rough != std::floor(rough)) misfit(key, kWanted);
+    if (rough >= std::ldexp(1, std::numeric_limits<Count>::digits))
+      throw InputError(fmt::format("\"{}\" is too large", key));
+    return value;
   }
 
   [[nodiscard]] Nanos time(const char* key) const {
@@ -67,8 +71,12 @@ class Line {
   [[nodiscard]] const json& field(const char* key, bool (json::*fits)() const noexcept,
                                   const char* wanted) const {
     if (!has(key)) throw InputError(fmt::format("the field \"{}\" is missing", key));
+    if (!(fields_[key].*fits)()) misfit(key, wanted);
+    return fields_[key];
+  }
+
+  [[noreturn]] void misfit(const char* key, const char* wanted) const {
     const json& value = fields_[key];
-    if ((value.*fits)()) return value;
     throw InputError(fmt::format("\"{}\" is {}, but must be {}", key,
                                  value.is_primitive() ? value.dump() : "a list or object", wanted));
   }
@@ -200,6 +208,9 @@ void parse_history(std::istream& lines, std::string_view source, const vehicle::
     if (line.find_first_not_of(" \t\r") == std::string::npos) continue;
     try {
       parser.add(Line(line));
+    } catch (const json::exception& error) {
+      const std::string_view cause = error.what();  // after the library's own tag
+      throw InputError(fmt::format("{}:{}: not JSON: {}", source, number, cause.substr(cause.find(' ') + 1)));
     } catch (const InputError& error) {
       throw InputError(fmt::format("{}:{}: {}", source, number, error.what()));
     }

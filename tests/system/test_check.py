@@ -149,10 +149,11 @@ VIEW = {"ev": "view", "t": 0, "node": "fc-a", "life": 1, "pos": 0, "members": ["
         (VIEW | {"life": 2**32}, '"life" is too large'),
         (VIEW | {"members": [1]}, '"members" must be a list of names'),
         (VIEW | {"ev": "deliver"}, 'the field "stream" is missing'),
+        (VIEW | {"t": float("nan")}, "not JSON: parse error at line 1, column 21"),
         ([VIEW], "not a JSON object"),
     ],
 )
 def test_a_bad_history_line_is_explained(kestrel, six, tmp_path, line, message):
-    (tmp_path / "h.jsonl").write_text(f"{json.dumps(VIEW)}\n{json.dumps(line)}\n")
+    (tmp_path / "h.jsonl").write_text(f"{json.dumps(VIEW | {'pos': 0.0})}\n{json.dumps(line)}\n")
     error = kestrel("check", "--history", tmp_path / "h.jsonl", "--vehicle", six, status=2).stderr
     assert "h.jsonl:2: " in error and message in error
