@@ -143,6 +143,19 @@ void define(py::module_& module) {
             return n.host().replay({first, end});
           },
           py::arg("first"), py::arg("end"))
+      .def(
+          "check",
+          [](const Node& n, const py::object& condition, std::string_view what) {
+            n.host().check(py::bool_(condition), what);
+          },
+          py::arg("condition"), py::arg("what"))
+      .def(
+          "check_state",
+          [](const Node& n, std::string_view name, node::Position position, const py::bytes& state) {
+            n.host().check_state(name, position,
+                                 std::as_bytes(std::span<const char>(std::string_view(state))));
+          },
+          py::arg("name"), py::arg("position"), py::arg("state"))
       .def("fetch_latest", [](const Node& n) { return n.host().fetch_latest(); });
   module.def("run", [](py::object application) {
     Forwarder forwarder(std::move(application));

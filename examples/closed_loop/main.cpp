@@ -7,9 +7,10 @@
 int main(int argc, char** argv) {
   const std::string_view part = argc == 2 ? argv[1] : "";
   if (part == "computer") return kestrel::run<closed_loop::Computer>();
+  if (part == "forgetful-computer") return kestrel::run<closed_loop::ForgetfulComputer>();
   if (part == "imu") return kestrel::run<closed_loop::Imu>();
   if (part == "thruster") return kestrel::run<closed_loop::Thruster>();
   if (part == "rig") return kestrel::run<closed_loop::Rig>();
-  std::fputs("usage: closed-loop computer|imu|thruster|rig\n", stderr);
+  std::fputs("usage: closed-loop computer|forgetful-computer|imu|thruster|rig\n", stderr);
   return 2;
 }

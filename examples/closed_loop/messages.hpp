@@ -21,7 +21,7 @@ struct Truth {  // from the rig
 struct Rate {  // from each IMU
   double measured;
 };
-struct Cycle {  // from the rig: starts a control step
+struct Cycle {  // from the rig, it starts a control step; from a computer, it asks for a handover
   std::uint32_t number;
 };
 struct Torque {  // from each computer as a command, and from each thruster as what it delivers

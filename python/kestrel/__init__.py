@@ -3,7 +3,7 @@
 from kestrel._core import Node
 from kestrel.application import MS, SECOND, US, Application, Message, Refusal, View, run
 from kestrel.signals import Signal
-from kestrel.simulation import Fault, KestrelError, Run, Simulation, analyze
+from kestrel.simulation import Fault, KestrelError, ProgramFailed, Run, Simulation, analyze
 
 __all__ = [
     "MS",
@@ -14,6 +14,7 @@ __all__ = [
     "KestrelError",
     "Message",
     "Node",
+    "ProgramFailed",
     "Refusal",
     "Run",
     "Signal",

@@ -34,5 +34,9 @@ class Node:
         """Fetches the positions from first up to end. False if a fetch is under way or there is no log."""
     def fetch_latest(self) -> bool:
         """Fetches the last logged message of every stream."""
+    def check(self, condition: object, what: str) -> None:
+        """If the condition is false the run goes on, but fails with this text."""
+    def check_state(self, name: str, position: int, state: bytes) -> None:
+        """Every node that gives this name and position must give the same bytes."""
 
 def run(application: Application) -> int: ...

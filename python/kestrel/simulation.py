@@ -23,6 +23,14 @@ class KestrelError(Exception):
     """The program refused its input or failed, with its own message."""
 
 
+class ProgramFailed(AssertionError):
+    """A node's program threw, crashed, hung or failed a check of its own."""
+
+    def __init__(self, run: "Run") -> None:
+        super().__init__("\n".join(failure["text"] for failure in run.summary["program_failures"]))
+        self.run = run
+
+
 class Fault:
     """One [[fault]] table of a scenario file: Fault("burst", bus="a", frames=2, class_="attitude")."""
 
@@ -105,6 +113,7 @@ class Simulation:
         if faults and scenario:
             raise ValueError("give a scenario file or a list of faults, not both")
         self.folder = Path(out)
+        self._waited = False
         self._scratch = tempfile.TemporaryDirectory(prefix="kestrel-")
         self._output = Path(self._scratch.name, "output")
         if faults:
@@ -125,8 +134,11 @@ class Simulation:
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
         self._process.terminate()
-        self._process.wait()
-        self._scratch.cleanup()
+        try:
+            if self._process.wait() == 1 and kind is None and not self._waited:
+                self.wait()
+        finally:
+            self._scratch.cleanup()
 
     def status(self) -> Line:
         """The view, leader, load and error counters. Waits for the vehicle to start."""
@@ -150,8 +162,13 @@ class Simulation:
         list(_lines("inject", self.folder, *fault.pairs()))
 
     def wait(self, timeout_s: float | None = None) -> Run:
+        """Raises ProgramFailed if a program did. So does leaving the `with` block without having waited."""
         status = self._process.wait(timeout_s)
+        self._waited = True
         output = self._output.read_text(errors="replace")
         if status not in (0, 1):
             raise KestrelError(output.strip())
-        return Run(self.folder, status == 0, output)
+        run = Run(self.folder, status == 0, output)
+        if run.summary["program_failures"]:
+            raise ProgramFailed(run)
+        return run

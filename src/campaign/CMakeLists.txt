@@ -1,1 +1,1 @@
-kestrel_folder(campaign kestrel_sim kestrel_shard kestrel_analysis)
+kestrel_folder(campaign kestrel_sim kestrel_shard kestrel_analysis kestrel_junit)

@@ -8,7 +8,10 @@ namespace kestrel::campaign {
 using namespace std::chrono_literals;
 
 Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::path& folder, int jobs) {
-  shard::Ledger ledger(folder, suite.shard_job(), shard);
+  // There is no telling whether a program, or anything that it loads, has changed since the last time.
+  shard::Ledger ledger(folder, suite.shard_job(), shard,
+                       suite.runs_programs() ? shard::Earlier::discard : shard::Earlier::resume);
+  if (suite.runs_programs()) require_programs_to_start(suite.job(0), folder);
   const auto began = std::chrono::steady_clock::now();
   const auto period = isatty(STDERR_FILENO) != 0 ? 2s : 15s;
   auto shown = began;
@@ -25,7 +28,8 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
                Seconds(now - began).count());
   };
   for_each_in_parallel(
-      ledger.pending(), jobs, [&](std::uint64_t batch) { return Json(suite.run_batch(batch)); }, on_batch);
+      ledger.pending(), jobs, [&](std::uint64_t batch) { return Json(suite.run_batch(batch, folder)); },
+      on_batch);
   return sum_of(ledger.results());
 }
 

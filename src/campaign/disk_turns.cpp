@@ -116,6 +116,7 @@ class Turns {
 }  // namespace
 
 double spare_capacity(sim::Job job) {
+  for (vehicle::Node& node : job.vehicle.nodes) node.program.clear();
   job.scenario = {};
   job.scenario.duration = kRehearsalBits * job.vehicle.bit_time();
   job.scenario.payload = vehicle::Payload::stuffed;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "campaign/junit_report.hpp"
 #include "campaign/shrink.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
@@ -61,7 +62,7 @@ Json count_by_promise(const Suite& suite, const Tally& tally) {
 Json write_example(const Suite& suite, const Failure& failure, const fs::path& folder, bool as_drawn) {
   std::string what = failure.what;
   const auto still_fails = [&](const sim::Job& job) -> std::optional<Nanos> {
-    for (const Failure& found : run_trial(job).failures) {
+    for (const Failure& found : run_trial(job, folder).failures) {
       if (found.group() != failure.group()) continue;
       what = found.what;
       return Nanos{found.at_ns};
@@ -126,25 +127,30 @@ void print_counts(std::string_view title, const Counts& counts) {
   }
 }
 
-void print_failures(const Suite& suite, const Json& groups, const fs::path& folder) {
-  for (const auto& [name, group] : groups.items()) {
-    fmt::print("\nBROKEN {} in {} runs\n", name, group["count"].get<int>());
-    for (const char* vehicles : {"proved", "unproved"}) {
-      std::string runs = group[vehicles]["runs"];
-      if (runs.size() > kListWidth) runs = runs.substr(0, runs.rfind(' ', kListWidth)) + " ...";
-      if (!runs.empty()) fmt::print("  {}, {}s {}\n", vehicles, suite.unit(), runs);
-    }
-    if (group["examples"].empty()) fmt::print("  {}\n", group["what"].get<std::string>());
-    for (const Json& example : group["examples"]) {
-      const fs::path place = folder / example["folder"].get<std::string>();
-      fmt::print("  {}\n    {} faults, {} nodes and {} streams. Replay:\n    {}\n",
-                 example["what"].get<std::string>(), example["faults"].get<int>(),
-                 example["nodes"].get<int>(), example["streams"].get<int>(),
-                 vehicle::shell_command({"kestrel", "run", place / "vehicle.toml", place / "scenario.toml",
-                                         "--protocol", suite.plan().protocol, "--in-process", "--out",
-                                         place / "run"}));
-    }
+std::string replay_command(const Suite& suite, const fs::path& place) {
+  std::vector<std::string> words{
+      "kestrel", "run", place / "vehicle.toml", place / "scenario.toml", "--protocol", suite.plan().protocol};
+  if (!suite.runs_programs()) words.emplace_back("--in-process");
+  words.insert(words.end(), {"--out", place / "run"});
+  return vehicle::shell_command(words);
+}
+
+std::string describe_check(const Suite& suite, const std::string& name, const Json& group,
+                           const fs::path& folder) {
+  std::string text = fmt::format("BROKEN {} in {} runs\n", name, group["count"].get<int>());
+  for (const char* vehicles : {"proved", "unproved"}) {
+    std::string runs = group[vehicles]["runs"];
+    if (runs.size() > kListWidth) runs = runs.substr(0, runs.rfind(' ', kListWidth)) + " ...";
+    if (!runs.empty()) text += fmt::format("  {}, {}s {}\n", vehicles, suite.unit(), runs);
   }
+  if (group["examples"].empty()) text += fmt::format("  {}\n", group["what"].get<std::string>());
+  for (const Json& example : group["examples"]) {
+    text += fmt::format("  {}\n    {} faults, {} nodes and {} streams. Replay:\n    {}\n",
+                        example["what"].get<std::string>(), example["faults"].get<int>(),
+                        example["nodes"].get<int>(), example["streams"].get<int>(),
+                        replay_command(suite, folder / example["folder"].get<std::string>()));
+  }
+  return text;
 }
 
 void print_table(const Tally& tally, const Json& promises, const Json& groups) {
@@ -187,17 +193,22 @@ std::uint64_t report(const shard::Merged& merged, const fs::path& folder, const 
                      {"messages", tally.messages},
                      {"faults", tally.faults},
                      {"marks", tally.marks},
+                     {"judged_runs", tally.judged},
                      {"failed_promises", promises},
                      {"failures", failures},
                      {"missing_shards", merged.missing}};
   vehicle::write_text(folder / "summary.json", summary.dump(2) + '\n');
+  const auto describe = [&](const std::string& check) {
+    return describe_check(suite, check, failures[check], folder);
+  };
+  if (!options.junit.empty()) junit::write(options.junit, junit_suites(summary, describe));
 
   fmt::print("Campaign: {}\n{} runs, {:.2f} vehicle-hours ({:.0f}% within the bound), {} messages\n",
              suite.description(), tally.runs, tally.hours(), 100 * share, tally.messages);
   print_counts("Faults scripted", tally.faults);
   print_counts("Rare paths taken", tally.marks);
   if (!unreached.empty()) fmt::print("  never reached: {}\n", fmt::join(unreached, ", "));
-  print_failures(suite, failures, folder);
+  for (const auto& [check, group] : failures.items()) fmt::print("\n{}", describe(check));
   print_table(tally, promises, failures);
   fmt::print("\n{} of {} runs failed.\n", tally.failed_runs, tally.runs);
   return tally.failed_runs;

@@ -9,8 +9,9 @@ namespace kestrel::campaign {
 
 struct ReportOptions {
   int jobs = core_count();
-  int examples = 2;       // failures saved for each check that failed
-  bool as_drawn = false;  // save them without shrinking
+  int examples = 2;             // failures saved for each check that failed
+  bool as_drawn = false;        // save them without shrinking
+  std::filesystem::path junit;  // to write, if any
 };
 
 // Prints the report, and writes FOLDER/summary.json and the examples under FOLDER/failures.

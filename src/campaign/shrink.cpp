@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "campaign/program_trial.hpp"
+
 namespace kestrel::campaign {
 namespace {
 
@@ -41,6 +43,7 @@ class Shrinker {
       thin_out([](sim::Job & job) -> auto& { return job.scenario.faults; });
       simplify_faults();
       name_victims();
+      if (has_programs(best_.vehicle)) continue;  // which may need any of its streams and nodes
       thin_out([](sim::Job & job) -> auto& { return job.vehicle.streams; });
       remove_nodes();
     } while (progress_);

@@ -7,6 +7,7 @@
 #include "campaign/crc_escape.hpp"
 #include "campaign/disk_turns.hpp"
 #include "campaign/fault_mix.hpp"
+#include "campaign/program_trial.hpp"
 #include "campaign/vehicle_generator.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -48,9 +49,12 @@ sim::Job Suite::job(std::uint64_t run) const {
                            ? disks_in_turn(job.vehicle, spare_capacity(job), duration, random)
                            : std::nullopt;
   job.scenario = in_turn ? *in_turn : random_scenario(job.vehicle, duration, random, plan_.relentless);
-  if (random.chance(kCrcEscapeShare)) aim_crc_escape(job, random);
+  // A rehearsal has generated traffic, so it cannot tell which frames programs will send.
+  if (!runs_programs() && random.chance(kCrcEscapeShare)) aim_crc_escape(job, random);
   return job;
 }
+
+bool Suite::runs_programs() const { return vehicle_ && has_programs(*vehicle_); }
 
 std::string Suite::name_of(std::uint64_t run) const { return fmt::format("{}-{}", unit(), number_of(run)); }
 
@@ -69,12 +73,12 @@ shard::Job Suite::shard_job() const {
   return {"campaign", (size() + batch_size() - 1) / batch_size(), plan_};
 }
 
-Tally Suite::run_batch(std::uint64_t batch) const {
+Tally Suite::run_batch(std::uint64_t batch, const std::filesystem::path& scratch) const {
   Tally tally;
   for (std::uint64_t run = batch * batch_size(); run < std::min(size(), (batch + 1) * batch_size()); ++run) {
     const sim::Job drawn = job(run);
     const bool proved = proved_ ? *proved_ : is_proved(drawn);
-    Tally trial = run_trial(drawn);
+    Tally trial = run_trial(drawn, scratch);
     trial.proved_runs = proved ? 1 : 0;
     for (Failure& failure : trial.failures) std::tie(failure.run, failure.proved) = std::tie(run, proved);
     tally += trial;

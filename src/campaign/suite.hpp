@@ -35,11 +35,12 @@ class Suite {
   }
   [[nodiscard]] std::string name_of(std::uint64_t run) const;
   [[nodiscard]] std::string description() const;
+  [[nodiscard]] bool runs_programs() const;
   [[nodiscard]] const Plan& plan() const { return plan_; }
 
   // Shards deal in batches of runs, which keeps their ledgers short.
   [[nodiscard]] shard::Job shard_job() const;
-  [[nodiscard]] Tally run_batch(std::uint64_t batch) const;
+  [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::filesystem::path& scratch) const;
 
  private:
   [[nodiscard]] std::uint64_t batch_size() const;

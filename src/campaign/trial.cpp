@@ -4,7 +4,9 @@
 #include <set>
 
 #include "analysis/analysis.hpp"
+#include "campaign/program_trial.hpp"
 #include "sim/in_memory.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -20,12 +22,18 @@ Tally tally_of(verify::Verdict verdict) {
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
     const verify::Finding& finding = verdict.findings[promise];
     if (!finding.claimed) continue;
+    if (finding.checked) tally.judged[std::string(verify::kPromiseNames[promise])] = 1;
     std::set<std::string> checks;
     for (const verify::Violation& breach : finding.first) {
       if (!checks.insert(breach.check).second) continue;
       tally.failures.push_back(
           {0, std::string(verify::kPromiseNames[promise]), breach.check, breach.what, breach.at.count()});
     }
+  }
+  std::set<std::string> causes;
+  for (const record::ProgramFailure& failure : verdict.program_failures) {
+    if (causes.insert(failure.cause).second)
+      tally.failures.push_back({0, "program", failure.cause, failure.text(), failure.at.count()});
   }
   if (verdict.end.counters["late_wakes"] != 0) {
     tally.failures.push_back(
@@ -45,6 +53,7 @@ Tally& Tally::operator+=(const Tally& other) {
   messages += other.messages;
   for (const auto& [name, count] : other.marks) marks[name] += count;
   for (const auto& [name, count] : other.faults) faults[name] += count;
+  for (const auto& [name, count] : other.judged) judged[name] += count;
   failures.insert(failures.end(), other.failures.begin(), other.failures.end());
   return *this;
 }
@@ -56,6 +65,8 @@ Tally sum_of(const std::map<std::uint64_t, Json>& tallies) {
 }
 
 std::chrono::seconds patience(const sim::Job& job) {
+  // A user's program may be far slower than generated traffic. The stall limit catches one that hangs.
+  if (has_programs(job.vehicle)) return 24h;
   return 10s + std::chrono::ceil<std::chrono::seconds>(job.scenario.duration) *
                    (5 + std::ssize(job.vehicle.nodes) / 2);
 }
@@ -67,8 +78,20 @@ bool is_proved(const sim::Job& job) {
   return analysis::can_analyze(job.protocol) && isolate(prove, patience(job)).result.value_or(false);
 }
 
-Tally run_trial(const sim::Job& job) {
-  const Isolated outcome = isolate([&] { return Json(tally_of(sim::run_in_memory(job))); }, patience(job));
+void require_programs_to_start(sim::Job job, const std::filesystem::path& scratch) {
+  job.scenario = {};
+  job.scenario.duration = 1ms;
+  const Isolated outcome = isolate(
+      [&] { return run_on_processes(job, scratch, [](const auto&) { return Json(); }); }, patience(job));
+  if (!outcome.result) throw vehicle::InputError("the vehicle does not start:\n" + outcome.words);
+}
+
+Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch) {
+  const auto run = [&] {
+    return has_programs(job.vehicle) ? run_on_processes(job, scratch, tally_of)
+                                     : Json(tally_of(sim::run_in_memory(job)));
+  };
+  const Isolated outcome = isolate(run, patience(job));
   Tally tally;
   if (outcome.result) {
     tally = *outcome.result;

@@ -15,7 +15,7 @@ using Counts = std::map<std::string, std::uint64_t>;
 // The first breach of one check in one run.
 struct Failure {
   std::uint64_t run = 0;  // its number in the suite
-  std::string promise;    // or "program": the run crashed, hung or caught itself out
+  std::string promise;    // or "program": a node's program failed, or the simulator did
   std::string check;
   std::string what;
   std::int64_t at_ns = 0;
@@ -35,18 +35,21 @@ struct Tally {
   std::uint64_t messages = 0;
   Counts marks;
   Counts faults;  // as scripted, by kind
+  Counts judged;  // runs, by promise
   std::vector<Failure> failures;
 
   Tally& operator+=(const Tally& other);
   [[nodiscard]] double hours() const { return static_cast<double>(simulated_us) / 3.6e9; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, failed_runs, simulated_us, within_bound_us,
-                                   messages, marks, faults, failures)
+                                   messages, marks, faults, judged, failures)
 
 Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 
-// Runs and checks the job in a child process.
-Tally run_trial(const sim::Job& job);
+// Runs and checks the job in a child process. Programs get a folder under `scratch` meanwhile.
+Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch);
+// Throws InputError, with the cause, if a program cannot be run at all.
+void require_programs_to_start(sim::Job job, const std::filesystem::path& scratch);
 // Whether `analyze` proves every time of the job's vehicle.
 bool is_proved(const sim::Job& job);
 // Far more processor time than a healthy run of the job takes.

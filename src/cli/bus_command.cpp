@@ -18,8 +18,7 @@ class BusCommand final : public Command {
     sim::RunOptions options = given_.options(job);
     options.nodes = sim::Nodes::by_hand;
     options.muster = std::chrono::seconds(wait_s_);
-    warn_if_infeasible(job);
-    return sim::run(job, options);
+    return run_vehicle(job, options, given_.junit);
   }
 
  private:

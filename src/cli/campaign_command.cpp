@@ -5,6 +5,7 @@
 #include "campaign/campaign.hpp"
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
+#include "junit/junit.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -18,7 +19,8 @@ constexpr std::uint64_t kMostSeeds = 1'000'000'000;
 class CampaignCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"VEHICLE", &vehicle_, "A vehicle file for every run; otherwise each seed draws its own"},
+    return {{"VEHICLE", &vehicle_,
+             "A vehicle file, programs included, for every run; otherwise each seed draws its own"},
             {"--seeds", &seeds_, "How many runs (default 1000)"},
             {"--seed", &first_seed_, "The first seed (default 1)"},
             {"--duration", &duration_s_, "Seconds of each run, filled with faults; otherwise about 1.5"},
@@ -32,18 +34,25 @@ class CampaignCommand : public Command {
             {"--out", &out_, "Where results go. Running again resumes (default runs/campaign-HASH)"},
             {"--jobs", &options_.jobs, "Runs at once"},
             {"--examples", &options_.examples, "Failures to shrink and save for each check that failed"},
-            {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"}};
+            {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
+            {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"}};
   }
 
   int run() override {
     complete_plan();
     if (options_.jobs < 1 || options_.jobs > 256) throw InputError("--jobs must be from 1 to 256");
     const shard::Shard shard = shard::parse_shard(shard_);
+    if (shard.count > 1 && !options_.junit.empty())
+      throw InputError("for shards, give --junit to `kestrel merge`");
     const campaign::Suite suite(plan_);
     if (out_.empty()) {
       const std::string identity = shard::Json{plan_, shard.count, shard::this_program()}.dump();
       out_ =
           fmt::format("runs/campaign-{:08x}", static_cast<std::uint32_t>(std::hash<std::string>{}(identity)));
+    }
+    if (!options_.junit.empty()) {
+      shard::claim_folder(out_);  // the file may lie inside it
+      junit::prepare(options_.junit);
     }
     fmt::print(stderr, "{}; results in {}\n", suite.description(), out_.string());
     const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_.jobs);
@@ -69,15 +78,7 @@ class CampaignCommand : public Command {
       throw InputError("--duration must be from 0.01 to 3600 seconds");
     }
     plan_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
-    if (vehicle_.empty()) return;
-    vehicle::Vehicle given = vehicle::load_vehicle(vehicle_);
-    for (const vehicle::Node& node : given.nodes) {
-      if (node.program.empty()) continue;
-      throw InputError(
-          fmt::format("{}: node {} has its own program, but a campaign runs generated traffic only",
-                      vehicle_.string(), node.name));
-    }
-    plan_.vehicle = to_toml(given);
+    if (!vehicle_.empty()) plan_.vehicle = to_toml(vehicle::load_vehicle(vehicle_));
   }
 
   campaign::Plan plan_;

@@ -49,7 +49,7 @@ class CheckCommand final : public Command {
     }
     const verify::Verdict verdict = checker.finish(reader ? verify::disk_log(directory_) : verify::Log{});
     std::cout << (json_ ? verify::summary_json(info, verdict) : verify::verdict_text(info, verdict));
-    return verdict.violations() == 0 ? kExitOk : kExitBroken;
+    return verdict.failed() ? kExitBroken : kExitOk;
   }
 
  private:

@@ -49,6 +49,7 @@ class FleetCommand final : public Command {
                                vehicle::to_toml(kind.job.scenario, kind.job.vehicle), kind.job.protocol});
     }
     plan.folder = given_.out;
+    plan.junit = given_.junit;
     plan.vehicles = vehicles_;
     plan.at_once = at_once_;
     plan.pinned = !given_.in_process && !given_.any_core;

@@ -3,6 +3,7 @@
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
 #include "fleet/fleet.hpp"
+#include "junit/junit.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -13,7 +14,8 @@ class MergeCommand : public Command {
     return {{"DIR", &folders_, "Folders written by `campaign --shard` or `fleet --shard`", kRequired},
             {"--out", &out_, "Where the report goes (default: the first DIR)"},
             {"--examples", &options_.examples, "Failures of a campaign to save for each check that failed"},
-            {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"}};
+            {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
+            {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"}};
   }
 
   int run() override {
@@ -24,7 +26,8 @@ class MergeCommand : public Command {
     } else {
       shard::claim_folder(out_);
     }
-    const bool broken = (merged.job.kind == "fleet" ? fleet::report(merged, out_)
+    if (!options_.junit.empty()) junit::prepare(options_.junit);
+    const bool broken = (merged.job.kind == "fleet" ? fleet::report(merged, out_, options_.junit)
                                                     : campaign::report(merged, out_, options_)) != 0;
     if (!merged.missing.empty())
       fmt::print("INCOMPLETE: missing shard {}\n", fmt::join(merged.missing, ", "));

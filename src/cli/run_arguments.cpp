@@ -2,10 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "analysis/presentation.hpp"
 #include "gateway/gateway.hpp"
+#include "junit/junit.hpp"
+#include "sim/run_folder.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
+#include "vehicle/text_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
@@ -49,6 +54,7 @@ std::vector<Argument> RunArguments::common() {
   return {{"VEHICLE", &vehicle, "The vehicle file", kRequired},
           {"SCENARIO", &scenario, "The scenario file; without one, ten seconds with no faults"},
           {"--out", &out, "A new or empty folder, or one that this command made before", kRequired},
+          {"--junit", &junit, "Also write the results to this file as JUnit XML"},
           {"--seed", &seed, "In place of the scenario's seed"},
           {"--duration", &duration_s, "Seconds, in place of the scenario's duration"},
           {"--protocol", &protocol, "kestrel, edcan, relcan, totcan or native"},
@@ -71,6 +77,7 @@ void RunArguments::add_node_arguments(std::vector<Argument>& to) {
 void RunArguments::add_single_vehicle_arguments(std::vector<Argument>& to) {
   to.insert(to.end(),
             {{"--trace", &trace, "Print every frame and fault"},
+             {"--debug", &debug, "Nodes that may wait at a breakpoint for any time, and read the terminal"},
              {"--socketcand", &socketcand_port,
               "With --realtime: serve socketcand clients on this loopback port (29536 is usual)"},
              {"--socketcand-errors", &socketcand_errors, "Forward error frames to those clients too"},
@@ -102,6 +109,11 @@ sim::RunOptions RunArguments::options(const sim::Job& job) const {
   made.realtime = realtime;
   made.pin = !any_core;
   made.listen = listen;
+  for (const std::string& name : debug) {
+    const std::optional<NodeId> node = job.vehicle.find_node(name);
+    if (!node) throw vehicle::InputError(fmt::format("--debug: the vehicle has no node {:?}", name));
+    made.debugged |= only(*node);
+  }
   made.make_guest = socketcand_guest(*this, job);
   made.stall_limit =
       std::chrono::ceil<std::chrono::milliseconds>(positive_time(stall_limit_s, "--stall-limit"));
@@ -112,6 +124,21 @@ sim::RunOptions RunArguments::options(const sim::Job& job) const {
                              "--out", "replay"});
   made.replay_command = vehicle::shell_command(words);
   return made;
+}
+
+int run_vehicle(const sim::Job& job, const sim::RunOptions& options, const std::filesystem::path& junit) {
+  warn_if_infeasible(job);
+  if (junit.empty()) return sim::run(job, options);
+  sim::claim_folder(options.folder, "run");  // the file may lie inside it
+  junit::prepare(junit);
+  const int status = sim::run(job, options);
+  const std::filesystem::path summary = options.folder / "summary.json";
+  const junit::Suite suite =
+      exists(summary)
+          ? junit::suite_of_run(job.vehicle.name, nlohmann::json::parse(vehicle::read_text(summary)))
+          : junit::unfinished_suite(job.vehicle.name);
+  junit::write(junit, {&suite, 1});
+  return status;
 }
 
 void warn_if_infeasible(const sim::Job& job) {

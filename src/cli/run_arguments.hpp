@@ -10,6 +10,7 @@ struct RunArguments {
   std::filesystem::path vehicle;
   std::filesystem::path scenario;
   std::filesystem::path out;
+  std::filesystem::path junit;
   std::optional<std::uint64_t> seed;
   std::optional<double> duration_s;
   std::string protocol{deploy::kDefaultProtocol};
@@ -25,6 +26,7 @@ struct RunArguments {
   bool any_core = false;
   // Only for a single vehicle.
   bool trace = false;
+  std::vector<std::string> debug;
   std::string listen;
   std::optional<int> socketcand_port;
   bool socketcand_errors = false;
@@ -38,6 +40,9 @@ struct RunArguments {
   [[nodiscard]] sim::Job job() const;
   [[nodiscard]] sim::RunOptions options(const sim::Job& job) const;
 };
+
+// Runs one vehicle, and writes the JUnit file if one is named. Returns the exit status.
+int run_vehicle(const sim::Job& job, const sim::RunOptions& options, const std::filesystem::path& junit);
 
 // Says so on standard error if the vehicle's deadlines cannot be proved.
 void warn_if_infeasible(const sim::Job& job);

@@ -15,8 +15,7 @@ class RunCommand final : public Command {
   int run() override {
     const sim::Job job = given_.job();
     const sim::RunOptions options = given_.options(job);
-    warn_if_infeasible(job);
-    return sim::run(job, options);
+    return run_vehicle(job, options, given_.junit);
   }
 
  private:

@@ -23,6 +23,10 @@ void print(const json& status) {
              status.at("leader").is_null() ? "none" : status.at("leader").get<std::string>(),
              status.at("view").size(), nodes.size(), 100 * status.at("bus_load").at("a").get<double>(),
              100 * status.at("bus_load").at("b").get<double>());
+  if (const json& held = status.at("held_by"); !held.is_null()) {
+    fmt::print("{} has held up the bus for {:.0f} s.\n\n", held.at("node").get<std::string>(),
+               held.at("wall_s").get<double>());
+  }
   fmt::print("{:<20} {:<8} {:<7} life  bus a    TEC REC  bus b    TEC REC\n", "node", "state", "in view");
   const json& view = status.at("view");
   for (const json& node : nodes) {

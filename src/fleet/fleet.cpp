@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "fleet/rota.hpp"
+#include "junit/junit.hpp"
 #include "link/launcher.hpp"
 #include "sim/interrupt.hpp"
 #include "sim/progress_line.hpp"
@@ -37,6 +38,7 @@ class Fleet {
     } else {
       clear_earlier_fleet();
     }
+    if (!plan.junit.empty()) junit::prepare(plan.junit);
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
@@ -63,7 +65,7 @@ class Fleet {
     }
     line_.clear();
     const bool whole = !plan_.shard || plan_.shard->count == 1;
-    if (report(merged_, whole ? plan_.folder : "", wall_s()) > 0) return 1;
+    if (report(merged_, whole ? plan_.folder : "", plan_.junit, wall_s()) > 0) return 1;
     if (sim::interrupted()) return sim::kExitInterrupted;
     return merged_.missing.empty() ? 0 : 2;
   }

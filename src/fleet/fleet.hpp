@@ -13,6 +13,7 @@ struct Member {
 
 struct Plan {
   std::filesystem::path folder;
+  std::filesystem::path junit;  // to write, if any
   int vehicles = 0;
   std::function<Member(int item)> member;  // items count from 0
   std::optional<shard::Shard> shard;
@@ -28,9 +29,10 @@ std::string folder_name(std::uint64_t item);
 // Returns the exit status.
 int run(const Plan& plan);
 
-// Prints the verdict and writes DIR/summary.json. `merged.results` are the vehicles' own summaries. Without
-// `wall_s` it is the slowest vehicle's. Returns how many violations there were.
+// Prints the verdict and writes DIR/summary.json, and the JUnit file if one is named. `merged.results` are
+// the vehicles' own summaries. Without `wall_s` it is the slowest vehicle's. Returns how many violations and
+// program failures there were.
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
-                     std::optional<double> wall_s = {});
+                     const std::filesystem::path& junit, std::optional<double> wall_s = {});
 
 }  // namespace kestrel::fleet

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "fleet/fleet.hpp"
+#include "junit/junit.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::fleet {
@@ -22,6 +23,7 @@ Json summarize(const shard::Merged& merged) {
   Json fleet{{"vehicles", merged.job.items},
              {"finished", merged.results.size()},
              {"missing", merged.missing},
+             {"program_failures", Json::array()},
              {"runs", Json::array()}};
   for (const char* key :
        {"simulated_s", "wall_s", "violations", "submitted", "accepted", "refused", "late"}) {
@@ -46,6 +48,11 @@ Json summarize(const shard::Merged& merged) {
     for (const auto& [name, count] : run.at("counters").items()) {
       (name.ends_with("_us") ? raise : add)(fleet["counters"][name], count);
     }
+    row["program_failures"] = run.at("program_failures").size();
+    for (Json failure : run.at("program_failures")) {
+      failure["folder"] = row["folder"];
+      fleet["program_failures"].push_back(failure);
+    }
     fleet["runs"].push_back(row);
   }
   return fleet;
@@ -56,20 +63,29 @@ void print_rows(const Json& runs) {
   fmt::print(kRow, "vehicle", "seed", "submitted", "accepted", "refused", "late", "removal, us", "promises");
   for (const Json& run : runs) {
     const bool held = run["violations"] == 0;
-    if (held && runs.size() > kMostRows) continue;
+    if (held && run["program_failures"] == 0 && runs.size() > kMostRows) continue;
     fmt::print(kRow, run["folder"].get<std::string>(), run["seed"].dump(), run["submitted"].dump(),
                run["accepted"].dump(), run["refused"].dump(), run["late"].dump(),
                run["max_removal_us"].dump(), held ? "held" : "BROKEN: " + run["replay"].get<std::string>());
   }
 }
 
+void write_junit(const shard::Merged& merged, const std::filesystem::path& file) {
+  std::vector<junit::Suite> suites;
+  for (const auto& [item, run] : merged.results)
+    suites.push_back(junit::suite_of_run(folder_name(item), run));
+  for (const std::string& name : merged.missing) suites.push_back(junit::unfinished_suite(name));
+  junit::write(file, suites);
+}
+
 }  // namespace
 
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
-                     std::optional<double> wall_s) {
+                     const std::filesystem::path& junit, std::optional<double> wall_s) {
   Json fleet = summarize(merged);
   if (wall_s) fleet["wall_s"] = *wall_s;
   if (!folder.empty()) vehicle::write_text(folder / "summary.json", fleet.dump(2) + '\n');
+  if (!junit.empty()) write_junit(merged, junit);
 
   print_rows(fleet["runs"]);
   fmt::print("\n{} of {} vehicles, {:.3f} s of bus time each, in {:.3f} s.\n", merged.results.size(),
@@ -84,9 +100,13 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   } else if (merged.missing.empty()) {
     fmt::print("No promise was broken.\n");
   }
+  for (const Json& failure : fleet["program_failures"]) {
+    fmt::print("PROGRAM FAILED: {}: {}\n", failure["folder"].get<std::string>(),
+               failure["text"].get<std::string>());
+  }
   if (wall_s && !merged.missing.empty())
     fmt::print("INCOMPLETE: {} did not finish\n", fmt::join(merged.missing, ", "));
-  return violations;
+  return violations + fleet["program_failures"].size();
 }
 
 }  // namespace kestrel::fleet

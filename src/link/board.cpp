@@ -91,10 +91,8 @@ const node::Turn& Board::await_turn(NodeId node, const Fd& bell) {
   return head_->seats[node].turn;
 }
 
-void Board::answer(NodeId node, const node::Reply& reply) {
-  if (encoded_size(reply) > kLongestReply) throw LinkError("more history in one turn than the link carries");
-  head_->seats[node].reply_size = encoded_size(reply);
-  encode(reply, reply_room(node));
+void Board::hand_in(NodeId node, std::size_t size) {
+  head_->seats[node].reply_size = size;
   const bool last = head_->unanswered.fetch_and(~only(node)) == only(node);
   if (last && head_->bus_asleep.exchange(0) != 0) ::syscall(SYS_futex, &head_->bus_asleep, FUTEX_WAKE, 1);
 }

@@ -35,7 +35,14 @@ class Board {
 
   // A node's side.
   const node::Turn& await_turn(NodeId node, const Fd& bell);
-  void answer(NodeId node, const node::Reply& reply);
+  // With a node::Reply or a Thrown.
+  template <class Answer>
+  void answer(NodeId node, const Answer& answer) {
+    if (encoded_size(answer) > kLongestReply)
+      throw LinkError("more history in one turn than the link carries");
+    encode(answer, reply_room(node));
+    hand_in(node, encoded_size(answer));
+  }
 
  private:
   struct alignas(64) Seat {
@@ -50,6 +57,7 @@ class Board {
   };
 
   void map();
+  void hand_in(NodeId node, std::size_t size);
   [[nodiscard]] bool answered(NodeId node) const { return !contains(head_->unanswered.load(), node); }
   void step_aside(NodeId node);
   bool sleep_for(NodeId node, std::chrono::milliseconds patience);

@@ -25,10 +25,23 @@ struct LinkError : std::runtime_error {
 struct Closed : LinkError {
   Closed() : LinkError("the connection was closed") {}
 };
+// The peer is on this machine, and has used up its time for one turn.
+struct Stalled : LinkError {
+  Stalled() : LinkError("it stalled in its turn") {}
+};
+// The run was interrupted while a debugger held the peer.
+struct Abandoned : LinkError {
+  Abandoned() : LinkError("it was still held when the run was interrupted") {}
+};
 // The network between the two failed, or the peer fell silent.
 struct Unreachable : LinkError {
   using LinkError::LinkError;
 };
+
+template <class Kind>
+bool is(const LinkError& error) {
+  return dynamic_cast<const Kind*>(&error) != nullptr;
+}
 
 class Fd {
  public:

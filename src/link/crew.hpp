@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "node/turn.hpp"
+#include "record/run.hpp"
 
 namespace kestrel::link {
 
@@ -30,6 +31,8 @@ class Crew {
   virtual void post(NodeId node, const node::Turn& turn) = 0;
   // Empty if the node is gone.
   virtual std::optional<node::Reply> collect(NodeId node) = 0;
+  // Once every node has been stopped: waits for their programs to end, and returns those that failed.
+  virtual std::vector<record::ProgramFailure> finish() { return {}; }
 
   // What has been noticed since the last call. Cheap when there is nothing.
   News take_news() { return std::exchange(news_, {}); }

@@ -10,15 +10,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "link/messages.hpp"
-
 namespace kestrel::link {
-namespace {
-
-// A user's program may have results to write once the run is over.
-constexpr std::chrono::seconds kTimeToFinish{30};
-
-}  // namespace
 
 pid_t spawn(const std::string& name, const std::function<int()>& body) {
   std::fflush(nullptr);
@@ -39,11 +31,12 @@ pid_t spawn(const std::string& name, const std::function<int()>& body) {
 }
 
 Launcher::Launcher(Channel channel, Attachment attachment, const node::Setup& setup,
-                   const deploy::Deployment& deployment)
+                   const deploy::Deployment& deployment, NodeSet debugged)
     : channel_(std::move(channel)),
       attachment_(std::move(attachment)),
       setup_(setup),
-      deployment_(deployment) {}
+      deployment_(deployment),
+      debugged_(debugged) {}
 
 Launcher::~Launcher() {
   for_each_node(running_, [&](NodeId node) { reap(node); });
@@ -61,13 +54,7 @@ bool Launcher::serve() {
         }
         if (notice.node < setup_.vehicle.nodes.size()) start(notice.node, notice.serial);
       }
-      for_each_node(wait_for_children(channel_.fd(), Channel::kForever), [&](NodeId node) {
-        try {
-          channel_.send(encode(Notice{Notice::Kind::ended, node, children_[node].serial}));
-        } catch (const Closed&) {
-          return;  // the bus's last notice may still be unread
-        }
-      });
+      wait_for_children(channel_.fd(), Channel::kForever);
     }
   } catch (const LinkError&) {
     return false;
@@ -75,17 +62,25 @@ bool Launcher::serve() {
 }
 
 void Launcher::start(NodeId node, std::uint16_t serial) {
-  if (contains(running_, node)) reap(node);  // two lives must never share a disk
-  const pid_t pid = spawn(setup_.vehicle.nodes[node].name, [&] { return become(node); });
-  ::setpgid(pid, pid);
-  children_[node] = {pid, Fd(checked(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)), "pidfd_open")),
-                     serial};
+  if (contains(running_, node)) tell(reap(node));  // two lives must never share a disk
+  const vehicle::Node& named = setup_.vehicle.nodes[node];
+  Child& child = children_[node];
+  if (!named.program.empty())
+    child.log =
+        std::make_unique<ProgramLog>(attachment_.dir.empty() ? "" : log_file(attachment_.dir, named.name));
+  child.pid = spawn(named.name, [&] { return become(node); });
+  if (!contains(debugged_, node)) ::setpgid(child.pid, child.pid);
+  if (child.log) child.log->close_inlets();
+  child.ended = Fd(checked(static_cast<int>(::syscall(SYS_pidfd_open, child.pid, 0)), "pidfd_open"));
+  child.serial = serial;
   running_ |= only(node);
 }
 
 int Launcher::become(NodeId node) const {
-  // In a group of its own, Ctrl-C does not reach it, and whatever it starts can be killed with it.
-  ::setpgid(0, 0);
+  // In a group of its own, Ctrl-C does not reach it, and whatever it starts can be killed with it. But only
+  // the terminal's own group may read from it.
+  if (!contains(debugged_, node)) ::setpgid(0, 0);
+  if (children_[node].log) children_[node].log->connect();
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, SIG_DFL);
   std::signal(SIGTTOU, SIG_IGN);
   ::close_range(STDERR_FILENO + 1, ~0U, 0);
@@ -95,7 +90,7 @@ int Launcher::become(NodeId node) const {
     return 0;
   }
   attachment_.put_in_environment(named.name);
-  ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  if (!contains(debugged_, node)) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
   std::vector<char*> arguments;
   char* python = std::getenv("KESTREL_PYTHON");
   if (python != nullptr && *python != '\0' && named.program[0].ends_with(".py") &&
@@ -104,37 +99,55 @@ int Launcher::become(NodeId node) const {
   for (const std::string& word : named.program) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
   ::execvp(arguments[0], arguments.data());
-  throw std::system_error(errno, std::generic_category(), named.program[0]);
+  fmt::print(stderr, "kestrel: {}: {}: {}\n", named.name, named.program[0], std::strerror(errno));
+  return kCannotRun;
 }
 
-// Waits for a child to end or the socket to be readable, and returns the nodes whose processes have ended.
-NodeSet Launcher::wait_for_children(int socket, std::chrono::milliseconds patience) {
+// Waits for a child to end or to print, or for the socket to be readable.
+void Launcher::wait_for_children(int socket, std::chrono::milliseconds patience) {
   std::vector<pollfd> watched{{socket, POLLIN, 0}};
-  for_each_node(running_, [&](NodeId node) { watched.push_back({children_[node].ended.get(), POLLIN, 0}); });
-  ::poll(watched.data(), watched.size(), static_cast<int>(patience.count()));
-  NodeSet ended = 0;
-  auto child = watched.begin();
   for_each_node(running_, [&](NodeId node) {
-    if ((++child)->revents == 0) return;
-    reap(node);
-    ended |= only(node);
+    const Child& child = children_[node];
+    const std::array outlets = child.log ? child.log->outlets() : std::array{-1, -1};
+    for (const int fd : {child.ended.get(), outlets[0], outlets[1]}) watched.push_back({fd, POLLIN, 0});
   });
-  return ended;
+  ::poll(watched.data(), watched.size(), static_cast<int>(patience.count()));
+  auto next = watched.begin() + 1;
+  for_each_node(running_, [&](NodeId node) {
+    const auto events = std::exchange(next, next + 3);
+    if (events[0].revents != 0) return tell(reap(node));
+    if ((events[1].revents | events[2].revents) != 0) children_[node].log->drain();
+  });
 }
 
-void Launcher::reap(NodeId node) {
+void Launcher::tell(const Notice& notice) {
+  try {
+    channel_.send(encode(notice));
+  } catch (const LinkError&) {
+    return;  // the bus's last notice may still be unread
+  }
+}
+
+Notice Launcher::reap(NodeId node) {
   Child& child = children_[node];
-  ::kill(-child.pid, SIGKILL);
-  int status = 0;
-  while (::waitpid(child.pid, &status, 0) < 0 && errno == EINTR) continue;
-  child.ended = Fd();
+  ::kill(contains(debugged_, node) ? child.pid : -child.pid, SIGKILL);
+  Notice notice{Notice::Kind::ended, node, child.serial};
+  while (::waitpid(child.pid, &notice.status, 0) < 0 && errno == EINTR) continue;
+  if (child.log) {
+    child.log->finish();
+    notice.at = child.log->time().value_or(notice.at);
+    child.log->last_words().copy(notice.last_words.data(), notice.last_words.size());
+  }
+  child = {};
   running_ &= ~only(node);
   const std::string& name = setup_.vehicle.nodes[node].name;
+  const int status = notice.status;
   if (WIFSIGNALED(status) && WTERMSIG(status) != SIGKILL) {
     fmt::print(stderr, "kestrel: {}: its process died: {}\n", name, ::strsignal(WTERMSIG(status)));
   } else if (WIFEXITED(status) && WEXITSTATUS(status) != 0) {
     fmt::print(stderr, "kestrel: {}: its process exited with status {}\n", name, WEXITSTATUS(status));
   }
+  return notice;
 }
 
 }  // namespace kestrel::link

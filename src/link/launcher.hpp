@@ -3,8 +3,9 @@
 
 #include <functional>
 
-#include "link/channel.hpp"
+#include "link/messages.hpp"
 #include "link/node_process.hpp"
+#include "link/program_log.hpp"
 
 namespace kestrel::link {
 
@@ -14,9 +15,9 @@ pid_t spawn(const std::string& name, const std::function<int()>& body);
 
 class Launcher {
  public:
-  // `channel` has been welcomed as a launcher's.
+  // `channel` has been welcomed as a launcher's. The programs of `debugged` get this process's terminal.
   Launcher(Channel channel, Attachment attachment, const node::Setup& setup,
-           const deploy::Deployment& deployment);
+           const deploy::Deployment& deployment, NodeSet debugged = 0);
   Launcher(const Launcher&) = delete;
   Launcher& operator=(const Launcher&) = delete;
   ~Launcher();
@@ -29,18 +30,21 @@ class Launcher {
     pid_t pid = 0;
     Fd ended;  // a pidfd
     std::uint16_t serial = 0;
+    std::unique_ptr<ProgramLog> log;  // of a user's program
   };
 
   void start(NodeId node, std::uint16_t serial);
   int become(NodeId node) const;
-  NodeSet wait_for_children(int socket, std::chrono::milliseconds patience);
-  void reap(NodeId node);
+  void wait_for_children(int socket, std::chrono::milliseconds patience);
+  Notice reap(NodeId node);
+  void tell(const Notice& notice);
 
   Channel channel_;
   Attachment attachment_;
   const node::Setup& setup_;
   const deploy::Deployment& deployment_;
   std::array<Child, kMaxNodes> children_;
+  NodeSet debugged_;
   NodeSet running_ = 0;
 };
 

@@ -9,10 +9,13 @@
 
 namespace kestrel::link {
 
-inline constexpr int kLinkVersion = 1;
+inline constexpr int kLinkVersion = 2;
 inline constexpr std::size_t kLongestHello = 64 << 10;
 inline constexpr std::size_t kLongestWelcome = 8 << 20;
 inline constexpr std::size_t kLongestReply = 8 << 20;
+
+// A user's program may have results to write once the run is over.
+inline constexpr std::chrono::seconds kTimeToFinish{30};
 
 enum class Role : std::uint8_t { node, launcher, inject, status };
 
@@ -41,6 +44,17 @@ struct Notice {
   Kind kind = Kind::start;
   NodeId node = 0;
   std::uint16_t serial = 0;
+  int status = 0;                      // ended: as waitpid() gave it
+  Nanos at = kLongAgo;                 // ended: the vehicle time of a program's last callback
+  std::array<char, 400> last_words{};  // ended: from its standard error, padded with zeros
+};
+// The exit status of a child whose program could not be run, as in a shell.
+inline constexpr int kCannotRun = 127;
+
+// A node's last message, in place of a reply: its software threw this.
+struct Thrown : LinkError {
+  Thrown(const std::string& what, Nanos when) : LinkError(what), at(when) {}
+  Nanos at;  // vehicle time; negative if it is not known
 };
 
 std::string encode(const Hello& hello);
@@ -56,6 +70,8 @@ node::Turn decode_turn(Message message, std::vector<wire::Report>& ring);
 
 std::size_t encoded_size(const node::Reply& reply);
 void encode(const node::Reply& reply, std::byte* into);
+std::size_t encoded_size(const Thrown& thrown);
+void encode(const Thrown& thrown, std::byte* into);
 
 // What a reply is checked against.
 struct Asked {
@@ -64,7 +80,7 @@ struct Asked {
   Nanos earliest{};  // vehicle time, of its history
   node::Turn turn;
 };
-// The reply points into the message, which must be aligned to eight bytes.
+// The reply points into the message, which must be aligned to eight bytes. Throws what the node threw.
 node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const Asked& asked);
 
 }  // namespace kestrel::link

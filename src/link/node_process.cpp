@@ -10,6 +10,7 @@
 #include "link/board.hpp"
 #include "link/door.hpp"
 #include "link/process_state.hpp"
+#include "link/stamp.hpp"
 #include "node/traffic.hpp"
 
 namespace kestrel::link {
@@ -30,33 +31,49 @@ void die_with(const Channel& channel, bool on) {
   if (on && channel.hung_up()) std::raise(SIGKILL);
 }
 
-void serve_on_board(node::Software& software, NodeId node, const Channel& channel, Fd memory,
-                    const Fd& bell) {
+// The bus is told of whatever the software throws, and it is then thrown on.
+template <class Answer>
+void take_turn(node::Software& software, const node::Turn& turn, node::EventRing log, const Stamper& stamper,
+               Answer answer) {
+  node::Reply reply;
+  try {
+    reply = software.take(turn, log);
+  } catch (const std::exception& error) {
+    answer(Thrown(error.what(), stamper.at()), true);
+    throw;
+  }
+  answer(reply, turn.order == node::Order::stop);
+}
+
+void serve_on_board(node::Software& software, const Stamper& stamper, NodeId node, const Channel& channel,
+                    Fd memory, const Fd& bell) {
   Board board(std::move(memory));
   // The tail end of the bus's send of the welcome would set it off too. That is over by the first turn.
   std::array<pollfd, 2> first_turn_or_hangup{{{bell.get(), POLLIN, 0}, {channel.fd(), POLLRDHUP, 0}}};
   while (::poll(first_turn_or_hangup.data(), first_turn_or_hangup.size(), -1) < 0) continue;
   die_with(channel, true);
-  for (bool last = false; !last;) {
-    const node::Turn& turn = board.await_turn(node, bell);
-    last = turn.order == node::Order::stop;
-    const node::Reply reply = software.take(turn, board.ring());
-    if (last) die_with(channel, false);
-    board.answer(node, reply);
+  for (bool over = false; !over;) {
+    take_turn(software, board.await_turn(node, bell), board.ring(), stamper,
+              [&](const auto& answer, bool last) {
+                over = last;
+                if (last) die_with(channel, false);
+                board.answer(node, answer);
+              });
   }
 }
 
-void serve_on_socket(node::Software& software, Channel& channel) {
+void serve_on_socket(node::Software& software, const Stamper& stamper, Channel& channel) {
   std::vector<wire::Report> ring;
   std::vector<std::byte> outbox;
   try {
-    for (bool last = false; !last;) {
+    for (bool over = false; !over;) {
       const node::Turn turn = decode_turn(*channel.receive(Channel::kForever), ring);
-      last = turn.order == node::Order::stop;
-      const node::Reply reply = software.take(turn, ring);
-      outbox.resize(encoded_size(reply));
-      encode(reply, outbox.data());
-      channel.send(outbox);
+      take_turn(software, turn, ring, stamper, [&](const auto& answer, bool last) {
+        over = last;
+        outbox.resize(encoded_size(answer));
+        encode(answer, outbox.data());
+        channel.send(outbox);
+      });
     }
   } catch (const LinkError&) {
     std::raise(SIGKILL);
@@ -80,10 +97,13 @@ void serve(const Attachment& attachment, Channel& channel, const node::Setup& se
   node::Software software(setup, deployment, node,
                           has_disk ? disk::file_medium(disk::disk_folder(attachment.dir, node)) : nullptr,
                           application);
+  Stamper stamper;
+  if (!setup.vehicle.nodes[node].program.empty())
+    software.before_callback = std::bind_front(&Stamper::move_to, &stamper);
   if (std::vector<Fd> fast_path = channel.take_attached(); fast_path.size() == 2) {
-    serve_on_board(software, node, channel, std::move(fast_path[0]), fast_path[1]);
+    serve_on_board(software, stamper, node, channel, std::move(fast_path[0]), fast_path[1]);
   } else {
-    serve_on_socket(software, channel);
+    serve_on_socket(software, stamper, channel);
   }
 }
 

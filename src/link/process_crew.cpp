@@ -14,6 +14,7 @@ using Activity = ProcessState::Activity;
 
 // How soon an unanswered turn makes the bus ask the kernel why.
 constexpr std::chrono::milliseconds kCheckPeriod = 5ms;
+constexpr std::chrono::seconds kHeldAfter{1};
 
 }  // namespace
 
@@ -24,6 +25,7 @@ void ProcessCrew::post(NodeId node, const node::Turn& turn) {
   if (turn.order == node::Order::start) asked = {.node = node, .life = turn.life, .turn = turn};
   asked.earliest = std::max(asked.turn.until - asked.turn.zero, Nanos{0});
   asked.turn = turn;
+  coroner_.on_turn(node, asked);
   if (seat.bell) return board_.post(node, turn, seat.bell);
   try {
     encode(turn, board_.ring(), node, outbox_);
@@ -56,9 +58,11 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
   std::optional<std::chrono::milliseconds> first_used;
   std::chrono::milliseconds slept{};
   bool thawed = false;
-  for (;;) {
+  for (const WallClock::time_point since = WallClock::now();; note_wait(node, since)) {
     const bool hung_up = seat.bell && seat.channel->hung_up();
-    if (seat.local_pid == 0) {
+    if (contains(options_.debugged, node)) {
+      if (options_.interrupted() && WallClock::now() - since > kHeldAfter) throw Abandoned();
+    } else if (seat.local_pid == 0) {
       if (WallClock::now() - seat.posted > kNetworkPatience) throw Unreachable("it stalled in its turn");
     } else if (const ProcessState state = state_of(seat.local_pid); state.activity == Activity::stopped) {
       // It may be half-way through the turn, so it has to finish: its pause begins at this instant of bus
@@ -68,9 +72,7 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
     } else if (state.activity != Activity::gone) {
       first_used = first_used.value_or(state.processor_time);
       if (state.activity == Activity::sleeping) slept += kCheckPeriod;
-      if (state.processor_time - *first_used + slept > options_.stall_limit) {
-        throw LinkError("it stalled in its turn");
-      }
+      if (state.processor_time - *first_used + slept > options_.stall_limit) throw Stalled();
     }
     if (const std::optional<Message> message = try_reply(node)) {
       if (thawed && seat.asked.turn.order != node::Order::stop && freeze(seat.local_pid)) {
@@ -83,18 +85,24 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
   }
 }
 
+void ProcessCrew::note_wait(NodeId node, WallClock::time_point since) const {
+  if (const auto waited = WallClock::now() - since; waited >= kHeldAfter) options_.on_held(node, waited);
+}
+
 void ProcessCrew::drop(NodeId node, const LinkError& error) {
-  if (dynamic_cast<const Closed*>(&error) == nullptr) {
+  coroner_.on_drop(node, error);
+  if (!is<Closed>(error) && !is<Thrown>(error)) {
     fmt::print(stderr, "kestrel: dropped {}: {}\n", setup_.vehicle.nodes[node].name, error.what());
   }
   kill(node);
   news_.died |= only(node);
   // The network was at fault, not the node, so its launcher may try again.
-  if (dynamic_cast<const Unreachable*>(&error) != nullptr) news_.arrived |= only(node) & offered();
+  if (is<Unreachable>(error)) news_.arrived |= only(node) & offered();
 }
 
 // Closing its socket is what kills a node: see die_with() in node_process.cpp.
 void ProcessCrew::kill(NodeId node) {
+  coroner_.on_kill(node);
   if (seats_[node].channel) ::epoll_ctl(hangups_.get(), EPOLL_CTL_DEL, seats_[node].channel->fd(), nullptr);
   seats_[node] = {};
   board_.withdraw(node);

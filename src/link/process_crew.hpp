@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "link/board.hpp"
+#include "link/coroner.hpp"
 #include "link/crew.hpp"
 #include "link/door.hpp"
 
@@ -20,12 +21,15 @@ class ProcessCrew final : public Crew {
     std::string run_id;
     std::function<void(const Pids&)> on_pids;
     std::function<bool()> interrupted;
+    NodeSet debugged = 0;  // these may take as long as they like
+    // Called again and again while one node has held up the bus for a second or more.
+    std::function<void(NodeId, WallClock::duration)> on_held;
   };
 
   ProcessCrew(const node::Setup& setup, Door& door, Options options);
   ProcessCrew(const ProcessCrew&) = delete;
   ProcessCrew& operator=(const ProcessCrew&) = delete;
-  ~ProcessCrew() override;
+  ~ProcessCrew() override { dismiss_launchers(); }
 
   // Waits until every node has a launcher or a process, or for this long. Returns those that have.
   NodeSet muster(std::chrono::milliseconds patience);
@@ -41,6 +45,7 @@ class ProcessCrew final : public Crew {
   void kill(NodeId node) override;
   void post(NodeId node, const node::Turn& turn) override;
   std::optional<node::Reply> collect(NodeId node) override;
+  std::vector<record::ProgramFailure> finish() override;
 
  private:
   struct Seat {
@@ -64,6 +69,8 @@ class ProcessCrew final : public Crew {
   [[nodiscard]] NodeSet offered() const;
   NodeSet ask_launchers(NodeSet nodes);
   void publish_pids();
+  void dismiss_launchers();
+  void note_wait(NodeId node, WallClock::time_point since) const;
 
   std::optional<Message> try_reply(NodeId node);
   Message await_slow_reply(NodeId node);
@@ -72,6 +79,7 @@ class ProcessCrew final : public Crew {
   const node::Setup& setup_;
   Door& door_;
   Options options_;
+  Coroner coroner_;
   Board board_;
   Fd hangups_;  // an epoll set of the nodes' sockets
   std::array<Seat, kMaxNodes> seats_;
@@ -81,6 +89,7 @@ class ProcessCrew final : public Crew {
   NodeSet stopped_ = 0;
   NodeSet ever_seated_ = 0;
   NodeSet remote_ = 0;
+  bool dismissed_ = false;
   Pids pids_{};
   Pids published_{};
   std::vector<std::byte> outbox_;

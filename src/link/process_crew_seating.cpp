@@ -31,10 +31,21 @@ ProcessCrew::ProcessCrew(const node::Setup& setup, Door& door, Options options)
     : setup_(setup),
       door_(door),
       options_(std::move(options)),
+      coroner_(setup.vehicle),
       board_(event_ring_size(setup.vehicle.hardware.rx_queue)),
       hangups_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
-ProcessCrew::~ProcessCrew() {
+std::vector<record::ProgramFailure> ProcessCrew::finish() {
+  dismiss_launchers();
+  const WallClock::time_point deadline = WallClock::now() + kTimeToFinish;
+  for (hear_launchers(); (coroner_.open_cases() & offered()) != 0 && WallClock::now() < deadline;
+       hear_launchers())
+    door_.attend(1ms);
+  return coroner_.failures();
+}
+
+void ProcessCrew::dismiss_launchers() {
+  if (std::exchange(dismissed_, true)) return;
   for (Launcher& launcher : launchers_) {
     try {
       launcher.visitor.channel.send(encode(Notice{.kind = Notice::Kind::finished}));
@@ -57,19 +68,23 @@ NodeSet ProcessCrew::muster(std::chrono::milliseconds patience) {
 
 NodeSet ProcessCrew::launch(NodeSet nodes) {
   NodeSet awaited = ask_launchers(nodes & ~seated_);
-  const WallClock::time_point deadline = WallClock::now() + kLaunchPatience;
+  const WallClock::time_point began = WallClock::now();
   while (awaited != 0) {
     door_.attend(2ms);
+    if (const NodeSet held = awaited & options_.debugged; held != 0)
+      note_wait(static_cast<NodeId>(std::countr_zero(held)), began);
     const NodeSet known = seated_;
     seat_visitors();
     news_.arrived |= seated_ & ~known & ~nodes;
     const NodeSet ended = hear_launchers();
-    const NodeSet failed = awaited & ~seated_ & (WallClock::now() < deadline ? ended : ~NodeSet{0});
+    const NodeSet overdue = WallClock::now() - began < kLaunchPatience ? 0 : ~options_.debugged;
+    const NodeSet failed = awaited & ~seated_ & (ended | overdue);
     for_each_node(failed, [&](NodeId node) {
       const vehicle::Node& named = setup_.vehicle.nodes[node];
       const std::string cause = fmt::format("{}: {} did not attach to the bus", named.name,
                                             named.program.empty() ? "its process" : named.program[0]);
-      if (!contains(ever_seated_, node) && !named.program.empty()) throw vehicle::InputError(cause);
+      if (!contains(ever_seated_, node) && !named.program.empty() && !coroner_.has_failed(node))
+        throw vehicle::InputError(cause);
       fmt::print(stderr, "kestrel: {}\n", cause);
     });
     awaited &= options_.interrupted() ? 0 : offered() & ~seated_ & ~failed;
@@ -85,6 +100,7 @@ NodeSet ProcessCrew::ask_launchers(NodeSet nodes) {
     try {
       for_each_node(nodes & launcher.nodes, [&](NodeId node) {
         launcher.visitor.channel.send(encode(Notice{Notice::Kind::start, node, ++serials_[node]}));
+        coroner_.on_launch(node, serials_[node]);
         asked |= only(node);
       });
     } catch (const LinkError&) {
@@ -101,11 +117,15 @@ NodeSet ProcessCrew::hear_launchers() {
     try {
       while (const std::optional<Message> message = launcher.visitor.channel.receive({})) {
         const Notice notice = decode_notice(*message);
-        if (notice.serial == serials_[notice.node]) ended |= only(notice.node) & launcher.nodes;
+        if (!contains(launcher.nodes, notice.node)) continue;
+        coroner_.on_ended(notice);
+        if (notice.serial == serials_[notice.node]) ended |= only(notice.node);
       }
       return false;
     } catch (const LinkError& error) {
-      fmt::print(stderr, "kestrel: lost the launcher at {}: {}\n", launcher.visitor.peer.name, error.what());
+      if (!dismissed_)
+        fmt::print(stderr, "kestrel: lost the launcher at {}: {}\n", launcher.visitor.peer.name,
+                   error.what());
       return true;
     }
   });
@@ -163,6 +183,7 @@ void ProcessCrew::seat_node(Visitor& visitor) {
   seats_[node].local_pid = visitor.peer.pid;
   seats_[node].bell = std::move(bell);
   pids_[node] = visitor.peer.same_user ? visitor.peer.pid : hello.pid;
+  coroner_.on_attach(node);
   seated_ |= only(node);
   ever_seated_ |= only(node);
   if (!visitor.peer.same_user) remote_ |= only(node);

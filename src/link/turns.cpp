@@ -13,8 +13,21 @@ struct ReplyHead {
   std::uint32_t events;
   std::uint32_t deliveries;
   std::uint32_t entries;
+  std::uint64_t claims;
   node::Standing standing;
 };
+
+// Its text follows. Read as a reply's counts, the mark would be far too large.
+struct ThrownHead {
+  static constexpr std::uint64_t kMark = 0x6E77'6F72'6874'FFFF;
+  std::uint64_t mark = kMark;
+  Nanos at{};
+};
+constexpr std::size_t kLongestThrown = 4000;
+
+std::string_view text_of(const Thrown& thrown) {
+  return std::string_view(thrown.what()).substr(0, kLongestThrown);
+}
 
 void require(bool condition, const char* fault) {
   if (!condition) [[unlikely]] {
@@ -133,25 +146,45 @@ node::Turn decode_turn(Message message, std::vector<wire::Report>& ring) {
 
 std::size_t encoded_size(const node::Reply& reply) {
   return sizeof(ReplyHead) + reply.commands.size_bytes() + reply.events.size_bytes() +
-         reply.deliveries.size_bytes() + reply.entries.size_bytes();
+         reply.deliveries.size_bytes() + reply.entries.size_bytes() + reply.claims.size_bytes();
 }
 
 void encode(const node::Reply& reply, std::byte* into) {
   const auto count = [](const auto& items) { return static_cast<std::uint32_t>(items.size()); };
   const ReplyHead head{count(reply.commands), count(reply.events), count(reply.deliveries),
-                       count(reply.entries), *reply.standing};
+                       count(reply.entries),  count(reply.claims), *reply.standing};
   put(into, std::span(&head, 1));
+  put(into, reply.claims);
   put(into, reply.commands);
   put(into, reply.events);
   put(into, reply.deliveries);
   put(into, reply.entries);
 }
 
+std::size_t encoded_size(const Thrown& thrown) { return sizeof(ThrownHead) + text_of(thrown).size(); }
+
+void encode(const Thrown& thrown, std::byte* into) {
+  const ThrownHead head{.at = thrown.at};
+  put(into, std::span(&head, 1));
+  put<char>(into, text_of(thrown));
+}
+
 node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const Asked& asked) {
+  Message rest = message;
+  if (const ThrownHead& head = take<ThrownHead>(rest, 1)[0]; head.mark == ThrownHead::kMark) {
+    const auto text = take<char>(rest, std::min(rest.size(), kLongestThrown));
+    throw Thrown({text.begin(), text.end()}, head.at);
+  }
   const ReplyHead& head = take<ReplyHead>(message, 1)[0];
-  const node::Reply reply{
-      &head.standing, take<node::Command>(message, head.commands), take<record::Event>(message, head.events),
-      take<node::Delivered>(message, head.deliveries), take<record::Entry>(message, head.entries)};
+  const auto claims = take<node::Claim>(message, head.claims);
+  for (const node::Claim& claim : claims)
+    require(claim.node == asked.node && claim.kind <= node::Claim::Kind::state, "a malformed claim");
+  const node::Reply reply{&head.standing,
+                          take<node::Command>(message, head.commands),
+                          take<record::Event>(message, head.events),
+                          take<node::Delivered>(message, head.deliveries),
+                          take<record::Entry>(message, head.entries),
+                          claims};
   require(message.empty(), "too many bytes");
   check_standing(head.standing, asked.turn);
   for (const node::Command& command : reply.commands) check_command(command, vehicle.hardware, asked);

@@ -49,6 +49,13 @@ class Host {
   virtual bool replay(Range range) = 0;
   virtual bool fetch_latest() = 0;
 
+  // The application's own checks. A simulated run goes on when one fails, and ends with exit status 1.
+  // A host that has nobody to tell may leave them as they are. Texts count up to 200 bytes.
+  virtual void check(bool /*condition*/, std::string_view /*what*/) {}
+  // Every node that gives this name and position must give the same bytes, so leave out any padding.
+  virtual void check_state(std::string_view /*name*/, Position /*position*/,
+                           std::span<const std::byte> /*state*/) {}
+
  protected:
   ~Host() = default;
 };

@@ -47,6 +47,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
   events_.clear();
   deliveries_.clear();
   entries_.clear();
+  claims_.clear();
   standing_.syncs = 0;
   if (turn.zero != zero_ || turn.submits_end != submits_end_) {
     zero_ = turn.zero;
@@ -66,7 +67,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
       resume(turn, log);
       break;
     case Order::surge:
-      application_.on_surge(turn.class_index, turn.factor);
+      application().on_surge(turn.class_index, turn.factor);
       follow_up();
       break;
     case Order::disk_fault:
@@ -93,7 +94,8 @@ Reply Software::take(const Turn& turn, EventRing log) {
           commands_,
           events_,
           deliveries_,
-          {reinterpret_cast<const record::Entry*>(entries_.data()), entries_.size()}};
+          {reinterpret_cast<const record::Entry*>(entries_.data()), entries_.size()},
+          claims_};
 }
 
 void Software::start(const Turn& turn) {
@@ -110,7 +112,7 @@ void Software::start(const Turn& turn) {
     disk_->inject(turn.disk_fault);
   }
   stack_ = deployment_.make_stack(node_, {*this, *this, disk_.get()});
-  application_.on_start(*this);
+  application().on_start(*this);
   reacts_ = application_.reacts();
   stack_->start(clock_.local(now_));
   follow_up();
@@ -172,7 +174,7 @@ void Software::fire_timers_through(Nanos last) {
       stack_->on_timer(clock_.local(now_));
     } else {
       set_timer(kNever);
-      if (now() < submits_end_) application_.on_timer();
+      if (now() < submits_end_) application().on_timer();
     }
     follow_up();
   }

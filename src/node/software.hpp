@@ -1,6 +1,7 @@
 // One life of one node's software: its clock, protocol stack, disk log and application.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -34,6 +35,9 @@ class Software final : Host, can::Controllers, protocol::Listener {
   // The first turn is a start, and no other is.
   Reply take(const Turn& turn, EventRing log);
 
+  // If set, it is told the vehicle time and the life before each of the application's callbacks.
+  std::function<void(Nanos, std::uint32_t)> before_callback;
+
  private:
   // What the application asked for in a callback.
   struct Request {
@@ -57,6 +61,11 @@ class Software final : Host, can::Controllers, protocol::Listener {
   [[nodiscard]] Nanos application_due() const;
   [[nodiscard]] protocol::Interest interest() const;
   record::Event& note(record::EventKind kind, StreamId stream = 0, Serial n = 0);
+  Claim& claim(Claim::Kind kind, std::string_view text);
+  Application& application() {
+    if (before_callback) before_callback(now(), life_);
+    return application_;
+  }
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return setup_.vehicle; }
   [[nodiscard]] NodeId self() const override { return node_; }
@@ -67,6 +76,8 @@ class Software final : Host, can::Controllers, protocol::Listener {
   bool replay(Range range) override;
   bool fetch_latest() override;
   bool fetch(const Request& request);
+  void check(bool condition, std::string_view what) override;
+  void check_state(std::string_view name, Position position, std::span<const std::byte> state) override;
 
   void load(BusId bus, int mailbox, const can::Frame& frame) override;
   void amend(BusId bus, int mailbox, const can::Frame& frame) override;
@@ -95,6 +106,7 @@ class Software final : Host, can::Controllers, protocol::Listener {
   Nanos own_timer_ = kNever;  // the earlier of those two, in bus time
   bool reacts_ = true;
   bool fetching_ = false;
+  bool check_failed_ = false;
   int flips_due_ = 0;
   std::uint64_t flips_done_ = 0;
 
@@ -110,6 +122,7 @@ class Software final : Host, can::Controllers, protocol::Listener {
   std::vector<record::Event> events_;
   std::vector<Delivered> deliveries_;
   std::vector<Entry> entries_;
+  std::vector<Claim> claims_;
 };
 
 }  // namespace kestrel::node

@@ -76,38 +76,40 @@ void Software::on_deliver(Position first, std::span<const Entry> entries) {
                          static_cast<std::uint32_t>(entries.size()),
                          static_cast<std::uint32_t>(events_.size())});
   entries_.insert(entries_.end(), entries.begin(), entries.end());
-  application_.on_entries(first, entries);
+  application().on_entries(first, entries);
 }
 
 void Software::on_accept(StreamId stream, Serial serial, Position position, bool late) {
   record::Event& event = note(record::EventKind::accept, stream, serial);
   event.position = position;
   event.late = late;
-  application_.on_accept(stream, serial, position, late);
+  application().on_accept(stream, serial, position, late);
 }
 
 void Software::on_refuse(StreamId stream, Serial serial, Refusal reason) {
   note(record::EventKind::refuse, stream, serial).reason = static_cast<record::Refusal>(reason);
-  application_.on_refuse(stream, serial, reason);
+  application().on_refuse(stream, serial, reason);
 }
 
 void Software::on_unknown(StreamId stream, Serial serial) {
   note(record::EventKind::unknown, stream, serial);
-  application_.on_unknown(stream, serial);
+  application().on_unknown(stream, serial);
 }
 
 void Software::on_excluded() {
   note(record::EventKind::excluded);
-  application_.on_excluded();
+  application().on_excluded();
 }
 
-void Software::on_bus_health(BusId bus, bool working) { application_.on_bus_health(bus, working); }
+void Software::on_bus_health(BusId bus, bool working) { application().on_bus_health(bus, working); }
 
-void Software::on_fetched(Position position, const Entry& entry) { application_.on_fetched(position, entry); }
+void Software::on_fetched(Position position, const Entry& entry) {
+  application().on_fetched(position, entry);
+}
 
 void Software::on_fetch_done() {
   fetching_ = false;
-  application_.on_fetch_done();
+  application().on_fetch_done();
 }
 
 }  // namespace kestrel::node

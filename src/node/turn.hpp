@@ -60,6 +60,18 @@ struct Delivered {
   std::uint32_t events_before = 0;  // how many of Reply::events came first
 };
 
+// From Host::check or Host::check_state.
+struct Claim {
+  enum class Kind : std::uint8_t { failed_check, state };
+  Nanos at{};  // vehicle time
+  protocol::Position position = 0;
+  std::uint64_t digest = 0;
+  std::uint32_t life = 1;
+  NodeId node = 0;
+  Kind kind = Kind::failed_check;
+  std::array<char, 200> text{};  // padded with zeros
+};
+
 // The part of a reply that has a fixed size.
 struct Standing {
   protocol::Interest interest;  // in bus time, the application's and the disk's wishes included
@@ -75,6 +87,7 @@ struct Reply {
   std::span<const record::Event> events;
   std::span<const Delivered> deliveries;
   std::span<const record::Entry> entries;
+  std::span<const Claim> claims{};
 };
 
 }  // namespace kestrel::node

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "vehicle/vehicle.hpp"
 
@@ -17,13 +18,26 @@ struct RunInfo {
   std::string replay_command;  // quoted for a shell
 };
 
+// A node's software failed by itself, or failed a check of its own.
+struct ProgramFailure {
+  Nanos at{};
+  std::string node;
+  std::uint32_t life = 1;
+  std::string cause;  // exception, signal, exit, hang, link, assertion or state
+  std::string error;
+
+  // One sentence, which names the node.
+  [[nodiscard]] std::string text() const;
+};
+
 // Written when a run ends in good order.
 struct RunEnd {
   Nanos at{};           // bus time when the last node had stopped
   Nanos submits_end{};  // when submitting stopped
   double wall_s = 0;
-  std::map<std::string, std::uint64_t> marks;     // how often each rare path of the protocol ran
-  std::map<std::string, std::uint64_t> counters;  // the simulator's own, such as wake-ups and syncs
+  std::map<std::string, std::uint64_t> marks;      // how often each rare path of the protocol ran
+  std::map<std::string, std::uint64_t> counters;   // the simulator's own, such as wake-ups and syncs
+  std::vector<ProgramFailure> program_failures{};  // by time
 };
 
 }  // namespace kestrel::record

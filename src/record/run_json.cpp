@@ -1,5 +1,7 @@
 #include "record/run_json.hpp"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "vehicle/vehicle_file.hpp"
@@ -7,6 +9,10 @@
 namespace kestrel::record {
 
 using nlohmann::json;
+
+std::string ProgramFailure::text() const {
+  return fmt::format("{} (life {}) failed at {:.6f} s: {}", node, life, Seconds(at).count(), error);
+}
 
 std::string to_json(const RunInfo& info) {
   return json{{"vehicle", vehicle::to_toml(info.vehicle)},
@@ -18,12 +24,13 @@ std::string to_json(const RunInfo& info) {
 }
 
 std::string to_json(const RunEnd& end) {
-  return json{{"at_ns", end.at.count()},
-              {"submits_end_ns", end.submits_end.count()},
-              {"wall_s", end.wall_s},
-              {"marks", end.marks},
-              {"counters", end.counters}}
-      .dump();
+  json failures = json::array();
+  for (const ProgramFailure& one : end.program_failures)
+    failures.push_back({one.at.count(), one.node, one.life, one.cause, one.error});
+  return json{{"at_ns", end.at.count()},  {"submits_end_ns", end.submits_end.count()},
+              {"wall_s", end.wall_s},     {"marks", end.marks},
+              {"counters", end.counters}, {"program_failures", failures}}
+      .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 RunInfo parse_run_info(std::string_view text) {
@@ -34,9 +41,15 @@ RunInfo parse_run_info(std::string_view text) {
 
 RunEnd parse_run_end(std::string_view text) {
   const json fields = json::parse(text);
+  std::vector<ProgramFailure> failures;
+  for (const json& one : fields.value("program_failures", json::array()))
+    failures.push_back({Nanos{one.at(0).get<std::int64_t>()}, one.at(1), one.at(2), one.at(3), one.at(4)});
   return {Nanos{fields.at("at_ns").get<std::int64_t>()},
-          Nanos{fields.at("submits_end_ns").get<std::int64_t>()}, fields.at("wall_s"), fields.at("marks"),
-          fields.at("counters")};
+          Nanos{fields.at("submits_end_ns").get<std::int64_t>()},
+          fields.at("wall_s"),
+          fields.at("marks"),
+          fields.at("counters"),
+          failures};
 }
 
 }  // namespace kestrel::record

@@ -110,10 +110,11 @@ void claim_folder(const fs::path& folder) {
     throw InputError(fmt::format("{}: {}", folder.string(), std::strerror(errno)));
 }
 
-Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard)
+Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earlier)
     : path_(folder / fmt::format("shard-{}-of-{}.jsonl", shard.index, shard.count)) {
   claim_folder(folder);
   for (const fs::path& other : ledgers_in(folder)) {
+    if (earlier == Earlier::discard && other == path_) continue;
     if (const auto header = read_ledger(other, true).header) expect_same(*header, {job, shard}, other);
   }
   file_.reset(std::fopen(path_.c_str(), "ae"));
@@ -121,7 +122,7 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard)
   if (flock(fileno(file_.get()), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw InputError(fmt::format("shard {} is already running in {}", shard.name(), folder.string()));
   }
-  Contents contents = read_ledger(path_);
+  Contents contents = earlier == Earlier::resume ? read_ledger(path_) : Contents{};
   results_ = std::move(contents.results);
   fs::resize_file(path_, contents.good_bytes);
   if (!contents.header) {

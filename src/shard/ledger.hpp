@@ -39,11 +39,14 @@ struct Job {
   bool operator==(const Job&) const = default;
 };
 
+// What becomes of the results that a ledger already holds.
+enum class Earlier : std::uint8_t { resume, discard };
+
 // FOLDER/shard-I-of-N.jsonl. Shards may share a folder. One process at a time holds a ledger.
 class Ledger {
  public:
   // Starts or resumes. Throws InputError if the folder holds another job, or is not ours to write.
-  Ledger(const std::filesystem::path& folder, const Job& job, Shard shard);
+  Ledger(const std::filesystem::path& folder, const Job& job, Shard shard, Earlier earlier = Earlier::resume);
 
   // This shard's items that had no result when the ledger was opened, rising.
   [[nodiscard]] const std::vector<std::uint64_t>& pending() const { return pending_; }

@@ -20,6 +20,9 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kPacedVisits = 1ms;
 constexpr Nanos kUnpacedVisits = 10ms;
+// A node that holds up the bus cannot be asked how it stands, so `status` then goes by the last survey.
+constexpr Nanos kSurveys = 500ms;
+constexpr Nanos kSurveysWhenDebugging = 1ms;
 
 class BusProcess {
  public:
@@ -51,7 +54,8 @@ class BusProcess {
                  "`kestrel check {0}`\n",
                  options_.folder.string());
     }
-    if (verdict.violations() > 0) return 1;
+    if (options_.on_verdict) options_.on_verdict(verdict);
+    if (verdict.failed()) return 1;
     return interrupted() ? kExitInterrupted : 0;
   }
 
@@ -68,10 +72,13 @@ class BusProcess {
     record::Sequencer sink({writer.get(), &checker_});
     const std::unique_ptr<link::Crew> crew =
         options_.nodes == Nodes::in_process ? local_crew() : process_crew();
-    const Attendant attendant{options_.realtime ? kPacedVisits : kUnpacedVisits,
+    const Attendant attendant{options_.realtime || options_.debugged != 0 ? kPacedVisits : kUnpacedVisits,
                               [this](Simulation& simulation) { visit(simulation); }, guest_.tap,
                               guest_.finish};
-    record::RunEnd end = Simulation(job_, setup_, deployment_, *crew, sink, attendant, resume).run();
+    Simulation simulation(job_, setup_, deployment_, *crew, sink, attendant, resume);
+    simulation_ = &simulation;
+    record::RunEnd end = simulation.run();
+    simulation_ = nullptr;
     if (processes_ != nullptr) remote_ = processes_->remote();
     pacer_.report(end.counters);
     if (interrupted()) end.counters["interrupted"] = 1;
@@ -93,7 +100,8 @@ class BusProcess {
         setup_, door_,
         link::ProcessCrew::Options{
             options_.stall_limit, run_id(options_.folder),
-            [this](const auto& pids) { write_pids(options_.folder, setup_.vehicle, pids); }, interrupted});
+            [this](const auto& pids) { write_pids(options_.folder, setup_.vehicle, pids); }, interrupted,
+            options_.debugged, std::bind_front(&BusProcess::on_held, this)});
     processes_ = crew.get();
     const NodeSet absent = setup_.vehicle.all_nodes() & ~crew->muster(options_.muster);
     if (absent != 0 && !interrupted()) {
@@ -117,9 +125,22 @@ class BusProcess {
       visitor->turn_away("this run keeps its nodes in its own process");
     }
     if (!simulation.under_way()) return;
+    if (simulation.vehicle_time() >= next_survey_) {
+      simulation.engine().survey();
+      next_survey_ = simulation.vehicle_time() + (options_.debugged != 0 ? kSurveysWhenDebugging : kSurveys);
+    }
     answer_requests(door_, simulation, job_);
     if (guest_.visit) guest_.visit(simulation);
     show_progress(std::min(simulation.elapsed(), job_.scenario.duration));
+  }
+
+  void on_held(NodeId node, link::WallClock::duration waited) {
+    const bool debugged = contains(options_.debugged, node);
+    if (debugged) pacer_.start_again();
+    // Until the run is under way, a program that is slow to start is no news.
+    if (!debugged && !simulation_->under_way()) return;
+    door_.attend({});
+    answer_while_held(door_, *simulation_, job_, {node, waited});
   }
 
   void wait_for_core() {
@@ -165,6 +186,8 @@ class BusProcess {
   verify::Checker checker_;
   Attendant guest_;
   link::ProcessCrew* processes_ = nullptr;
+  Simulation* simulation_ = nullptr;
+  Nanos next_survey_{};
   NodeSet remote_ = 0;
   Pacer pacer_;
   ProgressLine line_;

@@ -33,23 +33,22 @@ Json describe_node(Simulation& simulation, const Job& job, NodeId node) {
   return described;
 }
 
-std::string status(Simulation& simulation, const Job& job) {
-  Engine& engine = simulation.engine();
-  engine.survey();
-  const protocol::Status group = engine.group_status();
+Json status(Simulation& simulation, const Job& job) {
+  const protocol::Status group = simulation.engine().group_status();
   Json report{{"vehicle", job.vehicle.name},
               {"protocol", job.protocol},
               {"time_s", Seconds(simulation.vehicle_time()).count()},
               {"leader",
                group.leader < job.vehicle.nodes.size() ? Json(job.vehicle.nodes[group.leader].name) : Json()},
-              {"view", Json::array()}};
+              {"view", Json::array()},
+              {"held_by", Json()}};
   for (BusId bus = 0; bus < kBusCount; ++bus)
     report["bus_load"][kBusNames[bus]] = simulation.recent_load(bus);
   for_each_node(job.vehicle.all_nodes(), [&](NodeId node) {
     if (contains(group.view, node)) report["view"].push_back(job.vehicle.nodes[node].name);
     report["nodes"].push_back(describe_node(simulation, job, node));
   });
-  return report.dump();
+  return report;
 }
 
 std::string inject(Simulation& simulation, const Job& job, const std::string& text) {
@@ -64,12 +63,22 @@ std::string inject(Simulation& simulation, const Job& job, const std::string& te
 void answer_requests(link::Door& door, Simulation& simulation, const Job& job) {
   while (std::optional<link::Visitor> visitor = door.next(link::Role::inject, link::Role::status)) {
     try {
+      if (visitor->hello.role == link::Role::status) simulation.engine().survey();
       visitor->answer({.text = visitor->hello.role == link::Role::status
-                                   ? status(simulation, job)
+                                   ? status(simulation, job).dump()
                                    : inject(simulation, job, visitor->hello.text)});
     } catch (const vehicle::InputError& error) {
       visitor->answer({.error = error.what()});
     }
+  }
+}
+
+void answer_while_held(link::Door& door, Simulation& simulation, const Job& job, Hold hold) {
+  while (std::optional<link::Visitor> visitor = door.next(link::Role::status, link::Role::status)) {
+    Json report = status(simulation, job);
+    report["held_by"] = {{"node", job.vehicle.nodes[hold.node].name},
+                         {"wall_s", Seconds(hold.waited).count()}};
+    visitor->answer({.text = report.dump()});
   }
 }
 

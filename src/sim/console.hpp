@@ -9,4 +9,11 @@ namespace kestrel::sim {
 // Answers whoever has greeted the door with either request.
 void answer_requests(link::Door& door, Simulation& simulation, const Job& job);
 
+struct Hold {
+  NodeId node = 0;
+  link::WallClock::duration waited{};
+};
+// In the middle of that node's turn: answers `status` alone, and asks no node.
+void answer_while_held(link::Door& door, Simulation& simulation, const Job& job, Hold hold);
+
 }  // namespace kestrel::sim

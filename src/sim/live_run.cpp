@@ -31,11 +31,11 @@ void require_same_run(const Job& job, const std::filesystem::path& folder) {
 }
 
 void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
-                  const deploy::Deployment& deployment) {
+                  const deploy::Deployment& deployment, NodeSet debugged) {
   try {
     link::Channel channel =
         link::knock(attachment.bus, {.role = link::Role::launcher, .token = attachment.token}).first;
-    link::Launcher(std::move(channel), attachment, setup, deployment).serve();
+    link::Launcher(std::move(channel), attachment, setup, deployment, debugged).serve();
   } catch (const link::LinkError&) {
     return;  // the bus has ended already, and its exit status says why
   }
@@ -84,7 +84,7 @@ int run(const Job& job, const RunOptions& options) {
   catch_interrupts({&bus, 1});
   bus = link::spawn("bus", bus_body);
   door.reset();
-  launch_nodes(attachment, setup, *deployment);
+  launch_nodes(attachment, setup, *deployment, options.debugged);
   return exit_status_of(bus, options.folder);
 }
 

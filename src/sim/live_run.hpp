@@ -6,6 +6,7 @@
 
 #include "sim/core.hpp"
 #include "sim/simulation.hpp"
+#include "verify/verdict.hpp"
 
 namespace kestrel::sim {
 
@@ -35,9 +36,11 @@ struct RunOptions {
   std::string listen;                        // HOST:PORT, for TCP peers
   std::chrono::milliseconds muster{60'000};  // how long to wait for nodes that are started by hand
   std::chrono::milliseconds stall_limit{30'000};
+  NodeSet debugged = 0;  // these may hold up the bus for as long as they like
   bool on_rota = false;  // run only when and where `progress` grants
   std::string replay_command;
-  Progress* progress = nullptr;  // instead of printing progress and the verdict
+  Progress* progress = nullptr;                            // instead of printing progress and the verdict
+  std::function<void(const verify::Verdict&)> on_verdict;  // in the bus process
   // Called in the bus process. Its visits come each millisecond of a run that is paced.
   std::function<Attendant()> make_guest;
   link::WallClock::time_point began = link::WallClock::now();

@@ -25,6 +25,9 @@ class Pacer {
     return std::max(lag, Nanos{0});
   }
 
+  // The time lost so far is not to be made up.
+  void start_again() { origin_.reset(); }
+
   void report(std::map<std::string, std::uint64_t>& counters) const {
     for (const auto& [name, percent] :
          {std::pair{"lag_p50_us", 50U}, {"lag_p99_us", 99U}, {"lag_max_us", 100U}}) {

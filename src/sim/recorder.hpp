@@ -7,6 +7,7 @@
 #include "deploy/deployment.hpp"
 #include "node/turn.hpp"
 #include "record/sequencer.hpp"
+#include "sim/program_checks.hpp"
 
 namespace kestrel::sim {
 
@@ -27,6 +28,7 @@ class Recorder {
   void add(const wire::Attempt& attempt);
   void add(record::Fault fault);  // its times are bus times
   void watermark(Nanos bus_time);
+  [[nodiscard]] const ProgramChecks& checks() const { return checks_; }
 
  private:
   void print(const wire::Attempt& attempt, const deploy::FrameLabel& label) const;
@@ -38,6 +40,7 @@ class Recorder {
   record::Sequencer& sink_;
   std::FILE* trace_;
   Tap tap_;
+  ProgramChecks checks_{vehicle_};
   Nanos zero_ = kNever;
   std::vector<record::Fault> boot_faults_;
 };

@@ -43,7 +43,8 @@ void claim_folder(const fs::path& folder, std::string_view kind) {
 }
 
 void clear_run(const fs::path& folder) {
-  for (const char* name : {"summary.json", "record.kr", "disks", "pids.json", "token", "id", "report.html"}) {
+  for (const char* name :
+       {"summary.json", "record.kr", "disks", "logs", "pids.json", "token", "id", "report.html"}) {
     fs::remove_all(folder / name);
   }
 }
@@ -62,7 +63,7 @@ std::string run_id(const fs::path& folder) {
 void claim_disks(const fs::path& folder, const std::string& id) {
   if (fs::exists(folder / "id") && vehicle::read_text(folder / "id") == id) return;
   claim_folder(folder, "node");
-  fs::remove_all(folder / "disks");
+  for (const char* name : {"disks", "logs"}) fs::remove_all(folder / name);
   write_id(folder, id);
 }
 

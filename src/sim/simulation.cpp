@@ -47,6 +47,7 @@ Simulation::Simulation(const Job& job, const node::Setup& setup, const deploy::D
                        link::Crew& crew, record::Sequencer& sink, Attendant attendant,
                        const std::optional<record::ResumePoint>& resume)
     : job_(job),
+      crew_(crew),
       attendant_(std::move(attendant)),
       resume_(resume),
       recorder_(setup.vehicle, deployment, sink, job.trace, attendant_.tap),
@@ -67,6 +68,10 @@ record::RunEnd Simulation::run() {
 
   record::RunEnd end;
   end.at = vehicle_time();
+  end.program_failures = crew_.finish();
+  std::ranges::copy(recorder_.checks().failures(), std::back_inserter(end.program_failures));
+  std::ranges::sort(end.program_failures, {},
+                    [](const auto& one) { return std::tie(one.at, one.node, one.cause); });
   end.submits_end = recorder_.vehicle_time(submits_end_);
   for (std::size_t i = 0; i < protocol::kMarkNames.size(); ++i) {
     end.marks.emplace(protocol::kMarkNames[i], engine_.marks().counts[i]);

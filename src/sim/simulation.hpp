@@ -61,6 +61,7 @@ class Simulation {
   void drain();
 
   const Job& job_;
+  link::Crew& crew_;
   Attendant attendant_;
   std::optional<record::ResumePoint> resume_;
   Recorder recorder_;

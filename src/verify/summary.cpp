@@ -132,6 +132,8 @@ std::string last_line(const record::RunInfo& info, const Verdict& verdict) {
     line = "A promise was broken.";
     if (const auto& passed = verdict.passed_limit)
       line += fmt::format(" The run was past a stated limit: at {}, {}.", millis(passed->at), passed->limit);
+  } else if (!verdict.program_failures.empty()) {
+    line = fmt::format("The program of {} failed.", verdict.program_failures.front().node);
   } else if (claimed == 0) {
     line = fmt::format("{} makes none of these promises.", info.protocol);
   } else if (claimed != std::ssize(verdict.findings)) {
@@ -181,6 +183,15 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
     }
   }
   summary["promises"] = promises_json(verdict);
+  summary["program_failures"] = Json::array();
+  for (const record::ProgramFailure& one : verdict.program_failures) {
+    summary["program_failures"].push_back({{"t", micros(one.at)},
+                                           {"node", one.node},
+                                           {"life", one.life},
+                                           {"cause", one.cause},
+                                           {"error", one.error},
+                                           {"text", one.text()}});
+  }
   summary["marks"] = verdict.end.marks;
   summary["counters"] = verdict.end.counters;
   summary["replay"] = info.replay_command;
@@ -200,6 +211,10 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
     breached |= finding.breaches != 0;
   }
   text += '\n';
+  for (const record::ProgramFailure& failure : verdict.program_failures) {
+    text += fmt::format("PROGRAM FAILED: {}\n", failure.text());
+    breached = true;
+  }
   if (breached && !info.replay_command.empty()) text += fmt::format("Replay with: {}\n", info.replay_command);
   return text + last_line(info, verdict);
 }

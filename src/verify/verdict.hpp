@@ -79,6 +79,7 @@ struct Verdict {
   Load load{};
   bool finished = false;  // the run ended in good order, and was not killed
   record::RunEnd end;
+  std::vector<record::ProgramFailure> program_failures;  // of every part of a resumed run
 
   [[nodiscard]] const Finding& operator[](Promise promise) const {
     return findings[static_cast<std::size_t>(promise)];
@@ -88,12 +89,13 @@ struct Verdict {
     return tally.submitted == 0 ? 1
                                 : static_cast<double>(tally.judged) / static_cast<double>(tally.submitted);
   }
-  // Breaches of the promises that the protocol makes. The exit status is 1 unless this is 0.
+  // Breaches of the promises that the protocol makes.
   [[nodiscard]] std::uint64_t violations() const {
     std::uint64_t total = 0;
     for (const Finding& finding : findings) total += finding.claimed ? finding.breaches : 0;
     return total;
   }
+  [[nodiscard]] bool failed() const { return violations() != 0 || !program_failures.empty(); }
 };
 
 }  // namespace kestrel::verify

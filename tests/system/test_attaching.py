@@ -49,7 +49,7 @@ def framed(body):
 
 
 def hello(name):
-    return framed(json.dumps({"kestrel": 1, "role": "node", "names": [name]}).encode())
+    return framed(json.dumps({"kestrel": 2, "role": "node", "names": [name]}).encode())
 
 
 def read_message(stream):

@@ -1,0 +1,32 @@
+#include "campaign/junit_report.hpp"
+
+#include <fmt/format.h>
+
+#include "verify/verdict.hpp"
+
+namespace kestrel::campaign {
+
+std::vector<junit::Suite> junit_suites(const shard::Json& summary,
+                                       const std::function<std::string(const std::string&)>& describe) {
+  std::vector<std::string> names(verify::kPromiseNames.begin(), verify::kPromiseNames.end());
+  names.emplace_back("program");
+  std::vector<junit::Suite> suites{{"campaign", {}}};
+  for (const std::string& name : names) {
+    junit::Case& made = suites[0].cases.emplace_back(junit::Case{name});
+    if (summary.at("failed_promises").contains(name)) {
+      made.outcome = junit::Case::Outcome::failure;
+      made.message = fmt::format("failed in {} of {} runs", summary["failed_promises"][name]["count"].dump(),
+                                 summary["runs"].dump());
+    } else if (name != "program" && !summary.at("judged_runs").contains(name)) {
+      made = {name, junit::Case::Outcome::skipped, "not judged in any run"};
+    }
+    for (const auto& [check, group] : summary.at("failures").items()) {
+      if (check.starts_with(name + "/")) made.details += describe(check);
+    }
+  }
+  for (const std::string shard : summary.at("missing_shards"))
+    suites.push_back(junit::unfinished_suite("shard " + shard));
+  return suites;
+}
+
+}  // namespace kestrel::campaign

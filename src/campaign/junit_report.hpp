@@ -1,0 +1,14 @@
+// A campaign's summary as JUnit suites.
+#pragma once
+
+#include "junit/junit.hpp"
+#include "shard/ledger.hpp"
+
+namespace kestrel::campaign {
+
+// A case for each promise and one for the programs, then a suite for each shard that is missing.
+// `describe` gives the report's text on one failed check.
+std::vector<junit::Suite> junit_suites(const shard::Json& summary,
+                                       const std::function<std::string(const std::string&)>& describe);
+
+}  // namespace kestrel::campaign

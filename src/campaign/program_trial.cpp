@@ -1,0 +1,44 @@
+#include "campaign/program_trial.hpp"
+
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "sim/live_run.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::campaign {
+
+namespace fs = std::filesystem;
+
+bool has_programs(const vehicle::Vehicle& vehicle) {
+  return std::ranges::any_of(vehicle.nodes, [](const vehicle::Node& node) { return !node.program.empty(); });
+}
+
+Json run_on_processes(const sim::Job& job, const fs::path& scratch,
+                      const std::function<Json(const verify::Verdict&)>& digest) {
+  // The replay shows what the programs print.
+  link::checked(std::freopen("/dev/null", "w", stdout) != nullptr ? 0 : -1, "/dev/null");
+  // A program built with a sanitizer reserves far more than the limit on a run of generated traffic.
+  rlimit memory{};
+  ::getrlimit(RLIMIT_DATA, &memory);
+  memory.rlim_cur = memory.rlim_max;
+  ::setrlimit(RLIMIT_DATA, &memory);
+  std::string folder = scratch / "running-XXXXXX";
+  link::checked(::mkdtemp(folder.data()) != nullptr ? 0 : -1, scratch.c_str());
+  const fs::path result = fs::path(folder) / "trial.json";
+  sim::RunOptions options;
+  options.folder = folder;
+  options.on_verdict = [&](const verify::Verdict& verdict) {
+    vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
+  };
+  const int status = sim::run(job, options);
+  const std::string text = fs::exists(result) ? vehicle::read_text(result) : "";
+  fs::remove_all(folder);
+  if (text.empty())
+    throw std::runtime_error(fmt::format("the run ended with status {}, and no verdict", status));
+  return Json::parse(text);
+}
+
+}  // namespace kestrel::campaign

@@ -1,0 +1,104 @@
+#include "junit/junit.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <pugixml.hpp>
+#include <sstream>
+
+#include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::junit {
+namespace {
+
+using nlohmann::json;
+using enum Case::Outcome;
+
+constexpr auto kElementNames = std::to_array({"", "failure", "error", "skipped"});
+
+// XML 1.0 has no way to hold these, such as the escapes of coloured output.
+std::string without_controls(std::string text) {
+  const auto is_control = [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; };
+  std::ranges::replace_if(text, is_control, '?');
+  return text;
+}
+
+Case case_of_promise(const std::string& name, const json& promise, const std::string& replay) {
+  const std::string verdict = promise.at("verdict");
+  if (verdict == "held") return {name};
+  if (verdict != "broken") return {name, skipped, verdict};
+  Case broken{name, failure, promise.at("first").at(0).at("what")};
+  for (const json& breach : promise.at("first")) {
+    broken.details +=
+        fmt::format("at {} us [{}]: {}\n", breach.at("t").dump(), breach.at("check").get<std::string>(),
+                    breach.at("what").get<std::string>());
+  }
+  broken.details += replay;
+  return broken;
+}
+
+Case case_of_programs(const json& failures, const std::string& replay) {
+  if (failures.empty()) return {"program"};
+  Case failed{"program", failure, failures.at(0).at("text")};
+  for (const json& one : failures) failed.details += one.at("text").get<std::string>() + '\n';
+  failed.details += replay;
+  return failed;
+}
+
+void add_suite(pugi::xml_node root, const Suite& suite) {
+  pugi::xml_node element = root.append_child("testsuite");
+  element.append_attribute("name") = without_controls(suite.name).c_str();
+  element.append_attribute("tests") = suite.cases.size();
+  for (const auto& [name, outcome] :
+       {std::pair{"failures", failure}, {"errors", error}, {"skipped", skipped}})
+    element.append_attribute(name) = std::ranges::count(suite.cases, outcome, &Case::outcome);
+  element.append_attribute("time") = fmt::format("{:.3f}", suite.seconds).c_str();
+  for (const Case& one : suite.cases) {
+    pugi::xml_node test = element.append_child("testcase");
+    test.append_attribute("classname") = element.attribute("name").value();
+    test.append_attribute("name") = one.name.c_str();
+    if (one.outcome == passed) continue;
+    pugi::xml_node outcome = test.append_child(kElementNames.at(static_cast<std::size_t>(one.outcome)));
+    outcome.append_attribute("message") = without_controls(one.message).c_str();
+    outcome.text() = without_controls(one.details).c_str();
+  }
+}
+
+}  // namespace
+
+Suite suite_of_run(std::string name, const json& summary) {
+  Suite suite{std::move(name), {}, summary.at("wall_s")};
+  const std::string replay = "Replay with: " + summary.at("replay").get<std::string>();
+  for (const auto& [promise, finding] : summary.at("promises").items())
+    suite.cases.push_back(case_of_promise(promise, finding, replay));
+  suite.cases.push_back(case_of_programs(summary.at("program_failures"), replay));
+  if (summary.at("counters").contains("interrupted"))
+    suite.cases.push_back({"finished", error, "it was interrupted"});
+  return suite;
+}
+
+Suite unfinished_suite(std::string name) {
+  return {std::move(name), {{"finished", error, "it left no result"}}};
+}
+
+void prepare(const std::filesystem::path& file) {
+  std::error_code failed;
+  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
+  if (exists(file, failed) && !is_regular_file(file)) throw vehicle::InputError(file.string() + ": --junit takes an ordinary file");
+  create_directories(folder, failed);
+  if (!failed) remove(file, failed);
+  if (failed) throw vehicle::InputError(fmt::format("{}: {}", file.string(), failed.message()));
+}
+
+void write(const std::filesystem::path& file, std::span<const Suite> suites) {
+  pugi::xml_document document;
+  const pugi::xml_node root = document.append_child("testsuites");
+  for (const Suite& suite : suites) add_suite(root, suite);
+  std::ostringstream text;
+  document.save(text, "  ");
+  vehicle::write_text(file, text.str());
+}
+
+}  // namespace kestrel::junit

@@ -1,0 +1,36 @@
+// Results as JUnit XML, which build servers show as tests.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace kestrel::junit {
+
+struct Case {
+  enum class Outcome : std::uint8_t { passed, failure, error, skipped };
+  std::string name;
+  Outcome outcome = Outcome::passed;
+  std::string message{};
+  std::string details{};
+};
+
+struct Suite {
+  std::string name;
+  std::vector<Case> cases;
+  double seconds = 0;
+};
+
+// A case for each promise, and one for the programs, from a run's summary.json.
+Suite suite_of_run(std::string name, const nlohmann::json& summary);
+// For a run or a shard that left no result, so that its absence cannot pass for success.
+Suite unfinished_suite(std::string name);
+
+// Removes any earlier result. Throws vehicle::InputError if the file could not be written later.
+void prepare(const std::filesystem::path& file);
+// The texts must be UTF-8.
+void write(const std::filesystem::path& file, std::span<const Suite> suites);
+
+}  // namespace kestrel::junit

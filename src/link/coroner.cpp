@@ -1,0 +1,105 @@
+#include "link/coroner.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace kestrel::link {
+namespace {
+
+constexpr int kShellSignalBase = 128;
+
+// What an operator sends, as against what a program brings on itself. A wrapper script passes it on as a
+// status.
+bool ended_from_outside(int status) {
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - kShellSignalBase;
+  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
+}
+
+}  // namespace
+
+void Coroner::on_launch(NodeId node, std::uint16_t serial) {
+  Process& process = latest_[node];
+  if (process.state == State::vanished) earlier_[{node, process.serial}] = process;
+  process = {State::starting, serial, process.life + 1, process.at};
+}
+
+void Coroner::on_attach(NodeId node) {
+  if (latest_[node].state != State::starting) on_launch(node, 0);
+  latest_[node].state = State::running;
+}
+
+void Coroner::on_turn(NodeId node, const Asked& asked) {
+  Process& process = latest_[node];
+  process.life = asked.life;
+  process.at = std::max(asked.turn.until - asked.turn.zero, Nanos{0});
+  if (asked.turn.order == node::Order::stop && process.state == State::running)
+    process.state = State::dismissed;
+}
+
+void Coroner::on_kill(NodeId node) {
+  if (latest_[node].state == State::running) latest_[node].state = State::closed;
+}
+
+void Coroner::on_drop(NodeId node, const LinkError& error) {
+  Process& process = latest_[node];
+  if (process.state == State::closed) return;
+  if (const auto* thrown = dynamic_cast<const Thrown*>(&error)) {
+    if (thrown->at >= Nanos{0}) process.at = thrown->at;
+    blame(node, process, "exception", error.what());
+  } else if (is<Closed>(error)) {
+    process.state = State::vanished;
+  } else if (is<Unreachable>(error) || is<Abandoned>(error) || vehicle_.nodes[node].program.empty()) {
+    process.state = State::closed;
+  } else {
+    blame(node, process, is<Stalled>(error) ? "hang" : "link", error.what());
+  }
+}
+
+void Coroner::on_ended(const Notice& notice) {
+  auto earlier = earlier_.extract({notice.node, notice.serial});
+  if (!earlier && latest_[notice.node].serial != notice.serial) return;
+  Process& process = earlier ? earlier.mapped() : latest_[notice.node];
+  const State state = std::exchange(process.state, State::closed);
+  if (state == State::closed || ended_from_outside(notice.status)) return;
+  if (notice.at >= Nanos{0}) process.at = notice.at;
+
+  const std::string words(notice.last_words.data(),
+                          ::strnlen(notice.last_words.data(), notice.last_words.size()));
+  const std::string said = words.empty() ? "" : ": " + words;
+  if (WIFSIGNALED(notice.status))
+    return blame(notice.node, process, "signal", ::strsignal(WTERMSIG(notice.status)) + said);
+  const int status = WEXITSTATUS(notice.status);
+  if (vehicle_.nodes[notice.node].program.empty() || (state == State::dismissed && status == 0)) return;
+  // Then the vehicle file names what is no node's program at all.
+  const bool never_ran = status == 0 || status == kCannotRun || words.empty();
+  if (state == State::starting && process.life == 1 && never_ran) return;
+  blame(notice.node, process, "exit",
+        fmt::format("it exited with status {} {} the run ended{}", status,
+                    state == State::dismissed ? "after" : "before", said));
+}
+
+void Coroner::blame(NodeId node, Process& process, std::string_view cause, std::string error) {
+  process.state = State::closed;
+  failures_.push_back(
+      {process.at, vehicle_.nodes[node].name, process.life, std::string(cause), std::move(error)});
+}
+
+NodeSet Coroner::open_cases() const {
+  NodeSet nodes = 0;
+  for (const auto& [key, process] : earlier_) nodes |= key.second != 0 ? only(key.first) : 0;
+  for_each_node(vehicle_.all_nodes(), [&](NodeId node) {
+    const State state = latest_[node].state;
+    const bool may_fail_yet = state == State::dismissed && !vehicle_.nodes[node].program.empty();
+    if (latest_[node].serial != 0 && (state == State::vanished || may_fail_yet)) nodes |= only(node);
+  });
+  return nodes;
+}
+
+bool Coroner::has_failed(NodeId node) const {
+  return std::ranges::count(failures_, vehicle_.nodes[node].name, &record::ProgramFailure::node) != 0;
+}
+
+}  // namespace kestrel::link

@@ -1,0 +1,54 @@
+// Tells a process that failed by itself from one that the scenario or an operator ended.
+#pragma once
+
+#include <map>
+
+#include "link/messages.hpp"
+#include "record/run.hpp"
+
+namespace kestrel::link {
+
+class Coroner {
+ public:
+  explicit Coroner(const vehicle::Vehicle& vehicle) : vehicle_(vehicle) {}
+
+  // These are about the node's latest process.
+  void on_launch(NodeId node, std::uint16_t serial);
+  void on_attach(NodeId node);
+  void on_turn(NodeId node, const Asked& asked);
+  void on_kill(NodeId node);
+  // The bus has lost it, or given up on it.
+  void on_drop(NodeId node, const LinkError& error);
+
+  // A launcher's word on any of its processes.
+  void on_ended(const Notice& notice);
+
+  // Nodes whose launcher has yet to say how a process ended, where that could be a failure.
+  [[nodiscard]] NodeSet open_cases() const;
+  [[nodiscard]] bool has_failed(NodeId node) const;
+  [[nodiscard]] const std::vector<record::ProgramFailure>& failures() const { return failures_; }
+
+ private:
+  enum class State : std::uint8_t {
+    starting,
+    running,
+    vanished,
+    dismissed,  // the run is over
+    closed,     // its end is accounted for
+  };
+  struct Process {
+    State state = State::closed;
+    std::uint16_t serial = 0;  // 0 if no launcher started it
+    std::uint32_t life = 0;
+    Nanos at{};
+  };
+
+  void blame(NodeId node, Process& process, std::string_view cause, std::string error);
+
+  const vehicle::Vehicle& vehicle_;
+  std::array<Process, kMaxNodes> latest_;
+  std::map<std::pair<NodeId, std::uint16_t>, Process> earlier_;  // those whose case is open, by serial
+  std::vector<record::ProgramFailure> failures_;
+};
+
+}  // namespace kestrel::link

@@ -1,0 +1,119 @@
+#include "link/program_log.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace kestrel::link {
+namespace {
+
+constexpr std::size_t kPipeBytes = 64 << 10;
+constexpr std::size_t kMostUnlogged = 1 << 20;
+// What the program has started may still be writing.
+constexpr int kMostLastReads = 32;
+
+}  // namespace
+
+std::filesystem::path log_file(const std::filesystem::path& folder, std::string node) {
+  std::ranges::replace(node, '/', '_');
+  return folder / "logs" / (node + ".log");
+}
+
+ProgramLog::ProgramLog(const std::filesystem::path& file)
+    : page_(checked(::memfd_create("kestrel-stamp", MFD_CLOEXEC), "memfd_create")),
+      page_path_(fmt::format("/proc/{}/fd/{}", ::getpid(), page_.get())) {
+  checked(::ftruncate(page_.get(), sizeof(Stamp)), "ftruncate");
+  stamp_ = map_stamp(page_);
+  for (std::size_t i = 0; i < outputs_.size(); ++i) {
+    std::array<int, 2> ends{};
+    checked(::pipe2(ends.data(), O_CLOEXEC), "pipe2");
+    outputs_[i].outlet = Fd(ends[0]);
+    outputs_[i].inlet = Fd(ends[1]);
+    checked(::fcntl(ends[0], F_SETFL, O_NONBLOCK), "fcntl");
+    struct stat status {};
+    checked(::fstat(ends[0], &status), "fstat");
+    stamp_->pipes[i] = status.st_ino;
+  }
+  if (file.empty()) return;
+  std::filesystem::create_directories(file.parent_path());
+  file_.open(file, std::ios::app);
+  checked(file_ ? 0 : -1, file.c_str());
+}
+
+void ProgramLog::connect() const {
+  ::dup2(outputs_[0].inlet.get(), STDOUT_FILENO);
+  ::dup2(outputs_[1].inlet.get(), STDERR_FILENO);
+  ::setenv(kStampVariable, page_path_.c_str(), 1);
+  ::setenv("PYTHONUNBUFFERED", "1", 1);
+}
+
+void ProgramLog::close_inlets() {
+  for (Output& output : outputs_) output.inlet = Fd();
+}
+
+std::array<int, 2> ProgramLog::outlets() const {
+  return {outputs_[0].outlet.get(), outputs_[1].outlet.get()};
+}
+
+std::optional<Nanos> ProgramLog::time() const {
+  return stamp_->life != 0 ? std::optional(stamp_->at.load()) : std::nullopt;
+}
+
+std::string ProgramLog::last_words() const {
+  return outputs_[1].written_at == time() ? last_error_line_ : "";
+}
+
+void ProgramLog::drain() {
+  for (Output& output : outputs_) take_from(output);
+}
+
+void ProgramLog::finish() {
+  for (Output& output : outputs_) {
+    for (int reads = 0; reads < kMostLastReads && take_from(output);) ++reads;
+    log(output, false);
+  }
+}
+
+bool ProgramLog::take_from(Output& output) {
+  // In this order: the time stands still from when there is something to read until it has been read.
+  pollfd ready{output.outlet.get(), POLLIN, 0};
+  if (::poll(&ready, 1, 0) <= 0) return false;
+  const std::optional<Nanos> at = time();
+  std::array<char, kPipeBytes> bytes;
+  const ssize_t count = ::read(output.outlet.get(), bytes.data(), bytes.size());
+  if (count == 0) output.outlet = Fd();
+  if (count <= 0) return false;
+
+  std::fwrite(bytes.data(), 1, count, output.echo);
+  std::fflush(output.echo);
+  if (at != output.written_at) log(output, false);
+  output.written_at = at;
+  output.unlogged.append(bytes.data(), count);
+  const bool has_room = output.unlogged.size() < kMostUnlogged;
+  // What comes before the program has started waits, since its life is not yet known.
+  if (at || !has_room) log(output, has_room);
+  return true;
+}
+
+void ProgramLog::log(Output& output, bool whole_lines_only) {
+  const std::string stamp =
+      stamp_->life == 0
+          ? "not attached"
+          : fmt::format("{:.6f} life {}", Seconds(output.written_at.value_or(stamp_->started)).count(),
+                        stamp_->life.load());
+  std::string_view rest = output.unlogged;
+  while (!rest.empty() && (!whole_lines_only || rest.find('\n') != std::string_view::npos)) {
+    const std::string_view line = rest.substr(0, rest.find('\n'));
+    file_ << stamp << ' ' << output.name << ": " << line << '\n';
+    if (output.echo == stderr && !line.empty()) last_error_line_ = line;
+    rest.remove_prefix(std::min(line.size() + 1, rest.size()));
+  }
+  output.unlogged.erase(0, output.unlogged.size() - rest.size());
+  file_.flush();
+}
+
+}  // namespace kestrel::link

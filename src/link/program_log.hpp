@@ -1,0 +1,57 @@
+// A launcher's end of the output of one life of a program. It is passed on as it is, and logged with stamps.
+#pragma once
+
+#include <filesystem>
+#include <fstream>
+#include <optional>
+
+#include "link/stamp.hpp"
+
+namespace kestrel::link {
+
+// FOLDER/logs/NODE.log
+std::filesystem::path log_file(const std::filesystem::path& folder, std::string node);
+
+class ProgramLog {
+ public:
+  // Appends to the file. With an empty path it only passes the output on.
+  explicit ProgramLog(const std::filesystem::path& file);
+
+  // In the child, before it becomes the program.
+  void connect() const;
+  // In the launcher, once the child has its copies.
+  void close_inlets();
+  // To wait on. Negative once the program has closed it.
+  [[nodiscard]] std::array<int, 2> outlets() const;
+  // Takes what has come, without waiting.
+  void drain();
+  // Likewise, and ends any unfinished line.
+  void finish();
+
+  // That of its latest callback.
+  [[nodiscard]] std::optional<Nanos> time() const;
+  // The last line of standard error, if it is from the latest callback.
+  [[nodiscard]] std::string last_words() const;
+
+ private:
+  struct Output {
+    const char* name;
+    std::FILE* echo;
+    Fd inlet{};
+    Fd outlet{};
+    std::string unlogged{};
+    std::optional<Nanos> written_at{};  // empty before the program has started
+  };
+
+  bool take_from(Output& output);
+  void log(Output& output, bool whole_lines_only);
+
+  Fd page_;
+  std::string page_path_;
+  SharedStamp stamp_;
+  std::array<Output, 2> outputs_{{{"out", stdout}, {"err", stderr}}};
+  std::ofstream file_;
+  std::string last_error_line_;
+};
+
+}  // namespace kestrel::link

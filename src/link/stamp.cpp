@@ -1,0 +1,58 @@
+#include "link/stamp.hpp"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+
+namespace kestrel::link {
+namespace {
+
+constexpr useconds_t kDrainPause = 20;
+
+bool holds_bytes(int pipe) {
+  int count = 0;
+  return ::ioctl(pipe, FIONREAD, &count) == 0 && count > 0;
+}
+
+}  // namespace
+
+void Unmap::operator()(Stamp* stamp) const { ::munmap(stamp, sizeof *stamp); }
+
+SharedStamp map_stamp(const Fd& page) {
+  void* start = ::mmap(nullptr, sizeof(Stamp), PROT_READ | PROT_WRITE, MAP_SHARED, page.get(), 0);
+  if (start == MAP_FAILED) checked(-1, "mmap");
+  return SharedStamp(static_cast<Stamp*>(start));
+}
+
+Stamper::Stamper() {
+  const char* path = std::getenv(kStampVariable);
+  const Fd page(path != nullptr ? ::open(path, O_RDWR | O_CLOEXEC) : -1);
+  if (!page) return;
+  stamp_ = map_stamp(page);
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO}) {
+    struct stat status {};
+    if (::fstat(output, &status) == 0 && std::ranges::count(stamp_->pipes, status.st_ino) != 0)
+      piped_.push_back(output);
+  }
+  // Whole lines then survive a crash in mid-callback. The C library would hold them back from a pipe.
+  std::fflush(stdout);
+  static std::array<char, BUFSIZ> line{};
+  std::setvbuf(stdout, line.data(), _IOLBF, line.size());
+}
+
+void Stamper::move_to(Nanos at, std::uint32_t life) {
+  if (std::exchange(at_, at) == at || !stamp_) return;
+  std::fflush(stdout);
+  while (std::ranges::any_of(piped_, holds_bytes)) ::usleep(kDrainPause);
+  stamp_->at = at;
+  if (stamp_->life != 0) return;
+  stamp_->started = at;
+  stamp_->life = life;
+}
+
+}  // namespace kestrel::link

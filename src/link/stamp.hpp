@@ -1,0 +1,49 @@
+// Gives each line that a program prints the vehicle time of the callback that printed it.
+//
+// The program's output goes through pipes to its launcher. A page that the two share holds the program's
+// time, and the program does not move that on while anything is left in the pipes.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "can/units.hpp"
+#include "link/channel.hpp"
+
+namespace kestrel::link {
+
+inline constexpr const char* kStampVariable = "KESTREL_STAMP";  // a path to the page
+
+struct Stamp {
+  std::atomic<Nanos> at;
+  std::atomic<Nanos> started;
+  std::atomic<std::uint32_t> life;  // 0 until the program has started
+  std::array<ino_t, 2> pipes;       // of its standard output and error
+};
+
+struct Unmap {
+  void operator()(Stamp* stamp) const;
+};
+using SharedStamp = std::unique_ptr<Stamp, Unmap>;
+
+SharedStamp map_stamp(const Fd& page);
+
+// The program's side.
+class Stamper {
+ public:
+  Stamper();
+  // Before each callback.
+  void move_to(Nanos at, std::uint32_t life);
+  [[nodiscard]] Nanos at() const { return at_; }
+
+ private:
+  SharedStamp stamp_;       // null if no launcher started this program
+  std::vector<int> piped_;  // the outputs that still lead to the launcher
+  Nanos at_ = kLongAgo;
+};
+
+}  // namespace kestrel::link

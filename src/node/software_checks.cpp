@@ -1,0 +1,26 @@
+// The checks that an application states for itself. The bus judges them.
+#include <xxhash.h>
+
+#include <utility>
+
+#include "node/software.hpp"
+
+namespace kestrel::node {
+
+Claim& Software::claim(Claim::Kind kind, std::string_view text) {
+  Claim& made = claims_.emplace_back(Claim{.at = now(), .life = life_, .node = node_, .kind = kind});
+  text.copy(made.text.data(), made.text.size());
+  return made;
+}
+
+void Software::check(bool condition, std::string_view what) {
+  if (!condition && !std::exchange(check_failed_, true)) claim(Claim::Kind::failed_check, what);
+}
+
+void Software::check_state(std::string_view name, Position position, std::span<const std::byte> state) {
+  Claim& made = claim(Claim::Kind::state, name);
+  made.position = position;
+  made.digest = XXH3_64bits(state.data(), state.size());
+}
+
+}  // namespace kestrel::node
