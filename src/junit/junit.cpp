@@ -86,7 +86,8 @@ Suite unfinished_suite(std::string name) {
 void prepare(const std::filesystem::path& file) {
   std::error_code failed;
   const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
-  if (exists(file, failed) && !is_regular_file(file)) throw vehicle::InputError(file.string() + ": --junit takes an ordinary file");
+  if (exists(file, failed) && !is_regular_file(file))
+    throw vehicle::InputError(file.string() + ": --junit takes an ordinary file");
   create_directories(folder, failed);
   if (!failed) remove(file, failed);
   if (failed) throw vehicle::InputError(fmt::format("{}: {}", file.string(), failed.message()));

@@ -14,26 +14,29 @@ class ProgramChecks {
 
   void add(const node::Claim& claim);
   // The first failed assertion of each node, and the first difference in each state.
-  [[nodiscard]] const std::vector<record::ProgramFailure>& failures() const { return failures_; }
+  [[nodiscard]] std::vector<record::ProgramFailure> failures() const;
 
  private:
-  struct Witness {
+  // The nodes that gave one digest at one position, and the first of them to do so.
+  struct Camp {
     std::uint64_t digest = 0;
+    NodeSet nodes = 0;
+    Nanos at{};
     std::uint32_t life = 0;
-    NodeId node = 0;
+    NodeId first = 0;
   };
   struct State {
-    std::map<protocol::Position, Witness> first_told;
+    std::map<protocol::Position, std::vector<Camp>>
+        camps;  // once there is a difference, only at its position
     bool differed = false;
   };
 
-  void compare(const node::Claim& claim, const std::string& name);
-  void fail(const node::Claim& claim, const char* cause, std::string error);
+  static void compare(State& state, const node::Claim& claim);
+  [[nodiscard]] record::ProgramFailure difference_in(const std::string& name, const State& state) const;
 
   const vehicle::Vehicle& vehicle_;
   std::map<std::string, State> states_;
-  NodeSet asserted_ = 0;
-  std::vector<record::ProgramFailure> failures_;
+  std::map<NodeId, record::ProgramFailure> assertions_;
 };
 
 }  // namespace kestrel::sim

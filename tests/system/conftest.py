@@ -2,6 +2,8 @@
 
 import os
 import subprocess
+import sys
+import textwrap
 import tomllib
 from pathlib import Path
 
@@ -56,3 +58,29 @@ def shared_data():
 def six(root):
     """The small example vehicle."""
     return root / "vehicles/six-nodes.toml"
+
+
+@pytest.fixture(scope="session")
+def environment(binary):
+    """In which the examples' programs and the Python package are found."""
+    build = binary.parent
+    return os.environ | {"PATH": f"{build}:{os.environ['PATH']}", "PYTHONPATH": str(build / "python")}
+
+
+@pytest.fixture
+def heater(root, tmp_path):
+    """heater(BODY) gives the Python example's vehicle, with this class body as the heater's program."""
+
+    def write(body, before="", after=""):
+        program = tmp_path / "heater.py"
+        program.write_text(
+            f"#!{sys.executable}\nimport kestrel, os, sys\n{before}\nclass Heater(kestrel.Application):\n"
+            + textwrap.indent(textwrap.dedent(body), "    ")
+            + f"\ntry:\n    kestrel.run(Heater())\nfinally:\n    {after or 'pass'}\n"
+        )
+        program.chmod(0o755)
+        vehicle = tmp_path / "vehicle.toml"
+        vehicle.write_text((root / "examples/python/vehicle.toml").read_text())
+        return vehicle
+
+    return write

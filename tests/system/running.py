@@ -26,11 +26,12 @@ def process_state(pid):
 
 
 class Running:
-    def __init__(self, binary, arguments, folder, log, env=None):
+    def __init__(self, binary, arguments, folder, log, env=None, stdin=None):
         self.binary, self.folder, self.log = binary, Path(folder), Path(log)
         with self.log.open("w") as output:
             self.process = subprocess.Popen(
                 [binary, *map(str, arguments)],
+                stdin=stdin,
                 stdout=output,
                 stderr=output,
                 start_new_session=True,

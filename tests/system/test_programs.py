@@ -1,17 +1,10 @@
 """Users' own programs on nodes, in C++ and Python, and the Python package that drives vehicles."""
 
-import os
 import subprocess
 import sys
 import textwrap
 
 import pytest
-
-
-@pytest.fixture(scope="module")
-def environment(binary):
-    build = binary.parent
-    return os.environ | {"PATH": f"{build}:{os.environ['PATH']}", "PYTHONPATH": str(build / "python")}
 
 
 def succeed(*command, **options):
@@ -21,22 +14,14 @@ def succeed(*command, **options):
 
 
 @pytest.fixture
-def with_heater(root, tmp_path, kestrel, environment):
+def with_heater(heater, tmp_path, kestrel, environment):
     """Runs the example vehicle with this class body as the heater's program, and returns what it printed."""
 
     def run(body, faults="", status=0):
-        program = tmp_path / "heater.py"
-        program.write_text(
-            f"#!{sys.executable} -u\nimport kestrel\nclass Heater(kestrel.Application):\n"
-            + textwrap.indent(textwrap.dedent(body), "    ")
-            + "\nkestrel.run(Heater())\n"
-        )
-        program.chmod(0o755)
-        vehicle = tmp_path / "vehicle.toml"
-        vehicle.write_text((root / "examples/python/vehicle.toml").read_text())
         scenario = tmp_path / "scenario.toml"
         scenario.write_text("duration_s = 1.4\n" + textwrap.dedent(faults))
-        result = kestrel("run", vehicle, scenario, "--out", tmp_path / "run", env=environment, status=status)
+        files = heater(body), scenario
+        result = kestrel("run", *files, "--out", tmp_path / "run", env=environment, status=status)
         return [line[2:] for line in result.stdout.splitlines() if line.startswith("> ")], result.stderr
 
     return run
@@ -125,7 +110,8 @@ def test_a_program_that_throws_says_why_and_counts_as_a_crash(with_heater, kestr
         """
         def on_deliver(self, message):
             self.node.submit("heater.state", b"too long")
-        """
+        """,
+        status=1,
     )
     assert "heater.state carries 1 bytes, not 8" in errors and "heater.py" in errors
     assert '"kind":"crash","node":"heater"' in kestrel("history", tmp_path / "run").stdout

@@ -1,0 +1,156 @@
+"""A node's program that fails by itself fails the run, and a campaign finds a bug that is planted in one."""
+
+import json
+import os
+import shlex
+import signal
+import subprocess
+import sys
+
+import pytest
+from running import Running
+
+AT_100_MS = "def on_start(self): self.node.set_timer(100 * kestrel.MS)\ndef on_timer(self): {}"
+THROWS = AT_100_MS.format("assert False, 'my flight software is wrong'")
+
+
+def summary(folder):
+    return json.loads((folder / "summary.json").read_text())
+
+
+@pytest.mark.parametrize("transport", ["shared", "socket"])
+@pytest.mark.parametrize(
+    "deed, cause, error",
+    [
+        ("assert False, 'my flight software is wrong'", "exception", "my flight software is wrong"),
+        ("import ctypes; ctypes.string_at(0)", "signal", "Segmentation fault"),
+        ("os.write(2, b'out of \\xff range\\n'); os.abort()", "signal", "Aborted: out of � range"),
+        ("os._exit(0)", "exit", "status 0 before the run ended"),
+        ("self.node.check(1 > 2, 'too hot'); self.node.check(0, 'and again')", "assertion", "too hot"),
+    ],
+)
+def test_a_failure_names_the_node_and_its_error(
+    kestrel, heater, environment, tmp_path, transport, deed, cause, error
+):
+    out = tmp_path / "run"
+    options = "--duration", 0.3, "--transport", transport, "--out", out
+    ran = kestrel(
+        "run", heater(AT_100_MS.format(deed)), *options, env=environment, status=1, errors="replace"
+    )
+    (failure,) = summary(out)["program_failures"]
+    assert [failure[key] for key in ("node", "life", "t", "cause")] == ["heater", 1, 100_000, cause]
+    assert error in failure["error"]
+    for printed in (ran.stdout, kestrel("check", out, status=1, errors="replace").stdout):
+        assert error in printed and "The program of heater failed." in printed
+        assert "All promises held" not in printed
+
+
+@pytest.mark.parametrize(
+    "parts, error",
+    [
+        ({"body": "pass", "before": "import no_such_module"}, "No module named 'no_such_module'"),
+        ({"body": "pass", "after": "sys.exit('the totals are wrong')"}, "after the run ended: the totals"),
+        ({"body": "def on_view(self, view):\n    while True: pass"}, "stalled"),
+    ],
+)
+def test_it_can_fail_before_after_or_by_hanging(kestrel, heater, environment, tmp_path, parts, error):
+    options = "--duration", 0.1, "--stall-limit", 1, "--out", tmp_path / "run"
+    kestrel("run", heater(**parts), *options, env=environment, status=1)
+    (failure,) = summary(tmp_path / "run")["program_failures"]
+    assert failure["node"] == "heater" and error in failure["error"]
+
+
+@pytest.mark.parametrize("wrapper", ["", '"sh", "-c", "$0; exit $?", '])
+def test_being_killed_by_the_scenario_or_from_outside_is_no_failure(
+    kestrel, binary, heater, environment, tmp_path, wrapper
+):
+    vehicle, out = heater("pass"), tmp_path / "run"
+    vehicle.write_text(vehicle.read_text().replace('"./heater.py"', f'{wrapper}"{tmp_path}/heater.py"'))
+    arguments = ["run", vehicle, "--duration", 600, "--realtime", "--out", out]
+    with Running(binary, arguments, out, tmp_path / "log", environment) as run:
+        run.wait_for_view(5)
+        kestrel("inject", out, "crash", "node=heater", "restart_after_ms=50")
+        run.run_on(0.1)
+        run.wait_for_view(5)
+        os.kill(run.pids()["heater"], signal.SIGTERM)
+        run.wait_for_view(4)
+        run.interrupt()
+    assert summary(out)["program_failures"] == []
+
+
+def test_a_fleet_fails_with_its_vehicles(kestrel, heater, environment, tmp_path):
+    options = "--vehicles", 2, "--duration", 0.2, "--out", tmp_path / "fleet"
+    printed = kestrel("fleet", heater(THROWS), *options, env=environment, status=1).stdout
+    failures = summary(tmp_path / "fleet")["program_failures"]
+    assert [(one["folder"], one["node"]) for one in failures] == [
+        ("vehicle-001", "heater"),
+        ("vehicle-002", "heater"),
+    ]
+    assert "vehicle-002: heater (life 1) failed at 0.100000 s: AssertionError: my flight" in printed
+
+
+@pytest.mark.parametrize(
+    "test", ["start_vehicle(V, duration_s=0.2).wait()", "v = start_vehicle(V, duration_s=600); leaves(v)"]
+)
+def test_a_pytest_test_fails_even_if_it_asserts_nothing(heater, environment, tmp_path, test):
+    (tmp_path / "test_mine.py").write_text(
+        f"V = {str(heater(THROWS))!r}\n"
+        "def leaves(vehicle):\n    while vehicle.status()['time_s'] < 0.2: pass\n"
+        f"def test_it(start_vehicle):\n    {test}\n"
+    )
+    command = [sys.executable, "-m", "pytest", "-p", "kestrel.testing"]
+    result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+    assert result.returncode == 1
+    assert "heater (life 1) failed" in result.stdout and "my flight software is wrong" in result.stdout
+
+
+def program_failures(folder):
+    return {name: group for name, group in summary(folder)["failures"].items() if name.startswith("program/")}
+
+
+def test_a_campaign_finds_shrinks_and_replays_the_planted_bug(kestrel, root, environment, tmp_path):
+    sound, planted = root / "examples/closed_loop/vehicle.toml", tmp_path / "planted.toml"
+    planted.write_text(sound.read_text().replace('"computer"]', '"forgetful-computer"]'))
+    options = "--seeds", 40, "--examples"
+    kestrel("campaign", sound, *options, 0, "--out", tmp_path / "sound", env=environment, status=None)
+    assert summary(tmp_path / "sound")["runs"] == 40 and program_failures(tmp_path / "sound") == {}
+
+    report = kestrel("campaign", planted, *options, 1, "--out", tmp_path / "bug", env=environment, status=1)
+    assert list(program_failures(tmp_path / "bug")) == ["program/state"]
+    (example,) = program_failures(tmp_path / "bug")["program/state"]["examples"]
+    assert 1 <= example["faults"] <= 2
+    (replay,) = [line for line in report.stdout.splitlines() if "kestrel run" in line and "-state-" in line]
+    replayed = kestrel(*shlex.split(replay)[1:], env=environment, status=1).stdout
+    assert example["what"] in replayed and '"controller" at position' in replayed
+
+
+def test_a_campaign_on_programs_starts_afresh_after_a_fix(kestrel, heater, environment, tmp_path):
+    def failures(check):
+        vehicle = heater(f"def on_view(self, view): self.node.check({check}, 'no view')")
+        options = "--seeds", 2, "--duration", 0.05, "--examples", 0, "--out", tmp_path / "out"
+        kestrel("campaign", vehicle, *options, env=environment, status=None)
+        return list(program_failures(tmp_path / "out"))
+
+    assert (failures("not view.members"), failures("view.members")) == (["program/assertion"], [])
+
+
+def test_a_campaign_refuses_a_program_that_is_not_there(kestrel, heater, tmp_path):
+    vehicle = heater("pass")
+    (tmp_path / "heater.py").unlink()
+    assert "heater.py" in kestrel("campaign", vehicle, "--out", tmp_path / "out", status=2).stderr
+
+
+def test_the_node_whose_state_is_the_odd_one_is_named(kestrel, heater, environment, tmp_path):
+    vehicle = heater(
+        """
+        def on_deliver(self, message):
+            odd = self.node.name == "fc-a" and self.node.now_ns > 500 * kestrel.MS
+            self.node.check_state("reading", message.position, message.data + b"!" * odd)
+        """
+    )
+    role = 'role = "computer"\n'
+    vehicle.write_text(vehicle.read_text().replace(role, role + 'program = ["./heater.py"]\n'))
+    kestrel("run", vehicle, "--duration", 1.2, "--out", tmp_path / "run", env=environment, status=1)
+    (failure,) = summary(tmp_path / "run")["program_failures"]
+    assert (failure["node"], failure["cause"], failure["t"] // 100_000) == ("fc-a", "state", 6)
+    assert failure["error"].endswith("is not the same as in fc-b, fc-c, heater")
