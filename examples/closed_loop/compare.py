@@ -3,6 +3,7 @@
 
 import argparse
 import struct
+import sys
 import tempfile
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -36,7 +37,11 @@ def fly(protocol: str, out: Path) -> Flight:
     with kestrel.Simulation(
         HERE / "vehicle.toml", HERE / "faults.toml", out=out, protocol=protocol
     ) as vehicle:
-        run = vehicle.wait()
+        try:
+            run = vehicle.wait()
+        except kestrel.ProgramFailed as failed:  # the computers' own check sees their states part
+            print(f"{TITLES[protocol]}: {failed}", file=sys.stderr)
+            run = failed.run
     flight = Flight()
     for line in run.history():
         if line["ev"] == "fault" and line["kind"] == "last_bit":
