@@ -31,5 +31,7 @@ and a hole after all members had excluded themselves. I read the promises as all
   had babbling senders, which the promises do not excuse. Those now count, and the other figure has its own field.
 - Waiting for outcomes made an old shortcut fail. An `accept` for a message not yet matched was compared 400 ms later,
   when its position could already be forgotten. A campaign seed with stuffed payloads showed the false alarm.
+- The `stale-position` of campaign seed 2382248 was the checker's. A node paused just after a power cycle delivered
+  its joining view 2.2 s later, and only its earlier life's place had been kept. Its admitting view is now kept too.
 - Giving up the search through a junk-filled segment seemed safe, since the other disks cover it. But new blocks
   went behind the junk, where the next start would not find them. Such a segment is now sealed.

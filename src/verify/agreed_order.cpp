@@ -126,6 +126,7 @@ void AgreedOrder::on_view(const record::Delivery& delivery, Position position, c
   membership_.on_view(delivery.at, delivery.nodes, view.members());
   if (position >= view_end_) {
     view_end_ = position + 1;
+    for_each_node(view.members(), [&](NodeId node) { last_view_with_[node] = position; });
     membership_.on_new_view(delivery.at, lowest(delivery.nodes), position, view);
     limits_.on_new_view(view.members(), entries());
     context_.situation.on_new_view(view.members());
@@ -202,17 +203,20 @@ void AgreedOrder::settle_hole(Position position, const Slot& slot) {
 
 // Pages are counted rather than positions, since these jump when the group restarts.
 void AgreedOrder::forget_pages() {
-  const NodeSet correct = context_.situation.health().correct;
+  // A stalled node may carry on from where it stopped or, if it was joining, from the view that admitted it.
+  std::vector<Position> pins;
+  const NodeSet in_group = context_.situation.timeline().now().in_group;
   for_each_node(context_.vehicle.all_nodes(), [&](NodeId node) {
-    if (contains(joined_ | correct, node)) pinned_[node] = contains(joined_, node) ? next_[node] : used_;
+    pins.push_back(next_[node]);
+    if (!contains(in_group, node)) pins.push_back(last_view_with_[node]);
   });
   auto page = pages_.lower_bound(settled_ / kPageSlots);
   for (Position kept = 0; kept < kKeptPositions && page != pages_.begin(); kept += kPageSlots) --page;
   const Position recent = page == pages_.end() ? 0 : page->first;
   std::erase_if(pages_, [&](const auto& old) {
     const Position first = old.first * kPageSlots;
-    return old.first < recent && std::ranges::none_of(pinned_, [&](Position pin) {
-             return pin != 0 && first + kKeptPositions > pin && first < pin + kKeptPositions;
+    return old.first < recent && std::ranges::none_of(pins, [&](Position pin) {
+             return first + kKeptPositions > pin && first < pin + kKeptPositions;
            });
   });
   last_page_ = {};

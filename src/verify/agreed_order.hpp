@@ -72,8 +72,8 @@ class AgreedOrder final : public Deliveries {
 
   NodeSet joined_ = 0;
   std::array<record::Position, kMaxNodes> next_{};
-  std::array<record::Position, kMaxNodes> pinned_{};  // where a stalled node may carry on
-  std::deque<EarlyAccept> early_accepts_;             // of messages that no node had delivered yet
+  std::array<record::Position, kMaxNodes> last_view_with_{};
+  std::deque<EarlyAccept> early_accepts_;  // of messages that no node had delivered yet
   std::optional<record::Event> highest_accept_;
 };
 

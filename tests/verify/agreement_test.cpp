@@ -46,6 +46,18 @@ TEST_F(Agreement, CatchesAPausedNodeThatWakesLongAfterWithOtherData) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+TEST_F(Agreement, ANodePausedAsTheGroupRestartsMayDeliverItsJoiningViewLongAfter) {
+  wait(1ms);
+  power_cycle();
+  Delivered& joining = delivery(kSun, next - 1);
+  joining.by.at += 60s;
+  fault(FaultKind::pause, kSun, 0, 60s - 1ms).at -= 1ms;
+  view(kAll & ~only(kSun));
+  traffic(60s);
+  excluded(kSun);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(Agreement, CatchesAPositionFromLongAgo) {
   crash(kSun);
   view(members);
