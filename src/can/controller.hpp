@@ -32,6 +32,13 @@ struct Event {
   std::uint16_t transmit_errors = 0;      // send_failed, state
 };
 
+// What the receive line shows. It is busy from a start of frame to the end of that frame, and of any error or
+// overload frames that follow it.
+struct Activity {
+  Nanos since{};  // when it last became busy, or idle
+  bool busy = false;
+};
+
 // Both of a node's controllers. Commands take effect one reaction time after the event that caused them.
 // Mailboxes are sent lowest arbitration key first.
 class Controllers {
@@ -44,6 +51,12 @@ class Controllers {
   virtual void amend(BusId bus, int mailbox, const Frame& frame) = 0;
   // An attempt already on the wire runs to its end, and is not retried.
   virtual void abort(BusId bus, int mailbox) = 0;
+  // A load, and an abort `window` later.
+  virtual void offer(BusId bus, int mailbox, const Frame& frame, Nanos /*window*/) {
+    load(bus, mailbox, frame);
+  }
+  // Read at once, with no reaction time.
+  [[nodiscard]] virtual Activity activity(BusId /*bus*/) const { return {}; }
 
  protected:
   ~Controllers() = default;

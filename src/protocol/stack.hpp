@@ -87,10 +87,21 @@ class Store {
   ~Store() = default;
 };
 
+// A pulse-per-second line, and the counter that it disciplines.
+class Pulse {
+ public:
+  [[nodiscard]] virtual Nanos vehicle_time(Nanos local) const = 0;
+
+ protected:
+  ~Pulse() = default;
+};
+
 struct Ports {
   can::Controllers& controllers;
   Listener& listener;
   Store* store;  // null unless the node is a computer
+  const Pulse* pulse = nullptr;
+  std::uint64_t entropy = 0;  // different at every start, as from a random number generator
 };
 
 // Identifiers in bands of 32, by their first 11 bits: bit i is identifiers 32i to 32i+31.

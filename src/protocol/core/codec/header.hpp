@@ -1,0 +1,114 @@
+// Control frames' identifiers, and the packing of fields into words.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "can/frame.hpp"
+#include "protocol/core/codec/hash.hpp"
+#include "protocol/core/plan.hpp"
+
+namespace kestrel::protocol::core {
+
+static_assert(std::endian::native == std::endian::little, "payload words are copied to frames as they are");
+
+// A payload, first byte lowest.
+using Word = std::uint64_t;
+constexpr Word word_of(const can::Bytes& bytes) { return std::bit_cast<Word>(bytes); }
+constexpr can::Bytes bytes_of(Word word) { return std::bit_cast<can::Bytes>(word); }
+
+inline constexpr int kRoundsNamed = 16;  // identifiers hold a round's number modulo this
+inline constexpr Ballot kShortBallots = 5;
+
+// How a kind's identifiers are shared out. Two nodes must never send one identifier with different data.
+enum class Owner : std::uint8_t { shared, seat, node };
+struct IdShare {
+  Owner owner = Owner::shared;
+  int standard = 0;  // 11-bit identifiers for each owner
+  int extended = 0;  // and then so many with 18 more bits each
+
+  [[nodiscard]] constexpr int each() const { return standard + extended; }
+};
+
+constexpr IdShare share_of(Kind kind) {
+  switch (kind) {
+    case Kind::ask:
+    case Kind::slow_ask:
+      return {Owner::shared, 0, 4};
+    case Kind::accept:
+      return {Owner::shared, kRoundsNamed * kShortBallots, kRoundsNamed};
+    case Kind::commit:
+      return {Owner::shared, kRoundsNamed};
+    case Kind::promise:
+      return {Owner::seat, kShortBallots};
+    case Kind::list:
+      return {Owner::seat, 2 * kListWindow};
+    case Kind::vouch:
+      return {Owner::shared, 0, 1};
+    case Kind::snapshot:
+      return {Owner::seat, 0, 1};
+    case Kind::life_sign:
+    case Kind::poll:
+    case Kind::join:
+      return {Owner::node, 1};
+    case Kind::recall:
+    case Kind::vote:
+    case Kind::open:
+    case Kind::hello:
+    case Kind::disk:
+    case Kind::time:
+      return {Owner::seat, 1};
+    case Kind::fetch:
+      return {Owner::shared, 0, 1};
+    case Kind::fetched:
+      return {Owner::seat, 8};
+    default:
+      return {};
+  }
+}
+
+// A control frame's identifier. `fields` counts within the owner's standard, or extended, identifiers.
+struct Header {
+  Kind kind = Kind::unused;
+  std::uint8_t owner = 0;
+  std::uint32_t fields = 0;
+  bool extended = false;
+};
+
+inline Header header_of(const IdUse& use, const can::Frame& frame) {
+  const auto extension = static_cast<std::uint32_t>(low_bits(frame.id, can::kExtensionBits));
+  const std::uint32_t index = use.index;
+  return {use.kind, use.owner, use.extended ? index << can::kExtensionBits | extension : index, use.extended};
+}
+
+inline can::Frame make_frame(const Plan& plan, Header header, Word data = 0, int size = 0) {
+  const IdShare share = share_of(header.kind);
+  const std::uint32_t first = plan.id_of(header.kind) + header.owner * share.each();
+  const std::uint32_t id = header.extended ? (first + share.standard) << can::kExtensionBits : first;
+  return {id + header.fields, header.extended, false, static_cast<std::uint8_t>(size),
+          bytes_of(low_bits(data, 8 * size))};
+}
+
+// A struct lists its fields once, in each(), for both writing and reading. The first field is lowest.
+template <class Fields>
+constexpr Word encode(Fields fields) {
+  Word word = 0;
+  int shift = 0;
+  fields.each([&](auto& value, int bits) {
+    word |= low_bits(static_cast<Word>(value), bits) << shift;
+    shift += bits;
+  });
+  return word;
+}
+
+template <class Fields>
+constexpr Fields decode(Word word) {
+  Fields fields;
+  fields.each([&]<class Field>(Field& value, int bits) {
+    value = static_cast<Field>(low_bits(word, bits));
+    word >>= bits;
+  });
+  return fields;
+}
+
+}  // namespace kestrel::protocol::core

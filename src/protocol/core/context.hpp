@@ -1,0 +1,42 @@
+// What every part of one node's stack shares.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/core/plan.hpp"
+#include "protocol/core/timers.hpp"
+#include "protocol/stack.hpp"
+
+namespace kestrel::protocol::core {
+
+// The agreed state after a round. Only the Learner changes it.
+struct Tip {
+  RoundId id;             // era 0 until the node has had a snapshot
+  Digest digest = 0;      // of the era's whole history
+  Position position = 0;  // of the next entry
+  NodeSet view = 0;
+  Seat leader = 0;  // owns the next round's first ballot
+
+  [[nodiscard]] bool known() const { return id.era != 0; }
+};
+
+struct Context {
+  Context(const Plan& vehicle_plan, NodeId node, Ports node_ports, Marks& node_marks)
+      : plan(vehicle_plan), timing(vehicle_plan.timing), ports(node_ports), marks(node_marks), self(node) {
+    const auto found = std::ranges::find(plan.computers, node);
+    if (found != plan.computers.end()) seat = static_cast<Seat>(found - plan.computers.begin());
+  }
+
+  [[nodiscard]] bool is_computer() const { return seat != kNoSeat; }
+
+  Nanos now{};  // on the node's own clock, as all times are unless they are called vehicle time
+  const Plan& plan;
+  const Timing& timing;
+  Ports ports;
+  Marks& marks;
+  NodeId self;
+  Seat seat = kNoSeat;
+  Timers timers;
+};
+
+}  // namespace kestrel::protocol::core

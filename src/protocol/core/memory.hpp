@@ -1,0 +1,71 @@
+// Storage that is sized by the plan and taken once, at start-up, from a block that the host supplies.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <memory>
+#include <span>
+
+namespace kestrel::protocol::core {
+
+class Arena {
+ public:
+  // `block` is aligned to 8 bytes. With too small a block nothing is handed out, and used() tells the need.
+  explicit Arena(std::span<std::byte> block = {}) : block_(block) {}
+
+  template <class T>
+  std::span<T> take(std::size_t count) {
+    static_assert(alignof(T) <= 8);
+    const std::size_t offset = used_;
+    used_ += (count * sizeof(T) + 7) / 8 * 8;
+    if (!fits() || count == 0) return {};
+    T* first = static_cast<T*>(static_cast<void*>(block_.data() + offset));
+    std::uninitialized_value_construct_n(first, count);
+    return {first, count};
+  }
+  [[nodiscard]] std::size_t used() const { return used_; }
+  [[nodiscard]] bool fits() const { return used_ <= block_.size(); }
+
+ private:
+  std::span<std::byte> block_;
+  std::size_t used_ = 0;
+};
+
+// A list of fixed capacity. Callers check full() before they add.
+template <class T>
+class List {
+ public:
+  List(Arena& arena, std::size_t capacity) : room_(arena.take<T>(capacity)) {}
+
+  [[nodiscard]] T* begin() const { return room_.data(); }
+  [[nodiscard]] T* end() const { return room_.data() + size_; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t capacity() const { return room_.size(); }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] bool full() const { return size_ == room_.size(); }
+
+  void insert(T* before, const T& item) {
+    std::move_backward(before, end(), end() + 1);
+    *before = item;
+    ++size_;
+  }
+  void push(const T& item) { room_[size_++] = item; }
+  void erase(T* item) {
+    std::move(item + 1, end(), item);
+    --size_;
+  }
+  // Visits each item once, in order.
+  template <class Predicate>
+  bool erase_if(Predicate predicate) {
+    const std::size_t before = size_;
+    size_ = static_cast<std::size_t>(std::remove_if(begin(), end(), predicate) - begin());
+    return size_ != before;
+  }
+  void clear() { size_ = 0; }
+
+ private:
+  std::span<T> room_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,180 @@
+// The constant tables that lay the protocol out for one vehicle. Every node has the same plan.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "can/units.hpp"
+#include "protocol/core/kernel/types.hpp"
+#include "protocol/stack.hpp"
+
+namespace kestrel::protocol::core {
+
+using Rank = std::uint16_t;    // a channel's place in the order in which batches name them
+using CellNo = std::uint16_t;  // a channel and the low bits of a sequence number
+using Digest = std::uint64_t;
+
+// Frames, highest priority first. `data` stands for three places: urgent data comes before all of these,
+// prompt data before `snapshot`, and the rest before `fetch`.
+enum class Kind : std::uint8_t {
+  ask,
+  answer,
+  recall,
+  accept,
+  commit,
+  vote,
+  promise,
+  open,
+  life_sign,  // from here down, frames are held back during a round
+  vouch,
+  poll,
+  list,
+  slow_ask,
+  hello,
+  disk,
+  time,
+  join,
+  snapshot,
+  fetch,
+  fetched,
+  data,
+  unused,
+};
+inline constexpr std::size_t kControlKinds = static_cast<std::size_t>(Kind::data);
+
+inline constexpr int kMaxBatch = 160;
+inline constexpr int kMaxCells = 8192;
+inline constexpr int kMaxWindow = 32;
+inline constexpr int kListWindow = 4;
+inline constexpr int kEraShift = 40;
+
+constexpr Position era_base(Era era) { return Position{era - 1} << kEraShift; }
+
+// What the first 11 bits of an identifier say.
+struct IdUse {
+  Kind kind = Kind::unused;
+  std::uint8_t owner = 0;   // the seat or node that it belongs to; for data and answers, the class
+  std::uint16_t index = 0;  // among its owner's identifiers; for short data, the cell
+  bool extended = false;
+};
+
+struct ClassPlan {
+  Nanos deadline{};
+  Nanos coarse_step{};  // the unit of a short frame's stamp
+  Nanos fine_step{};    // and of a long frame's
+  Nanos last_call{};    // the age past which one more round may make a message late
+  Nanos linger{};       // how long the leader may leave a message for a fuller list
+  Nanos resend{};       // how long a sender waits to see its message ordered
+  CellNo first_cell = 0;
+  CellNo cells = 0;
+  std::uint16_t first_long_id = 0;
+  std::uint16_t first_answer_id = 0;
+  std::uint8_t stamps = 0;      // values of a short frame's stamp
+  std::uint8_t stamp_bits = 0;  // width of a long frame's
+};
+
+// Everything that a batch can name is a channel.
+enum class Role : std::uint8_t {
+  lead,    // moves the lead on by one seat
+  stream,  // the stream's next message
+  list,    // the leader's next frame of further names
+  member,  // admits the node, or removes it
+};
+
+struct ChannelPlan {
+  Nanos admit_period{};  // one submit a period, with `admit_depth` saved up
+  StreamId stream = 0;
+  std::uint16_t first_id = 0;  // of its short frames; 0 if it has none
+  CellNo first_cell = 0;
+  std::uint16_t admit_depth = 1;
+  std::uint16_t backlog = 1;  // unordered messages that the sender keeps
+  Role role = Role::stream;
+  NodeId node = 0;  // the sender, or the member
+  std::uint8_t class_index = 0;
+  std::uint8_t size = 0;
+  std::uint8_t window = 0;  // messages in flight: a power of two
+
+  [[nodiscard]] constexpr int cells() const { return role == Role::member ? 1 : 2 * window; }
+};
+
+// Chances out of 65,536 that a batch names a channel.
+struct Odds {
+  std::uint16_t first = 0;  // given that its block is named and nothing earlier in the block is
+  std::uint16_t after = 0;  // given that the channel before it is named
+  std::uint16_t alone = 0;  // otherwise
+  std::uint16_t again = 0;  // once more
+};
+inline constexpr int kChannelsPerBlock = 16;
+
+// When phased urgent streams are released, in vehicle time.
+struct Tick {
+  Nanos offset{};
+  Nanos period{};
+  Nanos jitter{};
+};
+
+struct Timing {
+  Nanos bit{};
+  Nanos reaction{};
+  Nanos frame{};         // the longest frame
+  Nanos window{};        // of the declared bound
+  Nanos first_turn{};    // idle time after which no frame is waiting anywhere
+  Nanos turn{};          // from one speaker's turn to the next
+  Nanos offer{};         // how long an offered frame stays in its mailbox
+  Nanos hold{};          // hold-back outlasts a round's latest frame by this
+  Nanos longest_hold{};  // without a commit
+  Nanos round{};         // one without faults
+  Nanos round_period{};  // most time from a commit to the next round, unless a tick is near
+  Nanos watchdog{};      // how long the guardian lets a stalled node's mailboxes send
+  Nanos clock_error{};   // between two members' vehicle clocks
+  Nanos life_sign{};
+  Nanos overdue{};    // the leader polls this long after a life-sign was due
+  Nanos catch_up{};   // how long a member may owe its application deliveries
+  Nanos no_quorum{};  // without a commit, before submits are refused
+  Nanos exclusion{};  // without a commit, before a member gives up
+  Nanos retry{};      // of whatever a node outside the group asks for
+  Nanos sync_period{};
+  Nanos disk_sync{};
+};
+
+struct Plan {
+  Digest fingerprint = 0;
+  int nodes = 0;
+  int omissions = 0;  // k
+  int crashes = 0;    // f
+  int mailboxes = 0;
+  int urgent_classes = 0;
+  int prompt_classes = 0;    // urgent ones included. These are never left for a list.
+  int vouching_classes = 0;  // a message of these stands in for a life-sign
+  Rank list = 0;             // channels: the lead, urgent streams, the list, members, other streams
+  Timing timing;
+  std::span<const NodeId> computers;  // by seat
+  std::span<const ClassPlan> classes;
+  std::span<const ChannelPlan> channels;  // by rank
+  std::span<const Tick> ticks;
+  std::span<const Rank> rank_of_stream;
+  std::span<const Rank> rank_of_cell;
+  std::span<const IdUse> ids;  // by the first 11 identifier bits
+  std::span<const Odds> odds;
+  std::span<const std::uint16_t> block_odds;
+  std::array<std::uint16_t, kControlKinds> first_id{};
+  std::array<BandSet, kControlKinds> bands{};
+  BandSet urgent_bands = 0;
+
+  static constexpr Rank kLead = 0;
+  [[nodiscard]] int seats() const { return static_cast<int>(computers.size()); }
+  [[nodiscard]] int majority() const { return majority_of(seats()); }
+  [[nodiscard]] Rank member(NodeId node) const { return static_cast<Rank>(list + 1 + node); }
+  [[nodiscard]] bool urgent(Rank rank) const { return rank > kLead && rank < list; }
+  [[nodiscard]] const ChannelPlan& stream(StreamId id) const { return channels[rank_of_stream[id]]; }
+  [[nodiscard]] const ChannelPlan& channel_of(CellNo cell) const { return channels[rank_of_cell[cell]]; }
+  [[nodiscard]] const ClassPlan& class_of(Rank rank) const { return classes[channels[rank].class_index]; }
+  [[nodiscard]] std::uint32_t id_of(Kind kind) const { return first_id[static_cast<std::size_t>(kind)]; }
+  template <class... Kinds>
+  [[nodiscard]] BandSet bands_of(Kinds... kinds) const {
+    return (bands[static_cast<std::size_t>(kinds)] | ...);
+  }
+};
+
+}  // namespace kestrel::protocol::core

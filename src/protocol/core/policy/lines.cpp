@@ -1,0 +1,125 @@
+#include "protocol/core/policy/lines.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr int kMostStrikes = 3;
+constexpr int kNearBusOff = 192;
+constexpr unsigned kMissedToDistrust = 3;
+constexpr unsigned kMissedToGiveUp = 16;
+
+}  // namespace
+
+Lines::Lines(Context& context, Arena& arena) : context_(context) {
+  for (Line& line : lines_) {
+    line.errors = arena.take<Nanos>(context.plan.omissions + 1);
+    std::ranges::fill(line.errors, kLongAgo);
+  }
+}
+
+void Lines::count_error(const can::Event& event) {
+  Line& line = lines_[event.bus];
+  line.errors[line.oldest_error] = event.at;
+  line.oldest_error = (line.oldest_error + 1) % line.errors.size();
+  line.troubled = true;
+}
+
+void Lines::on_error(const can::Event& event) {
+  count_error(event);
+  const Line& other = lines_[other_bus(event.bus)];
+  const bool other_works = other.burst == 0 && event.at - other.heard < context_.timing.round_period;
+  if (++lines_[event.bus].burst > 2 && !other_works) last_burst_ = event.at;
+}
+
+void Lines::on_send_failed(const can::Event& event) {
+  count_error(event);
+  Line& line = lines_[event.bus];
+  const int excess = ++line.failures - context_.plan.omissions - 1;
+  if (excess <= 0 && event.transmit_errors < kNearBusOff) return;
+  const Line& other = lines_[other_bus(event.bus)];
+  const bool other_works = other.failures == 0 && !other.down && !other.off;
+  if (other_works && (line.missed >= kMissedToDistrust || line.strikes >= kMostStrikes))
+    return give_up(event.bus);
+  // The higher its error counter, the more of a burst it leaves for other senders to use up.
+  const int level = std::min(event.transmit_errors / 32, 8);
+  rest(event.bus, context_.now + context_.timing.frame * (4 + level * level) / 4);
+  context_.marks.hit(Mark::backoff);
+  if (other.down) rest(other_bus(event.bus), kNever);
+}
+
+void Lines::on_state(const can::Event& event) {
+  Line& line = lines_[event.bus];
+  line.off = event.state == can::ErrorState::bus_off;
+  rest(event.bus, line.rests_until);
+}
+
+void Lines::recover(BusId bus, bool own) {
+  Line& line = lines_[bus];
+  line.burst = 0;
+  if (own) line.failures = line.strikes = 0;
+  // A node whose own frames alone fail must not wreck the bus again after every frame of the others.
+  if (line.strikes < kMostStrikes) {
+    if (line.rests_until != kNever) {
+      line.strikes += own ? 0 : 1;
+      rest(bus, kNever);
+    }
+    if (std::exchange(line.down, false)) context_.ports.listener.on_bus_health(bus, true);
+  }
+  line.troubled = line.failures > 0 || line.strikes > 0 || line.down;
+}
+
+void Lines::on_timer() {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    const Nanos until = lines_[bus].rests_until;
+    if (until <= context_.now) lines_[bus].missed = std::min(lines_[bus].missed, kMissedToDistrust);
+    rest(bus, until <= context_.now ? kNever : until);
+  }
+}
+
+// `until` is kNever to end a rest.
+void Lines::rest(BusId bus, Nanos until) {
+  Line& line = lines_[bus];
+  line.rests_until = until;
+  line.troubled = true;
+  usable_ = until == kNever && !line.off ? usable_ | bus_bit(bus) : usable_ & ~bus_bit(bus);
+  context_.timers.set(Timer::line, std::min(lines_[0].rests_until, lines_[1].rests_until));
+}
+
+void Lines::give_up_silent() {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (usable_ == kBothBuses && lines_[bus].missed >= kMissedToGiveUp) give_up(bus);
+  }
+}
+
+// Computers try a dead bus twice a window, since the other may fail a window after this one is mended. The
+// other nodes join in when they hear it.
+void Lines::give_up(BusId bus) {
+  Line& line = lines_[bus];
+  const bool probes = context_.is_computer() || line.strikes >= kMostStrikes;
+  rest(bus, context_.now + (probes ? context_.timing.window / 2 : 8 * context_.timing.exclusion));
+  if (!std::exchange(line.down, true)) context_.ports.listener.on_bus_health(bus, false);
+}
+
+bool Lines::noisy(BusId bus) const {
+  const Line& line = lines_[bus];
+  return line.repeats > kMostRepeats ||
+         context_.now - line.errors[line.oldest_error] < context_.timing.window;
+}
+
+BusSet Lines::watched() const {
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= noisy(bus) || lines_[bus].down ? 0 : bus_bit(bus);
+  if (buses != 0) return buses;
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= lines_[bus].down ? 0 : bus_bit(bus);
+  return buses != 0 ? buses : kBothBuses;
+}
+
+BusSet Lines::trusted() const {
+  BusSet keeping_up = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus)
+    keeping_up |= lines_[bus].missed < kMissedToDistrust ? bus_bit(bus) : 0;
+  const BusSet buses = watched() & keeping_up;
+  return buses != 0 ? buses : keeping_up;
+}
+
+}  // namespace kestrel::protocol::core

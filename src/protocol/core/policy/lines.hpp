@@ -1,0 +1,78 @@
+// What a node makes of its two buses: which to send on, and whose silence or traffic means something.
+// Within the bound, the bus that joins all correct nodes is never left out of any of these sets.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "protocol/core/context.hpp"
+#include "protocol/core/memory.hpp"
+
+namespace kestrel::protocol::core {
+
+constexpr BusId other_bus(BusId bus) { return static_cast<BusId>(1 - bus); }
+constexpr bool has_bus(BusSet buses, BusId bus) { return (buses & bus_bit(bus)) != 0; }
+
+class Lines {
+ public:
+  Lines(Context& context, Arena& arena);
+
+  void on_frame(const can::Event& event) {
+    Line& line = lines_[event.bus];
+    const Digest print = event.frame.id ^ std::bit_cast<Digest>(event.frame.data);
+    line.repeats = std::exchange(line.last_frame, print) == print ? line.repeats + 1 : 0;
+    if (line.repeats > kMostRepeats) return;
+    line.heard = event.at;
+    line.missed = 0;
+    ++lines_[other_bus(event.bus)].missed;
+    if (line.troubled) recover(event.bus, event.kind == can::EventKind::sent);
+  }
+  void on_error(const can::Event& event);
+  void on_send_failed(const can::Event& event);
+  void on_state(const can::Event& event);
+  void on_timer();
+  // Stops sending on a bus that has long carried nothing, although the other has.
+  void give_up_silent();
+
+  // Where frames may be loaded. Retries are bounded, so that a burst drives no controller bus-off.
+  [[nodiscard]] BusSet usable() const { return usable_; }
+  // It has had more than k errors in the last window, or a babbler has it.
+  [[nodiscard]] bool noisy(BusId bus) const;
+  // Where a silence shows that nobody has anything to say. Never empty.
+  [[nodiscard]] BusSet watched() const;
+  // Watched, and keeping up with the other. Never empty.
+  [[nodiscard]] BusSet trusted() const;
+  // The last time that it saw others' frames fail many times in a row, with no other bus working.
+  [[nodiscard]] Nanos last_burst() const { return last_burst_; }
+
+ private:
+  static constexpr int kMostRepeats = 6;
+
+  struct Line {
+    std::span<Nanos> errors;  // the last k+1, as a ring
+    std::size_t oldest_error = 0;
+    Nanos heard = kLongAgo;
+    Nanos rests_until = kNever;
+    Digest last_frame = 0;
+    int repeats = 0;
+    unsigned missed = 0;  // frames on the other bus since this one carried any
+    int burst = 0;        // others' frames that have failed since then
+    int failures = 0;     // of its own, since its last success
+    int strikes = 0;      // times that it resumed because others got through, since its last success
+    bool down = false;    // as the application was told
+    bool off = false;
+    bool troubled = false;
+  };
+
+  void count_error(const can::Event& event);
+  void recover(BusId bus, bool own);
+  void rest(BusId bus, Nanos until);
+  void give_up(BusId bus);
+
+  Context& context_;
+  std::array<Line, kBusCount> lines_{};
+  Nanos last_burst_ = kLongAgo;
+  BusSet usable_ = kBothBuses;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,181 @@
+#include "protocol/core/policy/transmitter.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// Its own messages in flight, and room for the services' frames. A computer also relays and polls.
+std::size_t most_wants(const Context& context) {
+  std::size_t count = context.is_computer() ? 128 : 16;
+  for (const ChannelPlan& channel : context.plan.channels) {
+    if (channel.role == Role::stream && channel.node == context.self) count += channel.window;
+  }
+  return count;
+}
+
+// The last mailbox is for offers. If it is the only one, they borrow it.
+std::size_t queue_mailboxes(const Plan& plan) { return std::max(plan.mailboxes - 1, 1); }
+
+}  // namespace
+
+Transmitter::Transmitter(Context& context, Lines& lines, Arena& arena)
+    : context_(context),
+      lines_(lines),
+      wants_(arena, most_wants(context)),
+      mailboxes_{arena.take<Mailbox>(queue_mailboxes(context.plan)),
+                 arena.take<Mailbox>(queue_mailboxes(context.plan))} {}
+
+void Transmitter::want(Tag tag, const can::Frame& frame, Terms terms) {
+  lines_.give_up_silent();
+  cancel(tag);
+  // Dropping a frame is like losing it on the wire, and every sender recovers from that.
+  if (wants_.full()) wants_.erase(wants_.end() - 1);
+  numbered_ = std::max(numbered_ + 1, std::uint32_t{1});
+  const std::uint32_t place = terms.place != 0 ? terms.place : frame.arbitration_key();
+  wants_.insert(std::ranges::upper_bound(wants_, place, {}, &Want::place),
+                {frame, terms.expires, place, numbered_, tag, terms.buses, false, terms.held});
+  dirty_ = true;
+}
+
+void Transmitter::cancel(Tag tag, BusSet buses) {
+  Want* want = find(tag);
+  if (want == wants_.end() || (want->buses & buses) == 0) return;
+  want->buses &= ~buses;
+  if (want->buses == 0) wants_.erase(want);
+  dirty_ = true;
+}
+
+void Transmitter::cancel(Kind kind) {
+  dirty_ |= wants_.erase_if([&](const Want& want) { return want.tag.kind == kind; });
+}
+
+void Transmitter::offer(BusId bus, const std::optional<can::Frame>& frame, bool patient) {
+  Offer& offer = offers_[bus];
+  if (offer.frame == frame) return;
+  can::Controllers& controllers = context_.ports.controllers;
+  const int mailbox = context_.plan.mailboxes - 1;
+  if (!frame) {
+    controllers.abort(bus, mailbox);
+    offer = {};
+  } else if (patient) {
+    controllers.load(bus, mailbox, *frame);
+    offer = {frame, kNever};
+  } else {
+    controllers.offer(bus, mailbox, *frame, context_.timing.offer);
+    offer = {std::nullopt, context_.now + context_.timing.offer};
+  }
+  if (mailbox > 0) return;
+  mailboxes_[bus][0] = {};
+  dirty_ = true;
+}
+
+void Transmitter::end_offer(const can::Event& event) {
+  if (event.kind == can::EventKind::sent) {
+    offers_[event.bus] = {};
+  } else {
+    offer(event.bus, std::nullopt, false);
+  }
+}
+
+std::optional<Tag> Transmitter::tick_off(const can::Event& event) {
+  Want* want = std::ranges::find_if(wants_, [&](const Want& candidate) {
+    return candidate.frame.id == event.frame.id && candidate.frame == event.frame &&
+           has_bus(candidate.buses, event.bus);
+  });
+  if (want == wants_.end()) return std::nullopt;
+  const auto mailbox = std::ranges::find(mailboxes_[event.bus], want->number, &Mailbox::want);
+  // If it was loaded after this attempt began, it is still in the mailbox, and refill() takes it out.
+  const Nanos loaded_by = event.started - context_.timing.reaction + 2 * context_.timing.bit;
+  const bool emptied = mailbox != mailboxes_[event.bus].end() && event.kind == can::EventKind::sent &&
+                       mailbox->loaded <= loaded_by;
+  if (emptied) mailbox->want = 0;
+  dirty_ |= overflow_ || !emptied;
+  const Tag tag = want->tag;
+  want->sent = true;
+  want->buses &= ~bus_bit(event.bus);
+  if ((want->buses & usable_) == 0) {
+    wants_.erase(want);
+    note_expiry();
+  }
+  return tag;
+}
+
+void Transmitter::on_emptied(BusId bus) {
+  for (Mailbox& mailbox : mailboxes_[bus]) mailbox.want = 0;
+  offers_[bus] = {};
+  dirty_ = true;
+}
+
+std::optional<Tag> Transmitter::take_expired() {
+  dirty_ = true;
+  Want* want = std::ranges::find_if(wants_, [&](const Want& w) { return w.expires <= context_.now; });
+  if (want == wants_.end()) return std::nullopt;
+  const Tag tag = want->tag;
+  wants_.erase(want);
+  return tag;
+}
+
+bool Transmitter::holds_back() const {
+  return std::ranges::any_of(wants_,
+                             [&](const Want& want) { return want.held && (want.buses & held_) != 0; });
+}
+
+void Transmitter::note_expiry() {
+  Nanos expiry = kNever;
+  for (const Want& want : wants_) expiry = std::min(expiry, want.expires);
+  context_.timers.set(Timer::expiry, expiry);
+}
+
+void Transmitter::refill() {
+  usable_ = lines_.usable();
+  // Second copies for a bus that does not work would only pile up.
+  if (usable_ != kBothBuses && usable_ != 0)
+    wants_.erase_if([&](const Want& want) { return want.sent && (want.buses & usable_) == 0; });
+  dirty_ = overflow_ = false;
+  for (BusId bus = 0; bus < kBusCount; ++bus) refill(bus);
+  note_expiry();
+}
+
+void Transmitter::refill(BusId bus) {
+  if (!has_bus(usable_, bus)) offer(bus, std::nullopt, false);
+  const bool lent = context_.plan.mailboxes == 1 && offers_[bus].until > context_.now;
+  if (lent) {
+    dirty_ = overflow_ = true;
+    return;
+  }
+
+  const std::span<Mailbox> mailboxes = mailboxes_[bus];
+  std::array<const Want*, can::kMaxMailboxes> to_load{};
+  std::size_t chosen = 0;
+  std::size_t loads = 0;
+  unsigned kept = 0;
+  for (const Want& want : wants_) {
+    if (!has_bus(want.buses & usable_, bus) || (want.held && has_bus(held_, bus))) continue;
+    if (chosen++ == mailboxes.size()) {
+      overflow_ = true;
+      break;
+    }
+    const auto in = std::ranges::find(mailboxes, want.number, &Mailbox::want);
+    if (in == mailboxes.end()) {
+      to_load[loads++] = &want;
+    } else {
+      kept |= 1U << (in - mailboxes.begin());
+    }
+  }
+  // Empty mailboxes first: one whose frame is on the wire cannot be loaded until that attempt is over.
+  std::size_t next = 0;
+  for (const bool full : {false, true}) {
+    for (std::size_t i = 0; i < mailboxes.size(); ++i) {
+      if ((kept >> i & 1U) != 0 || (mailboxes[i].want != 0) != full) continue;
+      if (next < loads) {
+        mailboxes[i] = {context_.now, to_load[next]->number};
+        kept |= 1U << i;
+        context_.ports.controllers.load(bus, static_cast<int>(i), to_load[next++]->frame);
+      } else if (full) {
+        mailboxes[i] = {};
+        context_.ports.controllers.abort(bus, static_cast<int>(i));
+      }
+    }
+  }
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,104 @@
+// A node's few mailboxes. A frame gets there in one of two ways:
+//
+//   want()   It waits in priority order until it has gone on each bus. Most kinds are held back during a
+//   round. offer()  It contends for one bus now, in a mailbox kept for that, and is forgotten. A round's own
+//   frames go
+//            like this: whoever offers one works out afresh, after every event, what to offer next.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/codec/header.hpp"
+#include "protocol/core/context.hpp"
+#include "protocol/core/memory.hpp"
+#include "protocol/core/policy/lines.hpp"
+
+namespace kestrel::protocol::core {
+
+// Names a wanted frame, so that it can be replaced or withdrawn.
+struct Tag {
+  Kind kind = Kind::unused;
+  std::uint16_t index = 0;
+  bool operator==(const Tag&) const = default;
+};
+
+struct Terms {
+  Nanos expires = kNever;
+  BusSet buses = kBothBuses;
+  bool held = true;
+  std::uint32_t place = 0;  // in the queue, as an arbitration key. By default the frame's own.
+};
+
+class Transmitter {
+ public:
+  Transmitter(Context& context, Lines& lines, Arena& arena);
+
+  // Replaces any frame with that tag. Frames with the same place go first come, first served.
+  void want(Tag tag, const can::Frame& frame, Terms terms);
+  void cancel(Tag tag, BusSet buses = kBothBuses);
+  void cancel(Kind kind);
+  // A `patient` offer stays until it is sent or another call replaces it. No frame withdraws the last.
+  void offer(BusId bus, const std::optional<can::Frame>& frame, bool patient);
+  void hold(BusSet buses) { dirty_ |= std::exchange(held_, buses) != buses && !wants_.empty(); }
+
+  // Call for every frame, whoever sent it: an identical one is as good as ours. Returns its tag if it was
+  // wanted.
+  std::optional<Tag> on_frame(const can::Event& event) {
+    if (offers_[event.bus].frame == event.frame) end_offer(event);
+    return wants_.empty() ? std::nullopt : tick_off(event);
+  }
+  void on_emptied(BusId bus);
+  // Takes out a frame whose time is up. Call until there is none.
+  std::optional<Tag> take_expired();
+  // Brings the mailboxes in line with what is wanted.
+  void flush() {
+    if (dirty_ || usable_ != lines_.usable()) refill();
+  }
+
+  [[nodiscard]] bool pending(Tag tag) const { return find(tag) != wants_.end(); }
+  [[nodiscard]] bool empty() const { return wants_.empty(); }
+  [[nodiscard]] bool has_more_than_fits() const { return overflow_; }
+  [[nodiscard]] bool holds_back() const;
+  [[nodiscard]] bool offering() const { return offers_[0].frame || offers_[1].frame; }
+
+ private:
+  struct Want {
+    can::Frame frame;
+    Nanos expires{};
+    std::uint32_t place = 0;
+    std::uint32_t number = 0;
+    Tag tag;
+    BusSet buses = 0;  // still to go on
+    bool sent = false;
+    bool held = false;
+  };
+  struct Mailbox {
+    Nanos loaded{};
+    std::uint32_t want = 0;  // its number; 0 if the mailbox is empty
+  };
+  struct Offer {
+    std::optional<can::Frame> frame;  // a patient one
+    Nanos until = kLongAgo;           // the mailbox is taken
+  };
+
+  [[nodiscard]] Want* find(Tag tag) const { return std::ranges::find(wants_, tag, &Want::tag); }
+  std::optional<Tag> tick_off(const can::Event& event);
+  void end_offer(const can::Event& event);
+  void refill();
+  void refill(BusId bus);
+  void note_expiry();
+
+  Context& context_;
+  Lines& lines_;
+  List<Want> wants_;  // by place
+  std::array<std::span<Mailbox>, kBusCount> mailboxes_;
+  std::array<Offer, kBusCount> offers_{};
+  std::uint32_t numbered_ = 0;
+  BusSet held_ = 0;
+  BusSet usable_ = kBothBuses;
+  bool dirty_ = false;
+  bool overflow_ = false;
+};
+
+}  // namespace kestrel::protocol::core
