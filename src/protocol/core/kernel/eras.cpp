@@ -1,0 +1,84 @@
+#include "protocol/core/kernel/eras.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/core/kernel/invariant.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// One missing, one blank and one old disk can hide eras from a majority. Each of those eras was founded with
+// no blank disk present, and so took the next free number.
+constexpr Era kCallsSkippedInDoubt = 256;
+
+}  // namespace
+
+void Eras::start(Era recorded, bool blank, Nonce nonce) {
+  standings_[self_] = {recorded, nonce, false, blank};
+}
+
+void Eras::on_admitted(Era era, Nonce nonce) {
+  if (nonce != joining_nonce_) return;
+  fence(era);
+  backing_ = standings_[self_].backs = standings_[self_].blank = false;
+  voter_->enfranchise();
+}
+
+void Eras::fence(Era era) {
+  Standing& own = standings_[self_];
+  if (era <= own.era) return;
+  own.era = era;
+  backing_ = own.backs = false;
+}
+
+bool Eras::enough(SeatSet seats) const {
+  int written = 0;
+  for (Seat seat = 0; seat < seats_; ++seat)
+    written += (seats & seat_bit(seat)) != 0 && !standings_[seat].blank;
+  return written >= majority_of(seats_) || std::popcount(seats) == seats_;
+}
+
+bool Eras::call(SeatSet present, Nonce nonce) {
+  if (!enough(present)) return false;
+  Era era = 1;
+  bool blank = false;
+  for (const Standing& other : standings_) {
+    era = std::max(era, other.era + 1);
+    blank |= other.blank;
+  }
+  if (blank && std::popcount(present) < seats_) era += kCallsSkippedInDoubt * seats_;
+  while (founder(era) != self_) ++era;
+  invariant(5, back(era, nonce));
+  return true;
+}
+
+bool Eras::back(Era era, Nonce nonce) {
+  Standing& own = standings_[self_];
+  if (era <= own.era) return false;
+  voter_->retire();
+  joining_nonce_.reset();
+  own = {era, nonce, false, own.blank};
+  backing_ = true;
+  return true;
+}
+
+void Eras::on_recorded(Era era) { standings_[self_].backs = backing_ && era >= standing().era; }
+
+SeatSet Eras::backers() const {
+  if (!standing().backs || founder(standing().era) != self_) return 0;
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < seats_; ++seat)
+    seats |= standings_[seat].backs && standings_[seat].era == standing().era ? seat_bit(seat) : 0;
+  return seats;
+}
+
+void Eras::on_founded(Era era, Nonce nonce) {
+  Standing& own = standings_[self_];
+  if (!own.backs || own.era != era || own.nonce != nonce) return;
+  invariant(7, founder(era) != self_ || enough(backers()));
+  backing_ = own.backs = own.blank = false;
+  voter_->enfranchise();
+}
+
+}  // namespace kestrel::protocol::core

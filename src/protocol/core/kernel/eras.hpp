@@ -1,0 +1,64 @@
+// Who may vote, and how the group starts afresh when a majority has forgotten its votes.
+//
+// An era has its own positions. A founder calls a number above all that it has heard of; a computer backs it
+// by giving up its vote and syncing the number; a majority of backers founds it.
+//
+//   5  A computer backs only eras above every one that it has recorded.
+//   6  It gets a vote only from a decision that contains its present nonce, which no earlier life knew.
+//   7  Blank disks count only when every computer takes part.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/kernel/voter.hpp"
+
+namespace kestrel::protocol::core {
+
+// What a computer says of itself while it has no working era.
+struct Standing {
+  Era era = 0;         // the highest that it has recorded
+  Nonce nonce = 0;     //
+  bool backs = false;  // it has backed `era` in this life, and its disk has it
+  bool blank = false;  // its disk was empty, and it has not been in an era since
+  bool operator==(const Standing&) const = default;
+};
+
+class Eras {
+ public:
+  Eras(int seats, Seat self, Voter& voter) : seats_(seats), self_(self), voter_(&voter) {}
+
+  void start(Era recorded, bool blank, Nonce nonce);
+  // Every request to join has a new nonce.
+  void renew(Nonce nonce) { joining_nonce_ = nonce; }
+  // A round of `era` has admitted this computer's request with that nonce.
+  void on_admitted(Era era, Nonce nonce);
+  // The running era is admitting a computer that has backed `era`. That call must now never succeed.
+  void fence(Era era);
+
+  void on_standing(Seat seat, const Standing& standing) { standings_[seat] = standing; }
+  // Calls an era and backs it, if those present are enough. The caller then records standing().era.
+  bool call(SeatSet present, Nonce nonce);
+  // Likewise for another's call.
+  bool back(Era era, Nonce nonce);
+  void on_recorded(Era era);
+  // The founder of `era` counted this computer's backing with that nonce.
+  void on_founded(Era era, Nonce nonce);
+
+  [[nodiscard]] const Standing& standing() const { return standings_[self_]; }
+  [[nodiscard]] const Standing& standing(Seat seat) const { return standings_[seat]; }
+  [[nodiscard]] Seat founder(Era era) const { return static_cast<Seat>((era - 1) % seats_); }
+  [[nodiscard]] bool enough(SeatSet seats) const;
+  // Of its own call. The era is founded once they are enough().
+  [[nodiscard]] SeatSet backers() const;
+
+ private:
+  int seats_;
+  Seat self_;
+  Voter* voter_;
+  bool backing_ = false;
+  std::optional<Nonce> joining_nonce_;
+  std::array<Standing, kMaxSeats> standings_{};
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,89 @@
+#include "protocol/core/kernel/voter.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/core/kernel/invariant.hpp"
+
+namespace kestrel::protocol::core {
+
+void Voter::open(RoundId round, Seat leader) {
+  invariant(1, round > round_);
+  votes_ = votes_next_ || (votes_ && round.era == round_.era);
+  votes_next_ = false;
+  round_ = round;
+  leader_ = leader;
+  voters_ = 0;
+  promises_ = {};
+  latest_ = decision_ = std::nullopt;
+}
+
+bool Voter::promise(Ballot ballot) {
+  if (!votes_ || ballot <= promised().ballot) return false;
+  promises_[self_].ballot = ballot;
+  return true;
+}
+
+void Voter::on_promise(Seat seat, Promise promise) {
+  if (seat != self_ && promise.ballot > promises_[seat].ballot) promises_[seat] = promise;
+}
+
+SeatSet Voter::promisers(Ballot ballot) const {
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < seats_; ++seat) seats |= promises_[seat].ballot == ballot ? seat_bit(seat) : 0;
+  return seats;
+}
+
+// No ballot comes before ballot 0, so it needs no promises.
+bool Voter::elected() const {
+  const auto [ballot, voted] = promised();
+  return votes_ && owner(ballot) == self_ && voted != ballot &&
+         (ballot == 0 || std::popcount(promisers(ballot)) >= majority_of(seats_));
+}
+
+std::optional<Ballot> Voter::highest_reported() const {
+  std::optional<Ballot> highest;
+  for (Seat seat = 0; seat < seats_; ++seat) {
+    if (promises_[seat].ballot == promised().ballot) highest = std::max(highest, promises_[seat].voted);
+  }
+  return highest;
+}
+
+// A later proposal than the one reported will do: its owner was bound in the same way.
+bool Voter::may_propose() const {
+  return elected() && (!bound() || (latest_ && latest_->ballot >= *highest_reported()));
+}
+
+Proposal Voter::propose(Value fresh) {
+  invariant(3, may_propose());
+  const Proposal proposal{promised().ballot, bound() ? latest_->value : fresh};
+  on_proposal(proposal);
+  invariant(2, promised().voted == proposal.ballot);
+  return proposal;
+}
+
+void Voter::on_proposal(const Proposal& proposal) {
+  if (latest_ && proposal.ballot <= latest_->ballot) {
+    invariant(3, proposal.ballot < latest_->ballot || proposal == *latest_);
+    return;
+  }
+  latest_ = proposal;
+  voters_ = 0;
+  tally(owner(proposal.ballot));
+  if (!votes_ || proposal.ballot < promised().ballot) return;
+  promises_[self_] = {proposal.ballot, proposal.ballot};
+  tally(self_);
+}
+
+void Voter::on_vote(Seat seat, const Proposal& proposal) {
+  if (proposal == latest_) tally(seat);
+}
+
+void Voter::tally(Seat seat) {
+  voters_ |= seat_bit(seat);
+  if (std::popcount(voters_) < majority_of(seats_)) return;
+  invariant(4, !decision_ || decision_->value == latest_->value);
+  decision_ = latest_;
+}
+
+}  // namespace kestrel::protocol::core

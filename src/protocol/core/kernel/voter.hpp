@@ -1,0 +1,75 @@
+// One computer's part in one round: single-decree Paxos. It reads no clock and knows no frames, so loss,
+// delay and duplication cannot harm it. Its callers choose only when to promise and what to propose.
+//
+//   1  Rounds only rise.
+//   2  Within a round, its promise only rises, and it never votes below it.
+//   3  A ballot has one value, from its owner.
+//   4  A round has one decision.
+//
+// It keeps nothing on disk. A computer that has restarted may have voted before, so it has no vote until
+// enfranchise(), whose callers (see Eras) know that no earlier life reached the rounds to come.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/kernel/types.hpp"
+
+namespace kestrel::protocol::core {
+
+struct Promise {
+  Ballot ballot = 0;            // it will vote in no lower one
+  std::optional<Ballot> voted;  // the highest that it had voted in
+  bool operator==(const Promise&) const = default;
+};
+
+class Voter {
+ public:
+  Voter(int seats, Seat self) : seats_(seats), self_(self) {}
+
+  void open(RoundId round, Seat leader);
+  // From the next open().
+  void enfranchise() { votes_next_ = true; }
+  void retire() { votes_ = votes_next_ = false; }
+
+  // Returns false if it has no vote, or has promised that much already.
+  bool promise(Ballot ballot);
+  void on_promise(Seat seat, Promise promise);
+  // Proposes `fresh`, unless an earlier ballot may have chosen a value. Only if may_propose().
+  Proposal propose(Value fresh);
+  // Votes for it if it may. The caller must hold everything that the value names.
+  void on_proposal(const Proposal& proposal);
+  void on_vote(Seat seat, const Proposal& proposal);
+
+  [[nodiscard]] bool votes() const { return votes_; }
+  [[nodiscard]] Seat owner(Ballot ballot) const { return static_cast<Seat>((leader_ + ballot) % seats_); }
+  [[nodiscard]] Promise promised() const { return promises_[self_]; }
+  [[nodiscard]] SeatSet promisers(Ballot ballot) const;
+  // It owns the ballot that it has promised, a majority has promised it too, and it has not proposed in it.
+  [[nodiscard]] bool elected() const;
+  // Elected, and it knows any value that it is bound to.
+  [[nodiscard]] bool may_propose() const;
+  [[nodiscard]] bool bound() const { return highest_reported().has_value(); }
+  // The proposal with the highest ballot so far.
+  [[nodiscard]] const std::optional<Proposal>& latest() const { return latest_; }
+  [[nodiscard]] const std::optional<Proposal>& decision() const { return decision_; }
+
+  bool operator==(const Voter&) const = default;
+
+ private:
+  [[nodiscard]] std::optional<Ballot> highest_reported() const;
+  void tally(Seat seat);
+
+  int seats_;
+  Seat self_;
+  Seat leader_ = 0;
+  bool votes_ = false;
+  bool votes_next_ = false;
+  SeatSet voters_ = 0;  // for latest_
+  RoundId round_;
+  std::array<Promise, kMaxSeats> promises_{};
+  std::optional<Proposal> latest_;
+  std::optional<Proposal> decision_;
+};
+
+}  // namespace kestrel::protocol::core
