@@ -19,6 +19,10 @@ class Board final : public can::Controllers, public protocol::Listener {
   void load(BusId bus, int mailbox, const can::Frame& frame) override { digest.add(bus, mailbox, frame); }
   void amend(BusId bus, int mailbox, const can::Frame& frame) override { digest.add(bus, mailbox, frame); }
   void abort(BusId bus, int mailbox) override { digest.add(bus, mailbox, {}); }
+  void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos /*window*/) override {
+    digest.add(bus, mailbox, frame);
+  }
+  can::Activity activity(BusId /*bus*/) const override { return {}; }
   void on_deliver(Position first, std::span<const Entry> entries) override { digest.add(first, entries); }
   void on_accept(StreamId, Serial, Position, bool) override {}
   void on_refuse(StreamId, Serial, protocol::Refusal) override {}

@@ -25,7 +25,7 @@ class Recorder final : public protocol::Stack, can::Controllers, protocol::Liste
         deployment_(deployment),
         ports_(ports),
         tape_(tape),
-        stack_(deployment.make_stack(node, {*this, *this, ports.store})) {}
+        stack_(deployment.make_stack(node, {*this, *this, ports.store, ports.pulse, ports.entropy})) {}
 
   void start(Nanos now) override { pass({.now = now}, "start"); }
   void on_event(Nanos now, const can::Event& event) override {
@@ -77,6 +77,11 @@ class Recorder final : public protocol::Stack, can::Controllers, protocol::Liste
     digest_.add(bus, mailbox, {});
     ports_.controllers.abort(bus, mailbox);
   }
+  void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override {
+    digest_.add(bus, mailbox, frame);
+    ports_.controllers.offer(bus, mailbox, frame, window);
+  }
+  [[nodiscard]] can::Activity activity(BusId bus) const override { return ports_.controllers.activity(bus); }
   void on_deliver(Position first, std::span<const protocol::Entry> entries) override {
     digest_.add(first, entries);
     ports_.listener.on_deliver(first, entries);

@@ -51,12 +51,10 @@ class Controllers {
   virtual void amend(BusId bus, int mailbox, const Frame& frame) = 0;
   // An attempt already on the wire runs to its end, and is not retried.
   virtual void abort(BusId bus, int mailbox) = 0;
-  // A load, and an abort `window` later.
-  virtual void offer(BusId bus, int mailbox, const Frame& frame, Nanos /*window*/) {
-    load(bus, mailbox, frame);
-  }
-  // Read at once, with no reaction time.
-  [[nodiscard]] virtual Activity activity(BusId /*bus*/) const { return {}; }
+  // A load, and an abort `window` later unless another command has reached that mailbox by then.
+  virtual void offer(BusId bus, int mailbox, const Frame& frame, Nanos window) = 0;
+  // Read at once, with no reaction time. Only computers need have it.
+  [[nodiscard]] virtual Activity activity(BusId bus) const = 0;
 
  protected:
   ~Controllers() = default;
@@ -72,6 +70,7 @@ struct GuardianRule {
   int depth = 1;               // tokens that can be saved up
   Nanos repeat_gap{};          // the frame last sent under this rule may go again only after this long
   bool standard_once = false;  // and never, if it has an 11-bit identifier
+  int repeats = 0;             // but so many repeats in a row are exempt from both
 };
 
 }  // namespace kestrel::can

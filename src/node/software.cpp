@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint64_t kRollBackDraw = 0x6F6C'6400;
 constexpr std::uint64_t kPowerLossDraw = 0x746F'726E'00;
 constexpr std::uint64_t kFlipDraw = 0x666C'6970'00;
+constexpr std::uint64_t kEntropyDraw = 0x6E6F'6973'6500;
 constexpr int kMostTimersAnInstant = 100'000;
 
 static_assert(sizeof(Entry) == sizeof(record::Entry) &&
@@ -111,7 +112,9 @@ void Software::start(const Turn& turn) {
     disk_ = std::make_unique<disk::DiskLog>(medium_, log_options(setup_.vehicle));
     disk_->inject(turn.disk_fault);
   }
-  stack_ = deployment_.make_stack(node_, {*this, *this, disk_.get()});
+  lines_.fill({.since = now_});
+  const std::uint64_t entropy = vehicle::Random(setup_.seed, kEntropyDraw + node_, life_).next();
+  stack_ = deployment_.make_stack(node_, {*this, *this, disk_.get(), this, entropy});
   application().on_start(*this);
   reacts_ = application_.reacts();
   stack_->start(clock_.local(now_));
@@ -131,6 +134,11 @@ void Software::run(const Turn& turn, EventRing log) {
       fire_timers_through(at - Nanos{1});
     }
     now_ = at;
+    if (report.edge != wire::Edge::none) {
+      take_edge(report);
+      continue;
+    }
+    if (report.event.kind == can::EventKind::received) lines_[report.event.bus] = {.since = at};
     feed(report, local, local);
   }
 }
@@ -138,8 +146,16 @@ void Software::run(const Turn& turn, EventRing log) {
 void Software::resume(const Turn& turn, EventRing log) {
   for (std::uint64_t i = turn.log_from; i != turn.log_end; ++i) {
     const wire::Report& report = log[i & (log.size() - 1)];
-    feed(report, clock_.local(now_), clock_.local(report.event.at));
+    if (report.edge != wire::Edge::none) {
+      take_edge(report);
+    } else {
+      feed(report, clock_.local(now_), clock_.local(report.event.at));
+    }
   }
+}
+
+void Software::take_edge(const wire::Report& report) {
+  lines_[report.event.bus] = {report.event.started, report.edge == wire::Edge::busy};
 }
 
 inline void Software::feed(const wire::Report& report, Nanos local_now, Nanos local_at) {

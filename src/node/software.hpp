@@ -23,7 +23,7 @@ struct Setup {
   bool eager = false;  // ask for a turn at every event and timer
 };
 
-class Software final : Host, can::Controllers, protocol::Listener {
+class Software final : Host, can::Controllers, protocol::Listener, protocol::Pulse {
  public:
   // `medium` is null unless the node is a computer.
   Software(const Setup& setup, const deploy::Deployment& deployment, NodeId node,
@@ -52,6 +52,7 @@ class Software final : Host, can::Controllers, protocol::Listener {
   void run(const Turn& turn, EventRing log);
   void resume(const Turn& turn, EventRing log);
   void feed(const wire::Report& report, Nanos local_now, Nanos local_at);
+  void take_edge(const wire::Report& report);
   void fire_timers_through(Nanos last);
   void end_sync();
   void flip_disk_bytes();
@@ -82,6 +83,9 @@ class Software final : Host, can::Controllers, protocol::Listener {
   void load(BusId bus, int mailbox, const can::Frame& frame) override;
   void amend(BusId bus, int mailbox, const can::Frame& frame) override;
   void abort(BusId bus, int mailbox) override;
+  void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override;
+  [[nodiscard]] can::Activity activity(BusId bus) const override;
+  [[nodiscard]] Nanos vehicle_time(Nanos local) const override;
   Command& command(BusId bus, int mailbox);
 
   void on_deliver(Position first, std::span<const Entry> entries) override;
@@ -103,7 +107,8 @@ class Software final : Host, can::Controllers, protocol::Listener {
   Nanos submits_end_ = kNever;
   Nanos application_timer_ = kNever;  // vehicle time
   Nanos sync_ends_ = kNever;
-  Nanos own_timer_ = kNever;  // the earlier of those two, in bus time
+  Nanos own_timer_ = kNever;                      // the earlier of those two, in bus time
+  std::array<can::Activity, kBusCount> lines_{};  // in bus time
   bool reacts_ = true;
   bool fetching_ = false;
   bool check_failed_ = false;

@@ -65,6 +65,21 @@ void Software::amend(BusId bus, int mailbox, const can::Frame& frame) {
 
 void Software::abort(BusId bus, int mailbox) { command(bus, mailbox); }
 
+void Software::offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) {
+  load(bus, mailbox, frame);
+  commands_.back().window = clock_.bus(clock_.local(now_) + window) - now_;
+}
+
+can::Activity Software::activity(BusId bus) const {
+  if (!vehicle().nodes[node_].is_computer())
+    throw std::logic_error("only a computer can read a line's activity");
+  return {clock_.local(lines_[bus].since), lines_[bus].busy};
+}
+
+Nanos Software::vehicle_time(Nanos local) const {
+  return clock_.bus(local) - (zero_ == kNever ? Nanos{0} : zero_);
+}
+
 record::Event& Software::note(record::EventKind kind, StreamId stream, Serial n) {
   return events_.emplace_back(
       record::Event{.at = now(), .life = life_, .n = n, .stream = stream, .node = node_, .kind = kind});

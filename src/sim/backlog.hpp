@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "wire/report.hpp"
@@ -17,7 +18,13 @@ class Backlog {
   void add(const wire::Report& report) {
     const can::Event& event = report.event;
     Queue& queue = queues_[event.bus];
+    if (report.edge != wire::Edge::none) {
+      queue.line = report;
+      return;
+    }
     if (event.kind == can::EventKind::received) {
+      queue.line = {
+          {.at = event.at, .started = event.at, .bus = event.bus}, only(node_), 0, wire::Edge::idle};
       if (!contains(report.senders, node_) && !fits(queue.frames)) return;
     } else if (event.kind == can::EventKind::state || event.kind == can::EventKind::flushed) {
       // These are flags, and only the latest setting can be read.
@@ -34,9 +41,10 @@ class Backlog {
     add({.event = {.at = at, .kind = kind, .bus = bus}, .receivers = only(node_)});
   }
 
-  // In time order, and then an overrun for each queue that lost a frame.
+  // What the lines show now, the events in time order, and then an overrun for each queue that lost a frame.
   std::vector<wire::Report> drain(Nanos now) && {
     for (BusId bus = 0; bus < kBusCount; ++bus) {
+      if (queues_[bus].line) reports_.insert(reports_.begin(), *queues_[bus].line);
       if (queues_[bus].frames <= rx_queue_) continue;
       reports_.push_back({{.at = now, .kind = can::EventKind::overrun, .bus = bus}, only(node_)});
     }
@@ -47,6 +55,7 @@ class Backlog {
   struct Queue {
     int frames = 0;  // one past the queue's size once it has overrun
     int errors = 0;
+    std::optional<wire::Report> line;  // its last edge
   };
 
   [[nodiscard]] bool fits(int& count) const {

@@ -28,7 +28,8 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
              .bit_time = vehicle_.bit_time(),
              .reaction = vehicle_.hardware.reaction,
              .seed = setup.seed,
-             .every_bit = options_.every_bit}),
+             .every_bit = options_.every_bit,
+             .watchers = vehicle_.computers()}),
       wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon()),
       ring_(crew.event_ring()) {
   if (!vehicle_.hardware.guardian) return;
@@ -43,6 +44,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
     const Nanos limit = agenda_.empty() ? end : std::min(end, agenda_.begin()->first);
     Nanos next = std::min({limit, wakes_.next_time(), due_by_});
     if (!commands_.empty()) next = std::min(next, commands_[commands_done_].at);
+    for (const node::Command& abort : offer_ends_) next = std::min(next, abort.at);
     now_ = wire_.advance(std::max(next, now_));
 
     // A mailbox that this instant emptied was still loaded for the instant's earlier events.
@@ -50,6 +52,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
     for (const wire::Report& report : wire_.output().reports) holders |= report.senders;
     NodeSet due = take_reports(holders);
     apply_commands();
+    if (!offer_ends_.empty()) end_offers();
     due |= wakes_.due(now_, holders | loaded());
     if (due != 0) {
       due_ |= due;
@@ -65,6 +68,12 @@ void Engine::run_until(Nanos end, Witness& witness) {
 }
 
 NodeSet Engine::take_reports(NodeSet holders) {
+  for (const wire::Report& edge : wire_.output().edges) {
+    if ((edge.receivers & stalled_) != 0) queue_for_stalled(edge);
+    ring_[log_end_++ & (ring_.size() - 1)] = edge;
+  }
+  wire_.output().edges.clear();
+
   std::vector<wire::Report>& reports = wire_.output().reports;
   NodeSet due = 0;
   for (const wire::Report& report : reports) {
@@ -92,6 +101,15 @@ void Engine::take_aftermath(Witness& witness) {
 void Engine::apply_commands() {
   for (; commands_done_ < commands_.size() && commands_[commands_done_].at <= now_; ++commands_done_) {
     const node::Command& command = commands_[commands_done_];
+    std::erase_if(offer_ends_, [&](const node::Command& abort) {
+      return abort.node == command.node && abort.bus == command.bus && abort.mailbox == command.mailbox;
+    });
+    if (command.window != kNever) {
+      offer_ends_.push_back({.at = now_ + command.window,
+                             .node = command.node,
+                             .bus = command.bus,
+                             .mailbox = command.mailbox});
+    }
     if (command.amend) {
       wire_.amend(command.node, command.bus, command.mailbox, command.frame);
     } else if (command.load) {
@@ -104,6 +122,13 @@ void Engine::apply_commands() {
   commands_.clear();
   commands_done_ = 0;
   commanded_ = 0;
+}
+
+void Engine::end_offers() {
+  std::erase_if(offer_ends_, [&](const node::Command& abort) {
+    if (abort.at <= now_) wire_.abort(abort.node, abort.bus, abort.mailbox);
+    return abort.at <= now_;
+  });
 }
 
 void Engine::serve_batch(Nanos limit) {

@@ -113,6 +113,7 @@ class Engine {
   void queue_for_stalled(const wire::Report& report);
   void take_aftermath(Witness& witness);
   void apply_commands();
+  void end_offers();
   void serve_batch(Nanos limit);
   void serve(NodeSet nodes, node::Turn turn);
   void take_reply(NodeId node, const node::Turn& turn, const node::Reply& reply);
@@ -141,7 +142,8 @@ class Engine {
   std::uint64_t room_until_ = 0;         // no node is half a ring behind before the log is this long
   std::vector<node::Command> commands_;  // by time, from commands_done_
   std::size_t commands_done_ = 0;
-  NodeSet commanded_ = 0;  // at least those with a command on its way
+  std::vector<node::Command> offer_ends_;  // aborts
+  NodeSet commanded_ = 0;                  // at least those with a command on its way
   std::multimap<Nanos, std::function<void()>> agenda_;
 
   std::array<Seat, kMaxNodes> seats_;

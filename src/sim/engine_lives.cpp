@@ -44,7 +44,9 @@ void Engine::retire(NodeId node) {
 
 void Engine::drop_commands(NodeId node) {
   commands_.erase(commands_.begin(), commands_.begin() + std::exchange(commands_done_, 0));
-  std::erase_if(commands_, [&](const node::Command& command) { return command.node == node; });
+  for (std::vector<node::Command>* list : {&commands_, &offer_ends_}) {
+    std::erase_if(*list, [&](const node::Command& command) { return command.node == node; });
+  }
 }
 
 void Engine::stall(NodeId node) {
@@ -91,6 +93,7 @@ void Engine::queue_for_stalled(const wire::Report& report) {
     if (!babbled) {
       seat.backlog->add(report);
     } else if (event.kind == can::EventKind::received && (seat.babble_buses >> event.bus & 1) != 0) {
+      wakes_.note_loss(alive_, now_);
       schedule({.at = now_, .frame = event.frame, .node = node, .bus = event.bus, .load = true});
     }
   });
@@ -107,6 +110,8 @@ void Engine::babble(NodeId node, BusSet buses, const std::optional<can::Frame>& 
   flush(node);
   seats_[node].babble = frame;
   seats_[node].babble_buses = buses;
+  // What a babbler sends can leave any node in doubt, as a lost frame does.
+  if (frame) wakes_.note_loss(alive_, now_);
   for (BusId bus = 0; frame && bus < kBusCount; ++bus) {
     if ((buses >> bus & 1) != 0) wire_.load(node, bus, 0, *frame);
   }

@@ -27,6 +27,7 @@ void Bus::power_on(NodeId node, Nanos now) {
 void Bus::power_off(NodeId node, Nanos now) {
   expand(now);
   powered_ &= ~only(node);
+  context_.taps.line_busy &= ~only(node);
   context_.taps.controllers[node] = {};
   context_.taps.mailboxes[node].reset();
   context_.taps.update_holding(node);

@@ -30,14 +30,17 @@ class Guardian {
     const Bucket& bucket = buckets_[rule];
     const can::GuardianRule& limits = rules_[rule];
     const Nanos token_at = bucket.full_at - (limits.depth - 1) * limits.period;
-    if (frame != bucket.last_frame) return token_at;
+    if (frame != bucket.last_frame || bucket.repeated < limits.repeats) return token_at;
     if (limits.standard_once && !frame.extended) return kNever;
     return std::max(token_at, bucket.last_at + limits.repeat_gap);
   }
 
   void spend(int rule, const can::Frame& frame, Nanos now) {
     Bucket& bucket = buckets_[rule];
-    bucket = {std::max(bucket.full_at, now) + rules_[rule].period, now, frame};
+    const can::GuardianRule& limits = rules_[rule];
+    const bool waited = now >= bucket.last_at + limits.repeat_gap;
+    const int repeated = frame != bucket.last_frame ? 0 : bucket.repeated + (waited ? 0 : 1);
+    bucket = {std::max(bucket.full_at, now) + limits.period, now, frame, repeated};
   }
 
  private:
@@ -45,6 +48,7 @@ class Guardian {
     Nanos full_at = kLongAgo;
     Nanos last_at = kLongAgo;
     can::Frame last_frame;
+    int repeated = 0;  // times that it went again without waiting
   };
 
   std::vector<can::GuardianRule> rules_;

@@ -9,15 +9,21 @@
 
 namespace kestrel::wire {
 
+enum class Edge : std::uint8_t { none, idle, busy };
+
 // One controller event, raised at the same instant at several nodes.
 //   received:             `receivers` accepted the frame, and `senders` get the same event as `sent`.
 //                         Either may be empty.
 //   error:                at `receivers`.
 //   send_failed, state:   at the one node in `senders`.
+// Or, with an edge, no event: from `event.at` the controllers of `receivers` show that their line has been
+// idle, or busy, since `event.started`. A node that has received or sent a frame gets no edge for that
+// frame's end.
 struct Report {
   can::Event event;
   NodeSet receivers = 0;
   NodeSet senders = 0;
+  Edge edge = Edge::none;
 };
 
 enum class Error : std::uint8_t { none, bit, stuff, crc, form, ack };
@@ -60,12 +66,14 @@ struct Kill {
 // In time order, bus a before bus b. The wire appends; the caller reads and clears.
 struct Output {
   std::vector<Report> reports;
-  std::vector<Kill> kills;  // these follow the reports of the same instant
+  std::vector<Report> edges;  // these come before the reports of the same instant
+  std::vector<Kill> kills;    // these follow the reports of the same instant
   std::vector<Attempt> attempts;
   std::vector<Hit> hits;
 
   void clear() {
     reports.clear();
+    edges.clear();
     kills.clear();
     attempts.clear();
     hits.clear();

@@ -50,6 +50,7 @@ void Segment::run(Nanos now) {
     } else if (next_ < cursor_ + bit_time_) {
       const NodeSet contenders = idle_and_ready();
       begin_attempt(contenders, members_ & ~find_sidelined());
+      show_line(members_, Edge::busy, next_, cursor_);
       start_controllers(contenders);
     } else {
       while (mode_ == Mode::bits && cursor_ < next_) step();
@@ -137,7 +138,8 @@ void Segment::step() {
     report(bit);
     end_attempts(bit);
   }
-  if ((bit.phases & kBusyPhases) == 0) finish_attempt();
+  show_lines(bit);
+  if (bit.busy == 0) finish_attempt();
   if (!context_.config.every_bit) try_to_leap(bit.phases);
 }
 
@@ -174,6 +176,8 @@ Segment::BitResult Segment::read_bit(bool level, NodeSet misled) {
     const can::ErrorState before = controller.state();
     const Outcome outcome = controller.read(level != contains(misled, node));
     bit.phases |= phase_set({controller.phase()});
+    if ((phase_set({controller.phase()}) & kBusyPhases) != 0) bit.busy |= only(node);
+    if (controller.sidelined()) bit.sidelined |= only(node);
     if (controller.state() != before) bit.changed |= only(node);
     if (outcome != Outcome::nothing) bit.add(node, outcome, controller.last_error());
   });
@@ -291,6 +295,24 @@ void Segment::report_each(NodeSet nodes, can::EventKind kind) {
         .transmit_errors = static_cast<std::uint16_t>(controller.transmit_errors())};
     context_.output.reports.push_back({event, 0, only(node)});
   });
+}
+
+// A controller that takes no part shows what the cable carries.
+void Segment::show_lines(const BitResult& bit) {
+  const NodeSet ended = bit.received | bit.sent;
+  taps_.line_busy &= ~ended;
+  NodeSet busy = bit.busy & ~ended;
+  if (busy != 0 || cable_ == Cable::stuck_dominant) busy |= bit.sidelined;
+  show_line(busy, Edge::busy, cursor_, cursor_ - bit_time_);
+  show_line(members_ & ~busy, Edge::idle, cursor_, cursor_);
+}
+
+void Segment::show_line(NodeSet nodes, Edge edge, Nanos at, Nanos since) {
+  const NodeSet changed =
+      nodes & context_.config.watchers & (edge == Edge::busy ? ~taps_.line_busy : taps_.line_busy);
+  if (changed == 0) return;
+  taps_.line_busy ^= changed;
+  context_.output.edges.push_back({{.at = at, .started = since, .bus = taps_.bus}, changed, 0, edge});
 }
 
 void Segment::finish_attempt() {

@@ -57,6 +57,8 @@ class Segment {
     NodeSet failed = 0;
     NodeSet errors = 0;
     NodeSet early = 0;
+    NodeSet busy = 0;  // within a frame, or an error or overload frame
+    NodeSet sidelined = 0;
     NodeSet changed = 0;  // error state
     unsigned phases = 0;  // bit i: some controller is now in Phase i
     Error error = Error::none;
@@ -81,6 +83,8 @@ class Segment {
   void report_frames(NodeSet received, NodeSet sent);
   void report_frame(const can::Frame& frame, Nanos started, NodeSet receivers, NodeSet senders);
   void report_each(NodeSet nodes, can::EventKind kind);
+  void show_lines(const BitResult& bit);
+  void show_line(NodeSet nodes, Edge edge, Nanos at, Nanos since);
   void note_winners();
   void finish_attempt();
   [[nodiscard]] NodeSet find_sidelined() const;

@@ -76,6 +76,7 @@ void Segment::run_gap(Nanos now) {
   const bool suspension_over = suspended_ == 0 || free_at(first_node(suspended_)) <= cursor_;
   const NodeSet contenders = ready(suspension_over ? listening : listening & ~suspended_, cursor_);
   const int length = begin_attempt(contenders, listening);
+  show_line(members_, Edge::busy, now, cursor_);
   const bool unheard = members_ == attempt_->senders;
   if (!clean(attempt_->senders) || (listening == attempt_->senders && !unheard)) {
     rest_controllers();
@@ -153,6 +154,8 @@ void Segment::end_frame() {
   report_frame(attempt_->frame, attempt_->start, receivers, senders);
   report_each(last_bit.changed, can::EventKind::state);
   end_attempts(last_bit);
+  taps_.line_busy &= ~(receivers | senders);
+  show_line(members_, Edge::idle, cursor_, cursor_);
   transmitting_ = 0;
   finish_attempt();
   enter_gap(cursor_, senders);

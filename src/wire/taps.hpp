@@ -12,6 +12,7 @@ struct Taps {
   BusId bus = 0;
   NodeSet holding = 0;    // has a frame in a mailbox
   NodeSet connected = 0;  // switched on, and on a working cable
+  NodeSet line_busy = 0;  // what its controller shows
   Nanos busy{};
   std::array<Controller, kMaxNodes> controllers{};
   std::array<Mailboxes, kMaxNodes> mailboxes{};

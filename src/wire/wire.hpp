@@ -26,6 +26,7 @@ struct Config {
   Nanos reaction{20'000};  // added only to a load over an attempt that is on the wire
   std::uint64_t seed = 0;
   bool every_bit = false;  // take no short cuts: slower, and nothing observable differs
+  NodeSet watchers = 0;    // the nodes that are told of edges
 };
 
 struct ErrorCounters {
@@ -46,7 +47,7 @@ class Wire {
   [[nodiscard]] Nanos now() const;
   // Unless a command comes first, nothing is reported before this. It may be too early, never too late.
   [[nodiscard]] Nanos next_event_time() const;
-  // Nothing is reported before this, whatever is loaded or aborted.
+  // There is no report and no edge before this, whatever is loaded or aborted.
   [[nodiscard]] Nanos quiet_until() const;
   [[nodiscard]] Output& output();
 

@@ -21,7 +21,7 @@ class RandomRun {
         bit_(random_.pick(std::array{1000ns, 1000ns, 2000ns})),
         pace_(random_.between(8, 150) * bit_),
         fault_share_(random_.pick(std::array{0.005, 0.03, 0.1})),
-        wire_({.nodes = nodes_, .bit_time = bit_, .seed = seed, .every_bit = every_bit}) {
+        wire_({.nodes = nodes_, .bit_time = bit_, .seed = seed, .every_bit = every_bit, .watchers = 0b1011}) {
     const std::array rules{can::GuardianRule{0, 0x3FFFFFFF, 300us, 2, 500us},
                            can::GuardianRule{0x50000000, UINT32_MAX, 100us, 1, 0us}};
     wire_.set_guardian(0, rules);
@@ -111,7 +111,11 @@ class RandomRun {
 
   void note_output() {
     Output& output = wire_.output();
-    for (const auto& [event, receivers, senders] : output.reports) {
+    for (const auto& [event, nodes, senders, edge] : output.edges) {
+      log_.push_back(fmt::format("edge{} bus {} {}-{} {:x}", int(edge), event.bus, event.started.count(),
+                                 event.at.count(), nodes));
+    }
+    for (const auto& [event, receivers, senders, edge] : output.reports) {
       EXPECT_EQ(event.at, wire_.now());
       log_.push_back(fmt::format("report{} bus {} {}-{} {} rx {:x} tx {:x} state {} {}", int(event.kind),
                                  event.bus, event.started.count(), event.at.count(),
@@ -158,7 +162,7 @@ TEST(ShortCuts, ChangeNothingObservable) {
     ASSERT_EQ(quick.size(), exact.size()) << "seed " << seed;
   }
   for (const char* kind : {"report0", "report2", "report3", "report4", "attempt0", "attempt1", "attempt2",
-                           "attempt3", "attempt4", "attempt5", "hit", "kill"}) {
+                           "attempt3", "attempt4", "attempt5", "hit", "kill", "edge1", "edge2"}) {
     EXPECT_GT(seen[kind], 20) << kind;
   }
 }
