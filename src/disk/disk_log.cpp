@@ -12,6 +12,11 @@ constexpr std::uint64_t kSyncsPerScrub = 128;
 // A backlog is encoded this much at a time, so that each retry on a full disk gives up early.
 constexpr std::size_t kWriteBytes = 1U << 16;
 
+std::optional<Range> retained(std::optional<Range> range, const Stamp& stamp) {
+  if (!range || range->end <= stamp.retained_from) return std::nullopt;
+  return Range{std::max(range->first, stamp.retained_from), range->end};
+}
+
 }  // namespace
 
 DiskLog::DiskLog(std::shared_ptr<Medium> medium, LogOptions options)
@@ -19,7 +24,15 @@ DiskLog::DiskLog(std::shared_ptr<Medium> medium, LogOptions options)
       options_(options),
       archive_(*medium_),
       stamp_(archive_.contents().stamp),
-      held_(archive_.contents().held) {}
+      held_(archive_.contents().held),
+      found_blank_(!archive_.found_blocks()) {}
+
+void commission(const std::shared_ptr<Medium>& medium) {
+  if (!medium->segments().empty()) return;
+  DiskLog log(medium);
+  log.sync();
+  log.finish_sync();
+}
 
 void DiskLog::write(Position first, std::span<const Entry> entries) {
   const Position end = first + entries.size();
@@ -146,10 +159,10 @@ void DiskLog::notice_losses() {
   }
 }
 
-std::optional<Range> DiskLog::held_below(Position limit) const {
-  const auto range = held_.below(limit);
-  if (!range || range->end <= retained_from()) return std::nullopt;
-  return Range{std::max(range->first, retained_from()), range->end};
+std::optional<Range> DiskLog::held_below(Position limit) const { return retained(held_.below(limit), stamp_); }
+
+std::optional<Range> DiskLog::synced_below(Position limit) const {
+  return retained(archive_.contents().held.below(limit), stamp_);
 }
 
 std::optional<Range> DiskLog::held_from(Position from) const {

@@ -32,6 +32,8 @@ class DiskLog final : public protocol::Store {
   [[nodiscard]] std::uint32_t era() const override { return stamp_.era; }
   [[nodiscard]] std::optional<Range> held_below(Position limit) const override;
   [[nodiscard]] std::optional<Range> held_from(Position from) const override;
+  [[nodiscard]] std::optional<Range> synced_below(Position limit) const override;
+  [[nodiscard]] bool blank() const override { return found_blank_ && stamp_.era == 0; }
   std::size_t read(Position first, std::span<Entry> into) override;
   [[nodiscard]] std::optional<Position> latest(StreamId stream) const override;
   [[nodiscard]] Position retained_from() const override { return stamp_.retained_from; }
@@ -74,6 +76,10 @@ class DiskLog final : public protocol::Store {
   DiskFault fault_ = DiskFault::none;
   std::uint64_t losses_seen_ = 0;
   std::uint64_t syncs_ = 0;
+  bool found_blank_;
 };
+
+// Marks a factory-new disk, so that it can be told from one that has lost its log. Leaves any other as it is.
+void commission(const std::shared_ptr<Medium>& medium);
 
 }  // namespace kestrel::disk

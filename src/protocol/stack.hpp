@@ -76,6 +76,10 @@ class Store {
   // The highest unbroken range held below `limit`, and the lowest at or above `from`, each cut at that point.
   [[nodiscard]] virtual std::optional<Range> held_below(Position limit) const = 0;
   [[nodiscard]] virtual std::optional<Range> held_from(Position from) const = 0;
+  // As held_below, of what a crash would leave.
+  [[nodiscard]] virtual std::optional<Range> synced_below(Position limit) const = 0;
+  // It was found with nothing on it, not even the mark of a commissioned disk, and no era has been written since.
+  [[nodiscard]] virtual bool blank() const = 0;
   // Reads consecutive entries until `into` is full or a position is missing. Returns how many.
   virtual std::size_t read(Position first, std::span<Entry> into) = 0;
   // The highest position held for a stream.
@@ -139,6 +143,12 @@ struct Interest {
   }
 };
 
+// How far the disks are from whole, in entries of one computer's disk. Computers that it cannot hear hold no copy.
+struct Shortfall {
+  std::uint64_t short_of_copies = 0;  // on f disks or fewer
+  std::uint64_t to_refill = 0;        // some computer that it can hear lacks them
+};
+
 struct Status {
   bool member = false;
   bool settled = true;  // every submit has its outcome, and no fetch is under way
@@ -146,6 +156,7 @@ struct Status {
   NodeId leader = kNoNode;     // whom this node waits on for the order
   NodeId successor = kNoNode;  // whom it would turn to next
   std::uint64_t term = 0;      // of two nodes that disagree on the leader, the higher term is right
+  Shortfall shortfall{};       // computers only
 };
 
 class Stack {

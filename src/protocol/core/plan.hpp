@@ -36,12 +36,22 @@ enum class Kind : std::uint8_t {
   time,
   join,
   snapshot,
+  catch_up,  // a request to fill a gap
+  recent,    // parcels from the log that must not wait for slow data
   fetch,
   fetched,
+  rescue,  // a refill of entries that are on f disks or fewer
+  refill,
   data,
   unused,
 };
 inline constexpr std::size_t kControlKinds = static_cast<std::size_t>(Kind::data);
+
+constexpr bool is_log_kind(Kind kind) {
+  return kind == Kind::disk || (kind >= Kind::catch_up && kind <= Kind::refill);
+}
+// Each bus carries its own parcels, so one of their frames says nothing about the other bus.
+constexpr bool is_parcel_kind(Kind kind) { return kind == Kind::recent || (kind >= Kind::fetched && kind <= Kind::refill); }
 
 inline constexpr int kMaxBatch = 160;
 inline constexpr int kMaxCells = 8192;

@@ -28,6 +28,7 @@ enum class Timer : std::uint8_t {
   time,       // the vehicle clock's
   sync,       // the log's
   fetch,      //
+  refill,     //
   count,
 };
 

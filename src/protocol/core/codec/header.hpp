@@ -19,6 +19,7 @@ constexpr can::Bytes bytes_of(Word word) { return std::bit_cast<can::Bytes>(word
 
 inline constexpr int kRoundsNamed = 16;  // identifiers hold a round's number modulo this
 inline constexpr Ballot kShortBallots = 5;
+inline constexpr int kParcelIds = 4;
 
 // How a kind's identifiers are shared out. Two nodes must never send one identifier with different data.
 enum class Owner : std::uint8_t { shared, seat, node };
@@ -58,10 +59,14 @@ constexpr IdShare share_of(Kind kind) {
     case Kind::disk:
     case Kind::time:
       return {Owner::seat, 1};
+    case Kind::catch_up:
     case Kind::fetch:
       return {Owner::shared, 0, 1};
+    case Kind::recent:
     case Kind::fetched:
-      return {Owner::seat, 8};
+    case Kind::rescue:
+    case Kind::refill:
+      return {Owner::seat, kParcelIds};
     default:
       return {};
   }

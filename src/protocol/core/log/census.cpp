@@ -1,0 +1,198 @@
+#include "protocol/core/log/census.hpp"
+
+#include <tuple>
+
+namespace kestrel::protocol::core {
+
+// The lowest debt makes way. A later inventory brings it back.
+void Census::Peer::add(Range range) {
+  const auto place = static_cast<std::size_t>(
+      std::ranges::count_if(owed(), [&](const Range& debt) { return debt.first > range.first; }));
+  if (range.first >= range.end || place == kMostDebts) return;
+  count = std::min(count + 1, kMostDebts);
+  std::move_backward(debts.begin() + place, debts.begin() + count - 1, debts.begin() + count);
+  debts[place] = range;
+}
+
+void Census::Peer::remove(Range range) {
+  const auto before = debts;
+  for (const Range& debt : std::span(before).first(std::exchange(count, 0))) {
+    add({std::max(debt.first, range.end), debt.end});
+    add({debt.first, std::min(debt.end, range.first)});
+  }
+}
+
+Census::Census(Context& context, const Tip& tip, Arena& arena)
+    : context_(context),
+      tip_(tip),
+      peers_(arena.take<Peer>(context.plan.computers.size())),
+      recent_(gap_capacity(context.plan)) {}
+
+void Census::on_announcement(Seat seat, BusId bus, const Announcement& announcement) {
+  const Timing& timing = context_.timing;
+  Peer& peer = peers_[seat];
+  peer.heard[bus] = context_.now;
+  peer.overdue = context_.now + timing.sync_period / (announcement.hurried ? 2 : 1) + timing.sync_period / 8;
+  if (announcement.range.end >= peer.announced.end) peer.announced = announcement.range;
+  if (peer.count > 0) peer.remove(announcement.range);
+}
+
+void Census::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
+  Peer& peer = peers_[seat];
+  peer.heard[bus] = context_.now;
+  peer.missing = inventory.missing;
+  known_ |= seat_bit(seat);
+  if (seat == context_.seat) return;
+  peer.remove(inventory.window);
+  Position end = inventory.window.end;
+  for (std::size_t i = 0; i <= inventory.count; ++i) {
+    const Range held = i < inventory.count ? inventory.ranges[i] : Range{0, inventory.window.first};
+    for (auto own = context_.ports.store->held_below(end); own && own->end > held.end;
+         own = context_.ports.store->held_below(own->first))
+      peer.add({std::max(own->first, held.end), own->end});
+    end = held.first;
+  }
+}
+
+void Census::on_copied(BusId bus, Range range) {
+  const SeatSet takers = heard(bus_bit(bus));
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    if ((takers & seat_bit(seat)) != 0) peers_[seat].remove(range);
+  }
+}
+
+Inventory Census::inventory(Position limit) const {
+  const Store& store = *context_.ports.store;
+  Inventory inventory{.window = {std::min(store.retained_from(), limit), limit}, .missing = missing(), .asks = incomplete()};
+  for (auto range = store.held_below(limit); range; range = store.held_below(range->first)) {
+    if (inventory.count == Inventory::kMostRanges) {
+      inventory.window.first = range->end;
+      return inventory;
+    }
+    inventory.ranges[inventory.count++] = *range;
+  }
+  // What the retention limit has dropped counts as held.
+  if (inventory.count > 0 && inventory.ranges[inventory.count - 1].first == inventory.window.first) {
+    inventory.ranges[inventory.count - 1].first = inventory.window.first = 0;
+  }
+  return inventory;
+}
+
+std::uint64_t Census::missing() const {
+  const Store& store = *context_.ports.store;
+  std::uint64_t missing = tip_.position - std::min(tip_.position, store.retained_from());
+  for (auto range = store.held_below(tip_.position); range; range = store.held_below(range->first))
+    missing -= range->end - range->first;
+  return missing;
+}
+
+SeatSet Census::heard(BusSet buses) const {
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    for (BusId bus = 0; bus < kBusCount; ++bus) {
+      if (has_bus(buses, bus) && context_.now - peers_[seat].heard[bus] < 3 * context_.timing.sync_period)
+        seats |= seat_bit(seat);
+    }
+  }
+  return seats & ~seat_bit(context_.seat);
+}
+
+SeatSet Census::present(BusSet buses) const { return (heard(buses) & known_) | seat_bit(context_.seat); }
+
+SeatSet Census::punctual() const {
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    if (seat != context_.seat && peers_[seat].overdue > context_.now) seats |= seat_bit(seat);
+  }
+  return seats;
+}
+
+Nanos Census::next_overdue() const {
+  Nanos first = kNever;
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    if (seat != context_.seat && peers_[seat].overdue > context_.now) first = std::min(first, peers_[seat].overdue);
+  }
+  return first;
+}
+
+bool Census::owes() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) { return peer.count > 0; });
+}
+
+// Visits, from the top down, every stretch of this disk that a computer that is present lacks.
+template <class Visit>
+void Census::each_stretch(Visit visit) const {
+  const SeatSet here = present(kBothBuses);
+  const SeatSet syncing = punctual() | seat_bit(context_.seat);
+  const Position recent = std::max(tip_.position - std::min(tip_.position, recent_), era_base(tip_.id.era));
+  const Position retained_from = context_.ports.store->retained_from();
+  for (Position end = tip_.position; end > retained_from;) {
+    Stretch stretch{{retained_from, end}, here};
+    // Whether `range` holds the top of the stretch, which is cut so that the same goes for all of it.
+    const auto within = [&](Range range) {
+      if (range.first < end) stretch.range.first = std::max(stretch.range.first, range.end < end ? range.end : range.first);
+      return covers(range, end - 1);
+    };
+    SeatSet announced = 0;
+    for (Seat seat = 0; seat < peers_.size(); ++seat) {
+      if (within(peers_[seat].announced)) announced |= seat_bit(seat);
+      for (const Range& debt : peers_[seat].owed()) {
+        if (within(debt)) stretch.holders &= ~seat_bit(seat);
+      }
+    }
+    const auto expected = static_cast<SeatSet>(announced | (stretch.holders & syncing));
+    stretch.awaited = within({recent, kEndOfLog}) && std::popcount(expected) <= context_.plan.crashes;
+    if (stretch.holders != here) visit(stretch);
+    end = stretch.range.first;
+  }
+}
+
+std::optional<Stretch> Census::duty(BusId bus) const {
+  if (!owes()) return std::nullopt;
+  const SeatSet on_bus = present(bus_bit(bus));
+  const auto need = [](const Stretch& stretch) { return stretch.awaited ? 0 : stretch.copies(); };
+  // The buses work towards each other, bus a from the top down.
+  std::optional<Stretch> neediest;
+  each_stretch([&](const Stretch& stretch) {
+    if ((on_bus & ~stretch.holders) == 0) return;
+    if (neediest && neediest->range.first == stretch.range.end && neediest->holders == stretch.holders &&
+        neediest->awaited == stretch.awaited) {
+      neediest->range.first = stretch.range.first;
+    } else if (!neediest || need(stretch) < need(*neediest) + bus) {
+      neediest = stretch;
+    }
+  });
+  if (!neediest) return std::nullopt;
+  // The fullest disk sends, since it sees the most of what is needed.
+  const SeatSet senders = neediest->holders & on_bus & punctual();
+  const auto standing = [&](Seat seat) { return std::tuple(peers_[seat].missing, seat); };
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    if ((senders & seat_bit(seat)) == 0) continue;
+    if (standing(seat) < standing(context_.seat) || peers_[context_.seat].overdue <= context_.now) return std::nullopt;
+  }
+  return neediest;
+}
+
+bool Census::fullest() const {
+  const SeatSet others = heard(kBothBuses);
+  const std::uint64_t own = missing();
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    if ((others & seat_bit(seat)) != 0 && peers_[seat].missing < own) return false;
+  }
+  return tip_.known();
+}
+
+Shortfall Census::shortfall() const {
+  const Store& store = *context_.ports.store;
+  Shortfall shortfall;
+  if (!tip_.known()) return shortfall;
+  each_stretch([&](const Stretch& stretch) {
+    shortfall.to_refill += stretch.range.end - stretch.range.first;
+    if (stretch.copies() <= context_.plan.crashes) shortfall.short_of_copies += stretch.range.end - stretch.range.first;
+  });
+  if (std::popcount(present(kBothBuses)) <= context_.plan.crashes)
+    shortfall.short_of_copies = tip_.position - std::min(tip_.position, store.retained_from()) - missing();
+  return shortfall;
+}
+
+}  // namespace kestrel::protocol::core

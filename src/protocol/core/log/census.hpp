@@ -1,0 +1,72 @@
+// What one computer knows of the others' disks: who is there, and which of its own entries each one lacks.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/log/messages.hpp"
+
+namespace kestrel::protocol::core {
+
+// Entries that the same disks lack.
+struct Stretch {
+  Range range;
+  SeatSet holders = 0;  // of the computers that are present
+  bool awaited = false;  // its senders cannot be told `accept` until it has been copied
+
+  [[nodiscard]] int copies() const { return std::popcount(holders); }
+};
+
+class Census {
+ public:
+  Census(Context& context, const Tip& tip, Arena& arena);
+
+  void on_announcement(Seat seat, BusId bus, const Announcement& announcement);
+  void on_inventory(Seat seat, BusId bus, const Inventory& inventory);
+  // Whoever is on that bus has taken these entries. If not, its next inventory will say so.
+  void on_copied(BusId bus, Range range);
+
+  // This disk's ranges below `limit`, as many as fit.
+  [[nodiscard]] Inventory inventory(Position limit) const;
+  [[nodiscard]] std::uint64_t missing() const;
+  // The stretch with the fewest copies that some computer on that bus lacks, if it falls to this one to send it.
+  [[nodiscard]] std::optional<Stretch> duty(BusId bus) const;
+  // No computer that is present has a fuller disk.
+  [[nodiscard]] bool fullest() const;
+  [[nodiscard]] bool owes() const;
+  [[nodiscard]] Shortfall shortfall() const;
+  // Other computers whose next announcement is not yet overdue, and when the first will be.
+  [[nodiscard]] SeatSet punctual() const;
+  [[nodiscard]] Nanos next_overdue() const;
+  // Whether it lacks the inventory of some computer that it has heard.
+  [[nodiscard]] bool incomplete() const { return (heard(kBothBuses) & ~known_) != 0; }
+
+ private:
+  static constexpr std::size_t kMostDebts = 24;
+
+  struct Peer {
+    std::array<Range, kMostDebts> debts{};  // falling
+    std::size_t count = 0;
+    Range announced;
+    std::uint64_t missing = 0;
+    Nanos overdue = kLongAgo;
+    std::array<Nanos, kBusCount> heard{kLongAgo, kLongAgo};
+
+    [[nodiscard]] std::span<const Range> owed() const { return std::span(debts).first(count); }
+    void add(Range range);
+    void remove(Range range);
+  };
+
+  [[nodiscard]] SeatSet heard(BusSet buses) const;
+  [[nodiscard]] SeatSet present(BusSet buses) const;
+  template <class Visit>
+  void each_stretch(Visit visit) const;
+
+  Context& context_;
+  const Tip& tip_;
+  std::span<Peer> peers_;  // by seat, its own included
+  Position recent_;        // positions whose senders may still be waiting
+  SeatSet known_ = 0;      // it has had their inventories
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,84 @@
+#include "protocol/core/log/delivery.hpp"
+
+namespace kestrel::protocol::core {
+
+Delivery::Delivery(Context& context, const Tip& tip, Receipts& receipts, Arena& arena)
+    : context_(context), tip_(tip), receipts_(receipts), ring_(arena.take<Entry>(gap_capacity(context.plan))) {}
+
+void Delivery::start(Position view) {
+  stop();
+  next_ = view;
+  state_ = State::level;
+}
+
+void Delivery::stop() {
+  if (state_ == State::behind || state_ == State::lost) std::ranges::fill(ring_, Entry{});
+  if (running()) receipts_.orphan(next_);
+  state_ = State::stopped;
+}
+
+void Delivery::note_gap(Position end) {
+  if (state_ == State::level && end > next_) {
+    state_ = State::behind;
+    end_ = next_;
+    gap_since_ = context_.now;
+  }
+  if (state_ != State::behind || end <= end_) return;
+  newest_gap_ = std::exchange(end_, end);
+  newest_gap_since_ = context_.now;
+  if (end_ - next_ > ring_.size()) state_ = State::lost;
+}
+
+void Delivery::take(Position first, std::span<const Entry> entries, bool fetched) {
+  const Position end = first + entries.size();
+  if (!fetched) note_gap(first);
+  if (end <= next_) return;
+  if (state_ == State::level && !fetched) return give_while_member(entries.subspan(next_ - first));
+  if (state_ != State::behind) return;
+  if (!fetched) end_ = std::max(end_, end);
+  if (end_ - next_ > ring_.size()) {
+    state_ = State::lost;
+    return;
+  }
+  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position) {
+    slot(position) = entries[position - first];
+    slot(position).late = true;
+  }
+  drain();
+}
+
+void Delivery::drain() {
+  while (state_ == State::behind && slot(next_).late) {
+    const std::span<Entry> rest = ring_.subspan(next_ % ring_.size());
+    const std::span<Entry> run(rest.begin(), std::ranges::find(rest, false, &Entry::late));
+    give_while_member(run);
+    std::ranges::fill(run, Entry{});
+  }
+  if (next_ >= newest_gap_) gap_since_ = newest_gap_since_;
+  if (state_ == State::behind && next_ == end_) state_ = State::level;
+}
+
+// Nothing is delivered from a view without this node onwards, even if a later one has it again.
+void Delivery::give_while_member(std::span<const Entry> entries) {
+  const auto removal = std::ranges::find_if(
+      entries, [&](const Entry& entry) { return entry.is_view() && !contains(entry.members(), context_.self); });
+  if (removal != entries.begin()) give({entries.begin(), removal});
+  if (removal == entries.end()) return;
+  state_ = State::lost;
+  receipts_.orphan(next_);
+  receipts_.on_passed(next_, {removal, 1});
+}
+
+std::optional<Range> Delivery::gap() const {
+  if (state_ != State::behind) return std::nullopt;
+  Position end = next_;
+  while (end < std::min<Position>(end_, next_ + Page::kMostEntries) && !slot(end).late) ++end;
+  return Range{next_, end};
+}
+
+Nanos Delivery::gap_since() const {
+  if (state_ == State::lost) return kLongAgo;
+  return state_ == State::behind ? gap_since_ : kNever;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,54 @@
+// Hands a member's application every position once, in order. After a gap, what follows waits in a ring.
+#pragma once
+
+#include "protocol/core/log/receipts.hpp"
+
+namespace kestrel::protocol::core {
+
+class Delivery {
+ public:
+  Delivery(Context& context, const Tip& tip, Receipts& receipts, Arena& arena);
+
+  void start(Position view);
+  void stop();
+  // A round's entries. Returns false, having done nothing, unless they can all be delivered at once.
+  bool pass_on(Position first, std::span<const Entry> entries) {
+    if (first != next_ || state_ != State::level || !contains(tip_.view, context_.self)) return false;
+    give(entries);
+    return true;
+  }
+  // Any entries, from a round or from a log.
+  void take(Position first, std::span<const Entry> entries, bool fetched);
+  // The tip may have moved without entries.
+  void note_gap(Position end);
+
+  [[nodiscard]] bool running() const { return state_ != State::stopped; }
+  // The first positions that it lacks.
+  [[nodiscard]] std::optional<Range> gap() const;
+  [[nodiscard]] Nanos gap_since() const;
+
+ private:
+  enum class State : std::uint8_t { stopped, level, behind, lost };
+
+  void give(std::span<const Entry> entries) {
+    context_.ports.listener.on_deliver(next_, entries);
+    receipts_.on_delivered(next_, entries);
+    next_ += entries.size();
+  }
+  void give_while_member(std::span<const Entry> entries);
+  void drain();
+  [[nodiscard]] Entry& slot(Position position) const { return ring_[position % ring_.size()]; }
+
+  Context& context_;
+  const Tip& tip_;
+  Receipts& receipts_;
+  std::span<Entry> ring_;  // a slot is full if it is flagged late, as everything that waits here will be
+  Position next_ = 0;
+  Position end_ = 0;  // while it is behind: of what it knows to be ordered
+  Position newest_gap_ = 0;
+  Nanos newest_gap_since_{};
+  Nanos gap_since_{};
+  State state_ = State::stopped;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,185 @@
+#include "protocol/core/log/fetcher.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// A computer that has restarted may hold what the others lack, so they are all asked several times.
+constexpr int kMostLaps = 8;
+
+std::uint8_t page_of(Range range) {
+  return static_cast<std::uint8_t>(std::min<Position>(range.end - std::min(range.first, range.end), Page::kMostEntries));
+}
+
+}  // namespace
+
+bool Fetcher::begin(Query query, Range range) {
+  if (wanted_) return false;
+  wanted_ = range;
+  wanted_query_ = query;
+  hunt_of(Job::application) = {};
+  review();
+  return true;
+}
+
+std::optional<Fetcher::Need> Fetcher::need_of(Job job) const {
+  Need need{{.client = context_.self}};
+  if (job == Job::gap) {
+    const auto gap = delivery_.gap();
+    if (!gap) return std::nullopt;
+    need.request.from = gap->first;
+    need.request.count = page_of(*gap);
+  } else if (job == Job::application) {
+    if (!wanted_) return std::nullopt;
+    need.request = {wanted_->first, wanted_query_, context_.self, 0, page_of(*wanted_)};
+  } else if (job == Job::orphans) {
+    const auto from = receipts_.search_from();
+    if (!from || *from >= tip_.position) return std::nullopt;
+    need.request = {*from, Query::outcomes, context_.self};
+  } else {
+    const auto doubt = receipts_.doubt();
+    if (!doubt) return std::nullopt;
+    return Need{{doubt->position, Query::outcomes, context_.self}, doubt->seats};
+  }
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    const bool reachable = !tip_.known() || contains(tip_.view, context_.plan.computers[seat]);
+    if (reachable || seat == context_.seat) need.servers |= seat_bit(seat);
+  }
+  return need;
+}
+
+Nanos Fetcher::due(Job job) const {
+  const Nanos rests_until = hunts_[static_cast<std::size_t>(job)].rests_until;
+  if (job != Job::doubt) return need_of(job) ? rests_until : kNever;
+  // Announcements raise doubts without waking the node, so it looks whenever a receipt has waited this long.
+  if (receipts_.empty()) return kNever;
+  return std::max(rests_until, receipts_.waiting_since() + 4 * context_.timing.sync_period);
+}
+
+// For the next frame of an answer. Outside a gap it waits behind all data.
+Nanos Fetcher::patience(Job job) const {
+  return job == Job::gap ? context_.timing.retry / 2 : context_.timing.exclusion;
+}
+
+void Fetcher::review() {
+  if (asked_ && (!need_of(asked_->job) || (asked_->job != Job::gap && due(Job::gap) <= context_.now)))
+    drop_request();
+  Nanos at = asked_ ? asked_->until : kNever;
+  for (const Job job : {Job::gap, Job::orphans, Job::doubt, Job::application}) {
+    if (!asked_ || (job == Job::gap && asked_->job != job)) at = std::min(at, due(job));
+  }
+  context_.timers.set(Timer::fetch, std::max(at, context_.now));
+}
+
+void Fetcher::on_timer() {
+  if (asked_ && asked_->until <= context_.now) {
+    // Silence says nothing of what that disk holds, but the next computer may be easier to reach.
+    server_ = static_cast<Seat>((asked_->request.server + 1) % context_.plan.seats());
+    if (asked_->job == Job::doubt) hunt_of(Job::doubt).rests_until = context_.now + context_.timing.exclusion;
+    drop_request();
+  }
+  for (const Job job : {Job::gap, Job::orphans, Job::doubt, Job::application}) {
+    if (asked_ || due(job) > context_.now) continue;
+    if (const auto need = need_of(job)) {
+      ask(job, *need);
+      break;
+    }
+    hunt_of(job).rests_until = context_.now + 4 * context_.timing.sync_period;
+  }
+  review();
+}
+
+void Fetcher::ask(Job job, Need need) {
+  Hunt& hunt = hunt_of(job);
+  Request& request = need.request;
+  if (hunt.from != request.from) hunt = {.from = request.from};
+  const auto untried = static_cast<SeatSet>(need.servers & ~hunt.lacking);
+  if (job == Job::application && request.count == 0) return move_application_to(kEndOfLog);
+  if (untried == 0) return on_nobody_has_it(job);
+  if (own_disk_ != nullptr && (untried & seat_bit(context_.seat)) != 0) {
+    request.server = context_.seat;
+    // A long replay from its own disk must leave time for the bus.
+    if (job == Job::application) hunt.rests_until = context_.now + context_.timing.frame;
+    return on_page(job, request, own_disk_->answer(request));
+  }
+  // Members that share a gap ask the same computer, and share its answer.
+  if (server_ == kNoSeat) server_ = tip_.leader;
+  while ((untried & seat_bit(server_)) == 0) server_ = static_cast<Seat>((server_ + 1) % context_.plan.seats());
+  request.server = server_;
+  asked_ = {request, context_.now + patience(job), job};
+  for (ParcelReceiver& receiver : receivers_) receiver.reset();
+  transmitter_.want({Kind::fetch}, request.frame(context_.plan, job == Job::gap ? Kind::catch_up : Kind::fetch), {});
+  if (job == Job::orphans) context_.marks.hit(Mark::outcome_query);
+}
+
+void Fetcher::drop_request() {
+  transmitter_.cancel(Tag{Kind::fetch});
+  if (asked_ && asked_->job == Job::gap && !delivery_.gap()) server_ = kNoSeat;
+  asked_.reset();
+}
+
+void Fetcher::on_frame(const Header& header, const can::Event& event) {
+  if (!asked_ || header.owner != asked_->request.server) return;
+  const Asked asked = *asked_;
+  if (header.kind != (asked.job == Job::gap ? Kind::recent : Kind::fetched)) return;
+  ParcelReceiver& receiver = receivers_[event.bus];
+  if (!receiver.add(context_.plan, header, event.frame)) return;
+  // The server takes its clients in turn, so a page for another is progress too.
+  asked_->until = context_.now + patience(asked.job);
+  const auto parcel = receiver.take(context_.plan, header.owner);
+  if (const auto page = parcel ? Page::read(context_.plan, *parcel) : std::nullopt) {
+    if (asked.job == Job::gap && page->query == Query::entries) delivery_.take(page->from, page->held(), true);
+    const bool answers = page->query == asked.request.query && page->from == asked.request.from &&
+                         (page->query != Query::outcomes || page->client == context_.self);
+    const auto gap = delivery_.gap();
+    if (answers || (asked.job == Job::gap && (!gap || gap->first != asked.request.from))) drop_request();
+    if (answers) on_page(asked.job, asked.request, *page);
+  }
+  review();
+}
+
+void Fetcher::on_page(Job job, const Request& request, const Page& page) {
+  // If the page helps, the next request is for another position and begins a new hunt.
+  Hunt& hunt = hunt_of(job);
+  hunt.lacking |= seat_bit(request.server);
+  if (page.count == 0) hunt.nearest = std::min(hunt.nearest, page.next);
+  if (job == Job::gap) {
+    delivery_.take(page.from, page.held(), true);
+  } else if (job == Job::orphans) {
+    receipts_.on_outcomes(request.server, page);
+  } else if (job == Job::doubt) {
+    receipts_.on_synced(request.server, page.synced);
+  } else {
+    hand_over(page);
+  }
+}
+
+void Fetcher::hand_over(const Page& page) {
+  const bool dense = page.query == Query::entries;
+  if (!wanted_ || (dense && page.count == 0)) return;
+  const std::size_t count = dense ? std::min<std::size_t>(page.count, page_of(*wanted_)) : page.count;
+  for (std::size_t i = 0; i < count; ++i)
+    context_.ports.listener.on_fetched(dense ? page.from + i : page.positions[i], page.entries[i]);
+  move_application_to(page.next);
+}
+
+void Fetcher::move_application_to(Position position) {
+  if (!wanted_) return;
+  wanted_->first = position;
+  if (position < wanted_->end) return;
+  wanted_.reset();
+  context_.ports.listener.on_fetch_done();
+}
+
+void Fetcher::on_nobody_has_it(Job job) {
+  Hunt& hunt = hunt_of(job);
+  hunt.lacking = 0;
+  hunt.laps = std::min(hunt.laps + 1, kMostLaps);
+  if (job == Job::application && wanted_query_ == Query::entries) return move_application_to(hunt.nearest);
+  const Nanos pause = job == Job::gap ? context_.timing.round : context_.timing.retry * hunt.laps;
+  hunt.rests_until = context_.now + pause * hunt.laps;
+  if (hunt.laps < kMostLaps) return;
+  if (job == Job::orphans) receipts_.give_up_orphans();
+  if (job == Job::application) move_application_to(kEndOfLog);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,80 @@
+#include "protocol/core/log/journal.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr std::uint16_t kMostAnnounced = 3;
+
+}  // namespace
+
+void Journal::start() {
+  synced_era_ = context_.ports.store->era();
+  next_sync_ = context_.now;
+  schedule();
+}
+
+void Journal::record_era(Era era) {
+  if (era <= context_.ports.store->era()) return;
+  context_.ports.store->write_era(era);
+  sync_soon();
+}
+
+void Journal::sync_soon() {
+  next_sync_ = std::min(next_sync_, context_.now);
+  schedule();
+}
+
+void Journal::schedule() {
+  context_.timers.set(Timer::sync, std::min(syncing_ ? kNever : std::max(next_sync_, context_.now), census_.next_overdue()));
+}
+
+void Journal::on_timer() {
+  const Nanos period = context_.timing.sync_period;
+  const bool was_hurried = hurried();
+  if (std::popcount(census_.punctual()) <= context_.plan.crashes) {
+    // It outlasts the shortage, since a computer that has just come back lacks what is being waited for.
+    hurried_until_ = context_.now + period;
+    next_sync_ = std::min(next_sync_, last_sync_ + period / 2);
+    if (!was_hurried) announce();
+  }
+  if (!syncing_ && context_.now >= next_sync_) {
+    syncing_ = true;
+    syncing_era_ = context_.ports.store->era();
+    last_sync_ = context_.now;
+    next_sync_ = context_.now + (hurried() ? period / 2 : period);
+    context_.ports.store->sync();
+  }
+  schedule();
+}
+
+void Journal::on_synced(bool ok) {
+  syncing_ = false;
+  failing_ = !ok;
+  if (ok) {
+    synced_era_ = syncing_era_;
+    announce();
+  } else {
+    next_sync_ = std::min(next_sync_, context_.now + context_.timing.retry);
+  }
+  schedule();
+}
+
+// Senders may still be waiting for entries below a recent hole, so those ranges are announced too.
+void Journal::announce() {
+  if (!tip_.known() || failing_) return;
+  const Store& store = *context_.ports.store;
+  const Position base = era_base(tip_.id.era);
+  const Position reach = std::min<Position>(gap_capacity(context_.plan), Announcement::kReach / 2);
+  const bool soon = next_sync_ - last_sync_ < context_.timing.sync_period;
+  Position limit = tip_.position;
+  for (std::uint16_t index = 0; index < kMostAnnounced; ++index) {
+    auto range = store.synced_below(limit);
+    if (!range || range->end <= base || range->end + (index == 0 ? Announcement::kReach : reach) < tip_.position) return;
+    limit = range->first;
+    if (range->first <= std::max(base, store.retained_from())) range->first = base;
+    transmitter_.want({Kind::disk, index}, Announcement{*range, soon}.frame(context_.plan, context_.seat, tip_),
+                      {.expires = context_.now + context_.timing.sync_period});
+  }
+}
+
+}  // namespace kestrel::protocol::core

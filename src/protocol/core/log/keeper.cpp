@@ -1,0 +1,119 @@
+#include "protocol/core/log/keeper.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// In sync periods. An inventory that has not changed is repeated in case one was missed.
+constexpr int kBusyInventoryPeriod = 3;
+constexpr int kIdleInventoryPeriod = 64;
+
+}  // namespace
+
+Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter& transmitter, Log& log,
+               Arena& arena)
+    : context_(context),
+      tip_(tip),
+      census_(context, tip, arena),
+      journal_(context, tip, transmitter, census_),
+      reader_(context, census_),
+      servers_{Server(context, lines, transmitter, census_, reader_, arena, 0),
+               Server(context, lines, transmitter, census_, reader_, arena, 1)},
+      receivers_(arena.take<ParcelReceiver>(context.plan.computers.size() * kBusCount * 2)),
+      gap_capacity_(gap_capacity(context.plan)) {
+  log.use(reader_);
+}
+
+void Keeper::start() { journal_.start(); }
+
+void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
+  if (!entries.empty()) context_.ports.store->write(first, entries);
+}
+
+void Keeper::on_skipped() {
+  inventory_due_ = std::max(context_.now, last_inventory_ + context_.timing.retry);
+  context_.timers.set_by(Timer::refill, inventory_due_);
+}
+
+void Keeper::on_frame(const Header& header, const can::Event& event) {
+  if (header.kind == Kind::catch_up || header.kind == Kind::fetch) return on_request(header, event);
+  if (header.kind != Kind::disk) return on_parcel_frame(header, event);
+  const auto announcement = Announcement::read(context_.plan, header.owner, tip_, event.frame);
+  // One that has waited in a receive queue does not show that its sender is still there.
+  if (!announcement || context_.now - event.at > context_.timing.sync_period) return;
+  census_.on_announcement(header.owner, event.bus, *announcement);
+  journal_.schedule();
+}
+
+void Keeper::on_request(const Header& header, const can::Event& event) {
+  const Request request = Request::read(header, event.frame);
+  if (request.server != context_.seat || request.client >= context_.plan.nodes) return;
+  if (request.query == Query::inventory || context_.now - event.at > context_.timing.exclusion) return;
+  // Only what could still fill a gap goes ahead of data, so a replayed request soon costs nothing.
+  const bool prompt = header.kind == Kind::catch_up;
+  if (prompt && (request.query != Query::entries || request.from + gap_capacity_ < tip_.position)) return;
+  servers_[event.bus].on_request(request, prompt);
+  serve();
+}
+
+// Its own parcels come through here too, which is how it learns that they have gone.
+void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
+  const std::size_t lane = header.kind == Kind::recent ? 0 : 1;
+  ParcelReceiver& receiver = receivers_[(header.owner * kBusCount + event.bus) * 2 + lane];
+  const bool fitted = receiver.add(context_.plan, header, event.frame);
+  const auto parcel = fitted ? receiver.take(context_.plan, header.owner) : std::nullopt;
+  if (parcel) {
+    if (const auto page = Page::read(context_.plan, *parcel)) on_page(header.kind, event.bus, *page);
+    if (const auto inventory = Inventory::read(*parcel)) {
+      census_.on_inventory(header.owner, event.bus, *inventory);
+      if (inventory->asks && header.owner != context_.seat) on_skipped();
+    }
+  }
+  const bool ended = event.kind == can::EventKind::sent && servers_[event.bus].on_sent(header, event.frame);
+  if (parcel || ended) serve();
+}
+
+void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
+  if (page.query != Query::entries || page.count == 0) return;
+  Store& store = *context_.ports.store;
+  const Range range{page.from, page.from + page.count};
+  census_.on_copied(bus, range);
+  const auto held = store.held_from(range.first);
+  if (held && held->first == range.first && held->end >= range.end) return;
+  store.write(range.first, page.held());
+  context_.marks.hit(Mark::refill);
+  if (kind == Kind::recent) journal_.sync_soon();
+}
+
+void Keeper::on_timer(Timer timer) {
+  if (timer == Timer::sync) journal_.on_timer();
+  if (timer != Timer::sync && timer != Timer::refill) return;
+  take_stock();
+  serve();
+}
+
+void Keeper::take_stock() {
+  if (!tip_.known()) return;
+  const std::uint64_t missing = census_.missing();
+  if (missing != declared_missing_ || census_.incomplete()) repeats_ = 2;
+  const Nanos period = context_.timing.sync_period * (repeats_ > 0 ? kBusyInventoryPeriod : kIdleInventoryPeriod);
+  if (context_.now < std::min(inventory_due_, last_inventory_ + period)) return;
+  repeats_ = std::max(repeats_ - 1, 0);
+  declared_missing_ = missing;
+  inventory_due_ = kNever;
+  last_inventory_ = context_.now;
+  for (Server& server : servers_) server.send_inventory(tip_.position);
+}
+
+// The journal's timer comes round often enough for whatever else may fall due.
+void Keeper::serve() {
+  for (Server& server : servers_) server.serve();
+}
+
+void Keeper::add_interest(Interest& interest, bool /*callbacks*/) const {
+  const Plan& plan = context_.plan;
+  // An announcement may bring forward the time at which the next is overdue.
+  interest.bands |= plan.bands_of(Kind::disk, Kind::catch_up, Kind::recent, Kind::fetch, Kind::fetched, Kind::rescue,
+                                  Kind::refill);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,53 @@
+// A computer's part in the log: it writes and syncs its disk, serves fetches, and refills the others' disks.
+#pragma once
+
+#include "protocol/core/log/journal.hpp"
+#include "protocol/core/log/log.hpp"
+#include "protocol/core/log/server.hpp"
+
+namespace kestrel::protocol::core {
+
+class Keeper {
+ public:
+  Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter& transmitter, Log& log, Arena& arena);
+
+  void start();
+  // These are as in Log, and go to both.
+  void on_ordered(Position first, std::span<const Entry> entries);
+  void on_skipped();
+  void on_frame(const Header& header, const can::Event& event);
+  void on_timer(Timer timer);
+  void add_interest(Interest& interest, bool callbacks) const;
+
+  void on_synced(bool ok) { journal_.on_synced(ok); }
+  // Writes it if it is the highest yet, and syncs at once.
+  void record_era(Era era) { journal_.record_era(era); }
+
+  [[nodiscard]] Era synced_era() const { return journal_.synced_era(); }
+  [[nodiscard]] bool failing() const { return journal_.failing(); }
+  // The disk was found with nothing on it, and no era has been recorded since.
+  [[nodiscard]] bool blank() const { return context_.ports.store->blank(); }
+  [[nodiscard]] Shortfall shortfall() const { return census_.shortfall(); }
+
+ private:
+  void on_request(const Header& header, const can::Event& event);
+  void on_parcel_frame(const Header& header, const can::Event& event);
+  void on_page(Kind kind, BusId bus, const Page& page);
+  void take_stock();
+  void serve();
+
+  Context& context_;
+  const Tip& tip_;
+  Census census_;
+  Journal journal_;
+  Reader reader_;
+  std::array<Server, kBusCount> servers_;
+  std::span<ParcelReceiver> receivers_;  // by seat, bus, and whether ahead of slow data
+  Position gap_capacity_;
+  std::uint64_t declared_missing_ = 0;
+  Nanos inventory_due_ = kNever;
+  Nanos last_inventory_ = kLongAgo;
+  int repeats_ = 0;  // of an inventory that has changed
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,67 @@
+#include "protocol/core/log/log.hpp"
+
+namespace kestrel::protocol::core {
+
+Log::Log(Context& context, const Tip& tip, const Lines& /*lines*/, Transmitter& transmitter, Arena& arena)
+    : context_(context),
+      tip_(tip),
+      receipts_(context, arena),
+      delivery_(context, tip, receipts_, arena),
+      fetcher_(context, tip, transmitter, delivery_, receipts_) {}
+
+// The end of an era may be on no disk, so nothing more can be proved about its messages.
+void Log::note_era() {
+  if (std::exchange(era_, tip_.id.era) != tip_.id.era) receipts_.give_up();
+}
+
+void Log::on_admitted(Position view) {
+  note_era();
+  delivery_.start(view);
+}
+
+void Log::take_out_of_step(Position first, std::span<const Entry> entries) {
+  delivery_.take(first, entries, false);
+  if (receipts_.empty() && !delivery_.running()) return;
+  receipts_.on_passed(first, entries);
+  fetcher_.review();
+}
+
+void Log::on_skipped() {
+  note_era();
+  delivery_.note_gap(tip_.position);
+  fetcher_.review();
+}
+
+void Log::on_excluded() {
+  delivery_.stop();
+  fetcher_.review();
+}
+
+void Log::on_launched(StreamId stream, Serial serial) {
+  const bool first = receipts_.empty();
+  receipts_.add(stream, serial);
+  if (first) fetcher_.review();
+}
+
+void Log::on_frame(const Header& header, const can::Event& event) {
+  if (header.kind != Kind::disk) return fetcher_.on_frame(header, event);
+  if (receipts_.empty()) return;
+  const auto announcement = Announcement::read(context_.plan, header.owner, tip_, event.frame);
+  if (!announcement) return;
+  const Nanos waiting_since = receipts_.waiting_since();
+  receipts_.on_synced(header.owner, announcement->range);
+  if (receipts_.waiting_since() != waiting_since) fetcher_.review();
+}
+
+void Log::on_timer(Timer timer) {
+  if (timer == Timer::fetch) fetcher_.on_timer();
+}
+
+void Log::add_interest(Interest& interest, bool callbacks) const {
+  const Plan& plan = context_.plan;
+  if (fetcher_.listening()) interest.bands |= plan.bands_of(Kind::recent, Kind::fetched);
+  if (!receipts_.empty() && (callbacks || receipts_.crowded() || fetcher_.listening()))
+    interest.bands |= plan.bands_of(Kind::disk);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,178 @@
+#include "protocol/core/log/messages.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr int kLengthBits = 24;
+constexpr int kCheckBits = 27;
+
+// Without its length, it reaches back to the start of the era.
+struct AnnouncementData {
+  static constexpr int kShortSize = 5;
+
+  Position end = 0;
+  bool hurried = false;
+  Digest check = 0;
+  Position length = 0;
+
+  void each(auto field) {
+    field(end, Announcement::kEndBits);
+    field(hurried, 1);
+    field(check, kCheckBits);
+    field(length, kLengthBits);
+  }
+};
+
+Digest check_of(const Plan& plan, Seat seat, const Announcement& said) {
+  return low_bits(hash(plan.fingerprint, seat, said.range.first, said.range.end, said.hurried), kCheckBits);
+}
+
+struct RequestId {
+  NodeId client = 0;
+  Seat server = 0;
+  Query query = Query::entries;
+  std::uint8_t count = 0;
+
+  void each(auto field) {
+    field(client, 6);
+    field(server, 4);
+    field(query, 2);
+    field(count, 6);
+  }
+};
+
+// A view's code follows the last stream's.
+int stream_bits(const Plan& plan) { return static_cast<int>(std::bit_width(plan.rank_of_stream.size())); }
+
+void put_entry(const Plan& plan, BitWriter& to, const Entry& entry) {
+  to.put(entry.is_view() ? plan.rank_of_stream.size() : entry.stream, stream_bits(plan));
+  to.put(word_of(entry.data), entry.is_view() ? plan.nodes : 8 * plan.stream(entry.stream).size);
+}
+
+Entry get_entry(const Plan& plan, BitReader& from) {
+  const auto stream = static_cast<StreamId>(from.get(stream_bits(plan)));
+  if (stream >= plan.rank_of_stream.size()) return Entry::view(from.get(plan.nodes));
+  const std::uint8_t size = plan.stream(stream).size;
+  return {bytes_of(from.get(8 * size)), stream, size};
+}
+
+constexpr std::size_t kNumberBits = 70;
+constexpr std::size_t kEntryBits = 75;
+static_assert(8 + 2 * kNumberBits + Page::kMostEntries * kEntryBits <= 64 * kParcelWords);
+static_assert(14 + 4 * kNumberBits + Page::kMostScattered * (kNumberBits + kEntryBits) <= 64 * kParcelWords);
+static_assert(8 + (3 + 2 * Inventory::kMostRanges) * kNumberBits <= 64 * kParcelWords);
+
+}  // namespace
+
+std::size_t positions_in(const Plan& plan, Nanos time) {
+  constexpr std::int64_t kParts = 256;
+  std::int64_t parts = 0;
+  for (const ChannelPlan& channel : plan.channels) {
+    if (channel.role == Role::stream) parts += kParts * time / channel.admit_period;
+  }
+  return static_cast<std::size_t>(std::min(parts / kParts, time / (can::unstuffed_bits(0) * plan.timing.bit)));
+}
+
+std::size_t gap_capacity(const Plan& plan) { return positions_in(plan, 2 * plan.timing.exclusion) + kMaxBatch; }
+
+can::Frame Announcement::frame(const Plan& plan, Seat seat, const Tip& tip) const {
+  const bool whole = range.first == era_base(tip.id.era);
+  const Position length = whole ? 0 : std::min(range.end - range.first, low_bits(kEndOfLog, kLengthBits));
+  const Announcement said{{whole ? range.first : range.end - length, range.end}, hurried};
+  const AnnouncementData data{range.end, hurried, check_of(plan, seat, said), length};
+  return make_frame(plan, {Kind::disk, seat}, encode(data), whole ? AnnouncementData::kShortSize : 8);
+}
+
+std::optional<Announcement> Announcement::read(const Plan& plan, Seat seat, const Tip& tip,
+                                               const can::Frame& frame) {
+  const auto data = decode<AnnouncementData>(word_of(frame.data));
+  const auto end =
+      static_cast<Position>(latest_with(static_cast<std::int64_t>(tip.position + kReach - 1), data.end, kEndBits));
+  const bool whole = frame.dlc == AnnouncementData::kShortSize;
+  const Announcement said{{whole ? era_base(tip.id.era) : end - data.length, end}, data.hurried};
+  if (!tip.known() || data.check != check_of(plan, seat, said)) return std::nullopt;
+  return said;
+}
+
+can::Frame Request::frame(const Plan& plan, Kind kind) const {
+  const auto fields = static_cast<std::uint32_t>(encode(RequestId{client, server, query, count}));
+  return make_frame(plan, {kind, 0, fields, true}, from, 8);
+}
+
+Request Request::read(const Header& header, const can::Frame& frame) {
+  const auto id = decode<RequestId>(header.fields);
+  return {word_of(frame.data), id.query, id.client, id.server, id.count};
+}
+
+BitWriter Page::write(const Plan& plan) const {
+  BitWriter to;
+  to.put(static_cast<Word>(query), 2);
+  to.put(count, 6);
+  to.put_number(from);
+  to.put_number(next - from);
+  if (query == Query::outcomes) {
+    to.put(client, 6);
+    to.put_number(synced.first);
+    to.put_number(synced.end - synced.first);
+  }
+  for (std::size_t i = 0; i < count; ++i) {
+    if (query != Query::entries) to.put_number(positions[i] - from);
+    put_entry(plan, to, entries[i]);
+  }
+  return to;
+}
+
+std::optional<Page> Page::read(const Plan& plan, BitReader from) {
+  Page page;
+  page.query = static_cast<Query>(from.get(2));
+  page.count = from.get(6);
+  if (page.query == Query::inventory) return std::nullopt;
+  if (page.count > (page.query == Query::entries ? kMostEntries : kMostScattered)) return std::nullopt;
+  page.from = from.get_number();
+  page.next = page.from + from.get_number();
+  if (page.query == Query::outcomes) {
+    page.client = static_cast<NodeId>(from.get(6));
+    page.synced.first = from.get_number();
+    page.synced.end = page.synced.first + from.get_number();
+  }
+  for (std::size_t i = 0; i < page.count; ++i) {
+    if (page.query != Query::entries) page.positions[i] = page.from + from.get_number();
+    page.entries[i] = get_entry(plan, from);
+  }
+  return page;
+}
+
+BitWriter Inventory::write() const {
+  BitWriter to;
+  to.put(static_cast<Word>(Query::inventory), 2);
+  to.put(asks ? 1 : 0, 1);
+  to.put(count, 5);
+  to.put_number(missing);
+  to.put_number(window.end);
+  Position last = window.end;
+  for (const Range& range : std::span(ranges).first(count)) {
+    to.put_number(last - range.end);
+    to.put_number(range.end - range.first);
+    last = range.first;
+  }
+  to.put_number(last - window.first);
+  return to;
+}
+
+std::optional<Inventory> Inventory::read(BitReader from) {
+  if (static_cast<Query>(from.get(2)) != Query::inventory) return std::nullopt;
+  Inventory inventory;
+  inventory.asks = from.get(1) != 0;
+  inventory.count = from.get(5);
+  if (inventory.count > kMostRanges) return std::nullopt;
+  inventory.missing = from.get_number();
+  Position last = inventory.window.end = from.get_number();
+  for (Range& range : std::span(inventory.ranges).first(inventory.count)) {
+    range.end = last - from.get_number();
+    last = range.first = range.end - from.get_number();
+  }
+  inventory.window.first = last - from.get_number();
+  return inventory;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,101 @@
+// What the log's frames and parcels say. Each states a fact about full-width positions under a checksum, so
+// one that is heard again, or late, is still true.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/log/parcel.hpp"
+
+namespace kestrel::protocol::core {
+
+inline constexpr Position kEndOfLog = ~Position{0};
+
+constexpr bool covers(Range range, Position position) { return range.first <= position && position < range.end; }
+
+// About how many positions the streams fill in that time.
+std::size_t positions_in(const Plan& plan, Nanos time);
+// How far behind the tip a member's deliveries may fall.
+std::size_t gap_capacity(const Plan& plan);
+
+// "My disk has synced this range."
+struct Announcement {
+  static constexpr int kEndBits = 12;
+  static constexpr Position kReach = Position{1} << (kEndBits - 1);  // from a receiver's tip
+
+  Range range;
+  bool hurried = false;  // the next comes after half a sync period
+
+  // `range` lies in the tip's era. Its start may be raised.
+  [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat, const Tip& tip) const;
+  static std::optional<Announcement> read(const Plan& plan, Seat seat, const Tip& tip, const can::Frame& frame);
+};
+
+enum class Query : std::uint8_t {
+  entries,   // `count` of them, from a position
+  outcomes,  // the client's own entries from a position, up to the first view without it
+  latest,    // each stream's last entry, from a stream's number
+  inventory  // never asked for
+};
+
+struct Request {
+  Position from = 0;
+  Query query = Query::entries;
+  NodeId client = 0;
+  Seat server = 0;
+  std::uint8_t count = 0;
+
+  // `kind` is catch_up or fetch.
+  [[nodiscard]] can::Frame frame(const Plan& plan, Kind kind) const;
+  static Request read(const Header& header, const can::Frame& frame);
+  bool operator==(const Request&) const = default;
+};
+
+// An answer, or part of a refill.
+struct Page {
+  static constexpr std::size_t kMostEntries = 48;
+  static constexpr std::size_t kMostScattered = 16;  // for queries other than `entries`
+
+  Query query = Query::entries;
+  NodeId client = 0;  // of `outcomes`
+  Position from = 0;
+  // Where to ask next. If the server lacks `from`: for `entries` the next that it holds, and otherwise `from`.
+  Position next = 0;
+  Range synced;  // for `outcomes`
+  std::size_t count = 0;
+  std::array<Entry, kMostEntries> entries{};
+  std::array<Position, kMostScattered> positions{};
+
+  [[nodiscard]] std::span<const Entry> held() const { return std::span(entries).first(count); }
+  void add(Position position, const Entry& entry) {
+    positions[count] = position;
+    entries[count++] = entry;
+  }
+  [[nodiscard]] BitWriter write(const Plan& plan) const;
+  static std::optional<Page> read(const Plan& plan, BitReader from);
+};
+
+// "Within this window my disk holds these ranges and nothing else."
+struct Inventory {
+  static constexpr std::size_t kMostRanges = 24;
+
+  Range window;
+  std::uint64_t missing = 0;  // positions below its tip that the disk lacks, those that eras skipped included
+  bool asks = false;          // for the others' inventories
+  std::size_t count = 0;
+  std::array<Range, kMostRanges> ranges{};  // falling
+
+  [[nodiscard]] BitWriter write() const;
+  static std::optional<Inventory> read(BitReader from);
+};
+
+// A computer's own disk, which answers it without the bus.
+class PageSource {
+ public:
+  [[nodiscard]] virtual Page answer(const Request& request) = 0;
+
+ protected:
+  ~PageSource() = default;
+};
+
+}  // namespace kestrel::protocol::core

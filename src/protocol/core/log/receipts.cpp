@@ -1,0 +1,140 @@
+#include "protocol/core/log/receipts.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// What it may have in flight in two spells of membership, and may launch while a few syncs take.
+std::size_t most_receipts(const Context& context) {
+  const Nanos wait = 4 * (context.timing.sync_period + context.timing.disk_sync);
+  std::size_t count = 0;
+  for (const ChannelPlan& channel : context.plan.channels) {
+    if (channel.role == Role::stream && channel.node == context.self)
+      count += channel.backlog + channel.window + channel.admit_depth + wait / channel.admit_period;
+  }
+  return count;
+}
+
+}  // namespace
+
+Receipts::Receipts(Context& context, Arena& arena) : context_(context), receipts_(arena, most_receipts(context)) {
+  static_assert(kMaxStreams < 2048);
+  for (const ChannelPlan& channel : context.plan.channels) {
+    if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
+  }
+}
+
+bool Receipts::has_room(StreamId stream) const {
+  return context_.plan.stream(stream).class_index == 0 ? !receipts_.full() : !crowded();
+}
+
+void Receipts::add(StreamId stream, Serial serial) {
+  if (receipts_.empty()) waiting_since_ = context_.now;
+  receipts_.push({.serial = serial, .stream = stream});
+  ++launched_;
+}
+
+// `outcome` gives a receipt its outcome, or returns false.
+template <class Outcome>
+void Receipts::settle(Outcome outcome) {
+  receipts_.erase_if([&](Receipt& receipt) {
+    if (!outcome(receipt)) return false;
+    if (&receipt == receipts_.begin()) waiting_since_ = context_.now;
+    return true;
+  });
+}
+
+void Receipts::place(Stage stage, Position from, Position position, const Entry& entry) {
+  Receipt* receipt = std::ranges::find_if(receipts_, [&](const Receipt& candidate) {
+    return candidate.stream == entry.stream && candidate.stage == stage && candidate.position == from;
+  });
+  if (receipt == receipts_.end()) return;
+  if (stage == Stage::launched) --launched_;
+  receipt->stage = Stage::placed;
+  receipt->position = position;
+  receipt->late = entry.late;
+}
+
+void Receipts::orphan(Position position) {
+  for (Receipt& receipt : receipts_) {
+    if (receipt.stage != Stage::launched) continue;
+    receipt.stage = Stage::orphan;
+    receipt.position = position;
+  }
+  launched_ = 0;
+}
+
+// The next entry that matters to the orphans at `from`.
+void Receipts::examine(Position from, Position position, Entry entry) {
+  entry.late = true;
+  if (!entry.is_view()) return place(Stage::orphan, from, position, entry);
+  if (contains(entry.members(), context_.self)) return;
+  settle([&](const Receipt& receipt) {
+    if (receipt.stage != Stage::orphan || receipt.position != from) return false;
+    context_.ports.listener.on_refuse(receipt.stream, receipt.serial, Refusal::excluded);
+    return true;
+  });
+}
+
+void Receipts::advance(Position from, Position to) {
+  for (Receipt& receipt : receipts_) {
+    if (receipt.stage == Stage::orphan && receipt.position == from) receipt.position = to;
+  }
+}
+
+void Receipts::on_passed(Position first, std::span<const Entry> entries) {
+  const Range range{first, first + entries.size()};
+  const Receipt* orphan = std::ranges::find_if(receipts_, [&](const Receipt& receipt) {
+    return receipt.stage == Stage::orphan && covers(range, receipt.position);
+  });
+  if (orphan == receipts_.end()) return;
+  const Position from = orphan->position;
+  for (Position position = from; position < range.end; ++position) examine(from, position, entries[position - first]);
+  advance(from, range.end);
+}
+
+void Receipts::on_outcomes(Seat server, const Page& page) {
+  for (std::size_t i = 0; i < page.count; ++i) examine(page.from, page.positions[i], page.entries[i]);
+  advance(page.from, page.next);
+  on_synced(server, page.synced);
+}
+
+void Receipts::on_synced(Seat seat, Range range) {
+  settle([&](Receipt& receipt) {
+    if (receipt.stage != Stage::placed) return false;
+    if (receipt.position < range.first) receipt.beyond |= seat_bit(seat);
+    if (covers(range, receipt.position)) receipt.holders |= seat_bit(seat);
+    if (std::popcount(receipt.holders) <= context_.plan.crashes) return false;
+    context_.ports.listener.on_accept(receipt.stream, receipt.serial, receipt.position, receipt.late);
+    return true;
+  });
+}
+
+void Receipts::give_up_orphans() {
+  const auto from = search_from();
+  settle([&](const Receipt& receipt) {
+    if (receipt.stage != Stage::orphan || receipt.position != from) return false;
+    context_.ports.listener.on_unknown(receipt.stream, receipt.serial);
+    return true;
+  });
+}
+
+void Receipts::give_up() {
+  for (const Receipt& receipt : receipts_) context_.ports.listener.on_unknown(receipt.stream, receipt.serial);
+  receipts_.clear();
+  launched_ = 0;
+}
+
+std::optional<Position> Receipts::search_from() const {
+  const Receipt* orphan = std::ranges::find(receipts_, Stage::orphan, &Receipt::stage);
+  return orphan == receipts_.end() ? std::nullopt : std::optional(orphan->position);
+}
+
+std::optional<Receipts::Doubt> Receipts::doubt() const {
+  for (const Receipt& receipt : receipts_) {
+    const auto seats = static_cast<SeatSet>(receipt.beyond & ~receipt.holders);
+    if (seats != 0) return Doubt{receipt.position, seats};
+  }
+  return std::nullopt;
+}
+
+}  // namespace kestrel::protocol::core

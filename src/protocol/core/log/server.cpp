@@ -1,0 +1,77 @@
+#include "protocol/core/log/server.hpp"
+
+namespace kestrel::protocol::core {
+
+Server::Server(Context& context, const Lines& lines, Transmitter& transmitter, Census& census, Reader& reader,
+               Arena& arena, BusId bus)
+    : context_(context),
+      lines_(lines),
+      census_(census),
+      reader_(reader),
+      ahead_(context, transmitter, bus),
+      behind_(context, transmitter, bus),
+      waiting_(arena, context.plan.nodes),
+      bus_(bus) {}
+
+void Server::on_request(const Request& request, bool prompt) {
+  Waiting* earlier = std::ranges::find(waiting_, request.client, [](const Waiting& w) { return w.request.client; });
+  if (earlier == waiting_.end()) {
+    waiting_.push({request, prompt});
+  } else {
+    *earlier = {request, prompt};
+  }
+}
+
+bool Server::on_sent(const Header& header, const can::Frame& frame) {
+  ParcelSender& sender = header.kind == Kind::recent ? ahead_ : behind_;
+  sender.on_sent(frame);
+  return !sender.busy();
+}
+
+void Server::serve() {
+  for (ParcelSender* sender : {&ahead_, &behind_}) {
+    if (context_.now - sender->moved() >= 2 * context_.timing.exclusion) sender->abandon();
+  }
+  if (!ahead_.busy() && !answer(true)) send_next_inventory();
+  // A page of the refill might wait behind another computer's for long, so a client does not wait for it.
+  if (behind_.kind() != Kind::fetched) answer(false);
+  if ((ahead_.busy() && behind_.busy()) || !has_bus(lines_.usable(), bus_)) return;
+  if (const auto stretch = census_.duty(bus_)) copy(*stretch);
+}
+
+bool Server::answer(bool prompt) {
+  const Waiting* first = std::ranges::find(waiting_, prompt, &Waiting::prompt);
+  if (first == waiting_.end()) return false;
+  const Request request = first->request;
+  const Page page = reader_.answer(request);
+  waiting_.erase_if([&](const Waiting& other) {
+    const bool shares = prompt && other.prompt && covers({page.from, page.from + page.count}, other.request.from);
+    return shares || other.request.client == request.client;
+  });
+  (prompt ? ahead_ : behind_).send(prompt ? Kind::recent : Kind::fetched, page.write(context_.plan));
+  return true;
+}
+
+void Server::send_next_inventory() {
+  if (!inventory_below_) return;
+  const Inventory inventory = census_.inventory(*inventory_below_);
+  inventory_below_.reset();
+  if (inventory.count == Inventory::kMostRanges && inventory.window.first > 0) inventory_below_ = inventory.window.first;
+  ahead_.send(Kind::recent, inventory.write());
+}
+
+void Server::copy(const Stretch& stretch) {
+  ParcelSender& sender = stretch.awaited ? ahead_ : behind_;
+  if (sender.busy()) return;
+  const Range range = stretch.range;
+  const auto count = static_cast<std::uint8_t>(std::min<Position>(range.end - range.first, Page::kMostEntries));
+  const Position from = bus_ == 0 ? range.end - count : range.first;
+  const Page page = reader_.answer({.from = from, .count = count});
+  // Its own disk has turned out to be damaged there.
+  if (page.count == 0) return census_.on_copied(bus_, {from, std::min(page.next, range.end)});
+  const bool scarce = stretch.copies() <= context_.plan.crashes;
+  const Kind slow_kind = scarce ? Kind::rescue : Kind::refill;
+  sender.send(stretch.awaited ? Kind::recent : slow_kind, page.write(context_.plan));
+}
+
+}  // namespace kestrel::protocol::core
