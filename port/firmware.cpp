@@ -48,6 +48,8 @@ class RangeStore final : public protocol::Store {
   std::optional<Range> held_from(Position from) const override {
     return unless_empty({std::max(held_.first, from), held_.end});
   }
+  std::optional<Range> synced_below(Position limit) const override { return held_below(limit); }
+  bool blank() const override { return false; }
   std::size_t read(Position, std::span<Entry>) override { return 0; }
   std::optional<Position> latest(StreamId) const override { return std::nullopt; }
   Position retained_from() const override { return 0; }

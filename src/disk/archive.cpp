@@ -69,6 +69,7 @@ SegmentIndex Archive::scan(SegmentId id, std::size_t limit) {
     if (rest.empty()) break;
     const auto block = parse_block(rest, offset);
     if (block) {
+      found_blocks_ = true;
       index.summary.stamp.raise_to(block->stamp);
       index.add(block->run, offset, block->size);
     } else {

@@ -18,7 +18,7 @@ struct SegmentIndex {
   SegmentId id = 0;
   Summary summary;
   std::vector<BlockPlace> places;
-  std::size_t size = 0;  // in bytes, damage included
+  std::size_t size = 0;   // in bytes, damage included
   bool given_up = false;  // it has too much damage to search, so nothing written after that would be found
 
   void add(const Run& run, std::size_t offset, std::size_t bytes);
@@ -34,6 +34,7 @@ class Archive {
   [[nodiscard]] const Summary& contents() const { return contents_; }
   // Rises whenever positions turn out to be lost.
   [[nodiscard]] std::uint64_t losses() const { return losses_; }
+  [[nodiscard]] bool found_blocks() const { return found_blocks_; }
   // The intact block that holds a position, or null. Valid until the next call.
   const Run* find(Position position);
   // Checks one more segment, taking them in turn.
@@ -65,6 +66,7 @@ class Archive {
   Run loaded_;
   std::size_t scrubs_ = 0;
   std::uint64_t losses_ = 0;
+  bool found_blocks_ = false;
 };
 
 }  // namespace kestrel::disk

@@ -25,13 +25,16 @@ DiskLog::DiskLog(std::shared_ptr<Medium> medium, LogOptions options)
       archive_(*medium_),
       stamp_(archive_.contents().stamp),
       held_(archive_.contents().held),
-      found_blank_(!archive_.found_blocks()) {}
+      commissioned_(archive_.found_blocks() && held_.ranges().empty() && stamp_ == Stamp{}) {}
 
 void commission(const std::shared_ptr<Medium>& medium) {
   if (!medium->segments().empty()) return;
-  DiskLog log(medium);
-  log.sync();
-  log.finish_sync();
+  Buffer bytes;
+  for (int copy = 0; copy < 2; ++copy) append_run(bytes, bytes.size(), {}, {});
+  // A disk that cannot be written stays blank, which is the safe side.
+  if (!medium->write(0, 0, bytes)) return;
+  medium->begin_sync();
+  static_cast<void>(medium->finish_sync());
 }
 
 void DiskLog::write(Position first, std::span<const Entry> entries) {
@@ -67,8 +70,9 @@ void DiskLog::sync() {
   const bool tail_is_done = archive_.tail().size >= options_.segment_bytes || archive_.tail().given_up;
   if (fault_ != DiskFault::full && tail_is_done) seal_tail();
   // A new stamp goes in two blocks of its own, so that it survives damage to any one.
-  Batch& batch =
-      batch_.emplace(Batch{stamp_, unsynced_.size(), stamp_on_disk_ == stamp_ ? 0U : 2U, {}, false});
+  // Those of era 0 mark a commissioned disk, so a blank one must not write them.
+  const bool stamps = stamp_on_disk_ != stamp_ && stamp_ != Stamp{};
+  Batch& batch = batch_.emplace(Batch{stamp_, unsynced_.size(), stamps ? 2U : 0U, {}, false});
   batch.failed = fault_ == DiskFault::full || !write_batch(batch) || fault_ == DiskFault::failing_sync;
   medium_->begin_sync();
 }
@@ -159,7 +163,9 @@ void DiskLog::notice_losses() {
   }
 }
 
-std::optional<Range> DiskLog::held_below(Position limit) const { return retained(held_.below(limit), stamp_); }
+std::optional<Range> DiskLog::held_below(Position limit) const {
+  return retained(held_.below(limit), stamp_);
+}
 
 std::optional<Range> DiskLog::synced_below(Position limit) const {
   return retained(archive_.contents().held.below(limit), stamp_);

@@ -33,7 +33,7 @@ class DiskLog final : public protocol::Store {
   [[nodiscard]] std::optional<Range> held_below(Position limit) const override;
   [[nodiscard]] std::optional<Range> held_from(Position from) const override;
   [[nodiscard]] std::optional<Range> synced_below(Position limit) const override;
-  [[nodiscard]] bool blank() const override { return found_blank_ && stamp_.era == 0; }
+  [[nodiscard]] bool blank() const override { return !commissioned_ && stamp_.era == 0; }
   std::size_t read(Position first, std::span<Entry> into) override;
   [[nodiscard]] std::optional<Position> latest(StreamId stream) const override;
   [[nodiscard]] Position retained_from() const override { return stamp_.retained_from; }
@@ -76,7 +76,7 @@ class DiskLog final : public protocol::Store {
   DiskFault fault_ = DiskFault::none;
   std::uint64_t losses_seen_ = 0;
   std::uint64_t syncs_ = 0;
-  bool found_blank_;
+  bool commissioned_;  // it was found with a stamp and no entries
 };
 
 // Marks a factory-new disk, so that it can be told from one that has lost its log. Leaves any other as it is.

@@ -103,6 +103,7 @@ void Software::start(const Turn& turn) {
   life_ = turn.life;
   clock_ = Clock(setup_.seed, node_, life_, setup_.vehicle.hardware.clock_ppm);
   if (medium_) {
+    if (life_ == 1) disk::commission(medium_);
     if (turn.disk == vehicle::DiskFate::empty) disk::wipe(*medium_);
     if (turn.disk == vehicle::DiskFate::old) {
       disk::roll_back(*medium_, vehicle::Random(setup_.seed, kRollBackDraw + node_, life_).next());

@@ -78,7 +78,8 @@ class Store {
   [[nodiscard]] virtual std::optional<Range> held_from(Position from) const = 0;
   // As held_below, of what a crash would leave.
   [[nodiscard]] virtual std::optional<Range> synced_below(Position limit) const = 0;
-  // It was found with nothing on it, not even the mark of a commissioned disk, and no era has been written since.
+  // It was found with nothing on it, not even the mark of a commissioned disk, and no era has been written
+  // since.
   [[nodiscard]] virtual bool blank() const = 0;
   // Reads consecutive entries until `into` is full or a position is missing. Returns how many.
   virtual std::size_t read(Position first, std::span<Entry> into) = 0;
@@ -143,7 +144,8 @@ struct Interest {
   }
 };
 
-// How far the disks are from whole, in entries of one computer's disk. Computers that it cannot hear hold no copy.
+// How far the disks are from whole, in entries of one computer's disk. Computers that it cannot hear hold no
+// copy.
 struct Shortfall {
   std::uint64_t short_of_copies = 0;  // on f disks or fewer
   std::uint64_t to_refill = 0;        // some computer that it can hear lacks them

@@ -146,6 +146,7 @@ TEST(DiskLog, ASyncCutByPowerIsLostOrTornOrComplete) {
 TEST(DiskLog, AFlippedByteAnywhereCostsOneBlockAndNeverTheEra) {
   const auto medium = memory_medium();
   DiskLog log(medium, {.retain_entries = {}, .segment_bytes = 400});
+  log.write_era(1);
   fill(log, 0, 200);
   log.write_era(7);
   ASSERT_TRUE(sync(log));
@@ -159,6 +160,22 @@ TEST(DiskLog, AFlippedByteAnywhereCostsOneBlockAndNeverTheEra) {
       invert(*medium, segment, offset);
     }
   }
+}
+
+TEST(DiskLog, AWipedDiskStaysBlankUntilAnEraIsWrittenAndANewOneIsNot) {
+  const auto medium = memory_medium();
+  commission(medium);
+  EXPECT_FALSE(DiskLog(medium).blank());
+  wipe(*medium);
+  DiskLog log(medium);
+  ASSERT_TRUE(sync(log));
+  EXPECT_TRUE(DiskLog(medium).blank());
+  fill(log, 0, 20);
+  EXPECT_TRUE(DiskLog(medium).blank());
+  log.write_era(3);
+  EXPECT_FALSE(log.blank());
+  ASSERT_TRUE(sync(log));
+  EXPECT_FALSE(DiskLog(medium).blank());
 }
 
 TEST(DiskLog, ScrubbingTurnsOldDamageIntoAHoleThatCanBeRefilled) {

@@ -51,7 +51,9 @@ constexpr bool is_log_kind(Kind kind) {
   return kind == Kind::disk || (kind >= Kind::catch_up && kind <= Kind::refill);
 }
 // Each bus carries its own parcels, so one of their frames says nothing about the other bus.
-constexpr bool is_parcel_kind(Kind kind) { return kind == Kind::recent || (kind >= Kind::fetched && kind <= Kind::refill); }
+constexpr bool is_parcel_kind(Kind kind) {
+  return kind == Kind::recent || (kind >= Kind::fetched && kind <= Kind::refill);
+}
 
 inline constexpr int kMaxBatch = 160;
 inline constexpr int kMaxCells = 8192;

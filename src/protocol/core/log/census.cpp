@@ -63,7 +63,8 @@ void Census::on_copied(BusId bus, Range range) {
 
 Inventory Census::inventory(Position limit) const {
   const Store& store = *context_.ports.store;
-  Inventory inventory{.window = {std::min(store.retained_from(), limit), limit}, .missing = missing(), .asks = incomplete()};
+  Inventory inventory{
+      .window = {std::min(store.retained_from(), limit), limit}, .missing = missing(), .asks = incomplete()};
   for (auto range = store.held_below(limit); range; range = store.held_below(range->first)) {
     if (inventory.count == Inventory::kMostRanges) {
       inventory.window.first = range->end;
@@ -110,7 +111,8 @@ SeatSet Census::punctual() const {
 Nanos Census::next_overdue() const {
   Nanos first = kNever;
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
-    if (seat != context_.seat && peers_[seat].overdue > context_.now) first = std::min(first, peers_[seat].overdue);
+    if (seat != context_.seat && peers_[seat].overdue > context_.now)
+      first = std::min(first, peers_[seat].overdue);
   }
   return first;
 }
@@ -130,7 +132,8 @@ void Census::each_stretch(Visit visit) const {
     Stretch stretch{{retained_from, end}, here};
     // Whether `range` holds the top of the stretch, which is cut so that the same goes for all of it.
     const auto within = [&](Range range) {
-      if (range.first < end) stretch.range.first = std::max(stretch.range.first, range.end < end ? range.end : range.first);
+      if (range.first < end)
+        stretch.range.first = std::max(stretch.range.first, range.end < end ? range.end : range.first);
       return covers(range, end - 1);
     };
     SeatSet announced = 0;
@@ -168,7 +171,8 @@ std::optional<Stretch> Census::duty(BusId bus) const {
   const auto standing = [&](Seat seat) { return std::tuple(peers_[seat].missing, seat); };
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
     if ((senders & seat_bit(seat)) == 0) continue;
-    if (standing(seat) < standing(context_.seat) || peers_[context_.seat].overdue <= context_.now) return std::nullopt;
+    if (standing(seat) < standing(context_.seat) || peers_[context_.seat].overdue <= context_.now)
+      return std::nullopt;
   }
   return neediest;
 }
@@ -188,7 +192,8 @@ Shortfall Census::shortfall() const {
   if (!tip_.known()) return shortfall;
   each_stretch([&](const Stretch& stretch) {
     shortfall.to_refill += stretch.range.end - stretch.range.first;
-    if (stretch.copies() <= context_.plan.crashes) shortfall.short_of_copies += stretch.range.end - stretch.range.first;
+    if (stretch.copies() <= context_.plan.crashes)
+      shortfall.short_of_copies += stretch.range.end - stretch.range.first;
   });
   if (std::popcount(present(kBothBuses)) <= context_.plan.crashes)
     shortfall.short_of_copies = tip_.position - std::min(tip_.position, store.retained_from()) - missing();

@@ -11,7 +11,7 @@ namespace kestrel::protocol::core {
 // Entries that the same disks lack.
 struct Stretch {
   Range range;
-  SeatSet holders = 0;  // of the computers that are present
+  SeatSet holders = 0;   // of the computers that are present
   bool awaited = false;  // its senders cannot be told `accept` until it has been copied
 
   [[nodiscard]] int copies() const { return std::popcount(holders); }
@@ -29,7 +29,8 @@ class Census {
   // This disk's ranges below `limit`, as many as fit.
   [[nodiscard]] Inventory inventory(Position limit) const;
   [[nodiscard]] std::uint64_t missing() const;
-  // The stretch with the fewest copies that some computer on that bus lacks, if it falls to this one to send it.
+  // The stretch with the fewest copies that some computer on that bus lacks, if it falls to this one to send
+  // it.
   [[nodiscard]] std::optional<Stretch> duty(BusId bus) const;
   // No computer that is present has a fuller disk.
   [[nodiscard]] bool fullest() const;

@@ -3,7 +3,10 @@
 namespace kestrel::protocol::core {
 
 Delivery::Delivery(Context& context, const Tip& tip, Receipts& receipts, Arena& arena)
-    : context_(context), tip_(tip), receipts_(receipts), ring_(arena.take<Entry>(gap_capacity(context.plan))) {}
+    : context_(context),
+      tip_(tip),
+      receipts_(receipts),
+      ring_(arena.take<Entry>(gap_capacity(context.plan))) {}
 
 void Delivery::start(Position view) {
   stop();
@@ -60,8 +63,9 @@ void Delivery::drain() {
 
 // Nothing is delivered from a view without this node onwards, even if a later one has it again.
 void Delivery::give_while_member(std::span<const Entry> entries) {
-  const auto removal = std::ranges::find_if(
-      entries, [&](const Entry& entry) { return entry.is_view() && !contains(entry.members(), context_.self); });
+  const auto removal = std::ranges::find_if(entries, [&](const Entry& entry) {
+    return entry.is_view() && !contains(entry.members(), context_.self);
+  });
   if (removal != entries.begin()) give({entries.begin(), removal});
   if (removal == entries.end()) return;
   state_ = State::lost;

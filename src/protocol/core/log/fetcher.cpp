@@ -7,7 +7,8 @@ namespace {
 constexpr int kMostLaps = 8;
 
 std::uint8_t page_of(Range range) {
-  return static_cast<std::uint8_t>(std::min<Position>(range.end - std::min(range.first, range.end), Page::kMostEntries));
+  return static_cast<std::uint8_t>(
+      std::min<Position>(range.end - std::min(range.first, range.end), Page::kMostEntries));
 }
 
 }  // namespace
@@ -103,11 +104,13 @@ void Fetcher::ask(Job job, Need need) {
   }
   // Members that share a gap ask the same computer, and share its answer.
   if (server_ == kNoSeat) server_ = tip_.leader;
-  while ((untried & seat_bit(server_)) == 0) server_ = static_cast<Seat>((server_ + 1) % context_.plan.seats());
+  while ((untried & seat_bit(server_)) == 0)
+    server_ = static_cast<Seat>((server_ + 1) % context_.plan.seats());
   request.server = server_;
   asked_ = {request, context_.now + patience(job), job};
   for (ParcelReceiver& receiver : receivers_) receiver.reset();
-  transmitter_.want({Kind::fetch}, request.frame(context_.plan, job == Job::gap ? Kind::catch_up : Kind::fetch), {});
+  transmitter_.want({Kind::fetch},
+                    request.frame(context_.plan, job == Job::gap ? Kind::catch_up : Kind::fetch), {});
   if (job == Job::orphans) context_.marks.hit(Mark::outcome_query);
 }
 
@@ -127,7 +130,8 @@ void Fetcher::on_frame(const Header& header, const can::Event& event) {
   asked_->until = context_.now + patience(asked.job);
   const auto parcel = receiver.take(context_.plan, header.owner);
   if (const auto page = parcel ? Page::read(context_.plan, *parcel) : std::nullopt) {
-    if (asked.job == Job::gap && page->query == Query::entries) delivery_.take(page->from, page->held(), true);
+    if (asked.job == Job::gap && page->query == Query::entries)
+      delivery_.take(page->from, page->held(), true);
     const bool answers = page->query == asked.request.query && page->from == asked.request.from &&
                          (page->query != Query::outcomes || page->client == context_.self);
     const auto gap = delivery_.gap();

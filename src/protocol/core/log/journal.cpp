@@ -25,7 +25,8 @@ void Journal::sync_soon() {
 }
 
 void Journal::schedule() {
-  context_.timers.set(Timer::sync, std::min(syncing_ ? kNever : std::max(next_sync_, context_.now), census_.next_overdue()));
+  context_.timers.set(
+      Timer::sync, std::min(syncing_ ? kNever : std::max(next_sync_, context_.now), census_.next_overdue()));
 }
 
 void Journal::on_timer() {
@@ -69,10 +70,13 @@ void Journal::announce() {
   Position limit = tip_.position;
   for (std::uint16_t index = 0; index < kMostAnnounced; ++index) {
     auto range = store.synced_below(limit);
-    if (!range || range->end <= base || range->end + (index == 0 ? Announcement::kReach : reach) < tip_.position) return;
+    if (!range || range->end <= base ||
+        range->end + (index == 0 ? Announcement::kReach : reach) < tip_.position)
+      return;
     limit = range->first;
     if (range->first <= std::max(base, store.retained_from())) range->first = base;
-    transmitter_.want({Kind::disk, index}, Announcement{*range, soon}.frame(context_.plan, context_.seat, tip_),
+    transmitter_.want({Kind::disk, index},
+                      Announcement{*range, soon}.frame(context_.plan, context_.seat, tip_),
                       {.expires = context_.now + context_.timing.sync_period});
   }
 }

@@ -1,7 +1,7 @@
 // Group commit, off the deadline path, and the announcement of what each sync made safe.
 //
-// A sender needs f+1 announcements. While more computers than that are announcing, one that goes missing costs
-// nothing. Otherwise each syncs twice as often, so that there is time for its next.
+// A sender needs f+1 announcements. While more computers than that are announcing, one that goes missing
+// costs nothing. Otherwise each syncs twice as often, so that there is time for its next.
 #pragma once
 
 #include "protocol/core/log/census.hpp"

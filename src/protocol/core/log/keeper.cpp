@@ -95,7 +95,8 @@ void Keeper::take_stock() {
   if (!tip_.known()) return;
   const std::uint64_t missing = census_.missing();
   if (missing != declared_missing_ || census_.incomplete()) repeats_ = 2;
-  const Nanos period = context_.timing.sync_period * (repeats_ > 0 ? kBusyInventoryPeriod : kIdleInventoryPeriod);
+  const Nanos period =
+      context_.timing.sync_period * (repeats_ > 0 ? kBusyInventoryPeriod : kIdleInventoryPeriod);
   if (context_.now < std::min(inventory_due_, last_inventory_ + period)) return;
   repeats_ = std::max(repeats_ - 1, 0);
   declared_missing_ = missing;
@@ -112,8 +113,8 @@ void Keeper::serve() {
 void Keeper::add_interest(Interest& interest, bool /*callbacks*/) const {
   const Plan& plan = context_.plan;
   // An announcement may bring forward the time at which the next is overdue.
-  interest.bands |= plan.bands_of(Kind::disk, Kind::catch_up, Kind::recent, Kind::fetch, Kind::fetched, Kind::rescue,
-                                  Kind::refill);
+  interest.bands |= plan.bands_of(Kind::disk, Kind::catch_up, Kind::recent, Kind::fetch, Kind::fetched,
+                                  Kind::rescue, Kind::refill);
 }
 
 }  // namespace kestrel::protocol::core

@@ -9,7 +9,8 @@ namespace kestrel::protocol::core {
 
 class Keeper {
  public:
-  Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter& transmitter, Log& log, Arena& arena);
+  Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter& transmitter, Log& log,
+         Arena& arena);
 
   void start();
   // These are as in Log, and go to both.

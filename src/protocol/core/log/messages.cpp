@@ -70,10 +70,13 @@ std::size_t positions_in(const Plan& plan, Nanos time) {
   for (const ChannelPlan& channel : plan.channels) {
     if (channel.role == Role::stream) parts += kParts * time / channel.admit_period;
   }
-  return static_cast<std::size_t>(std::min(parts / kParts, time / (can::unstuffed_bits(0) * plan.timing.bit)));
+  return static_cast<std::size_t>(
+      std::min(parts / kParts, time / (can::unstuffed_bits(0) * plan.timing.bit)));
 }
 
-std::size_t gap_capacity(const Plan& plan) { return positions_in(plan, 2 * plan.timing.exclusion) + kMaxBatch; }
+std::size_t gap_capacity(const Plan& plan) {
+  return positions_in(plan, 2 * plan.timing.exclusion) + kMaxBatch;
+}
 
 can::Frame Announcement::frame(const Plan& plan, Seat seat, const Tip& tip) const {
   const bool whole = range.first == era_base(tip.id.era);
@@ -86,8 +89,8 @@ can::Frame Announcement::frame(const Plan& plan, Seat seat, const Tip& tip) cons
 std::optional<Announcement> Announcement::read(const Plan& plan, Seat seat, const Tip& tip,
                                                const can::Frame& frame) {
   const auto data = decode<AnnouncementData>(word_of(frame.data));
-  const auto end =
-      static_cast<Position>(latest_with(static_cast<std::int64_t>(tip.position + kReach - 1), data.end, kEndBits));
+  const auto end = static_cast<Position>(
+      latest_with(static_cast<std::int64_t>(tip.position + kReach - 1), data.end, kEndBits));
   const bool whole = frame.dlc == AnnouncementData::kShortSize;
   const Announcement said{{whole ? era_base(tip.id.era) : end - data.length, end}, data.hurried};
   if (!tip.known() || data.check != check_of(plan, seat, said)) return std::nullopt;

@@ -11,7 +11,9 @@ namespace kestrel::protocol::core {
 
 inline constexpr Position kEndOfLog = ~Position{0};
 
-constexpr bool covers(Range range, Position position) { return range.first <= position && position < range.end; }
+constexpr bool covers(Range range, Position position) {
+  return range.first <= position && position < range.end;
+}
 
 // About how many positions the streams fill in that time.
 std::size_t positions_in(const Plan& plan, Nanos time);
@@ -28,7 +30,8 @@ struct Announcement {
 
   // `range` lies in the tip's era. Its start may be raised.
   [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat, const Tip& tip) const;
-  static std::optional<Announcement> read(const Plan& plan, Seat seat, const Tip& tip, const can::Frame& frame);
+  static std::optional<Announcement> read(const Plan& plan, Seat seat, const Tip& tip,
+                                          const can::Frame& frame);
 };
 
 enum class Query : std::uint8_t {
@@ -59,7 +62,8 @@ struct Page {
   Query query = Query::entries;
   NodeId client = 0;  // of `outcomes`
   Position from = 0;
-  // Where to ask next. If the server lacks `from`: for `entries` the next that it holds, and otherwise `from`.
+  // Where to ask next. If the server lacks `from`: for `entries` the next that it holds, and otherwise
+  // `from`.
   Position next = 0;
   Range synced;  // for `outcomes`
   std::size_t count = 0;

@@ -21,7 +21,8 @@ struct Head {
   [[nodiscard]] std::uint16_t right_mark(const Plan& plan) const {
     return static_cast<std::uint16_t>(hash(plan.fingerprint, words, salt, checksum));
   }
-  [[nodiscard]] std::uint32_t right_checksum(const Plan& plan, Seat seat, std::span<const Word> content) const {
+  [[nodiscard]] std::uint32_t right_checksum(const Plan& plan, Seat seat,
+                                             std::span<const Word> content) const {
     Digest digest = hash(plan.fingerprint, seat, salt);
     for (const Word word : content) digest = hash(digest, word);
     return static_cast<std::uint32_t>(digest);
@@ -64,7 +65,8 @@ void ParcelSender::send(Kind kind, const BitWriter& content) {
   abandon();
   kind_ = kind;
   content_ = content;
-  Head head{content.words().size(), static_cast<std::uint16_t>(low_bits(context_.ports.entropy + ++parcels_, 10))};
+  Head head{content.words().size(),
+            static_cast<std::uint16_t>(low_bits(context_.ports.entropy + ++parcels_, 10))};
   head.checksum = head.right_checksum(context_.plan, context_.seat, content.words());
   head.mark = head.right_mark(context_.plan);
   head_ = encode(head);

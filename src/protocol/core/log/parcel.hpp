@@ -1,5 +1,5 @@
-// Messages longer than a frame. A parcel is a head frame, with a length and a 32-bit checksum, and then its bit
-// fields, all from one computer on one bus. One that arrives damaged is dropped.
+// Messages longer than a frame. A parcel is a head frame, with a length and a 32-bit checksum, and then its
+// bit fields, all from one computer on one bus. One that arrives damaged is dropped.
 #pragma once
 
 #include <array>

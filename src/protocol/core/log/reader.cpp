@@ -3,8 +3,13 @@
 namespace kestrel::protocol::core {
 
 Page Reader::answer(const Request& request) {
-  Page page{.query = request.query, .client = request.client, .from = request.from, .next = request.from, .synced = {}};
-  if (request.query == Query::entries) read_entries(page, std::min<std::size_t>(request.count, Page::kMostEntries));
+  Page page{.query = request.query,
+            .client = request.client,
+            .from = request.from,
+            .next = request.from,
+            .synced = {}};
+  if (request.query == Query::entries)
+    read_entries(page, std::min<std::size_t>(request.count, Page::kMostEntries));
   if (request.query == Query::outcomes) find_outcomes(page);
   if (request.query == Query::latest) find_latest(page);
   return page;
@@ -13,13 +18,15 @@ Page Reader::answer(const Request& request) {
 void Reader::read_entries(Page& page, std::size_t count) {
   Store& store = *context_.ports.store;
   page.count = store.read(page.from, std::span(page.entries).first(count));
-  page.next = page.count > 0 ? page.from + page.count : store.held_from(page.from).value_or(Range{kEndOfLog}).first;
+  page.next =
+      page.count > 0 ? page.from + page.count : store.held_from(page.from).value_or(Range{kEndOfLog}).first;
 }
 
 void Reader::find_outcomes(Page& page) {
   constexpr Position kMostScanned = 256;
   Store& store = *context_.ports.store;
-  if (const auto held = store.held_from(page.from)) page.synced = store.synced_below(held->end).value_or(Range{});
+  if (const auto held = store.held_from(page.from))
+    page.synced = store.synced_below(held->end).value_or(Range{});
   Entry entry;
   while (page.next - page.from < kMostScanned && page.count < Page::kMostScattered &&
          store.read(page.next, {&entry, 1}) == 1) {
@@ -34,7 +41,8 @@ void Reader::find_outcomes(Page& page) {
 // A hole above a stream's last entry might hide a later one, which a fuller disk would have.
 void Reader::find_latest(Page& page) {
   Store& store = *context_.ports.store;
-  const Position sure_from = census_.fullest() ? 0 : store.held_below(kEndOfLog).value_or(Range{kEndOfLog}).first;
+  const Position sure_from =
+      census_.fullest() ? 0 : store.held_below(kEndOfLog).value_or(Range{kEndOfLog}).first;
   for (; page.next < context_.plan.rank_of_stream.size() && page.count < Page::kMostScattered; ++page.next) {
     const auto position = store.latest(static_cast<StreamId>(page.next));
     if (position.value_or(0) < sure_from) return;

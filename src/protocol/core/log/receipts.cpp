@@ -16,7 +16,8 @@ std::size_t most_receipts(const Context& context) {
 
 }  // namespace
 
-Receipts::Receipts(Context& context, Arena& arena) : context_(context), receipts_(arena, most_receipts(context)) {
+Receipts::Receipts(Context& context, Arena& arena)
+    : context_(context), receipts_(arena, most_receipts(context)) {
   static_assert(kMaxStreams < 2048);
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
@@ -88,7 +89,8 @@ void Receipts::on_passed(Position first, std::span<const Entry> entries) {
   });
   if (orphan == receipts_.end()) return;
   const Position from = orphan->position;
-  for (Position position = from; position < range.end; ++position) examine(from, position, entries[position - first]);
+  for (Position position = from; position < range.end; ++position)
+    examine(from, position, entries[position - first]);
   advance(from, range.end);
 }
 

@@ -14,7 +14,8 @@ Server::Server(Context& context, const Lines& lines, Transmitter& transmitter, C
       bus_(bus) {}
 
 void Server::on_request(const Request& request, bool prompt) {
-  Waiting* earlier = std::ranges::find(waiting_, request.client, [](const Waiting& w) { return w.request.client; });
+  Waiting* earlier =
+      std::ranges::find(waiting_, request.client, [](const Waiting& w) { return w.request.client; });
   if (earlier == waiting_.end()) {
     waiting_.push({request, prompt});
   } else {
@@ -45,7 +46,8 @@ bool Server::answer(bool prompt) {
   const Request request = first->request;
   const Page page = reader_.answer(request);
   waiting_.erase_if([&](const Waiting& other) {
-    const bool shares = prompt && other.prompt && covers({page.from, page.from + page.count}, other.request.from);
+    const bool shares =
+        prompt && other.prompt && covers({page.from, page.from + page.count}, other.request.from);
     return shares || other.request.client == request.client;
   });
   (prompt ? ahead_ : behind_).send(prompt ? Kind::recent : Kind::fetched, page.write(context_.plan));
@@ -56,7 +58,8 @@ void Server::send_next_inventory() {
   if (!inventory_below_) return;
   const Inventory inventory = census_.inventory(*inventory_below_);
   inventory_below_.reset();
-  if (inventory.count == Inventory::kMostRanges && inventory.window.first > 0) inventory_below_ = inventory.window.first;
+  if (inventory.count == Inventory::kMostRanges && inventory.window.first > 0)
+    inventory_below_ = inventory.window.first;
   ahead_.send(Kind::recent, inventory.write());
 }
 
@@ -64,7 +67,8 @@ void Server::copy(const Stretch& stretch) {
   ParcelSender& sender = stretch.awaited ? ahead_ : behind_;
   if (sender.busy()) return;
   const Range range = stretch.range;
-  const auto count = static_cast<std::uint8_t>(std::min<Position>(range.end - range.first, Page::kMostEntries));
+  const auto count =
+      static_cast<std::uint8_t>(std::min<Position>(range.end - range.first, Page::kMostEntries));
   const Position from = bus_ == 0 ? range.end - count : range.first;
   const Page page = reader_.answer({.from = from, .count = count});
   // Its own disk has turned out to be damaged there.

@@ -10,8 +10,8 @@ namespace kestrel::protocol::core {
 
 class Server {
  public:
-  Server(Context& context, const Lines& lines, Transmitter& transmitter, Census& census, Reader& reader, Arena& arena,
-         BusId bus);
+  Server(Context& context, const Lines& lines, Transmitter& transmitter, Census& census, Reader& reader,
+         Arena& arena, BusId bus);
 
   void on_request(const Request& request, bool prompt);
   // Returns whether that ended a parcel.
