@@ -27,6 +27,9 @@ a quarter of the runs. Disks replaced in turn wait for a refill of the whole log
 capacity. Taking the idle capacity from the application load alone would ignore the protocol's own frames, and so
 call a disk refilled too soon. The log grows, so the turns do too: they stop at 5 million bit times.
 
+**Both babblers.** Restoring the babbler that repeats its lowest identifier made `replay-after-burst` pass, since that
+case needs the newest frame. Neither choice is stricter than the other, so campaigns draw both.
+
 **A process for each run.** Threads would lose the whole campaign to one failed assertion. Forking costs little: the
 smallest runs take 1.3 ms each, fork included. Hangs are judged by processor time, so a busy host changes nothing.
 

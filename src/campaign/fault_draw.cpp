@@ -72,6 +72,9 @@ bool FaultDraw::allows(FaultKind kind) const {
     case babble:
     case split:
       return licence_.exposed != 0;
+    case restart:
+    case repair:
+      return false;  // these come only with the fault that they end
     default:
       return true;
   }
@@ -155,7 +158,8 @@ Fault FaultDraw::fault(FaultKind kind, BusChoice bus) {
   if (is(noise)) fill_noise(fault);
   if (is(bus_down)) fault.stuck = static_cast<vehicle::Stuck>(random_.below(2));
   if (is(split)) fault.nodes = some_of(licence_.exposed);
-  if (is(babble)) fault.own_frames = random_.chance(0.6);
+  if (is(babble)) fault.own_frames = random_.chance(0.7);
+  if (fault.own_frames) fault.newest = random_.chance(0.3);
   if (is(surge)) {
     fault.class_index = some_class();
     fault.factor = random_.pick(std::array{1.5, 2.0, 5.0, 20.0});

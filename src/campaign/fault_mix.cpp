@@ -46,6 +46,7 @@ class Mixer {
     // Long enough after the last fault, as a rule, for the recovery promise to fall due.
     scenario_.duration = duration.value_or(std::chrono::ceil<std::chrono::milliseconds>(
         calm_ + (random_.chance(0.85) ? 250ms + draw_.span(50ms, 500ms) : 1ms)));
+    if (random_.chance(0.25)) spell_out_ends();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
     return std::move(scenario_);
   }
@@ -75,6 +76,24 @@ class Mixer {
   bool add_drawn(FaultKind kind, BusChoice bus) {
     if (draw_.allows(kind)) add(placed(draw_.fault(kind, bus)));
     return draw_.allows(kind);
+  }
+
+  // Gives some faults no end of their own, and a `repair` or `restart` in its place. That may end others too.
+  void spell_out_ends() {
+    std::vector<Fault> remedies;
+    for (Fault& fault : scenario_.faults) {
+      const bool kills = fault.kind == power_cycle || (fault.kind == crash && !fault.mid_frame);
+      std::optional<Nanos>& length = fault.kind == crash ? fault.restart_after : fault.length;
+      if (!(kills || lasts(fault.kind)) || !length || fault.at < 0ns || random_.chance(0.5)) continue;
+      Fault& remedy = remedies.emplace_back();
+      remedy.kind = kills ? restart : repair;
+      remedy.at = end_of(fault);
+      if (!kills) remedy.ends = fault.kind;
+      if (fault.node < kMaxNodes) remedy.node = fault.node;
+      remedy.bus = fault.bus;
+      length.reset();
+    }
+    scenario_.faults.insert(scenario_.faults.end(), remedies.begin(), remedies.end());
   }
 
   // Either the spare bus is dead throughout, or both buses have the occasional error.

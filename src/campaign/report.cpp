@@ -187,6 +187,7 @@ std::uint64_t report(const shard::Merged& merged, const fs::path& folder, const 
                      {"runs", tally.runs},
                      {"proved_runs", tally.proved_runs},
                      {"failed_runs", tally.failed_runs},
+                     {"runs_past_a_limit", tally.runs_past_a_limit},
                      {"violations", tally.failures.size()},
                      {"vehicle_hours", tally.hours()},
                      {"share_within_bound", share},

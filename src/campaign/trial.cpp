@@ -19,6 +19,7 @@ Tally tally_of(verify::Verdict verdict) {
   tally.within_bound_us = std::llround(static_cast<double>(tally.simulated_us) * verdict.share_within_bound);
   tally.messages = verdict.tally.submitted;
   tally.marks = verdict.end.marks;
+  tally.runs_past_a_limit = verdict.passed_limit ? 1 : 0;
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
     const verify::Finding& finding = verdict.findings[promise];
     if (!finding.claimed) continue;
@@ -48,6 +49,7 @@ Tally& Tally::operator+=(const Tally& other) {
   runs += other.runs;
   proved_runs += other.proved_runs;
   failed_runs += other.failed_runs;
+  runs_past_a_limit += other.runs_past_a_limit;
   simulated_us += other.simulated_us;
   within_bound_us += other.within_bound_us;
   messages += other.messages;

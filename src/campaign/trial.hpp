@@ -30,6 +30,7 @@ struct Tally {
   std::uint64_t runs = 0;
   std::uint64_t proved_runs = 0;
   std::uint64_t failed_runs = 0;
+  std::uint64_t runs_past_a_limit = 0;  // which the draw is to avoid. They are judged like any other.
   std::uint64_t simulated_us = 0;
   std::uint64_t within_bound_us = 0;
   std::uint64_t messages = 0;
@@ -41,8 +42,8 @@ struct Tally {
   Tally& operator+=(const Tally& other);
   [[nodiscard]] double hours() const { return static_cast<double>(simulated_us) / 3.6e9; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, failed_runs, simulated_us, within_bound_us,
-                                   messages, marks, faults, judged, failures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, failed_runs, runs_past_a_limit, simulated_us,
+                                   within_bound_us, messages, marks, faults, judged, failures)
 
 Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 

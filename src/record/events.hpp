@@ -87,11 +87,13 @@ enum class FaultKind : std::uint8_t {
   disk_full,
   sync_fail,
   disk_corrupt,
+  repair,  // ends every fault of the kind `ends` that has no `until`, and has this node, buses, side and
+           // class
 };
-inline constexpr auto kFaultNames =
-    std::to_array<std::string_view>({"crash", "restart", "pause", "link_down", "bus_off", "bus_down", "split",
-                                     "flip", "last_bit", "noise", "burst", "babble", "surge", "power_cycle",
-                                     "omission", "resume", "disk_full", "sync_fail", "disk_corrupt"});
+inline constexpr auto kFaultNames = std::to_array<std::string_view>(
+    {"crash",    "restart",  "pause",     "link_down", "bus_off",      "bus_down", "split",
+     "flip",     "last_bit", "noise",     "burst",     "babble",       "surge",    "power_cycle",
+     "omission", "resume",   "disk_full", "sync_fail", "disk_corrupt", "repair"});
 
 using Disk = vehicle::DiskFate;
 
@@ -107,8 +109,14 @@ struct Fault {
   FaultKind kind = FaultKind::crash;
   NodeId node = kNoNode;  // omission: the frame's sender, if known
   BusSet buses = 0;
-  Disk disk = Disk::kept;  // crash, restart; power_cycle, for the nodes in `side`
-  bool dominant = false;   // bus_down
+  Disk disk = Disk::kept;             // crash, restart; power_cycle, for the nodes in `side`
+  bool dominant = false;              // bus_down
+  FaultKind ends = FaultKind::crash;  // repair
+
+  [[nodiscard]] constexpr bool repairs(const Fault& other) const {
+    return kind == FaultKind::repair && other.kind == ends && other.until == kNever && other.node == node &&
+           other.buses == buses && other.side == side && other.class_index == class_index;
+  }
 };
 
 using can::Purpose;

@@ -178,6 +178,7 @@ class Parser {
     for (const char* key : {"frame_error_rate", "factor"}) {
       if (line.has(key)) fault.factor = line.number(key);
     }
+    if (fault.kind == FaultKind::repair) fault.ends = line.choice<FaultKind>("ends", kFaultNames);
     if (line.has("frames")) fault.frames = line.count<std::int32_t>("frames");
     if (line.has("until")) fault.until = line.time("until");
     if (line.has("node")) fault.node = node_named(line.text("node"));

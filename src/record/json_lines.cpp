@@ -133,6 +133,8 @@ void LineFormat::append(std::string& out, const Fault& fault) const {
   const auto to = std::back_inserter(out);
   fmt::format_to(to, R"({{"ev":"fault","t":{},"kind":"{}")", micros(fault.at),
                  name_of(fault.kind, kFaultNames));
+  if (fault.kind == FaultKind::repair)
+    fmt::format_to(to, R"(,"ends":"{}")", name_of(fault.ends, kFaultNames));
   if (fault.node != kNoNode) out.append(R"(,"node":)").append(nodes_.at(fault.node));
   if (fault.buses != 0) {
     fmt::format_to(to, R"(,"bus":"{}")", vehicle::kBusChoiceNames.at((fault.buses & kBothBuses) - 1));

@@ -14,7 +14,7 @@ namespace kestrel::record {
 constexpr std::string_view side_key(FaultKind kind) {
   if (kind == FaultKind::flip) return "seen_by";
   if (kind == FaultKind::last_bit) return "rejected_by";
-  return kind == FaultKind::split ? "side" : "nodes";
+  return kind == FaultKind::split || kind == FaultKind::repair ? "side" : "nodes";
 }
 
 // Each function appends one line, with its newline. Times are whole microseconds, rounded down.

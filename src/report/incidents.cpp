@@ -39,6 +39,10 @@ void Incidents::on_fault(const record::Fault& fault) {
   using record::FaultKind;
   if (fault.kind == FaultKind::power_cycle) leave(present_, fault.at);
   if (fault.kind == FaultKind::crash && fault.node != kNoNode) leave(only(fault.node), fault.at);
+  if (fault.kind == FaultKind::repair) {
+    for (record::Fault& earlier : faults) earlier.until = fault.repairs(earlier) ? fault.at : earlier.until;
+    return;
+  }
   // Omissions have their own allowance, so that a storm of them cannot crowd out the rest.
   const bool omission = fault.kind == FaultKind::omission;
   if (!has_room(omission ? omissions_ : faults.size() - omissions_)) return;

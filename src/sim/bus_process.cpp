@@ -74,7 +74,7 @@ class BusProcess {
         options_.nodes == Nodes::in_process ? local_crew() : process_crew();
     const Attendant attendant{options_.realtime || options_.debugged != 0 ? kPacedVisits : kUnpacedVisits,
                               [this](Simulation& simulation) { visit(simulation); }, guest_.tap,
-                              guest_.finish};
+                              guest_.finish, std::bind_front(&BusProcess::on_miss, this)};
     Simulation simulation(job_, setup_, deployment_, *crew, sink, attendant, resume);
     simulation_ = &simulation;
     record::RunEnd end = simulation.run();
@@ -132,6 +132,13 @@ class BusProcess {
     answer_requests(door_, simulation, job_);
     if (guest_.visit) guest_.visit(simulation);
     show_progress(std::min(simulation.elapsed(), job_.scenario.duration));
+  }
+
+  void on_miss(const vehicle::Fault& fault, const std::string& why) {
+    if (options_.progress != nullptr) return;  // a fleet's summary counts them
+    line_.clear();
+    fmt::print(stderr, "kestrel: the {} at {:.3f} s had no effect: {}\n", name_of(fault.kind),
+               Seconds(simulation_->vehicle_time()).count(), why);
   }
 
   void on_held(NodeId node, link::WallClock::duration waited) {

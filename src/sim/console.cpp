@@ -53,7 +53,8 @@ Json status(Simulation& simulation, const Job& job) {
 
 std::string inject(Simulation& simulation, const Job& job, const std::string& text) {
   const vehicle::Fault fault = vehicle::parse_fault(text, job.vehicle);
-  if (!simulation.inject(fault)) throw vehicle::InputError("the run would be over before that fault");
+  if (const auto miss = simulation.inject(fault))
+    return fmt::format("{} had no effect: {}", vehicle::name_of(fault.kind), *miss);
   return fmt::format("{} injected at {:.3f} s", vehicle::name_of(fault.kind),
                      Seconds(simulation.vehicle_time() + std::max(fault.at, Nanos{0})).count());
 }

@@ -76,7 +76,7 @@ class Engine {
   void unstall(NodeId node, Witness& witness);
   // The node must be stalled. With a frame, it is reloaded back to back; without, that ends.
   void babble(NodeId node, BusSet buses, const std::optional<can::Frame>& frame);
-  [[nodiscard]] std::optional<can::Frame> most_urgent_recent_frame(NodeId node) const;
+  [[nodiscard]] std::optional<can::Frame> most_urgent_recent_frame(NodeId node, bool newest) const;
 
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] wire::Wire& wire() { return wire_; }

@@ -1,4 +1,4 @@
-// When and whom faults strike, and the faults on the wire. Those on nodes are in injector_nodes.cpp.
+// When and whom faults strike, and the faults on the wire. The rest are in injector_*.cpp.
 #include "sim/injector.hpp"
 
 #include <algorithm>
@@ -12,6 +12,7 @@ using vehicle::FaultKind;
 
 constexpr std::uint64_t kFaultDraw = 0x6661'756C'7400;
 constexpr std::uint64_t kBootFaultDraw = 0x626F'6F74'00;
+constexpr std::size_t kMostWaiting = 1000;  // each is looked at for every frame
 
 BusSet buses_of(BusChoice choice) {
   return choice == BusChoice::both ? kBothBuses : bus_bit(choice == BusChoice::b ? 1 : 0);
@@ -20,8 +21,6 @@ BusSet buses_of(BusChoice choice) {
 bool on_disk(FaultKind kind) {
   return kind == FaultKind::disk_full || kind == FaultKind::sync_fail || kind == FaultKind::disk_corrupt;
 }
-
-bool on_bus(FaultKind kind) { return kind >= FaultKind::link_down && kind <= FaultKind::babble; }
 
 }  // namespace
 
@@ -42,7 +41,7 @@ void Injector::boot(const std::vector<Fault>& faults) {
                 [&](NodeId node) { recorder_.add({.kind = record::FaultKind::crash, .node = node}); });
   vehicle::Random random(seed_, kBootFaultDraw);
   for (const Fault& fault : faults) {
-    if (fault.at < Nanos{0}) strike(fault, random);
+    if (fault.at < Nanos{0}) note(fault, strike(fault, random), false);
   }
 }
 
@@ -57,33 +56,54 @@ void Injector::arm(const std::vector<Fault>& faults) {
   }
 }
 
-void Injector::inject(const Fault& fault) {
-  schedule(fault, engine_.now() + std::max(fault.at, Nanos{0}), {seed_, kFaultDraw, faults_scheduled_++});
+Injector::Miss Injector::inject(const Fault& fault) {
+  vehicle::Random random(seed_, kFaultDraw, faults_scheduled_++);
+  if (fault.at > Nanos{0}) {
+    schedule(fault, engine_.now() + fault.at, random);
+    return std::nullopt;
+  }
+  Miss miss = strike(fault, random);
+  const bool missed = note(fault, miss, false);
+  if (fault.every) schedule(fault, engine_.now() + *fault.every, random, missed);
+  return miss;
 }
 
-void Injector::schedule(const Fault& fault, Nanos at, vehicle::Random random) {
-  engine_.at(at, [this, fault, at, random]() mutable {
+void Injector::schedule(const Fault& fault, Nanos at, vehicle::Random random, bool missed_before) {
+  engine_.at(at, [this, fault, at, random, missed_before]() mutable {
     if (at >= cease_) return;
-    strike(fault, random);
-    if (fault.every) schedule(fault, at + *fault.every, random);
+    const bool missed = note(fault, strike(fault, random), missed_before);
+    if (fault.every) schedule(fault, at + *fault.every, random, missed);
   });
 }
 
-void Injector::strike(Fault fault, vehicle::Random& random) {
+// Returns whether the fault has ever missed.
+bool Injector::note(const Fault& fault, const Miss& miss, bool missed_before) {
+  if (!miss) return missed_before;
+  ++misses_;
+  if (!missed_before && on_miss) on_miss(fault, *miss);
+  return true;
+}
+
+Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
   if (fault.bus == BusChoice::any) fault.bus = random.chance(0.5) ? BusChoice::a : BusChoice::b;
+  if (fault.kind == FaultKind::restart) return restart(fault, random);
+  if (fault.kind == FaultKind::repair) return repair(fault);
   if (fault.node == vehicle::kAnyNode || fault.node == vehicle::kLeaderNode) {
     fault.node = resolve(fault, random);
-    if (fault.node == kNoNode) return;
+    if (fault.node == kNoNode) return "no node that it could strike is running";
   }
+  if (is_open(fault)) return "it is in force already";
+  if (fault.every && is_on_bus(fault.kind) && !lasts(fault.kind) &&
+      engine_.wire().faults_waiting() >= kMostWaiting)
+    return "too many faults are still waiting for their frames";
+  if (fault.kind == FaultKind::pause || fault.kind == FaultKind::babble) return stall(fault);
   if (fault.kind == FaultKind::crash) {
-    if (!contains(engine_.alive(), fault.node)) return;
+    if (!contains(engine_.alive(), fault.node)) return crash_the_dead(fault);
     if (fault.mid_frame) {
       engine_.wire().inject(kBothBuses, wire::CrashMidFrame{fault.node}, remember(fault));
     } else {
       crash(fault.node, fault);
     }
-  } else if (fault.kind == FaultKind::pause || fault.kind == FaultKind::babble) {
-    stall(fault);
   } else if (fault.kind == FaultKind::surge) {
     surge(fault);
   } else if (fault.kind == FaultKind::power_cycle) {
@@ -93,6 +113,7 @@ void Injector::strike(Fault fault, vehicle::Random& random) {
   } else {
     strike_wire(fault);
   }
+  return std::nullopt;
 }
 
 NodeId Injector::resolve(const Fault& fault, vehicle::Random& random) {
@@ -118,6 +139,9 @@ void Injector::strike_wire(const Fault& fault) {
   const auto stand = [&](const wire::Fault& standing) {
     engine_.wire().inject(noted.buses, standing);
     recorder_.add(noted);
+    // With a length it ends by itself.
+    if (!fault.length)
+      at_end_of(fault, [this, buses = noted.buses, standing] { engine_.wire().lift(buses, standing); });
   };
   const auto aim = [&](const wire::Fault& aimed) {
     engine_.wire().inject(noted.buses, aimed, remember(fault));
@@ -168,7 +192,7 @@ record::Fault Injector::line(const Fault& fault) const {
           .class_index = static_cast<std::int16_t>(fault.class_index.value_or(-1)),
           .kind = static_cast<record::FaultKind>(name - record::kFaultNames.begin()),
           .node = fault.node,
-          .buses = on_bus(fault.kind) ? buses_of(fault.bus) : BusSet{0},
+          .buses = is_on_bus(fault.kind) ? buses_of(fault.bus) : BusSet{0},
           .disk = static_cast<record::Disk>(fault.disk),
           .dominant = fault.stuck == vehicle::Stuck::dominant};
 }

@@ -19,11 +19,17 @@ class Injector final : public Witness {
   void boot(const std::vector<vehicle::Fault>& faults);
   // Schedules the other faults, and all repeats, counting from now.
   void arm(const std::vector<vehicle::Fault>& faults);
-  // Strikes now, and goes on repeating if the fault says so.
-  void inject(const vehicle::Fault& fault);
+  // Why a fault had no effect, if it had none.
+  using Miss = std::optional<std::string>;
+  // Its time counts from now. The result is about a strike at once.
+  Miss inject(const vehicle::Fault& fault);
   // No fault begins at or after this bus time.
   void cease(Nanos at) { cease_ = at; }
   [[nodiscard]] std::uint32_t life(NodeId node) const { return nodes_[node].life; }
+
+  [[nodiscard]] std::uint64_t misses() const { return misses_; }
+  // If set, it is told of the first miss of each fault.
+  std::function<void(const vehicle::Fault&, const std::string& why)> on_miss;
 
   void on_kill(const wire::Kill& kill) override;
   void on_hit(const wire::Hit& hit) override;
@@ -47,8 +53,16 @@ class Injector final : public Witness {
     [[nodiscard]] disk::DiskFault disk_fault() const;
   };
 
-  void schedule(const vehicle::Fault& fault, Nanos at, vehicle::Random random);
-  void strike(vehicle::Fault fault, vehicle::Random& random);
+  // In force until it is repaired.
+  struct Open {
+    vehicle::Fault fault;
+    std::function<void()> end;
+  };
+
+  void schedule(const vehicle::Fault& fault, Nanos at, vehicle::Random random, bool missed_before = false);
+  Miss strike(vehicle::Fault fault, vehicle::Random& random);
+  bool note(const vehicle::Fault& fault, const Miss& miss, bool missed_before);
+  [[nodiscard]] const std::string& name(NodeId node) const { return vehicle_.nodes[node].name; }
   NodeId resolve(const vehicle::Fault& fault, vehicle::Random& random);
   [[nodiscard]] NodeId leader() const;
   void strike_wire(const vehicle::Fault& fault);
@@ -60,11 +74,17 @@ class Injector final : public Witness {
   void power_cycle(const vehicle::Fault& fault);
   void restart_after(NodeSet nodes, std::optional<Nanos> delay);
   NodeSet start(NodeSet nodes);
-  void stall(const vehicle::Fault& fault);
+  Miss stall(const vehicle::Fault& fault);
   void surge(const vehicle::Fault& fault);
   void strike_disk(const vehicle::Fault& fault);
   void tell_conditions(NodeSet nodes);
+  void kill(NodeId node);
+
   void at_end_of(const vehicle::Fault& fault, std::function<void()> action);
+  [[nodiscard]] bool is_open(const vehicle::Fault& fault) const;
+  Miss repair(const vehicle::Fault& fault);
+  Miss restart(const vehicle::Fault& fault, vehicle::Random& random);
+  Miss crash_the_dead(const vehicle::Fault& fault);
 
   const vehicle::Vehicle& vehicle_;
   std::uint64_t seed_;
@@ -75,6 +95,8 @@ class Injector final : public Witness {
   std::array<Node, kMaxNodes> nodes_;
   std::vector<vehicle::Fault> aimed_;  // by tag
   std::list<vehicle::Fault> surges_;
+  std::vector<Open> open_;
+  std::uint64_t misses_ = 0;
   std::uint64_t faults_scheduled_ = 0;
   Nanos cease_ = kNever;
 };

@@ -13,13 +13,21 @@ disk::DiskFault Injector::Node::disk_fault() const {
   return sync_fail > 0 ? disk::DiskFault::failing_sync : disk::DiskFault::none;
 }
 
+void Injector::kill(NodeId node) {
+  engine_.kill(node);
+  std::erase_if(open_, [&](const Open& open) {
+    return open.fault.node == node &&
+           (open.fault.kind == FaultKind::pause || open.fault.kind == FaultKind::babble);
+  });
+}
+
 void Injector::crash(NodeId node, const Fault& fault) {
   engine_.catch_up(only(node));
   recorder_.add({.at = engine_.whole_until(node),
                  .kind = record::FaultKind::crash,
                  .node = node,
                  .disk = static_cast<record::Disk>(fault.disk)});
-  engine_.kill(node);
+  kill(node);
   ++nodes_[node].deaths;
   nodes_[node].disk = fault.disk;
   restart_after(only(node), fault.restart_after);
@@ -28,7 +36,7 @@ void Injector::crash(NodeId node, const Fault& fault) {
 void Injector::power_cycle(const Fault& fault) {
   engine_.catch_up(engine_.alive());
   recorder_.add(line(fault));
-  for_each_node(engine_.alive(), [&](NodeId node) { engine_.kill(node); });
+  for_each_node(engine_.alive(), [&](NodeId node) { kill(node); });
   for_each_node(vehicle_.all_nodes(), [&](NodeId node) {
     ++nodes_[node].deaths;
     if (contains(fault.nodes, node)) nodes_[node].disk = std::max(nodes_[node].disk, fault.disk);
@@ -76,14 +84,11 @@ NodeSet Injector::start(NodeSet nodes) {
   return launched;
 }
 
-void Injector::at_end_of(const Fault& fault, std::function<void()> action) {
-  if (fault.length) engine_.at(engine_.now() + *fault.length, std::move(action));
-}
-
-void Injector::stall(const Fault& fault) {
+Injector::Miss Injector::stall(const Fault& fault) {
   const NodeId id = fault.node;
   const bool babbles = fault.kind == FaultKind::babble;
-  if (!contains(engine_.alive(), id) || (babbles && engine_.paused(id))) return;
+  if (!contains(engine_.alive(), id)) return name(id) + " is dead";
+  if (babbles && engine_.paused(id)) return name(id) + " is paused";
   Node& node = nodes_[id];
   const record::Fault noted = line(fault);
   engine_.survey(only(id));
@@ -92,15 +97,17 @@ void Injector::stall(const Fault& fault) {
   if (babbles) {
     const can::Frame top_priority{.id = 0, .dlc = 8};
     ++node.babbles;
-    engine_.babble(
-        id, noted.buses,
-        fault.own_frames ? engine_.most_urgent_recent_frame(id).value_or(top_priority) : top_priority);
+    engine_.babble(id, noted.buses,
+                   fault.own_frames
+                       ? engine_.most_urgent_recent_frame(id, fault.newest).value_or(top_priority)
+                       : top_priority);
   }
   at_end_of(fault, [this, id, babbles, deaths = node.deaths, number = node.babbles] {
     if (nodes_[id].deaths != deaths) return;
     if (babbles && nodes_[id].babbles == number) engine_.babble(id, 0, std::nullopt);
     engine_.unstall(id, *this);
   });
+  return std::nullopt;
 }
 
 void Injector::surge(const Fault& fault) {

@@ -53,7 +53,9 @@ Simulation::Simulation(const Job& job, const node::Setup& setup, const deploy::D
       recorder_(setup.vehicle, deployment, sink, job.trace, attendant_.tap),
       engine_(setup, deployment, crew, recorder_, {job.every_bit, job.verbose, !job.eager}),
       injector_(setup, deployment, crew, engine_, recorder_, resume ? resume->lives : Injector::Lives{}),
-      next_visit_(attendant_.visit ? Nanos{0} : kNever) {}
+      next_visit_(attendant_.visit ? Nanos{0} : kNever) {
+  injector_.on_miss = attendant_.on_miss;
+}
 
 record::RunEnd Simulation::run() {
   boot();
@@ -77,9 +79,13 @@ record::RunEnd Simulation::run() {
     end.marks.emplace(protocol::kMarkNames[i], engine_.marks().counts[i]);
   }
   const Counters& counters = engine_.counters();
-  end.counters = {{"wakes", counters.wakes},           {"batches", counters.batches},
-                  {"late_wakes", counters.late_wakes}, {"events", counters.events},
-                  {"syncs", counters.syncs},           {"boot_us", began_ / 1us}};
+  end.counters = {{"wakes", counters.wakes},
+                  {"batches", counters.batches},
+                  {"late_wakes", counters.late_wakes},
+                  {"events", counters.events},
+                  {"syncs", counters.syncs},
+                  {"boot_us", began_ / 1us},
+                  {"faults_without_effect", injector_.misses()}};
   return end;
 }
 
@@ -110,10 +116,10 @@ void Simulation::step(Nanos limit) {
   }
 }
 
-bool Simulation::inject(const vehicle::Fault& fault) {
-  if (engine_.now() + std::max(fault.at, Nanos{0}) >= submits_end_) return false;
-  injector_.inject(fault);
-  return true;
+Injector::Miss Simulation::inject(const vehicle::Fault& fault) {
+  if (engine_.now() + std::max(fault.at, Nanos{0}) >= submits_end_)
+    throw vehicle::InputError("the run would be over before that fault");
+  return injector_.inject(fault);
 }
 
 double Simulation::recent_load(BusId bus) {

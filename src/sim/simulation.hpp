@@ -30,6 +30,7 @@ struct Attendant {
   std::function<void(Simulation&)> visit;
   Tap tap{};
   std::function<void()> finish{};
+  std::function<void(const vehicle::Fault&, const std::string& why)> on_miss{};
 };
 
 class Simulation {
@@ -43,8 +44,8 @@ class Simulation {
 
   // Stops the submits now, as if the scenario's duration were over.
   void wind_up();
-  // Its time counts from now. False if that is after the submits end.
-  bool inject(const vehicle::Fault& fault);
+  // Its time counts from now. Throws vehicle::InputError if that is after the submits end.
+  Injector::Miss inject(const vehicle::Fault& fault);
   [[nodiscard]] bool under_way() const { return began_ != kNever; }
   // Over the last half second to second.
   [[nodiscard]] double recent_load(BusId bus);

@@ -29,11 +29,22 @@ enum class FaultKind : std::uint8_t {
   disk_full,     // the node's disk takes no more bytes
   sync_fail,     // the node's syncs fail
   disk_corrupt,  // one stored byte of the node's disk, drawn from the seed, is inverted
+  restart,       // starts a dead node, or all of them
+  repair,        // ends faults that have no length
 };
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
     {"crash", "pause", "link_down", "bus_off", "bus_down", "split", "flip", "last_bit", "noise", "burst",
-     "babble", "surge", "power_cycle", "disk_full", "sync_fail", "disk_corrupt"});
+     "babble", "surge", "power_cycle", "disk_full", "sync_fail", "disk_corrupt", "restart", "repair"});
 constexpr std::string_view name_of(FaultKind kind) { return kFaultKindNames[static_cast<std::size_t>(kind)]; }
+
+constexpr bool is_on_bus(FaultKind kind) { return kind >= FaultKind::link_down && kind <= FaultKind::babble; }
+
+// The kinds that are in force for a time, and that `repair` can end.
+constexpr bool lasts(FaultKind kind) {
+  using enum FaultKind;
+  return (kind >= pause && kind <= split) || kind == noise || kind == babble || kind == surge ||
+         kind == disk_full || kind == sync_fail;
+}
 
 enum class BusChoice : std::uint8_t { a, b, both, any };
 inline constexpr auto kBusChoiceNames = std::to_array<std::string_view>({"a", "b", "both", "any"});
@@ -62,7 +73,7 @@ struct Fault {
   std::optional<Nanos> every;
   std::optional<Nanos> length;  // for_ms; without it the fault lasts to the end
 
-  NodeId node = kNoNode;            // crash, pause, link_down, bus_off, babble and the disk faults
+  NodeId node = kNoNode;  // crash, pause, link_down, bus_off, babble, the disk faults, restart and repair
   BusChoice bus = BusChoice::both;  // every fault on the wire
   // Key by kind: `side` (split), `seen_by` (flip; empty is everyone), `rejected_by` (last_bit),
   // `nodes` (power_cycle: whose disks meet the fate in `disk`).
@@ -72,7 +83,8 @@ struct Fault {
 
   std::optional<Nanos> restart_after;  // crash, last_bit
   bool mid_frame = false;              // crash
-  DiskFate disk = DiskFate::kept;      // crash, power_cycle
+  DiskFate disk = DiskFate::kept;      // crash, power_cycle, restart
+  std::optional<FaultKind> ends;       // repair: only this kind
 
   Stuck stuck = Stuck::recessive;  // bus_down
   int bit = 0;                     // flip; flips that wait for the same frame all strike it
@@ -82,6 +94,7 @@ struct Fault {
   double last_bit_share = 0;       // noise
   int frames = 1;                  // burst
   bool own_frames = false;         // babble
+  bool newest = false;             // babble, with own_frames
   double factor = 1;               // surge
 
   bool operator==(const Fault&) const = default;

@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 using Keys = std::vector<std::string_view>;
 
 constexpr int kLongestFrameBits = 157;  // 29-bit identifier, 8 bytes, worst stuffing
+constexpr Nanos kShortestRepeat = 100us;
+constexpr Nanos kShortestDrawnRepeat = 1ms;  // every node is asked how it stands
+constexpr int kMostOverlapping = 1000;
 
 struct Grammar {
   Keys required;
@@ -47,11 +50,15 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::burst:
       return {{"frames"}, {"bus", "class", "skip"}};
     case FaultKind::babble:
-      return {{"node"}, {"bus", "own_frames", "for_ms"}};
+      return {{"node"}, {"bus", "own_frames", "newest", "for_ms"}};
     case FaultKind::surge:
       return {{"class", "factor"}, {"for_ms"}};
     case FaultKind::power_cycle:
       return {{}, {"for_ms", "disk", "nodes"}, "nodes"};
+    case FaultKind::restart:
+      return {{}, {"node", "disk"}};
+    case FaultKind::repair:
+      return {{}, {"ends", "node", "bus", "class"}};
     case FaultKind::disk_corrupt:
       break;
   }
@@ -82,6 +89,36 @@ void read_node_list(Fault& fault, const TomlTable& table, std::string_view key, 
   if (value != nullptr && fault.nodes == 0) table.fail(key, fmt::format("{} names no node", key));
 }
 
+void check_remedy(const Fault& fault, const TomlTable& table) {
+  if (fault.ends && !lasts(*fault.ends)) {
+    table.fail("ends", "repair ends only the kinds that take for_ms; a dead node needs kind = \"restart\"");
+  }
+  const bool repairs = fault.kind == FaultKind::repair;
+  if (((repairs || fault.kind == FaultKind::restart) && fault.node == kLeaderNode) ||
+      (repairs && fault.node == kAnyNode)) {
+    table.fail("node", "name the node, or leave the key out to mean all");
+  }
+  if (fault.kind == FaultKind::restart && fault.disk != DiskFate::kept && fault.node == kNoNode) {
+    table.fail("disk", "say whose disk with node = ...");
+  }
+}
+
+// Each repeat costs the simulator work, unless it finds itself in force already.
+void check_repeats(const Fault& fault, const TomlTable& table) {
+  if (!fault.every) return;
+  if ((fault.node == kAnyNode || fault.node == kLeaderNode) && *fault.every < kShortestDrawnRepeat) {
+    table.fail("every_ms", "with node = \"any\" or \"leader\", every_ms must be at least 1");
+  }
+  if (lasts(fault.kind) && !fault.length) return;
+  if (*fault.every < kShortestRepeat)
+    table.fail("every_ms", "every_ms must be at least 0.1, which is about one frame");
+  if (fault.length.value_or(0ns) / kMostOverlapping > *fault.every) {
+    table.fail("for_ms", fmt::format("over {} repeats would be in force at once; for a fault that never lets "
+                                     "up, leave out every_ms and for_ms",
+                                     kMostOverlapping));
+  }
+}
+
 void check_sense(const Fault& fault, const TomlTable& table, const Vehicle& vehicle) {
   if (fault.kind == FaultKind::split && fault.nodes == vehicle.all_nodes()) {
     table.fail("side", "side names every node, so nothing is cut off");
@@ -91,6 +128,7 @@ void check_sense(const Fault& fault, const TomlTable& table, const Vehicle& vehi
   if (on_disk && fault.node < kMaxNodes && !vehicle.nodes[fault.node].is_computer()) {
     table.fail("node", toml_string(vehicle.nodes[fault.node].name) + " is not a computer, so it has no disk");
   }
+  if (fault.newest && !fault.own_frames) table.fail("newest", "newest needs own_frames = true");
   if (fault.kind == FaultKind::power_cycle && fault.disk != DiskFate::kept && fault.nodes == 0) {
     table.fail("disk", "say whose disks with nodes = [...]");
   }
@@ -130,8 +168,12 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   fault.last_bit_share = table.number("last_bit_share", 0, 1).value_or(0);
   fault.frames = table.integer("frames", 1, 1'000'000'000).value_or(1);
   fault.own_frames = table.flag("own_frames").value_or(false);
+  fault.newest = table.flag("newest").value_or(false);
+  if (const auto kind = table.choice("ends", kFaultKindNames)) fault.ends = static_cast<FaultKind>(*kind);
   fault.factor = table.number("factor", 0.001, 1000).value_or(1);
   check_sense(fault, table, vehicle);
+  check_remedy(fault, table);
+  check_repeats(fault, table);
   return fault;
 }
 
@@ -150,7 +192,9 @@ std::vector<std::pair<std::string_view, std::string>> values_of(const Fault& fau
   for_each_node(fault.nodes, [&](NodeId node) { names.push_back(vehicle.nodes[node].name); });
   const std::string special = fault.node == kAnyNode ? "any" : "leader";
 
-  put(true, "node", toml_string(fault.node < kMaxNodes ? vehicle.nodes[fault.node].name : special));
+  put(fault.ends.has_value(), "ends", toml_string(name_of(fault.ends.value_or(fault.kind))));
+  put(fault.node != kNoNode, "node",
+      toml_string(fault.node < kMaxNodes ? vehicle.nodes[fault.node].name : special));
   put(true, "bus", choice_text(fault.bus, kBusChoiceNames));
   put(fault.class_index.has_value(), "class",
       toml_string(vehicle.classes[fault.class_index.value_or(0)].name));
@@ -166,6 +210,7 @@ std::vector<std::pair<std::string_view, std::string>> values_of(const Fault& fau
   put(fault.last_bit_share != 0, "last_bit_share", fault.last_bit_share);
   put(true, "frames", fault.frames);
   put(fault.own_frames, "own_frames", true);
+  put(fault.newest, "newest", true);
   put(true, "factor", fault.factor);
   put(fault.restart_after.has_value(), "restart_after_ms", toml_time(fault.restart_after.value_or(0ns), 1ms));
   put(fault.length.has_value(), "for_ms", toml_time(fault.length.value_or(0ns), 1ms));

@@ -45,6 +45,9 @@ void FaultsInForce::add(const Fault& fault) {
     case FaultKind::restart:
       crashed_ &= ~(fault.node == kNoNode ? all_ : node_of(fault));
       break;
+    case FaultKind::repair:
+      std::erase_if(lasting_, [&](const Fault& one) { return fault.repairs(one); });
+      break;
     case FaultKind::resume:
       end(FaultKind::pause, node_of(fault));
       if (fault.node == kNoNode) lasting_.clear();

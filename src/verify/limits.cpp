@@ -59,6 +59,7 @@ void Limits::on_fault(const record::Fault& fault, std::uint64_t entries) {
   const NodeSet harmed = disks_harmed(fault) & computers_;
   if (harmed == 0) return;
   harmed_ |= harmed;
+  ever_harmed_ |= harmed;
   if (fault.disk == record::Disk::old) {
     old_ |= harmed;
   } else {
@@ -66,7 +67,8 @@ void Limits::on_fault(const record::Fault& fault, std::uint64_t entries) {
   }
   if (std::popcount(harmed_) > context_.vehicle.bound.crashes) {
     pass("more than f disks were lost or old at once");
-  } else if (std::ranges::find(stocks_, NodeSet{0}, &Stock::holders) != stocks_.end()) {
+  } else if (std::popcount(ever_harmed_) > context_.vehicle.bound.crashes &&
+             std::ranges::find(stocks_, NodeSet{0}, &Stock::holders) != stocks_.end()) {
     pass("more than f disks were lost before both buses could have refilled them");
   }
 }

@@ -38,6 +38,7 @@ class Limits {
   NodeSet writing_;  // since the last catch-up
   Nanos caught_up_{};
   std::uint64_t entries_ = 0;
+  NodeSet ever_harmed_ = 0;
   NodeSet harmed_ = 0;  // lost or old, and not yet back in a view
   NodeSet old_ = 0;
 };

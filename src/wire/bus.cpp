@@ -82,6 +82,20 @@ void Bus::damage(const Split& fault, Nanos now) {
   rewire(now);
 }
 
+void Bus::mend(const Fault& fault, Nanos now) {
+  const auto end_one = [&]<class Kind>(std::vector<Kind>& faults) {
+    if (!std::holds_alternative<Kind>(fault)) return;
+    const auto found = std::ranges::find(faults, std::get<Kind>(fault));
+    if (found == faults.end()) return;
+    faults.erase(found);
+    expand(now);
+    rewire(now);
+  };
+  end_one(links_down_);
+  end_one(outages_);
+  end_one(splits_);
+}
+
 bool Bus::sending(NodeId node, Nanos now) const {
   return contains(powered_, node) && segments_[segment_of_[node]].sending(node, now);
 }

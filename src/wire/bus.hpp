@@ -26,6 +26,7 @@ class Bus {
   void damage(const LinkDown& fault, Nanos now);
   void damage(const BusDown& fault, Nanos now);
   void damage(const Split& fault, Nanos now);
+  void mend(const Fault& fault, Nanos now);
 
   [[nodiscard]] NodeSet powered() const { return powered_; }
   [[nodiscard]] bool sending(NodeId node, Nanos now) const;

@@ -20,24 +20,29 @@ using FrameFilter = std::function<bool(const can::Frame&)>;
 struct LinkDown {
   NodeId node = 0;
   Nanos until = kNever;
+  bool operator==(const LinkDown&) const = default;
 };
 // The node misreads a bit of every frame that it sends.
 struct BusOff {
   NodeId node = 0;
   Nanos until = kNever;
+  bool operator==(const BusOff&) const = default;
 };
 struct BusDown {
   bool dominant = false;
   Nanos until = kNever;
+  bool operator==(const BusDown&) const = default;
 };
 struct Split {
   NodeSet side = 0;
   Nanos until = kNever;
+  bool operator==(const Split&) const = default;
 };
 struct Noise {
   double frame_error_rate = 0;
   double last_bit_share = 0;
   Nanos until = kNever;
+  bool operator==(const Noise&) const = default;
 };
 
 // Aimed faults wait for the next frame to start that passes `filter`. All that wait for a frame hit it

@@ -35,6 +35,23 @@ void Injector::arm(BusSet buses, Fault fault, FaultTag tag) {
   }
 }
 
+void Injector::disarm(BusId bus, const Fault& fault) {
+  const auto same = []<class One, class Other>(const One& one, const Other& other) {
+    if constexpr (std::equality_comparable_with<One, Other>) return one == other;
+    return false;
+  };
+  const auto found = std::ranges::find_if(armed_, [&](const Armed& armed) {
+    return armed.buses == bus_bit(bus) && std::visit(same, armed.fault, fault);
+  });
+  if (found != armed_.end()) armed_.erase(found);
+}
+
+std::size_t Injector::waiting() const {
+  return std::ranges::count_if(armed_, [](const Armed& armed) {
+    return !std::holds_alternative<Noise>(armed.fault) && !std::holds_alternative<BusOff>(armed.fault);
+  });
+}
+
 void Injector::aim(const Target& target, std::vector<Misread>& misreads) {
   bool spent = false;
   for (Armed& armed : armed_) {

@@ -32,8 +32,10 @@ class Injector {
 
   // Any fault but those of the cable.
   void arm(BusSet buses, Fault fault, FaultTag tag);
+  void disarm(BusId bus, const Fault& fault);
   void aim(const Target& target, std::vector<Misread>& misreads);
 
+  [[nodiscard]] std::size_t waiting() const;
   // Null if none is due.
   [[nodiscard]] const Kill* next_kill() const { return kills_.empty() ? nullptr : kills_.data(); }
   // Drops the crashes that wait for this node.

@@ -103,6 +103,16 @@ void Wire::inject(BusSet buses, Fault fault, FaultTag tag) {
   state_->injector.arm(buses, std::move(fault), tag);
 }
 
+void Wire::lift(BusSet buses, const Fault& fault) {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (!contains(buses, bus)) continue;
+    state_->buses[bus].mend(fault, now());
+    state_->injector.disarm(bus, fault);
+  }
+}
+
+std::size_t Wire::faults_waiting() const { return state_->injector.waiting(); }
+
 NodeSet Wire::powered() const { return state_->buses[0].powered(); }
 
 NodeSet Wire::holding() const { return state_->taps[0].holding | state_->taps[1].holding; }

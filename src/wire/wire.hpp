@@ -66,7 +66,11 @@ class Wire {
   void flush(NodeId node);
 
   void inject(BusSet buses, Fault fault, FaultTag tag = 0);
+  // Ends a standing fault now. It is given as it was injected.
+  void lift(BusSet buses, const Fault& fault);
 
+  // Aimed faults that are not yet spent, counting each bus.
+  [[nodiscard]] std::size_t faults_waiting() const;
   [[nodiscard]] NodeSet powered() const;
   // Nodes with a frame in some mailbox of either bus.
   [[nodiscard]] NodeSet holding() const;

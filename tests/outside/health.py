@@ -34,6 +34,11 @@ def lasting_faults(history: History) -> list[Line]:
             for earlier in lasting:
                 if (earlier["kind"], earlier.get("node"), earlier["until"]) == ("pause", node, NEVER):
                     earlier["until"] = t
+        elif kind == "repair":
+            for earlier in lasting:
+                alike = all(earlier.get(key) == fault.get(key) for key in ("node", "bus", "side", "class"))
+                if alike and (earlier["kind"], earlier["until"]) == (fault["ends"], NEVER):
+                    earlier["until"] = t
         elif kind in LASTING:
             lasting.append({"until": NEVER} | fault)
         for victim in history.killed_by(fault):

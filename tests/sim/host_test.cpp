@@ -119,6 +119,13 @@ TEST(Host, ABabblerRepeatsItsLowestIdentifierHoweverOld) {
   EXPECT_GT(probe.notes[1].events.size(), 500);
 }
 
+TEST(Host, ABabblerCanRepeatItsNewestFrame) {
+  Probe probe;
+  probe.id_step = 1;
+  probe.run(R"({kind = "babble", node = "a", bus = "a", own_frames = true, newest = true, at_ms = 50.5})");
+  EXPECT_EQ(probe.notes[1].events.back().frame.data[0], 50);
+}
+
 TEST(Host, PausedSoftwareDoesNotBabble) {
   Probe probe;
   probe.run(R"({kind = "babble", node = "c", at_ms = 10, for_ms = 50},
