@@ -123,6 +123,7 @@ class RecordingDeployment final : public deploy::Deployment {
   [[nodiscard]] deploy::FrameLabel label(const can::Frame& frame) const override {
     return real_->label(frame);
   }
+  [[nodiscard]] bool needs_ideal_hardware() const override { return real_->needs_ideal_hardware(); }
 
  private:
   const vehicle::Vehicle& vehicle_;

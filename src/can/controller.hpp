@@ -17,11 +17,12 @@ enum class EventKind : std::uint8_t {
   sent,         // a mailbox's frame was valid through its last bit; the mailbox is free
   error,        // an error was detected while receiving
   send_failed,  // an error was detected while transmitting `frame`; the controller will retry
-  state,        // the error state changed; a bus-off controller keeps its mailboxes and recovers by itself
-  overrun,      // the receive queue was full and frames were lost
-  flushed,      // the guardian's watchdog emptied this controller's mailboxes
+  state,  // the error state changed; at bus-off a controller may empty its mailboxes, and recovers by itself
+  overrun,  // the receive queue was full and frames were lost
+  flushed,  // this controller's mailboxes were emptied while the software was stalled
 };
 
+// Every timestamp is on the node's clock, and early by up to the hardware's jitter.
 struct Event {
   Nanos at{};       // when the interrupt was raised: for a frame, the end of its last end-of-frame bit
   Nanos started{};  // start of frame (received, sent)

@@ -75,6 +75,7 @@ class KestrelDeployment final : public Deployment {
     const bus::Kind kind = plan().ids[frame.base_id()].kind;
     return kind == bus::Kind::ask || kind == bus::Kind::slow_ask || kind == bus::Kind::dispute;
   }
+  [[nodiscard]] bool needs_ideal_hardware() const override { return true; }
   [[nodiscard]] Nanos loss_horizon() const override { return plan().timing.exclusion / 2; }
 
  private:

@@ -39,6 +39,7 @@ Software::Software(const Setup& setup, const deploy::Deployment& deployment, Nod
       deployment_(deployment),
       node_(node),
       clock_(setup.seed, node, life_, setup.vehicle.hardware.clock_ppm),
+      jitter_(setup.seed, node, deployment.needs_ideal_hardware() ? Nanos{0} : setup.vehicle.hardware.jitter),
       medium_(std::move(medium)),
       application_(application),
       submitted_(setup.vehicle.streams.size()) {}
@@ -133,14 +134,15 @@ void Software::run(const Turn& turn, EventRing log) {
     const Nanos local = clock_.local(at);
     if (stack_->next_timer() <= local || own_timer_ < at) [[unlikely]] {
       fire_timers_through(at - Nanos{1});
+      if (report.edge == wire::Edge::none) fire_timers_through(at - Nanos{1}, true);
     }
-    now_ = at;
     if (report.edge != wire::Edge::none) {
       take_edge(report);
       continue;
     }
+    now_ = at;
     if (report.event.kind == can::EventKind::received) lines_[report.event.bus] = {.since = at};
-    feed(report, local, local);
+    feed(report, local);
   }
 }
 
@@ -150,7 +152,7 @@ void Software::resume(const Turn& turn, EventRing log) {
     if (report.edge != wire::Edge::none) {
       take_edge(report);
     } else {
-      feed(report, clock_.local(now_), clock_.local(report.event.at));
+      feed(report, clock_.local(now_));
     }
   }
 }
@@ -159,10 +161,10 @@ void Software::take_edge(const wire::Report& report) {
   lines_[report.event.bus] = {report.event.started, report.edge == wire::Edge::busy};
 }
 
-inline void Software::feed(const wire::Report& report, Nanos local_now, Nanos local_at) {
+inline void Software::feed(const wire::Report& report, Nanos local_now) {
   can::Event event = report.event;
-  event.at = local_at;
-  event.started = clock_.local(report.event.started);
+  event.at = last_stamp_ = std::max(stamp(event.at, event.bus), last_stamp_);
+  event.started = stamp(event.started, event.bus);
   if (contains(report.senders, node_) && report.event.kind == can::EventKind::received) [[unlikely]] {
     event.kind = can::EventKind::sent;
   }
@@ -170,12 +172,17 @@ inline void Software::feed(const wire::Report& report, Nanos local_now, Nanos lo
   if (disk_ || !requests_.empty()) follow_up();
 }
 
-void Software::fire_timers_through(Nanos last) {
+// A driver serves a timer that has expired before it passes on a later event, which cuts that timer's
+// lateness short.
+void Software::fire_timers_through(Nanos last, bool event_follows) {
   const Nanos local_last = clock_.local(last);
   int fired = 0;
   while (now_ <= last && (stack_->next_timer() <= local_last || own_timer_ <= last)) {
-    const Nanos stack_due = clock_.bus(stack_->next_timer());
+    const Nanos expires = clock_.bus(stack_->next_timer());
+    Nanos stack_due = jitter_.fires(expires);
+    if (event_follows && expires <= last) stack_due = std::min(stack_due, last);
     const Nanos due = std::min(stack_due, own_timer_);
+    if (due > last) return;
     if (due > now_) {
       now_ = due;
       fired = 0;
@@ -254,12 +261,12 @@ protocol::Interest Software::interest() const {
     *time = clock_.bus(*time);
     if (*time > now_) continue;
     // That time has passed since the stack was last called, so it may act on whatever comes next.
-    wanted = protocol::Interest::everything(clock_.bus(stack_->next_timer()), wanted.alarm);
+    wanted = protocol::Interest::everything(jitter_.fires(clock_.bus(stack_->next_timer())), wanted.alarm);
     break;
   }
   wanted.at = std::min(wanted.at, own_timer_);
   for (protocol::Countdown* countdown : {&wanted.silence, &wanted.lull}) {
-    if (countdown->bands != 0) countdown->length = clock_.at_least(countdown->length);
+    if (countdown->bands != 0) countdown->length = clock_.at_least(countdown->length) - jitter_.most();
   }
   return wanted;
 }

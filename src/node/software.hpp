@@ -10,6 +10,7 @@
 #include "deploy/deployment.hpp"
 #include "node/application.hpp"
 #include "node/clock.hpp"
+#include "node/jitter.hpp"
 #include "node/turn.hpp"
 
 namespace kestrel::node {
@@ -51,9 +52,12 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void start(const Turn& turn);
   void run(const Turn& turn, EventRing log);
   void resume(const Turn& turn, EventRing log);
-  void feed(const wire::Report& report, Nanos local_now, Nanos local_at);
+  void feed(const wire::Report& report, Nanos local_now);
   void take_edge(const wire::Report& report);
-  void fire_timers_through(Nanos last);
+  void fire_timers_through(Nanos last, bool event_follows = false);
+  [[nodiscard]] Nanos stamp(Nanos instant, BusId bus) const {
+    return clock_.local(jitter_.stamp(instant, bus));
+  }
   void end_sync();
   void flip_disk_bytes();
   void follow_up();
@@ -102,6 +106,8 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   NodeId node_;
   std::uint32_t life_ = 1;
   Clock clock_;
+  Jitter jitter_;
+  Nanos last_stamp_ = kLongAgo;
   Nanos now_{};  // bus time
   Nanos zero_ = kNever;
   Nanos submits_end_ = kNever;

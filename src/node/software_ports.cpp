@@ -67,13 +67,13 @@ void Software::abort(BusId bus, int mailbox) { command(bus, mailbox); }
 
 void Software::offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) {
   load(bus, mailbox, frame);
-  commands_.back().window = clock_.bus(clock_.local(now_) + window) - now_;
+  commands_.back().window = jitter_.fires(clock_.bus(clock_.local(now_) + window)) - now_;
 }
 
 can::Activity Software::activity(BusId bus) const {
   if (!vehicle().nodes[node_].is_computer())
     throw std::logic_error("only a computer can read a line's activity");
-  return {clock_.local(lines_[bus].since), lines_[bus].busy};
+  return {std::min(stamp(lines_[bus].since, bus), clock_.local(now_)), lines_[bus].busy};
 }
 
 Nanos Software::vehicle_time(Nanos local) const {

@@ -2,8 +2,8 @@
 //
 // A stack owns no thread, clock, heap or device. The host feeds it controller events, timer expiries and
 // submits, one at a time, and it answers through Ports before the call returns. All times are on the node's
-// own clock. Events of both buses must be fed in the order of their timestamps. `now` is later than
-// `event.at` only when the software was stalled and is working through its receive queues.
+// own clock. Events of both buses must be fed in the order of their timestamps. `now` is more than the jitter
+// later than `event.at` only when the software was stalled and is working through its receive queues.
 #pragma once
 
 #include <array>

@@ -12,7 +12,9 @@ namespace kestrel::sim {
 
 class Backlog {
  public:
-  Backlog(NodeId node, int rx_queue) : node_(node), rx_queue_(rx_queue) {}
+  // `forgetful`: its controllers empty their mailboxes at bus-off.
+  Backlog(NodeId node, int rx_queue, bool forgetful)
+      : node_(node), rx_queue_(rx_queue), forgetful_(forgetful) {}
 
   // The report must have reached this node.
   void add(const wire::Report& report) {
@@ -35,6 +37,8 @@ class Backlog {
       return;
     }
     reports_.push_back({event, report.receivers & only(node_), report.senders & only(node_)});
+    if (forgetful_ && event.kind == can::EventKind::state && event.state == can::ErrorState::bus_off)
+      add_flag(can::EventKind::flushed, event.bus, event.at);
   }
 
   void add_flag(can::EventKind kind, BusId bus, Nanos at) {
@@ -65,6 +69,7 @@ class Backlog {
 
   NodeId node_;
   int rx_queue_;
+  bool forgetful_;
   std::array<Queue, kBusCount> queues_{};
   std::vector<wire::Report> reports_;
 };

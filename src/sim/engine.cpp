@@ -24,12 +24,14 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
       crew_(crew),
       recorder_(recorder),
       options_(options),
+      forgetful_(vehicle_.hardware.bus_off_empties_mailboxes && !deployment.needs_ideal_hardware()),
       wire_({.nodes = static_cast<int>(vehicle_.nodes.size()),
              .bit_time = vehicle_.bit_time(),
              .reaction = vehicle_.hardware.reaction,
              .seed = setup.seed,
              .every_bit = options_.every_bit,
-             .watchers = vehicle_.computers()}),
+             .watchers = vehicle_.computers(),
+             .forgetful = forgetful_ ? vehicle_.all_nodes() : 0}),
       wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon()),
       ring_(crew.event_ring()) {
   if (!vehicle_.hardware.guardian) return;

@@ -129,6 +129,7 @@ class Engine {
   link::Crew& crew_;
   Recorder& recorder_;
   Options options_;
+  bool forgetful_;  // controllers empty their mailboxes at bus-off
   wire::Wire wire_;
   WakeIndex wakes_;
 

@@ -55,7 +55,7 @@ void Engine::stall(NodeId node) {
   if (seat.stalls++ > 0) return;
   stalled_ |= only(node);
   wakes_.clear(node);
-  seat.backlog.emplace(node, vehicle_.hardware.rx_queue);
+  seat.backlog.emplace(node, vehicle_.hardware.rx_queue, forgetful_);
   // A process that was stopped from outside is found out only at its next turn, or a little after it.
   for (; seat.cursor != log_end_; ++seat.cursor) {
     const wire::Report& report = ring_[seat.cursor & (ring_.size() - 1)];

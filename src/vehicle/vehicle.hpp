@@ -34,7 +34,9 @@ struct Hardware {
   double clock_ppm = 100;
   Nanos disk_sync = std::chrono::milliseconds(5);
   bool guardian = true;
-  std::optional<Nanos> disk_retention;  // without it nothing ever leaves the log
+  std::optional<Nanos> disk_retention;          // without it nothing ever leaves the log
+  Nanos jitter = std::chrono::microseconds(2);  // a timer is up to this late, and a timestamp this early
+  bool bus_off_empties_mailboxes = true;
 
   bool operator==(const Hardware&) const = default;
 };

@@ -15,6 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Nanos kMostJitter = std::chrono::microseconds(40);  // less than the shortest frame
 constexpr std::size_t kMaxClasses = 64;
 constexpr int kLongestRemovalBits = 20'000;
 
@@ -33,10 +34,15 @@ Bound read_bound(const TomlTable& table, int bitrate) {
 }
 
 Hardware read_hardware(const TomlTable& table) {
-  table.allow_only({"reaction_us", "tx_mailboxes", "rx_queue", "clock_ppm", "disk_sync_ms", "guardian",
-                    "disk_retention_s"});
+  table.allow_only({"reaction_us", "jitter_us", "bus_off_empties_mailboxes", "tx_mailboxes", "rx_queue",
+                    "clock_ppm", "disk_sync_ms", "guardian", "disk_retention_s"});
   Hardware hardware;
   hardware.reaction = table.time("reaction_us", 1us, 1us).value_or(hardware.reaction);
+  hardware.jitter = table.time("jitter_us", 1us, 1ns).value_or(hardware.jitter);
+  if (hardware.jitter > kMostJitter)
+    table.fail("jitter_us", fmt::format("jitter_us must be at most {}", toml_time(kMostJitter, 1us)));
+  hardware.bus_off_empties_mailboxes =
+      table.flag("bus_off_empties_mailboxes").value_or(hardware.bus_off_empties_mailboxes);
   hardware.tx_mailboxes =
       table.integer("tx_mailboxes", 1, can::kMaxMailboxes).value_or(hardware.tx_mailboxes);
   hardware.rx_queue = table.integer("rx_queue", 1, 65536).value_or(hardware.rx_queue);
@@ -150,6 +156,8 @@ std::string to_toml(const Hardware& hardware) {
     if (hardware.*field != stock.*field) out += fmt::format("{} = {}\n", key, value);
   };
   line(&Hardware::reaction, "reaction_us", toml_time(hardware.reaction, 1us));
+  line(&Hardware::jitter, "jitter_us", toml_time(hardware.jitter, 1us));
+  line(&Hardware::bus_off_empties_mailboxes, "bus_off_empties_mailboxes", hardware.bus_off_empties_mailboxes);
   line(&Hardware::tx_mailboxes, "tx_mailboxes", hardware.tx_mailboxes);
   line(&Hardware::rx_queue, "rx_queue", hardware.rx_queue);
   line(&Hardware::clock_ppm, "clock_ppm", hardware.clock_ppm);

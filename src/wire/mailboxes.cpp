@@ -46,6 +46,10 @@ void Mailboxes::abort(int mailbox) {
   refresh();
 }
 
+void Mailboxes::abort_all() {
+  for_each_node(full_, [this](int mailbox) { abort(mailbox); });
+}
+
 void Mailboxes::freeze() {
   frozen_ = true;
   refresh();

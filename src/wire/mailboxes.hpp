@@ -16,6 +16,7 @@ class Mailboxes {
   void load(int mailbox, const can::Frame& frame, Nanos now);
   void amend(int mailbox, const can::Frame& frame, Nanos now);
   void abort(int mailbox);
+  void abort_all();
   // Nothing more contends until reset().
   void freeze();
 

@@ -233,6 +233,11 @@ void Segment::end_attempts(const BitResult& bit) {
     taps_.mailboxes[node].complete_attempt(cursor_, reload_at);
     taps_.update_holding(node);
   });
+  for_each_node(bit.changed & context_.config.forgetful, [&](NodeId node) {
+    if (taps_.controllers[node].phase() != Phase::bus_off) return;
+    taps_.mailboxes[node].abort_all();
+    taps_.update_holding(node);
+  });
   transmitting_ &= ~(bit.lost | bit.failed | bit.sent);
   if (bit.lost != 0) note_winners();
 }

@@ -27,6 +27,7 @@ struct Config {
   std::uint64_t seed = 0;
   bool every_bit = false;  // take no short cuts: slower, and nothing observable differs
   NodeSet watchers = 0;    // the nodes that are told of edges
+  NodeSet forgetful = 0;   // the nodes whose controllers empty their mailboxes at bus-off
 };
 
 struct ErrorCounters {

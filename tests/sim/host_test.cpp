@@ -34,7 +34,7 @@ TEST(Host, ANodeThatIsHardlyWokenStillSeesEveryFrameAtItsTrueTime) {
   ASSERT_GE(events.size(), 100U);
   for (int i = 0; i < 100; ++i) {
     EXPECT_EQ(events[i].frame.data[0], i + 1);
-    EXPECT_EQ(events[i].waited, 0ns);
+    EXPECT_TRUE(events[i].waited >= 0ns && events[i].waited <= 2us) << "more than the jitter";
     EXPECT_NEAR(static_cast<double>((events[i].now - (i + 1) * 1ms) / 1us), 20 + 55, 4);
   }
   EXPECT_LT(counters.at("wakes"), 170U);

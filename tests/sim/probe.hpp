@@ -47,7 +47,7 @@ struct Probe final : deploy::Deployment {
     }
     void on_timer(Nanos now) override {
       ports_.controllers.load(0, 0, {.id = 0x100 + probe_.id_step * count_, .dlc = 1, .data = {++count_}});
-      next_timer_ = now + 1ms;
+      next_timer_ = now - (now - started_) % 1ms + 1ms;
     }
     void on_synced(Nanos now, bool ok) override { notes().synced.push_back(ok ? now - started_ : kNever); }
     void submit(Nanos /*now*/, StreamId stream, protocol::Serial n, const can::Bytes& /*data*/) override {

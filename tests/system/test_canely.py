@@ -92,6 +92,13 @@ def test_a_failed_node_leaves_every_view_in_20_ms_and_comes_back(run, protocol, 
     assert all(deliveries(history)[node].count(last) == 1 for node in SURVIVORS)
 
 
+def test_native_reloads_what_bus_off_took_from_its_mailboxes(run):
+    fault = '[[fault]]\nkind = "bus_off"\nnode = "tank"\nbus = "a"\nat_ms = 105\nfor_ms = 30'
+    history = run("native", faults=fault, mode=["--in-process"])
+    last = [(x["stream"], x["data"]) for x in history if x["ev"] == "submit" and x["node"] == "tank"][-1]
+    assert all(deliveries(history)[node].count(last) == 1 for node in SURVIVORS)
+
+
 @pytest.mark.parametrize("protocol", CANELY)
 def test_noise_in_the_last_bits_is_masked_past_a_wrap_of_the_sequence_numbers(run, protocol):
     noise = '[[fault]]\nkind = "noise"\nbus = "a"\nframe_error_rate = 0.005\nlast_bit_share = 0.5'

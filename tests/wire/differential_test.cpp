@@ -21,7 +21,12 @@ class RandomRun {
         bit_(random_.pick(std::array{1000ns, 1000ns, 2000ns})),
         pace_(random_.between(8, 150) * bit_),
         fault_share_(random_.pick(std::array{0.005, 0.03, 0.1})),
-        wire_({.nodes = nodes_, .bit_time = bit_, .seed = seed, .every_bit = every_bit, .watchers = 0b1011}) {
+        wire_({.nodes = nodes_,
+               .bit_time = bit_,
+               .seed = seed,
+               .every_bit = every_bit,
+               .watchers = 0b1011,
+               .forgetful = 0b0110}) {
     const std::array rules{can::GuardianRule{0, 0x3FFFFFFF, 300us, 2, 500us},
                            can::GuardianRule{0x50000000, UINT32_MAX, 100us, 1, 0us}};
     wire_.set_guardian(0, rules);

@@ -243,9 +243,10 @@ TEST(Mailboxes, FlushAndPowerOffEmptyThem) {
 
 class GuardianTest : public testing::Test {
  protected:
-  void guard(Nanos period, int depth, Nanos repeat_gap) {
+  void guard(Nanos period, int depth, Nanos repeat_gap, int repeats = 0) {
     const std::uint32_t key = kFrame.arbitration_key();
-    bench.wire.set_guardian(kT, std::array{can::GuardianRule{key, key, period, depth, repeat_gap}});
+    bench.wire.set_guardian(
+        kT, std::array{can::GuardianRule{key, key, period, depth, repeat_gap, false, repeats}});
   }
   void babble(Nanos duration) {
     for (const Nanos until = bench.wire.now() + duration; bench.wire.now() < until;
@@ -289,6 +290,18 @@ TEST_F(GuardianTest, TheRepeatGapHoldsBackOnlyTheSameFrame) {
   bench.send(kT, parse_frame("123#00"));
   bench.run(100us);
   EXPECT_EQ(bench.sent(kT).size(), 3);
+}
+
+TEST_F(GuardianTest, AFewRepeatsGoAtOnceAndOnlyAnotherFrameEarnsThemAgain) {
+  guard(0ms, 1, 5ms, 2);
+  babble(4ms);
+  EXPECT_EQ(bench.sent(kT).size(), 1 + 2);
+  babble(5ms);
+  EXPECT_EQ(bench.sent(kT).size(), 3 + 1);
+  bench.send(kT, parse_frame("123#00"));
+  bench.run(100us);
+  babble(4ms);
+  EXPECT_EQ(bench.sent(kT).size(), 4 + 1 + 3);
 }
 
 TEST_F(GuardianTest, ARestartRefillsTheBucketsAndKeepsTheRules) {

@@ -23,6 +23,7 @@ void CanelyStack::start(Nanos now) {
 
 void CanelyStack::on_event(Nanos now, const can::Event& event) {
   if (event.bus != kBus) return;
+  outbox_.reload_after(event);
   expire(event.at);
   using enum can::EventKind;
   const bool unreliable = event.kind == overrun ||

@@ -5,8 +5,10 @@ namespace kestrel::protocol::canely {
 void NativeStack::start(Nanos /*now*/) { deliver(Entry::view(config_.nodes)); }
 
 void NativeStack::on_event(Nanos /*now*/, const can::Event& event) {
+  if (event.bus != kBus) return;
+  outbox_.reload_after(event);
   const bool sent = event.kind == can::EventKind::sent;
-  if (event.bus != kBus || (!sent && event.kind != can::EventKind::received)) return;
+  if (!sent && event.kind != can::EventKind::received) return;
   const can::Frame& frame = event.frame;
   if (frame.extended || frame.remote || frame.id >= config_.by_rank.size()) return;
   const StreamId stream = config_.by_rank[frame.id];

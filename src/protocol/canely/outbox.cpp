@@ -60,6 +60,14 @@ void Outbox::load_mailboxes() {
   }
 }
 
+void Outbox::reload_after(const can::Event& event) {
+  const bool bus_off = event.kind == can::EventKind::state && event.state == can::ErrorState::bus_off;
+  if (!bus_off && event.kind != can::EventKind::flushed) return;
+  for (const Item& item : items()) {
+    if (item.mailbox != kNoMailbox) controllers_.load(kBus, item.mailbox, item.frame);
+  }
+}
+
 int Outbox::submits_waiting(StreamId stream) const {
   return static_cast<int>(std::ranges::count_if(
       items(), [stream](const Item& item) { return item.serial && item.stream == stream; }));

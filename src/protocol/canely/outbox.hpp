@@ -45,6 +45,8 @@ class Outbox {
       remove(i);
     }
   }
+  // Loads its frames again if the event may have emptied the mailboxes.
+  void reload_after(const can::Event& event);
   // Brings the mailboxes up to date. Call once after each batch of changes.
   void load_mailboxes();
 

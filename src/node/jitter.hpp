@@ -1,0 +1,32 @@
+// How far off a node's timers and timestamps are. Each error follows from the seed and the instant alone, so
+// it is the same whenever the simulator gets round to the node.
+#pragma once
+
+#include "can/units.hpp"
+#include "vehicle/random.hpp"
+
+namespace kestrel::node {
+
+class Jitter {
+ public:
+  Jitter(std::uint64_t seed, NodeId node, Nanos most)
+      : key_(vehicle::Random(seed, kJitterDraw, node).next()), most_(most) {}
+
+  [[nodiscard]] Nanos most() const { return most_; }
+  // Both take and give bus time.
+  [[nodiscard]] Nanos fires(Nanos due) const { return due >= kNever ? kNever : due + error(due, kBusCount); }
+  [[nodiscard]] Nanos stamp(Nanos instant, BusId bus) const { return instant - error(instant, bus); }
+
+ private:
+  static constexpr std::uint64_t kJitterDraw = 0x6A69'7474'6572'00;
+
+  [[nodiscard]] Nanos error(Nanos instant, int source) const {
+    const auto draw = static_cast<std::uint64_t>(instant.count() * (kBusCount + 1) + source);
+    return vehicle::Random(key_ + draw).between(Nanos{0}, most_);
+  }
+
+  std::uint64_t key_;
+  Nanos most_;
+};
+
+}  // namespace kestrel::node
