@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "deploy/canely.hpp"
+#include "deploy/core.hpp"
 #include "deploy/deployment.hpp"
 #include "deploy/kestrel.hpp"
 #include "vehicle/input_error.hpp"
@@ -9,6 +10,7 @@ namespace kestrel::deploy {
 
 std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& vehicle, std::string_view protocol) {
   if (protocol == kDefaultProtocol) return make_kestrel_deployment(vehicle);
+  if (protocol == "next") return make_core_deployment(vehicle);
   if (protocol == "native") return make_native_deployment(vehicle);
   if (protocol == "edcan") return make_edcan_deployment(vehicle);
   if (protocol == "relcan") return make_relcan_deployment(vehicle);

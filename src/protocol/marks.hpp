@@ -22,11 +22,17 @@ enum class Mark : std::uint8_t {
   backoff,
   refill,
   outcome_query,
+  recall,
+  skipped_round,
+  snapshot,
+  vouch,
+  suspicion,
 };
 
 inline constexpr auto kMarkNames = std::to_array<std::string_view>(
     {"repair", "relay", "resend", "digest_mismatch", "signed_vote", "leader_change", "reproposal", "wrap",
-     "removal", "rejoin", "cold_start", "backoff", "refill", "outcome_query"});
+     "removal", "rejoin", "cold_start", "backoff", "refill", "outcome_query", "recall", "skipped_round",
+     "snapshot", "vouch", "suspicion"});
 
 struct Marks {
   std::array<std::uint32_t, kMarkNames.size()> counts{};

@@ -142,6 +142,8 @@ struct Timing {
   Nanos clock_error{};   // between two members' vehicle clocks
   Nanos life_sign{};
   Nanos overdue{};    // the leader polls this long after a life-sign was due
+  Nanos listen{};     // before a node that has just started asks to be admitted
+  Nanos gather{};     // how long an era's first round waits for requests
   Nanos catch_up{};   // how long a member may owe its application deliveries
   Nanos no_quorum{};  // without a commit, before submits are refused
   Nanos exclusion{};  // without a commit, before a member gives up
@@ -188,5 +190,7 @@ struct Plan {
     return (bands[static_cast<std::size_t>(kinds)] | ...);
   }
 };
+
+constexpr NodeSet all_nodes(const Plan& plan) { return ~NodeSet{0} >> (kMaxNodes - plan.nodes); }
 
 }  // namespace kestrel::protocol::core

@@ -35,7 +35,7 @@ constexpr IdShare share_of(Kind kind) {
   switch (kind) {
     case Kind::ask:
     case Kind::slow_ask:
-      return {Owner::shared, 0, 4};
+      return {Owner::shared, 0, 8};
     case Kind::accept:
       return {Owner::shared, kRoundsNamed * kShortBallots, kRoundsNamed};
     case Kind::commit:

@@ -5,7 +5,6 @@ namespace {
 
 constexpr int kMostStrikes = 3;
 constexpr int kNearBusOff = 192;
-constexpr unsigned kMissedToDistrust = 3;
 constexpr unsigned kMissedToGiveUp = 16;
 
 }  // namespace
@@ -106,6 +105,12 @@ bool Lines::noisy(BusId bus) const {
          context_.now - line.errors[line.oldest_error] < context_.timing.window;
 }
 
+bool Lines::bursting(BusId bus) const {
+  const Line& line = lines_[bus];
+  const Nanos last = line.errors[(line.oldest_error + line.errors.size() - 1) % line.errors.size()];
+  return line.burst > 1 && context_.now - last < context_.timing.round_period;
+}
+
 BusSet Lines::watched() const {
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= noisy(bus) || lines_[bus].down ? 0 : bus_bit(bus);
@@ -116,8 +121,7 @@ BusSet Lines::watched() const {
 
 BusSet Lines::trusted() const {
   BusSet keeping_up = 0;
-  for (BusId bus = 0; bus < kBusCount; ++bus)
-    keeping_up |= lines_[bus].missed < kMissedToDistrust ? bus_bit(bus) : 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) keeping_up |= keeps_up(bus) ? bus_bit(bus) : 0;
   const BusSet buses = watched() & keeping_up;
   return buses != 0 ? buses : keeping_up;
 }

@@ -17,14 +17,15 @@ class Lines {
  public:
   Lines(Context& context, Arena& arena);
 
-  void on_frame(const can::Event& event) {
+  // `mirrored`: the other bus should carry it too.
+  void on_frame(const can::Event& event, bool mirrored) {
     Line& line = lines_[event.bus];
     const Digest print = event.frame.id ^ std::bit_cast<Digest>(event.frame.data);
     line.repeats = std::exchange(line.last_frame, print) == print ? line.repeats + 1 : 0;
     if (line.repeats > kMostRepeats) return;
     line.heard = event.at;
     line.missed = 0;
-    ++lines_[other_bus(event.bus)].missed;
+    lines_[other_bus(event.bus)].missed += mirrored ? 1 : 0;
     if (line.troubled) recover(event.bus, event.kind == can::EventKind::sent);
   }
   void on_error(const can::Event& event);
@@ -36,8 +37,13 @@ class Lines {
 
   // Where frames may be loaded. Retries are bounded, so that a burst drives no controller bus-off.
   [[nodiscard]] BusSet usable() const { return usable_; }
+  // It has been given up for dead, and is only tried now and then.
+  [[nodiscard]] bool down(BusId bus) const { return lines_[bus].down && !has_bus(usable_, bus); }
   // It has had more than k errors in the last window, or a babbler has it.
   [[nodiscard]] bool noisy(BusId bus) const;
+  [[nodiscard]] bool keeps_up(BusId bus) const { return lines_[bus].missed < kMissedToDistrust; }
+  // Others' frames are failing there, one after another.
+  [[nodiscard]] bool bursting(BusId bus) const;
   // Where a silence shows that nobody has anything to say. Never empty.
   [[nodiscard]] BusSet watched() const;
   // Watched, and keeping up with the other. Never empty.
@@ -46,7 +52,8 @@ class Lines {
   [[nodiscard]] Nanos last_burst() const { return last_burst_; }
 
  private:
-  static constexpr int kMostRepeats = 6;
+  static constexpr int kMostRepeats = 12;
+  static constexpr unsigned kMissedToDistrust = 3;
 
   struct Line {
     std::span<Nanos> errors;  // the last k+1, as a ring

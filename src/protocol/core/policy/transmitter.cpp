@@ -50,7 +50,7 @@ void Transmitter::cancel(Kind kind) {
 
 void Transmitter::offer(BusId bus, const std::optional<can::Frame>& frame, bool patient) {
   Offer& offer = offers_[bus];
-  if (offer.frame == frame) return;
+  if (frame ? offer.frame == frame : offer.until <= context_.now) return;
   can::Controllers& controllers = context_.ports.controllers;
   const int mailbox = context_.plan.mailboxes - 1;
   if (!frame) {
@@ -103,6 +103,12 @@ void Transmitter::on_emptied(BusId bus) {
   for (Mailbox& mailbox : mailboxes_[bus]) mailbox.want = 0;
   offers_[bus] = {};
   dirty_ = true;
+}
+
+void Transmitter::on_bus_off(BusId bus) {
+  for (int mailbox = 0; mailbox < context_.plan.mailboxes; ++mailbox)
+    context_.ports.controllers.abort(bus, mailbox);
+  on_emptied(bus);
 }
 
 std::optional<Tag> Transmitter::take_expired() {

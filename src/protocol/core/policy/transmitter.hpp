@@ -49,6 +49,8 @@ class Transmitter {
     return wants_.empty() ? std::nullopt : tick_off(event);
   }
   void on_emptied(BusId bus);
+  // Some controllers empty their mailboxes at bus-off and some do not, so it empties them itself.
+  void on_bus_off(BusId bus);
   // Takes out a frame whose time is up. Call until there is none.
   std::optional<Tag> take_expired();
   // Brings the mailboxes in line with what is wanted.

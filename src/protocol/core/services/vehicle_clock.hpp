@@ -15,6 +15,7 @@ class VehicleClock {
   void on_install(bool /*founder*/) {}
   // It has followed a round to its commit.
   void on_commit() {}
+  void on_newcomer() {}
   void on_frame(const Header& /*header*/, const can::Event& /*event*/) {}
   void on_timer() {}
   void add_interest(Interest& /*interest*/) const {}

@@ -1,0 +1,91 @@
+#include "deploy/core.hpp"
+
+#include <algorithm>
+
+#include "deploy/core_guardian.hpp"
+#include "protocol/core/computer.hpp"
+
+namespace kestrel::deploy {
+namespace {
+
+namespace core = protocol::core;
+
+// By core::Kind.
+constexpr auto kLabels = std::to_array<std::pair<Purpose, std::string_view>>({
+    {Purpose::repair, "ask"},        {Purpose::repair, "answer"},    {Purpose::repair, "recall"},
+    {Purpose::order, "accept"},      {Purpose::vote, "commit"},      {Purpose::vote, "vote"},
+    {Purpose::vote, "promise"},      {Purpose::order, "open"},       {Purpose::life_sign, "life_sign"},
+    {Purpose::life_sign, "vouch"},   {Purpose::life_sign, "poll"},   {Purpose::order, "list"},
+    {Purpose::repair, "slow_ask"},   {Purpose::membership, "hello"}, {Purpose::disk, "disk"},
+    {Purpose::membership, "time"},   {Purpose::membership, "join"},  {Purpose::transfer, "snapshot"},
+    {Purpose::transfer, "catch_up"}, {Purpose::transfer, "recent"},  {Purpose::transfer, "fetch"},
+    {Purpose::transfer, "fetched"},  {Purpose::transfer, "rescue"},  {Purpose::transfer, "refill"},
+    {Purpose::data, "data"},
+});
+static_assert(kLabels.size() == core::kControlKinds + 1);
+
+template <class Stack>
+std::shared_ptr<protocol::Stack> host(const core::Plan& plan, NodeId node, protocol::Ports ports) {
+  struct Hosted {
+    Hosted(const core::Plan& on_plan, NodeId self, protocol::Ports on_ports, std::size_t bytes)
+        : memory(bytes), arena(memory), stack(on_plan, self, on_ports, arena) {}
+
+    std::vector<std::byte> memory;
+    core::Arena arena;
+    Stack stack;
+  };
+  const auto hosted = std::make_shared<Hosted>(plan, node, ports, Hosted(plan, node, ports, 0).arena.used());
+  return {hosted, &hosted->stack};
+}
+
+class CoreDeployment final : public Deployment {
+ public:
+  explicit CoreDeployment(const vehicle::Vehicle& vehicle) : layout_(vehicle) {}
+
+  [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
+                                                            protocol::Ports ports) const override {
+    return ports.store != nullptr ? host<core::Computer>(plan(), node, ports)
+                                  : host<core::Node>(plan(), node, ports);
+  }
+
+  [[nodiscard]] FrameLabel label(const can::Frame& frame) const override {
+    const core::IdUse& use = plan().ids[frame.base_id()];
+    if (use.kind == core::Kind::unused || use.extended != frame.extended) return {};
+    const auto [purpose, name] = kLabels[static_cast<std::size_t>(use.kind)];
+    FrameLabel label{purpose, name, std::nullopt, kNoNode};
+    if (use.kind == core::Kind::data || use.kind == core::Kind::answer) {
+      const auto message = core::read_message(plan(), use, frame);
+      if (!message) return {};
+      label.stream = plan().channel_of(message->cell).stream;
+      if (use.kind == core::Kind::data) label.node = plan().channel_of(message->cell).node;
+    }
+    const core::Owner owner = core::share_of(use.kind).owner;
+    if (owner == core::Owner::seat) label.node = plan().computers[use.owner];
+    if (owner == core::Owner::node && use.kind != core::Kind::poll) label.node = use.owner;
+    return label;
+  }
+
+  [[nodiscard]] std::vector<can::GuardianRule> guardian_rules(NodeId node) const override {
+    return core_guardian(plan(), node);
+  }
+  [[nodiscard]] Nanos watchdog() const override { return plan().timing.watchdog; }
+  [[nodiscard]] bool alarms(const can::Frame& frame) const override {
+    const core::Kind kind = plan().ids[frame.base_id()].kind;
+    return kind == core::Kind::ask || kind == core::Kind::slow_ask;
+  }
+  // A frame that one node lost matters until a round has named it.
+  [[nodiscard]] Nanos loss_horizon() const override { return plan().timing.exclusion * 3 / 4; }
+
+ private:
+  [[nodiscard]] const core::Plan& plan() const { return layout_.plan(); }
+
+  CoreLayout layout_;
+};
+
+}  // namespace
+
+std::unique_ptr<Deployment> make_core_deployment(const vehicle::Vehicle& vehicle) {
+  return std::make_unique<CoreDeployment>(vehicle);
+}
+
+}  // namespace kestrel::deploy

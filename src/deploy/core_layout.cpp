@@ -1,0 +1,301 @@
+#include "deploy/core_layout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "deploy/core_timing.hpp"
+#include "protocol/core/codec/data_frames.hpp"
+#include "protocol/core/codec/group_frames.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::deploy {
+namespace {
+
+using namespace protocol::core;  // NOLINT(google-build-using-namespace): this file fills in that namespace's
+                                 // tables
+using vehicle::Stream;
+using vehicle::Vehicle;
+
+constexpr std::size_t kBand = 32;
+constexpr int kUsableIds = 0x7E0;  // the rest are left to foreign nodes
+
+double ratio(Nanos a, Nanos b) { return Seconds(a) / Seconds(b); }
+Nanos least_gap(const Stream& stream) { return stream.min_gap.value_or(stream.period); }
+std::uint16_t to_odds(double chance) {
+  return static_cast<std::uint16_t>(std::clamp(chance, 1.0 / 8192, 0.98) * 65536);
+}
+
+// Frequent kinds get bands of their own, so that a node can wait for a rare kind without being woken by them.
+bool starts_band(Kind kind) {
+  return kind == Kind::ask || kind == Kind::accept || kind == Kind::promise || kind == Kind::life_sign ||
+         kind == Kind::vouch || kind == Kind::list || kind == Kind::slow_ask || kind == Kind::disk ||
+         kind == Kind::join || kind == Kind::snapshot || kind == Kind::fetch;
+}
+
+// Everything that gives a frame its meaning.
+Digest fingerprint(const Plan& plan) {
+  Digest digest = hash(0, plan.nodes, plan.omissions, plan.crashes, plan.timing.life_sign.count());
+  for (const NodeId computer : plan.computers) digest = hash(digest, computer);
+  for (const ClassPlan& c : plan.classes)
+    digest = hash(digest, c.deadline.count(), c.coarse_step.count(), c.first_long_id);
+  for (const ChannelPlan& c : plan.channels)
+    digest = hash(digest, c.stream, c.first_id, c.node, c.class_index, c.size, c.window);
+  for (const Odds& odds : plan.odds) digest = hash(digest, std::bit_cast<std::uint64_t>(odds));
+  return digest;
+}
+
+}  // namespace
+
+int id_count(const Plan& plan, Kind kind) {
+  if (kind == Kind::answer) {
+    int count = 0;
+    for (const ClassPlan& of_class : plan.classes.subspan(plan.urgent_classes))
+      count += long_ids_for(of_class);
+    return count;
+  }
+  const IdShare share = share_of(kind);
+  const std::array owners{1, plan.seats(), plan.nodes};
+  return share.each() * owners[static_cast<std::size_t>(share.owner)];
+}
+
+CoreLayout::CoreLayout(const Vehicle& vehicle) {
+  plan_.nodes = static_cast<int>(vehicle.nodes.size());
+  plan_.omissions = vehicle.bound.omissions;
+  plan_.crashes = vehicle.bound.crashes;
+  plan_.mailboxes = vehicle.hardware.tx_mailboxes;
+  plan_.timing = core_timing(vehicle);
+  for_each_node(vehicle.computers(), [&](NodeId node) { computers_.push_back(node); });
+  plan_.computers = computers_;
+  plan_.classes = classes_ = core_classes(vehicle, plan_.timing);
+  plan_.ticks = ticks_ = core_ticks(vehicle);
+  for (int index = 0; index < std::ssize(classes_); ++index) {
+    plan_.urgent_classes += is_urgent_class(vehicle, index) ? 1 : 0;
+    plan_.prompt_classes +=
+        is_urgent_class(vehicle, index) || classes_[index].deadline < 6 * plan_.timing.round_period ? 1 : 0;
+  }
+  // Without a watchdog, a stalled node's slow frame can leave its mailbox long after the node has stopped.
+  plan_.vouching_classes =
+      vehicle.hardware.guardian ? static_cast<int>(classes_.size()) : plan_.urgent_classes;
+  add_channels(vehicle);
+  choose_short_forms(vehicle, assign_ids() - static_cast<int>(2 * kBand));
+  assign_ids();
+  ids_.resize(2048);
+  estimate_odds(vehicle);
+  plan_.channels = channels_;
+  plan_.rank_of_stream = rank_of_stream_;
+  plan_.rank_of_cell = rank_of_cell_;
+  plan_.ids = ids_;
+  plan_.odds = odds_;
+  plan_.block_odds = block_odds_;
+  plan_.fingerprint = fingerprint(plan_);
+}
+
+// Streams go by class, then fastest first. Urgent ones that are released together are neighbours.
+void CoreLayout::add_channels(const Vehicle& vehicle) {
+  std::vector<StreamId> order(vehicle.streams.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](StreamId id) {
+    const Stream& stream = vehicle.streams[id];
+    const bool urgent = stream.class_index < plan_.urgent_classes;
+    return std::tuple(stream.class_index, stream.period, urgent ? stream.offset.value_or(kNever) : kNever);
+  });
+  rank_of_stream_.resize(order.size());
+  const auto last_class = static_cast<std::uint8_t>(classes_.size() - 1);
+  add_channel({.role = Role::lead});
+  auto next = order.begin();
+  for (; next != order.end() && vehicle.streams[*next].class_index < plan_.urgent_classes; ++next)
+    add_stream(vehicle, *next);
+  plan_.list = static_cast<Rank>(channels_.size());
+  add_channel({.role = Role::list, .size = sizeof(Word), .window = kListWindow});
+  for (NodeId node = 0; node < plan_.nodes; ++node) {
+    const auto size = static_cast<std::uint8_t>(Join::size(vehicle.nodes[node].is_computer()));
+    add_channel({.role = Role::member, .node = node, .class_index = last_class, .size = size});
+  }
+  for (; next != order.end(); ++next) add_stream(vehicle, *next);
+  if (rank_of_cell_.size() > kMaxCells) {
+    throw vehicle::InputError(fmt::format(
+        "{}: its streams need room for more than {} messages in flight; use fewer streams or smaller bursts",
+        vehicle.name, kMaxCells / 2));
+  }
+  // Stamps wrap after 16 deadlines at the least, and after more where there are few cells.
+  for (int index = 0; ClassPlan & of_class : classes_) {
+    const int most = index++ < plan_.urgent_classes ? 15 : 12;
+    const int ids = rank_of_cell_.size() > 1024 ? 16 : 64;
+    of_class.stamp_bits = most;
+    while (of_class.stamp_bits > 10 && long_ids_for(of_class) > ids) --of_class.stamp_bits;
+  }
+}
+
+void CoreLayout::add_stream(const Vehicle& vehicle, StreamId id) {
+  const Timing& timing = plan_.timing;
+  const Stream& stream = vehicle.streams[id];
+  ClassPlan& of_class = classes_[stream.class_index];
+  const auto messages_in = [&](Nanos span) {
+    return stream.burst * (1 + (span + stream.jitter) / least_gap(stream));
+  };
+  // A window covers the time from launch to commit, so that it does not limit the stream.
+  const Nanos in_flight = std::min(of_class.deadline, of_class.linger + 3 * timing.round_period);
+  const auto window = std::bit_ceil<unsigned>(std::min<Nanos::rep>(messages_in(in_flight), kMaxWindow));
+  const Nanos longest_wait =
+      std::max(std::min<Nanos>(of_class.deadline, std::chrono::seconds(2)), timing.no_quorum);
+  const auto at_most = [](Nanos::rep count) {
+    return static_cast<std::uint16_t>(std::min<Nanos::rep>(count, 0xFFFF));
+  };
+  if (of_class.cells == 0) of_class.first_cell = static_cast<CellNo>(rank_of_cell_.size());
+  of_class.cells += 2 * window;
+  rank_of_stream_[id] = static_cast<Rank>(channels_.size());
+  // A stream may run a fiftieth fast, and one release early.
+  add_channel({.admit_period = std::max(least_gap(stream) * 50 / 51 / stream.burst, Nanos{1}),
+               .stream = id,
+               .admit_depth = at_most(messages_in(Nanos{0}) + stream.burst),
+               .backlog = at_most(messages_in(longest_wait) + window),
+               .node = stream.sender,
+               .class_index = static_cast<std::uint8_t>(stream.class_index),
+               .size = static_cast<std::uint8_t>(stream.bytes),
+               .window = static_cast<std::uint8_t>(window)});
+}
+
+void CoreLayout::add_channel(ChannelPlan channel) {
+  channel.first_cell = static_cast<CellNo>(rank_of_cell_.size());
+  rank_of_cell_.insert(rank_of_cell_.end(), channel.cells(), static_cast<Rank>(channels_.size()));
+  channels_.push_back(channel);
+}
+
+// Short identifiers go to the streams that save the most bits for each one they take.
+void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
+  const auto set_stamps = [&](int prompt, int other) {
+    int needed = 0;
+    for (int index = plan_.urgent_classes; index < std::ssize(classes_); ++index) {
+      ClassPlan& of_class = classes_[index];
+      of_class.stamps = static_cast<std::uint8_t>(index < plan_.prompt_classes ? prompt : other);
+      // All but one of the steps span what a frame may wait, and one step is what its date may be too early
+      // by.
+      of_class.coarse_step = of_class.deadline *
+                             (index < plan_.prompt_classes ? 6
+                              : other == 2                 ? 4
+                                                           : 5) /
+                             10 / (of_class.stamps - 1);
+      needed += of_class.cells * of_class.stamps;
+    }
+    return needed;
+  };
+  if (set_stamps(6, 3) > spare_ids) set_stamps(5, 2);
+
+  std::vector<ChannelPlan*> order;
+  for (ChannelPlan& channel : channels_) {
+    if (channel.role == Role::stream && channel.class_index >= plan_.urgent_classes)
+      order.push_back(&channel);
+  }
+  const auto ids_for = [&](const ChannelPlan* channel) {
+    return channel->cells() * classes_[channel->class_index].stamps;
+  };
+  std::ranges::stable_sort(order, std::greater{}, [&](const ChannelPlan* channel) {
+    const Stream& stream = vehicle.streams[channel->stream];
+    return stream.burst / Seconds(stream.period).count() / ids_for(channel);
+  });
+  for (ChannelPlan* channel : order) {
+    if (ids_for(channel) > spare_ids) continue;
+    spare_ids -= ids_for(channel);
+    channel->first_id = 1;  // until assign_ids()
+  }
+}
+
+// Returns how many identifiers are left.
+int CoreLayout::assign_ids() {
+  ids_.assign(1, {});  // identifier 0 is nobody's, so that no guardian lets it through
+  assign_long_ids(0, plan_.urgent_classes, Kind::data);
+  plan_.urgent_bands = ids_.size() == 1 ? 0 : protocol::band_of(ids_.size() - 1) * 2 - 1;
+  for (std::size_t index = 0; index < kControlKinds; ++index) {
+    const auto kind = static_cast<Kind>(index);
+    if (kind == Kind::snapshot) assign_data_ids(plan_.urgent_classes, plan_.prompt_classes);
+    if (kind == Kind::fetch) assign_data_ids(plan_.prompt_classes, static_cast<int>(classes_.size()));
+    assign_control_ids(kind);
+  }
+  if (ids_.size() > kUsableIds)
+    throw vehicle::InputError("the vehicle has too many classes for the identifiers that are left");
+  return kUsableIds - static_cast<int>(ids_.size());
+}
+
+void CoreLayout::assign_long_ids(int first_class, int end_class, Kind kind) {
+  for (int index = first_class; index < end_class; ++index) {
+    ClassPlan& of_class = classes_[index];
+    const auto first = static_cast<std::uint16_t>(ids_.size());
+    if (kind == Kind::data) of_class.first_long_id = first;
+    if (kind == Kind::answer || index < plan_.urgent_classes) of_class.first_answer_id = first;
+    for (std::uint16_t i = 0; i < long_ids_for(of_class); ++i)
+      ids_.push_back({kind, static_cast<std::uint8_t>(index), i, true});
+  }
+}
+
+// A class's long frames outrank its short ones, since they are mostly the older.
+void CoreLayout::assign_data_ids(int first_class, int end_class) {
+  pad_to_band();
+  for (int index = first_class; index < end_class; ++index) {
+    assign_long_ids(index, index + 1, Kind::data);
+    for (ChannelPlan& channel : channels_) {
+      if (channel.class_index != index || channel.first_id == 0) continue;
+      channel.first_id = static_cast<std::uint16_t>(ids_.size());
+      for (int i = 0; i < channel.cells() * classes_[index].stamps; ++i)
+        ids_.push_back({Kind::data, channel.class_index,
+                        static_cast<CellNo>(channel.first_cell + i / classes_[index].stamps), false});
+    }
+  }
+}
+
+void CoreLayout::assign_control_ids(Kind kind) {
+  if (starts_band(kind)) pad_to_band();
+  const auto index = static_cast<std::size_t>(kind);
+  const std::size_t first = plan_.first_id[index] = static_cast<std::uint16_t>(ids_.size());
+  const IdShare share = share_of(kind);
+  if (kind == Kind::answer) assign_long_ids(plan_.urgent_classes, static_cast<int>(classes_.size()), kind);
+  for (int i = 0; kind != Kind::answer && i < id_count(plan_, kind); ++i) {
+    const int own = i % share.each();
+    const bool extended = own >= share.standard;
+    ids_.push_back({kind, static_cast<std::uint8_t>(i / share.each()),
+                    static_cast<std::uint16_t>(extended ? own - share.standard : own), extended});
+  }
+  plan_.bands[index] = 0;
+  for (std::size_t id = first; id < ids_.size(); ++id) plan_.bands[index] |= protocol::band_of(id % 2048);
+}
+
+void CoreLayout::pad_to_band() { ids_.resize((ids_.size() + kBand - 1) / kBand * kBand); }
+
+void CoreLayout::estimate_odds(const Vehicle& vehicle) {
+  const Nanos round = mean_round_gap(vehicle, plan_.timing);
+  std::vector<double> chances;
+  const auto add = [&](double chance, double after, double alone, double again) {
+    chances.push_back(chance);
+    odds_.push_back({0, to_odds(after), to_odds(alone), again > 0 ? to_odds(again) : std::uint16_t{0}});
+  };
+  for (Rank rank = 0; rank < channels_.size(); ++rank) {
+    const ChannelPlan& channel = channels_[rank];
+    if (channel.role == Role::lead) add(1.0 / 64, 0, 0, 0.5);
+    if (channel.role == Role::list) add(0.25, 0.25, 0.25, 0.25);
+    if (channel.role == Role::member) add(1.0 / 2048, channel.node == 0 ? 1.0 / 2048 : 0.75, 1.0 / 512, 0);
+    if (channel.role != Role::stream) continue;
+    const Stream& stream = vehicle.streams[channel.stream];
+    const bool urgent = rank < plan_.list;
+    const double releases = ratio(round, stream.period);
+    // Under load a burst is spread over several rounds.
+    const double chance = std::min(releases * (urgent ? 1 : std::sqrt(stream.burst)), 0.8);
+    const double repeat =
+        std::clamp(1 - chance / (releases * stream.burst), channel.window > 1 ? 0.03 : 0.0, 0.9);
+    const Stream* before = urgent && rank > 1 ? &vehicle.streams[channels_[rank - 1].stream] : nullptr;
+    const bool follows = before != nullptr && goes_with(vehicle, *before, stream);
+    const double alone = before != nullptr && goes_with(vehicle, stream, *before) ? 0.04 : chance;
+    add(alone, follows ? 0.95 : chance, alone, repeat);
+  }
+  for (std::size_t first = 0; first < chances.size(); first += kChannelsPerBlock) {
+    double none = 1;
+    for (std::size_t rank = std::min(first + kChannelsPerBlock, chances.size()); rank-- > first;) {
+      none *= 1 - chances[rank];
+      odds_[rank].first = to_odds(chances[rank] / (1 - none));
+    }
+    block_odds_.push_back(to_odds(1 - none));
+  }
+}
+
+}  // namespace kestrel::deploy

@@ -1,0 +1,127 @@
+#include "deploy/core_timing.hpp"
+
+#include <algorithm>
+
+#include "can/bits.hpp"
+#include "protocol/core/codec/data_frames.hpp"
+
+namespace kestrel::deploy {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::core::ClassPlan;
+using protocol::core::Tick;
+using protocol::core::Timing;
+using vehicle::Stream;
+using vehicle::Vehicle;
+
+constexpr Nanos kAcceptLimit = 50ms;
+constexpr int kUrgentBits = 5000;
+constexpr int kErrorFrameBits = 24;
+
+}  // namespace
+
+bool is_urgent_class(const Vehicle& vehicle, int class_index) {
+  return vehicle.classes[class_index].deadline < kUrgentBits * vehicle.bit_time();
+}
+
+bool goes_with(const Vehicle& vehicle, const Stream& stream, const Stream& other) {
+  if (!stream.offset || !other.offset || stream.min_gap || other.min_gap) return false;
+  if (stream.period % other.period != Nanos{0}) return false;
+  const Nanos apart = ((*other.offset - *stream.offset) % other.period + other.period) % other.period;
+  const Nanos frame = can::worst_bits(8) * vehicle.bit_time();
+  return apart + other.jitter <= frame || other.period - apart + stream.jitter <= frame;
+}
+
+Timing core_timing(const Vehicle& vehicle) {
+  const Nanos bit = vehicle.bit_time();
+  const Nanos jitter = 2us;
+  const int majority = std::popcount(vehicle.computers()) / 2 + 1;
+  Timing t;
+  t.bit = bit;
+  t.reaction = vehicle.hardware.reaction;
+  t.frame = (can::unstuffed_bits(8, true) + protocol::core::kMostStuffBits) * bit;
+  t.window = vehicle.bound.window;
+  t.first_turn = (can::kIntermissionBits + 1) * bit + jitter;
+  t.turn = t.reaction + 2 * jitter + 2 * bit;
+  t.offer = std::max(kErrorFrameBits * bit - t.reaction, Nanos{0}) + 4 * bit + jitter;
+  // After an error: a slow frame that slips in, the turns, and the next frame of the round.
+  t.hold = 2 * t.frame + 4 * t.turn + 14 * bit;
+  t.round = can::worst_bits(8) * bit + (majority - 1) * can::worst_bits(2) * bit + majority * t.reaction;
+  t.longest_hold = 7 * t.round;
+  // Slow software stretches every exchange as a slow bus does.
+  const Nanos tick = std::max(bit, t.reaction / 40);
+  t.watchdog = vehicle.hardware.guardian ? 200 * tick : Nanos{0};
+  t.clock_error = 30 * tick;
+
+  // A dead leader shows only when a round is due, and so the removal limit bounds the period too.
+  t.round_period = std::clamp<Nanos>(vehicle.bound.removal / 5, 2500 * tick, 4000 * tick);
+  for (const Stream& stream : vehicle.streams) {
+    if (is_urgent_class(vehicle, stream.class_index)) continue;
+    t.round_period = std::min(t.round_period, std::max(vehicle.deadline(stream) / 4, 1250 * tick));
+  }
+
+  t.disk_sync = vehicle.hardware.disk_sync;
+  t.sync_period =
+      std::max<Nanos>(kAcceptLimit - t.disk_sync - std::max<Nanos>(12ms, 2ms + 2500 * tick), 10ms);
+
+  // What remains of the removal limit after a stalled node's last frame, the polls, and a round among faults.
+  t.overdue = 600 * tick;
+  const Nanos polls = (std::min(vehicle.bound.omissions, 8) + 2) * (t.frame + can::worst_bits(0) * bit);
+  const Nanos reserve = t.watchdog + t.frame + t.overdue * 3 / 2 + polls + 2400 * tick;
+  t.life_sign = std::max(vehicle.bound.removal - reserve, vehicle.bound.removal / 2);
+  t.catch_up = vehicle.bound.removal * 3 / 5;
+
+  t.exclusion = std::max<Nanos>(50ms, 7000 * tick);
+  t.no_quorum = t.exclusion * 3 / 5;
+  t.retry = std::max<Nanos>(4ms, 1200 * tick);
+  t.listen = std::min<Nanos>(12000 * tick, 40ms);
+  t.gather = std::ssize(vehicle.nodes) * t.frame + 3 * t.retry + std::ssize(vehicle.streams) * t.frame / 16;
+  return t;
+}
+
+std::vector<ClassPlan> core_classes(const Vehicle& vehicle, const Timing& timing) {
+  std::vector<ClassPlan> classes;
+  for (int index = 0; index < std::ssize(vehicle.classes); ++index) {
+    const Nanos deadline = vehicle.classes[index].deadline;
+    ClassPlan plan{.deadline = deadline, .fine_step = deadline / 64};
+    if (is_urgent_class(vehicle, index)) {
+      plan.resend = timing.hold;
+    } else {
+      plan.linger = std::min(deadline / 8, 5000 * timing.bit);
+      plan.last_call = std::max(deadline - timing.round_period - 4 * timing.round, deadline / 3);
+      plan.resend = std::min(deadline / 2, plan.linger + 4 * timing.round_period);
+    }
+    classes.push_back(plan);
+  }
+  return classes;
+}
+
+std::vector<Tick> core_ticks(const Vehicle& vehicle) {
+  std::vector<Tick> ticks;
+  for (const Stream& stream : vehicle.streams) {
+    if (!is_urgent_class(vehicle, stream.class_index) || !stream.offset || stream.min_gap) continue;
+    const Tick tick{*stream.offset, stream.period, stream.jitter};
+    const auto same = [&](const Tick& other) {
+      return other.offset == tick.offset && other.period == tick.period && other.jitter == tick.jitter;
+    };
+    if (stream.jitter < 500 * vehicle.bit_time() && std::ranges::none_of(ticks, same)) ticks.push_back(tick);
+  }
+  return ticks;
+}
+
+Nanos mean_round_gap(const Vehicle& vehicle, const Timing& timing) {
+  double rounds_a_second = 0;
+  for (const Stream& stream : vehicle.streams) {
+    if (!is_urgent_class(vehicle, stream.class_index)) continue;
+    const bool rides = std::ranges::any_of(vehicle.streams, [&](const Stream& other) {
+      const bool earlier = other.period < stream.period || &other < &stream;
+      return earlier && is_urgent_class(vehicle, other.class_index) && goes_with(vehicle, stream, other);
+    });
+    rounds_a_second += rides ? 0 : 1 / Seconds(stream.period).count();
+  }
+  const Seconds gap(1 / std::max(rounds_a_second, 1.0));
+  return std::min(timing.round_period, std::max(std::chrono::ceil<Nanos>(gap), 3 * timing.round));
+}
+
+}  // namespace kestrel::deploy

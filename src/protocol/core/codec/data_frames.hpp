@@ -1,0 +1,71 @@
+// A message on the wire. All eight bytes may be the application's, so the identifier says the rest:
+//
+//   short, 11 bits  the cell, and the submit time in coarse steps modulo a few
+//   long, 29 bits   the cell and its lap, the submit time in fine steps, and a salt
+//
+// Stamps are vehicle time and not ages, so a frame stays true when it is repeated, by whoever repeats it.
+// Urgent messages are always long.
+#pragma once
+
+#include <optional>
+
+#include "protocol/core/codec/header.hpp"
+
+namespace kestrel::protocol::core {
+
+// Sequence numbers count modulo twice the cells, and the top bit is the lap.
+struct Message {
+  CellNo cell = 0;
+  bool lap = false;
+  Word masked = 0;
+  Nanos date{};  // vehicle time. It was submitted no earlier.
+};
+
+// XORed onto a payload. Zeros then stuff like random data, and a constant payload differs from lap to lap.
+constexpr Word mask_of(CellNo cell, bool lap, int size) {
+  return low_bits(mix(0x6B657374U, 2U * cell + (lap ? 1 : 0)), 8 * size);
+}
+
+inline constexpr int kSaltBits = 2;
+inline constexpr int kLongStampSlack = 3;  // steps by which a long frame's stamp may precede its submit
+// No long frame has more, which bounds its length well below the worst case.
+inline constexpr int kMostStuffBits = 10;
+
+constexpr int long_ids_for(const ClassPlan& of_class) {
+  return ((2 * of_class.cells << (of_class.stamp_bits + kSaltBits)) + (1 << can::kExtensionBits) - 1) >>
+         can::kExtensionBits;
+}
+
+// A stamp in a frame that ended at `latest`, in vehicle time, as a date.
+Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellNo cell, Nanos latest);
+
+// Without its date. A short frame has no lap either.
+inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, const can::Frame& frame) {
+  if (!use.extended) return Message{use.index, false, word_of(frame.data)};
+  const ClassPlan& of_class = plan.classes[use.owner];
+  const std::uint32_t fields = header_of(use, frame).fields;
+  const std::uint32_t turn = fields >> (of_class.stamp_bits + kSaltBits);
+  if (turn / 2 >= of_class.cells) return std::nullopt;
+  const Word salt = low_bits(fields, kSaltBits) * 0x9E3779B97F4A7C15U;
+  return Message{static_cast<CellNo>(of_class.first_cell + turn / 2), turn % 2 != 0,
+                 low_bits(word_of(frame.data) ^ salt, 8 * frame.size())};
+}
+
+// The channel must have short identifiers.
+can::Frame short_frame(const Plan& plan, const Message& message);
+// The vehicle time by which a short frame must have left its mailbox, or its stamp would wrap or be too
+// coarse.
+Nanos short_frame_expiry(const Plan& plan, const Message& message);
+// A short frame can be believed only if its sender has been heard since this vehicle time. Otherwise it might
+// be a whole wrap older, and replayed.
+Nanos short_frame_horizon(const Plan& plan, const Message& message);
+
+// No two flipped bits turn it into another frame. `kind` is data or answer.
+can::Frame long_frame(const Plan& plan, const Message& message, Kind kind);
+// No fresh frame bears an older date: a sender moves it up, to one that is still past the deadline.
+constexpr Nanos shelf_life(const ClassPlan& of_class) { return 4 * of_class.deadline; }
+constexpr Nanos date_to_send(const ClassPlan& of_class, Nanos date, Nanos now) {
+  return std::max(date, (now / of_class.deadline - 2) * of_class.deadline);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,52 @@
+// The frames by which nodes join, and computers found an era.
+#pragma once
+
+#include "protocol/core/codec/header.hpp"
+#include "protocol/core/kernel/eras.hpp"
+
+namespace kestrel::protocol::core {
+
+inline constexpr int kNonceBits = 31;
+inline constexpr int kBackingNonceBits = 16;
+inline constexpr int kEraBits = 24;
+
+// It is ordered like a message, so the round that admits a node covers its nonce.
+struct Join {
+  bool ready = false;  // to be admitted. A node that is still in the view is removed first, ready or not.
+  Nonce nonce = 0;
+  Era era = 0;  // the highest that a computer has recorded
+  constexpr void each(auto field) { field(ready, 1), field(nonce, kNonceBits), field(era, kEraBits); }
+
+  static constexpr int size(bool computer) { return computer ? 7 : 4; }
+};
+
+struct Hello {
+  Standing standing;
+  bool votes = false;  // in the era that it last followed
+  bool unfit = false;  // its disk fails
+  int count = 0;       // so that no two in a row are the same
+  std::uint32_t seal = 0;
+  constexpr void each(auto field) {
+    field(standing.era, kEraBits), field(standing.nonce, kBackingNonceBits), field(standing.backs, 1),
+        field(standing.blank, 1), field(votes, 1), field(unfit, 1), field(count, 2), field(seal, 18);
+  }
+
+  [[nodiscard]] constexpr Word sealed(const Plan& plan, Seat seat) const {
+    Hello hello = *this;
+    hello.seal = 0;
+    hello.seal = static_cast<std::uint32_t>(hash(plan.fingerprint, seat, encode(hello)));
+    return encode(hello);
+  }
+};
+
+// "I heard this node at this time", for a computer that shares no bus with it.
+struct Vouch {
+  static constexpr int kStampBits = 12;
+  std::uint32_t stamp = 0;
+  NodeId node = 0;
+  constexpr void each(auto field) { field(stamp, kStampBits), field(node, 6); }
+
+  static constexpr Nanos step(const Timing& timing) { return timing.life_sign / 128; }
+};
+
+}  // namespace kestrel::protocol::core

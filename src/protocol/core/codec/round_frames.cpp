@@ -1,0 +1,104 @@
+#include "protocol/core/codec/round_frames.hpp"
+
+#include <cstdlib>
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr int kCheckBytes = kContentsBits / 8;
+
+std::uint32_t seal(Digest history, Ballot ballot, std::uint64_t names) {
+  return static_cast<std::uint32_t>(low_bits(hash(history, Kind::accept, ballot, names), kContentsBits));
+}
+
+// A promise that reports a vote, or whose ballot has no identifier of its own. It has the last identifier, so
+// an owner hears first the promises that leave it free.
+struct LongPromise {
+  Ballot ballot = 0;
+  Ballot voted = 0;  // plus one
+  std::uint32_t tag = 0;
+  static constexpr int kTagBits = 24;
+  static constexpr int kSize = 7;
+  constexpr void each(auto field) { field(ballot, 16), field(voted, 16), field(tag, kTagBits); }
+};
+
+std::uint64_t promise_tag(Digest history, Seat seat, Promise promise) {
+  return hash(history, Kind::promise, seat, promise.ballot, promise.voted ? *promise.voted + 1 : 0);
+}
+
+}  // namespace
+
+Accept Accept::of(RoundNo round, Digest history, const Proposal& proposal) {
+  return {static_cast<int>(round % kRoundsNamed), proposal.ballot, proposal.value.names,
+          proposal.value.contents ^ seal(history, proposal.ballot, proposal.value.names)};
+}
+
+Proposal Accept::proposal(Digest history) const {
+  return {ballot, {names, check ^ seal(history, ballot, names)}};
+}
+
+// Of two at once, the higher short ballot wins arbitration.
+can::Frame Accept::frame(const Plan& plan) const {
+  const Names code = to_names(names);
+  const bool extended = ballot >= kShortBallots;
+  const std::uint32_t fields =
+      extended ? round << can::kExtensionBits | ballot : (kShortBallots - 1 - ballot) * kRoundsNamed + round;
+  return make_frame(plan, {Kind::accept, 0, fields, extended}, code.code << kContentsBits | check,
+                    kCheckBytes + code.size);
+}
+
+std::optional<Accept> Accept::read(const Header& header, const can::Frame& frame) {
+  if (frame.size() < kCheckBytes) return std::nullopt;
+  const Word data = word_of(frame.data);
+  Accept accept{
+      .names = to_word({data >> kContentsBits, static_cast<std::uint8_t>(frame.size() - kCheckBytes)}),
+      .check = static_cast<std::uint32_t>(low_bits(data, kContentsBits))};
+  accept.round =
+      static_cast<int>(header.extended ? header.fields >> can::kExtensionBits : header.fields % kRoundsNamed);
+  accept.ballot =
+      header.extended ? header.fields % kMostBallots : kShortBallots - 1 - header.fields / kRoundsNamed;
+  return accept;
+}
+
+can::Frame commit_frame(const Plan& plan, int round, Tag16 tag) {
+  return make_frame(plan, {Kind::commit, 0, static_cast<std::uint32_t>(round)}, tag, kTagBytes);
+}
+
+can::Frame vote_frame(const Plan& plan, Digest history, Seat seat, const Proposal& proposal) {
+  return make_frame(plan, {Kind::vote, seat}, vote_tag(history, seat, proposal), kTagBytes);
+}
+
+can::Frame promise_frame(const Plan& plan, Digest history, Seat seat, Promise promise) {
+  const std::uint64_t tag = promise_tag(history, seat, promise);
+  if (!promise.voted && promise.ballot < kShortBallots)
+    return make_frame(plan, {Kind::promise, seat, promise.ballot - 1}, tag, kTagBytes);
+  const LongPromise data{promise.ballot, promise.voted ? *promise.voted + 1 : 0,
+                         static_cast<std::uint32_t>(tag)};
+  return make_frame(plan, {Kind::promise, seat, kShortBallots - 1}, encode(data), LongPromise::kSize);
+}
+
+std::optional<Promise> read_promise(Digest history, const Header& header, const can::Frame& frame) {
+  Promise promise{header.fields + 1, std::nullopt};
+  std::uint64_t tag = tag_in(frame);
+  int tag_bits = 8 * kTagBytes;
+  if (promise.ballot == kShortBallots) {
+    const auto data = decode<LongPromise>(word_of(frame.data));
+    promise = {data.ballot, data.voted == 0 ? std::nullopt : std::optional(data.voted - 1)};
+    tag = data.tag;
+    tag_bits = LongPromise::kTagBits;
+  }
+  if (tag != low_bits(promise_tag(history, header.owner, promise), tag_bits)) return std::nullopt;
+  return promise;
+}
+
+bool Recall::names(const Timing& timing, const can::Frame& recall, Nanos vehicle_time) {
+  const std::int64_t tolerance = timing.clock_error / timing.bit + 4;
+  for (int i = 0; i < recall.size() / 2; ++i) {
+    const auto apart =
+        static_cast<std::int16_t>((word_of(recall.data) >> 16 * i) - stamp(timing, vehicle_time));
+    if (std::abs(apart) <= tolerance) return true;
+  }
+  return false;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,91 @@
+// The frames of a round, and why a stale or corrupt one is harmless. Round numbers in identifiers only sort
+// frames. What makes one count is a hash of the era's whole history, which no other round shares.
+#pragma once
+
+#include <optional>
+
+#include "protocol/core/codec/header.hpp"
+#include "protocol/core/codec/names.hpp"
+#include "protocol/core/kernel/voter.hpp"
+
+namespace kestrel::protocol::core {
+
+inline constexpr int kContentsBits = 24;
+inline constexpr int kAcceptNameBytes = 5;
+inline constexpr int kTagBytes = 2;
+inline constexpr Ballot kMostBallots = 1U << 16;
+
+// A marker bit above the code keeps its size.
+constexpr std::uint64_t to_word(Names names) { return names.code | std::uint64_t{1} << 8 * names.size; }
+constexpr Names to_names(std::uint64_t word) {
+  const int size = (static_cast<int>(std::bit_width(word)) - 1) / 8;
+  return {low_bits(word, 8 * size), static_cast<std::uint8_t>(size)};
+}
+
+// The hash of the contents is XORed with one of the history, the ballot and the names. Read against any other
+// history, it yields contents that no payloads match.
+struct Accept {
+  int round = 0;  // modulo kRoundsNamed
+  Ballot ballot = 0;
+  std::uint64_t names = 0;
+  std::uint32_t check = 0;
+
+  static Accept of(RoundNo round, Digest history, const Proposal& proposal);
+  static std::optional<Accept> read(const Header& header, const can::Frame& frame);
+  [[nodiscard]] can::Frame frame(const Plan& plan) const;
+  [[nodiscard]] Proposal proposal(Digest history) const;
+  bool operator==(const Accept&) const = default;
+};
+
+using Tag16 = std::uint16_t;
+constexpr Tag16 tag_in(const can::Frame& frame) { return static_cast<Tag16>(word_of(frame.data)); }
+
+constexpr Tag16 commit_tag(Digest history, Value value) {
+  return static_cast<Tag16>(hash(history, Kind::commit, value.names, value.contents));
+}
+constexpr Tag16 vote_tag(Digest history, Seat seat, const Proposal& proposal) {
+  return static_cast<Tag16>(
+      hash(history, Kind::vote, seat, proposal.ballot, proposal.value.names, proposal.value.contents));
+}
+can::Frame commit_frame(const Plan& plan, int round, Tag16 tag);
+can::Frame vote_frame(const Plan& plan, Digest history, Seat seat, const Proposal& proposal);
+can::Frame promise_frame(const Plan& plan, Digest history, Seat seat, Promise promise);
+// Nothing, unless it belongs to this history.
+std::optional<Promise> read_promise(Digest history, const Header& header, const can::Frame& frame);
+
+// ---- Repair. A wrong one of these costs bus time and nothing else. ----
+
+struct Ask {
+  enum class For : std::uint8_t { cell, accept, commit, snapshot };
+  static constexpr int kSubjectBits = 14;
+  static constexpr std::uint16_t kNoTip = (1U << kSubjectBits) - 1;
+
+  For what = For::cell;
+  std::uint16_t subject =
+      0;  // twice the cell plus its lap, or the low bits of the round after the asker's tip
+  std::uint8_t asker =
+      0;  // 0 for listeners, whose asks merge; else a seat plus one, so that someone acknowledges
+  bool again = false;  // alternates, since a guardian stops a frame that keeps repeating
+  constexpr void each(auto field) {
+    field(again, 1), field(asker, 4), field(subject, kSubjectBits), field(what, 2);
+  }
+
+  static constexpr std::uint16_t subject_of(RoundNo round) { return round % (kNoTip / 2 + 1); }
+  [[nodiscard]] can::Frame frame(const Plan& plan, Kind kind) const {
+    return make_frame(plan, {kind, 0, static_cast<std::uint32_t>(encode(*this)), true});
+  }
+  [[nodiscard]] bool same_thing(const Ask& other) const {
+    return what == other.what && subject == other.subject;
+  }
+};
+
+// "I saw errors on this bus at these times. If your frame ended then, send it again."
+struct Recall {
+  static constexpr std::size_t kMostTimes = 4;
+  static constexpr std::uint16_t stamp(const Timing& timing, Nanos vehicle_time) {
+    return static_cast<std::uint16_t>(vehicle_time / timing.bit);
+  }
+  static bool names(const Timing& timing, const can::Frame& recall, Nanos vehicle_time);
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,270 @@
+// Which of a computer's parts hears of what. A round's own steps are in computer_rounds.cpp.
+#include "protocol/core/computer.hpp"
+
+namespace kestrel::protocol::core {
+
+using After = Turns::After;
+using Haste = Diffuser::Haste;
+
+Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
+    : Node(plan, self, ports, arena),
+      voter_(plan.seats(), context_.seat),
+      eras_(plan.seats(), context_.seat, voter_),
+      keeper_(context_, tip(), lines_, transmitter_, log_, arena),
+      turns_(context_, lines_),
+      speaker_(context_, tip(), voter_),
+      diffuser_(context_, learner_, pool_, lines_, clock_, transmitter_, arena),
+      bridge_(context_, pool_, lines_, hold_, diffuser_, arena),
+      detector_(context_, tip(), lines_, clock_, transmitter_, arena),
+      proposer_(context_, tip(), pool_, bridge_, detector_, clock_, transmitter_, arena),
+      founder_(context_, voter_, eras_, keeper_, transmitter_),
+      snapshot_server_(context_, tip(), pool_, transmitter_, arena) {}
+
+void Computer::start(Nanos now) {
+  context_.now = now;
+  keeper_.start();
+  founder_.start();
+  Node::start(now);
+}
+
+void Computer::on_synced(Nanos now, bool ok) {
+  context_.now = now;
+  keeper_.on_synced(ok);
+  founder_.on_synced();
+  settle();
+}
+
+void Computer::on_own_timer(Timer timer) {
+  switch (timer) {
+    case Timer::turn:
+      if (const auto turn = turns_.take()) on_turn(*turn);
+      return;
+    case Timer::round:
+      return on_round_due();
+    case Timer::poll:
+      return detector_.on_timer();
+    case Timer::snapshot:
+      if (snapshot_server_.on_timer()) clock_.on_newcomer();
+      return;
+    case Timer::hello:
+      if (context_.now >= give_up_at()) voter_.retire();
+      if (const auto founding = founder_.on_timer()) {
+        context_.marks.hit(Mark::cold_start);
+        install(*founding, std::nullopt);
+        snapshot_server_.announce(*founding);
+      }
+      return;
+    default:
+      Node::on_own_timer(timer);
+      if (timer >= Timer::sync) keeper_.on_timer(timer);
+  }
+}
+
+void Computer::on_error(const can::Event& event) {
+  Node::on_error(event);
+  const bool received = event.kind == can::EventKind::error;
+  turns_.on_event(event.bus, After::error, speaker_.owns_ballot());
+  asked_ = false;
+  Doubts& doubts = doubts_[event.bus];
+  if (received && doubts.count < doubts.times.size()) doubts.times[doubts.count++] = event.at;
+  if (lines_.noisy(event.bus) && !has_bus(lines_.watched(), event.bus)) doubts = {};
+}
+
+void Computer::after_message(CellNo number, bool news, const can::Event& event) {
+  const Plan& plan = context_.plan;
+  const Rank rank = plan.rank_of_cell[number];
+  const ChannelPlan& channel = plan.channels[rank];
+  Cell& cell = pool_[number];
+  const bool relayed = wanted_kind_ == Kind::answer || diffuser_.relaying(number, event.bus);
+  diffuser_.on_carried({Kind::answer, number}, event.bus);
+  if (channel.role != Role::stream) {
+    if (leads() && (tip().view != 0 || proposer_.toggles() == all_nodes(plan))) proposer_.write_lists();
+    if (proposer_.in_a_hurry() && (tip().view != 0 || proposer_.toggles() == all_nodes(plan)))
+      schedule_round(context_.now);
+    if (news && channel.role == Role::member && cell.credible) bridge_.review(number);
+    return;
+  }
+
+  const bool answer = plan.ids[event.frame.base_id()].kind == Kind::answer;
+  if (news && !event.frame.extended && clock_.sound())
+    cell.credible &=
+        clock_.at(detector_.heard(channel.node)) > short_frame_horizon(plan, pool_.message(number));
+  const bool shows_life =
+      !answer && cell.waiting() && (news || !relayed) && cell.arrived + plan.timing.round > event.at;
+  if (shows_life && contains(tip().view, channel.node))
+    detector_.on_message(channel.node, event.at, relayed ? 0 : bus_bit(event.bus),
+                         channel.class_index < plan.vouching_classes);
+  bridge_.on_frame(event, answer ? 0 : channel.class_index);
+  bridge_.on_message(number, news, event);
+  if (news) asked_ = false;
+  repeat_on_ &= ~bus_bit(event.bus);
+  turns_.on_event(event.bus, plan.urgent(rank) || answer ? After::round_frame : After::slow_frame,
+                  speaker_.owns_ballot());
+  if (news && plan.urgent(rank) && cell.waiting() && cell.credible) open_round();
+}
+
+void Computer::on_control(const Header& header, const can::Event& event) {
+  const Plan& plan = context_.plan;
+  repeat_on_ &= ~bus_bit(event.bus);
+  bridge_.on_frame(event, header.kind >= Kind::fetch ? static_cast<int>(plan.classes.size()) : 0);
+  Node::on_control(header, event);
+  switch (header.kind) {
+    case Kind::ask:
+    case Kind::slow_ask:
+      on_ask(header, event);
+      break;
+    case Kind::recall:
+      on_recall(header.owner, event);
+      break;
+    case Kind::accept:
+      if (const auto accept = Accept::read(header, event.frame)) {
+        diffuser_.on_carried(event);
+        if (learner_.open_page().accept == accept) open_round();
+      }
+      break;
+    case Kind::commit:
+      diffuser_.on_carried(event);
+      if (learner_.lag() > 1 || !tip().known()) founder_.on_commit(event.at);
+      break;
+    case Kind::vote:
+      speaker_.on_vote(header.owner, tag_in(event.frame), event.bus);
+      break;
+    case Kind::promise:
+      if (const auto promise = read_promise(tip().digest, header, event.frame)) {
+        speaker_.on_promise(header.owner, *promise, event.bus);
+        if (promise->voted) asker_.on_vote(event.bus);
+        open_round();
+        if (voter_.promised().ballot > 0) propose(false);
+      }
+      break;
+    case Kind::open:
+      transmitter_.cancel(Kind::open);
+      open_round();
+      break;
+    case Kind::life_sign:
+      detector_.on_message(header.owner, event.at, bus_bit(event.bus), true);
+      break;
+    case Kind::poll:
+      detector_.on_poll(header.owner, event);
+      if (leads()) proposer_.write_lists();
+      if (proposer_.in_a_hurry()) schedule_round(context_.now);
+      break;
+    case Kind::vouch:
+      detector_.on_vouch(header, event);
+      break;
+    case Kind::hello:
+      founder_.on_hello(header.owner, event);
+      break;
+    case Kind::snapshot:
+      snapshot_server_.on_frame(header, event);
+      break;
+    case Kind::list:
+    case Kind::join:
+    case Kind::time:
+      break;
+    default:
+      keeper_.on_frame(header, event);
+  }
+  const After after = header.kind == Kind::recall     ? After::recall
+                      : header.kind < Kind::life_sign ? After::round_frame
+                                                      : After::slow_frame;
+  turns_.on_event(event.bus, after, speaker_.owns_ballot());
+}
+
+// A stalled group answers only computers, whose vote it may need. To others its state may be a dead end.
+void Computer::on_ask(const Header& header, const can::Event& event) {
+  const auto ask = decode<Ask>(header.fields);
+  if (event.kind == can::EventKind::sent) return;
+  if (ask.what != Ask::For::snapshot)
+    return diffuser_.on_ask(ask, event.bus, header.kind == Kind::ask ? Haste::round : Haste::slow,
+                            voter_.latest());
+  const bool live = context_.now - last_commit_ < 2 * context_.timing.round_period && learner_.lag() == 0;
+  if (live || (voter_.votes() && ask.asker != 0 && ask.subject != Ask::kNoTip))
+    snapshot_server_.on_ask(ask, event.bus);
+}
+
+// The sender may have died, so computers repeat its urgent message too.
+void Computer::on_recall(Seat seat, const can::Event& event) {
+  if (seat == context_.seat) {
+    doubts_[event.bus] = {};
+    return;
+  }
+  const Plan& plan = context_.plan;
+  for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
+    for (int ahead = 0; ahead < plan.channels[rank].window; ++ahead) {
+      const CellNo number = pool_.cell_at(rank, ahead);
+      const Cell& cell = pool_[number];
+      if (cell.waiting() && cell.credible && Recall::names(plan.timing, event.frame, clock_.at(cell.arrived)))
+        diffuser_.owe_message(number, bus_bit(event.bus), Haste::round);
+    }
+  }
+}
+
+void Computer::after_advance(std::span<const Entry> entries, bool whole) {
+  const Plan& plan = context_.plan;
+  const Batch& batch = learner_.batch();
+  if (whole) {
+    keeper_.on_ordered(tip().position - entries.size(), entries);
+  } else {
+    keeper_.on_skipped();
+  }
+  const Learner::Page& page = learner_.page(tip().id.round);
+  if (whole && context_.now - proposed_at_ < plan.timing.longest_hold && learner_.lag() == 0) {
+    if (!would_go_unheard(true))
+      diffuser_.owe_commit(tip().id.round, kBothBuses & ~page.commit_on, Haste::round);
+    for (const CellNo cell : batch.cells()) bridge_.review(cell);
+  }
+  if (batch.lead() != 0) context_.marks.hit(Mark::leader_change);
+  if ((batch.toggles() & ~tip().view) != 0) context_.marks.hit(Mark::removal);
+  if (batch.toggles() != 0 || batch.lead() != 0) detector_.on_view(batch.toggles() & tip().view);
+  if (whole) on_admissions(batch.toggles() & tip().view);
+  proposer_.on_advance(static_cast<int>(std::ranges::count_if(
+                           batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
+                       batch.toggles() != 0 || batch.lead() != 0);
+  enter_round();
+}
+
+void Computer::on_admissions(NodeSet newcomers) {
+  const Plan& plan = context_.plan;
+  for_each_node(newcomers, [&](NodeId node) {
+    const auto join = decode<Join>(pool_[pool_.cell_at(plan.member(node), 0)].masked);
+    if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
+    if (join.era > tip().id.era) eras_.fence(join.era);
+  });
+  if (newcomers != 0 && membership_.member()) keeper_.record_era(eras_.standing().era);
+}
+
+void Computer::after_install(const Snapshot& snapshot) {
+  if (snapshot.tip.id.round == 0) eras_.on_founded(snapshot.tip.id.era, snapshot.backings[context_.seat]);
+  keeper_.on_skipped();
+  diffuser_.forget();
+  proposer_.on_advance(0, true);
+  detector_.on_view(detector_.strangers());
+  enter_round();
+}
+
+Interest Computer::interest(bool callbacks) const {
+  const Plan& plan = context_.plan;
+  const bool busy =
+      turns_.open() || diffuser_.owes() || bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
+  Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::interest(callbacks);
+  interest.alarm = surprising_ && turns_.open();
+  interest.bands |= plan.urgent_bands | plan.bands_of(Kind::ask, Kind::accept, Kind::commit, Kind::promise,
+                                                      Kind::open, Kind::slow_ask, Kind::hello, Kind::join);
+  if (!transmitter_.empty() && !proposer_.lists_ready()) interest.sent = true;
+  keeper_.add_interest(interest, callbacks);
+  return interest;
+}
+
+Status Computer::status() const {
+  Status status = Node::status();
+  status.shortfall = keeper_.shortfall();
+  if (!voter_.votes()) return status;
+  const Plan& plan = context_.plan;
+  const Ballot ballot = voter_.promised().ballot;
+  status.leader = plan.computers[voter_.owner(ballot)];
+  status.successor = plan.computers[voter_.owner(speaker_.ballot_after(ballot))];
+  return status;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,82 @@
+// The stack of a computer: a Node that also votes, leads, watches the members and keeps the log.
+#pragma once
+
+#include "protocol/core/kernel/eras.hpp"
+#include "protocol/core/log/keeper.hpp"
+#include "protocol/core/node.hpp"
+#include "protocol/core/policy/proposer.hpp"
+#include "protocol/core/policy/speaker.hpp"
+#include "protocol/core/policy/turns.hpp"
+#include "protocol/core/services/founder.hpp"
+#include "protocol/core/services/snapshot_server.hpp"
+
+namespace kestrel::protocol::core {
+
+class Computer final : public Node {
+ public:
+  Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena);
+
+  void start(Nanos now) override;
+  void on_synced(Nanos now, bool ok) override;
+  [[nodiscard]] Interest interest(bool callbacks) const override;
+  [[nodiscard]] Status status() const override;
+
+ private:
+  // computer.cpp: which part hears of what.
+  void on_control(const Header& header, const can::Event& event) override;
+  void on_error(const can::Event& event) override;
+  void on_own_timer(Timer timer) override;
+  void after_message(CellNo cell, bool news, const can::Event& event) override;
+  void after_advance(std::span<const Entry> entries, bool whole) override;
+  void after_install(const Snapshot& snapshot) override;
+  void after_request() override { eras_.renew(membership_.nonce()); }
+  [[nodiscard]] Era recorded_era() const override { return eras_.standing().era; }
+  void on_ask(const Header& header, const can::Event& event);
+  void on_recall(Seat seat, const can::Event& event);
+  void on_admissions(NodeSet newcomers);
+
+  // computer_rounds.cpp: from a round's opening to its decision.
+  void enter_round();
+  void schedule_round(Nanos at);
+  void on_round_due();
+  void open_round();
+  void on_turn(Turn turn);
+  void propose(bool overdue);
+  void consider_proposal() override;
+  void diffuse(const Proposal& proposal);
+  [[nodiscard]] bool objects_to(const Proposal& proposal) const;
+  [[nodiscard]] bool would_go_unheard(bool commit) const;
+  [[nodiscard]] std::optional<can::Frame> recall(BusId bus) const;
+  [[nodiscard]] std::optional<can::Frame> next_offer(BusId bus) const override;
+  [[nodiscard]] bool may_offer(BusId bus, bool patient) const override;
+  [[nodiscard]] Nanos clear_of_ticks() const;
+  [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
+
+  // Errors that may have hidden a frame from this computer and not from its sender.
+  struct Doubts {
+    std::array<Nanos, Recall::kMostTimes> times{};
+    std::size_t count = 0;
+  };
+
+  Voter voter_;
+  Eras eras_;
+  Keeper keeper_;
+  Turns turns_;
+  Speaker speaker_;
+  Diffuser diffuser_;
+  Bridge bridge_;
+  Detector detector_;
+  Proposer proposer_;
+  Founder founder_;
+  SnapshotServer snapshot_server_;
+  std::array<Doubts, kBusCount> doubts_{};
+  std::optional<Proposal> considered_;
+  Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
+  BusSet repeat_on_ = 0;
+  int repeats_ = 0;
+  bool asked_ = false;     // in vain, since the round last moved
+  bool deferred_ = false;  // this round has already waited for a tick
+  bool surprising_ = false;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,255 @@
+// Timers, submits, and following the order. Frames are in node_frames.cpp.
+#include "protocol/core/node.hpp"
+
+namespace kestrel::protocol::core {
+
+Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
+    : context_(plan, self, ports, marks_),
+      lines_(context_, arena),
+      transmitter_(context_, lines_, arena),
+      hold_(context_, transmitter_),
+      pool_(plan, arena),
+      learner_(context_, pool_, arena),
+      clock_(context_, learner_.tip(), transmitter_),
+      log_(context_, learner_.tip(), lines_, transmitter_, arena),
+      outbox_(context_, pool_, transmitter_, clock_, log_, arena),
+      asker_(context_, learner_, pool_, transmitter_),
+      membership_(context_, learner_.tip(), pool_, transmitter_),
+      snapshots_(plan, arena) {}
+
+void Node::start(Nanos now) {
+  context_.now = started_ = now;
+  settle();
+}
+
+void Node::on_timer(Nanos now) {
+  context_.now = now;
+  while (const auto timer = context_.timers.take(now)) on_own_timer(*timer);
+  settle();
+}
+
+void Node::on_own_timer(Timer timer) {
+  switch (timer) {
+    case Timer::expiry:
+      while (const auto tag = transmitter_.take_expired()) {
+        if (tag->kind == Kind::data) outbox_.on_expired(tag->index);
+      }
+      return;
+    case Timer::line:
+      return lines_.on_timer();
+    case Timer::hold:
+      return hold_.on_timer();
+    case Timer::repair:
+      return asker_.on_timer();
+    case Timer::resend:
+      return outbox_.on_timer(hold_.until());
+    case Timer::life_sign:
+      return membership_.on_life_sign_due();
+    case Timer::standing:
+      return review_standing();
+    case Timer::time:
+      return clock_.on_timer();
+    default:
+      return log_.on_timer(timer);
+  }
+}
+
+void Node::submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) {
+  context_.now = now;
+  Listener& listener = context_.ports.listener;
+  if (!membership_.member()) return listener.on_refuse(stream, serial, Refusal::not_member);
+  if (now - last_commit_ > context_.timing.no_quorum)
+    return listener.on_refuse(stream, serial, Refusal::no_quorum);
+  outbox_.submit(context_.plan.rank_of_stream[stream], serial, word_of(data));
+  finish();
+}
+
+bool Node::replay(Nanos now, Range range) {
+  context_.now = now;
+  const bool started = log_.replay(range);
+  finish();
+  return started;
+}
+
+bool Node::fetch_latest(Nanos now) {
+  context_.now = now;
+  const bool started = log_.fetch_latest();
+  finish();
+  return started;
+}
+
+void Node::stop(Nanos now) {
+  context_.now = now;
+  outbox_.close();
+  log_.stop();
+}
+
+void Node::settle() {
+  follow();
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (!has_bus(lines_.usable(), bus)) continue;
+    const bool patient = !hold_.clear(bus);
+    const std::optional<can::Frame> frame = next_offer(bus);
+    transmitter_.offer(bus, frame && may_offer(bus, patient) ? frame : std::nullopt, patient);
+  }
+  finish();
+}
+
+void Node::finish() {
+  transmitter_.flush();
+  next_timer_ = context_.timers.next();
+}
+
+void Node::follow() {
+  consider_proposal();
+  while (learner_.decided() && (learner_.grasp() == Learner::Grasp::verified || may_skip())) {
+    advance();
+    learner_.turn_page();
+    consider_proposal();
+  }
+  asker_.review();
+  if (learner_.lag() == 0) return;
+  if (asker_.hopeless()) asker_.ask_for_snapshot();
+  if (membership_.member()) context_.timers.set_by(Timer::standing, catch_up_by());
+}
+
+// A round's names alone carry a node past it. A member then gets the entries from the log.
+bool Node::may_skip() const {
+  const bool needs_it =
+      membership_.member() || contains(learner_.batch().toggles() & ~tip().view, context_.self);
+  return learner_.batch().readable() && (!needs_it || asker_.hopeless());
+}
+
+void Node::advance() {
+  const bool whole = learner_.grasp() == Learner::Grasp::verified;
+  const Position first = tip().position;
+  const Nanos latest = clock_.sound() ? clock_.now() + context_.timing.clock_error : kNever;
+  const std::span<const Entry> entries = learner_.advance(latest);
+  last_commit_ = context_.now;
+  followed_whole_ = whole;
+  asker_.on_advance();
+  clock_.on_commit();
+
+  // A view comes last in its round. A node's deliveries begin with the one that admits it, and end before the
+  // one that removes it.
+  const bool toggled = contains(learner_.batch().toggles(), context_.self);
+  const std::size_t before = entries.size() - (toggled && whole ? 1 : 0);
+  if (whole) log_.on_ordered(first, entries.first(before));
+  if (toggled && !contains(tip().view, context_.self)) {
+    exclude();
+  } else if (toggled && whole && membership_.on_admitted()) {
+    context_.marks.hit(Mark::rejoin);
+    log_.on_admitted(first + before);
+    outbox_.open();
+  } else if (toggled) {
+    membership_.leave();
+  }
+  if (whole && toggled) log_.on_ordered(first + before, entries.subspan(before));
+  if (!whole) {
+    context_.marks.hit(Mark::skipped_round);
+    log_.on_skipped();
+  }
+  outbox_.on_advance();
+  after_advance(entries, whole);
+  if (toggled || !whole || !membership_.member()) review_standing();
+}
+
+void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from) {
+  context_.marks.hit(Mark::snapshot);
+  const bool stays = snapshot.tip.id.era == tip().id.era && contains(snapshot.tip.view, context_.self);
+  if (!stays) exclude();
+  if (!membership_.member()) membership_.leave();
+  const bool founding = snapshot.tip.id.round == 0;
+  pool_.begin_install(founding);
+  if (counters_from) snapshots_.install(*counters_from, pool_);
+  learner_.install(snapshot.tip);
+  // An era's first round waits for everyone's request.
+  last_commit_ = context_.now + (founding ? context_.timing.gather : Nanos{0});
+  followed_whole_ = false;
+  asker_.on_advance();
+  clock_.on_install(!counters_from);
+  log_.on_skipped();
+  outbox_.on_advance();
+  after_install(snapshot);
+  learner_.turn_page();
+  review_standing();
+}
+
+void Node::exclude() {
+  if (!membership_.member()) return;
+  membership_.leave();
+  outbox_.close();
+  log_.on_excluded();
+  context_.ports.listener.on_excluded();
+}
+
+// When it stops expecting the group to go on. A burst is not yet a reason.
+Nanos Node::give_up_at() const {
+  const Nanos exclusion = context_.timing.exclusion;
+  return std::clamp(lines_.last_burst(), last_commit_, last_commit_ + 2 * exclusion) + exclusion;
+}
+
+// A member that was stalled or cut off must soon be on time again, or leave. One that fell behind in a burst
+// has done nothing wrong, and the backlog of that burst takes much longer to clear.
+Nanos Node::catch_up_by() const {
+  const Nanos since = std::min(asker_.behind_since(), log_.gap_since());
+  if (since == kNever || since == kLongAgo) return since;
+  const Timing& timing = context_.timing;
+  return since +
+         (since - lines_.last_burst() < 2 * timing.exclusion ? 4 * timing.exclusion : timing.catch_up);
+}
+
+// Messages wait up to a few rounds to be ordered, so a newcomer listens for that long first.
+bool Node::ready_to_join() const {
+  const bool keeps_up =
+      followed_whole_ && learner_.lag() == 0 && context_.now - started_ >= context_.timing.listen;
+  return clock_.sound() && (keeps_up || tip().view == 0);
+}
+
+void Node::review_standing() {
+  if (context_.now >= std::min(give_up_at(), catch_up_by())) exclude();
+  if (membership_.member())
+    return context_.timers.set(Timer::standing, std::min(give_up_at(), catch_up_by()));
+  if (!tip().known() || context_.now >= give_up_at()) return;
+  membership_.request(ready_to_join(), recorded_era());
+  after_request();
+  context_.timers.set(Timer::standing, context_.now + context_.timing.retry / 4);
+}
+
+Interest Node::interest(bool callbacks) const {
+  const Timers& timers = context_.timers;
+  if (!membership_.member() || asker_.active() || transmitter_.offering() || log_.gap_since() != kNever)
+    return Interest::everything(timers.next());
+  const Plan& plan = context_.plan;
+  const BandSet round = plan.bands_of(Kind::accept, Kind::commit);
+  Interest interest{
+      .at = std::min({timers.at(Timer::line), timers.next_from(Timer::turn), outbox_.soonest_resend()}),
+      .bands = plan.bands_of(Kind::recall, Kind::poll, Kind::snapshot),
+      .at_if_loaded = timers.at(Timer::expiry),
+      .bands_after_loss = round,
+      .sent = transmitter_.has_more_than_fits(),
+      .errors = true};
+  if (!transmitter_.empty()) {
+    interest.bands_if_loaded = plan.urgent_bands | round | plan.bands_of(Kind::promise, Kind::open);
+    interest.buses = kBothBuses & ~lines_.usable();
+  }
+  if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
+  if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
+    interest.bands |= plan.bands_of(Kind::commit);
+  log_.add_interest(interest, callbacks);
+  clock_.add_interest(interest);
+  return interest;
+}
+
+Status Node::status() const {
+  Status status{
+      .member = membership_.member(), .settled = outbox_.empty() && log_.settled(), .view = tip().view};
+  if (!tip().known()) return status;
+  const Plan& plan = context_.plan;
+  status.leader = plan.computers[tip().leader];
+  status.successor = plan.computers[(tip().leader + 1) % plan.seats()];
+  status.term = Position{tip().id.era} << kEraShift | tip().id.round;
+  return status;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,98 @@
+// The stack of a node that sends and learns but does not vote. Each event goes to one handler, after which
+// the node settles: it follows whatever has been decided, makes its offers and fills its mailboxes.
+#pragma once
+
+#include "protocol/core/log/log.hpp"
+#include "protocol/core/order/learner.hpp"
+#include "protocol/core/order/outbox.hpp"
+#include "protocol/core/policy/asker.hpp"
+#include "protocol/core/policy/hold_back.hpp"
+#include "protocol/core/services/membership.hpp"
+#include "protocol/core/services/snapshot.hpp"
+#include "protocol/core/services/vehicle_clock.hpp"
+
+namespace kestrel::protocol::core {
+
+class Node : public Stack {
+ public:
+  // Takes all its working memory from `arena`. Do not start it unless arena.fits() afterwards; with an empty
+  // arena, arena.used() then tells how much it needs. `plan` must outlive it.
+  Node(const Plan& plan, NodeId self, Ports ports, Arena& arena);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
+  ~Node() = default;
+
+  void start(Nanos now) override;
+  void on_event(Nanos now, const can::Event& event) final;
+  void on_timer(Nanos now) final;
+  void on_synced(Nanos /*now*/, bool /*ok*/) override {}
+  void submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) final;
+  bool replay(Nanos now, Range range) final;
+  bool fetch_latest(Nanos now) final;
+  void stop(Nanos now) final;
+  [[nodiscard]] Interest interest(bool callbacks) const override;
+  [[nodiscard]] Status status() const override;
+
+ protected:
+  // A Computer extends these.
+  virtual void on_control(const Header& header, const can::Event& event);
+  virtual void on_error(const can::Event& event);
+  virtual void on_own_timer(Timer timer);
+  // `news`: the node did not have it, or had set it aside.
+  virtual void after_message(CellNo /*cell*/, bool /*news*/, const can::Event& /*event*/) {}
+  virtual void after_advance(std::span<const Entry> /*entries*/, bool /*whole*/) {}
+  virtual void after_install(const Snapshot& /*snapshot*/) {}
+  virtual void after_request() {}
+  // The learner may have verified the open round's proposal.
+  virtual void consider_proposal() {}
+  [[nodiscard]] virtual std::optional<can::Frame> next_offer(BusId bus) const { return asker_.offer(bus); }
+  [[nodiscard]] virtual bool may_offer(BusId /*bus*/, bool /*patient*/) const { return true; }
+  [[nodiscard]] virtual Era recorded_era() const { return 0; }
+
+  void settle();
+  void install(const Snapshot& snapshot, std::optional<BusId> counters_from);
+  [[nodiscard]] const Tip& tip() const { return learner_.tip(); }
+  [[nodiscard]] Nanos give_up_at() const;
+
+  Context context_;
+  Lines lines_;
+  Transmitter transmitter_;
+  HoldBack hold_;
+  Pool pool_;
+  Learner learner_;
+  VehicleClock clock_;
+  Log log_;
+  Outbox outbox_;
+  Asker asker_;
+  Membership membership_;
+  SnapshotReceiver snapshots_;
+  std::array<Nanos, kBusCount> last_event_{};
+  Kind wanted_kind_ = Kind::unused;  // under which it was itself waiting to send the frame in hand
+  Nanos last_commit_ = kLongAgo;     // that it followed
+
+ private:
+  // node_frames.cpp
+  void on_frame(const can::Event& event);
+  bool on_message(const IdUse& use, const can::Event& event);
+  void on_new_message(const Message& message, const IdUse& use, const can::Event& event);
+  void on_list_or_join(CellNo cell, const can::Event& event);
+  void on_accept(const Header& header, const can::Event& event);
+  void on_commit(const Header& header, const can::Event& event);
+  void on_snapshot(const Header& header, const can::Event& event);
+  [[nodiscard]] bool round_under_way() const;
+
+  // node.cpp
+  void follow();
+  [[nodiscard]] bool may_skip() const;
+  void advance();
+  void exclude();
+  void review_standing();
+  [[nodiscard]] Nanos catch_up_by() const;
+  [[nodiscard]] bool ready_to_join() const;
+  void finish();
+
+  Nanos started_{};
+  bool followed_whole_ = false;  // the last round
+};
+
+}  // namespace kestrel::protocol::core

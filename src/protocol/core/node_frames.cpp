@@ -1,0 +1,221 @@
+// What every node does with each kind of event.
+#include "protocol/core/node.hpp"
+
+namespace kestrel::protocol::core {
+
+void Node::on_event(Nanos now, const can::Event& event) {
+  context_.now = last_event_[event.bus] = now;
+  switch (event.kind) {
+    case can::EventKind::received:
+    case can::EventKind::sent:
+      return on_frame(event);
+    case can::EventKind::error:
+    case can::EventKind::send_failed:
+      on_error(event);
+      break;
+    case can::EventKind::state:
+      lines_.on_state(event);
+      if (event.state == can::ErrorState::bus_off) transmitter_.on_bus_off(event.bus);
+      break;
+    case can::EventKind::flushed:
+      transmitter_.on_emptied(event.bus);
+      break;
+    case can::EventKind::overrun:
+      break;
+  }
+  settle();
+}
+
+void Node::on_error(const can::Event& event) {
+  if (event.kind == can::EventKind::send_failed) {
+    lines_.on_send_failed(event);
+    return;
+  }
+  lines_.on_error(event);
+  if (!has_bus(lines_.watched(), event.bus)) return;
+  asker_.on_error(event.bus);
+  // The frame that it lost may have begun a round.
+  if (!lines_.noisy(event.bus)) hold_.extend(bus_bit(event.bus), event.at);
+}
+
+void Node::on_frame(const can::Event& event) {
+  const IdUse& use = context_.plan.ids[event.frame.base_id()];
+  lines_.on_frame(event, !is_parcel_kind(use.kind));
+  wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
+  if (use.kind == Kind::unused || use.extended != event.frame.extended || event.frame.remote) {
+    hold_.on_slow_frame(event.bus);
+  } else if (use.kind == Kind::data || use.kind == Kind::answer) {
+    // The common case: a message that no round is waiting for.
+    if (!on_message(use, event) && !context_.is_computer() && !asker_.active()) return finish();
+  } else {
+    if (use.kind >= Kind::life_sign) hold_.on_slow_frame(event.bus);
+    on_control(header_of(use, event.frame), event);
+  }
+  settle();
+}
+
+// Returns whether the learner was waiting for messages.
+bool Node::on_message(const IdUse& use, const can::Event& event) {
+  const Plan& plan = context_.plan;
+  const auto message = read_message(plan, use, event.frame);
+  if (!message || event.frame.dlc != plan.channel_of(message->cell).size) return false;
+  const Rank rank = plan.rank_of_cell[message->cell];
+  Cell& cell = pool_[message->cell];
+  const bool same = cell.state != Cell::State::empty && cell.masked == message->masked;
+  const bool last_lap = use.extended ? tip().known() && message->lap != pool_.coming_lap(message->cell)
+                                     : same && !cell.waiting();
+  const bool news =
+      !last_lap && !(same && cell.credible && cell.waiting() && (cell.was_long || !use.extended));
+  const bool first_here = news || !has_bus(cell.carried, event.bus);
+  if (news) on_new_message(*message, use, event);
+  if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
+
+  if (!plan.urgent(rank)) {
+    if (use.kind == Kind::data) hold_.on_slow_frame(event.bus);
+  } else if (first_here) {
+    hold_.extend(last_lap ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
+  }
+  if (plan.channels[rank].node == context_.self && !last_lap) {
+    outbox_.on_carried(message->cell, event);
+    if (event.kind == can::EventKind::sent && news) {
+      outbox_.on_heard(event.at);
+      if (plan.channels[rank].class_index < plan.vouching_classes) membership_.on_heard(event.started);
+    }
+  }
+  after_message(message->cell, news, event);
+  return news && learner_.on_message();
+}
+
+void Node::on_new_message(const Message& message, const IdUse& use, const can::Event& event) {
+  const Plan& plan = context_.plan;
+  const Rank rank = plan.rank_of_cell[message.cell];
+  const ChannelPlan& channel = plan.channels[rank];
+  const ClassPlan& of_class = plan.classes[channel.class_index];
+  Cell& cell = pool_[message.cell];
+  const Nanos latest = clock_.at(event.at) + context_.timing.clock_error;
+  const Nanos date = date_of(plan, use, event.frame, message.cell, latest);
+  const Nanos step = use.extended ? kLongStampSlack * of_class.fine_step : of_class.coarse_step;
+  const bool in_time = date + step > pool_.floor(rank) && latest - date < shelf_life(of_class);
+  const bool credible = contains(tip().view, channel.node) && pool_.distance(message.cell) < channel.window &&
+                        (in_time || !clock_.sound());
+  const bool own = channel.node == context_.self && membership_.member();
+  if (cell.waiting() && cell.masked == message.masked) {
+    if (!own && !cell.verified) cell.date = clock_.sound() ? date : kLongAgo;
+    if (!cell.credible) cell.arrived = event.at;
+    cell.credible |= credible;
+    cell.was_long = use.extended;
+  } else if (!own && (!cell.waiting() || (!cell.verified && credible >= cell.credible))) {
+    pool_.put(message.cell, {message.masked, clock_.sound() ? date : kLongAgo, event.at, Cell::State::waiting,
+                             0, credible, false, use.extended});
+  }
+}
+
+void Node::on_list_or_join(CellNo number, const can::Event& event) {
+  const ChannelPlan& channel = context_.plan.channel_of(number);
+  Cell& cell = pool_[number];
+  const Word word = word_of(event.frame.data);
+  const bool same = cell.state != Cell::State::empty && cell.masked == word;
+  // A request that has been granted stands again if its node is out of the view again.
+  const bool spent = !cell.waiting() && (channel.role == Role::list || contains(tip().view, channel.node));
+  const bool news = same ? !spent && !(cell.waiting() && cell.credible) : !(cell.waiting() && cell.verified);
+  if (news)
+    pool_.put(number, {word,
+                       {},
+                       event.at,
+                       Cell::State::waiting,
+                       0,
+                       tip().known(),
+                       same && cell.waiting() && cell.verified});
+  if (cell.masked == word) {
+    cell.carried |= bus_bit(event.bus);
+    cell.date = event.at;  // of the latest copy, and on its own clock
+  }
+  after_message(number, news, event);
+  if (news) learner_.on_message();
+}
+
+void Node::on_control(const Header& header, const can::Event& event) {
+  const Plan& plan = context_.plan;
+  const BusSet here = bus_bit(event.bus);
+  switch (header.kind) {
+    case Kind::ask:
+      asker_.on_ask(decode<Ask>(header.fields), event.bus);
+      return hold_.extend(hold_.buses() & here, event.at);
+    case Kind::recall:
+      outbox_.on_recall(event);
+      if (Recall::names(context_.timing, event.frame, clock_.at(membership_.last_life_sign(event.bus))))
+        membership_.on_life_sign_due();
+      return hold_.extend(hold_.buses() & here, event.at);
+    case Kind::accept:
+      return on_accept(header, event);
+    case Kind::commit:
+      return on_commit(header, event);
+    case Kind::vote:
+      if (has_bus(hold_.buses(), event.bus) && !learner_.awaits_commit_on(event.bus))
+        asker_.on_vote(event.bus);
+      return hold_.extend(hold_.buses() & here, event.at);
+    case Kind::promise:
+      asker_.on_proposal();
+      return hold_.extend(hold_.buses() & here, event.at);
+    case Kind::open:
+      return hold_.extend(kBothBuses, event.at);
+    case Kind::life_sign:
+      if (header.owner != context_.self) return;
+      outbox_.on_heard(event.at);
+      return membership_.on_life_sign_sent(event);
+    case Kind::poll:
+      if (header.owner == context_.self) membership_.on_poll();
+      return;
+    case Kind::list:
+      return on_list_or_join(static_cast<CellNo>(plan.channels[plan.list].first_cell + header.fields), event);
+    case Kind::join:
+      return on_list_or_join(plan.channels[plan.member(header.owner)].first_cell, event);
+    case Kind::snapshot:
+      return on_snapshot(header, event);
+    case Kind::time:
+      return clock_.on_frame(header, event);
+    case Kind::slow_ask:
+    case Kind::vouch:
+    case Kind::hello:
+      return;
+    default:
+      return log_.on_frame(header, event);
+  }
+}
+
+void Node::on_accept(const Header& header, const can::Event& event) {
+  const auto accept = Accept::read(header, event.frame);
+  if (!accept) return;
+  const Learner::Page before = learner_.page(accept->round);
+  const Learner::Place place = learner_.on_accept(*accept, bus_bit(event.bus));
+  if (place == Learner::Place::open && before.accept != accept) asker_.on_proposal();
+  const bool live = place != Learner::Place::past && !before.commit;
+  hold_.extend(live ? kBothBuses : hold_.buses() & bus_bit(event.bus), event.at);
+}
+
+void Node::on_commit(const Header& header, const can::Event& event) {
+  learner_.on_commit(static_cast<int>(header.fields), tag_in(event.frame), bus_bit(event.bus));
+  if (!tip().known()) asker_.ask_for_snapshot();
+  follow();
+  if (!round_under_way()) hold_.release(bus_bit(event.bus));
+}
+
+bool Node::round_under_way() const {
+  if (learner_.lag() == 0 && learner_.grasp() == Learner::Grasp::verified) return true;
+  for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && learner_.lag() == 0; ++rank) {
+    const Cell& cell = pool_[pool_.cell_at(rank, 0)];
+    if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived < 2 * context_.timing.round)
+      return tip().known();
+  }
+  return false;
+}
+
+// A node that keeps up has no use for another's snapshot, although the snapshot may be a round ahead of it.
+void Node::on_snapshot(const Header& header, const can::Event& event) {
+  const auto snapshot = snapshots_.on_frame(header, event);
+  if (!snapshot || snapshot->tip.id <= tip().id) return;
+  const bool next = snapshot->tip.id == RoundId{tip().id.era, learner_.open_round()};
+  if (!next || !learner_.decided() || asker_.hopeless()) install(*snapshot, event.bus);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,62 @@
+#include "protocol/core/order/batch.hpp"
+
+#include "protocol/core/codec/round_frames.hpp"
+
+namespace kestrel::protocol::core {
+
+Batch::Batch(const Plan& plan, const Pool& pool, Arena& arena)
+    : plan_(plan),
+      pool_(pool),
+      cells_(arena, kMaxBatch),
+      taken_(arena.take<std::uint8_t>(plan.channels.size())) {}
+
+void Batch::read(Names names, NodeSet view) {
+  cells_.clear();
+  missing_count_ = payloads_ = lists_ = toggles_ = lead_ = 0;
+  readable_ = true;
+  add(names, view, false);
+  for (const CellNo cell : cells_) taken_[plan_.rank_of_cell[cell]] = 0;
+}
+
+std::uint32_t Batch::contents() const {
+  return static_cast<std::uint32_t>(low_bits(payloads_, kContentsBits));
+}
+
+void Batch::add(Names names, NodeSet view, bool from_list) {
+  std::array<Rank, kMaxNames> ranks;
+  for (const Rank rank : std::span(ranks).first(unpack(plan_, names, ranks))) {
+    const ChannelPlan& channel = plan_.channels[rank];
+    switch (channel.role) {
+      case Role::lead:
+        ++lead_;
+        break;
+      case Role::stream:
+        take(rank);
+        break;
+      case Role::member:
+        toggles_ |= only(channel.node);
+        if (!contains(view, channel.node)) take(rank);
+        break;
+      case Role::list:
+        if (from_list) break;
+        const Word list = pool_.payload(pool_.cell_at(rank, taken_[rank]));
+        readable_ &= take(rank);
+        lists_ = hash(lists_, list);
+        if (readable_) add({list, sizeof list}, view, true);
+    }
+  }
+}
+
+// Returns whether the message is here. No leader names more than fits, so what does not fit fails the hash.
+bool Batch::take(Rank rank) {
+  if (cells_.full() || taken_[rank] >= std::max<int>(plan_.channels[rank].window, 1)) return false;
+  const CellNo cell = pool_.cell_at(rank, taken_[rank]++);
+  cells_.push(cell);
+  payloads_ = hash(payloads_, pool_[cell].masked);
+  if (pool_[cell].waiting()) return true;
+  if (missing_count_ < kMissingKept) missing_[missing_count_] = cell;
+  ++missing_count_;
+  return false;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,51 @@
+// What a round's names stand for, given the pool and the view.
+#pragma once
+
+#include <array>
+
+#include "protocol/core/codec/names.hpp"
+#include "protocol/core/context.hpp"
+#include "protocol/core/order/pool.hpp"
+
+namespace kestrel::protocol::core {
+
+class Batch {
+ public:
+  static constexpr std::size_t kMissingKept = 4;
+
+  Batch(const Plan& plan, const Pool& pool, Arena& arena);
+
+  void read(Names names, NodeSet view);
+
+  // Messages in the order of their delivery, with the lists and the requests to join among them.
+  [[nodiscard]] std::span<const CellNo> cells() const { return {cells_.begin(), cells_.end()}; }
+  // Whether it held every list, and so knows all that is named.
+  [[nodiscard]] bool readable() const { return readable_; }
+  [[nodiscard]] std::size_t missing_count() const { return missing_count_; }
+  [[nodiscard]] std::span<const CellNo> missing() const {
+    return std::span(missing_).first(std::min(missing_count_, kMissingKept));
+  }
+  // Of the payloads, if none is missing.
+  [[nodiscard]] std::uint32_t contents() const;
+  [[nodiscard]] Digest lists() const { return lists_; }
+  [[nodiscard]] NodeSet toggles() const { return toggles_; }
+  [[nodiscard]] int lead() const { return lead_; }
+
+ private:
+  void add(Names names, NodeSet view, bool from_list);
+  bool take(Rank rank);
+
+  const Plan& plan_;
+  const Pool& pool_;
+  List<CellNo> cells_;
+  std::span<std::uint8_t> taken_;  // by rank; zero between calls
+  std::array<CellNo, kMissingKept> missing_{};
+  std::size_t missing_count_ = 0;
+  Digest payloads_ = 0;
+  Digest lists_ = 0;
+  NodeSet toggles_ = 0;
+  int lead_ = 0;
+  bool readable_ = true;
+};
+
+}  // namespace kestrel::protocol::core

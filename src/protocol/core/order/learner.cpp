@@ -1,0 +1,150 @@
+#include "protocol/core/order/learner.hpp"
+
+namespace kestrel::protocol::core {
+
+Learner::Learner(Context& context, Pool& pool, Arena& arena)
+    : context_(context), pool_(pool), batch_(context.plan, pool, arena), entries_(arena, kMaxBatch + 1) {}
+
+Learner::Place Learner::place_of(int round) const {
+  const auto ahead = static_cast<int>((round - open_round()) % kRoundsNamed);
+  if (!tip_.known() || (ahead > 0 && ahead < kRoundsNamed - kRoundsKept)) return Place::future;
+  return ahead == 0 ? Place::open : Place::past;
+}
+
+Learner::Place Learner::on_accept(const Accept& accept, BusSet buses) {
+  const Place place = place_of(accept.round);
+  Page& page = pages_[accept.round];
+  if (page.accept == accept) {
+    page.accept_on |= buses;
+    return place;
+  }
+  if (place == Place::past) return place;
+  const bool outvoted = grasp_ == Grasp::verified && accept.ballot < proposal_.ballot && !page.commit;
+  if (place == Place::open && (decided_ || outvoted)) return place;
+  page.accept = accept;
+  page.accept_on = buses;
+  if (place == Place::open) inspect();
+  return place;
+}
+
+Learner::Place Learner::on_commit(int round, Tag16 tag, BusSet buses) {
+  const Place place = place_of(round);
+  Page& page = pages_[round];
+  if (page.commit == tag) {
+    page.commit_on |= buses;
+    return place;
+  }
+  if (place == Place::past || (place == Place::open && decided_)) return place;
+  page.commit = tag;
+  page.commit_on = buses;
+  latest_ = round;
+  if (!tip_.known()) {
+    // It keeps the latest rounds, for a snapshot that is a few rounds old when it is whole.
+    pages_[(round + 2) % kRoundsNamed] = {};
+    return place;
+  }
+  // One frame of a later round may be a replay. Its accept and its commit together are not.
+  if (place == Place::open || page.accept)
+    lag_ = std::max(lag_, static_cast<int>((round - open_round()) % kRoundsNamed) + 1);
+  if (place == Place::open) check_decided();
+  return place;
+}
+
+void Learner::decide(const Accept& accept) {
+  verified_ = accept;
+  on_commit(accept.round, commit_tag(tip_.digest, accept.proposal(tip_.digest).value), 0);
+  check_decided();
+}
+
+void Learner::check_decided() {
+  Page& page = pages_[open_round() % kRoundsNamed];
+  decided_ = page.accept && page.commit == commit_tag(tip_.digest, proposal_.value);
+  if (decided_ || !verified_ ||
+      page.commit != commit_tag(tip_.digest, verified_->proposal(tip_.digest).value))
+    return;
+  page.accept = verified_;
+  inspect();
+}
+
+void Learner::inspect() {
+  const Page& page = open_page();
+  proposal_ = page.accept->proposal(tip_.digest);
+  batch_.read(to_names(proposal_.value.names), tip_.view);
+  if (batch_.missing_count() > 0 || !batch_.readable()) {
+    grasp_ = Grasp::incomplete;
+  } else if (batch_.contents() != proposal_.value.contents) {
+    grasp_ = Grasp::mismatched;
+    context_.marks.hit(Mark::digest_mismatch);
+  } else {
+    grasp_ = Grasp::verified;
+    verified_ = page.accept;
+    for (const CellNo cell : batch_.cells()) pool_[cell].verified = true;
+  }
+  if (page.commit) check_decided();
+}
+
+void Learner::discard_payloads() {
+  for (const CellNo cell : batch_.cells()) {
+    // A payload that an earlier ballot confirmed may yet be proposed again.
+    if (decided_ || !pool_[cell].verified) pool_[cell] = {};
+  }
+  verified_.reset();
+  inspect();
+}
+
+std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
+  const Plan& plan = context_.plan;
+  const bool whole = grasp_ == Grasp::verified;
+  entries_.clear();
+  for (const CellNo number : batch_.cells()) {
+    const Rank rank = plan.rank_of_cell[number];
+    const ChannelPlan& channel = plan.channels[rank];
+    Cell& cell = pool_[number];
+    cell.verified = whole;
+    if (channel.role == Role::stream) {
+      const bool late = latest_vehicle_time - cell.date > plan.classes[channel.class_index].deadline;
+      entries_.push({bytes_of(pool_.payload(number)), channel.stream, channel.size, late});
+    }
+    pool_.consume(rank);
+  }
+
+  const NodeSet removed = batch_.toggles() & tip_.view;
+  for (Rank rank = 0; removed != 0 && rank < plan.channels.size(); ++rank) {
+    const ChannelPlan& channel = plan.channels[rank];
+    if (channel.role == Role::stream && contains(removed, channel.node)) pool_.void_window(rank);
+  }
+  tip_.view ^= batch_.toggles();
+  if (batch_.toggles() != 0) entries_.push(Entry::view(tip_.view));
+  // Lists were written for the old view, or by the old leader.
+  if (batch_.toggles() != 0 || batch_.lead() != 0) pool_.void_window(plan.list);
+  tip_.leader = static_cast<Seat>((tip_.leader + batch_.lead()) % plan.seats());
+  tip_.position += entries_.size();
+  // With the lists in it, a node that skips a round on a wrong list can follow no further.
+  tip_.digest = hash(tip_.digest, proposal_.value.names, proposal_.value.contents, batch_.lists());
+  ++tip_.id.round;
+  pages_[(tip_.id.round - kRoundsKept) % kRoundsNamed] = {};
+  lag_ = std::max(lag_ - 1, 0);
+  grasp_ = Grasp::nothing;
+  decided_ = false;
+  verified_.reset();
+  return whole ? std::span<const Entry>(entries_.begin(), entries_.end()) : std::span<const Entry>{};
+}
+
+void Learner::install(const Tip& tip) {
+  const int heard = tip.id.round == 0 ? 0 : static_cast<int>((latest_ - tip.id.round) % kRoundsNamed);
+  tip_ = tip;
+  lag_ = heard < kRoundsNamed - kRoundsKept ? heard : 0;
+  for (int ahead = lag_ + (tip.id.round == 0 ? 0 : 1); ahead < kRoundsNamed; ++ahead)
+    pages_[(open_round() + ahead) % kRoundsNamed] = {};
+  if (lag_ == 0) pages_[open_round() % kRoundsNamed].commit.reset();
+  grasp_ = Grasp::nothing;
+  decided_ = false;
+  verified_.reset();
+}
+
+void Learner::turn_page() {
+  if (open_page().accept) inspect();
+  if (decided_) lag_ = std::max(lag_, 1);
+}
+
+}  // namespace kestrel::protocol::core

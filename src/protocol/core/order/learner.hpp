@@ -1,0 +1,83 @@
+// Follows the chain of rounds. Every node has one, and it needs no votes: a commit's tag names the value.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/codec/round_frames.hpp"
+#include "protocol/core/order/batch.hpp"
+
+namespace kestrel::protocol::core {
+
+class Learner {
+ public:
+  static constexpr int kRoundsKept = 3;  // behind the open one, to answer those who missed them
+
+  enum class Place : std::uint8_t { past, open, future };
+  // How much it has of the open round's proposal.
+  enum class Grasp : std::uint8_t { nothing, incomplete, mismatched, verified };
+  // One round, as the buses have carried it.
+  struct Page {
+    std::optional<Accept> accept;
+    std::optional<Tag16> commit;
+    BusSet accept_on = 0;
+    BusSet commit_on = 0;
+  };
+
+  Learner(Context& context, Pool& pool, Arena& arena);
+
+  Place on_accept(const Accept& accept, BusSet buses);
+  Place on_commit(int round, Tag16 tag, BusSet buses);
+  // This computer's own tally has a majority for it.
+  void decide(const Accept& accept);
+  // The pool has gained a message. Returns whether it was waiting for one.
+  bool on_message() {
+    const bool waiting = grasp_ == Grasp::incomplete || grasp_ == Grasp::mismatched;
+    if (waiting) inspect();
+    return waiting;
+  }
+  // Something that the proposal names is wrong here, so all of it is asked for again.
+  void discard_payloads();
+  // Ends the open round, which must be decided and readable. Returns its entries if it was verified.
+  std::span<const Entry> advance(Nanos latest_vehicle_time);
+  void install(const Tip& tip);
+  // After either of those: looks at what has already come of the next round.
+  void turn_page();
+
+  [[nodiscard]] const Tip& tip() const { return tip_; }
+  [[nodiscard]] RoundNo open_round() const { return tip_.id.round + 1; }
+  [[nodiscard]] const Page& page(RoundNo round) const { return pages_[round % kRoundsNamed]; }
+  [[nodiscard]] const Page& open_page() const { return page(open_round()); }
+  [[nodiscard]] Grasp grasp() const { return grasp_; }
+  [[nodiscard]] const Proposal& proposal() const { return proposal_; }
+  // Until turn_page(), this is still the batch of the round that has just ended.
+  [[nodiscard]] const Batch& batch() const { return batch_; }
+  [[nodiscard]] bool decided() const { return decided_; }
+  // That bus is still busy with the last round, which the other has ended.
+  [[nodiscard]] bool awaits_commit_on(BusId bus) const {
+    const Page& last = page(tip_.id.round);
+    return last.commit && (last.commit_on & bus_bit(bus)) == 0 && grasp_ == Grasp::nothing;
+  }
+  // How many rounds, the open one included, others seem to have ended.
+  [[nodiscard]] int lag() const { return lag_; }
+
+ private:
+  [[nodiscard]] Place place_of(int round) const;
+  void inspect();
+  void check_decided();
+
+  Context& context_;
+  Pool& pool_;
+  Tip tip_;
+  std::array<Page, kRoundsNamed> pages_{};
+  Batch batch_;
+  Proposal proposal_;
+  std::optional<Accept> verified_;  // the last that was, in case a stale frame has taken its place
+  List<Entry> entries_;
+  Grasp grasp_ = Grasp::nothing;
+  bool decided_ = false;
+  int lag_ = 0;
+  int latest_ = 0;  // the round of the last commit heard
+};
+
+}  // namespace kestrel::protocol::core

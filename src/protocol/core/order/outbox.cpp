@@ -1,0 +1,220 @@
+#include "protocol/core/order/outbox.hpp"
+
+#include "can/fragility.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+bool sends(const Context& context, const ChannelPlan& channel) {
+  return channel.role == Role::stream && channel.node == context.self;
+}
+
+std::size_t own_backlog(const Context& context) {
+  std::size_t sum = 0;
+  for (const ChannelPlan& channel : context.plan.channels)
+    sum += sends(context, channel) ? channel.backlog : 0;
+  return sum;
+}
+
+}  // namespace
+
+Outbox::Outbox(Context& context, Pool& pool, Transmitter& transmitter, const VehicleClock& clock, Log& log,
+               Arena& arena)
+    : context_(context),
+      pool_(pool),
+      transmitter_(transmitter),
+      clock_(clock),
+      log_(log),
+      messages_(arena, own_backlog(context)),
+      lanes_(arena.take<Lane>(std::ranges::count_if(
+          context.plan.channels, [&](const ChannelPlan& channel) { return sends(context, channel); }))) {
+  auto next = lanes_.begin();
+  for (Rank rank = 0; next != lanes_.end(); ++rank) {
+    if (sends(context, context.plan.channels[rank])) next++->rank = rank;
+  }
+}
+
+Outbox::Lane& Outbox::lane(Rank rank) const {
+  return *std::ranges::lower_bound(lanes_, rank, {}, &Lane::rank);
+}
+
+CellNo Outbox::cell_of(const Own& own) const {
+  const ChannelPlan& channel = context_.plan.channels[own.rank];
+  return static_cast<CellNo>(channel.first_cell + own.sequence % channel.cells());
+}
+
+Outbox::Own* Outbox::in_cell(CellNo cell) const {
+  Own* own = std::ranges::find_if(messages_, [&](const Own& o) { return o.launched && cell_of(o) == cell; });
+  return own == messages_.end() ? nullptr : own;
+}
+
+void Outbox::open() {
+  for (Lane& own : lanes_) own.next_sequence = static_cast<std::uint8_t>(pool_.next(own.rank));
+}
+
+void Outbox::close() {
+  for (const Own& own : messages_) {
+    if (own.launched) {
+      transmitter_.cancel({Kind::data, cell_of(own)});
+    } else {
+      refuse(own, Refusal::excluded);
+    }
+  }
+  messages_.clear();
+  for (Lane& own : lanes_) own.open = 0;
+  arm();
+}
+
+void Outbox::refuse(const Own& own, Refusal reason) {
+  context_.ports.listener.on_refuse(context_.plan.channels[own.rank].stream, own.serial, reason);
+}
+
+// A stream is held to its declared rate here, so that its surge costs no other stream anything.
+void Outbox::submit(Rank rank, Serial serial, Word payload) {
+  const ChannelPlan& channel = context_.plan.channels[rank];
+  const Own own{
+      .payload = payload, .date = clock_.sound() ? clock_.now() : kLongAgo, .serial = serial, .rank = rank};
+  Lane& stream = lane(rank);
+  if (stream.admit_at - context_.now > channel.admit_period * (channel.admit_depth - 1))
+    return refuse(own, Refusal::over_rate);
+  if (stream.open == channel.backlog) return refuse(own, Refusal::queue_full);
+  const bool first_in_line = stream.open == pool_.ahead(rank, stream.next_sequence);
+  if (first_in_line && !log_.has_room(channel.stream)) return refuse(own, Refusal::queue_full);
+  stream.admit_at = std::max(stream.admit_at, context_.now) + channel.admit_period;
+  messages_.push(own);
+  if (stream.open++ < channel.window && first_in_line) launch(*(messages_.end() - 1));
+}
+
+void Outbox::launch(Own& own) {
+  const ChannelPlan& channel = context_.plan.channels[own.rank];
+  Lane& stream = lane(own.rank);
+  own.launched = true;
+  own.sequence = stream.next_sequence;
+  stream.next_sequence = static_cast<std::uint8_t>((own.sequence + 1) % (2 * channel.cells()));
+  log_.on_launched(channel.stream, own.serial);
+
+  const CellNo cell = cell_of(own);
+  own.payload ^= mask_of(cell, pool_.coming_lap(cell), channel.size);
+  // Receivers take a short frame that equals the cell's last message for a repeat of it.
+  const Cell& last = pool_[cell];
+  const bool differs =
+      last.state == Cell::State::empty ? pool_.complete() : last.verified && last.masked != own.payload;
+  // The leader may name it although every attempt has failed at this end.
+  pool_.put(
+      cell,
+      {.masked = own.payload, .date = own.date, .arrived = context_.now, .state = Cell::State::waiting});
+  send(own, differs && channel.first_id != 0);
+}
+
+void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
+  const Plan& plan = context_.plan;
+  const ClassPlan& of_class = plan.class_of(own.rank);
+  const Nanos now = clock_.now();
+  const CellNo cell = cell_of(own);
+  const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
+  own.resend_at = kNever;
+  // One place for the whole stream keeps its frames in order, whatever their form.
+  Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
+  terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;
+
+  if (may_be_short && now < short_frame_expiry(plan, message) &&
+      clock_.at(heard_) - plan.timing.clock_error > short_frame_horizon(plan, message)) {
+    const can::Frame frame = short_frame(plan, message);
+    terms.expires = context_.now + (short_frame_expiry(plan, message) - now);
+    if (!can::fragile(frame)) return transmitter_.want({Kind::data, cell}, frame, terms);
+  }
+  terms.expires = context_.now + (message.date + shelf_life(of_class) - of_class.deadline / 2 - now);
+  transmitter_.want({Kind::data, cell}, long_frame(plan, message, Kind::data), terms);
+}
+
+void Outbox::on_carried(CellNo cell, const can::Event& event) {
+  Own* own = in_cell(cell);
+  if (own == nullptr) return;
+  own->carried[event.bus] = event.at;
+  if (own->resend_at != kNever) return;
+  own->resend_at = event.at + context_.plan.class_of(own->rank).resend;
+  context_.timers.set_by(Timer::resend, own->resend_at);
+}
+
+void Outbox::on_expired(CellNo cell) {
+  Own* own = in_cell(cell);
+  if (own == nullptr) return;
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= own->carried[bus] == kLongAgo ? bus_bit(bus) : 0;
+  const Nanos resend_at = own->resend_at;
+  send(*own, false, resend_at == kNever || buses == 0 ? kBothBuses : buses);
+  own->resend_at = resend_at;
+}
+
+void Outbox::on_recall(const can::Event& event) {
+  for (Own& own : messages_) {
+    const Nanos carried = own.carried[event.bus];
+    if (event.at - carried > context_.timing.round_period) continue;
+    if (!Recall::names(context_.timing, event.frame, clock_.at(carried))) continue;
+    context_.marks.hit(Mark::recall);
+    send(own, false);
+  }
+}
+
+void Outbox::on_advance() {
+  if (messages_.empty()) return;
+  const Plan& plan = context_.plan;
+  advanced_ = context_.now;
+  const Nanos now = clock_.now();
+  messages_.erase_if([&](const Own& own) {
+    const bool ordered =
+        own.launched && pool_.ahead(own.rank, own.sequence) >= plan.channels[own.rank].window;
+    // What has not started by its deadline is dropped, so a backlog always drains.
+    const bool stale = !own.launched && now - own.date > plan.class_of(own.rank).deadline;
+    if (ordered) transmitter_.cancel({Kind::data, cell_of(own)});
+    if (stale) refuse(own, Refusal::queue_full);
+    lane(own.rank).open -= ordered || stale ? 1 : 0;
+    return ordered || stale;
+  });
+  for (Own& own : messages_) {
+    const ChannelPlan& channel = plan.channels[own.rank];
+    // If the leader has it, the next round follows at once. If not, the computers have set it aside.
+    if (plan.urgent(own.rank) && own.resend_at != kNever) own.resend_at = context_.now + plan.timing.hold / 2;
+    if (!own.launched && pool_.ahead(own.rank, lane(own.rank).next_sequence) < channel.window &&
+        log_.has_room(channel.stream))
+      launch(own);
+  }
+  arm();
+}
+
+void Outbox::on_timer(Nanos round_ends) {
+  for (Own& own : messages_) {
+    if (own.resend_at > context_.now) continue;
+    const Nanos patience = context_.plan.class_of(own.rank).resend;
+    if (context_.plan.urgent(own.rank) && round_ends > context_.now) {
+      own.resend_at = round_ends;
+    } else if (!context_.plan.urgent(own.rank) && context_.now - advanced_ > patience) {
+      own.resend_at = context_.now + patience;  // another copy does not help while nothing is ordered
+    } else {
+      context_.marks.hit(Mark::resend);
+      send(own, false);
+    }
+  }
+  arm();
+}
+
+void Outbox::arm() {
+  Nanos at = kNever;
+  for (const Own& own : messages_) at = std::min(at, own.resend_at);
+  context_.timers.set(Timer::resend, at);
+}
+
+bool Outbox::awaits_commit() const {
+  return std::ranges::any_of(messages_,
+                             [&](const Own& own) { return !own.launched || context_.plan.urgent(own.rank); });
+}
+
+Nanos Outbox::soonest_resend() const {
+  Nanos at = kNever;
+  for (const Own& own : messages_) {
+    if (own.resend_at == kNever) at = std::min(at, context_.now + context_.plan.class_of(own.rank).resend);
+  }
+  return at;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,76 @@
+// A node's own messages, from submit until a round orders them.
+#pragma once
+
+#include "protocol/core/codec/round_frames.hpp"
+#include "protocol/core/log/log.hpp"
+#include "protocol/core/order/pool.hpp"
+#include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/services/vehicle_clock.hpp"
+
+namespace kestrel::protocol::core {
+
+class Outbox {
+ public:
+  Outbox(Context& context, Pool& pool, Transmitter& transmitter, const VehicleClock& clock, Log& log,
+         Arena& arena);
+
+  // The node is a member: its streams go on from the pool's counters.
+  void open();
+  // It no longer is. What was launched is now the log's to settle, and the rest is refused.
+  void close();
+  void submit(Rank rank, Serial serial, Word payload);
+  // A bus has carried the message in that cell, from here or from a relay.
+  void on_carried(CellNo cell, const can::Event& event);
+  // Some frame of this node's has shown it alive.
+  void on_heard(Nanos at) { heard_ = at; }
+  void on_expired(CellNo cell);
+  void on_recall(const can::Event& event);
+  // The pool's counters have moved on.
+  void on_advance();
+  // `round_ends`: until then a round is under way, which may yet name its urgent messages.
+  void on_timer(Nanos round_ends);
+
+  [[nodiscard]] bool empty() const { return messages_.empty(); }
+  // It will act on the next commit.
+  [[nodiscard]] bool awaits_commit() const;
+  // The soonest that a frame still to go could set the resend timer for.
+  [[nodiscard]] Nanos soonest_resend() const;
+
+ private:
+  struct Own {
+    Word payload = 0;
+    Nanos date{};
+    Nanos resend_at = kNever;
+    std::array<Nanos, kBusCount> carried{kLongAgo, kLongAgo};
+    Serial serial = 0;
+    Rank rank = 0;
+    std::uint8_t sequence = 0;
+    bool launched = false;
+  };
+  struct Lane {
+    Nanos admit_at = kLongAgo;  // the rate limit's virtual schedule
+    Rank rank = 0;
+    std::uint16_t open = 0;
+    std::uint8_t next_sequence = 0;
+  };
+
+  [[nodiscard]] Lane& lane(Rank rank) const;
+  [[nodiscard]] CellNo cell_of(const Own& own) const;
+  [[nodiscard]] Own* in_cell(CellNo cell) const;
+  void launch(Own& own);
+  void send(Own& own, bool may_be_short, BusSet buses = kBothBuses);
+  void refuse(const Own& own, Refusal reason);
+  void arm();
+
+  Context& context_;
+  Pool& pool_;
+  Transmitter& transmitter_;
+  const VehicleClock& clock_;
+  Log& log_;
+  List<Own> messages_;  // in submit order
+  std::span<Lane> lanes_;
+  Nanos heard_ = kLongAgo;
+  Nanos advanced_ = kLongAgo;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,106 @@
+// The messages that a node has heard, from their arrival until the next lap takes their cells.
+#pragma once
+
+#include <span>
+
+#include "protocol/core/codec/data_frames.hpp"
+#include "protocol/core/memory.hpp"
+
+namespace kestrel::protocol::core {
+
+struct Cell {
+  enum class State : std::uint8_t { empty, waiting, ordered };
+
+  Word masked = 0;
+  Nanos date{};     // vehicle time
+  Nanos arrived{};  // its first copy
+  State state = State::empty;
+  BusSet carried = 0;
+  bool credible = false;  // nothing suggests a replay, so it may be proposed
+  bool verified = false;  // a proposal's hash has confirmed it, so nothing replaces it before its round ends
+  bool was_long = false;
+
+  [[nodiscard]] bool waiting() const { return state == State::waiting; }
+};
+
+class Pool {
+ public:
+  Pool(const Plan& plan, Arena& arena);
+
+  // Sequence numbers, modulo twice the channel's cells.
+  [[nodiscard]] int next(Rank rank) const { return next_[rank]; }
+  [[nodiscard]] int ahead(Rank rank, int sequence) const {
+    return (sequence - next_[rank]) & (2 * plan_.channels[rank].cells() - 1);
+  }
+  [[nodiscard]] CellNo cell_at(Rank rank, int ahead) const {
+    const ChannelPlan& channel = plan_.channels[rank];
+    return static_cast<CellNo>(channel.first_cell + ((next_[rank] + ahead) & (channel.cells() - 1)));
+  }
+  // How far the cell's next message is from its channel's next, and the lap of that message.
+  [[nodiscard]] int distance(CellNo cell) const {
+    const Rank rank = plan_.rank_of_cell[cell];
+    const ChannelPlan& channel = plan_.channels[rank];
+    return (cell - channel.first_cell - next_[rank]) & (channel.cells() - 1);
+  }
+  [[nodiscard]] bool coming_lap(CellNo cell) const {
+    const Rank rank = plan_.rank_of_cell[cell];
+    return ((next_[rank] + distance(cell)) & plan_.channels[rank].cells()) != 0;
+  }
+  [[nodiscard]] Cell& operator[](CellNo cell) const { return cells_[cell]; }
+  [[nodiscard]] Message message(CellNo cell) const {
+    return {cell, coming_lap(cell) == cells_[cell].waiting(), cells_[cell].masked, cells_[cell].date};
+  }
+  // Of the cell's next message.
+  [[nodiscard]] Word payload(CellNo cell) const {
+    return cells_[cell].masked ^ mask_of(cell, coming_lap(cell), plan_.channel_of(cell).size);
+  }
+  // No message of the channel has an earlier date than the last that was ordered.
+  [[nodiscard]] Nanos floor(Rank rank) const { return floor_[rank]; }
+  // It has followed this era from its start, so an empty cell has never been used.
+  [[nodiscard]] bool complete() const { return complete_; }
+
+  void put(CellNo cell, const Cell& content) {
+    cells_[cell] = content;
+    const Rank rank = plan_.rank_of_cell[cell];
+    busy_[rank / 64] |= std::uint64_t{1} << rank % 64;
+  }
+  // The channel's next message has been ordered.
+  void consume(Rank rank) {
+    Cell& cell = cells_[cell_at(rank, 0)];
+    if (cell.waiting() && cell.verified) floor_[rank] = cell.date;
+    cell.state = cell.waiting() ? Cell::State::ordered : Cell::State::empty;
+    next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * plan_.channels[rank].cells() - 1));
+  }
+  // Passes over everything that may be in flight, so that no late copy is taken for a new message.
+  void void_window(Rank rank);
+  // `fresh`: the counters are those of an era's start.
+  void begin_install(bool fresh);
+  void install(Rank rank, int next) { next_[rank] = static_cast<std::uint8_t>(next); }
+
+  // Visits, in rising order, the channels that have a message waiting.
+  template <class Visit>
+  void for_each_busy(Visit visit) const {
+    for (std::size_t word = 0; word < busy_.size(); ++word) {
+      for (std::uint64_t rest = busy_[word]; rest != 0; rest &= rest - 1) {
+        const auto rank = static_cast<Rank>(64 * word + std::countr_zero(rest));
+        if (any_waiting(rank)) {
+          visit(rank);
+        } else {
+          busy_[word] &= ~(std::uint64_t{1} << rank % 64);
+        }
+      }
+    }
+  }
+
+ private:
+  [[nodiscard]] bool any_waiting(Rank rank) const;
+
+  const Plan& plan_;
+  std::span<Cell> cells_;
+  std::span<std::uint8_t> next_;
+  std::span<Nanos> floor_;
+  std::span<std::uint64_t> busy_;
+  bool complete_ = false;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,70 @@
+// Asks for what the open round lacks. There are two ways to ask:
+//
+//   in the round   at once, ahead of the votes. That delays everyone, so each such ask is paid for by an
+//   error that
+//                  this node saw: the declared bound then limits them all.
+//   after it       like any slow frame. A node that was deaf or stalled therefore delays nobody.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/order/learner.hpp"
+#include "protocol/core/policy/transmitter.hpp"
+
+namespace kestrel::protocol::core {
+
+class Asker {
+ public:
+  Asker(Context& context, Learner& learner, const Pool& pool, Transmitter& transmitter)
+      : context_(context), learner_(learner), pool_(pool), transmitter_(transmitter) {}
+
+  void on_error(BusId bus);
+  void on_vote(BusId bus);
+  void on_proposal();
+  void on_ask(const Ask& ask, BusId bus);
+  // The round has stalled, so an ask delays nobody. Returns whether it has one.
+  bool on_stall();
+  void on_advance();
+  // Call when the learner's state has changed.
+  void review();
+  void on_timer();
+  void ask_for_snapshot();
+
+  [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
+  // Whether it may have something to say.
+  [[nodiscard]] bool active() const { return lacking_ || buses_[0].credit + buses_[1].credit > 0; }
+  [[nodiscard]] bool lacking() const { return lacking_; }
+  // Since when others have ended a round that it has not.
+  [[nodiscard]] Nanos behind_since() const { return behind_since_; }
+  // It should end the open round without its payloads.
+  [[nodiscard]] bool hopeless() const;
+
+ private:
+  struct Bus {
+    int credit = 0;
+    int votes = 0;
+    int errors = 0;  // since the round's last frame
+  };
+
+  [[nodiscard]] Ask ask(Ask::For what, std::uint16_t subject) const;
+  [[nodiscard]] Ask ask_for(CellNo cell) const;
+  [[nodiscard]] Ask ask_for_round() const;
+  [[nodiscard]] std::optional<Ask> lack(BusId bus) const;
+  void ask_slowly();
+
+  Context& context_;
+  Learner& learner_;
+  const Pool& pool_;
+  Transmitter& transmitter_;
+  std::array<Bus, kBusCount> buses_{};
+  std::array<std::optional<Ask>, Batch::kMissingKept> queued_{};
+  Nanos behind_since_ = kNever;
+  Nanos stuck_since_ = kNever;  // behind, in this same round
+  Nanos snapshot_asked_ = kLongAgo;
+  bool lacking_ = false;
+  bool again_ = false;
+  bool discarded_ = false;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,83 @@
+#include "protocol/core/policy/bridge.hpp"
+
+namespace kestrel::protocol::core {
+
+Bridge::Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold,
+               Diffuser& diffuser, Arena& arena)
+    : context_(context), pool_(pool), lines_(lines), hold_(hold), diffuser_(diffuser) {
+  for (Bus& bus : buses_) {
+    bus.drained = arena.take<Nanos>(context.plan.classes.size());
+    bus.skipped = arena.take<Nanos>(context.plan.nodes);
+    std::ranges::fill(bus.skipped, kLongAgo);
+  }
+}
+
+bool Bridge::idle_means_drained(BusId bus, Nanos from, Nanos until) const {
+  return until - std::max(from, hold_.released(bus)) > 2 * context_.timing.turn;
+}
+
+void Bridge::on_frame(const can::Event& event, int class_index) {
+  Bus& bus = buses_[event.bus];
+  const bool was_idle = idle_means_drained(event.bus, std::exchange(bus.last_end, event.at), event.started);
+  const auto drained = was_idle ? bus.drained.size() : std::min<std::size_t>(class_index, bus.drained.size());
+  std::ranges::fill(bus.drained.first(drained), event.started - context_.timing.turn);
+}
+
+bool Bridge::passed_over(CellNo number, BusId bus) const {
+  const Cell& cell = pool_[number];
+  if (buses_[bus].drained[context_.plan.channel_of(number).class_index] > cell.arrived) return true;
+  const can::Activity line = context_.ports.controllers.activity(bus);
+  return !line.busy && idle_means_drained(bus, std::max(line.since, cell.arrived), context_.now);
+}
+
+// A sender that is known to miss a bus has its messages relayed at once.
+void Bridge::on_message(CellNo cell, bool news, const can::Event& event) {
+  const ChannelPlan& channel = context_.plan.channel_of(cell);
+  if (channel.role != Role::stream || channel.node == context_.self || lame() == 0) return;
+  const auto misses = [&](BusId bus) {
+    return has_bus(lame(), bus) &&
+           context_.now - buses_[bus].skipped[channel.node] < context_.timing.exclusion;
+  };
+  const BusId other = other_bus(event.bus);
+  if (news && pool_[cell].credible && pool_[cell].carried != kBothBuses && misses(other) &&
+      !lines_.down(other))
+    diffuser_.relay(cell, other);
+}
+
+void Bridge::review(CellNo number) {
+  const Cell& cell = pool_[number];
+  if (cell.carried == kBothBuses || cell.carried == 0 || !cell.credible) return;
+  const BusId missing = cell.carried == bus_bit(0) ? 1 : 0;
+  const ChannelPlan& channel = context_.plan.channel_of(number);
+  if (lines_.down(missing) || lines_.noisy(missing) || !passed_over(number, missing)) return;
+  diffuser_.relay(number, missing);
+  if (channel.role != Role::stream) return;
+  // A sender that has died between its two copies sends nothing after that is found out.
+  Nanos& skipped = buses_[missing].skipped[channel.node];
+  if (skipped < cell.arrived && context_.now - skipped < context_.timing.exclusion)
+    buses_[missing].lame_until = context_.now + context_.timing.exclusion;
+  skipped = context_.now;
+}
+
+void Bridge::review_waiting() {
+  pool_.for_each_busy([&](Rank rank) {
+    for (int ahead = 0; ahead < std::max<int>(context_.plan.channels[rank].window, 1); ++ahead) {
+      const CellNo cell = pool_.cell_at(rank, ahead);
+      if (pool_[cell].waiting()) review(cell);
+    }
+  });
+}
+
+BusSet Bridge::lame() const {
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus)
+    buses |= context_.now < buses_[bus].lame_until ? bus_bit(bus) : 0;
+  return buses;
+}
+
+BusSet Bridge::required() const {
+  const BusSet whole = lines_.trusted() & ~lame();
+  return whole != 0 ? whole : lines_.trusted();
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,52 @@
+// Keeps track of messages that only one bus has carried. Such a message may still be waiting for the other
+// bus, which may be the only one that reaches everybody; naming it then would make a round wait for its
+// repair. So a slow message is *ripe* only once every trusted bus has carried it, and computers relay it
+// where its sender cannot.
+#pragma once
+
+#include <array>
+
+#include "protocol/core/policy/diffuser.hpp"
+#include "protocol/core/policy/hold_back.hpp"
+
+namespace kestrel::protocol::core {
+
+class Bridge {
+ public:
+  Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold, Diffuser& diffuser,
+         Arena& arena);
+
+  // Call for every frame. `class_index` is past all classes for what ranks below data, and 0 for what ranks
+  // above.
+  void on_frame(const can::Event& event, int class_index);
+  void on_message(CellNo cell, bool news, const can::Event& event);
+  // Relays what a bus has passed over.
+  void review(CellNo cell);
+  void review_waiting();
+
+  // The buses that a message should have crossed before it is named.
+  [[nodiscard]] BusSet required() const;
+  // The sender has let that bus go idle, or carry something less urgent, without this message.
+  [[nodiscard]] bool passed_over(CellNo cell, BusId bus) const;
+  // Some living sender does not get through on a bus.
+  [[nodiscard]] BusSet lame() const;
+
+ private:
+  struct Bus {
+    std::span<Nanos> drained;  // by class: no frame of it was waiting at this time
+    std::span<Nanos> skipped;  // by node: when a message of its was last found passed over
+    Nanos last_end = kLongAgo;
+    Nanos lame_until = kLongAgo;
+  };
+
+  [[nodiscard]] bool idle_means_drained(BusId bus, Nanos from, Nanos until) const;
+
+  Context& context_;
+  const Pool& pool_;
+  const Lines& lines_;
+  const HoldBack& hold_;
+  Diffuser& diffuser_;
+  std::array<Bus, kBusCount> buses_;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,120 @@
+#include "protocol/core/policy/diffuser.hpp"
+
+#include "protocol/core/codec/group_frames.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr std::size_t kMostDebts = 16;
+
+}  // namespace
+
+Diffuser::Diffuser(Context& context, const Learner& learner, const Pool& pool, const Lines& lines,
+                   const VehicleClock& clock, Transmitter& transmitter, Arena& arena)
+    : context_(context),
+      learner_(learner),
+      pool_(pool),
+      lines_(lines),
+      clock_(clock),
+      transmitter_(transmitter),
+      debts_{List<Debt>(arena, kMostDebts), List<Debt>(arena, kMostDebts)} {}
+
+void Diffuser::owe(Tag tag, const can::Frame& frame, BusSet buses, Haste haste) {
+  const Nanos expires = context_.now + context_.timing.round_period;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (!has_bus(buses, bus) || lines_.down(bus)) continue;
+    if (haste == Haste::slow) {
+      transmitter_.want(on_bus(tag, bus), frame, {.expires = expires, .buses = bus_bit(bus)});
+      continue;
+    }
+    List<Debt>& debts = debts_[bus];
+    debts.erase_if([&](const Debt& debt) { return debt.tag == tag || debt.expires <= context_.now; });
+    if (debts.full()) debts.erase(debts.begin());
+    debts.insert(std::ranges::find_if(debts, [&](const Debt& debt) { return debt.tag.kind > tag.kind; }),
+                 {frame, expires, tag});
+  }
+}
+
+void Diffuser::owe_accept(const Accept& accept, BusSet buses, Haste haste) {
+  owe({Kind::accept, static_cast<std::uint16_t>(accept.round)}, accept.frame(context_.plan), buses, haste);
+}
+
+void Diffuser::owe_commit(RoundNo round, BusSet buses, Haste haste) {
+  const auto low = static_cast<std::uint16_t>(round % kRoundsNamed);
+  owe({Kind::commit, low}, commit_frame(context_.plan, low, *learner_.page(round).commit), buses, haste);
+}
+
+void Diffuser::owe_message(CellNo cell, BusSet buses, Haste haste) {
+  if (buses != 0) owe({Kind::answer, cell}, frame_of(cell, Kind::answer), buses, haste);
+}
+
+can::Frame Diffuser::frame_of(CellNo cell, Kind kind) const {
+  const Plan& plan = context_.plan;
+  const ChannelPlan& channel = plan.channel_of(cell);
+  Message message = pool_.message(cell);
+  if (channel.role == Role::list)
+    return make_frame(plan, {Kind::list, context_.seat, std::uint32_t{cell} - channel.first_cell},
+                      message.masked, channel.size);
+  if (channel.role == Role::member)
+    return make_frame(plan, {Kind::join, channel.node}, message.masked, channel.size);
+  message.date = date_to_send(plan.classes[channel.class_index], message.date, clock_.now());
+  return long_frame(plan, message, kind);
+}
+
+void Diffuser::relay(CellNo cell, BusId bus) {
+  const Plan& plan = context_.plan;
+  const Tag tag = on_bus({Kind::answer, cell}, bus);
+  if (transmitter_.pending(tag) || !clock_.sound()) return;
+  const ChannelPlan& channel = plan.channel_of(cell);
+  const Message message = pool_.message(cell);
+  const bool stream = channel.role == Role::stream;
+  const Nanos left =
+      stream && !pool_[cell].was_long ? short_frame_expiry(plan, message) - clock_.now() : Nanos{0};
+  const Nanos life = stream ? plan.classes[channel.class_index].deadline / 2 : plan.timing.retry;
+  context_.marks.hit(Mark::relay);
+  transmitter_.want(tag, left > Nanos{0} ? short_frame(plan, message) : frame_of(cell, Kind::data),
+                    {.expires = context_.now + (left > Nanos{0} ? left : life), .buses = bus_bit(bus)});
+}
+
+void Diffuser::on_ask(const Ask& ask, BusId bus, Haste haste, const std::optional<Proposal>& voted) {
+  const BusSet here = bus_bit(bus);
+  if (ask.what == Ask::For::cell) {
+    const CellNo cell = ask.subject / 2;
+    if (cell >= context_.plan.rank_of_cell.size() || !pool_[cell].verified) return;
+    const bool lapped = context_.plan.channel_of(cell).role != Role::member;
+    if (!lapped || pool_.message(cell).lap == (ask.subject % 2 != 0)) owe_message(cell, here, haste);
+    return;
+  }
+  const RoundNo open = learner_.open_round();
+  if (ask.subject == Ask::subject_of(open) && ask.what == Ask::For::accept && voted)
+    owe_accept(Accept::of(open, learner_.tip().digest, *voted), here, haste);
+  for (RoundNo round = open - 1; round > 0 && open - round <= Learner::kRoundsKept; --round) {
+    const Learner::Page& page = learner_.page(round);
+    if (ask.subject != Ask::subject_of(round) || !page.accept || !page.commit) continue;
+    if (ask.what == Ask::For::accept) owe_accept(*page.accept, here, haste);
+    owe_commit(round, here, haste);
+  }
+}
+
+void Diffuser::on_carried(Tag tag, BusId bus) {
+  debts_[bus].erase_if([&](const Debt& debt) { return debt.tag == tag; });
+  if (!transmitter_.empty()) transmitter_.cancel(on_bus(tag, bus));
+}
+
+void Diffuser::on_carried(const can::Event& event) {
+  debts_[event.bus].erase_if([&](const Debt& debt) { return debt.frame == event.frame; });
+}
+
+void Diffuser::forget() {
+  for (List<Debt>& debts : debts_) debts.clear();
+  for (const Kind kind : {Kind::answer, Kind::accept, Kind::commit}) transmitter_.cancel(kind);
+}
+
+std::optional<can::Frame> Diffuser::offer(BusId bus) const {
+  for (const Debt& debt : debts_[bus]) {
+    if (debt.expires > context_.now && !lines_.down(bus)) return debt.frame;
+  }
+  return std::nullopt;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,64 @@
+// Diffusion on demand: a computer puts on each bus whatever that bus has missed. One rule then covers a
+// round's first sending, repair, and bridging between two damaged buses. Computers that owe the same frame
+// send it as one.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/order/learner.hpp"
+#include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/services/vehicle_clock.hpp"
+
+namespace kestrel::protocol::core {
+
+class Diffuser {
+ public:
+  // A round's frames are offered at once. Others wait like any slow frame.
+  enum class Haste : std::uint8_t { round, slow };
+
+  Diffuser(Context& context, const Learner& learner, const Pool& pool, const Lines& lines,
+           const VehicleClock& clock, Transmitter& transmitter, Arena& arena);
+
+  void owe_accept(const Accept& accept, BusSet buses, Haste haste);
+  void owe_commit(RoundNo round, BusSet buses, Haste haste);
+  void owe_message(CellNo cell, BusSet buses, Haste haste);
+  // In the message's own form and at its own priority, so that it merges with a copy that is still to come.
+  void relay(CellNo cell, BusId bus);
+  // `voted`: the proposal that it has for the open round.
+  void on_ask(const Ask& ask, BusId bus, Haste haste, const std::optional<Proposal>& voted);
+  // That bus has carried it, whoever sent it.
+  void on_carried(Tag tag, BusId bus);
+  void on_carried(const can::Event& event);
+  void forget();
+
+  // Each bus has its own copy in the transmitter's queue.
+  static constexpr Tag on_bus(Tag tag, BusId bus) {
+    return {tag.kind, static_cast<std::uint16_t>(2 * tag.index + bus)};
+  }
+  [[nodiscard]] bool relaying(CellNo cell, BusId bus) const {
+    return transmitter_.pending(on_bus({Kind::answer, cell}, bus));
+  }
+  [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
+  [[nodiscard]] bool owes() const { return offer(0) || offer(1); }
+
+ private:
+  struct Debt {
+    can::Frame frame;
+    Nanos expires{};
+    Tag tag;
+  };
+
+  void owe(Tag tag, const can::Frame& frame, BusSet buses, Haste haste);
+  [[nodiscard]] can::Frame frame_of(CellNo cell, Kind kind) const;
+
+  Context& context_;
+  const Learner& learner_;
+  const Pool& pool_;
+  const Lines& lines_;
+  const VehicleClock& clock_;
+  Transmitter& transmitter_;
+  std::array<List<Debt>, kBusCount> debts_;  // payloads, then accepts, then commits
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,40 @@
+#include "protocol/core/policy/hold_back.hpp"
+
+namespace kestrel::protocol::core {
+
+void HoldBack::extend(BusSet buses, Nanos from) {
+  const Timing& timing = context_.timing;
+  for (BusId index = 0; index < kBusCount; ++index) {
+    Bus& bus = buses_[index];
+    if (!has_bus(buses, index)) continue;
+    // A round that never ends must not starve life-signs and joining, so a long hold is followed by a break.
+    const bool resting =
+        bus.until - bus.since >= timing.longest_hold && from - bus.until < timing.longest_hold;
+    if (bus.until < from && !resting) bus = {.since = from};
+    bus.until = std::clamp(from + timing.hold, bus.until, bus.since + timing.longest_hold);
+  }
+  update();
+}
+
+void HoldBack::release(BusSet buses) {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(buses, bus)) buses_[bus] = {context_.now, std::min(buses_[bus].until, context_.now)};
+  }
+  update();
+}
+
+void HoldBack::on_timer() { update(); }
+
+void HoldBack::update() {
+  Nanos next = kNever;
+  held_ = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (buses_[bus].until <= context_.now) continue;
+    held_ |= bus_bit(bus);
+    next = std::min(next, buses_[bus].until);
+  }
+  context_.timers.set(Timer::hold, next);
+  transmitter_.hold(held_);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,47 @@
+// From a round's first frame to its commit, nodes keep their slow frames out of the mailboxes. Replies then
+// meet an idle bus, and a silence means that nobody has anything to say.
+#pragma once
+
+#include <array>
+
+#include "protocol/core/policy/transmitter.hpp"
+
+namespace kestrel::protocol::core {
+
+class HoldBack {
+ public:
+  HoldBack(Context& context, Transmitter& transmitter) : context_(context), transmitter_(transmitter) {}
+
+  void extend(BusSet buses, Nanos from);
+  void release(BusSet buses);
+  void on_timer();
+  // A frame that should have been held back was not, so somebody on that bus does not play along.
+  void on_slow_frame(BusId bus) { ++buses_[bus].intruders; }
+
+  [[nodiscard]] BusSet buses() const { return held_; }
+  // Whether a reply can expect to find the bus idle.
+  [[nodiscard]] bool clear(BusId bus) const {
+    return has_bus(held_, bus) && buses_[bus].intruders <= kStragglers;
+  }
+  [[nodiscard]] Nanos until() const { return std::max(buses_[0].until, buses_[1].until); }
+  [[nodiscard]] Nanos released(BusId bus) const { return has_bus(held_, bus) ? kNever : buses_[bus].until; }
+
+ private:
+  // One frame slips in while the others react, and a stalled node may have two loaded.
+  static constexpr int kStragglers = 3;
+
+  struct Bus {
+    Nanos since = kLongAgo;
+    Nanos until = kLongAgo;
+    int intruders = 0;
+  };
+
+  void update();
+
+  Context& context_;
+  Transmitter& transmitter_;
+  std::array<Bus, kBusCount> buses_{};
+  BusSet held_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

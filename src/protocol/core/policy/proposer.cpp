@@ -1,0 +1,172 @@
+#include "protocol/core/policy/proposer.hpp"
+
+#include "protocol/core/codec/group_frames.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr int kMostTogglesInAccept = 2;
+
+Rank first_patient(const Plan& plan) {
+  auto rank = static_cast<Rank>(plan.list + 1 + plan.nodes);
+  while (rank < plan.channels.size() && plan.channels[rank].class_index < plan.prompt_classes) ++rank;
+  return rank;
+}
+
+}  // namespace
+
+Proposer::Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge,
+                   const Detector& detector, const VehicleClock& clock, Transmitter& transmitter,
+                   Arena& arena)
+    : context_(context),
+      tip_(tip),
+      pool_(pool),
+      bridge_(bridge),
+      detector_(detector),
+      clock_(clock),
+      transmitter_(transmitter),
+      batch_(context.plan, pool, arena),
+      listed_(arena.take<std::uint8_t>(context.plan.channels.size())),
+      first_patient_(first_patient(context.plan)) {}
+
+void Proposer::Draft::add(Rank rank, int times) {
+  for (; times > 0 && count < ranks.size(); --times) ranks[count++] = rank;
+}
+
+bool Proposer::ripe(CellNo number, Draft& draft) const {
+  const Plan& plan = context_.plan;
+  const Cell& cell = pool_[number];
+  if (!cell.waiting() || !cell.credible || cell.carried == 0) return false;
+  const Rank rank = plan.rank_of_cell[number];
+  if (plan.urgent(rank)) return true;
+  const NodeId sender = plan.channels[rank].node;
+  const ClassPlan& of_class = plan.class_of(rank);
+  // A dead sender's message is delivered on time or not at all. A living one repeats its message.
+  const bool too_late = clock_.now() - cell.date > of_class.deadline - 2 * plan.timing.round;
+  if (too_late && context_.now - detector_.heard(sender) > of_class.resend) return false;
+  const Nanos waited = context_.now - cell.arrived;
+  draft.overdue |= waited > of_class.linger;
+  const BusSet missing = bridge_.required() & ~cell.carried;
+  if (missing == 0 || waited > of_class.deadline / 3) return true;
+  // A prompt message cannot wait for a relay. If its sender has died, the round pays for this one repair.
+  const bool hurried = rank < first_patient_ && !contains(draft.hurried, sender) &&
+                       bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1);
+  if (hurried) draft.hurried |= only(sender);
+  return hurried;
+}
+
+void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
+  pool_.for_each_busy([&](Rank rank) {
+    const ChannelPlan& channel = context_.plan.channels[rank];
+    if (rank < first || rank >= end || draft.count == draft.ranks.size()) return;
+    if (!contains(tip_.view & ~listed_toggles_, channel.node)) return;
+    int ahead = listed_[rank];
+    while (ahead < channel.window && ripe(pool_.cell_at(rank, ahead), draft)) ++ahead;
+    draft.add(rank, ahead - listed_[rank]);
+  });
+}
+
+bool Proposer::requested(NodeId node) const {
+  const Cell& cell = pool_[pool_.cell_at(context_.plan.member(node), 0)];
+  if (!cell.waiting() || !cell.credible || context_.now - cell.date > 4 * context_.timing.retry) return false;
+  if (contains(tip_.view, node)) return detector_.heard(node) < cell.date;
+  const bool crossed =
+      (bridge_.required() & ~cell.carried) == 0 || context_.now - cell.arrived > context_.timing.round;
+  return decode<Join>(cell.masked).ready && crossed;
+}
+
+NodeSet Proposer::toggles() const {
+  const Plan& plan = context_.plan;
+  NodeSet nodes = detector_.condemned();
+  pool_.for_each_busy([&](Rank rank) {
+    const ChannelPlan& channel = plan.channels[rank];
+    if (channel.role == Role::member && requested(channel.node)) nodes |= only(channel.node);
+  });
+  return nodes;
+}
+
+void Proposer::add_toggles(Draft& draft) const {
+  for_each_node(toggles() & ~listed_toggles_, [&](NodeId node) { draft.add(context_.plan.member(node), 1); });
+}
+
+int Proposer::ripe_lists() const {
+  int count = 0;
+  while (count < lists_ &&
+         (bridge_.required() & ~pool_[pool_.cell_at(context_.plan.list, count)].carried) == 0)
+    ++count;
+  return count;
+}
+
+Value Proposer::compose() {
+  const Plan& plan = context_.plan;
+  const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
+  for (;;) {
+    Draft draft;
+    draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
+    add_streams(draft, Plan::kLead + 1, plan.list);
+    draft.add(plan.list, ripe_lists());
+    add_toggles(draft);
+    add_streams(draft, first_slow, static_cast<Rank>(plan.channels.size()));
+    const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
+    crowded_ = packed.count < draft.count && draft.ranks[packed.count] < first_patient_;
+    batch_.read(packed.names, tip_.view);
+    if (batch_.missing_count() == 0 && batch_.readable()) return {to_word(packed.names), batch_.contents()};
+    forget_lists();  // it has since had to discard something that they name
+  }
+}
+
+void Proposer::count_listed(std::span<const Rank> ranks) {
+  for (const Rank rank : ranks) {
+    const ChannelPlan& channel = context_.plan.channels[rank];
+    ++listed_[rank];
+    if (channel.role == Role::member) listed_toggles_ |= only(channel.node);
+  }
+}
+
+void Proposer::forget_lists() {
+  std::ranges::fill(listed_, 0);
+  listed_toggles_ = lists_ = 0;
+  transmitter_.cancel(Kind::list);
+}
+
+void Proposer::on_advance(int lists_named, bool voided) {
+  if (lists_ == 0) return;
+  if (voided || lists_named >= lists_) return forget_lists();
+  lists_ -= lists_named;
+  std::ranges::fill(listed_, 0);
+  listed_toggles_ = 0;
+  for (int ahead = 0; ahead < lists_; ++ahead) {
+    std::array<Rank, kMaxNames> ranks;
+    const Names names{pool_.payload(pool_.cell_at(context_.plan.list, ahead)), sizeof(Word)};
+    count_listed(std::span(ranks).first(unpack(context_.plan, names, ranks)));
+  }
+}
+
+// A list is worth its frame when it is full, when a message has lingered, or when the view changes by much.
+void Proposer::write_lists() {
+  const Plan& plan = context_.plan;
+  while (lists_ < kListWindow) {
+    Draft draft;
+    const bool many_toggles = std::popcount(toggles() & ~listed_toggles_) > kMostTogglesInAccept;
+    if (many_toggles) add_toggles(draft);
+    if (!many_toggles) add_streams(draft, first_patient_, static_cast<Rank>(plan.channels.size()));
+    const auto ranks = draft.all().first(std::min(draft.count, kMostInList));
+    const Packed packed = pack_in(plan, ranks, sizeof(Word));
+    if (packed.count == 0 || (packed.count == draft.count && !draft.overdue && !many_toggles)) return;
+
+    const CellNo cell = pool_.cell_at(plan.list, lists_++);
+    const Word masked = packed.names.code ^ mask_of(cell, pool_.coming_lap(cell), sizeof(Word));
+    pool_.put(cell,
+              {.masked = masked, .arrived = context_.now, .state = Cell::State::waiting, .credible = true});
+    const Header header{Kind::list, context_.seat, std::uint32_t{cell} - plan.channels[plan.list].first_cell};
+    transmitter_.want({Kind::list, cell}, make_frame(plan, header, masked, sizeof(Word)), {});
+    count_listed(ranks.first(packed.count));
+  }
+}
+
+bool Proposer::in_a_hurry() const {
+  if (context_.seat != tip_.leader) return detector_.condemned() != 0;
+  return lists_ready() && (crowded_ || (listed_toggles_ | toggles()) != 0);
+}
+
+}  // namespace kestrel::protocol::core

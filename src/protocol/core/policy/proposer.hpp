@@ -1,0 +1,66 @@
+// Chooses what a round is to order. An accept has room for about fifteen names, so the leader sends further
+// ones ahead, in lists. A list is ordered like any message, and stands for the names that it holds.
+#pragma once
+
+#include "protocol/core/policy/bridge.hpp"
+#include "protocol/core/services/detector.hpp"
+
+namespace kestrel::protocol::core {
+
+class Proposer {
+ public:
+  Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge, const Detector& detector,
+           const VehicleClock& clock, Transmitter& transmitter, Arena& arena);
+
+  Value compose();
+  // `voided`: lists that the round did not name count no longer.
+  void on_advance(int lists_named, bool voided);
+  // Only the leader calls this.
+  void write_lists();
+
+  // The changes of view that are due.
+  [[nodiscard]] NodeSet toggles() const;
+  // Whether a round should start now, and not wait for the usual time.
+  [[nodiscard]] bool in_a_hurry() const;
+  // Whether every list has crossed the buses.
+  [[nodiscard]] bool lists_ready() const { return ripe_lists() == lists_; }
+
+ private:
+  static constexpr std::size_t kMostInAccept = 40;
+  static constexpr std::size_t kMostInList = 28;
+  static_assert(kMostInAccept + kListWindow * (kMostInList + 1) <= kMaxBatch);
+
+  struct Draft {
+    std::array<Rank, kMostInAccept> ranks{};
+    std::size_t count = 0;
+    NodeSet hurried = 0;  // senders that have had a message named although a bus lacks it
+    bool overdue = false;
+
+    void add(Rank rank, int times);
+    [[nodiscard]] std::span<const Rank> all() const { return std::span(ranks).first(count); }
+  };
+
+  void add_streams(Draft& draft, Rank first, Rank end) const;
+  void add_toggles(Draft& draft) const;
+  [[nodiscard]] bool ripe(CellNo cell, Draft& draft) const;
+  [[nodiscard]] int ripe_lists() const;
+  [[nodiscard]] bool requested(NodeId node) const;
+  void count_listed(std::span<const Rank> ranks);
+  void forget_lists();
+
+  Context& context_;
+  const Tip& tip_;
+  Pool& pool_;
+  const Bridge& bridge_;
+  const Detector& detector_;
+  const VehicleClock& clock_;
+  Transmitter& transmitter_;
+  Batch batch_;
+  std::span<std::uint8_t> listed_;  // by rank
+  Rank first_patient_;              // the first stream that may be left for a list
+  NodeSet listed_toggles_ = 0;
+  int lists_ = 0;
+  bool crowded_ = false;  // its last accept had no room for a prompt message
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,53 @@
+// A computer's own words in the open round: its vote and its promise. It decides when to promise and what
+// still needs saying on each bus. What it may promise or vote for is the kernel's business.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/codec/round_frames.hpp"
+#include "protocol/core/context.hpp"
+
+namespace kestrel::protocol::core {
+
+class Speaker {
+ public:
+  Speaker(Context& context, const Tip& tip, Voter& voter) : context_(context), tip_(tip), voter_(voter) {}
+
+  void on_advance();
+  // The kernel has a new latest proposal.
+  void on_proposal();
+  void on_vote(Seat seat, Tag16 tag, BusId bus);
+  void on_promise(Seat seat, Promise promise, BusId bus);
+  // The ballot that it has promised has gone quiet.
+  void suspect();
+
+  [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
+  [[nodiscard]] bool owns_ballot() const {
+    return voter_.votes() && voter_.owner(voter_.promised().ballot) == context_.seat;
+  }
+  [[nodiscard]] Ballot ballot_after(Ballot ballot) const;
+
+ private:
+  struct Said {
+    Tag16 vote = 0;
+    BusSet vote_on = 0;
+    bool counted = false;  // for the latest proposal
+    Ballot promise = 0;
+    BusSet promise_on = 0;
+  };
+
+  void count_vote(Seat seat);
+  [[nodiscard]] bool proposed_in(Ballot ballot) const {
+    return voter_.latest() && voter_.latest()->ballot >= ballot;
+  }
+
+  Context& context_;
+  const Tip& tip_;
+  Voter& voter_;
+  std::array<Said, kMaxSeats> said_{};
+  Ballot highest_ = 0;  // that anyone has promised
+  bool insists_ = false;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,159 @@
+#include "protocol/core/services/detector.hpp"
+
+#include "protocol/core/codec/group_frames.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr Tag tag_of(Kind kind, NodeId node, BusId bus) {
+  return {kind, static_cast<std::uint16_t>(2 * node + bus)};
+}
+
+}  // namespace
+
+Detector::Detector(Context& context, const Tip& tip, const Lines& lines, const VehicleClock& clock,
+                   Transmitter& transmitter, Arena& arena)
+    : context_(context),
+      tip_(tip),
+      lines_(lines),
+      clock_(clock),
+      transmitter_(transmitter),
+      members_(arena.take<Member>(context.plan.nodes)) {}
+
+void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches) {
+  members_[node].spoke = at;
+  if (!vouches) return;
+  if (first_hand != 0) members_[node].heard_on[first_hand / 2] = at;
+  on_heard(node, at);
+}
+
+NodeSet Detector::strangers() const {
+  NodeSet nodes = 0;
+  for_each_node(tip_.view, [&](NodeId node) { nodes |= members_[node].heard == kLongAgo ? only(node) : 0; });
+  return nodes;
+}
+
+void Detector::on_heard(NodeId node, Nanos at) {
+  Member& member = members_[node];
+  member.heard = std::max(member.heard, at);
+  if (contains(polled_, node) && context_.now - member.heard < context_.timing.life_sign) acquit(node);
+}
+
+void Detector::acquit(NodeId node) {
+  members_[node].polls = {};
+  polled_ &= ~only(node);
+  condemned_ &= ~only(node);
+  for (BusId bus = 0; bus < kBusCount; ++bus) transmitter_.cancel(tag_of(Kind::poll, node, bus));
+  context_.timers.set_by(Timer::poll, std::max(poll_at(node), context_.now));
+}
+
+void Detector::on_view(NodeSet newcomers) {
+  for_each_node(polled_ & ~tip_.view, [&](NodeId node) { acquit(node); });
+  for_each_node(newcomers, [&](NodeId node) { on_heard(node, context_.now); });
+  on_timer();
+}
+
+// The leader polls first. Each of the others waits a little longer, in case the leader has failed too.
+Nanos Detector::poll_at(NodeId node) const {
+  const Timing& timing = context_.timing;
+  const Member& member = members_[node];
+  const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
+  const Nanos wait = place == 0 ? Nanos{0} : timing.overdue / 2 + place * timing.frame;
+  // A verdict lapses, since the node may have been beyond a cut that has healed.
+  if (contains(condemned_, node)) return member.polled + 2 * timing.round_period;
+  return std::max(member.heard + timing.life_sign + timing.overdue, member.polled + timing.hold) + wait;
+}
+
+void Detector::on_timer() {
+  Nanos next = kNever;
+  for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
+    if (poll_at(node) <= context_.now) {
+      if (contains(condemned_, node)) acquit(node);
+      polled_ |= only(node);
+      for (BusId bus = 0; bus < kBusCount; ++bus) poll(node, bus);
+    }
+    next =
+        std::min(next, poll_at(node) > context_.now ? poll_at(node) : context_.now + context_.timing.overdue);
+  });
+  context_.timers.set(Timer::poll, next);
+}
+
+void Detector::poll(NodeId node, BusId bus) {
+  const Tag tag = tag_of(Kind::poll, node, bus);
+  if (lines_.down(bus) || transmitter_.pending(tag)) return;
+  if (members_[node].polls[bus] >= polls_needed(bus) &&
+      has_bus(buses_to_poll(members_[node]), other_bus(bus)))
+    return;
+  transmitter_.want(tag, make_frame(context_.plan, {Kind::poll, node}),
+                    {.expires = context_.now + context_.timing.round_period, .buses = bus_bit(bus)});
+}
+
+// Among many errors a healthy node may be backing off, or error-passive and passed by less urgent frames.
+int Detector::polls_needed(BusId bus) const {
+  return (context_.plan.omissions + 2) + (lines_.noisy(bus) ? 2 : 0);
+}
+
+// A node that was last heard on one bus alone may have no other, so a burst there is waited out.
+BusSet Detector::buses_to_poll(const Member& member) const {
+  const Timing& timing = context_.timing;
+  const BusId last = member.heard_on[1] > member.heard_on[0] ? 1 : 0;
+  const bool only_there = member.heard_on[last] - member.heard_on[other_bus(last)] > timing.life_sign / 4;
+  const bool waits =
+      only_there && lines_.bursting(last) && context_.now - member.heard < 2 * timing.life_sign;
+  return lines_.trusted() |
+         (waits || (only_there && !lines_.down(last) && lines_.keeps_up(last)) ? bus_bit(last) : 0);
+}
+
+void Detector::on_poll(NodeId node, const can::Event& event) {
+  const Timing& timing = context_.timing;
+  Member& member = members_[node];
+  if (node == context_.self || !contains(tip_.view, node)) return;
+  if (event.at - member.heard < timing.life_sign) {
+    // The node itself is about to reply if it has this bus.
+    if (event.at - member.heard_on[event.bus] < timing.life_sign || event.kind == can::EventKind::sent)
+      return;
+    const Vouch vouch{static_cast<std::uint32_t>(clock_.at(member.heard) / Vouch::step(timing)), node};
+    context_.marks.hit(Mark::vouch);
+    return transmitter_.want(
+        tag_of(Kind::vouch, node, event.bus),
+        make_frame(context_.plan, {Kind::vouch, 0, static_cast<std::uint32_t>(encode(vouch)), true}),
+        {.expires = context_.now + timing.round_period, .buses = bus_bit(event.bus), .held = false});
+  }
+  if (event.at - std::exchange(member.polled, event.at) > 2 * timing.round_period) member.polls = {};
+  polled_ |= only(node);
+  member.polls[event.bus] = static_cast<std::uint8_t>(std::min(member.polls[event.bus] + 1, 0xFF));
+  transmitter_.cancel(tag_of(Kind::poll, node, event.bus));
+  const BusSet buses = buses_to_poll(member);
+  bool enough = true;
+  for (BusId bus = 0; bus < kBusCount; ++bus)
+    enough &= !has_bus(buses, bus) || member.polls[bus] >= std::min(polls_needed(bus), 0xFF);
+  if (enough) {
+    condemned_ |= only(node);
+    for (BusId bus = 0; bus < kBusCount; ++bus) transmitter_.cancel(tag_of(Kind::poll, node, bus));
+  } else if (event.kind == can::EventKind::sent) {
+    poll(node, event.bus);
+  }
+}
+
+void Detector::on_vouch(const Header& header, const can::Event& event) {
+  const auto vouch = decode<Vouch>(header.fields);
+  if (vouch.node >= context_.plan.nodes) return;
+  transmitter_.cancel(tag_of(Kind::vouch, vouch.node, event.bus));
+  const Nanos step = Vouch::step(context_.timing);
+  const Nanos now = clock_.at(event.at);
+  const Nanos heard =
+      latest_with((now + context_.timing.clock_error) / step, vouch.stamp, Vouch::kStampBits) * step;
+  on_heard(vouch.node, event.at - std::max(now - heard, Nanos{0}));
+}
+
+NodeSet Detector::alive(NodeSet nodes) const {
+  NodeSet found = 0;
+  for_each_node(nodes, [&](NodeId node) {
+    const Member& member = members_[node];
+    const Nanos heard = std::max(member.heard_on[0], member.heard_on[1]);
+    if (context_.now - heard < context_.timing.life_sign) found |= only(node);
+  });
+  return found;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,60 @@
+// Failure detection, on every computer. A member that is overdue is polled k+2 times. Its reply outranks the
+// next poll, so a run of polls on a bus shows that it has none waiting there.
+#pragma once
+
+#include <array>
+
+#include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/services/vehicle_clock.hpp"
+
+namespace kestrel::protocol::core {
+
+class Detector {
+ public:
+  Detector(Context& context, const Tip& tip, const Lines& lines, const VehicleClock& clock,
+           Transmitter& transmitter, Arena& arena);
+
+  // `first_hand`: the bus, unless the frame may have been a relay. `vouches`: it stands in for a life-sign.
+  void on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches);
+  void on_poll(NodeId node, const can::Event& event);
+  void on_vouch(const Header& header, const can::Event& event);
+  // These have just been admitted, or it has only now learnt that they are members.
+  void on_view(NodeSet newcomers);
+  void on_timer();
+
+  // Its latest frame of any kind.
+  [[nodiscard]] Nanos heard(NodeId node) const { return members_[node].spoke; }
+  // Members that it has never heard.
+  [[nodiscard]] NodeSet strangers() const;
+  [[nodiscard]] NodeSet condemned() const { return condemned_ & tip_.view; }
+  [[nodiscard]] bool polling() const { return polled_ != 0; }
+  // Of those, the ones that it has heard too lately for anyone to have missed them.
+  [[nodiscard]] NodeSet alive(NodeSet nodes) const;
+
+ private:
+  struct Member {
+    Nanos heard = kLongAgo;
+    Nanos spoke = kLongAgo;
+    Nanos polled = kLongAgo;
+    std::array<Nanos, kBusCount> heard_on{kLongAgo, kLongAgo};
+    std::array<std::uint8_t, kBusCount> polls{};
+  };
+
+  [[nodiscard]] Nanos poll_at(NodeId node) const;
+  [[nodiscard]] int polls_needed(BusId bus) const;
+  [[nodiscard]] BusSet buses_to_poll(const Member& member) const;
+  void on_heard(NodeId node, Nanos at);
+  void poll(NodeId node, BusId bus);
+  void acquit(NodeId node);
+
+  Context& context_;
+  const Tip& tip_;
+  const Lines& lines_;
+  const VehicleClock& clock_;
+  Transmitter& transmitter_;
+  std::span<Member> members_;
+  NodeSet polled_ = 0;
+  NodeSet condemned_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

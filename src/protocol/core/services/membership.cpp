@@ -1,0 +1,67 @@
+#include "protocol/core/services/membership.hpp"
+
+#include "can/fragility.hpp"
+
+namespace kestrel::protocol::core {
+
+void Membership::leave() {
+  member_ = false;
+  requested_ = kNever;
+  transmitter_.cancel(Kind::life_sign);
+  transmitter_.cancel({Kind::join, cell()});
+  context_.timers.clear(Timer::life_sign);
+}
+
+can::Frame Membership::frame(const Join& join) const {
+  return make_frame(context_.plan, {Kind::join, context_.self}, encode(join),
+                    Join::size(context_.is_computer()));
+}
+
+void Membership::request(bool ready, Era era) {
+  const bool in_view = contains(tip_.view, context_.self);
+  if (!ready && !in_view) return;
+  const bool fresh = requested_ == kNever || ready > request_.ready;
+  if (fresh) {
+    do {
+      const std::uint64_t draw = hash(context_.ports.entropy, ++draws_);
+      request_ = {ready, static_cast<Nonce>(low_bits(draw, kNonceBits)), era};
+    } while (can::fragile(frame(request_)));
+  } else if (context_.now - requested_ < 2 * context_.timing.retry ||
+             transmitter_.pending({Kind::join, cell()})) {
+    return;
+  }
+  requested_ = context_.now;
+  transmitter_.want({Kind::join, cell()}, frame(request_),
+                    {.expires = context_.now + 4 * context_.timing.retry});
+}
+
+bool Membership::on_admitted() {
+  member_ = requested_ != kNever && pool_[cell()].masked == word_of(frame(request_).data);
+  if (!member_) return false;
+  transmitter_.cancel({Kind::join, cell()});
+  // Nodes that join together must not send their life-signs together.
+  context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign * (context_.self + 1) /
+                                                           (context_.plan.nodes + 1));
+  return true;
+}
+
+void Membership::on_heard(Nanos at) {
+  if (member_) context_.timers.set(Timer::life_sign, at + context_.timing.life_sign);
+}
+
+// The next is timed from now, and not from when this one goes, or delays would bunch them.
+void Membership::on_life_sign_due() {
+  send_life_sign(true);
+  context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign);
+}
+
+void Membership::on_poll() {
+  if (member_) send_life_sign(false);
+}
+
+void Membership::send_life_sign(bool held) {
+  transmitter_.want({Kind::life_sign}, make_frame(context_.plan, {Kind::life_sign, context_.self}),
+                    {.held = held});
+}
+
+}  // namespace kestrel::protocol::core

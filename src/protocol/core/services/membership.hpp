@@ -1,0 +1,51 @@
+// A node's own side of membership: asking to join, and showing that it is alive.
+#pragma once
+
+#include "protocol/core/codec/group_frames.hpp"
+#include "protocol/core/order/pool.hpp"
+#include "protocol/core/policy/transmitter.hpp"
+
+namespace kestrel::protocol::core {
+
+class Membership {
+ public:
+  Membership(Context& context, const Tip& tip, Pool& pool, Transmitter& transmitter)
+      : context_(context), tip_(tip), pool_(pool), transmitter_(transmitter) {}
+
+  // Gives up the membership, or an earlier request: whatever admits that one is no longer about this node.
+  void leave();
+  // Keeps a request on the buses. `era` is the highest that a computer has recorded.
+  void request(bool ready, Era era);
+  // Whether the request that a round has just admitted is the present one. If so, the node is a member.
+  bool on_admitted();
+
+  // Some frame of its own has gone, and stands in for a life-sign.
+  void on_heard(Nanos at);
+  void on_life_sign_due();
+  // Somebody has missed it, or may have.
+  void on_poll();
+  void on_life_sign_sent(const can::Event& event) { signed_[event.bus] = event.at; }
+
+  [[nodiscard]] bool member() const { return member_; }
+  [[nodiscard]] Nonce nonce() const { return request_.nonce; }
+  [[nodiscard]] Nanos last_life_sign(BusId bus) const { return signed_[bus]; }
+
+ private:
+  [[nodiscard]] can::Frame frame(const Join& join) const;
+  [[nodiscard]] CellNo cell() const {
+    return context_.plan.channels[context_.plan.member(context_.self)].first_cell;
+  }
+  void send_life_sign(bool held);
+
+  Context& context_;
+  const Tip& tip_;
+  Pool& pool_;
+  Transmitter& transmitter_;
+  Join request_;
+  std::uint32_t draws_ = 0;
+  Nanos requested_ = kNever;  // if this nonce has been sent
+  std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
+  bool member_ = false;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,103 @@
+#include "protocol/core/services/snapshot.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// The layout, listed once for sizing, writing and reading. `field` takes a value and its width, and returns
+// it.
+template <class Field>
+void each_field(const Plan& plan, Snapshot& snapshot, Field field) {
+  const auto pass = [&]<class Number>(Number& value, int bits) {
+    value = static_cast<Number>(field(value, bits));
+  };
+  Tip& tip = snapshot.tip;
+  pass(tip.id.era, kEraBits);
+  pass(tip.id.round, kEraShift);
+  pass(tip.view, plan.nodes);
+  pass(tip.leader, 4);
+  pass(tip.position, 64);
+  pass(tip.digest, 64);
+  for (int seat = 0; seat < plan.seats(); ++seat) pass(snapshot.backings[seat], kBackingNonceBits);
+}
+
+int counter_bits(const ChannelPlan& channel) { return std::bit_width(2U * channel.window); }
+
+class Bits {
+ public:
+  explicit Bits(std::span<Word> words) : words_(words) {}
+
+  Word put(Word value, int bits) {
+    for (int i = 0; i < bits; ++i, ++at_) words_[at_ / 64] |= (value >> i & 1U) << at_ % 64;
+    return value;
+  }
+  Word get(int bits) {
+    Word value = 0;
+    for (int i = 0; i < bits; ++i, ++at_) value |= (words_[at_ / 64] >> at_ % 64 & 1U) << i;
+    return value;
+  }
+
+ private:
+  std::span<Word> words_;
+  std::size_t at_ = 0;
+};
+
+Word checksum(const Plan& plan, std::span<const Word> words) {
+  Word sum = plan.fingerprint;
+  for (const Word word : words.first(words.size() - 1)) sum = hash(sum, word);
+  return sum;
+}
+
+// XORed onto the words, so that their many zeros cost no stuff bits.
+constexpr Word mask(std::size_t index) { return mix(0x736E6170U, index); }
+
+}  // namespace
+
+std::size_t Snapshot::size(const Plan& plan) {
+  std::size_t bits = 0;
+  Snapshot any;
+  each_field(plan, any, [&](Word value, int width) { return bits += width, value; });
+  for (const ChannelPlan& channel : plan.channels) bits += counter_bits(channel);
+  return (bits + 63) / 64 + 1;
+}
+
+void Snapshot::write(const Plan& plan, const Pool& pool, std::span<Word> words) const {
+  std::ranges::fill(words, 0);
+  Bits bits(words);
+  Snapshot copy = *this;
+  each_field(plan, copy, [&](Word value, int width) { return bits.put(value, width); });
+  for (Rank rank = 0; rank < plan.channels.size(); ++rank)
+    bits.put(tip.id.round == 0 ? 0 : pool.next(rank), counter_bits(plan.channels[rank]));
+  words.back() = checksum(plan, words);
+  for (std::size_t i = 0; i < words.size(); ++i) words[i] ^= mask(i);
+}
+
+SnapshotReceiver::SnapshotReceiver(const Plan& plan, Arena& arena) : plan_(plan) {
+  for (Bus& bus : buses_)
+    bus = {arena.take<Word>(Snapshot::size(plan)), arena.take<bool>(Snapshot::size(plan))};
+}
+
+std::optional<Snapshot> SnapshotReceiver::on_frame(const Header& header, const can::Event& event) {
+  Bus& bus = buses_[event.bus];
+  const auto id = decode<Snapshot::Id>(header.fields);
+  if (id.index >= bus.words.size()) return std::nullopt;
+  const std::uint32_t source = id.serial << 8 | header.owner;
+  if (std::exchange(bus.source, source) != source) std::ranges::fill(bus.have, false);
+  bus.words[id.index] = word_of(event.frame.data) ^ mask(id.index);
+  bus.have[id.index] = true;
+  if (std::ranges::count(bus.have, false) > 0 || bus.words.back() != checksum(plan_, bus.words))
+    return std::nullopt;
+  Snapshot snapshot;
+  Bits bits(bus.words);
+  each_field(plan_, snapshot, [&](Word /*value*/, int width) { return bits.get(width); });
+  return snapshot;
+}
+
+void SnapshotReceiver::install(BusId bus, Pool& pool) const {
+  Snapshot skipped;
+  Bits bits(buses_[bus].words);
+  each_field(plan_, skipped, [&](Word /*value*/, int width) { return bits.get(width); });
+  for (Rank rank = 0; rank < plan_.channels.size(); ++rank)
+    pool.install(rank, static_cast<int>(bits.get(counter_bits(plan_.channels[rank]))));
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,51 @@
+#include "protocol/core/services/snapshot_server.hpp"
+
+namespace kestrel::protocol::core {
+
+void SnapshotServer::on_ask(const Ask& ask, BusId bus) {
+  constexpr int kNearlyThere = 16;
+  const int ahead = Ask::subject_of(ask.subject - (tip_.id.round + 1));
+  if (!tip_.known() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
+  asked_on_ |= bus_bit(bus);
+  const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
+  // Those who ask while one is under way can use that one.
+  const Nanos from = std::max(context_.now, last_frame_ + context_.timing.round);
+  context_.timers.set_by(Timer::snapshot, from + place * context_.timing.retry / 4);
+}
+
+void SnapshotServer::on_frame(const Header& header, const can::Event& event) {
+  last_frame_ = event.at;
+  if (decode<Snapshot::Id>(header.fields).index == 0) asked_on_ &= ~bus_bit(event.bus);
+}
+
+void SnapshotServer::announce(const Snapshot& founding) {
+  founding_ = founding;
+  context_.timers.set(Timer::snapshot, context_.now);
+}
+
+bool SnapshotServer::on_timer() {
+  const Timing& timing = context_.timing;
+  const bool founding = founding_.tip.known() && founding_.tip.id == tip_.id;
+  if (!founding && asked_on_ == 0) return false;
+  if (context_.now - last_frame_ < timing.round) {
+    context_.timers.set(Timer::snapshot, context_.now + timing.round);
+    return false;
+  }
+  (founding ? founding_ : Snapshot{tip_}).write(context_.plan, pool_, words_);
+  const Terms terms{.expires = context_.now + timing.exclusion / 2,
+                    .buses = founding ? kBothBuses : asked_on_};
+  ++serial_;
+  for (std::uint16_t index = 0; index < words_.size(); ++index) {
+    const auto fields = static_cast<std::uint32_t>(encode(Snapshot::Id{index, serial_}));
+    transmitter_.want(
+        {Kind::snapshot, index},
+        make_frame(context_.plan, {Kind::snapshot, context_.seat, fields, true}, words_[index], sizeof(Word)),
+        terms);
+  }
+  asked_on_ = 0;
+  last_frame_ = context_.now;
+  if (founding) context_.timers.set(Timer::snapshot, context_.now + context_.timing.gather / 2);
+  return true;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,39 @@
+// Sends a snapshot to whoever asks. The leader goes first, and each other computer only if no one has by its
+// turn.
+#pragma once
+
+#include "protocol/core/codec/round_frames.hpp"
+#include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/services/snapshot.hpp"
+
+namespace kestrel::protocol::core {
+
+class SnapshotServer {
+ public:
+  SnapshotServer(Context& context, const Tip& tip, const Pool& pool, Transmitter& transmitter, Arena& arena)
+      : context_(context),
+        tip_(tip),
+        pool_(pool),
+        transmitter_(transmitter),
+        words_(arena.take<Word>(Snapshot::size(context.plan))) {}
+
+  void on_ask(const Ask& ask, BusId bus);
+  void on_frame(const Header& header, const can::Event& event);
+  // It has founded an era, and tells everyone until the first round.
+  void announce(const Snapshot& founding);
+  // Returns whether it sent one.
+  bool on_timer();
+
+ private:
+  Context& context_;
+  const Tip& tip_;
+  const Pool& pool_;
+  Transmitter& transmitter_;
+  std::span<Word> words_;
+  Snapshot founding_;
+  Nanos last_frame_ = kLongAgo;
+  std::uint16_t serial_ = 0;
+  BusSet asked_on_ = 0;
+};
+
+}  // namespace kestrel::protocol::core
