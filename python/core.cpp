@@ -156,6 +156,11 @@ void define(py::module_& module) {
                                  std::as_bytes(std::span<const char>(std::string_view(state))));
           },
           py::arg("name"), py::arg("position"), py::arg("state"))
+      .def("shortfall",
+           [](const Node& n) {
+             const auto [short_of_copies, to_refill] = n.host().shortfall();
+             return std::pair(short_of_copies, to_refill);
+           })
       .def("fetch_latest", [](const Node& n) { return n.host().fetch_latest(); });
   module.def("run", [](py::object application) {
     Forwarder forwarder(std::move(application));

@@ -17,12 +17,15 @@ std::string controller_text(const json& controller) {
 
 void print(const json& status) {
   const json& nodes = status.at("nodes");
-  fmt::print("{} with {} at {:.3f} s\nleader: {}\nview:   {} of {} nodes\nload:   a {:.1f}%, b {:.1f}%\n\n",
+  fmt::print("{} with {} at {:.3f} s\nleader: {}\nview:   {} of {} nodes\nload:   a {:.1f}%, b {:.1f}%\n",
              status.at("vehicle").get<std::string>(), status.at("protocol").get<std::string>(),
              status.at("time_s").get<double>(),
              status.at("leader").is_null() ? "none" : status.at("leader").get<std::string>(),
              status.at("view").size(), nodes.size(), 100 * status.at("bus_load").at("a").get<double>(),
              100 * status.at("bus_load").at("b").get<double>());
+  fmt::print("log:    {} entries short of f+1 copies, {} still to refill\n\n",
+             status.at("log").at("short_of_copies").get<std::uint64_t>(),
+             status.at("log").at("to_refill").get<std::uint64_t>());
   if (const json& held = status.at("held_by"); !held.is_null()) {
     fmt::print("{} has held up the bus for {:.0f} s.\n\n", held.at("node").get<std::string>(),
                held.at("wall_s").get<double>());

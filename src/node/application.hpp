@@ -48,6 +48,8 @@ class Host {
   // come as on_fetched calls and one on_fetch_done. False if a fetch is under way or the protocol has no log.
   virtual bool replay(Range range) = 0;
   virtual bool fetch_latest() = 0;
+  // On a computer: how many of its disk's entries other disks still lack.
+  [[nodiscard]] virtual protocol::Shortfall shortfall() const { return {}; }
 
   // The application's own checks. A simulated run goes on when one fails, and ends with exit status 1.
   // A host that has nobody to tell may leave them as they are. Texts count up to 200 bytes.

@@ -80,6 +80,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void set_timer(Nanos at) override;
   bool replay(Range range) override;
   bool fetch_latest() override;
+  [[nodiscard]] protocol::Shortfall shortfall() const override { return stack_->status().shortfall; }
   bool fetch(const Request& request);
   void check(bool condition, std::string_view what) override;
   void check_state(std::string_view name, Position position, std::span<const std::byte> state) override;

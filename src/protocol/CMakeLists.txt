@@ -1,2 +1,5 @@
 kestrel_folder(protocol kestrel_can)
 target_compile_options(kestrel_protocol PRIVATE -fno-exceptions)
+if(TARGET protocol_test)
+  target_link_libraries(protocol_test PRIVATE kestrel_disk)
+endif()

@@ -33,6 +33,16 @@ Json describe_node(Simulation& simulation, const Job& job, NodeId node) {
   return described;
 }
 
+// Each computer counts what its own disk holds, so the fullest knows best.
+Json describe_log(const Engine& engine) {
+  protocol::Shortfall most;
+  for_each_node(engine.running(), [&](NodeId node) {
+    most.short_of_copies = std::max(most.short_of_copies, engine.status(node).shortfall.short_of_copies);
+    most.to_refill = std::max(most.to_refill, engine.status(node).shortfall.to_refill);
+  });
+  return {{"short_of_copies", most.short_of_copies}, {"to_refill", most.to_refill}};
+}
+
 Json status(Simulation& simulation, const Job& job) {
   const protocol::Status group = simulation.engine().group_status();
   Json report{{"vehicle", job.vehicle.name},
@@ -44,6 +54,7 @@ Json status(Simulation& simulation, const Job& job) {
               {"held_by", Json()}};
   for (BusId bus = 0; bus < kBusCount; ++bus)
     report["bus_load"][kBusNames[bus]] = simulation.recent_load(bus);
+  report["log"] = describe_log(simulation.engine());
   for_each_node(job.vehicle.all_nodes(), [&](NodeId node) {
     if (contains(group.view, node)) report["view"].push_back(job.vehicle.nodes[node].name);
     report["nodes"].push_back(describe_node(simulation, job, node));

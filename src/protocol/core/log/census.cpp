@@ -63,18 +63,15 @@ void Census::on_copied(BusId bus, Range range) {
 
 Inventory Census::inventory(Position limit) const {
   const Store& store = *context_.ports.store;
-  Inventory inventory{
-      .window = {std::min(store.retained_from(), limit), limit}, .missing = missing(), .asks = incomplete()};
+  Inventory inventory{.window = {std::min(store.retained_from(), limit), limit},
+                      .missing = missing(),
+                      .asks = incomplete() || (known_ & ~seat_bit(context_.seat)) == 0};
   for (auto range = store.held_below(limit); range; range = store.held_below(range->first)) {
     if (inventory.count == Inventory::kMostRanges) {
       inventory.window.first = range->end;
       return inventory;
     }
     inventory.ranges[inventory.count++] = *range;
-  }
-  // What the retention limit has dropped counts as held.
-  if (inventory.count > 0 && inventory.ranges[inventory.count - 1].first == inventory.window.first) {
-    inventory.ranges[inventory.count - 1].first = inventory.window.first = 0;
   }
   return inventory;
 }

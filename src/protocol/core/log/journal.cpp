@@ -41,8 +41,11 @@ void Journal::on_timer() {
   if (!syncing_ && context_.now >= next_sync_) {
     syncing_ = true;
     syncing_era_ = context_.ports.store->era();
+    // The computers stop hurrying together, and then spread their announcements over the period.
+    const Nanos step =
+        last_sync_ < hurried_until_ ? period * (context_.seat + 1) / context_.plan.seats() : period;
+    next_sync_ = context_.now + (hurried() ? period / 2 : step);
     last_sync_ = context_.now;
-    next_sync_ = context_.now + (hurried() ? period / 2 : period);
     context_.ports.store->sync();
   }
   schedule();
@@ -66,7 +69,7 @@ void Journal::announce() {
   const Store& store = *context_.ports.store;
   const Position base = era_base(tip_.id.era);
   const Position reach = std::min<Position>(gap_capacity(context_.plan), Announcement::kReach / 2);
-  const bool soon = next_sync_ - last_sync_ < context_.timing.sync_period;
+  const bool soon = next_sync_ - last_sync_ <= context_.timing.sync_period / 2;
   Position limit = tip_.position;
   for (std::uint16_t index = 0; index < kMostAnnounced; ++index) {
     auto range = store.synced_below(limit);

@@ -29,7 +29,7 @@ void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
   if (!entries.empty()) context_.ports.store->write(first, entries);
 }
 
-void Keeper::on_skipped() {
+void Keeper::send_inventory_soon() {
   inventory_due_ = std::max(context_.now, last_inventory_ + context_.timing.retry);
   context_.timers.set_by(Timer::refill, inventory_due_);
 }
@@ -65,7 +65,7 @@ void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
     if (const auto page = Page::read(context_.plan, *parcel)) on_page(header.kind, event.bus, *page);
     if (const auto inventory = Inventory::read(*parcel)) {
       census_.on_inventory(header.owner, event.bus, *inventory);
-      if (inventory->asks && header.owner != context_.seat) on_skipped();
+      if (inventory->asks && header.owner != context_.seat) send_inventory_soon();
     }
   }
   const bool ended = event.kind == can::EventKind::sent && servers_[event.bus].on_sent(header, event.frame);

@@ -15,7 +15,7 @@ class Keeper {
   void start();
   // These are as in Log, and go to both.
   void on_ordered(Position first, std::span<const Entry> entries);
-  void on_skipped();
+  void on_skipped() { send_inventory_soon(); }
   void on_frame(const Header& header, const can::Event& event);
   void on_timer(Timer timer);
   void add_interest(Interest& interest, bool callbacks) const;
@@ -34,6 +34,7 @@ class Keeper {
   void on_request(const Header& header, const can::Event& event);
   void on_parcel_frame(const Header& header, const can::Event& event);
   void on_page(Kind kind, BusId bus, const Page& page);
+  void send_inventory_soon();
   void take_stock();
   void serve();
 

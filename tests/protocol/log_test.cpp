@@ -1,0 +1,372 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "log_bench.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr NodeId kSensor = 3;  // beside three computers
+constexpr NodeSet kEveryone = 0b1111;
+constexpr NodeSet kComputers = 0b0111;
+
+Outcome outcome(LogNode& node, Serial serial) {
+  EXPECT_EQ(node.outcomes.count(serial), 1) << "message " << serial;
+  return node.outcomes.contains(serial) ? node.outcomes.find(serial)->second : Outcome{Outcome::unknown};
+}
+
+void expect_the_log(const std::vector<std::pair<Position, Entry>>& got,
+                    const std::map<Position, Entry>& log) {
+  ASSERT_EQ(got.size(), log.size());
+  auto logged = log.begin();
+  for (const auto& [position, entry] : got) {
+    ASSERT_EQ(position, logged->first);
+    ASSERT_EQ(entry.data, logged->second.data);
+    ASSERT_EQ(entry.stream, logged++->second.stream);
+  }
+}
+
+// The sensor sends a message every millisecond for 200 ms. Returns the longest wait for an accept.
+Nanos longest_accept(LogBench& bench, const std::function<void(Serial)>& meanwhile) {
+  std::vector<Nanos> delivered;
+  for (Serial serial = 0; serial < 200; ++serial) {
+    meanwhile(serial);
+    bench[kSensor].log.on_launched(kSensor, serial);
+    bench.order(kSensor);
+    delivered.push_back(bench.now);
+    bench.run(1ms);
+  }
+  bench.run(100ms);
+  Nanos longest{};
+  for (Serial serial = 0; serial < delivered.size(); ++serial) {
+    const Outcome told = outcome(bench[kSensor], serial);
+    longest = std::max(longest, told.word == Outcome::accepted ? told.at - delivered[serial] : kNever);
+  }
+  return longest;
+}
+
+TEST(Accept, WaitsForTheSecondDiskWhenOneMayBeLost) {
+  LogBench bench(3, 1);
+  for (const NodeId node : {1, 2}) bench[node].store->inject(disk::DiskFault::failing_sync);
+  bench[kSensor].log.on_launched(kSensor, 7);
+  const Position position = bench.order(kSensor);
+  bench.run(500ms);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty());
+  EXPECT_TRUE(bench[1].keeper->failing());
+
+  bench[1].store->inject(disk::DiskFault::none);
+  bench.run(50ms);
+  EXPECT_EQ(outcome(bench[kSensor], 7).word, Outcome::accepted);
+  EXPECT_EQ(outcome(bench[kSensor], 7).position, position);
+  EXPECT_TRUE(bench[kSensor].log.settled());
+}
+
+TEST(Accept, IsInTimeWhenAComputerCrashesAndAnyOneAnnouncementIsMissed) {
+  for (Serial crash = 60; crash < 93; crash += 4) {
+    for (int missed = 0; missed < 6; ++missed) {
+      LogBench bench(3, 1);
+      bench[0].buses = bench[1].buses = bench[2].buses = 1;
+      bench.run(100ms);
+      const Nanos longest = longest_accept(bench, [&](Serial serial) {
+        if (serial == crash - 20) {
+          bench.fault = [&, heard = 0](NodeId node, const can::Frame& frame) mutable {
+            return node == kSensor && bench.kind_of(frame) == Kind::disk && heard++ == missed ? 0 : 1;
+          };
+        }
+        if (serial == crash) bench.crash(2);
+      });
+      EXPECT_LE(longest, 50ms) << "crash at " << crash << ", missed " << missed;
+    }
+  }
+}
+
+TEST(Accept, IsInTimeWhileComputersRestartInTurn) {
+  for (Serial gap = 16; gap < 60; gap += 3) {
+    LogBench bench(3, 1);
+    bench.run(100ms);
+    const Nanos longest = longest_accept(bench, [&](Serial serial) {
+      const auto node = static_cast<NodeId>(serial / gap % 3);
+      if (serial >= 200 / gap * gap) return;
+      if (serial % gap == 0) bench.crash(node);
+      if (serial % gap == 10) bench.restart(node);
+    });
+    EXPECT_LE(longest, 50ms) << "a crash every " << gap << " ms";
+  }
+}
+
+TEST(Accept, IsNotMisledByOldOrDamagedAnnouncements) {
+  LogBench bench(3, 1);
+  bench.run(100ms);
+  const std::vector<can::Event> old = bench.carried;
+  for (const NodeId node : {0, 1, 2}) bench.crash(node);
+  const auto babble = [&](Serial serial) {
+    bench[kSensor].log.on_launched(kSensor, serial);
+    bench.order(kSensor);
+    for (const can::Event& event : old) {
+      bench[kSensor].on_frame(event);
+      for (int first = 0; bench.kind_of(event.frame) == Kind::disk && first < 8 * event.frame.dlc; ++first) {
+        for (int second = 0; second < first; ++second) {
+          can::Event damaged = event;
+          damaged.frame.data = bytes_of(word_of(event.frame.data) ^ Word{1} << first ^ Word{1} << second);
+          bench[kSensor].on_frame(damaged);
+        }
+      }
+    }
+    EXPECT_FALSE(bench[kSensor].outcomes.contains(serial));
+  };
+  babble(0);
+  while (bench.tip.position < (Position{1} << Announcement::kEndBits) + 10) bench.order(0);
+  babble(1);
+  bench.tip = {.id = {2, 0}, .position = era_base(2), .view = kEveryone};
+  bench[kSensor].log.on_excluded();
+  bench.skip(kSensor);
+  EXPECT_EQ(outcome(bench[kSensor], 1).word, Outcome::unknown);
+  bench[kSensor].log.on_admitted(bench.tip.position);
+  babble(2);
+}
+
+TEST(Accept, ComesForAMessageBelowAHoleThatNoDiskCanFill) {
+  LogBench bench(3, 1);
+  bench.fault = [](NodeId node, const can::Frame&) { return node == kSensor ? 0 : 1; };
+  bench[kSensor].log.on_launched(kSensor, 0);
+  bench.order(kSensor);
+  bench.run(50ms);
+  for (const NodeId node : {0, 1, 2}) bench[node].follows = false;
+  bench.run(5ms);
+  for (const NodeId node : {0, 1, 2}) bench.skip(node);
+  bench.run(1s);
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  bench.run(500ms);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
+TEST(Outcome, AnExcludedSenderFindsOutEachOfTwoSpells) {
+  LogBench bench(3, 1);
+  LogNode& sensor = bench[kSensor];
+  sensor.buses = 0;
+  std::vector<Position> positions;
+  for (const Serial first : {0, 2}) {
+    sensor.log.on_launched(kSensor, first);
+    sensor.log.on_launched(kSensor, first + 1);
+    sensor.follows = false;
+    bench.run(400ms);
+    positions.push_back(bench.order(kSensor));
+    bench.set_view(kComputers);
+    sensor.log.on_excluded();
+    bench.skip(kSensor);
+    sensor.log.on_admitted(bench.tip.position);
+    bench.set_view(kEveryone);
+  }
+  sensor.log.on_launched(kSensor, 4);
+  positions.push_back(bench.order(kSensor));
+  sensor.buses = kBothBuses;
+  bench.run(200ms);
+
+  for (const Serial serial : {0, 2, 4}) {
+    EXPECT_EQ(outcome(sensor, serial).word, Outcome::accepted);
+    EXPECT_EQ(outcome(sensor, serial).position, positions[serial / 2]);
+    EXPECT_EQ(outcome(sensor, serial).late, serial != 4);
+  }
+  for (const Serial serial : {1, 3}) EXPECT_EQ(outcome(sensor, serial).word, Outcome::refused);
+}
+
+TEST(Outcome, ASenderThatSeesItsRemovalRefusesAtOnceAndDeliversNoMore) {
+  LogBench bench(3, 1);
+  bench[kSensor].log.on_launched(kSensor, 0);
+  bench.set_view(kComputers);
+  bench.order(0);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::refused);
+  EXPECT_EQ(bench[kSensor].delivered.size(), 1);
+}
+
+TEST(Outcome, IsUnknownIfNoDiskHoldsWhatTheSenderMissed) {
+  LogBench bench(3, 1);
+  bench[kSensor].log.on_launched(kSensor, 0);
+  for (const NodeId node : {0, 1, 2, 3}) bench[node].follows = false;
+  bench.order(kSensor);
+  bench[kSensor].log.on_excluded();
+  for (const NodeId node : {0, 1, 2, 3}) bench.skip(node);
+  bench.set_view(kComputers);
+  bench.run(1s);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::unknown);
+}
+
+TEST(Gap, IsFilledAndDeliveredInOrderAndLateEvenIfTheFirstServerIsSilent) {
+  LogBench bench(3, 1);
+  LogNode& sensor = bench[kSensor];
+  bench.crash(0);
+  const Nanos start = bench.now;
+  for (int gap = 0; gap < 2; ++gap) {
+    sensor.follows = false;
+    for (int i = 0; i < 60; ++i) bench.order(1);
+    bench.skip(kSensor);
+    bench.run(1ms);
+  }
+  EXPECT_EQ(sensor.log.gap_since(), start);
+  bench.run(25ms);
+  EXPECT_EQ(sensor.log.gap_since(), kNever);
+  expect_the_log(sensor.delivered, bench.agreed);
+  EXPECT_TRUE(sensor.delivered[1].second.late);
+  EXPECT_TRUE(sensor.delivered[122].second.late);
+  EXPECT_FALSE(sensor.delivered.back().second.late);
+}
+
+TEST(Gap, ThatOutgrowsTheQueueEndsDeliveries) {
+  LogBench bench(3, 1);
+  bench[kSensor].follows = false;
+  bench.order(0);
+  bench.skip(kSensor);
+  for (std::size_t i = 0; i < gap_capacity(bench.plan); ++i) bench.order(0);
+  bench.run(20ms);
+  EXPECT_EQ(bench[kSensor].log.gap_since(), kLongAgo);
+  EXPECT_EQ(bench[kSensor].delivered.size(), 1);
+}
+
+TEST(Fetch, ReplayReadsTheUnionOfTheDisksAcrossEras) {
+  LogBench bench(3, 1);
+  bench.fault = [&](NodeId node, const can::Frame&) { return node == kSensor ? 1 : 0; };
+  for (const NodeId away : {0, 1}) {
+    bench[away].follows = bench[2].follows = false;
+    bench.run(70ms);
+    bench.tip = {.id = {2U + away, 0}, .position = era_base(2 + away), .view = kEveryone};
+    for (const NodeId node : {0, 1, 2, 3}) {
+      bench[node].log.on_excluded();
+      bench.skip(node);
+    }
+  }
+  bench.fault = [&](NodeId node, const can::Frame& frame) {
+    return node == kSensor || bench.kind_of(frame) == Kind::fetch ? 1 : 0;
+  };
+  bench.run(10ms);
+  const auto log = bench.agreed;
+  ASSERT_TRUE(bench[kSensor].log.replay({0, bench.tip.position}));
+  EXPECT_FALSE(bench[kSensor].log.fetch_latest());
+  bench.run(200ms);
+  expect_the_log(bench[kSensor].fetched, log);
+  EXPECT_EQ(bench[kSensor].fetches_done, 1);
+}
+
+TEST(Fetch, TheLatestEntriesDoNotComeFromADiskThatIsBeingRefilled) {
+  LogBench bench(3, 1);
+  bench.order(2);
+  const Position latest = bench.order(2);
+  bench.run(5s);
+  bench.crash(0);
+  bench.wipe(0);
+  bench.restart(0);
+  bench.run(20ms);
+  for (const NodeId node : {NodeId{0}, kSensor}) ASSERT_TRUE(bench[node].log.fetch_latest());
+  bench.run(20ms);
+  ASSERT_FALSE(bench.whole(0));
+  for (const NodeId node : {NodeId{0}, kSensor}) {
+    ASSERT_EQ(bench[node].fetched.size(), 2);
+    EXPECT_EQ(bench[node].fetched[1].first, latest);
+    EXPECT_EQ(bench[node].fetches_done, 1);
+  }
+}
+
+TEST(Fetch, ALoneComputerReadsItsOwnDisk) {
+  LogBench bench(1, 0);
+  bench.run(100ms);
+  const auto log = bench.agreed;
+  ASSERT_TRUE(bench[0].log.replay({0, bench.tip.position}));
+  bench.run(5ms);
+  expect_the_log(bench[0].fetched, log);
+}
+
+TEST(Refill, FillsBothBusesAndServesTwoDisksAtOnce) {
+  LogBench bench(5, 0);
+  bench.run(1s, 125us);
+  for (const NodeId node : {0, 3}) {
+    bench.crash(node);
+    bench.wipe(node);
+    bench.restart(node);
+  }
+  bench.run(10ms);
+  EXPECT_GT(bench[1].keeper->shortfall().to_refill, 7800);
+  EXPECT_EQ(bench[1].keeper->shortfall().short_of_copies, 0);
+  // 8,000 entries of 67 bits are 523 ms of the two buses.
+  bench.run(590ms);
+  EXPECT_TRUE(bench.whole(0));
+  EXPECT_TRUE(bench.whole(3));
+  EXPECT_EQ(bench[1].keeper->shortfall().to_refill, 0);
+}
+
+TEST(Refill, CopiesWhatHasFewestCopiesFirst) {
+  LogBench bench(3, 0);
+  bench.run(2s);
+  const Position first = bench.tip.position;
+  bench.crash(1);
+  bench.run(1s);
+  const Position end = bench.tip.position;
+  bench.restart(1);
+  bench[1].buses = 0;
+  bench.run(2s);
+  bench.crash(0);
+  bench.wipe(0);
+  bench.restart(0);
+  bench[1].buses = kBothBuses;
+  bench.run(50ms);
+  EXPECT_GT(bench[2].keeper->shortfall().short_of_copies, 0);
+  bench.run(100ms);
+  EXPECT_EQ(bench[2].keeper->shortfall().short_of_copies, 0);
+  EXPECT_GT(bench[2].keeper->shortfall().to_refill, 2500);
+  EXPECT_GE(bench[0].store->held_from(first)->end, end);
+  EXPECT_EQ(bench[0].store->held_from(first)->first, first);
+}
+
+TEST(Refill, ReachesAComputerOnOneBusWithMoreHolesThanAnInventoryLists) {
+  LogBench bench(3, 0);
+  bench[2].buses = 0;
+  for (std::size_t hole = 0; hole < 3 * Inventory::kMostRanges; ++hole) {
+    bench[2].follows = false;
+    bench.run(2ms);
+    bench.skip(2);
+    bench.run(2ms);
+  }
+  bench[0].buses = 1;
+  bench[2].buses = 2;
+  bench.run(1s);
+  EXPECT_TRUE(bench.whole(2));
+}
+
+TEST(Refill, OnOneBusDoesNotMakeTheOtherLookDead) {
+  LogBench bench(5, 0);
+  bench.run(1s);
+  bench.crash(4);
+  bench.wipe(4);
+  bench.restart(4);
+  bench[4].buses = 1;
+  bench.run(200ms);
+  EXPECT_TRUE(bench.whole(4));
+  EXPECT_EQ(bench[0].buses_given_up, 0);
+}
+
+TEST(Refill, WritesNothingWrongThroughLostRepeatedAndDamagedFrames) {
+  LogBench bench(3, 0);
+  bench.run(2s);
+  bench.crash(1);
+  bench.wipe(1);
+  bench.restart(1);
+  bench.fault = [&, random = std::mt19937(1)](NodeId, can::Frame& frame) mutable {
+    const auto draw = random() % 400;
+    if (draw == 0) frame.data[random() % frame.dlc] ^= 0x11;
+    if (draw == 1) frame = bench.carried[random() % bench.carried.size()].frame;
+    return draw == 2 ? 0 : draw < 20 ? 2 : 1;
+  };
+  bench.run(2s);
+  EXPECT_TRUE(bench.whole(1));
+}
+
+TEST(Refill, LeavesTheBusAloneOnceEveryDiskIsWhole) {
+  LogBench bench(5, 0);
+  bench.run(1s);
+  bench.carried.clear();
+  bench.run(4s);
+  const auto announcements = 4s / bench.plan.timing.sync_period * 5;
+  EXPECT_LT(bench.carried.size() / kBusCount, announcements * 11 / 10);
+}
+
+}  // namespace
+}  // namespace kestrel::protocol::core
