@@ -30,25 +30,32 @@ void Journal::schedule() {
 }
 
 void Journal::on_timer() {
-  const Nanos period = context_.timing.sync_period;
   const bool was_hurried = hurried();
-  if (std::popcount(census_.punctual()) <= context_.plan.crashes) {
-    // It outlasts the shortage, since a computer that has just come back lacks what is being waited for.
-    hurried_until_ = context_.now + period;
-    next_sync_ = std::min(next_sync_, last_sync_ + period / 2);
-    if (!was_hurried) announce();
-  }
-  if (!syncing_ && context_.now >= next_sync_) {
-    syncing_ = true;
-    syncing_era_ = context_.ports.store->era();
-    // The computers stop hurrying together, and then spread their announcements over the period.
-    const Nanos step =
-        last_sync_ < hurried_until_ ? period * (context_.seat + 1) / context_.plan.seats() : period;
-    next_sync_ = context_.now + (hurried() ? period / 2 : step);
-    last_sync_ = context_.now;
-    context_.ports.store->sync();
-  }
+  // It outlasts the shortage, since a computer that has just come back lacks what is being waited for.
+  if (std::popcount(census_.punctual()) <= context_.plan.crashes)
+    hurried_until_ = context_.now + context_.timing.sync_period;
+  if (hurried()) hurry();
+  if (hurried() && !was_hurried) announce();
+  if (!syncing_ && context_.now >= next_sync_) begin_sync();
   schedule();
+}
+
+// Any two syncs in a row then fit in one period, or nearly so if the first was not hurried.
+void Journal::hurry() {
+  const Nanos period = context_.timing.sync_period;
+  next_sync_ = std::min({next_sync_, last_sync_ + period / 2, sync_before_last_ + period});
+}
+
+void Journal::begin_sync() {
+  const Nanos period = context_.timing.sync_period;
+  // The computers stop hurrying together, and then spread their announcements over the period.
+  const bool spreads = !hurried() && last_sync_ < hurried_until_;
+  next_sync_ = context_.now + (spreads ? period * (context_.seat + 1) / context_.plan.seats() : period);
+  sync_before_last_ = std::exchange(last_sync_, context_.now);
+  if (hurried()) hurry();
+  syncing_ = true;
+  syncing_era_ = context_.ports.store->era();
+  context_.ports.store->sync();
 }
 
 void Journal::on_synced(bool ok) {

@@ -26,6 +26,8 @@ class Journal {
 
  private:
   [[nodiscard]] bool hurried() const { return context_.now < hurried_until_; }
+  void hurry();
+  void begin_sync();
 
   Context& context_;
   const Tip& tip_;
@@ -33,6 +35,7 @@ class Journal {
   const Census& census_;
   Nanos next_sync_ = kNever;
   Nanos last_sync_ = kLongAgo;
+  Nanos sync_before_last_ = kLongAgo;
   Nanos hurried_until_ = kLongAgo;
   Era syncing_era_ = 0;
   Era synced_era_ = 0;

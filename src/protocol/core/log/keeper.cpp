@@ -63,13 +63,18 @@ void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
   const auto parcel = fitted ? receiver.take(context_.plan, header.owner) : std::nullopt;
   if (parcel) {
     if (const auto page = Page::read(context_.plan, *parcel)) on_page(header.kind, event.bus, *page);
-    if (const auto inventory = Inventory::read(*parcel)) {
-      census_.on_inventory(header.owner, event.bus, *inventory);
-      if (inventory->asks && header.owner != context_.seat) send_inventory_soon();
-    }
+    if (const auto inventory = Inventory::read(*parcel)) on_inventory(header.owner, event.bus, *inventory);
   }
   const bool ended = event.kind == can::EventKind::sent && servers_[event.bus].on_sent(header, event.frame);
   if (parcel || ended) serve();
+}
+
+void Keeper::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
+  census_.on_inventory(seat, bus, inventory);
+  if (!inventory.asks || seat == context_.seat) return;
+  send_inventory_soon();
+  // That computer has restarted. Once it is back another may crash, so what it has lost is made safe now.
+  journal_.sync_soon();
 }
 
 void Keeper::on_page(Kind kind, BusId bus, const Page& page) {

@@ -33,6 +33,7 @@ class Keeper {
  private:
   void on_request(const Header& header, const can::Event& event);
   void on_parcel_frame(const Header& header, const can::Event& event);
+  void on_inventory(Seat seat, BusId bus, const Inventory& inventory);
   void on_page(Kind kind, BusId bus, const Page& page);
   void send_inventory_soon();
   void take_stock();
