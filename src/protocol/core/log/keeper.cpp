@@ -3,9 +3,11 @@
 namespace kestrel::protocol::core {
 namespace {
 
-// In sync periods. An inventory that has not changed is repeated in case one was missed.
-constexpr int kBusyInventoryPeriod = 3;
-constexpr int kIdleInventoryPeriod = 64;
+// Sync periods from one inventory to the next. They take from the refill's share of the bus, and its senders
+// assume that their pages arrive, so one is needed soon only after a loss, or when the refill has paused.
+constexpr int kSoon = 3;
+constexpr int kWhileRefilling = 24;
+constexpr int kOtherwise = 64;
 
 }  // namespace
 
@@ -85,6 +87,7 @@ void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
   const auto held = store.held_from(range.first);
   if (held && held->first == range.first && held->end >= range.end) return;
   store.write(range.first, page.held());
+  last_page_ = context_.now;
   context_.marks.hit(Mark::refill);
   if (kind == Kind::recent) journal_.sync_soon();
 }
@@ -99,11 +102,14 @@ void Keeper::on_timer(Timer timer) {
 void Keeper::take_stock() {
   if (!tip_.known()) return;
   const std::uint64_t missing = census_.missing();
-  if (missing != declared_missing_ || census_.incomplete()) repeats_ = 2;
-  const Nanos period =
-      context_.timing.sync_period * (repeats_ > 0 ? kBusyInventoryPeriod : kIdleInventoryPeriod);
-  if (context_.now < std::min(inventory_due_, last_inventory_ + period)) return;
-  repeats_ = std::max(repeats_ - 1, 0);
+  const Nanos period = context_.timing.sync_period;
+  const bool changed = missing != declared_missing_;
+  const bool refilling = missing < declared_missing_ && context_.now - last_page_ < 2 * kSoon * period;
+  const int wait = census_.incomplete() || repeats_ || (changed && !refilling) ? kSoon
+                   : refilling                                                 ? kWhileRefilling
+                                                                               : kOtherwise;
+  if (context_.now < std::min(inventory_due_, last_inventory_ + wait * period)) return;
+  repeats_ = missing > declared_missing_;
   declared_missing_ = missing;
   inventory_due_ = kNever;
   last_inventory_ = context_.now;

@@ -50,7 +50,8 @@ class Keeper {
   std::uint64_t declared_missing_ = 0;
   Nanos inventory_due_ = kNever;
   Nanos last_inventory_ = kLongAgo;
-  int repeats_ = 0;  // of an inventory that has changed
+  Nanos last_page_ = kLongAgo;  // that it lacked
+  bool repeats_ = false;        // news of a loss goes twice
 };
 
 }  // namespace kestrel::protocol::core

@@ -13,7 +13,7 @@ class Log {
   void on_admitted(Position view);
   // A round that the node holds whole, member or not. The tip is already past it.
   void on_ordered(Position first, std::span<const Entry> entries) {
-    if (!delivery_.pass_on(first, entries)) take_out_of_step(first, entries);
+    if (!entries.empty() && !delivery_.pass_on(first, entries)) take_out_of_step(first, entries);
   }
   // The tip has moved without the entries.
   void on_skipped();

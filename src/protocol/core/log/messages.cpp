@@ -3,10 +3,10 @@
 namespace kestrel::protocol::core {
 namespace {
 
-constexpr int kLengthBits = 24;
+constexpr int kLengthBits = 16;
 constexpr int kCheckBits = 27;
 
-// Without its length, it reaches back to the start of the era.
+// Without its length, it reaches back to the start of the era or else by kReach. The check tells which.
 struct AnnouncementData {
   static constexpr int kShortSize = 5;
 
@@ -41,23 +41,48 @@ struct RequestId {
   }
 };
 
-// A view's code follows the last stream's.
-int stream_bits(const Plan& plan) { return static_cast<int>(std::bit_width(plan.rank_of_stream.size())); }
+// A round's entries come in the order of their channels, so each is named by its step from the last one.
+class EntryCoder {
+ public:
+  explicit EntryCoder(const Plan& plan)
+      : plan_(plan), rank_bits_(static_cast<int>(std::bit_width(plan.channels.size()))) {}
 
-void put_entry(const Plan& plan, BitWriter& to, const Entry& entry) {
-  to.put(entry.is_view() ? plan.rank_of_stream.size() : entry.stream, stream_bits(plan));
-  to.put(word_of(entry.data), entry.is_view() ? plan.nodes : 8 * plan.stream(entry.stream).size);
-}
+  void put(BitWriter& to, const Entry& entry) {
+    const std::size_t rank = entry.is_view() ? plan_.channels.size() : plan_.rank_of_stream[entry.stream];
+    const std::size_t step = rank - std::exchange(last_, rank);
+    if (step < kTinySteps) {
+      to.put(step << 1, 1 + kTinyBits);
+    } else if (step < kTinySteps + (1U << kSmallBits)) {
+      to.put((step - kTinySteps) << 2 | 0b01U, 2 + kSmallBits);
+    } else {
+      to.put(rank << 2 | 0b11U, 2 + rank_bits_);
+    }
+    to.put(word_of(entry.data), entry.is_view() ? plan_.nodes : 8 * plan_.channels[rank].size);
+  }
 
-Entry get_entry(const Plan& plan, BitReader& from) {
-  const auto stream = static_cast<StreamId>(from.get(stream_bits(plan)));
-  if (stream >= plan.rank_of_stream.size()) return Entry::view(from.get(plan.nodes));
-  const std::uint8_t size = plan.stream(stream).size;
-  return {bytes_of(from.get(8 * size)), stream, size};
-}
+  Entry get(BitReader& from) {
+    if (from.get(1) == 0) {
+      last_ += from.get(kTinyBits);
+    } else {
+      last_ = from.get(1) == 0 ? last_ + kTinySteps + from.get(kSmallBits) : from.get(rank_bits_);
+    }
+    if (last_ >= plan_.channels.size()) return Entry::view(from.get(plan_.nodes));
+    const ChannelPlan& channel = plan_.channels[last_];
+    return {bytes_of(from.get(8 * channel.size)), channel.stream, channel.size};
+  }
+
+ private:
+  static constexpr int kTinyBits = 1;
+  static constexpr int kSmallBits = 3;
+  static constexpr std::size_t kTinySteps = 1U << kTinyBits;
+
+  const Plan& plan_;
+  int rank_bits_;
+  std::size_t last_ = 0;
+};
 
 constexpr std::size_t kNumberBits = 70;
-constexpr std::size_t kEntryBits = 75;
+constexpr std::size_t kEntryBits = 2 + 12 + 64;
 static_assert(8 + 2 * kNumberBits + Page::kMostEntries * kEntryBits <= 64 * kParcelWords);
 static_assert(14 + 4 * kNumberBits + Page::kMostScattered * (kNumberBits + kEntryBits) <= 64 * kParcelWords);
 static_assert(8 + (3 + 2 * Inventory::kMostRanges) * kNumberBits <= 64 * kParcelWords);
@@ -80,21 +105,25 @@ std::size_t gap_capacity(const Plan& plan) {
 
 can::Frame Announcement::frame(const Plan& plan, Seat seat, const Tip& tip) const {
   const bool whole = range.first == era_base(tip.id.era);
-  const Position length = whole ? 0 : std::min(range.end - range.first, low_bits(kEndOfLog, kLengthBits));
+  const Position length = std::min(range.end - range.first, kReach);
   const Announcement said{{whole ? range.first : range.end - length, range.end}, hurried};
   const AnnouncementData data{range.end, hurried, check_of(plan, seat, said), length};
-  return make_frame(plan, {Kind::disk, seat}, encode(data), whole ? AnnouncementData::kShortSize : 8);
+  const int size = AnnouncementData::kShortSize + (whole || length == kReach ? 0 : kLengthBits / 8);
+  return make_frame(plan, {Kind::disk, seat}, encode(data), size);
 }
 
 std::optional<Announcement> Announcement::read(const Plan& plan, Seat seat, const Tip& tip,
                                                const can::Frame& frame) {
+  if (!tip.known()) return std::nullopt;
   const auto data = decode<AnnouncementData>(word_of(frame.data));
-  const auto end = static_cast<Position>(
-      latest_with(static_cast<std::int64_t>(tip.position + kReach - 1), data.end, kEndBits));
-  const bool whole = frame.dlc == AnnouncementData::kShortSize;
-  const Announcement said{{whole ? era_base(tip.id.era) : end - data.length, end}, data.hurried};
-  if (!tip.known() || data.check != check_of(plan, seat, said)) return std::nullopt;
-  return said;
+  const auto highest = static_cast<std::int64_t>(tip.position + kReach - 1);
+  const auto end = static_cast<Position>(latest_with(highest, data.end, kEndBits));
+  const Position length = frame.dlc == AnnouncementData::kShortSize ? kReach : data.length;
+  for (const Position first : {era_base(tip.id.era), end - length}) {
+    const Announcement said{{first, end}, data.hurried};
+    if (data.check == check_of(plan, seat, said)) return said;
+  }
+  return std::nullopt;
 }
 
 can::Frame Request::frame(const Plan& plan, Kind kind) const {
@@ -118,9 +147,10 @@ BitWriter Page::write(const Plan& plan) const {
     to.put_number(synced.first);
     to.put_number(synced.end - synced.first);
   }
+  EntryCoder coder(plan);
   for (std::size_t i = 0; i < count; ++i) {
     if (query != Query::entries) to.put_number(positions[i] - from);
-    put_entry(plan, to, entries[i]);
+    coder.put(to, entries[i]);
   }
   return to;
 }
@@ -138,9 +168,10 @@ std::optional<Page> Page::read(const Plan& plan, BitReader from) {
     page.synced.first = from.get_number();
     page.synced.end = page.synced.first + from.get_number();
   }
+  EntryCoder coder(plan);
   for (std::size_t i = 0; i < page.count; ++i) {
     if (page.query != Query::entries) page.positions[i] = page.from + from.get_number();
-    page.entries[i] = get_entry(plan, from);
+    page.entries[i] = coder.get(from);
   }
   return page;
 }

@@ -10,7 +10,7 @@
 
 namespace kestrel::protocol::core {
 
-inline constexpr std::size_t kParcelWords = 60;
+inline constexpr std::size_t kParcelWords = 61;
 
 class BitWriter {
  public:
