@@ -123,7 +123,7 @@ void CoreLayout::add_channels(const Vehicle& vehicle) {
   // Stamps wrap after 16 deadlines at the least, and after more where there are few cells.
   for (int index = 0; ClassPlan & of_class : classes_) {
     const int most = index++ < plan_.urgent_classes ? 15 : 12;
-    const int ids = rank_of_cell_.size() > 1024 ? 16 : 64;
+    const int ids = most == 15 ? 64 : 4;
     of_class.stamp_bits = most;
     while (of_class.stamp_bits > 10 && long_ids_for(of_class) > ids) --of_class.stamp_bits;
   }
@@ -173,16 +173,15 @@ void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
       of_class.stamps = static_cast<std::uint8_t>(index < plan_.prompt_classes ? prompt : other);
       // All but one of the steps span what a frame may wait, and one step is what its date may be too early
       // by.
-      of_class.coarse_step = of_class.deadline *
-                             (index < plan_.prompt_classes ? 6
-                              : other == 2                 ? 4
-                                                           : 5) /
-                             10 / (of_class.stamps - 1);
+      const int tenths = index < plan_.prompt_classes || other == 1 ? 6 : other == 2 ? 4 : 5;
+ of_class.coarse_step = of_class.deadline * tenths / 10 / std::max(of_class.stamps - 1, 1);
       needed += of_class.cells * of_class.stamps;
     }
     return needed;
   };
-  if (set_stamps(6, 3) > spare_ids) set_stamps(5, 2);
+  for (const auto [prompt, other] : {std::array{6, 3}, {6, 2}, {6, 1}, {4, 1}}) {
+ if (set_stamps(prompt, other) <= spare_ids) break;
+}
 
   std::vector<ChannelPlan*> order;
   for (ChannelPlan& channel : channels_) {

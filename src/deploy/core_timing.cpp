@@ -35,7 +35,7 @@ bool goes_with(const Vehicle& vehicle, const Stream& stream, const Stream& other
 
 Timing core_timing(const Vehicle& vehicle) {
   const Nanos bit = vehicle.bit_time();
-  const Nanos jitter = 2us;
+  const Nanos jitter = vehicle.hardware.jitter;
   const int majority = std::popcount(vehicle.computers()) / 2 + 1;
   Timing t;
   t.bit = bit;
@@ -84,7 +84,7 @@ std::vector<ClassPlan> core_classes(const Vehicle& vehicle, const Timing& timing
   std::vector<ClassPlan> classes;
   for (int index = 0; index < std::ssize(vehicle.classes); ++index) {
     const Nanos deadline = vehicle.classes[index].deadline;
-    ClassPlan plan{.deadline = deadline, .fine_step = deadline / 64};
+    ClassPlan plan{.deadline = deadline, .fine_step = deadline / (is_urgent_class(vehicle, index) ? 64 : 32)};
     if (is_urgent_class(vehicle, index)) {
       plan.resend = timing.hold;
     } else {

@@ -42,7 +42,7 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::round:
       return on_round_due();
     case Timer::poll:
-      return detector_.on_timer();
+      return detector_.on_timer(in_touch() ? hold_.until() + context_.timing.frame : context_.now + context_.timing.round);
     case Timer::snapshot:
       if (snapshot_server_.on_timer()) clock_.on_newcomer();
       return;
@@ -70,7 +70,9 @@ void Computer::on_error(const can::Event& event) {
   if (lines_.noisy(event.bus) && !has_bus(lines_.watched(), event.bus)) doubts = {};
 }
 
-void Computer::after_message(CellNo number, bool news, const can::Event& event) {
+void Computer::after_message(CellNo number, Novelty novelty, const can::Event& event) {
+ const bool news = novelty == Novelty::news;
+ const bool first_here = novelty != Novelty::repeat;
   const Plan& plan = context_.plan;
   const Rank rank = plan.rank_of_cell[number];
   const ChannelPlan& channel = plan.channels[rank];
@@ -98,7 +100,7 @@ void Computer::after_message(CellNo number, bool news, const can::Event& event) 
   bridge_.on_message(number, news, event);
   if (news) asked_ = false;
   repeat_on_ &= ~bus_bit(event.bus);
-  turns_.on_event(event.bus, plan.urgent(rank) || answer ? After::round_frame : After::slow_frame,
+  turns_.on_event(event.bus, (plan.urgent(rank) || answer) && first_here ? After::round_frame : After::slow_frame,
                   speaker_.owns_ballot());
   if (news && plan.urgent(rank) && cell.waiting() && cell.credible) open_round();
 }
@@ -138,6 +140,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       }
       break;
     case Kind::open:
+ if (header.fields != learner_.open_round() % kRoundsOpened) break;
       transmitter_.cancel(Kind::open);
       open_round();
       break;
@@ -178,8 +181,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   if (ask.what != Ask::For::snapshot)
     return diffuser_.on_ask(ask, event.bus, header.kind == Kind::ask ? Haste::round : Haste::slow,
                             voter_.latest());
-  const bool live = context_.now - last_commit_ < 2 * context_.timing.round_period && learner_.lag() == 0;
-  if (live || (voter_.votes() && ask.asker != 0 && ask.subject != Ask::kNoTip))
+  if (in_touch() || (voter_.votes() && ask.asker != 0 && ask.subject != Ask::kNoTip))
     snapshot_server_.on_ask(ask, event.bus);
 }
 

@@ -26,7 +26,7 @@ class Computer final : public Node {
   void on_control(const Header& header, const can::Event& event) override;
   void on_error(const can::Event& event) override;
   void on_own_timer(Timer timer) override;
-  void after_message(CellNo cell, bool news, const can::Event& event) override;
+  void after_message(CellNo cell, Novelty novelty, const can::Event& event) override;
   void after_advance(std::span<const Entry> entries, bool whole) override;
   void after_install(const Snapshot& snapshot) override;
   void after_request() override { eras_.renew(membership_.nonce()); }
@@ -50,7 +50,8 @@ class Computer final : public Node {
   [[nodiscard]] std::optional<can::Frame> next_offer(BusId bus) const override;
   [[nodiscard]] bool may_offer(BusId bus, bool patient) const override;
   [[nodiscard]] Nanos clear_of_ticks() const;
-  [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
+  [[nodiscard]] bool in_touch() const { return learner_.lag() == 0 && context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round; }
+ [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
 
   // Errors that may have hidden a frame from this computer and not from its sender.
   struct Doubts {

@@ -67,7 +67,7 @@ void Computer::on_round_due() {
   }
   context_.timers.set(Timer::round, context_.now + context_.timing.round_period);
   if (!leads()) {
-    transmitter_.want({Kind::open}, make_frame(context_.plan, {Kind::open, context_.seat}),
+    transmitter_.want({Kind::open}, make_frame(context_.plan, {Kind::open, context_.seat, static_cast<std::uint32_t>(learner_.open_round() % kRoundsOpened)}),
                       {.expires = context_.now + context_.timing.round_period, .held = false});
     return;
   }

@@ -34,12 +34,18 @@ class Node : public Stack {
   [[nodiscard]] Status status() const override;
 
  protected:
-  // A Computer extends these.
+  enum class Novelty : std::uint8_t {
+ news, // the node did not have it, or had set it aside
+ first_on_this_bus,
+ repeat,
+};
+
+ // A Computer extends these.
   virtual void on_control(const Header& header, const can::Event& event);
   virtual void on_error(const can::Event& event);
   virtual void on_own_timer(Timer timer);
-  // `news`: the node did not have it, or had set it aside.
-  virtual void after_message(CellNo /*cell*/, bool /*news*/, const can::Event& /*event*/) {}
+  
+  virtual void after_message(CellNo /*cell*/, Novelty /*novelty*/, const can::Event& /*event*/) {}
   virtual void after_advance(std::span<const Entry> /*entries*/, bool /*whole*/) {}
   virtual void after_install(const Snapshot& /*snapshot*/) {}
   virtual void after_request() {}

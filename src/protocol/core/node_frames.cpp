@@ -82,7 +82,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
       if (plan.channels[rank].class_index < plan.vouching_classes) membership_.on_heard(event.started);
     }
   }
-  after_message(message->cell, news, event);
+  after_message(message->cell, news ? Novelty::news : first_here ? Novelty::first_on_this_bus : Novelty::repeat, event);
   return news && learner_.on_message();
 }
 
@@ -130,7 +130,7 @@ void Node::on_list_or_join(CellNo number, const can::Event& event) {
     cell.carried |= bus_bit(event.bus);
     cell.date = event.at;  // of the latest copy, and on its own clock
   }
-  after_message(number, news, event);
+  after_message(number, news ? Novelty::news : Novelty::repeat, event);
   if (news) learner_.on_message();
 }
 
@@ -158,11 +158,11 @@ void Node::on_control(const Header& header, const can::Event& event) {
       asker_.on_proposal();
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::open:
-      return hold_.extend(kBothBuses, event.at);
+ return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);
     case Kind::life_sign:
       if (header.owner != context_.self) return;
-      outbox_.on_heard(event.at);
-      return membership_.on_life_sign_sent(event);
+      outbox_.on_life_sign(event.at);
+ return membership_.on_life_sign_sent(event);
     case Kind::poll:
       if (header.owner == context_.self) membership_.on_poll();
       return;

@@ -16,11 +16,13 @@ constexpr std::int64_t modulo(std::int64_t value, int base) { return (value % ba
 Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellNo cell, Nanos latest) {
   const ClassPlan& of_class = plan.classes[use.owner];
   if (use.extended) {
-    const std::uint32_t stamp = header_of(use, frame).fields >> kSaltBits;
+    const std::uint32_t fields = header_of(use, frame).fields;
+ const Word stamp = fields >> kSaltBits ^ pattern_of(fields);
     return latest_with(steps_in(latest, of_class.fine_step), stamp, of_class.stamp_bits) * of_class.fine_step;
   }
-  const ChannelPlan& channel = plan.channel_of(cell);
-  const std::int64_t stamp = frame.id - channel.first_id - (cell - channel.first_cell) * of_class.stamps;
+  if (of_class.stamps == 1) return latest - of_class.coarse_step;
+ const ChannelPlan& channel = plan.channel_of(cell);
+ const std::int64_t stamp = frame.id - channel.first_id - (cell - channel.first_cell) * of_class.stamps;
   const std::int64_t now = steps_in(latest, of_class.coarse_step);
   return (now - modulo(now - stamp, of_class.stamps)) * of_class.coarse_step;
 }
@@ -33,16 +35,19 @@ can::Frame short_frame(const Plan& plan, const Message& message) {
   return {.id = static_cast<std::uint32_t>(id), .dlc = channel.size, .data = bytes_of(message.masked)};
 }
 
-Nanos short_frame_expiry(const Plan& plan, const Message& message) {
+Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard) {
   const Timing& timing = plan.timing;
   const ClassPlan& of_class = plan.class_of(plan.rank_of_cell[message.cell]);
   const Nanos margin = timing.watchdog + timing.reaction + timing.frame + 2 * timing.clock_error;
+  if (of_class.stamps == 1) return std::min(message.date, heard) + of_class.coarse_step - margin;
+  if (heard - timing.clock_error <= short_frame_horizon(plan, message)) return kLongAgo;
   return steps_in(message.date, of_class.coarse_step) * of_class.coarse_step +
          std::min(of_class.stamps * of_class.coarse_step - margin, of_class.last_call);
 }
 
 Nanos short_frame_horizon(const Plan& plan, const Message& message) {
   const ClassPlan& of_class = plan.class_of(plan.rank_of_cell[message.cell]);
+  if (of_class.stamps == 1) return message.date;
   return (steps_in(message.date, of_class.coarse_step) - of_class.stamps + 1) * of_class.coarse_step;
 }
 
@@ -52,16 +57,16 @@ can::Frame long_frame(const Plan& plan, const Message& message, Kind kind) {
   const std::uint32_t first = kind == Kind::answer ? of_class.first_answer_id : of_class.first_long_id;
   const std::uint32_t turn = 2U * (message.cell - of_class.first_cell) + (message.lap ? 1 : 0);
   const int most_bits = can::unstuffed_bits(channel.size, true) - can::kIntermissionBits + kMostStuffBits;
-  // Each salt fails about one time in thirty. When all do, an earlier stamp is just as true.
-  for (std::int64_t stamp = steps_in(message.date, of_class.fine_step);; --stamp) {
-    const auto fields =
-        static_cast<std::uint32_t>(turn << of_class.stamp_bits | low_bits(stamp, of_class.stamp_bits));
-    for (std::uint32_t salt = 0; salt < 1U << kSaltBits; ++salt) {
-      const can::Frame frame{
-          (first << can::kExtensionBits) + (fields << kSaltBits | salt), true, false, channel.size,
-          bytes_of(low_bits(message.masked ^ salt * 0x9E3779B97F4A7C15U, 8 * channel.size))};
-      if (can::wire_length(frame) <= most_bits && !can::fragile(frame)) return frame;
-    }
+  // Each salt fails about one time in thirty. When all do, the stamp before is just as true.
+  const std::int64_t stamp = steps_in(message.date, of_class.fine_step);
+  for (std::uint32_t attempt = 0;; ++attempt) {
+    const auto salt = static_cast<std::uint32_t>(low_bits(attempt, kSaltBits));
+    const Word stamped = low_bits((stamp - (attempt >> kSaltBits)) ^ pattern_of(salt), of_class.stamp_bits);
+    const auto fields = static_cast<std::uint32_t>((turn << of_class.stamp_bits | stamped) << kSaltBits | salt);
+    const can::Frame frame{(first << can::kExtensionBits) + fields, true, false, channel.size,
+                           bytes_of(low_bits(message.masked ^ pattern_of(salt), 8 * channel.size))};
+    const bool choosy = attempt < 2U << kSaltBits;
+    if ((!choosy || can::wire_length(frame) <= most_bits) && !can::fragile(frame)) return frame;
   }
 }
 

@@ -4,7 +4,7 @@
 //   long, 29 bits   the cell and its lap, the submit time in fine steps, and a salt
 //
 // Stamps are vehicle time and not ages, so a frame stays true when it is repeated, by whoever repeats it.
-// Urgent messages are always long.
+// Urgent messages are always long. Where identifiers are scarce, a short frame has a single stamp, which says that it is less than a step old.
 #pragma once
 
 #include <optional>
@@ -31,6 +31,9 @@ inline constexpr int kLongStampSlack = 3;  // steps by which a long frame's stam
 // No long frame has more, which bounds its length well below the worst case.
 inline constexpr int kMostStuffBits = 10;
 
+// XORed onto a long frame's payload and stamp, so that each salt gives an unrelated frame.
+constexpr Word pattern_of(std::uint32_t salt) { return (low_bits(salt, kSaltBits) + 1) * 0x9E3779B97F4A7C15U; }
+
 constexpr int long_ids_for(const ClassPlan& of_class) {
   return ((2 * of_class.cells << (of_class.stamp_bits + kSaltBits)) + (1 << can::kExtensionBits) - 1) >>
          can::kExtensionBits;
@@ -46,16 +49,17 @@ inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, c
   const std::uint32_t fields = header_of(use, frame).fields;
   const std::uint32_t turn = fields >> (of_class.stamp_bits + kSaltBits);
   if (turn / 2 >= of_class.cells) return std::nullopt;
-  const Word salt = low_bits(fields, kSaltBits) * 0x9E3779B97F4A7C15U;
+  
   return Message{static_cast<CellNo>(of_class.first_cell + turn / 2), turn % 2 != 0,
-                 low_bits(word_of(frame.data) ^ salt, 8 * frame.size())};
+                 low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
 }
 
 // The channel must have short identifiers.
 can::Frame short_frame(const Plan& plan, const Message& message);
 // The vehicle time by which a short frame must have left its mailbox, or its stamp would wrap or be too
 // coarse.
-Nanos short_frame_expiry(const Plan& plan, const Message& message);
+// Its sender was last `heard` then.
+Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard);
 // A short frame can be believed only if its sender has been heard since this vehicle time. Otherwise it might
 // be a whole wrap older, and replayed.
 Nanos short_frame_horizon(const Plan& plan, const Message& message);

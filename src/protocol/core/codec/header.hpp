@@ -18,6 +18,7 @@ constexpr Word word_of(const can::Bytes& bytes) { return std::bit_cast<Word>(byt
 constexpr can::Bytes bytes_of(Word word) { return std::bit_cast<can::Bytes>(word); }
 
 inline constexpr int kRoundsNamed = 16;  // identifiers hold a round's number modulo this
+inline constexpr int kRoundsOpened = 8;
 inline constexpr Ballot kShortBallots = 5;
 inline constexpr int kParcelIds = 4;
 
@@ -42,7 +43,9 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::shared, kRoundsNamed};
     case Kind::promise:
       return {Owner::seat, kShortBallots};
-    case Kind::list:
+    case Kind::open:
+ return {Owner::seat, kRoundsOpened};
+ case Kind::list:
       return {Owner::seat, 2 * kListWindow};
     case Kind::vouch:
       return {Owner::shared, 0, 1};
@@ -54,7 +57,6 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::node, 1};
     case Kind::recall:
     case Kind::vote:
-    case Kind::open:
     case Kind::hello:
     case Kind::disk:
     case Kind::time:

@@ -30,6 +30,7 @@ void Pool::void_window(Rank rank) {
 // tells.
 void Pool::begin_install(bool fresh) {
   complete_ = fresh;
+ std::ranges::fill(next_, 0);
   std::ranges::fill(floor_, kLongAgo);
   for (CellNo number = 0; number < cells_.size(); ++number) {
     Cell& cell = cells_[number];

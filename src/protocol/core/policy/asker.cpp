@@ -13,6 +13,7 @@ constexpr std::uint16_t kOwnAsk = 0xFFFF;  // apart from the frames of any snaps
 
 void Asker::on_error(BusId bus) {
   ++buses_[bus].errors;
+ buses_[bus].asked.reset();
   buses_[bus].credit = std::min(buses_[bus].credit + 1, context_.plan.omissions + 1);
 }
 
@@ -29,13 +30,17 @@ void Asker::on_ask(const Ask& heard, BusId bus) {
   const auto own = lack(bus);
   if (!own || !own->same_thing(heard)) return;
   buses_[bus].credit = std::max(buses_[bus].credit - 1, 0);
+ buses_[bus].asked = heard;
   context_.marks.hit(Mark::repair);
 }
 
 bool Asker::on_stall() {
   if (learner_.grasp() == Grasp::mismatched && !std::exchange(discarded_, true)) learner_.discard_payloads();
   if (!lack(0) && !lack(1)) return false;
-  for (Bus& bus : buses_) bus.credit = std::max(bus.credit, 1);
+  for (Bus& bus : buses_) {
+ bus.credit = std::max(bus.credit, 1);
+ bus.asked.reset();
+}
   return true;
 }
 
@@ -76,7 +81,8 @@ std::optional<Ask> Asker::lack(BusId bus) const {
 
 std::optional<can::Frame> Asker::offer(BusId bus) const {
   const auto wanted = buses_[bus].credit > 0 ? lack(bus) : std::nullopt;
-  return wanted ? std::optional(wanted->frame(context_.plan, Kind::ask)) : std::nullopt;
+  if (!wanted || (buses_[bus].asked && buses_[bus].asked->same_thing(*wanted))) return std::nullopt;
+ return wanted->frame(context_.plan, Kind::ask);
 }
 
 void Asker::review() {

@@ -43,7 +43,8 @@ class Asker {
  private:
   struct Bus {
     int credit = 0;
-    int votes = 0;
+    std::optional<Ask> asked{};  // and no error has come since
+ int votes = 0;
     int errors = 0;  // since the round's last frame
   };
 

@@ -69,7 +69,7 @@ void Diffuser::relay(CellNo cell, BusId bus) {
   const Message message = pool_.message(cell);
   const bool stream = channel.role == Role::stream;
   const Nanos left =
-      stream && !pool_[cell].was_long ? short_frame_expiry(plan, message) - clock_.now() : Nanos{0};
+      stream && !pool_[cell].was_long ? short_frame_expiry(plan, message, message.date) - clock_.now() : Nanos{0};
   const Nanos life = stream ? plan.classes[channel.class_index].deadline / 2 : plan.timing.retry;
   context_.marks.hit(Mark::relay);
   transmitter_.want(tag, left > Nanos{0} ? short_frame(plan, message) : frame_of(cell, Kind::data),

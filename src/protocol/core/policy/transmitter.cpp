@@ -84,7 +84,7 @@ std::optional<Tag> Transmitter::tick_off(const can::Event& event) {
   if (want == wants_.end()) return std::nullopt;
   const auto mailbox = std::ranges::find(mailboxes_[event.bus], want->number, &Mailbox::want);
   // If it was loaded after this attempt began, it is still in the mailbox, and refill() takes it out.
-  const Nanos loaded_by = event.started - context_.timing.reaction + 2 * context_.timing.bit;
+  const Nanos loaded_by = event.started - context_.timing.reaction + context_.timing.first_turn;
   const bool emptied = mailbox != mailboxes_[event.bus].end() && event.kind == can::EventKind::sent &&
                        mailbox->loaded <= loaded_by;
   if (emptied) mailbox->want = 0;

@@ -56,7 +56,7 @@ std::optional<Turn> Turns::take() {
   }
   // A node that does not hold back can leave no silence. The round's frames outrank its own, so they are
   // overdue.
-  due = std::min(due, progress_ + timing.hold + (1 + 2 * next_) * timing.frame);
+  due = std::min(due, progress_ + (next_ == 0 ? 2 * timing.frame : timing.hold + (1 + 2 * next_) * timing.frame));
   if (now < due) {
     context_.timers.set(Timer::turn, due);
     return std::nullopt;

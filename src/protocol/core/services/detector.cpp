@@ -50,7 +50,7 @@ void Detector::acquit(NodeId node) {
 void Detector::on_view(NodeSet newcomers) {
   for_each_node(polled_ & ~tip_.view, [&](NodeId node) { acquit(node); });
   for_each_node(newcomers, [&](NodeId node) { on_heard(node, context_.now); });
-  on_timer();
+  context_.timers.set(Timer::poll, context_.now);
 }
 
 // The leader polls first. Each of the others waits a little longer, in case the leader has failed too.
@@ -64,7 +64,8 @@ Nanos Detector::poll_at(NodeId node) const {
   return std::max(member.heard + timing.life_sign + timing.overdue, member.polled + timing.hold) + wait;
 }
 
-void Detector::on_timer() {
+void Detector::on_timer(Nanos not_before) {
+ if (not_before > context_.now) return context_.timers.set(Timer::poll, not_before);
   Nanos next = kNever;
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
     if (poll_at(node) <= context_.now) {

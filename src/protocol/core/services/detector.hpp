@@ -20,7 +20,8 @@ class Detector {
   void on_vouch(const Header& header, const can::Event& event);
   // These have just been admitted, or it has only now learnt that they are members.
   void on_view(NodeSet newcomers);
-  void on_timer();
+  // It polls nobody before `not_before`: life-signs have been held back, or it is out of touch itself.
+ void on_timer(Nanos not_before);
 
   // Its latest frame of any kind.
   [[nodiscard]] Nanos heard(NodeId node) const { return members_[node].spoke; }

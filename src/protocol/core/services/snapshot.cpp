@@ -66,7 +66,7 @@ void Snapshot::write(const Plan& plan, const Pool& pool, std::span<Word> words) 
   Snapshot copy = *this;
   each_field(plan, copy, [&](Word value, int width) { return bits.put(value, width); });
   for (Rank rank = 0; rank < plan.channels.size(); ++rank)
-    bits.put(tip.id.round == 0 ? 0 : pool.next(rank), counter_bits(plan.channels[rank]));
+    bits.put(pool.next(rank), counter_bits(plan.channels[rank]));
   words.back() = checksum(plan, words);
   for (std::size_t i = 0; i < words.size(); ++i) words[i] ^= mask(i);
 }

@@ -5,17 +5,16 @@ namespace kestrel::protocol::core {
 void SnapshotServer::on_ask(const Ask& ask, BusId bus) {
   constexpr int kNearlyThere = 16;
   const int ahead = Ask::subject_of(ask.subject - (tip_.id.round + 1));
-  if (!tip_.known() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
+  if (!tip_.known() || under_way() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
   asked_on_ |= bus_bit(bus);
   const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
-  // Those who ask while one is under way can use that one.
-  const Nanos from = std::max(context_.now, last_frame_ + context_.timing.round);
-  context_.timers.set_by(Timer::snapshot, from + place * context_.timing.retry / 4);
+  context_.timers.set_by(Timer::snapshot, context_.now + place * context_.timing.retry / 2);
 }
 
 void SnapshotServer::on_frame(const Header& header, const can::Event& event) {
-  last_frame_ = event.at;
-  if (decode<Snapshot::Id>(header.fields).index == 0) asked_on_ &= ~bus_bit(event.bus);
+  const bool last = decode<Snapshot::Id>(header.fields).index + 1U == words_.size();
+  busy_until_ = event.at + (last ? Nanos{0} : context_.timing.retry);
+  asked_on_ &= ~bus_bit(event.bus);
 }
 
 void SnapshotServer::announce(const Snapshot& founding) {
@@ -27,7 +26,7 @@ bool SnapshotServer::on_timer() {
   const Timing& timing = context_.timing;
   const bool founding = founding_.tip.known() && founding_.tip.id == tip_.id;
   if (!founding && asked_on_ == 0) return false;
-  if (context_.now - last_frame_ < timing.round) {
+  if (under_way()) {
     context_.timers.set(Timer::snapshot, context_.now + timing.round);
     return false;
   }
@@ -43,7 +42,7 @@ bool SnapshotServer::on_timer() {
         terms);
   }
   asked_on_ = 0;
-  last_frame_ = context_.now;
+  busy_until_ = context_.now + timing.retry;
   if (founding) context_.timers.set(Timer::snapshot, context_.now + context_.timing.gather / 2);
   return true;
 }

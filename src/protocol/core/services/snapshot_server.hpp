@@ -25,13 +25,17 @@ class SnapshotServer {
   bool on_timer();
 
  private:
+ // Those who ask meanwhile can use that one, or will ask again.
+ [[nodiscard]] bool under_way() const { return context_.now < busy_until_; }
+
+
   Context& context_;
   const Tip& tip_;
   const Pool& pool_;
   Transmitter& transmitter_;
   std::span<Word> words_;
   Snapshot founding_;
-  Nanos last_frame_ = kLongAgo;
+  Nanos busy_until_ = kLongAgo;
   std::uint16_t serial_ = 0;
   BusSet asked_on_ = 0;
 };
