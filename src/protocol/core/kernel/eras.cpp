@@ -39,15 +39,17 @@ bool Eras::enough(SeatSet seats) const {
   return written >= majority_of(seats_) || std::popcount(seats) == seats_;
 }
 
+// Even with all present, since one standing may be a stale copy. Disks that are all blank hide nothing.
+bool Eras::in_doubt() const {
+  const auto blank = std::ranges::count(standings_, true, &Standing::blank);
+  return blank > 0 && blank < seats_;
+}
+
 bool Eras::call(SeatSet present, Nonce nonce) {
   if (!enough(present)) return false;
-  Era era = 1;
-  bool blank = false;
-  for (const Standing& other : standings_) {
-    era = std::max(era, other.era + 1);
-    blank |= other.blank;
-  }
-  if (blank && std::popcount(present) < seats_) era += kCallsSkippedInDoubt * seats_;
+  Era era = std::ranges::max(standings_, {}, &Standing::era).era + 1;
+  skipped_ = in_doubt();
+  if (skipped_) era += kCallsSkippedInDoubt * seats_;
   while (founder(era) != self_) ++era;
   invariant(5, back(era, nonce));
   return true;
@@ -66,10 +68,13 @@ bool Eras::back(Era era, Nonce nonce) {
 void Eras::on_recorded(Era era) { standings_[self_].backs = backing_ && era >= standing().era; }
 
 SeatSet Eras::backers() const {
-  if (!standing().backs || founder(standing().era) != self_) return 0;
+  if (!standing().backs || founder(standing().era) != self_ || (in_doubt() && !skipped_)) return 0;
   SeatSet seats = 0;
-  for (Seat seat = 0; seat < seats_; ++seat)
+  for (Seat seat = 0; seat < seats_; ++seat) {
+    // A higher era may have been founded, and a backer's old disk have forgotten it.
+    if (standings_[seat].era > standing().era) return 0;
     seats |= standings_[seat].backs && standings_[seat].era == standing().era ? seat_bit(seat) : 0;
+  }
   return seats;
 }
 

@@ -49,14 +49,20 @@ class Eras {
   [[nodiscard]] const Standing& standing(Seat seat) const { return standings_[seat]; }
   [[nodiscard]] Seat founder(Era era) const { return static_cast<Seat>((era - 1) % seats_); }
   [[nodiscard]] bool enough(SeatSet seats) const;
-  // Of its own call. The era is founded once they are enough().
+  // Of its own call. The era is founded once they are enough(). None, if it has since heard something that
+  // would have made it call a higher one.
   [[nodiscard]] SeatSet backers() const;
 
+  bool operator==(const Eras&) const = default;
+
  private:
+  [[nodiscard]] bool in_doubt() const;
+
   int seats_;
   Seat self_;
   Voter* voter_;
   bool backing_ = false;
+  bool skipped_ = false;  // its last call allowed for hidden eras
   std::optional<Nonce> joining_nonce_;
   std::array<Standing, kMaxSeats> standings_{};
 };
