@@ -360,11 +360,11 @@ TEST(Refill, WritesNothingWrongThroughLostRepeatedAndDamagedFrames) {
 }
 
 TEST(Refill, LeavesTheBusAloneOnceEveryDiskIsWhole) {
-  LogBench bench(5, 0);
+  LogBench bench(kMaxSeats, 0);
   bench.run(1s);
   bench.carried.clear();
   bench.run(4s);
-  const auto announcements = 4s / bench.plan.timing.sync_period * 5;
+  const auto announcements = 4s / bench.plan.timing.sync_period * kMaxSeats;
   EXPECT_LT(bench.carried.size() / kBusCount, announcements * 11 / 10);
 }
 

@@ -26,13 +26,14 @@ Census::Census(Context& context, const Tip& tip, Arena& arena)
     : context_(context),
       tip_(tip),
       peers_(arena.take<Peer>(context.plan.computers.size())),
-      recent_(gap_capacity(context.plan)) {}
+      recent_(awaited_positions(context.plan)) {}
 
 void Census::on_announcement(Seat seat, BusId bus, const Announcement& announcement) {
   const Timing& timing = context_.timing;
   Peer& peer = peers_[seat];
   peer.heard[bus] = context_.now;
-  peer.overdue = context_.now + timing.sync_period / (announcement.hurried ? 2 : 1) + timing.sync_period / 8;
+  const Nanos queueing = std::max(timing.sync_period / 8, 24 * timing.frame);
+  peer.overdue = context_.now + timing.sync_period / (announcement.hurried ? 2 : 1) + queueing;
   if (announcement.range.end >= peer.announced.end) peer.announced = announcement.range;
   if (peer.count > 0) peer.remove(announcement.range);
 }
@@ -63,9 +64,10 @@ void Census::on_copied(BusId bus, Range range) {
 
 Inventory Census::inventory(Position limit) const {
   const Store& store = *context_.ports.store;
+  const bool knows_nobody = (known_ & ~seat_bit(context_.seat)) == 0;
   Inventory inventory{.window = {std::min(store.retained_from(), limit), limit},
                       .missing = missing(),
-                      .asks = incomplete() || (known_ & ~seat_bit(context_.seat)) == 0};
+                      .asks = knows_nobody ? Inventory::kEverySeat : unknown()};
   for (auto range = store.held_below(limit); range; range = store.held_below(range->first)) {
     if (inventory.count == Inventory::kMostRanges) {
       inventory.window.first = range->end;

@@ -39,8 +39,8 @@ class Census {
   // Other computers whose next announcement is not yet overdue, and when the first will be.
   [[nodiscard]] SeatSet punctual() const;
   [[nodiscard]] Nanos next_overdue() const;
-  // Whether it lacks the inventory of some computer that it has heard.
-  [[nodiscard]] bool incomplete() const { return (heard(kBothBuses) & ~known_) != 0; }
+  // Computers that it has heard, but whose inventories it lacks.
+  [[nodiscard]] SeatSet unknown() const { return heard(kBothBuses) & ~known_; }
 
  private:
   static constexpr std::size_t kMostDebts = 24;

@@ -16,11 +16,13 @@ void Journal::start() {
 void Journal::record_era(Era era) {
   if (era <= context_.ports.store->era()) return;
   context_.ports.store->write_era(era);
-  sync_soon();
+  next_sync_ = context_.now;
+  schedule();
 }
 
+// Each sync ends in announcements, which a slow bus has little room for.
 void Journal::sync_soon() {
-  next_sync_ = std::min(next_sync_, context_.now);
+  next_sync_ = std::min(next_sync_, last_sync_ + 32 * context_.timing.frame);
   schedule();
 }
 
@@ -75,7 +77,7 @@ void Journal::announce() {
   if (!tip_.known() || failing_) return;
   const Store& store = *context_.ports.store;
   const Position base = era_base(tip_.id.era);
-  const Position reach = std::min<Position>(gap_capacity(context_.plan), Announcement::kReach / 2);
+  const Position reach = std::min<Position>(awaited_positions(context_.plan), Announcement::kReach / 2);
   const bool soon = next_sync_ - last_sync_ <= context_.timing.sync_period / 2;
   Position limit = tip_.position;
   for (std::uint16_t index = 0; index < kMostAnnounced; ++index) {

@@ -31,8 +31,9 @@ void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
   if (!entries.empty()) context_.ports.store->write(first, entries);
 }
 
+// Once a sync period at most, or answers and skipped rounds would add to whatever overload caused them.
 void Keeper::send_inventory_soon() {
-  inventory_due_ = std::max(context_.now, last_inventory_ + context_.timing.retry);
+  inventory_due_ = std::max(context_.now, last_inventory_ + context_.timing.sync_period);
   context_.timers.set_by(Timer::refill, inventory_due_);
 }
 
@@ -73,10 +74,10 @@ void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
 
 void Keeper::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
   census_.on_inventory(seat, bus, inventory);
-  if (!inventory.asks || seat == context_.seat) return;
+  if ((inventory.asks & seat_bit(context_.seat)) == 0 || seat == context_.seat) return;
   send_inventory_soon();
   // That computer has restarted. Once it is back another may crash, so what it has lost is made safe now.
-  journal_.sync_soon();
+  if (inventory.asks == Inventory::kEverySeat) journal_.sync_soon();
 }
 
 void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
@@ -105,9 +106,9 @@ void Keeper::take_stock() {
   const Nanos period = context_.timing.sync_period;
   const bool changed = missing != declared_missing_;
   const bool refilling = missing < declared_missing_ && context_.now - last_page_ < 2 * kSoon * period;
-  const int wait = census_.incomplete() || repeats_ || (changed && !refilling) ? kSoon
-                   : refilling                                                 ? kWhileRefilling
-                                                                               : kOtherwise;
+  const int wait = census_.unknown() != 0 || repeats_ || (changed && !refilling) ? kSoon
+                   : refilling                                                   ? kWhileRefilling
+                                                                                 : kOtherwise;
   if (context_.now < std::min(inventory_due_, last_inventory_ + wait * period)) return;
   repeats_ = missing > declared_missing_;
   declared_missing_ = missing;

@@ -85,7 +85,7 @@ constexpr std::size_t kNumberBits = 70;
 constexpr std::size_t kEntryBits = 2 + 12 + 64;
 static_assert(8 + 2 * kNumberBits + Page::kMostEntries * kEntryBits <= 64 * kParcelWords);
 static_assert(14 + 4 * kNumberBits + Page::kMostScattered * (kNumberBits + kEntryBits) <= 64 * kParcelWords);
-static_assert(8 + (3 + 2 * Inventory::kMostRanges) * kNumberBits <= 64 * kParcelWords);
+static_assert(16 + (3 + 2 * Inventory::kMostRanges) * kNumberBits <= 64 * kParcelWords);
 
 }  // namespace
 
@@ -97,6 +97,10 @@ std::size_t positions_in(const Plan& plan, Nanos time) {
   }
   return static_cast<std::size_t>(
       std::min(parts / kParts, time / (can::unstuffed_bits(0) * plan.timing.bit)));
+}
+
+std::size_t awaited_positions(const Plan& plan) {
+  return positions_in(plan, 2 * plan.timing.sync_period) + 8;
 }
 
 std::size_t gap_capacity(const Plan& plan) {
@@ -179,7 +183,7 @@ std::optional<Page> Page::read(const Plan& plan, BitReader from) {
 BitWriter Inventory::write() const {
   BitWriter to;
   to.put(static_cast<Word>(Query::inventory), 2);
-  to.put(asks ? 1 : 0, 1);
+  to.put(asks, kMaxSeats);
   to.put(count, 5);
   to.put_number(missing);
   to.put_number(window.end);
@@ -196,7 +200,7 @@ BitWriter Inventory::write() const {
 std::optional<Inventory> Inventory::read(BitReader from) {
   if (static_cast<Query>(from.get(2)) != Query::inventory) return std::nullopt;
   Inventory inventory;
-  inventory.asks = from.get(1) != 0;
+  inventory.asks = static_cast<SeatSet>(from.get(kMaxSeats));
   inventory.count = from.get(5);
   if (inventory.count > kMostRanges) return std::nullopt;
   inventory.missing = from.get_number();

@@ -17,6 +17,8 @@ constexpr bool covers(Range range, Position position) {
 
 // About how many positions the streams fill in that time.
 std::size_t positions_in(const Plan& plan, Nanos time);
+// How far behind the tip a sender may still be waiting for `accept`.
+std::size_t awaited_positions(const Plan& plan);
 // How far behind the tip a member's deliveries may fall.
 std::size_t gap_capacity(const Plan& plan);
 
@@ -82,10 +84,11 @@ struct Page {
 // "Within this window my disk holds these ranges and nothing else."
 struct Inventory {
   static constexpr std::size_t kMostRanges = 24;
+  static constexpr SeatSet kEverySeat = seat_bit(kMaxSeats) - 1;  // is asked by one that has just started
 
   Range window;
   std::uint64_t missing = 0;  // positions below its tip that the disk lacks, those that eras skipped included
-  bool asks = false;          // for the others' inventories
+  SeatSet asks = 0;           // for these computers' inventories
   std::size_t count = 0;
   std::array<Range, kMostRanges> ranges{};  // falling
 
