@@ -1,7 +1,9 @@
 // The stack on a bare Cortex-M4, with no heap, exceptions or start-up library. A real port has the same
-// shape, with drivers in place of the digest, and interrupts in place of the tape.
+// shape, with drivers in place of the Board, and interrupts in place of the tape.
+//
+// KESTREL_STACK is Node for a sensor, and Computer for a computer.
 #include "plan.hpp"  // from `kestrel plan`
-#include "protocol/bus/node.hpp"
+#include "protocol/core/computer.hpp"
 #include "tape.hpp"
 
 namespace kestrel::port {
@@ -10,77 +12,75 @@ namespace {
 using protocol::Entry;
 using protocol::Position;
 using protocol::Range;
-using protocol::Serial;
+using Stack = protocol::core::KESTREL_STACK;
+constexpr bool kHasDisk = std::is_same_v<Stack, protocol::core::Computer>;
 
-class Board final : public can::Controllers, public protocol::Listener {
- public:
-  OutputDigest digest;
+constinit Answer* answers = nullptr;  // those not yet used
 
-  void load(BusId bus, int mailbox, const can::Frame& frame) override { digest.add(bus, mailbox, frame); }
-  void amend(BusId bus, int mailbox, const can::Frame& frame) override { digest.add(bus, mailbox, frame); }
-  void abort(BusId bus, int mailbox) override { digest.add(bus, mailbox, {}); }
-  void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos /*window*/) override {
-    digest.add(bus, mailbox, frame);
+template <class Value>
+Value answer(Question question, std::uint64_t argument = 0) {
+  Answer* found = answers;
+  for (; found->question != question || found->argument != argument; ++found) {
+    if (found->question == Question::none) __builtin_trap();
   }
-  can::Activity activity(BusId /*bus*/) const override { return {}; }
-  void on_deliver(Position first, std::span<const Entry> entries) override { digest.add(first, entries); }
-  void on_accept(StreamId, Serial, Position, bool) override {}
-  void on_refuse(StreamId, Serial, protocol::Refusal) override {}
-  void on_unknown(StreamId, Serial) override {}
-  void on_excluded() override {}
-  void on_bus_health(BusId, bool) override {}
-  void on_fetched(Position, const Entry&) override {}
-  void on_fetch_done() override {}
+  if (found != answers) std::swap(*found, *answers);
+  Value value;
+  __builtin_memcpy(static_cast<void*>(&value), answers++->value.data(), sizeof value);
+  return value;
+}
+
+class Board final : public Outputs, public protocol::Pulse {
+ public:
+  can::Activity activity(BusId bus) const override { return answer<can::Activity>(Question::activity, bus); }
+  Nanos vehicle_time(Nanos local) const override {
+    return answer<Nanos>(Question::vehicle_time, local.count());
+  }
 };
 
-// Remembers which positions it was given and none of their content, which a run without faults never reads.
-class RangeStore final : public protocol::Store {
+class Disk final : public protocol::Store {
  public:
-  void write(Position first, std::span<const Entry> entries) override {
-    held_ = {held_.end == 0 ? first : held_.first, first + entries.size()};
-  }
-  void write_era(std::uint32_t era) override { era_ = std::max(era_, era); }
+  using Found = std::optional<Range>;
+
+  void write(Position /*first*/, std::span<const Entry> /*entries*/) override {}
+  void write_era(std::uint32_t /*era*/) override {}
   void sync() override {}
-  std::uint32_t era() const override { return era_; }
-  std::optional<Range> held_below(Position limit) const override {
-    return unless_empty({held_.first, std::min(held_.end, limit)});
+  std::uint32_t era() const override { return answer<std::uint32_t>(Question::era); }
+  Found held_below(Position limit) const override { return answer<Found>(Question::held_below, limit); }
+  Found held_from(Position from) const override { return answer<Found>(Question::held_from, from); }
+  Found synced_below(Position limit) const override { return answer<Found>(Question::synced_below, limit); }
+  bool blank() const override { return answer<bool>(Question::blank); }
+  std::size_t read(Position first, std::span<Entry> into) override {
+    const auto count = answer<std::uint32_t>(Question::read, first);
+    for (Entry& entry : into.first(count)) entry = answer<Entry>(Question::entry, first++);
+    return count;
   }
-  std::optional<Range> held_from(Position from) const override {
-    return unless_empty({std::max(held_.first, from), held_.end});
+  std::optional<Position> latest(StreamId stream) const override {
+    return answer<std::optional<Position>>(Question::latest, stream);
   }
-  std::optional<Range> synced_below(Position limit) const override { return held_below(limit); }
-  bool blank() const override { return false; }
-  std::size_t read(Position, std::span<Entry>) override { return 0; }
-  std::optional<Position> latest(StreamId) const override { return std::nullopt; }
-  Position retained_from() const override { return 0; }
-
- private:
-  static std::optional<Range> unless_empty(Range range) {
-    return range.first < range.end ? std::optional(range) : std::nullopt;
-  }
-
-  Range held_;
-  std::uint32_t era_ = 0;
+  Position retained_from() const override { return answer<Position>(Question::retained_from); }
 };
 
 constinit Board board;
-constinit RangeStore store;
-constinit std::optional<protocol::bus::Node> node;
+constinit Disk disk;
+constinit std::optional<Stack> stack;
 
 }  // namespace
 
-// Returns how much of `memory` the node took, or 0 if that is too small.
-extern "C" std::size_t set_up(NodeId self, std::byte* memory, std::size_t size) {
-  protocol::bus::Arena arena({memory, size});
-  const bool computer = std::ranges::count(plan::kPlan.computers, self) > 0;
-  node.emplace(plan::kPlan, self, protocol::Ports{board, board, computer ? &store : nullptr}, arena);
+// Returns how much of `memory` the stack took, or 0 if that is too small.
+extern "C" std::size_t power_on(Call* call, NodeId self, std::byte* memory, std::size_t size) {
+  answers = static_cast<Answer*>(static_cast<void*>(call + 1));
+  board = {};
+  protocol::core::Arena arena({memory, size});
+  const protocol::Ports ports{board, board, kHasDisk ? &disk : nullptr, &board, call->entropy()};
+  stack.emplace(plan::kPlan, self, ports, arena);
   return arena.fits() ? arena.used() : 0;
 }
 
 // Returns whether the stack has so far done just what it did in the simulator.
-extern "C" bool play_call(const Call* call) {
-  play(*node, *call);
-  return board.digest.value == call->digest_after;
+extern "C" bool play_call(Call* call) {
+  answers = static_cast<Answer*>(static_cast<void*>(call + 1));
+  play(*stack, *call);
+  return board.digest_with(stack->next_timer()) == call->digest_after;
 }
 
 }  // namespace kestrel::port

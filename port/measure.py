@@ -1,132 +1,169 @@
 #!/usr/bin/python3
 """Builds the stack for a Cortex-M4, replays a simulated node's inputs in an emulator and prints the cost.
 
-It fails if the firmware needs a heap or exceptions, or acts differently from the simulator's build.
+It fails if the firmware needs a heap or exceptions, if a sensor's can vote, or if it acts differently from
+the simulator's build.
 """
 
 import argparse
 import json
 import re
 import subprocess
+import sys
 import tempfile
 import tomllib
-from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
-from functools import cache
-from os import cpu_count
+from collections import Counter, defaultdict
+from concurrent.futures import Executor, ProcessPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+from os import sched_getaffinity
 from pathlib import Path
 from statistics import median_low
 
-import unicorn
-from unicorn import arm_const as arm
+from emulator import ARENA, ARENA_BYTES, FLASH, RAM, Processor, output
 
-ROOT = Path(__file__).resolve().parents[1]
-COMPILE = "arm-none-eabi-g++ -std=c++20 -mcpu=cortex-m4 -mthumb -Os -flto -fno-exceptions -fno-rtti".split()
-FLASH, RAM, ARENA, STACK, CALL, RETURN = 0x1000, 0x100000, 0x200000, 0x380000, 0x3F0000, 0x100
+PORT = Path(__file__).resolve().parent
+ROOT = PORT.parent
+COMPILE = [
+    *"arm-none-eabi-g++ -std=c++20 -mcpu=cortex-m4 -mthumb -Os -flto -fno-exceptions -fno-rtti".split(),
+    *"-g1 -Wno-psabi".split(),
+]
 LINK = [
-    *"--specs=nano.specs -nostartfiles -Wl,--gc-sections,-e,set_up,-u,play_call".split(),
+    *"--specs=nano.specs -nostartfiles -flto-partition=one".split(),
+    "-Wl,--gc-sections,-e,power_on,-u,play_call",
     f"-Wl,-Ttext={FLASH:#x},-Tdata={RAM:#x}",
 ]
-CALL_BYTES = 64
-STACK_BYTES = 0x10000
-PAINT = b"\xa5"
+FOLDERS = ("src/can", "src/protocol/core")
+HEAP_OR_EXCEPTIONS = "malloc|sbrk|_Zn[wa]|__cxa_throw"
+VOTING = "Computer|Voter|Eras|Speaker|Proposer"
+CLOCK_HZ = 168e6
 
 
-def output(*command: str | Path) -> str:
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+@dataclass
+class Replay:
+    """What one scenario cost one node."""
+
+    counts: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))  # by kind of step
+    longest: dict[str, Counter[int]] = field(default_factory=dict)  # visits to each address, by kind of step
+    member_s: float = 0
+    arena_bytes: int = 0
+    stack_bytes: int = 0
+
+    def processor_share(self) -> float:
+        total = sum(sum(each) for step, each in self.counts.items() if step != "joining")
+        return round(total / (self.member_s * CLOCK_HZ), 3) if self.member_s else 0
 
 
-def nodes_of(vehicle: Path) -> list[dict[str, str]]:
-    return list(tomllib.loads(vehicle.read_text())["node"])
+def compile_one(scratch: Path, source: Path, stack: str = "") -> Path:
+    target = scratch / f"{source.parent.name}-{source.stem}{stack}.o"
+    output(
+        *COMPILE, f"-DKESTREL_STACK={stack}", "-I", scratch, "-I", ROOT / "src", "-c", source, "-o", target
+    )
+    return target
 
 
-def build(programs: Path, vehicle: Path, computer: bool, scratch: Path) -> Path:
-    scratch.mkdir()
-    role = [] if computer else ["-DKESTREL_NO_COMPUTER"]
-    (scratch / "plan.hpp").write_text(output(programs / "kestrel", "plan", vehicle))
-    sources = [ROOT / "port/firmware.cpp", *sorted(ROOT.glob("src/protocol/bus/*.cpp"))]
-
-    def compile_one(source: Path) -> Path:
-        target = scratch / f"{source.stem}.o"
-        output(*COMPILE, *role, "-Wno-psabi", "-I", scratch, "-I", ROOT / "src", "-c", source, "-o", target)
-        return target
-
-    with ThreadPoolExecutor(min(8, cpu_count() or 1)) as pool:
-        objects = list(pool.map(compile_one, sources))
-    firmware = scratch / "firmware.elf"
-    output(*COMPILE, *LINK, "-Wno-psabi", "-flto-partition=one", *objects, "-o", firmware)
+def link(scratch: Path, objects: list[Path], stack: str) -> Path:
+    firmware = scratch / f"{stack}.elf"
+    output(*COMPILE, *LINK, compile_one(scratch, PORT / "firmware.cpp", stack), *objects, "-o", firmware)
+    output("arm-none-eabi-objcopy", "-O", "binary", firmware, firmware.with_suffix(".bin"))
+    symbols = output("arm-none-eabi-nm", "--defined-only", firmware)
+    if banned := re.findall(HEAP_OR_EXCEPTIONS, symbols):
+        raise SystemExit(f"the firmware needs a heap or exceptions: {banned}")
+    if stack == "Node" and (banned := re.findall(VOTING, symbols)):
+        raise SystemExit(f"a sensor's firmware links voting: {banned}")
     return firmware
 
 
-class Processor:
-    """An emulated Cortex-M4 that counts the instructions of each call."""
-
-    def __init__(self, firmware: Path) -> None:
-        lines = (line.split() for line in output("arm-none-eabi-nm", "--defined-only", firmware).splitlines())
-        self.symbols = {name: int(address, 16) for address, _, name in lines}
-        image = firmware.with_suffix(".bin")
-        output("arm-none-eabi-objcopy", "-O", "binary", firmware, image)
-        self.core = unicorn.Uc(unicorn.UC_ARCH_ARM, unicorn.UC_MODE_THUMB | unicorn.UC_MODE_MCLASS)
-        self.core.ctl_set_cpu_model(arm.UC_CPU_ARM_CORTEX_M4)
-        self.core.mem_map(0, 0x400000)
-        self.core.mem_write(FLASH, image.read_bytes())
-        self.core.mem_write(STACK - STACK_BYTES, PAINT * STACK_BYTES)
-        self.instructions = 0
-        self.block_length = cache(self._block_length)
-        self.core.hook_add(unicorn.UC_HOOK_BLOCK, self._count)
-
-    def _block_length(self, address: int, size: int) -> int:
-        code = self.core.mem_read(address, size)
-        count = offset = 0
-        while offset < size:
-            offset += 4 if code[offset + 1] >= 0xE8 else 2  # Thumb-2's first halfword gives the width
-            count += 1
-        return count
-
-    def _count(self, _core: object, address: int, size: int, _user: object) -> None:
-        self.instructions += self.block_length(address, size)
-
-    def call(self, function: str, *arguments: int) -> int:
-        self.instructions = 0
-        for register, value in zip((arm.UC_ARM_REG_R0, arm.UC_ARM_REG_R1, arm.UC_ARM_REG_R2), arguments):
-            self.core.reg_write(register, value)
-        self.core.reg_write(arm.UC_ARM_REG_SP, STACK)
-        self.core.reg_write(arm.UC_ARM_REG_LR, RETURN | 1)
-        self.core.emu_start(self.symbols[function] | 1, RETURN)
-        return int(self.core.reg_read(arm.UC_ARM_REG_R0))
-
-    def stack_used(self) -> int:
-        return len(self.core.mem_read(STACK - STACK_BYTES, STACK_BYTES).lstrip(PAINT))
+def build(pool: Executor, scratch: Path, stacks: list[str]) -> dict[str, Path]:
+    sources = [source for folder in FOLDERS for source in sorted((ROOT / folder).rglob("*.cpp"))]
+    objects = list(pool.map(partial(compile_one, scratch), sources))
+    return dict(zip(stacks, pool.map(partial(link, scratch, objects), stacks), strict=True))
 
 
-def measure(programs: Path, vehicle: Path, node: str, firmware: Path) -> dict[str, object]:
-    tape_file = firmware.with_name("tape")
-    labels = output(programs / "record_tape", vehicle, node, tape_file).splitlines()
-    tape = tape_file.read_bytes()
-    processor = Processor(firmware)
-    if banned := [name for name in processor.symbols if re.search("malloc|sbrk|_Zn[wa]|__cxa_throw", name)]:
-        raise SystemExit(f"the firmware needs a heap or exceptions: {banned}")
+def replay(record: list[str | Path], node: int, firmware: Path) -> Replay:
+    processor, result, before_ns = Processor(firmware), Replay(), 0
+    for index, line in enumerate(output(*record).splitlines()):
+        step, now_ns, tape = line.split("\t")
+        if step == "power_on":
+            result.arena_bytes = processor.call("power_on", bytes.fromhex(tape), node, ARENA, ARENA_BYTES)
+            continue
+        if not processor.call("play_call", bytes.fromhex(tape)):
+            raise SystemExit(f"{record[-1]} in {record[-2]}: call {index} ({step}) acts differently on Arm")
+        result.counts[step].append(count := processor.instructions())
+        if step not in result.longest or count > result.longest[step].total():
+            result.longest[step] = processor.visits()
+        result.member_s += (int(now_ns) - before_ns) / 1e9 if step != "joining" else 0
+        before_ns = int(now_ns)
+    result.stack_bytes = processor.stack_used()
+    return result
 
-    names = [table["name"] for table in nodes_of(vehicle)]
-    arena = processor.call("set_up", names.index(node), ARENA, STACK - STACK_BYTES - ARENA)
-    counts = defaultdict(list)
-    for index, label in enumerate(labels):
-        processor.core.mem_write(CALL, tape[index * CALL_BYTES : (index + 1) * CALL_BYTES])
-        if not processor.call("play_call", CALL):
-            raise SystemExit(f"{node}: call {index} ({label}) acts differently on Arm")
-        counts[label].append(processor.instructions)
 
+def instructions(replays: list[Replay]) -> dict[str, dict[str, int]]:
+    steps = sorted({step for each in replays for step in each.counts})
+    counts = {step: [count for each in replays for count in each.counts.get(step, [])] for step in steps}
+    return {
+        step: {"calls": len(each), "median": median_low(each), "most": max(each)}
+        for step, each in counts.items()
+    }
+
+
+def profile(firmware: Path, replays: list[Replay], step: str) -> dict[str, int]:
+    """Where the longest such step spent its instructions: by function, with inlined headers as their callers."""
+    visits = max((each.longest.get(step, Counter()) for each in replays), key=Counter.total)
+    text = output("arm-none-eabi-addr2line", "-afiCps", "-e", firmware, *map(hex, visits or [0]))
+    places = re.split("^0x[0-9a-f]+: ", text, flags=re.MULTILINE)[1:]
+    functions: Counter[str] = Counter()
+    for count, place in zip(visits.values(), places, strict=False):
+        frames = [line.removeprefix(" (inlined by) ").rpartition(" at ") for line in place.splitlines()]
+        name, _, source = next((frame for frame in frames if ".cpp:" in frame[2]), frames[-1])
+        name = re.sub(r"\(.*", "", name.replace("(anonymous namespace)", ""))
+        functions[f"{source.partition(':')[0]} {name.split('::')[-1]}"] += count
+    return dict(functions.most_common())
+
+
+def cost(firmware: Path, calm: Replay, faulty: Replay) -> dict[str, object]:
     text, data, bss = map(int, output("arm-none-eabi-size", firmware).split()[6:9])
+    stack_bytes = max(calm.stack_bytes, faulty.stack_bytes)
     return {
         "flash_bytes": text + data,
-        "ram_bytes": data + bss + arena + processor.stack_used(),
-        "arena_bytes": arena,
-        "stack_bytes": processor.stack_used(),
-        "instructions": {
-            label: {"calls": len(each), "median": median_low(each), "most": max(each)}
-            for label, each in sorted(counts.items())
-        },
+        "ram_bytes": data + bss + calm.arena_bytes + stack_bytes,
+        "arena_bytes": calm.arena_bytes,
+        "stack_bytes": stack_bytes,
+        "processor_share": calm.processor_share(),
+        "processor_share_under_faults": faulty.processor_share(),
+        "instructions": instructions([calm, faulty]),
+        "instructions_without_faults": instructions([calm]),
     }
+
+
+def measure(options: argparse.Namespace, pool: Executor, scratch: Path) -> dict[str, dict[str, object]]:
+    (scratch / "plan.hpp").write_text(output(options.build / "kestrel", "plan", options.vehicle))
+    tables = tomllib.loads(options.vehicle.read_text(encoding="utf-8-sig"))["node"]
+    stacks = {table["name"]: "Computer" if table.get("role") == "computer" else "Node" for table in tables}
+    if unknown := [node for node in options.nodes if node not in stacks]:
+        raise ValueError(f"{options.vehicle} has no node {unknown[0]!r}")
+    firmware = build(pool, scratch, sorted({stacks[node] for node in options.nodes}))
+    pending = {
+        node: [
+            pool.submit(
+                replay,
+                [options.build / "record_tape", options.vehicle, scenario, node],
+                list(stacks).index(node),
+                firmware[stacks[node]],
+            )
+            for scenario in (PORT / "calm.toml", options.faults)
+        ]
+        for node in options.nodes
+    }
+    results = {}
+    for node, futures in pending.items():
+        replays = [future.result() for future in futures]
+        results[node] = cost(firmware[stacks[node]], *replays)
+        if options.profile:
+            results[node]["profile"] = {
+                s: profile(firmware[stacks[node]], replays, s) for s in options.profile
+            }
+    return results
 
 
 def main() -> None:
@@ -134,17 +171,16 @@ def main() -> None:
     parser.add_argument("vehicle", type=Path)
     parser.add_argument("nodes", nargs="+", metavar="node")
     parser.add_argument("--build", type=Path, default=ROOT / "build/release", help="where kestrel was built")
+    parser.add_argument("--faults", type=Path, default=PORT / "faults.toml", help="the scenario with faults")
+    parser.add_argument("--profile", action="append", metavar="STEP", help="break down the longest such step")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as scratch:
-        computers = [table["name"] for table in nodes_of(options.vehicle) if table["role"] == "computer"]
-        firmware = cache(
-            lambda computer: build(options.build, options.vehicle, computer, Path(scratch, str(computer)))
-        )
-        results = {
-            node: measure(options.build, options.vehicle, node, firmware(node in computers))
-            for node in options.nodes
-        }
-    print(json.dumps(results, indent=2))
+    workers = min(8, len(sched_getaffinity(0)))
+    try:
+        with tempfile.TemporaryDirectory() as scratch, ProcessPoolExecutor(workers) as pool:
+            print(json.dumps(measure(options, pool, Path(scratch)), indent=2))
+    except (ValueError, OSError, subprocess.CalledProcessError) as error:
+        print(f"measure.py: {error}", file=sys.stderr)
+        sys.exit(2)
 
 
 if __name__ == "__main__":

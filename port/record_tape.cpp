@@ -1,41 +1,39 @@
-// record_tape VEHICLE NODE TAPE: runs a vehicle with one bus dead, writes every call into one node's stack to
-// TAPE, and prints a line for each that says what it was.
+// record_tape VEHICLE SCENARIO NODE: runs the scenario, and prints a line for every call into one node's
+// stack: what kind of step it is, its time in nanoseconds, and its bytes on the tape in hex.
 #include <fmt/format.h>
 
-#include <fstream>
+#include <cstring>
 
-#include "deploy/timing.hpp"
+#include "deploy/core.hpp"
+#include "deploy/core_timing.hpp"
 #include "sim/in_memory.hpp"
 #include "tape.hpp"
+#include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::port {
 namespace {
 
-using namespace std::chrono_literals;
-using protocol::Position;
-using protocol::Serial;
+using protocol::Range;
 
-// Stands on both sides of a real stack.
-class Recorder final : public protocol::Stack, can::Controllers, protocol::Listener {
+// Stands on both sides of a real stack, for one life.
+class Recorder final : public protocol::Stack, Outputs, protocol::Pulse, protocol::Store {
  public:
   Recorder(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment, NodeId node,
-           protocol::Ports ports, std::ostream& tape)
-      : vehicle_(vehicle),
-        deployment_(deployment),
-        ports_(ports),
-        tape_(tape),
-        stack_(deployment.make_stack(node, {*this, *this, ports.store, ports.pulse, ports.entropy})) {}
+           protocol::Ports ports)
+      : vehicle_(vehicle), deployment_(deployment), ports_(ports) {
+    Store* store = ports.store != nullptr ? this : nullptr;
+    stack_ = deployment.make_stack(node, {*this, *this, store, this, ports.entropy});
+    print({.event = {.frame = {.data = std::bit_cast<can::Bytes>(ports.entropy)}}}, "power_on");
+  }
 
-  void start(Nanos now) override { pass({.now = now}, "start"); }
+  void start(Nanos now) override { pass({.now = now, .kind = Call::Kind::start}, "start"); }
   void on_event(Nanos now, const can::Event& event) override {
-    const deploy::FrameLabel label = deployment_.label(event.frame);
-    pass({.now = now, .event = event, .kind = Call::Kind::event},
-         label.stream ? urgency(*label.stream) + "data" : std::string(label.name));
+    pass({.now = now, .event = event, .kind = Call::Kind::event}, step_of(event));
   }
   void on_timer(Nanos now) override { pass({.now = now, .kind = Call::Kind::timer}, "timer"); }
-  void on_synced(Nanos now, bool /*ok*/) override {
-    pass({.now = now, .kind = Call::Kind::synced}, "synced");
+  void on_synced(Nanos now, bool ok) override {
+    pass({.now = now, .kind = ok ? Call::Kind::synced : Call::Kind::sync_failed}, "synced");
   }
   void submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) override {
     pass({.now = now,
@@ -53,94 +51,149 @@ class Recorder final : public protocol::Stack, can::Controllers, protocol::Liste
 
  private:
   [[nodiscard]] std::string urgency(StreamId stream) const {
-    return deploy::is_urgent(vehicle_, vehicle_.streams[stream].class_index) ? "urgent " : "other ";
+    return deploy::is_urgent_class(vehicle_, vehicle_.streams[stream].class_index) ? "urgent " : "other ";
+  }
+  [[nodiscard]] std::string step_of(const can::Event& event) const {
+    if (event.kind != can::EventKind::received && event.kind != can::EventKind::sent) return "error";
+    const deploy::FrameLabel label = deployment_.label(event.frame);
+    return label.stream ? urgency(*label.stream) + "data" : std::string(label.name);
   }
 
-  void pass(Call call, const std::string& what) {
+  void pass(const Call& call, const std::string& step) {
     const bool member = stack_->status().member;
+    answers_.clear();
     play(*stack_, call);
     next_timer_ = stack_->next_timer();
-    call.digest_after = digest_.value;
-    tape_.write(reinterpret_cast<const char*>(&call), sizeof call);
-    fmt::print("{}\n", member ? what : "joining");
+    print(call, member ? step : "joining");
+  }
+  void print(Call call, std::string_view step) {
+    call.digest_after = digest_with(next_timer_);
+    answers_.emplace_back();
+    fmt::print("{}\t{}\t{:02x}{:02x}\n", step, call.now.count(),
+               fmt::join(std::as_bytes(std::span(&call, 1)), ""),
+               fmt::join(std::as_bytes(std::span(answers_)), ""));
+  }
+  template <class Value>
+  Value answer(Question question, std::uint64_t argument, const Value& value) const {
+    static_assert(sizeof value <= sizeof Answer{}.value);
+    std::memcpy(answers_.emplace_back(Answer{argument, {}, question}).value.data(), &value, sizeof value);
+    return value;
   }
 
+  // Each output goes into the digest, and on to the simulator.
   void load(BusId bus, int mailbox, const can::Frame& frame) override {
-    digest_.add(bus, mailbox, frame);
+    Outputs::load(bus, mailbox, frame);
     ports_.controllers.load(bus, mailbox, frame);
   }
   void amend(BusId bus, int mailbox, const can::Frame& frame) override {
-    digest_.add(bus, mailbox, frame);
+    Outputs::amend(bus, mailbox, frame);
     ports_.controllers.amend(bus, mailbox, frame);
   }
   void abort(BusId bus, int mailbox) override {
-    digest_.add(bus, mailbox, {});
+    Outputs::abort(bus, mailbox);
     ports_.controllers.abort(bus, mailbox);
   }
   void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override {
-    digest_.add(bus, mailbox, frame);
+    Outputs::offer(bus, mailbox, frame, window);
     ports_.controllers.offer(bus, mailbox, frame, window);
   }
-  [[nodiscard]] can::Activity activity(BusId bus) const override { return ports_.controllers.activity(bus); }
-  void on_deliver(Position first, std::span<const protocol::Entry> entries) override {
-    digest_.add(first, entries);
+  void on_deliver(Position first, std::span<const Entry> entries) override {
+    Outputs::on_deliver(first, entries);
     ports_.listener.on_deliver(first, entries);
   }
   void on_accept(StreamId stream, Serial n, Position position, bool late) override {
+    Outputs::on_accept(stream, n, position, late);
     ports_.listener.on_accept(stream, n, position, late);
   }
   void on_refuse(StreamId stream, Serial n, protocol::Refusal why) override {
+    Outputs::on_refuse(stream, n, why);
     ports_.listener.on_refuse(stream, n, why);
   }
-  void on_unknown(StreamId stream, Serial n) override { ports_.listener.on_unknown(stream, n); }
-  // Generated traffic has no use for these, and a run without faults never excludes a node.
-  void on_excluded() override {}
-  void on_bus_health(BusId /*bus*/, bool /*working*/) override {}
-  void on_fetched(Position /*position*/, const protocol::Entry& /*entry*/) override {}
-  void on_fetch_done() override {}
+  void on_unknown(StreamId stream, Serial n) override {
+    Outputs::on_unknown(stream, n);
+    ports_.listener.on_unknown(stream, n);
+  }
+  void on_excluded() override {
+    Outputs::on_excluded();
+    ports_.listener.on_excluded();
+  }
+  void on_bus_health(BusId bus, bool working) override {
+    Outputs::on_bus_health(bus, working);
+    ports_.listener.on_bus_health(bus, working);
+  }
+
+  void write(Position first, std::span<const Entry> entries) override { ports_.store->write(first, entries); }
+  void write_era(std::uint32_t era) override { ports_.store->write_era(era); }
+  void sync() override { ports_.store->sync(); }
+
+  can::Activity activity(BusId bus) const override {
+    return answer(Question::activity, bus, ports_.controllers.activity(bus));
+  }
+  Nanos vehicle_time(Nanos local) const override {
+    return answer(Question::vehicle_time, local.count(), ports_.pulse->vehicle_time(local));
+  }
+  std::uint32_t era() const override { return answer(Question::era, 0, ports_.store->era()); }
+  std::optional<Range> held_below(Position limit) const override {
+    return answer(Question::held_below, limit, ports_.store->held_below(limit));
+  }
+  std::optional<Range> held_from(Position from) const override {
+    return answer(Question::held_from, from, ports_.store->held_from(from));
+  }
+  std::optional<Range> synced_below(Position limit) const override {
+    return answer(Question::synced_below, limit, ports_.store->synced_below(limit));
+  }
+  bool blank() const override { return answer(Question::blank, 0, ports_.store->blank()); }
+  std::size_t read(Position first, std::span<Entry> into) override {
+    const std::uint32_t count =
+        answer(Question::read, first, static_cast<std::uint32_t>(ports_.store->read(first, into)));
+    for (const Entry& entry : into.first(count)) answer(Question::entry, first++, entry);
+    return count;
+  }
+  std::optional<Position> latest(StreamId stream) const override {
+    return answer(Question::latest, stream, ports_.store->latest(stream));
+  }
+  Position retained_from() const override {
+    return answer(Question::retained_from, 0, ports_.store->retained_from());
+  }
 
   const vehicle::Vehicle& vehicle_;
   const deploy::Deployment& deployment_;
   protocol::Ports ports_;
-  std::ostream& tape_;
-  OutputDigest digest_;
+  mutable std::vector<Answer> answers_;
   std::shared_ptr<protocol::Stack> stack_;
 };
 
 class RecordingDeployment final : public deploy::Deployment {
  public:
-  RecordingDeployment(const vehicle::Vehicle& vehicle, NodeId node, std::ostream& tape)
-      : vehicle_(vehicle),
-        real_(deploy::deploy(vehicle, deploy::kDefaultProtocol)),
-        node_(node),
-        tape_(tape) {}
+  RecordingDeployment(const vehicle::Vehicle& vehicle, NodeId node)
+      : vehicle_(vehicle), real_(deploy::make_core_deployment(vehicle)), node_(node) {}
 
   [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
                                                             protocol::Ports ports) const override {
     if (node != node_) return real_->make_stack(node, ports);
-    return std::make_shared<Recorder>(vehicle_, *real_, node, ports, tape_);
+    return std::make_shared<Recorder>(vehicle_, *real_, node, ports);
   }
   [[nodiscard]] deploy::FrameLabel label(const can::Frame& frame) const override {
     return real_->label(frame);
   }
-  [[nodiscard]] bool needs_ideal_hardware() const override { return real_->needs_ideal_hardware(); }
+  [[nodiscard]] std::vector<can::GuardianRule> guardian_rules(NodeId node) const override {
+    return real_->guardian_rules(node);
+  }
+  [[nodiscard]] Nanos watchdog() const override { return real_->watchdog(); }
 
  private:
   const vehicle::Vehicle& vehicle_;
   std::unique_ptr<deploy::Deployment> real_;
   NodeId node_;
-  std::ostream& tape_;
 };
 
-int record(const char* vehicle_file, const char* node, const char* tape_file) {
+void record(const char* vehicle_file, const char* scenario_file, const char* name) {
   sim::Job job{.vehicle = vehicle::load_vehicle(vehicle_file), .scenario = {}, .eager = true};
-  job.scenario.duration = 60ms;
-  vehicle::Fault& dead_bus = job.scenario.faults.emplace_back();
-  dead_bus.kind = vehicle::FaultKind::bus_down;
-  dead_bus.bus = vehicle::BusChoice::b;
-  std::ofstream tape(tape_file, std::ios::binary);
-  const RecordingDeployment deployment(job.vehicle, job.vehicle.find_node(node).value(), tape);
-  return sim::run_in_memory(job, {{}, {}, &deployment}).violations() == 0 && tape.flush() ? 0 : 1;
+  job.scenario = vehicle::load_scenario(scenario_file, job.vehicle);
+  const auto node = job.vehicle.find_node(name);
+  if (!node) throw vehicle::InputError(fmt::format("{} has no node \"{}\"", vehicle_file, name));
+  const RecordingDeployment deployment(job.vehicle, *node);
+  sim::run_in_memory(job, {{}, {}, &deployment});
 }
 
 }  // namespace
@@ -148,10 +201,11 @@ int record(const char* vehicle_file, const char* node, const char* tape_file) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc == 4) return kestrel::port::record(argv[1], argv[2], argv[3]);
-    std::fputs("usage: record_tape VEHICLE NODE TAPE\n", stderr);
+    if (argc != 4) throw std::invalid_argument("usage: record_tape VEHICLE SCENARIO NODE");
+    kestrel::port::record(argv[1], argv[2], argv[3]);
+    return 0;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "record_tape: %s\n", error.what());
+    return 2;
   }
-  return 2;
 }

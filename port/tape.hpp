@@ -6,19 +6,48 @@
 
 namespace kestrel::port {
 
+// On the tape it is followed by its Answers, and then by an empty one.
 struct Call {
-  enum class Kind : std::uint8_t { start, event, timer, synced, submit };
+  enum class Kind : std::uint8_t { power_on, start, event, timer, synced, sync_failed, submit };
   Nanos now{};
   std::uint64_t digest_after = 0;
-  can::Event event{};  // a submit's payload is in its frame
+  can::Event event{};  // its frame's data is also a submit's payload, and the entropy at power-on
   protocol::Serial serial = 0;
   StreamId stream = 0;
-  Kind kind = Kind::start;
+  Kind kind = Kind::power_on;
+
+  [[nodiscard]] std::uint64_t entropy() const { return std::bit_cast<std::uint64_t>(event.frame.data); }
 };
 static_assert(sizeof(Call) == 64);
 
+enum class Question : std::uint8_t {
+  none,
+  activity,
+  vehicle_time,
+  era,
+  held_below,
+  held_from,
+  synced_below,
+  blank,
+  read,
+  entry,
+  latest,
+  retained_from,
+};
+
+// To a question that the stack asked of a port. Compilers differ in the order in which they evaluate
+// arguments, so an answer says what it is the answer to.
+struct Answer {
+  std::uint64_t argument = 0;
+  alignas(8) std::array<std::byte, 24> value{};
+  Question question = Question::none;
+};
+static_assert(sizeof(Answer) == 40);
+
 inline void play(protocol::Stack& stack, const Call& call) {
   switch (call.kind) {
+    case Call::Kind::power_on:
+      return;
     case Call::Kind::start:
       return stack.start(call.now);
     case Call::Kind::event:
@@ -26,24 +55,63 @@ inline void play(protocol::Stack& stack, const Call& call) {
     case Call::Kind::timer:
       return stack.on_timer(call.now);
     case Call::Kind::synced:
-      return stack.on_synced(call.now, true);
+    case Call::Kind::sync_failed:
+      return stack.on_synced(call.now, call.kind == Call::Kind::synced);
     case Call::Kind::submit:
       return stack.submit(call.now, call.stream, call.serial, call.event.frame.data);
   }
 }
 
-// Of every frame loaded or aborted and every entry delivered.
-struct OutputDigest {
-  std::uint64_t value = 0;
+// Hashes every command to a controller, and everything that the application is told.
+class Outputs : public can::Controllers, public protocol::Listener {
+ public:
+  using Entry = protocol::Entry;
+  using Position = protocol::Position;
+  using Serial = protocol::Serial;
 
-  void add(std::uint64_t word) { value = (value ^ word) * 0x100000001B3; }
-  void add(BusId bus, int mailbox, const can::Frame& frame) {
-    add(std::uint64_t{frame.arbitration_key()} << 16 | frame.dlc << 8 | mailbox << 1 | bus);
-    add(std::bit_cast<std::uint64_t>(frame.data));
+  void load(BusId bus, int mailbox, const can::Frame& frame) override { add_frame(1, bus, mailbox, frame); }
+  void amend(BusId bus, int mailbox, const can::Frame& frame) override { add_frame(2, bus, mailbox, frame); }
+  void abort(BusId bus, int mailbox) override { add(3, bus, mailbox); }
+  void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override {
+    add_frame(static_cast<std::uint32_t>(window.count()), bus, mailbox, frame);
   }
-  void add(protocol::Position first, std::span<const protocol::Entry> entries) {
-    for (const protocol::Entry& entry : entries) add(first++ + entry.members() + entry.stream + entry.late);
+  void on_deliver(Position first, std::span<const Entry> entries) override {
+    for (const Entry& entry : entries) Outputs::on_fetched(first++, entry);
   }
+  void on_accept(StreamId stream, Serial n, Position position, bool late) override {
+    add(4, stream, n, position, late);
+  }
+  void on_refuse(StreamId stream, Serial n, protocol::Refusal why) override { add(5, stream, n, why); }
+  void on_unknown(StreamId stream, Serial n) override { add(6, stream, n); }
+  void on_excluded() override { add(7); }
+  void on_bus_health(BusId bus, bool working) override { add(8, bus, working); }
+  void on_fetched(Position position, const Entry& entry) override {
+    add(position, entry.stream, entry.late);
+    add_bytes(entry.data);
+  }
+  void on_fetch_done() override { add(9); }
+
+  [[nodiscard]] std::uint64_t digest_with(Nanos next_timer) const { return digest_ ^ next_timer.count(); }
+
+ protected:
+  ~Outputs() = default;
+
+ private:
+  // Two instructions a word, which is about what a driver spends on a register.
+  template <class... Words>
+  [[gnu::always_inline]] void add(Words... words) {
+    ((digest_ = (digest_ ^ static_cast<std::uint32_t>(words)) * 0x01000193), ...);
+  }
+  void add_bytes(const can::Bytes& bytes) {
+    const auto word = std::bit_cast<std::uint64_t>(bytes);
+    add(word, word >> 32);
+  }
+  void add_frame(std::uint32_t command, BusId bus, int mailbox, const can::Frame& frame) {
+    add(command, bus, mailbox, frame.arbitration_key(), frame.dlc);
+    add_bytes(frame.data);
+  }
+
+  std::uint32_t digest_ = 0;
 };
 
 }  // namespace kestrel::port

@@ -1,26 +1,52 @@
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cli/command.hpp"
-#include "deploy/layout.hpp"
+#include "deploy/core_guardian.hpp"
 #include "deploy/plan_source.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
 namespace {
 
+using Json = nlohmann::ordered_json;
+
+Json guardians(const vehicle::Vehicle& vehicle, const protocol::core::Plan& plan) {
+  Json tables;
+  for (NodeId node = 0; node < plan.nodes; ++node) {
+    for (const can::GuardianRule& rule : deploy::core_guardian(plan, node)) {
+      tables[vehicle.nodes[node].name].push_back({{"first_key", rule.first_key},
+                                                  {"last_key", rule.last_key},
+                                                  {"period_ns", rule.period.count()},
+                                                  {"depth", rule.depth},
+                                                  {"repeats", rule.repeats},
+                                                  {"repeat_gap_ns", rule.repeat_gap.count()}});
+    }
+  }
+  return {{"watchdog_ns", plan.timing.watchdog.count()}, {"nodes", tables}};
+}
+
 class PlanCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"VEHICLE", &vehicle_file_, "Vehicle file", kRequired}};
+    return {{"VEHICLE", &vehicle_file_, "Vehicle file", kRequired},
+            {"--guardians", &guardians_, "Print each node's bus guardian table instead, as JSON"}};
   }
 
   int run() override {
-    fmt::print("{}", deploy::to_source(deploy::Layout(vehicle::load_vehicle(vehicle_file_)).plan()));
+    const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_file_);
+    const deploy::CoreLayout layout(vehicle);
+    if (guardians_ && !vehicle.hardware.guardian)
+      throw vehicle::InputError(fmt::format("{} has no guardians: it says guardian = false", vehicle.name));
+    fmt::print("{}", guardians_ ? guardians(vehicle, layout.plan()).dump(2) + "\n"
+                                : deploy::to_source(layout.plan()));
     return kExitOk;
   }
 
  private:
   std::filesystem::path vehicle_file_;
+  bool guardians_ = false;
 };
 
 const bool kListed = list<PlanCommand>("plan", "Print the protocol's constant tables as C++, for firmware",

@@ -7,12 +7,14 @@
 namespace kestrel::deploy {
 namespace {
 
-namespace bus = protocol::bus;
+namespace core = protocol::core;
 
 std::string literal(std::integral auto value) { return fmt::format("{}U", value); }
 std::string literal(int value) { return fmt::to_string(value); }
+std::string literal(bool value) { return fmt::to_string(value); }
 std::string literal(Nanos time) { return fmt::format("Nanos{{{}}}", time.count()); }
-std::string literal(bus::Kind kind) { return fmt::format("Kind{{{}}}", static_cast<int>(kind)); }
+std::string literal(core::Kind kind) { return fmt::format("Kind{{{}}}", static_cast<int>(kind)); }
+std::string literal(core::Role role) { return fmt::format("Role{{{}}}", static_cast<int>(role)); }
 
 template <class... Fields>
 std::string braced(const Fields&... fields) {
@@ -28,73 +30,78 @@ template <class Times>
 std::string times(const Times& all) {
   return literal(std::bit_cast<std::array<Nanos, sizeof(Times) / sizeof(Nanos)>>(all));
 }
-std::string literal(const bus::ClassPlan& of_class) { return times(of_class); }
+std::string literal(const core::Timing& timing) { return times(timing); }
+std::string literal(const core::Tick& tick) { return times(tick); }
+
 // Structured bindings stop compiling when a struct gains a field, so none is left out of the firmware.
-std::string literal(const bus::IdUse& use) {
-  const auto& [kind, owner, index, class_index] = use;
-  return braced(kind, owner, index, class_index);
+std::string literal(const core::IdUse& use) {
+  const auto& [kind, owner, index, extended] = use;
+  return braced(kind, owner, index, extended);
 }
-std::string literal(const bus::Odds& odds) {
+std::string literal(const core::Odds& odds) {
   const auto& [first, after, alone, again] = odds;
   return braced(first, after, alone, again);
 }
-std::string literal(const bus::StreamPlan& stream) {
-  const auto& [period, admit_period, cohort, id, first_id, first_slot, admit_depth, backlog, sender,
-               class_index, size, burst, window, levels] = stream;
-  return braced(period, admit_period, cohort, id, first_id, first_slot, admit_depth, backlog, sender,
-                class_index, size, burst, window, levels);
+std::string literal(const core::ClassPlan& of_class) {
+  const auto& [deadline, coarse_step, fine_step, last_call, linger, resend, first_cell, cells, first_long_id,
+               first_answer_id, stamps, stamp_bits] = of_class;
+  return braced(deadline, coarse_step, fine_step, last_call, linger, resend, first_cell, cells, first_long_id,
+                first_answer_id, stamps, stamp_bits);
+}
+std::string literal(const core::ChannelPlan& channel) {
+  const auto& [admit_period, stream, first_id, first_cell, admit_depth, backlog, role, node, class_index,
+               size, window] = channel;
+  return braced(admit_period, stream, first_id, first_cell, admit_depth, backlog, role, node, class_index,
+                size, window);
 }
 
 class Source {
  public:
-  void field(std::string_view name, const std::string& value) {
-    fields_ += fmt::format("    .{} = {},\n", name, value);
-  }
-  template <class Row>
-  void table(std::string_view name, std::string_view type, std::span<const Row> rows) {
-    tables_ += fmt::format("inline constexpr std::array<{}, {}> {}{{{{\n", type, rows.size(), name);
-    for (const Row& row : rows) tables_ += fmt::format("    {},\n", literal(row));
-    tables_ += "}};\n";
-    field(name, std::string(name));
+  template <class... Fields>
+  explicit Source(const Fields&... fields) {
+    (add(fields), ...);
   }
   [[nodiscard]] std::string text() const {
     return fmt::format(
         "// Made by `kestrel plan`. Every node of a vehicle must have the same plan.\n#pragma once\n\n"
-        "#include \"protocol/bus/plan.hpp\"\n\nnamespace kestrel::plan {{\n\nusing namespace "
-        "protocol::bus;\n\n"
-        "{}\ninline constexpr Plan kPlan{{\n{}}};\n\n}}  // namespace kestrel::plan\n",
-        tables_, fields_);
+        "#include \"protocol/core/plan.hpp\"\n\nnamespace kestrel::plan {{\n\n"
+        "using namespace protocol::core;\n\n"
+        "{}\ninline constexpr Plan kPlan{{\n    {}}};\n\n}}  // namespace kestrel::plan\n",
+        tables_, fmt::join(fields_, ",\n    "));
   }
 
  private:
+  void add(const auto& value) { fields_.push_back(literal(value)); }
+  template <class Row>
+  void add(const std::span<const Row>& rows) {
+    const std::string name = fmt::format("kTable{}", fields_.size());
+    tables_ += fmt::format("inline constexpr std::array<{}, {}> {}{{{{\n", type_of(Row{}), rows.size(), name);
+    for (const Row& row : rows) tables_ += fmt::format("    {},\n", literal(row));
+    tables_ += "}};\n";
+    fields_.push_back(name);
+  }
+  static std::string_view type_of(std::uint8_t /*row*/) { return "std::uint8_t"; }
+  static std::string_view type_of(std::uint16_t /*row*/) { return "std::uint16_t"; }
+  static std::string_view type_of(const core::ClassPlan& /*row*/) { return "ClassPlan"; }
+  static std::string_view type_of(const core::ChannelPlan& /*row*/) { return "ChannelPlan"; }
+  static std::string_view type_of(const core::Tick& /*row*/) { return "Tick"; }
+  static std::string_view type_of(const core::IdUse& /*row*/) { return "IdUse"; }
+  static std::string_view type_of(const core::Odds& /*row*/) { return "Odds"; }
+
   std::string tables_;
-  std::string fields_;
+  std::vector<std::string> fields_;
 };
 
 }  // namespace
 
-// The Cortex-M4 test fails if a field of the plan is missing here.
-std::string to_source(const bus::Plan& plan) {
-  Source source;
-  source.field("nodes", literal(plan.nodes));
-  source.field("omissions", literal(plan.omissions));
-  source.field("crashes", literal(plan.crashes));
-  source.field("mailboxes", literal(plan.mailboxes));
-  source.field("urgent", literal(plan.urgent));
-  source.field("timing", times(plan.timing));
-  source.table("computers", "NodeId", plan.computers);
-  source.table("classes", "ClassPlan", plan.classes);
-  source.table("streams", "StreamPlan", plan.streams);
-  source.table("rank_of_stream", "Rank", plan.rank_of_stream);
-  source.table("rank_of_slot", "Rank", plan.rank_of_slot);
-  source.table("masks", "std::uint64_t", plan.masks);
-  source.table("ids", "IdUse", plan.ids);
-  source.table("odds", "Odds", plan.odds);
-  source.table("block_odds", "std::uint16_t", plan.block_odds);
-  source.field("first_id", literal(plan.first_id));
-  source.field("bands", literal(plan.bands));
-  source.field("urgent_bands", literal(plan.urgent_bands));
-  return source.text();
+std::string to_source(const core::Plan& plan) {
+  const auto& [fingerprint, nodes, omissions, crashes, mailboxes, urgent_classes, prompt_classes,
+               vouching_classes, list, timing, computers, classes, channels, ticks, rank_of_stream,
+               rank_of_cell, ids, odds, block_odds, first_id, bands, urgent_bands] = plan;
+  return Source(fingerprint, nodes, omissions, crashes, mailboxes, urgent_classes, prompt_classes,
+                vouching_classes, list, timing, computers, classes, channels, ticks, rank_of_stream,
+                rank_of_cell, ids, odds, block_odds, first_id, bands, urgent_bands)
+      .text();
 }
 
 }  // namespace kestrel::deploy

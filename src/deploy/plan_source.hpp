@@ -3,11 +3,11 @@
 
 #include <string>
 
-#include "protocol/bus/plan.hpp"
+#include "protocol/core/plan.hpp"
 
 namespace kestrel::deploy {
 
 // A header that defines kestrel::plan::kPlan.
-std::string to_source(const protocol::bus::Plan& plan);
+std::string to_source(const protocol::core::Plan& plan);
 
 }  // namespace kestrel::deploy

@@ -1,95 +1,130 @@
 // The default protocol's plan, and the codes that rest on it, for every example vehicle.
-#include "deploy/layout.hpp"
-
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <filesystem>
 
-#include "deploy/guardian_table.hpp"
-#include "protocol/bus/digest.hpp"
-#include "protocol/bus/names.hpp"
-#include "protocol/bus/round.hpp"
+#include "can/fragility.hpp"
+#include "deploy/core_guardian.hpp"
+#include "protocol/core/codec/round_frames.hpp"
+#include "protocol/core/order/pool.hpp"
 #include "vehicle/random.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::deploy {
 namespace {
 
-namespace bus = protocol::bus;
+namespace core = protocol::core;
+using namespace std::chrono_literals;
 
 class LayoutOf : public testing::TestWithParam<const char*> {
  protected:
+  // A message for every cell of every stream.
+  [[nodiscard]] std::vector<core::Message> messages() const {
+    vehicle::Random random(1);
+    std::vector<core::Message> all;
+    for (const core::ChannelPlan& channel : plan_.channels) {
+      for (int i = 0; channel.role == core::Role::stream && i < channel.cells(); ++i) {
+        all.push_back({static_cast<core::CellNo>(channel.first_cell + i), random.between(0, 1) == 1,
+                       core::low_bits(random.next(), 8 * channel.size), 1us * random.between(0, 1 << 30)});
+      }
+    }
+    return all;
+  }
+  // Each form in which its sender may send it.
+  [[nodiscard]] std::vector<can::Frame> frames_of(const core::Message& message) const {
+    std::vector frames{core::long_frame(plan_, message, core::Kind::data)};
+    if (plan_.channel_of(message.cell).first_id != 0) frames.push_back(core::short_frame(plan_, message));
+    return frames;
+  }
+
   vehicle::Vehicle vehicle_ =
       vehicle::load_vehicle(std::filesystem::path(KESTREL_SOURCE_DIR) / "vehicles" / GetParam());
-  Layout layout_{vehicle_};
-  const bus::Plan& plan_ = layout_.plan();
+  CoreLayout layout_{vehicle_};
+  const core::Plan& plan_ = layout_.plan();
 };
 
 TEST_P(LayoutOf, AMoreUrgentClassOutranksALessUrgentOne) {
-  for (std::size_t rank = 1; rank < plan_.streams.size(); ++rank) {
-    const bus::StreamPlan& stream = plan_.streams[rank];
-    for (const bus::StreamPlan& earlier : plan_.streams.first(rank)) {
-      if (earlier.class_index < stream.class_index) {
-        ASSERT_LT(earlier.first_id, stream.first_id);
-      }
+  std::vector<std::pair<std::uint32_t, int>> classes_by_key;
+  for (const core::Message& message : messages()) {
+    for (const can::Frame& frame : frames_of(message))
+      classes_by_key.emplace_back(frame.arbitration_key(), plan_.channel_of(message.cell).class_index);
+  }
+  std::ranges::sort(classes_by_key);
+  EXPECT_TRUE(std::ranges::is_sorted(classes_by_key, {}, [](const auto& each) { return each.second; }));
+}
+
+TEST_P(LayoutOf, AMessageReadsBackWithADateThatIsNeverTooLate) {
+  for (const core::Message& message : messages()) {
+    for (const can::Frame& frame : frames_of(message)) {
+      const core::IdUse& use = plan_.ids[frame.base_id()];
+      const core::ClassPlan& of_class = plan_.classes[use.owner];
+      const auto read = core::read_message(plan_, use, frame);
+      ASSERT_TRUE(read && read->cell == message.cell && read->masked == message.masked);
+      ASSERT_TRUE(!frame.extended || (read->lap == message.lap && !can::fragile(frame)));
+      const Nanos early = message.date - core::date_of(plan_, use, frame, message.cell, message.date);
+      ASSERT_GE(early, 0ns);
+      ASSERT_LT(early, frame.extended ? core::kLongStampSlack * of_class.fine_step : of_class.coarse_step);
     }
   }
 }
 
-TEST_P(LayoutOf, AGuardianPassesOnlyItsOwnNodesData) {
+TEST_P(LayoutOf, ASensorsGuardianPassesOnlyItsOwnDataAndNoVote) {
+  std::vector<std::pair<can::Frame, NodeId>> senders;
+  for (const core::Message& message : messages()) {
+    for (const can::Frame& frame : frames_of(message))
+      senders.emplace_back(frame, plan_.channel_of(message.cell).node);
+  }
   for (NodeId node = 0; node < plan_.nodes; ++node) {
-    const auto rules = guardian_table(layout_, node);
-    for (std::size_t i = 1; i < rules.size(); ++i) ASSERT_LT(rules[i - 1].last_key, rules[i].first_key);
-    ASSERT_GT(rules.front().first_key, can::Frame{}.arbitration_key());
-    for (const bus::StreamPlan& stream : plan_.streams) {
-      const auto extension = static_cast<std::uint32_t>(bus::encode(bus::LongData{3, stream.first_slot}));
-      const can::Frame aged{.id = std::uint32_t{stream.first_id} << can::kExtensionBits | extension,
-                            .extended = true};
-      const bool passes = std::ranges::any_of(rules, [key = aged.arbitration_key()](const auto& rule) {
+    const auto rules = core_guardian(plan_, node);
+    const auto passes = [&](const can::Frame& frame) {
+      return std::ranges::any_of(rules, [key = frame.arbitration_key()](const auto& rule) {
         return rule.first_key <= key && key <= rule.last_key;
       });
-      ASSERT_EQ(passes, stream.sender == node);
-    }
+    };
+    for (std::size_t i = 1; i < rules.size(); ++i) ASSERT_LT(rules[i - 1].last_key, rules[i].first_key);
+    ASSERT_FALSE(passes({}));
+    const bool computer = vehicle_.nodes[node].is_computer();
+    for (const auto& [frame, sender] : senders) ASSERT_EQ(passes(frame), computer || sender == node);
+    ASSERT_EQ(passes(core::commit_frame(plan_, 0, 0)), computer);
+    for (core::Seat seat = 0; seat < plan_.seats(); ++seat)
+      ASSERT_EQ(passes(core::vote_frame(plan_, 0, seat, {})), plan_.computers[seat] == node);
   }
 }
 
 TEST_P(LayoutOf, NamesUnpackToWhatWasPackedAndAFrameHoldsAtLeastOne) {
   vehicle::Random random(1);
-  const int symbols = static_cast<int>(plan_.odds.size());
   for (int trial = 0; trial < 3000; ++trial) {
-    std::vector<bus::Symbol> batch(random.between(1, 30));
-    for (bus::Symbol& symbol : batch) symbol = static_cast<bus::Symbol>(random.between(0, symbols - 1));
+    std::vector<core::Rank> batch(random.between(1, 30));
+    for (core::Rank& rank : batch)
+      rank = static_cast<core::Rank>(random.between(0, std::ssize(plan_.odds) - 1));
     std::ranges::sort(batch);
-    const int bytes = trial % 2 == 0 ? bus::kAcceptNameBytes : 8;
-    const bus::Packed packed = bus::pack(plan_, batch, bytes);
+    const auto named_once = [&](core::Rank a, core::Rank b) { return a == b && plan_.odds[a].again == 0; };
+    batch.erase(std::ranges::unique(batch, named_once).begin(), batch.end());
+    const int bytes = trial % 2 == 0 ? core::kAcceptNameBytes : 8;
+    const core::Packed packed = core::pack(plan_, batch, bytes);
     ASSERT_LE(packed.names.size, bytes);
     ASSERT_TRUE(packed.count > 0 || bytes < 8);
-    std::vector<bus::Symbol> unpacked(bus::kMaxBatch);
-    unpacked.resize(bus::unpack(plan_, packed.names, unpacked));
+    std::vector<core::Rank> unpacked(core::kMaxNames);
+    unpacked.resize(core::unpack(plan_, packed.names, unpacked));
     batch.resize(packed.count);
     ASSERT_EQ(unpacked, batch);
   }
 }
 
-TEST_P(LayoutOf, ASequenceNumberIsNeverTakenForOneAWindowAwayAcrossTheWrap) {
+TEST_P(LayoutOf, ACellsLapAlternatesAcrossTheWrap) {
   std::vector<std::byte> memory(1 << 20);
-  bus::Arena arena(memory);
-  bus::Pool pool(plan_, arena);
-  const auto rank = static_cast<bus::Rank>(
-      std::ranges::max_element(plan_.streams, {}, &bus::StreamPlan::window) - plan_.streams.begin());
-  const bus::StreamPlan& stream = plan_.streams[rank];
-  const auto add = [&](int number) {
-    const auto slot = static_cast<bus::Slot>(stream.first_slot + (number & stream.sequence_mask()));
-    return pool.add(rank, slot, {.payload = static_cast<bus::Word>(number), .trust = bus::Trust::sound});
-  };
-  for (int next = 0; next < 5 * stream.window; ++next) {
-    for (int old = std::max(next - stream.window, 0); old < next; ++old)
-      ASSERT_EQ(add(old), bus::Pool::Arrival::copy);
-    for (int ahead = 0; ahead < stream.window; ++ahead)
-      ASSERT_NE(add(next + ahead), bus::Pool::Arrival::conflict);
-    ASSERT_EQ(pool.at(pool.slot_of(rank, 0)).payload, static_cast<bus::Word>(next));
-    pool.advance(rank);
+  core::Arena arena(memory);
+  core::Pool pool(plan_, arena);
+  const auto widest = std::ranges::max_element(plan_.channels, {}, &core::ChannelPlan::window);
+  const auto rank = static_cast<core::Rank>(widest - plan_.channels.begin());
+  for (int next = 0; next < 5 * widest->cells(); ++next) {
+    for (int ahead = 0; ahead < widest->cells(); ++ahead) {
+      const core::CellNo cell = pool.cell_at(rank, ahead);
+      ASSERT_EQ(pool.distance(cell), ahead);
+      ASSERT_EQ(pool.coming_lap(cell), (next + ahead) / widest->cells() % 2 == 1);
+    }
+    pool.consume(rank);
   }
 }
 
@@ -97,22 +132,10 @@ INSTANTIATE_TEST_SUITE_P(Examples, LayoutOf,
                          testing::Values("kestrel-9.toml", "nodes-3.toml", "nodes-64.toml",
                                          "streams-1000.toml", "slow-bus.toml", "hot-senders.toml"));
 
-TEST(Counters, LowBitsGiveTheNearestValueAcrossAWrap) {
-  EXPECT_EQ(bus::nearest<bus::RoundNo>(63, 1, 6), 65U);
-  EXPECT_EQ(bus::nearest<bus::RoundNo>(65, 62, 6), 62U);
-  EXPECT_EQ(bus::nearest<bus::RoundNo>(2, 60, 6), 60U);  // there is no round below zero
-}
-
-TEST(Round, ASyndromeLocatesOneWrongPayloadAndGivesUpOnTwo) {
-  bus::Round right;
-  right.count = 20;
-  for (std::size_t i = 0; i < right.count; ++i) right.storage[i].payload = i * i;
-  bus::Round wrong = right;
-  EXPECT_EQ(right.locate(wrong.syndrome()), -1);
-  wrong.storage[13].payload ^= 0x4000;
-  EXPECT_EQ(right.locate(wrong.syndrome()), 13);
-  wrong.storage[2].payload ^= 1;
-  EXPECT_EQ(right.locate(wrong.syndrome()), -1);
+TEST(Counters, LowBitsGiveTheLatestValueAcrossAWrap) {
+  EXPECT_EQ(core::latest_with(65, 1, 6), 65);
+  EXPECT_EQ(core::latest_with(65, 62, 6), 62);
+  EXPECT_EQ(core::latest_with(2, 60, 6), -4);
 }
 
 }  // namespace

@@ -4,14 +4,34 @@ import json
 import subprocess
 import sys
 
+import pytest
 
-def test_kestrel_9_cross_compiles_and_acts_as_in_the_simulator(root, binary):
+
+@pytest.fixture(scope="module")
+def costs(root, binary):
     command = [root / "port/measure.py", root / "vehicles/kestrel-9.toml", "imu-a", "fc-a"]
     result = subprocess.run(
         [sys.executable, *command, "--build", binary.parent], capture_output=True, text=True, timeout=300
     )
     assert result.returncode == 0, result.stderr
-    costs = json.loads(result.stdout)
-    assert costs["imu-a"]["ram_bytes"] < 32 * 1024
+    return json.loads(result.stdout)
+
+
+def test_kestrel_9_cross_compiles_and_acts_as_in_the_simulator(costs):
     for cost in costs.values():
-        assert cost["instructions"]["accept"]["calls"] > 20
+        for step in ("urgent data", "accept", "vote", "commit"):
+            assert cost["instructions_without_faults"][step]["calls"] > 20
+        assert {"error", "promise", "snapshot"} <= cost["instructions"].keys()
+    assert 0 < costs["imu-a"]["processor_share"] < 1
+
+
+def test_a_sensor_fits_its_ram(costs):
+    assert costs["imu-a"]["ram_bytes"] < 32 * 1024
+
+
+def test_plan_prints_a_guardian_table_for_every_node(kestrel, six):
+    printed = json.loads(kestrel("plan", six, "--guardians").stdout)
+    assert printed["watchdog_ns"] > 0 and len(printed["nodes"]) == 6
+    for rules in printed["nodes"].values():
+        keys = [key for rule in rules for key in (rule["first_key"], rule["last_key"])]
+        assert keys == sorted(keys) and keys[0] > 0
