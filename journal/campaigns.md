@@ -1,4 +1,4 @@
-#How fault campaigns draw, isolate and share their runs
+# How fault campaigns draw, isolate and share their runs
 
 **Problem.** Agreement bugs need several faults inside one round, a few hundred microseconds. Faults spread evenly
 over a run of seconds would almost never meet, and a run that is always beyond the bound never tests a deadline.

@@ -71,7 +71,7 @@ class Health:
         self.absent = {node: self.outside[node] | self.incorrect[node] for node in self.vehicle.nodes}
         self.no_quorum = self._no_quorum()
         self.catching_up = {node: self._catching_up(node, spans) for node, spans in self.incorrect.items()}
-#When the whole group loses its quorum, no node is at fault, and the removal clock only pauses.
+        # When the whole group loses its quorum, no node is at fault, and the removal clock only pauses.
         self.catching_up_alone = {
             node: self._catching_up(node, disabled | (self.incorrect[node] & ~self.no_quorum))
             for node, disabled in self._each("disabled").items()
@@ -85,9 +85,7 @@ class Health:
         return more_than(len(computers) - self.vehicle.majority, (lacking[node] for node in computers))
 
     def _each(self, state: str) -> dict[str, Spans]:
-        return {
-node: Spans(self._spans[state, node]) for node in self.vehicle.nodes
-}
+        return {node: Spans(self._spans[state, node]) for node in self.vehicle.nodes}
 
     def _no_quorum(self) -> Spans:
         """Any correct computer counts, member or not, except one with an empty disk while one is missing."""
@@ -111,7 +109,7 @@ node: Spans(self._spans[state, node]) for node in self.vehicle.nodes
                     t, message = stint.times[index], self.history.message_at.get(stint.got[index].pos)
                     if message and healed <= message.t and t <= message.deadline:
                         if message.deadline - message.t == self.vehicle.shortest_deadline_us:
-#That delivery itself is still covered.
+                            # That delivery itself is still covered.
                             yield t + 1
 
         return Spans((end, min(caught_up(end))) for _, end in faulty.pairs if end < NEVER)
@@ -122,8 +120,7 @@ node: Spans(self._spans[state, node]) for node in self.vehicle.nodes
             if fault["kind"] == "bus_down":
                 return []
             if fault["kind"] in ("link_down", "bus_off"):
-                segments = [segment - {
-  fault["node"]} for segment in segments]
+                segments = [segment - {fault["node"]} for segment in segments]
             if fault["kind"] == "split":
                 side = frozenset(fault["side"])
                 segments = [part for segment in segments for part in (segment & side, segment - side)]
@@ -131,8 +128,7 @@ node: Spans(self._spans[state, node]) for node in self.vehicle.nodes
 
     def _states(self, active: list[Line]) -> Iterator[tuple[str, str]]:
         def under(*kinds: str, bus: str | None = None) -> set[str]:
-            return {f["node"] for f in active if f["kind"] in kinds and (bus is None or on(f, bus))
-    }
+            return {f["node"] for f in active if f["kind"] in kinds and (bus is None or on(f, bus))}
 
         nodes, majority = self.vehicle.nodes, self.vehicle.majority
         stopped = under("crash", "pause", "babble")
