@@ -108,7 +108,7 @@ def instructions(replays: list[Replay]) -> dict[str, dict[str, int]]:
 
 
 def profile(firmware: Path, replays: list[Replay], step: str) -> dict[str, int]:
-    """Where the longest such step spent its instructions: by function, with inlined headers as their callers."""
+    """The instructions of the longest such step, by function. Inlined headers count as their callers."""
     visits = max((each.longest.get(step, Counter()) for each in replays), key=Counter.total)
     text = output("arm-none-eabi-addr2line", "-afiCps", "-e", firmware, *map(hex, visits or [0]))
     places = re.split("^0x[0-9a-f]+: ", text, flags=re.MULTILINE)[1:]
