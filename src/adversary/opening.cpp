@@ -46,14 +46,17 @@ PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint6
 
 }  // namespace
 
-vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, vehicle::Random& random) {
+vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget, vehicle::Random& random) {
   const Nanos bit = vehicle.bit_time();
-  const Nanos horizon = random.between(kShortestHorizon, kLongestHorizon) * bit;
-  vehicle::Fault dead_bus;
-  dead_bus.kind = vehicle::FaultKind::bus_down;
-  dead_bus.bus = vehicle::BusChoice::b;
-  vehicle::Scenario scenario{
-      .duration = horizon + 40ms, .seed = random.below(1'000'000), .faults = {dead_bus}};
+  const Nanos deadline = target.class_index ? vehicle.classes[*target.class_index].deadline : 0ns;
+  const Nanos horizon = random.between(kShortestHorizon * bit, std::clamp(10 * deadline, 2 * kShortestHorizon * bit, kLongestHorizon * bit));
+  vehicle::Scenario scenario{.duration = horizon + 40ms, .seed = random.below(1'000'000), .faults = {}};
+  if (budget.one_bus_out) {
+    vehicle::Fault& dead_bus = scenario.faults.emplace_back();
+    dead_bus.kind = vehicle::FaultKind::bus_down;
+    dead_bus.bus = budget.other();
+    dead_bus.at = vehicle::kAtPowerOn;
+  }
   if (!target.class_index) return scenario;
 
   Nanos most{0};
@@ -63,7 +66,7 @@ vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, vehicl
     if (found.backlog <= most) continue;
     most = found.backlog;
     scenario.seed = seed;
-    scenario.duration = found.at + found.backlog + kAftermath * bit;
+    scenario.duration = found.at + found.backlog + std::clamp(deadline, kAftermath * bit / 2, 8 * kAftermath * bit);
   }
   return scenario;
 }

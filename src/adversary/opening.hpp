@@ -6,7 +6,7 @@
 
 namespace kestrel::adversary {
 
-// Bus b is dead, and there is no other fault.
-vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, vehicle::Random& random);
+// It has no fault, unless the budget has one bus out.
+vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget, vehicle::Random& random);
 
 }  // namespace kestrel::adversary

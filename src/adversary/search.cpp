@@ -5,13 +5,14 @@
 
 #include "adversary/moves.hpp"
 #include "adversary/opening.hpp"
-#include "deploy/timing.hpp"
+#include "deploy/core_timing.hpp"
 
 namespace kestrel::adversary {
 namespace {
 
 // The share of a climb that goes to finding bad phases, before any fault.
 constexpr int kStepsPerOpening = 20;
+constexpr int kMostOpenings = 20;
 // At first a climb may lose this many bit times in a step, which lets it trade one fault for another.
 constexpr int kFirstSlackBits = 120;
 
@@ -20,30 +21,51 @@ void merge(Findings& into, const Trial& trial) {
   if (trial.violations > 0 && !into.broken) into.broken = trial;
 }
 
+Budget budget_for(const vehicle::Vehicle& vehicle, const Search& options, int climb) {
+  // Plain CAN has one bus, and promises nothing for a sender that fails.
+  const bool plain = options.protocol == "native";
+  Budget budget{.omissions = options.omissions.value_or(vehicle.bound.omissions),
+                .crashes = plain ? 0 : options.crashes.value_or(vehicle.bound.crashes),
+                .window = vehicle.bound.window,
+                .good_bus = static_cast<BusId>(plain ? 0 : climb % 2),
+                .one_bus_out = plain || options.one_bus_out,
+                .deceives_senders = !options.senders_see_errors};
+  if (options.spare_slow_frames) {
+    int& first = budget.spared_from_class = 0;
+    while (first < std::ssize(vehicle.classes) && deploy::is_urgent_class(vehicle, first)) ++first;
+  }
+  return budget;
+}
+
 Findings climb(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment, const Search& options,
                int number) {
   vehicle::Random random(options.seed, number);
-  // Plain CAN promises nothing for a sender that crashes.
-  Budget budget{options.omissions.value_or(vehicle.bound.omissions),
-                options.protocol == "native" ? 0 : options.crashes.value_or(vehicle.bound.crashes),
-                !options.long_dead_bus, !options.senders_see_errors};
-  if (options.spare_slow_frames) {
-    int& first = budget.spared_from_class = 0;
-    while (first < std::ssize(vehicle.classes) && deploy::is_urgent(vehicle, first)) ++first;
-  }
+  const Budget budget = budget_for(vehicle, options, number);
+  const auto run = [&](const vehicle::Scenario& scenario) {
+    return run_trial({vehicle, scenario, options.protocol}, deployment, options.target, budget);
+  };
   Findings findings;
   Trial current;
   for (int step = 0; step < options.steps; ++step) {
-    const bool opens = step <= options.steps / kStepsPerOpening;
-    vehicle::Scenario scenario =
-        opens ? opening(vehicle, options.target, random) : mutate(vehicle, budget, current, random);
-    if (options.long_dead_bus) scenario.faults[0].at = Nanos{-1};  // from power-on
+    const bool opens = step <= (options.start ? 0 : std::min(options.steps / kStepsPerOpening, kMostOpenings));
+    const vehicle::Scenario scenario = !opens ? mutate(vehicle, budget, current, random)
+                                 : options.start ? *options.start : opening(vehicle, options.target, budget, random);
     if (scenario == current.scenario) continue;
-    Trial trial = run_trial({vehicle, scenario, options.protocol}, deployment, options.target);
+    Trial trial = run(scenario);
     merge(findings, trial);
     const Nanos slack = vehicle.bit_time() * (kFirstSlackBits * (options.steps - step) / options.steps);
     if (trial.worst + (opens ? Nanos{0} : random.between(Nanos{0}, slack)) >= current.worst) {
       current = std::move(trial);
+    }
+  }
+  // Faults that add nothing only get in the reader's way.
+  for (bool simpler = true; std::exchange(simpler, false);) {
+    for (const vehicle::Scenario& scenario : simplifications(findings.slowest.scenario)) {
+      Trial trial = run(scenario);
+      if (trial.worst < findings.slowest.worst) continue;
+      findings.slowest = std::move(trial);
+      simpler = true;
+      break;
     }
   }
   return findings;

@@ -1,4 +1,4 @@
-// Looks for the slowest delivery or removal that faults within the bound can cause, with one bus dead.
+// Looks for the slowest delivery or removal that faults within the bound can cause.
 #pragma once
 
 #include <string>
@@ -12,9 +12,10 @@ struct Search {
   std::string protocol{deploy::kDefaultProtocol};
   std::optional<int> omissions;  // in place of the declared k and f
   std::optional<int> crashes;
-  bool long_dead_bus = false;      // or it may die at the worst moment
+  bool one_bus_out = false;  // from power-on; or it may fail in any way, at the worst moment
   bool spare_slow_frames = false;  // from inconsistent omissions
   bool senders_see_errors = false;
+  std::optional<vehicle::Scenario> start;  // in place of finding bad phases
   std::uint64_t seed = 1;
   int climbs = 16;  // each from its own phases
   int steps = 300;  // runs in a climb

@@ -1,87 +1,74 @@
 #include "adversary/trial.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <deque>
-#include <map>
 
 namespace kestrel::adversary {
 namespace {
 
-// Finds where the slowest message of a class was. It only steers the search; the checker does the measuring.
-class Spotter final : public record::Observer {
- public:
-  Spotter(const vehicle::Vehicle& vehicle, Target target, Trial& trial)
-      : vehicle_(vehicle), target_(target), trial_(trial) {}
+constexpr std::size_t kMostFramesShown = 400;
 
-  void on_event(const record::Event& event) override {
-    if (event.kind == record::EventKind::submit && is_target(event.stream)) {
-      waiting_[event.stream].push_back(event);
-    } else if (event.kind == record::EventKind::refuse) {
-      std::erase_if(waiting_[event.stream], [&](const record::Event& submit) { return submit.n == event.n; });
-    }
+struct Tape final : record::Observer {
+  void on_fault(const record::Fault& fault) override { faults.push_back(fault); }
+  void on_attempts(std::span<const record::Attempt> more) override {
+    std::ranges::copy_if(more, std::back_inserter(attempts),
+                         [](const record::Attempt& attempt) { return attempt.end > Nanos{0}; });
   }
 
-  void on_delivery(const record::Delivery& delivery) override {
-    for (record::Position position = delivery.first; const record::Entry& entry : delivery.entries) {
-      if (const std::optional<Nanos> since = began(position++, entry)) consider(*since, delivery.at);
-    }
-  }
-
-  void on_fault(const record::Fault& fault) override {
-    if (fault.kind == record::FaultKind::crash && !first_crash_) first_crash_ = fault.at;
-  }
-
-  void on_attempts(std::span<const record::Attempt> attempts) override {
-    std::ranges::copy_if(attempts, std::back_inserter(trial_.attempts),
-                         [](const record::Attempt& attempt) { return attempt.bus == 0; });
-  }
-
- private:
-  [[nodiscard]] bool is_target(StreamId stream) const {
-    return vehicle_.streams[stream].class_index == target_.class_index;
-  }
-
-  std::optional<Nanos> began(record::Position position, const record::Entry& entry) {
-    if (entry.is_view()) return target_.class_index ? std::nullopt : first_crash_;
-    if (!is_target(entry.stream)) return std::nullopt;
-    const auto key = std::pair(position, entry.stream);
-    if (const auto known = submitted_.find(key); known != submitted_.end()) return known->second;
-    auto& queue = waiting_[entry.stream];
-    const auto submit = std::ranges::find(queue, entry.data, &record::Event::data);
-    if (submit == queue.end()) return std::nullopt;
-    submitted_[key] = submit->at;
-    queue.erase(queue.begin(), submit + 1);
-    return submitted_[key];
-  }
-
-  void consider(Nanos from, Nanos to) {
-    if (to - from <= trial_.to - trial_.from) return;
-    trial_.from = from;
-    trial_.to = to;
-  }
-
-  const vehicle::Vehicle& vehicle_;
-  Target target_;
-  Trial& trial_;
-  std::map<StreamId, std::deque<record::Event>> waiting_;
-  std::map<std::pair<record::Position, StreamId>, Nanos> submitted_;
-  std::optional<Nanos> first_crash_;
+  std::vector<record::Fault> faults;
+  std::vector<record::Attempt> attempts;
 };
+
+std::string names(const vehicle::Vehicle& vehicle, NodeSet nodes) {
+  if (std::popcount(nodes) > 7) return fmt::format("{} nodes", std::popcount(nodes));
+  std::vector<std::string_view> each;
+  for_each_node(nodes, [&](NodeId node) { each.emplace_back(vehicle.nodes[node].name); });
+  return fmt::format("{}", fmt::join(each, " "));
+}
 
 }  // namespace
 
-Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target) {
-  Trial trial;
-  Spotter spotter(job.vehicle, target, trial);
-  const verify::Verdict verdict = sim::run_in_memory(job, {{&spotter}, {}, &deployment});
-  trial.scenario = std::move(job.scenario);
+Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget) {
+  Tape tape;
+  const verify::Verdict verdict = sim::run_in_memory(job, {{&tape}, {}, &deployment});
+  Trial trial{.scenario = std::move(job.scenario), .attempts = std::move(tape.attempts)};
+  if (verdict.share_within_bound < 1 || !budget.covers(tape.faults)) return trial;
   trial.violations = verdict.violations();
   if (target.class_index) {
     trial.worst = verdict.latency[*target.class_index].worst_within_bound;
-  } else if (verdict.share_within_bound == 1) {
+    trial.from = verdict.latency[*target.class_index].worst_within_bound_from;
+  } else if (verdict.max_removal > Nanos{0}) {
     trial.worst = verdict.max_removal;
+    const auto first = std::ranges::find_if(tape.faults, [](const record::Fault& fault) {
+      return fault.node != kNoNode && fault.kind != record::FaultKind::omission;
+    });
+    trial.from = first == tape.faults.end() ? Nanos{0} : first->at;
   }
+  trial.to = trial.from + trial.worst;
   return trial;
+}
+
+std::string describe_frames(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment,
+                            const Trial& trial) {
+  std::vector<record::Attempt> shown;
+  const Nanos lead_in = 2 * can::worst_bits(8) * vehicle.bit_time();
+  std::ranges::copy_if(trial.attempts, std::back_inserter(shown), [&](const record::Attempt& attempt) {
+    return attempt.end > trial.from - lead_in && attempt.start < trial.to;
+  });
+  std::ranges::stable_sort(shown, {}, [](const record::Attempt& a) { return std::pair(a.bus, a.start); });
+  if (shown.size() > kMostFramesShown) return {};
+  const auto micros = [&](Nanos at) { return std::chrono::round<std::chrono::microseconds>(at).count(); };
+  std::string text = fmt::format("# Its frames, in us from {} us:\n", micros(trial.from));
+  for (const record::Attempt& attempt : shown) {
+    const deploy::FrameLabel label = deployment.label(attempt.frame);
+    text += fmt::format("#  {} {:>5} {:>5}  {}{} from {}{}{}\n", attempt.bus == 0 ? 'a' : 'b',
+                        micros(attempt.start - trial.from), micros(attempt.end - trial.from), label.name,
+                        label.stream ? " " + vehicle.streams[*label.stream].name : "",
+                        names(vehicle, attempt.senders), attempt.sent ? "" : ", failed",
+                        attempt.missed != 0 ? ", missed by " + names(vehicle, attempt.missed) : "");
+  }
+  return text;
 }
 
 }  // namespace kestrel::adversary

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "adversary/budget.hpp"
 #include "sim/in_memory.hpp"
 
 namespace kestrel::adversary {
@@ -15,13 +16,17 @@ struct Target {
 
 struct Trial {
   vehicle::Scenario scenario;
-  Nanos worst{};  // as the checker measured it, within the bound
+  Nanos worst{};  // as the checker measured it; 0 if the run left the bound or the budget
   std::uint64_t violations = 0;
   Nanos from{};  // the stretch in which that time was spent
   Nanos to{};
-  std::vector<record::Attempt> attempts;  // on the working bus
+  std::vector<record::Attempt> attempts;
 };
 
-Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target);
+Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget);
+
+// The frames of its slowest stretch, as comment lines.
+std::string describe_frames(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment,
+                            const Trial& trial);
 
 }  // namespace kestrel::adversary

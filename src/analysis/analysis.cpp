@@ -23,7 +23,7 @@ bool can_analyze(std::string_view protocol) {
 
 Analysis analyze(const vehicle::Vehicle& vehicle, std::string_view protocol) {
   if (protocol == "native") return analyze_native(vehicle);
-  if (protocol == deploy::kDefaultProtocol) return analyze_kestrel(vehicle);
+  if (protocol == deploy::kDefaultProtocol || protocol == "next") return analyze_kestrel(vehicle);
   throw vehicle::InputError(fmt::format("there is no timing analysis for protocol '{}': choose {} or native",
                                         protocol, deploy::kDefaultProtocol));
 }

@@ -22,7 +22,8 @@ class Adversary final : public Command {
         {"--removal", &removal_, "Delay the removal of a failed node instead"},
         {"--omissions", &search_.omissions, "Inject this many at most, in place of the declared k"},
         {"--crashes", &search_.crashes, "Inject this many at most, in place of the declared f"},
-        {"--long-dead-bus", &search_.long_dead_bus, "Bus b is dead from power-on, not from the worst moment"},
+        {"--one-bus-out,--long-dead-bus", &search_.one_bus_out, "One bus is dead from power-on, and does not fail at the worst moment"},
+        {"--start", &start_file_, "Climb from this scenario"},
         {"--spare-slow-frames", &search_.spare_slow_frames,
          "No inconsistent omissions of messages that are not urgent"},
         {"--senders-see-errors", &search_.senders_see_errors,
@@ -43,13 +44,15 @@ class Adversary final : public Command {
       throw vehicle::InputError("--omissions and --crashes cannot be negative");
     }
     if (!removal_) search_.target.class_index = chosen_class(vehicle);
+    if (start_file_) search_.start = vehicle::load_scenario(*start_file_, vehicle);
     const Nanos bound = analysed_bound(vehicle);
     const adversary::Findings found = adversary::search(vehicle, search_);
 
     fmt::print("# {}: {} us found, {} us analysed\n",
                removal_ ? "removal" : vehicle.classes[*search_.target.class_index].name,
                found.slowest.worst.count() / 1e3, bound == kNever ? INFINITY : bound.count() / 1e3);
-    fmt::print("{}", vehicle::to_toml(found.slowest.scenario, vehicle));
+    fmt::print("{}{}", adversary::describe_frames(vehicle, *deploy::deploy(vehicle, search_.protocol), found.slowest),
+               vehicle::to_toml(found.slowest.scenario, vehicle));
     if (found.broken) {
       fmt::print(stderr, "This scenario breaks a promise:\n{}",
                  vehicle::to_toml(found.broken->scenario, vehicle));
@@ -79,6 +82,7 @@ class Adversary final : public Command {
 
   std::filesystem::path vehicle_file_;
   std::optional<std::string> class_name_;
+  std::optional<std::string> start_file_;
   bool removal_ = false;
   adversary::Search search_;
 };

@@ -23,13 +23,17 @@ class ClassLatency {
   // A message that was already added has reached another member.
   void raise_worst(const TimedMessage& message);
   void raise_worst_anywhere(Nanos latency) { worst_anywhere = std::max(worst_anywhere, latency); }
-  void raise_worst_within_bound(Nanos latency) { worst_within_bound = std::max(worst_within_bound, latency); }
+  void raise_worst_within_bound(Nanos submitted, Nanos latency) {
+    if (latency > worst_within_bound) worst_within_bound_from = submitted;
+    worst_within_bound = std::max(worst_within_bound, latency);
+  }
   // Rounded up, by less than 1%.
   [[nodiscard]] Nanos percentile(double share) const;
 
   Nanos worst{};
   Nanos worst_anywhere{};  // with faulty senders and receivers too
   Nanos worst_within_bound{};
+  Nanos worst_within_bound_from{};  // when that message was submitted
   TimedMessage slowest;
   std::uint64_t count = 0;
   // The worst latency among those submitted in each step of the run. Steps lengthen as the run does.

@@ -147,7 +147,7 @@ void LocalOrders::judge(const Spread& spread) {
   latencies.add({message.submitted, latency, message.n, message.stream});
   if (timely) {
     ++context_.verdict.tally.judged;
-    latencies.raise_worst_within_bound(latency);
+    latencies.raise_worst_within_bound(message.submitted, latency);
   }
   if (timely && latency > context_.vehicle.deadline(stream)) {
     context_.breach(Promise::timeliness, "deadline", spread.last_at, [&]() -> Description {

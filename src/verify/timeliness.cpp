@@ -62,7 +62,7 @@ void Timeliness::on_past_deadline(Nanos at, NodeSet nodes, record::Position posi
   ClassLatency& latencies = context_.verdict.latency[stream.class_index];
   if (slot.last_at == at && (slot.judged || sender_unhindered(slot, at)))
     latencies.raise_worst({slot.submitted, at - slot.submitted, slot.n, entry.stream});
-  if (slot.last_bound_at == at && slot.judged) latencies.raise_worst_within_bound(at - slot.submitted);
+  if (slot.last_bound_at == at && slot.judged) latencies.raise_worst_within_bound(slot.submitted, at - slot.submitted);
   if (entry.late || !must_flag(stream.sender, slot.submitted, at)) return;
   context_.breach(Promise::no_silent_failure, "late-flag", at, [&]() -> Context::Description {
     return {fmt::format("{} #{} reached {} after {}, past its deadline of {}, without the late flag",
@@ -146,7 +146,7 @@ void Timeliness::settle(record::Position position, Slot& slot) {
   ClassLatency& latencies = context_.verdict.latency[context_.vehicle.streams[slot.entry.stream].class_index];
   if (slot.judged) {
     ++context_.verdict.tally.judged;
-    latencies.raise_worst_within_bound(took);
+    latencies.raise_worst_within_bound(slot.submitted, took);
   }
   if (slot.last_at != kLongAgo && (slot.judged || sender_unhindered(slot, slot.last_at)))
     latencies.add({slot.submitted, slot.last_at - slot.submitted, slot.n, slot.entry.stream});

@@ -1,0 +1,39 @@
+// What the adversary may inject, and what each fault costs it.
+#pragma once
+
+#include <climits>
+#include <span>
+
+#include "record/events.hpp"
+#include "vehicle/scenario.hpp"
+#include "vehicle/vehicle.hpp"
+
+namespace kestrel::adversary {
+
+struct Budget {
+  int omissions = 0;  // on the good bus, in any window
+  int crashes = 0;    // in the whole run
+  Nanos window{};
+  BusId good_bus = 0;        // it joins all correct nodes. The other may fail in any way.
+  bool one_bus_out = false;  // the other is dead from power-on
+  bool deceives_senders = true;
+  int spared_from_class = INT_MAX;  // data frames of that class and slower are only destroyed for everyone
+
+  [[nodiscard]] vehicle::BusChoice good() const { return static_cast<vehicle::BusChoice>(good_bus); }
+  [[nodiscard]] vehicle::BusChoice other() const { return static_cast<vehicle::BusChoice>(1 - good_bus); }
+
+  // A babbler costs an omission as well as a failed node.
+  [[nodiscard]] bool omits(const vehicle::Fault& fault) const;
+  [[nodiscard]] bool fails_node(const vehicle::Fault& fault) const;
+  [[nodiscard]] bool harms_other_bus(const vehicle::Fault& fault) const;
+  // By what a run recorded, since a crash can cut a frame short and an aimed fault can wait for its frame.
+  [[nodiscard]] bool covers(std::span<const record::Fault> recorded) const;
+};
+
+// Senders that also misread the last bit miss the error flag, and take the frame for sent. It is part of the
+// omission that it goes with.
+constexpr bool is_deception(const vehicle::Fault& fault) {
+  return fault.kind == vehicle::FaultKind::flip && fault.nodes != 0 && fault.bit == -1;
+}
+
+}  // namespace kestrel::adversary

@@ -1,0 +1,104 @@
+#include "adversary/faults.hpp"
+
+#include <algorithm>
+
+namespace kestrel::adversary {
+
+using namespace std::chrono_literals;
+using vehicle::Fault;
+using vehicle::FaultKind;
+
+// The roles that matter differ most among the computers and the frame's senders.
+NodeId FaultDraw::node() {
+  const NodeId sender = random_.pick_node(frame_.senders);
+  const NodeId computer = random_.pick_node(vehicle_.computers());
+  const NodeId drawn = random_.pick(std::array{vehicle::kLeaderNode, sender, sender, computer, computer,
+                                               random_.pick_node(vehicle_.all_nodes())});
+  return drawn == kNoNode ? vehicle::kLeaderNode : drawn;
+}
+
+NodeSet FaultDraw::nodes() {
+  const NodeSet all = vehicle_.all_nodes();
+  const NodeSet computers = vehicle_.computers();
+  const NodeSet bystander = random_.pick_nodes(all & ~computers, 1);
+  const NodeSet half = random_.next() & all & ~computers;
+  const NodeSet some = random_.pick_nodes(computers, random_.between(1, std::max(1, std::popcount(computers))));
+  return random_.pick(std::array{bystander, some, some, some | bystander, some | half, all & ~some});
+}
+
+// Just before the frame, in it, near its last bits or just after it.
+Nanos FaultDraw::instant() {
+  const Nanos bit = vehicle_.bit_time();
+  const Nanos before = frame_.start - random_.between(1, 30) * bit;
+  return std::max(0ns, random_.pick(std::array{frame_.start - bit, before, frame_.end - 2 * bit,
+                                               frame_.end - random_.between(4, 16) * bit,
+                                               random_.between(frame_.start, frame_.end)}));
+}
+
+std::optional<Nanos> FaultDraw::length() {
+  if (random_.chance(0.4)) return std::nullopt;
+  return random_.between(10, random_.pick(std::array{200, 600, 3'000})) * vehicle_.bit_time();
+}
+
+Fault FaultDraw::omission(vehicle::BusChoice bus) {
+  Fault fault;
+  fault.at = frame_.start - 1ns;
+  fault.bus = bus;
+  const NodeSet rejecters = nodes() & ~frame_.senders;
+  const bool spared = frame_.stream != record::kNoStream &&
+                      vehicle_.streams[frame_.stream].class_index >= budget_.spared_from_class;
+  if (rejecters == 0 || spared || random_.chance(0.35)) {
+    fault.kind = FaultKind::flip;
+    fault.bit = random_.pick(std::array{-1, -2, -2, -3, -3, -9, -12, random_.between(1, 40)});
+    if (fault.bit != -1 && !spared && random_.chance(0.3)) fault.nodes = random_.pick(std::array{rejecters, frame_.senders});
+  } else {
+    fault.kind = FaultKind::last_bit;
+    fault.nodes = rejecters;
+    fault.crash_sender = budget_.crashes > 0 && random_.chance(0.3);
+  }
+  return fault;
+}
+
+Fault FaultDraw::deception(const Fault& last_bit) const {
+  Fault fault;
+  fault.kind = FaultKind::flip;
+  fault.at = last_bit.at;
+  fault.bus = last_bit.bus;
+  fault.nodes = frame_.senders;
+  fault.bit = -1;
+  return fault;
+}
+
+Fault FaultDraw::node_failure() {
+  using enum FaultKind;
+  Fault fault;
+  fault.node = node();
+  fault.kind = random_.pick(std::array{crash, crash, crash, pause, pause, pause, link_down, link_down, babble});
+  if (fault.kind == babble && (budget_.omissions == 0 || !vehicle_.hardware.guardian)) fault.kind = crash;
+  fault.at = instant();
+  if (fault.kind != crash) fault.length = length();
+  fault.own_frames = fault.kind == babble && random_.chance(0.8);
+  fault.newest = fault.own_frames && random_.chance(0.5);
+  return fault;
+}
+
+Fault FaultDraw::bus_failure() {
+  using enum FaultKind;
+  Fault fault;
+  fault.bus = budget_.other();
+  fault.kind = random_.pick(std::array{bus_down, bus_down, burst, split, split, link_down, link_down, bus_off, noise});
+  fault.at = instant();
+  if (fault.kind != burst) fault.length = length();
+  if (fault.kind == bus_down && random_.chance(0.5)) fault.stuck = vehicle::Stuck::dominant;
+  if (fault.kind == burst) fault.frames = random_.between(1, random_.pick(std::array{4, 50}));
+  if (fault.kind == link_down || fault.kind == bus_off) fault.node = node();
+  if (fault.kind == split) fault.nodes = nodes();
+  if (fault.kind == split && (fault.nodes == 0 || fault.nodes == vehicle_.all_nodes())) fault.nodes = only(0);
+  if (fault.kind == noise) {
+    fault.frame_error_rate = random_.between(1, 9) / 10.0;
+    fault.last_bit_share = random_.between(0, 2) / 2.0;
+  }
+  return fault;
+}
+
+}  // namespace kestrel::adversary

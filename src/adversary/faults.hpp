@@ -1,0 +1,36 @@
+// Draws single faults, each aimed at one frame of an earlier run.
+#pragma once
+
+#include "adversary/budget.hpp"
+#include "vehicle/random.hpp"
+
+namespace kestrel::adversary {
+
+class FaultDraw {
+ public:
+  FaultDraw(const vehicle::Vehicle& vehicle, const Budget& budget, const record::Attempt& frame,
+            vehicle::Random& random)
+      : vehicle_(vehicle), budget_(budget), frame_(frame), random_(random) {}
+
+  // The frame is destroyed, or some receivers miss it.
+  vehicle::Fault omission(vehicle::BusChoice bus);
+  // Hides that `last_bit` fault from the frame's senders.
+  [[nodiscard]] vehicle::Fault deception(const vehicle::Fault& last_bit) const;
+  // A node crashes, pauses, is cut off, goes bus-off or babbles, for a moment or for good.
+  vehicle::Fault node_failure();
+  // The other bus dies, sticks, bursts, splits or loses a node.
+  vehicle::Fault bus_failure();
+
+ private:
+  NodeId node();
+  NodeSet nodes();
+  Nanos instant();
+  std::optional<Nanos> length();
+
+  const vehicle::Vehicle& vehicle_;
+  const Budget& budget_;
+  const record::Attempt& frame_;
+  vehicle::Random& random_;
+};
+
+}  // namespace kestrel::adversary
