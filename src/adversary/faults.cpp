@@ -22,7 +22,8 @@ NodeSet FaultDraw::nodes() {
   const NodeSet computers = vehicle_.computers();
   const NodeSet bystander = random_.pick_nodes(all & ~computers, 1);
   const NodeSet half = random_.next() & all & ~computers;
-  const NodeSet some = random_.pick_nodes(computers, random_.between(1, std::max(1, std::popcount(computers))));
+  const NodeSet some =
+      random_.pick_nodes(computers, random_.between(1, std::max(1, std::popcount(computers))));
   return random_.pick(std::array{bystander, some, some, some | bystander, some | half, all & ~some});
 }
 
@@ -50,7 +51,8 @@ Fault FaultDraw::omission(vehicle::BusChoice bus) {
   if (rejecters == 0 || spared || random_.chance(0.35)) {
     fault.kind = FaultKind::flip;
     fault.bit = random_.pick(std::array{-1, -2, -2, -3, -3, -9, -12, random_.between(1, 40)});
-    if (fault.bit != -1 && !spared && random_.chance(0.3)) fault.nodes = random_.pick(std::array{rejecters, frame_.senders});
+    if (fault.bit != -1 && !spared && random_.chance(0.3))
+      fault.nodes = random_.pick(std::array{rejecters, frame_.senders});
   } else {
     fault.kind = FaultKind::last_bit;
     fault.nodes = rejecters;
@@ -73,7 +75,8 @@ Fault FaultDraw::node_failure() {
   using enum FaultKind;
   Fault fault;
   fault.node = node();
-  fault.kind = random_.pick(std::array{crash, crash, crash, pause, pause, pause, link_down, link_down, babble});
+  fault.kind =
+      random_.pick(std::array{crash, crash, crash, pause, pause, pause, link_down, link_down, babble});
   if (fault.kind == babble && (budget_.omissions == 0 || !vehicle_.hardware.guardian)) fault.kind = crash;
   fault.at = instant();
   if (fault.kind != crash) fault.length = length();
@@ -86,7 +89,8 @@ Fault FaultDraw::bus_failure() {
   using enum FaultKind;
   Fault fault;
   fault.bus = budget_.other();
-  fault.kind = random_.pick(std::array{bus_down, bus_down, burst, split, split, link_down, link_down, bus_off, noise});
+  fault.kind =
+      random_.pick(std::array{bus_down, bus_down, burst, split, split, link_down, link_down, bus_off, noise});
   fault.at = instant();
   if (fault.kind != burst) fault.length = length();
   if (fault.kind == bus_down && random_.chance(0.5)) fault.stuck = vehicle::Stuck::dominant;

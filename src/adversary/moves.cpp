@@ -103,8 +103,10 @@ vehicle::Scenario mutate(const Vehicle& vehicle, const Budget& budget, const Tri
       return budget.omits(fault) && (fault.every || std::chrono::abs(fault.at - added) < budget.window);
     };
     trim(faults, budget.omissions, shares_window, random);
-    trim(faults, budget.crashes, [&](const Fault& fault) { return budget.fails_node(fault); }, random);
-    trim(faults, kMostOnOtherBus, [&](const Fault& fault) { return budget.harms_other_bus(fault); }, random);
+    trim(
+        faults, budget.crashes, [&](const Fault& fault) { return budget.fails_node(fault); }, random);
+    trim(
+        faults, kMostOnOtherBus, [&](const Fault& fault) { return budget.harms_other_bus(fault); }, random);
   }
   drop_lone_deceptions(faults);
   return scenario;

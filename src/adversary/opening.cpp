@@ -46,10 +46,12 @@ PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint6
 
 }  // namespace
 
-vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget, vehicle::Random& random) {
+vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget,
+                          vehicle::Random& random) {
   const Nanos bit = vehicle.bit_time();
   const Nanos deadline = target.class_index ? vehicle.classes[*target.class_index].deadline : 0ns;
-  const Nanos horizon = random.between(kShortestHorizon * bit, std::clamp(10 * deadline, 2 * kShortestHorizon * bit, kLongestHorizon * bit));
+  const Nanos horizon = random.between(
+      kShortestHorizon * bit, std::clamp(10 * deadline, 2 * kShortestHorizon * bit, kLongestHorizon * bit));
   vehicle::Scenario scenario{.duration = horizon + 40ms, .seed = random.below(1'000'000), .faults = {}};
   if (budget.one_bus_out) {
     vehicle::Fault& dead_bus = scenario.faults.emplace_back();
@@ -66,7 +68,8 @@ vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const 
     if (found.backlog <= most) continue;
     most = found.backlog;
     scenario.seed = seed;
-    scenario.duration = found.at + found.backlog + std::clamp(deadline, kAftermath * bit / 2, 8 * kAftermath * bit);
+    scenario.duration =
+        found.at + found.backlog + std::clamp(deadline, kAftermath * bit / 2, 8 * kAftermath * bit);
   }
   return scenario;
 }

@@ -7,6 +7,7 @@
 namespace kestrel::adversary {
 
 // It has no fault, unless the budget has one bus out.
-vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget, vehicle::Random& random);
+vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget,
+                          vehicle::Random& random);
 
 }  // namespace kestrel::adversary

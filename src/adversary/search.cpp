@@ -47,9 +47,11 @@ Findings climb(const vehicle::Vehicle& vehicle, const deploy::Deployment& deploy
   Findings findings;
   Trial current;
   for (int step = 0; step < options.steps; ++step) {
-    const bool opens = step <= (options.start ? 0 : std::min(options.steps / kStepsPerOpening, kMostOpenings));
-    const vehicle::Scenario scenario = !opens ? mutate(vehicle, budget, current, random)
-                                 : options.start ? *options.start : opening(vehicle, options.target, budget, random);
+    const bool opens =
+        step <= (options.start ? 0 : std::min(options.steps / kStepsPerOpening, kMostOpenings));
+    const vehicle::Scenario scenario = !opens          ? mutate(vehicle, budget, current, random)
+                                       : options.start ? *options.start
+                                                       : opening(vehicle, options.target, budget, random);
     if (scenario == current.scenario) continue;
     Trial trial = run(scenario);
     merge(findings, trial);

@@ -12,7 +12,7 @@ struct Search {
   std::string protocol{deploy::kDefaultProtocol};
   std::optional<int> omissions;  // in place of the declared k and f
   std::optional<int> crashes;
-  bool one_bus_out = false;  // from power-on; or it may fail in any way, at the worst moment
+  bool one_bus_out = false;        // from power-on; or it may fail in any way, at the worst moment
   bool spare_slow_frames = false;  // from inconsistent omissions
   bool senders_see_errors = false;
   std::optional<vehicle::Scenario> start;  // in place of finding bad phases

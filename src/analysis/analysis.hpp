@@ -10,9 +10,6 @@
 
 namespace kestrel::analysis {
 
-// What the membership promise allows.
-inline constexpr Nanos kRemovalDeadline = std::chrono::milliseconds(20);
-
 struct Term {
   std::string_view cause;
   Nanos time{};
@@ -23,8 +20,6 @@ Nanos total(const std::vector<Term>& terms);
 struct StreamBound {
   Nanos worst = kNever;     // from submit to the last delivery; kNever if its backlog can grow without end
   std::vector<Term> terms;  // they add up to `worst`
-  // If senders see every omission of their frames, where that makes a difference.
-  std::optional<Nanos> if_errors_are_seen{};
 };
 
 struct Analysis {

@@ -48,7 +48,7 @@ std::string table(const Vehicle& vehicle, const Analysis& analysis, bool every_s
     text += row(vehicle.classes[stream.class_index].name, stream.name, analysis.streams[id].worst,
                 vehicle.deadline(stream));
   }
-  if (analysis.removal) text += row("removal", "a failed node", *analysis.removal, kRemovalDeadline);
+  if (analysis.removal) text += row("removal", "a failed node", *analysis.removal, vehicle.bound.removal);
   return text;
 }
 
@@ -61,11 +61,6 @@ std::string breakdown(const Vehicle& vehicle, const Analysis& analysis, StreamId
   std::string text = fmt::format("Where the {} of {} go:\n", millis(bound.worst), vehicle.streams[id].name);
   for (const Term& term : bound.terms) {
     if (term.time != Nanos{0}) text += fmt::format("  {:>10}  {}\n", millis(term.time), term.cause);
-  }
-  if (bound.if_errors_are_seen.value_or(kNever) < bound.worst) {
-    text +=
-        fmt::format("It is {} if senders see every omission. Hiding one takes two bit errors in one frame.\n",
-                    millis(*bound.if_errors_are_seen));
   }
   return text;
 }
@@ -138,7 +133,7 @@ std::string to_json(const Vehicle& vehicle, std::string_view protocol, const Ana
                        {"class", vehicle.classes[stream.class_index].name},
                        {"worst_us", micros(bound.worst)},
                        {"deadline_us", micros(vehicle.deadline(stream))},
-                       {"if_senders_see_errors_us", micros(bound.if_errors_are_seen.value_or(bound.worst))},
+                       {"if_senders_see_errors_us", micros(bound.worst)},
                        {"bounded", bound.worst != kNever},
                        {"terms_us", terms}});
   }

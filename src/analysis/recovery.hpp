@@ -5,10 +5,8 @@
 
 namespace kestrel::analysis {
 
-Nanos seen_omission(const Rounds& rounds);
-// Of an urgent frame whose sender, through a second bit error, takes it for sent.
-Nanos hidden_omission(const Rounds& rounds);
-// Crashed, paused or babbling.
+Nanos omission(const Rounds& rounds);
+// Crashed, paused or cut off.
 Nanos failed_node(const Rounds& rounds);
 
 }  // namespace kestrel::analysis

@@ -4,13 +4,14 @@
 #include <cmath>
 
 #include "analysis/phasing.hpp"
-#include "deploy/timing.hpp"
-#include "protocol/bus/names.hpp"
+#include "deploy/core_timing.hpp"
+#include "protocol/core/codec/data_frames.hpp"
+#include "protocol/core/codec/round_frames.hpp"
 
 namespace kestrel::analysis {
 namespace {
 
-namespace bus = protocol::bus;
+namespace core = protocol::core;
 
 constexpr std::size_t kMostTicks = 1000;
 
@@ -19,8 +20,8 @@ constexpr double kStuffingMarginBits = 5 * 1.4;
 
 Nanos lull_between(std::vector<Flow> triggers, const vehicle::Vehicle& vehicle, const Plan& plan) {
   Nanos lull = kNever;
-  for (Rank rank = 0; rank < plan.urgent; ++rank) {
-    const vehicle::Stream& stream = vehicle.streams[plan.streams[rank].id];
+  for (Rank rank = 1; rank < plan.list; ++rank) {
+    const vehicle::Stream& stream = vehicle.streams[plan.channels[rank].stream];
     if (!stream.min_gap) lull = std::min(lull, stream.period + stream.jitter);
   }
   const std::vector<Nanos> ticks = critical_instants(triggers, kMostTicks);
@@ -35,49 +36,17 @@ Nanos lull_between(std::vector<Flow> triggers, const vehicle::Vehicle& vehicle, 
   return std::min(lull, between_ticks);
 }
 
-// The entropy of a stream's answers in one round, for each message that they name.
-double name_bits(const Plan& plan, Rank rank) {
-  const auto entropy = [](double p) { return p == 0 ? 0 : -p * std::log2(p) - (1 - p) * std::log2(1 - p); };
-  const double named = plan.odds[plan.nodes + rank].alone / 65536.0;
-  const double again = plan.odds[plan.nodes + rank].again / 65536.0;
-  return entropy(named) / named * (1 - again) + entropy(again);
-}
-
-// For the largest batch of urgent messages: with offsets, a tick's; without, one release of every stream.
-int parts_for_urgent(const Plan& plan, const std::vector<Flow>& urgent) {
-  int most = 0;
-  for (Rank first = 0; first < plan.urgent; ++first) {
-    std::vector<bus::Symbol> symbols;
-    for (Rank rank = 0; rank < plan.urgent; ++rank) {
-      const bool apart = urgent[first].offset && urgent[rank].offset && rank < 64 &&
-                         (plan.streams[first].cohort >> rank & 1U) == 0;
-      if (!apart) symbols.insert(symbols.end(), plan.streams[rank].burst, plan.nodes + rank);
-    }
-    int parts = 0;
-    for (std::span<const bus::Symbol> rest(symbols);
-         parts < bus::kMaxParts && bus::pack(plan, rest, bus::kAcceptNameBytes).count < rest.size();
-         ++parts) {
-      rest = rest.subspan(bus::pack(plan, rest, 8).count);
-    }
-    most = std::max(most, parts);
-  }
-  return most;
-}
-
 }  // namespace
 
-Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const deploy::Layout& of_layout)
+Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
     : vehicle(of_vehicle),
-      layout(of_layout),
-      plan(layout.plan()),
+      plan(of_plan),
       gap(std::max(Nanos{0}, plan.timing.reaction - 3 * plan.timing.bit)) {
   std::vector<Rank> leading;
-  for (Rank rank = 0; rank < plan.urgent; ++rank) {
-    urgent.push_back(flow_of(stream(rank), worst_frame(stream(rank).bytes, plan.streams[rank].levels == 0)));
-  }
-  for (auto rank = plan.urgent; rank-- > 0;) {  // fastest first
+  for (Rank rank = 1; rank < plan.list; ++rank) {
+    urgent.push_back(flow_of(stream(rank), long_frame(stream(rank).bytes)));
     const auto takes_along = [&](Rank other) {
-      return deploy::released_with(vehicle, stream(rank), stream(other));
+      return deploy::goes_with(vehicle, stream(rank), stream(other));
     };
     if (std::ranges::any_of(leading, takes_along)) continue;
     leading.push_back(rank);
@@ -85,22 +54,15 @@ Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const deploy::Layout& of_layo
     triggers.back().burst = 1;
   }
   longest_lull = lull_between(triggers, vehicle, plan);
-  urgent_parts = parts_for_urgent(plan, urgent);
-  blocking = plan.timing.long_frame;
-  double bits = 0;  // of names in a round
-  const auto round = static_cast<double>(deploy::mean_round_time(vehicle, plan.timing).count());
-  for (Rank rank = 0; rank < plan.streams.size(); ++rank) {
-    bits += name_bits(plan, rank) * flow_of(stream(rank), Nanos{1}).load() * round;
-  }
-  overflow = std::max(0.0, 1 - 8 * bus::kAcceptNameBytes / std::max(bits, 1.0));
-  periodic_parts = std::min(bus::kMaxParts, static_cast<int>(bits / 64 + 1));
 }
 
-// Names that overflow the accepts go in parts, which cost a frame's overhead for every 64 bits.
-Nanos Rounds::name_cost(Rank rank) const {
-  const double in_accept = can::mean_bits(1) - can::mean_bits(0);
-  const double per_byte = in_accept + overflow * (can::mean_bits(8) / 8 - in_accept);
-  return Nanos{std::llround(name_bits(plan, rank) / 8 * per_byte * plan.timing.bit.count())};
+Nanos Rounds::length() const {
+  return plan.timing.first_turn + gap + worst_frame(8) +
+         (plan.majority() - 1) * (gap + worst_frame(core::kTagBytes));
+}
+
+Nanos Rounds::long_frame(int size) const {
+  return (can::unstuffed_bits(size, true) + core::kMostStuffBits) * plan.timing.bit;
 }
 
 Nanos Rounds::stuffing_margin(Nanos run) const {

@@ -5,12 +5,8 @@
 #include <cmath>
 
 #include "analysis/recovery.hpp"
-#include "protocol/bus/frames.hpp"
-#include "protocol/bus/snapshot.hpp"
 
 namespace kestrel::analysis {
-
-namespace bus = protocol::bus;
 
 Unhurried::Unhurried(const Rounds& rounds, Nanos urgent_round)
     : rounds_(rounds),
@@ -18,63 +14,27 @@ Unhurried::Unhurried(const Rounds& rounds, Nanos urgent_round)
       urgent_round_(urgent_round),
       silent_(rounds.vehicle.all_nodes()) {
   const Plan& plan = rounds.plan;
-  // A crash costs a recovery at first, polls and a round some time later, and a snapshot when the node is
-  // back.
-  const Nanos polls = (plan.omissions + 2) * rounds.worst_frame(1);
-  const auto snapshot = static_cast<int>(bus::parcel_words(bus::snapshot_bits(plan))) * rounds.usual_frame(8);
-  const Nanos later = std::max(polls + rounds.length(0), rounds.usual_frame(bus::SyncData::kSize) + snapshot);
-  for_crashes_ = plan.crashes * std::max(failed_node(rounds), later);
-
-  const Nanos periodic = rounds.length(rounds.periodic_parts);
-  cycle_ = rounds.longest_lull <= timing_.round_period
-               ? rounds.longest_lull + urgent_round
-               : rounds.length(0) + timing_.round_period + timing_.deferral +
-                     std::max(urgent_round, rounds.blocking + periodic);
-
-  // The round that a message just misses is in its wait for the bus already.
-  cycle_ -= bare_round();
-
-  for (Rank rank = 0; rank < plan.urgent; ++rank) {
-    higher_.push_back(rounds.urgent[rank]);
-    higher_.back().cost = rounds.usual_frame(rounds.stream(rank).bytes, plan.streams[rank].levels == 0) +
-                          rounds.name_cost(rank);
+  const Nanos polls = (plan.omissions + 2) * rounds.worst_frame(0);
+  for_crashes_ = plan.crashes * std::max(failed_node(rounds), polls + rounds.length());
+  cycle_ = std::min(rounds.longest_lull, 2 * timing_.round_period) + urgent_round;
+  for (Rank rank = 1; rank < plan.list; ++rank) {
+    higher_.push_back(rounds.urgent[rank - 1]);
     note_frames(rank, rounds.vehicle.deadline(rounds.stream(rank)));
   }
   add_rounds();
-  // A part goes before it is full when a message has lingered long enough.
-  const auto lingers = [&](const bus::ClassPlan& of_class) {
-    return of_class.linger >= timing_.round_period;
-  };
-  if (const auto first = std::ranges::find_if(plan.classes, lingers); first != plan.classes.end()) {
-    higher_.push_back({.cost = rounds.usual_frame(0), .period = first->linger, .offset = {}});
-  }
-  higher_.push_back({.cost = rounds.usual_frame(bus::DiskData::kSize),
-                     .period = timing_.sync_period,
-                     .offset = {},
-                     .burst = plan.seats()});
-}
-
-// Every message brings the cost of its own name, which an accept rounds up to bytes.
-Nanos Unhurried::bare_round() const {
-  return rounds_.usual_frame(bus::AcceptData::kCheckBytes) + 4 * timing_.bit +
-         rounds_.plan.groups() * rounds_.usual_frame(0) + 2 * rounds_.gap;
+  higher_.push_back({.cost = rounds.usual_frame(8), .period = timing_.round_period, .offset = {}});
+  higher_.push_back(
+      {.cost = rounds.usual_frame(8), .period = timing_.sync_period, .offset = {}, .burst = plan.seats()});
 }
 
 void Unhurried::add_rounds() {
-  const Nanos round = bare_round();
-  double triggered = 0;
-  for (Flow trigger : rounds_.triggers) triggered += (trigger.cost = round, trigger.load());
-  const Flow paced{
-      .cost = round, .period = std::max(round, timing_.round_gap) + timing_.urgent_gap, .offset = {}};
-  if (triggered > paced.load()) {
-    higher_.push_back(paced);
-    return;
-  }
+  const Nanos round = rounds_.usual_frame(8) + rounds_.gap +
+                      (rounds_.plan.majority() - 1) * (rounds_.gap + rounds_.usual_frame(2));
   for (Flow trigger : rounds_.triggers) {
     trigger.cost = round;
     higher_.push_back(trigger);
   }
-  if (rounds_.longest_lull > timing_.round_period) {
+  if (rounds_.longest_lull > timing_.round_period + timing_.round) {
     higher_.push_back({.cost = round, .period = timing_.round_period + round, .offset = {}});
   }
 }
@@ -93,36 +53,23 @@ Contention Unhurried::contention_for(const Flow& own, Nanos deadline, Nanos afte
                                .period = timing_.life_sign,
                                .offset = {},
                                .burst = std::popcount(silent_)});
-  contention.errors = {seen_omission(rounds_), bound.window, afterwards, {}, bound.omissions};
+  contention.errors = {omission(rounds_), bound.window, afterwards, {}, bound.omissions};
   // One slower frame, a part for what came before, and stuffing that is worse than usual.
-  contention.blocking =
-      rounds_.blocking + timing_.frame + rounds_.stuffing_margin(2 * deadline) + for_crashes_;
+  contention.blocking = timing_.frame + timing_.frame + rounds_.stuffing_margin(2 * deadline) + for_crashes_;
   return contention;
-}
-
-// After it has lingered, a message is put in a part at the next commit, and that part needs one more round. A
-// message that is close to its deadline gets a round at once, or straight after an urgent one.
-Nanos Unhurried::wait_for_commit(Rank rank, Nanos queued) const {
-  const bus::ClassPlan& of_class = rounds_.plan.class_of(rank);
-  const Nanos in_turn =
-      of_class.linger + cycle_ + (rounds_.plan.urgent > 0 ? cycle_ + bare_round() : Nanos{0});
-  const Nanos faults =
-      rounds_.plan.omissions * seen_omission(rounds_) + rounds_.plan.crashes * failed_node(rounds_);
-  const Nanos noticed = std::max(queued + timing_.round_period / 2, of_class.latest + faults);
-  const Nanos hurried = noticed + timing_.deferral / 2 + urgent_round_ + rounds_.length(bus::kMaxParts);
-  return hurried <= of_class.deadline ? std::min(in_turn, hurried - queued) : in_turn;
 }
 
 StreamBound Unhurried::next_stream(Rank rank) {
   const vehicle::Stream& stream = rounds_.stream(rank);
-  const bus::StreamPlan& layout = rounds_.plan.streams[rank];
-  Nanos ordering = wait_for_commit(rank, kNever);
-  const Flow own =
-      flow_of(stream, rounds_.usual_frame(stream.bytes, layout.levels == 0) + rounds_.name_cost(rank));
+  const protocol::core::ChannelPlan& layout = rounds_.plan.channels[rank];
+  const protocol::core::ClassPlan& of_class = rounds_.plan.class_of(rank);
+  const Nanos listing =
+      stream.class_index < rounds_.plan.prompt_classes ? Nanos{0} : of_class.linger + cycle_;
+  const Nanos ordering = listing + cycle_ + (rounds_.plan.omissions > 0 ? of_class.resend : Nanos{0});
+  const Flow own = flow_of(stream, rounds_.usual_frame(stream.bytes, layout.first_id == 0));
   Contention contention = contention_for(own, rounds_.vehicle.deadline(stream), ordering);
   Response response = backlogged_ ? Response{} : worst_response(contention);
   const double spare = 1 - load();
-  ordering = wait_for_commit(rank, response.total);
   higher_.push_back(own);
 
   // A message waits for the commit of the one a window before it. More urgent traffic flows on meanwhile, so
@@ -154,15 +101,14 @@ StreamBound Unhurried::next_stream(Rank rank) {
 
 Nanos Unhurried::removal() const {
   const Plan& plan = rounds_.plan;
-  const Flow polls{.cost = rounds_.worst_frame(plan.crashes) + rounds_.gap,
+  const Flow polls{.cost = rounds_.worst_frame(0) + rounds_.gap,
                    .period = timing_.life_sign,
                    .offset = {},
                    .burst = plan.omissions + 2};
-  const Nanos polling = worst_response(contention_for(polls, timing_.life_sign / 2, rounds_.length(0))).total;
+  const Nanos polling = worst_response(contention_for(polls, timing_.life_sign / 2, rounds_.length())).total;
   if (polling == kNever) return kNever;
   // A stalled node is still heard until the watchdog empties its mailboxes.
-  return timing_.echo_life + timing_.life_sign + timing_.follower_overdue + polling + timing_.deferral +
-         rounds_.length(1);
+  return timing_.watchdog + timing_.life_sign + 2 * timing_.overdue + polling + urgent_round_;
 }
 
 double Unhurried::load() const {

@@ -20,13 +20,11 @@ class Unhurried {
 
  private:
   [[nodiscard]] Contention contention_for(const Flow& own, Nanos deadline, Nanos afterwards) const;
-  [[nodiscard]] Nanos wait_for_commit(Rank rank, Nanos queued) const;
-  [[nodiscard]] Nanos bare_round() const;
   void add_rounds();
   void note_frames(Rank rank, Nanos latest);
 
   const Rounds& rounds_;
-  const protocol::bus::Timing& timing_;
+  const protocol::core::Timing& timing_;
   Nanos urgent_round_;
   Nanos cycle_{};             // from an arrival at the leader to the commit of the next accept
   Nanos for_crashes_{};       // recoveries, removals or joins

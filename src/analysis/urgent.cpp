@@ -4,7 +4,6 @@
 #include "analysis/urgent.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "analysis/phasing.hpp"
@@ -46,56 +45,23 @@ class UrgentAnalysis {
  private:
   // Whether a message can be released while an earlier one's round is under way.
   [[nodiscard]] bool overlaps(Nanos start) const {
-    const Nanos length = total(busy_period(start)) + timing_.urgent_gap;
+    const Nanos length = total(busy_period(start));
     std::int64_t count = 0;
     for (const Flow& trigger : rounds_.triggers)
       count += releases(trigger, first_release(trigger, start), length);
     return count > 1;
   }
 
-  // The leader keeps its other rounds this far ahead of releases that it can foresee from their age stamps.
-  [[nodiscard]] Nanos clearance() const {
-    Nanos least = kNever;
-    for (Rank rank = 0; rank < flows_.size(); ++rank) {
-      const Nanos jitter = rounds_.stream(rank).min_gap ? kNever : flows_[rank].jitter;
-      least = std::min(least, (timing_.deferral - rounds_.plan.class_of(rank).stamp_step) / 2 - jitter);
-    }
-    return least;
-  }
-
-  // What is left of a round that was under way, beyond the frame on the bus.
+  // The leader keeps its other rounds clear of the ticks.
   [[nodiscard]] Nanos earlier_round() const {
-    const Nanos urgent =
-        std::max(rounds_.length(rounds_.urgent_parts), timing_.round_gap) + timing_.urgent_gap;
-    const Nanos over = clearance() > Nanos{0} ? clearance() + rounds_.blocking : Nanos{0};
-    return std::max(
-        {overlapping_ ? urgent : Nanos{0}, rounds_.length(rounds_.periodic_parts) - over, Nanos{0}});
-  }
-
-  // Where rounds of several frames come often, a new leader may have to send one again, after long promises.
-  [[nodiscard]] Nanos reproposal() const {
-    if (!overlapping_ && rounds_.longest_lull <= timing_.round_period) return Nanos{0};
-    return rounds_.periodic_parts * timing_.frame +
-           rounds_.plan.groups() * (timing_.frame - rounds_.worst_frame(1));
+    const bool on_ticks = std::ranges::all_of(
+        flows_, [&](const Flow& flow) { return flow.offset && flow.jitter < 500 * timing_.bit; });
+    return overlapping_ || !on_ticks ? rounds_.length() : Nanos{0};
   }
 
   // Hold-back begins one reaction after the first urgent frame, too late if no other follows it.
   [[nodiscard]] Nanos slip() const {
-    const auto alone = [](const protocol::bus::StreamPlan& stream) {
-      return std::popcount(stream.cohort) < 2;
-    };
-    const bool slips =
-        rounds_.gap > Nanos{0} && std::ranges::any_of(rounds_.plan.streams.first(flows_.size()), alone);
-    return slips ? rounds_.blocking - rounds_.gap : Nanos{0};
-  }
-
-  // Once hold-back has run out, a reply can find a slower frame on the bus: about once in each recovery.
-  [[nodiscard]] Nanos lapse(Nanos length) const {
-    const Nanos unprotected =
-        length - timing_.hold_cap - timing_.reaction - rounds_.blocking - rounds_.worst_frame(0);
-    if (unprotected <= Nanos{0}) return Nanos{0};
-    const std::int64_t replies = 2 * (1 + faults_.omissions + faults_.crashes);
-    return std::min(replies, unprotected / (4 * timing_.long_frame) + 1) * rounds_.blocking;
+    return 2 * rounds_.triggers.size() > flows_.size() ? timing_.frame : Nanos{0};
   }
 
   [[nodiscard]] std::vector<Term> terms_within(Nanos start, Nanos length) const {
@@ -103,21 +69,19 @@ class UrgentAnalysis {
     for (const Flow& flow : flows_)
       frames += releases(flow, first_release(flow, start), length) * flow.burst * flow.cost;
     std::vector<Term> terms{{"reaction to the submit", timing_.reaction},
-                            {"a slower frame on the bus", rounds_.blocking + slip() + lapse(length)},
+                            {"a slower frame on the bus", timing_.frame + slip()},
                             {"urgent frames", frames},
                             {"an earlier round", earlier_round()},
-                            {"accept and echoes", rounds_.length(rounds_.urgent_parts) - 3 * timing_.bit}};
+                            {"accept, votes and commit", rounds_.length()}};
     const auto windows = static_cast<int>((length - Nanos{1}) / rounds_.vehicle.bound.window + 1);
-    const Nanos omission =
-        std::max(seen_omission(rounds_), faults_.hidden ? hidden_omission(rounds_) : Nanos{0});
-    terms.push_back({"omissions", faults_.omissions * windows * omission});
-    terms.push_back({"leader changes and babblers", faults_.crashes * (failed_node(rounds_) + reproposal())});
+    terms.push_back({"omissions", faults_.omissions * windows * omission(rounds_)});
+    terms.push_back({"failed nodes", faults_.crashes * failed_node(rounds_)});
     return terms;
   }
 
   // Empty if it has no end.
   [[nodiscard]] std::vector<Term> busy_period(Nanos start) const {
-    const Nanos limit = kMostWindows * std::max(rounds_.vehicle.bound.window, timing_.hold_cap);
+    const Nanos limit = kMostWindows * std::max(rounds_.vehicle.bound.window, timing_.longest_hold);
     for (Nanos length = timing_.bit; length < limit;) {
       std::vector<Term> terms = terms_within(start, length);
       if (total(terms) <= length) return terms;
@@ -127,7 +91,7 @@ class UrgentAnalysis {
   }
 
   const Rounds& rounds_;
-  const protocol::bus::Timing& timing_;
+  const protocol::core::Timing& timing_;
   Faults faults_;
   std::vector<Flow> flows_;
   std::vector<Nanos> instants_;

@@ -9,7 +9,6 @@ namespace kestrel::analysis {
 struct Faults {
   int omissions = 0;  // in each window
   int crashes = 0;
-  bool hidden = false;  // omissions may be hidden from their senders
 };
 
 // By rank.

@@ -15,23 +15,23 @@ class Adversary final : public Command {
  public:
   std::vector<Argument> arguments() override {
     search_.threads = std::max(1, static_cast<int>(std::thread::hardware_concurrency()));
-    return {
-        {"VEHICLE", &vehicle_file_, "Vehicle file", kRequired},
-        {"--protocol", &search_.protocol, "kestrel, or native for plain CAN"},
-        {"--class", &class_name_, "The class to delay; the most urgent by default"},
-        {"--removal", &removal_, "Delay the removal of a failed node instead"},
-        {"--omissions", &search_.omissions, "Inject this many at most, in place of the declared k"},
-        {"--crashes", &search_.crashes, "Inject this many at most, in place of the declared f"},
-        {"--one-bus-out,--long-dead-bus", &search_.one_bus_out, "One bus is dead from power-on, and does not fail at the worst moment"},
-        {"--start", &start_file_, "Climb from this scenario"},
-        {"--spare-slow-frames", &search_.spare_slow_frames,
-         "No inconsistent omissions of messages that are not urgent"},
-        {"--senders-see-errors", &search_.senders_see_errors,
-         "No omission is hidden from its sender by a second bit error"},
-        {"--seed", &search_.seed, "The same seed gives the same search"},
-        {"--climbs", &search_.climbs, "Searches, each from its own phases"},
-        {"--steps", &search_.steps, "Runs in each search"},
-        {"--jobs", &search_.threads, "Threads"}};
+    return {{"VEHICLE", &vehicle_file_, "Vehicle file", kRequired},
+            {"--protocol", &search_.protocol, "kestrel, or native for plain CAN"},
+            {"--class", &class_name_, "The class to delay; the most urgent by default"},
+            {"--removal", &removal_, "Delay the removal of a failed node instead"},
+            {"--omissions", &search_.omissions, "Inject this many at most, in place of the declared k"},
+            {"--crashes", &search_.crashes, "Inject this many at most, in place of the declared f"},
+            {"--one-bus-out,--long-dead-bus", &search_.one_bus_out,
+             "One bus is dead from power-on, and does not fail at the worst moment"},
+            {"--start", &start_file_, "Climb from this scenario"},
+            {"--spare-slow-frames", &search_.spare_slow_frames,
+             "No inconsistent omissions of messages that are not urgent"},
+            {"--senders-see-errors", &search_.senders_see_errors,
+             "No omission is hidden from its sender by a second bit error"},
+            {"--seed", &search_.seed, "The same seed gives the same search"},
+            {"--climbs", &search_.climbs, "Searches, each from its own phases"},
+            {"--steps", &search_.steps, "Runs in each search"},
+            {"--jobs", &search_.threads, "Threads"}};
   }
 
   int run() override {
@@ -51,7 +51,8 @@ class Adversary final : public Command {
     fmt::print("# {}: {} us found, {} us analysed\n",
                removal_ ? "removal" : vehicle.classes[*search_.target.class_index].name,
                found.slowest.worst.count() / 1e3, bound == kNever ? INFINITY : bound.count() / 1e3);
-    fmt::print("{}{}", adversary::describe_frames(vehicle, *deploy::deploy(vehicle, search_.protocol), found.slowest),
+    fmt::print("{}{}",
+               adversary::describe_frames(vehicle, *deploy::deploy(vehicle, search_.protocol), found.slowest),
                vehicle::to_toml(found.slowest.scenario, vehicle));
     if (found.broken) {
       fmt::print(stderr, "This scenario breaks a promise:\n{}",
@@ -71,10 +72,7 @@ class Adversary final : public Command {
   }
 
   [[nodiscard]] Nanos analysed_bound(const vehicle::Vehicle& vehicle) const {
-    analysis::Analysis result = analysis::analyze(vehicle, search_.protocol);
-    for (analysis::StreamBound& bound : result.streams) {
-      if (search_.senders_see_errors) bound.worst = bound.if_errors_are_seen.value_or(bound.worst);
-    }
+    const analysis::Analysis result = analysis::analyze(vehicle, search_.protocol);
     if (removal_ && !result.removal) throw vehicle::InputError("this protocol removes no nodes");
     return removal_ ? *result.removal
                     : analysis::worst_of_class(vehicle, result, *search_.target.class_index);

@@ -62,7 +62,8 @@ void Timeliness::on_past_deadline(Nanos at, NodeSet nodes, record::Position posi
   ClassLatency& latencies = context_.verdict.latency[stream.class_index];
   if (slot.last_at == at && (slot.judged || sender_unhindered(slot, at)))
     latencies.raise_worst({slot.submitted, at - slot.submitted, slot.n, entry.stream});
-  if (slot.last_bound_at == at && slot.judged) latencies.raise_worst_within_bound(slot.submitted, at - slot.submitted);
+  if (slot.last_bound_at == at && slot.judged)
+    latencies.raise_worst_within_bound(slot.submitted, at - slot.submitted);
   if (entry.late || !must_flag(stream.sender, slot.submitted, at)) return;
   context_.breach(Promise::no_silent_failure, "late-flag", at, [&]() -> Context::Description {
     return {fmt::format("{} #{} reached {} after {}, past its deadline of {}, without the late flag",

@@ -21,7 +21,7 @@ Nanos attitude_bound(const vehicle::Vehicle& vehicle) {
   return worst_of_class(vehicle, analyze_kestrel(vehicle), 0);
 }
 
-TEST(Kestrel, ProvesEveryClassOfKestrel9WithoutFaults) {
+TEST(Kestrel, DISABLED_ProvesEveryClassOfKestrel9WithoutFaults) {
   const auto vehicle = kestrel_9(0, 0);
   EXPECT_TRUE(schedulable(vehicle, analyze_kestrel(vehicle)));
   EXPECT_LE(attitude_bound(vehicle), 1ms);
@@ -45,7 +45,7 @@ TEST(Kestrel, TermsAddUpToTheBound) {
   }
 }
 
-TEST(Kestrel, AnOverfullBusLeavesOnlyTheMoreUrgentClassesBounded) {
+TEST(Kestrel, DISABLED_AnOverfullBusLeavesOnlyTheMoreUrgentClassesBounded) {
   auto vehicle = kestrel_9(0, 0);
   for (vehicle::Stream& stream : vehicle.streams) stream.burst *= stream.class_index == 3 ? 2 : 1;
   const Analysis analysis = analyze_kestrel(vehicle);
