@@ -6,7 +6,7 @@ Delivery::Delivery(Context& context, const Tip& tip, Receipts& receipts, Arena& 
     : context_(context),
       tip_(tip),
       receipts_(receipts),
-      ring_(arena.take<Entry>(gap_capacity(context.plan))) {}
+      ring_(arena.take<Slot>(gap_capacity(context.plan))) {}
 
 void Delivery::start(Position view) {
   stop();
@@ -15,7 +15,7 @@ void Delivery::start(Position view) {
 }
 
 void Delivery::stop() {
-  if (state_ == State::behind || state_ == State::lost) std::ranges::fill(ring_, Entry{});
+  if (state_ == State::behind || state_ == State::lost) std::ranges::fill(ring_, Slot{});
   if (running()) receipts_.orphan(next_);
   state_ = State::stopped;
 }
@@ -43,19 +43,17 @@ void Delivery::take(Position first, std::span<const Entry> entries, bool fetched
     state_ = State::lost;
     return;
   }
-  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position) {
-    slot(position) = entries[position - first];
-    slot(position).late = true;
-  }
+  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position)
+    slot(position) = {entries[position - first].data, entries[position - first].stream};
   drain();
 }
 
 void Delivery::drain() {
-  while (state_ == State::behind && slot(next_).late) {
-    const std::span<Entry> rest = ring_.subspan(next_ % ring_.size());
-    const std::span<Entry> run(rest.begin(), std::ranges::find(rest, false, &Entry::late));
-    give_while_member(run);
-    std::ranges::fill(run, Entry{});
+  while (state_ == State::behind && slot(next_).full()) {
+    const auto [data, stream] = std::exchange(slot(next_), {});
+    const std::uint8_t size = stream == kViewStream ? sizeof(NodeSet) : context_.plan.stream(stream).size;
+    const Entry entry{data, stream, size, true};
+    give_while_member({&entry, 1});
   }
   if (next_ >= newest_gap_) gap_since_ = newest_gap_since_;
   if (state_ == State::behind && next_ == end_) state_ = State::level;
@@ -76,7 +74,7 @@ void Delivery::give_while_member(std::span<const Entry> entries) {
 std::optional<Range> Delivery::gap() const {
   if (state_ != State::behind) return std::nullopt;
   Position end = next_;
-  while (end < std::min<Position>(end_, next_ + Page::kMostEntries) && !slot(end).late) ++end;
+  while (end < std::min<Position>(end_, next_ + Page::kMostEntries) && !slot(end).full()) ++end;
   return Range{next_, end};
 }
 

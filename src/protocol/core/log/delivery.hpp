@@ -29,6 +29,14 @@ class Delivery {
 
  private:
   enum class State : std::uint8_t { stopped, level, behind, lost };
+  // Smaller than an Entry, since the ring is the largest part of a sensor's memory.
+  struct Slot {
+    static constexpr StreamId kEmpty = kViewStream - 1;
+    can::Bytes data{};
+    StreamId stream = kEmpty;
+
+    [[nodiscard]] bool full() const { return stream != kEmpty; }
+  };
 
   void give(std::span<const Entry> entries) {
     context_.ports.listener.on_deliver(next_, entries);
@@ -37,12 +45,12 @@ class Delivery {
   }
   void give_while_member(std::span<const Entry> entries);
   void drain();
-  [[nodiscard]] Entry& slot(Position position) const { return ring_[position % ring_.size()]; }
+  [[nodiscard]] Slot& slot(Position position) const { return ring_[position % ring_.size()]; }
 
   Context& context_;
   const Tip& tip_;
   Receipts& receipts_;
-  std::span<Entry> ring_;  // a slot is full if it is flagged late, as everything that waits here will be
+  std::span<Slot> ring_;
   Position next_ = 0;
   Position end_ = 0;  // while it is behind: of what it knows to be ordered
   Position newest_gap_ = 0;

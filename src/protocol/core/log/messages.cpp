@@ -104,7 +104,7 @@ std::size_t awaited_positions(const Plan& plan) {
 }
 
 std::size_t gap_capacity(const Plan& plan) {
-  return positions_in(plan, 2 * plan.timing.exclusion) + kMaxBatch;
+  return std::max<std::size_t>(positions_in(plan, 2 * plan.timing.exclusion), 2 * kMaxBatch);
 }
 
 can::Frame Announcement::frame(const Plan& plan, Seat seat, const Tip& tip) const {

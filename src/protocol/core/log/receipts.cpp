@@ -5,7 +5,7 @@ namespace {
 
 // What it may have in flight in two spells of membership, and may launch while a few syncs take.
 std::size_t most_receipts(const Context& context) {
-  const Nanos wait = 4 * (context.timing.sync_period + context.timing.disk_sync);
+  const Nanos wait = 3 * (context.timing.sync_period + context.timing.disk_sync);
   std::size_t count = 0;
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self)
