@@ -122,6 +122,19 @@ def test_a_continuation_is_never_lost_however_soon_it_follows_the_stop(live):
             assert process_state(pid) != "T"
 
 
+def test_status_shows_a_replaced_disk_being_refilled(kestrel, live):
+    with live("--protocol", "next") as run:
+        run.wait_for_view(6)
+        run.run_on(1.5)
+        kestrel("inject", run.folder, "crash", "node=fc-b", "disk=empty", "restart_after_ms=50")
+        eventually(lambda: run.status()["log"]["to_refill"] > 0, "a refill")
+        eventually(lambda: run.status()["log"] == {"short_of_copies": 0, "to_refill": 0}, "its end")
+        assert "0 entries short of f+1 copies, 0 still to refill" in kestrel("status", run.folder).stdout
+        kestrel("inject", run.folder, "crash", "node=fc-a")
+        kestrel("inject", run.folder, "crash", "node=fc-c")
+        eventually(lambda: run.status()["log"]["short_of_copies"] > 5000, "a log on one disk")
+
+
 def test_an_injected_crash_kills_the_process_and_a_restart_starts_another(kestrel, live):
     with live() as run:
         run.wait_for_view(6)

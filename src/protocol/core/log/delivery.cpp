@@ -74,7 +74,7 @@ void Delivery::give_while_member(std::span<const Entry> entries) {
 std::optional<Range> Delivery::gap() const {
   if (state_ != State::behind) return std::nullopt;
   Position end = next_;
-  while (end < std::min<Position>(end_, next_ + Page::kMostEntries) && !slot(end).full()) ++end;
+  while (end < std::min<Position>(end_, next_ + Page::kMostRecent) && !slot(end).full()) ++end;
   return Range{next_, end};
 }
 

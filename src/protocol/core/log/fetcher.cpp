@@ -58,7 +58,7 @@ Nanos Fetcher::due(Job job) const {
 
 // For the next frame of an answer. Outside a gap it waits behind all data.
 Nanos Fetcher::patience(Job job) const {
-  return job == Job::gap ? context_.timing.retry / 2 : context_.timing.exclusion;
+  return job == Job::gap ? context_.timing.retry : context_.timing.exclusion;
 }
 
 void Fetcher::review() {
@@ -121,13 +121,14 @@ void Fetcher::drop_request() {
 }
 
 void Fetcher::on_frame(const Header& header, const can::Event& event) {
-  if (!asked_ || header.owner != asked_->request.server) return;
+  if (!asked_ || header.kind != (asked_->job == Job::gap ? Kind::recent : Kind::fetched)) return;
   const Asked asked = *asked_;
-  if (header.kind != (asked.job == Job::gap ? Kind::recent : Kind::fetched)) return;
   ParcelReceiver& receiver = receivers_[event.bus];
-  if (!receiver.add(context_.plan, header, event.frame)) return;
-  // The server takes its clients in turn, so a page for another is progress too.
-  asked_->until = context_.now + patience(asked.job);
+  const bool fitted =
+      header.owner == asked.request.server && receiver.add(context_.plan, header, event.frame);
+  // Its answer may be waiting behind another's, and asking a second computer would only lengthen that queue.
+  if (fitted || (asked.job == Job::gap && header.owner < asked.request.server)) asked_->until = context_.now + patience(asked.job);
+  if (!fitted) return review();
   const auto parcel = receiver.take(context_.plan, header.owner);
   if (const auto page = parcel ? Page::read(context_.plan, *parcel) : std::nullopt) {
     if (asked.job == Job::gap && page->query == Query::entries)

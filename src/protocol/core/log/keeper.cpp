@@ -49,7 +49,7 @@ void Keeper::on_frame(const Header& header, const can::Event& event) {
 
 void Keeper::on_request(const Header& header, const can::Event& event) {
   const Request request = Request::read(header, event.frame);
-  if (request.server != context_.seat || request.client >= context_.plan.nodes) return;
+  if (request.client >= context_.plan.nodes) return;
   if (request.query == Query::inventory || context_.now - event.at > context_.timing.exclusion) return;
   // Only what could still fill a gap goes ahead of data, so a replayed request soon costs nothing.
   const bool prompt = header.kind == Kind::catch_up;

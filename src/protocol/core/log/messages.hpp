@@ -59,6 +59,7 @@ struct Request {
 // An answer, or part of a refill.
 struct Page {
   static constexpr std::size_t kMostEntries = 48;
+  static constexpr std::size_t kMostRecent = 24;     // in one that holds up slow data
   static constexpr std::size_t kMostScattered = 16;  // for queries other than `entries`
 
   Query query = Query::entries;

@@ -13,14 +13,10 @@ Server::Server(Context& context, const Lines& lines, Transmitter& transmitter, C
       waiting_(arena, context.plan.nodes),
       bus_(bus) {}
 
+// A client has one request open, so this one replaces its last, whichever computer it asks.
 void Server::on_request(const Request& request, bool prompt) {
-  Waiting* earlier =
-      std::ranges::find(waiting_, request.client, [](const Waiting& w) { return w.request.client; });
-  if (earlier == waiting_.end()) {
-    waiting_.push({request, prompt});
-  } else {
-    *earlier = {request, prompt};
-  }
+  waiting_.erase_if([&](const Waiting& earlier) { return earlier.request.client == request.client; });
+  if (request.server == context_.seat) waiting_.push({request, prompt});
 }
 
 bool Server::on_sent(const Header& header, const can::Frame& frame) {
@@ -67,8 +63,8 @@ void Server::copy(const Stretch& stretch) {
   ParcelSender& sender = stretch.awaited ? ahead_ : behind_;
   if (sender.busy()) return;
   const Range range = stretch.range;
-  const auto count =
-      static_cast<std::uint8_t>(std::min<Position>(range.end - range.first, Page::kMostEntries));
+  const std::size_t most = stretch.awaited ? Page::kMostRecent : Page::kMostEntries;
+  const auto count = static_cast<std::uint8_t>(std::min<Position>(range.end - range.first, most));
   const Position from = bus_ == 0 ? range.end - count : range.first;
   const Page page = reader_.answer({.from = from, .count = count});
   // Its own disk has turned out to be damaged there.
