@@ -156,7 +156,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       detector_.on_vouch(header, event);
       break;
     case Kind::hello:
-      founder_.on_hello(header.owner, event);
+      founder_.on_hello(header, event);
       break;
     case Kind::snapshot:
       snapshot_server_.on_frame(header, event);
@@ -233,7 +233,7 @@ void Computer::on_admissions(NodeSet newcomers) {
     if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
     if (join.era > tip().id.era) eras_.fence(join.era);
   });
-  if (newcomers != 0 && membership_.member()) keeper_.record_era(eras_.standing().era);
+  if (newcomers != 0 && membership_.member()) keeper_.record_era(std::max(eras_.standing().era, tip().id.era));
 }
 
 void Computer::after_install(const Snapshot& snapshot) {

@@ -31,11 +31,17 @@ struct Hello {
         field(standing.blank, 1), field(votes, 1), field(unfit, 1), field(count, 2), field(seal, 18);
   }
 
-  [[nodiscard]] constexpr Word sealed(const Plan& plan, Seat seat) const {
+  // The identifier holds `standing.call`.
+  [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat) const {
     Hello hello = *this;
     hello.seal = 0;
-    hello.seal = static_cast<std::uint32_t>(hash(plan.fingerprint, seat, encode(hello)));
-    return encode(hello);
+    hello.seal = static_cast<std::uint32_t>(hash(plan.fingerprint, seat, standing.call, encode(hello)));
+    return make_frame(plan, {Kind::hello, seat, standing.call, true}, encode(hello), sizeof(Word));
+  }
+  static std::optional<Hello> read(const Plan& plan, const Header& header, const can::Frame& frame) {
+    auto hello = decode<Hello>(word_of(frame.data));
+    hello.standing.call = header.fields;
+    return hello.frame(plan, header.owner) == frame ? std::optional(hello) : std::nullopt;
   }
 };
 

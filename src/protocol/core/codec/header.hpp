@@ -49,6 +49,7 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::seat, 2 * kListWindow};
     case Kind::vouch:
       return {Owner::shared, 0, 1};
+    case Kind::hello:
     case Kind::snapshot:
       return {Owner::seat, 0, 1};
     case Kind::life_sign:
@@ -57,7 +58,6 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::node, 1};
     case Kind::recall:
     case Kind::vote:
-    case Kind::hello:
     case Kind::disk:
     case Kind::time:
       return {Owner::seat, 1};

@@ -61,19 +61,23 @@ bool Eras::back(Era era, Nonce nonce) {
   voter_->retire();
   joining_nonce_.reset();
   own = {era, nonce, false, own.blank};
+  own.call = standings_[founder(era)].nonce;
   backing_ = true;
+  // With an era on it, the disk would pass for a whole one after the next restart.
+  own.backs = own.blank && in_doubt();
   return true;
 }
 
-void Eras::on_recorded(Era era) { standings_[self_].backs = backing_ && era >= standing().era; }
+void Eras::on_recorded(Era era) { standings_[self_].backs |= backing_ && era >= standing().era; }
 
 SeatSet Eras::backers() const {
   if (!standing().backs || founder(standing().era) != self_ || (in_doubt() && !skipped_)) return 0;
   SeatSet seats = 0;
   for (Seat seat = 0; seat < seats_; ++seat) {
+    const Standing& other = standings_[seat];
     // A higher era may have been founded, and a backer's old disk have forgotten it.
-    if (standings_[seat].era > standing().era) return 0;
-    seats |= standings_[seat].backs && standings_[seat].era == standing().era ? seat_bit(seat) : 0;
+    if (other.era > standing().era) return 0;
+    if (other.backs && other.era == standing().era && other.call == standing().nonce) seats |= seat_bit(seat);
   }
   return seats;
 }

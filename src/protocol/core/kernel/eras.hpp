@@ -19,8 +19,9 @@ namespace kestrel::protocol::core {
 struct Standing {
   Era era = 0;         // the highest that it has recorded
   Nonce nonce = 0;     //
-  bool backs = false;  // it has backed `era` in this life, and its disk has it
+  bool backs = false;  // it has backed `era` in this life, and its disk has it or is blank
   bool blank = false;  // its disk was empty, and it has not been in an era since
+  Nonce call = 0;      // the founder's nonce. One that has lost its disk may call the same era again.
   bool operator==(const Standing&) const = default;
 };
 
@@ -37,9 +38,10 @@ class Eras {
   void fence(Era era);
 
   void on_standing(Seat seat, const Standing& standing) { standings_[seat] = standing; }
-  // Calls an era and backs it, if those present are enough. The caller then records standing().era.
+  // Calls an era and backs it, if those present are enough. The caller then records standing().era, if
+  // it awaits_disk().
   bool call(SeatSet present, Nonce nonce);
-  // Likewise for another's call.
+  // Likewise for the call in its founder's standing.
   bool back(Era era, Nonce nonce);
   void on_recorded(Era era);
   // The founder of `era` counted this computer's backing with that nonce.
@@ -47,6 +49,7 @@ class Eras {
 
   [[nodiscard]] const Standing& standing() const { return standings_[self_]; }
   [[nodiscard]] const Standing& standing(Seat seat) const { return standings_[seat]; }
+  [[nodiscard]] bool awaits_disk() const { return backing_ && !standing().backs; }
   [[nodiscard]] Seat founder(Era era) const { return static_cast<Seat>((era - 1) % seats_); }
   [[nodiscard]] bool enough(SeatSet seats) const;
   // Of its own call. The era is founded once they are enough(). None, if it has since heard something that

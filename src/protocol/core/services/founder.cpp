@@ -25,16 +25,18 @@ void Founder::on_commit(Nanos until) {
                       voter_.votes() ? working_until_ + context_.timing.retry * 4 : stranded_from());
 }
 
-void Founder::on_hello(Seat seat, const can::Event& event) {
-  const auto hello = decode<Hello>(word_of(event.frame.data));
-  if (seat == context_.seat || hello.sealed(context_.plan, seat) != word_of(event.frame.data)) return;
+void Founder::on_hello(const Header& header, const can::Event& event) {
+  const Seat seat = header.owner;
+  const auto read = Hello::read(context_.plan, header, event.frame);
+  if (seat == context_.seat || !read) return;
+  const Hello& hello = *read;
   heard_[seat] = {hello.unfit ? kLongAgo : event.at, hello.votes};
   eras_.on_standing(seat, hello.standing);
   context_.timers.set_by(Timer::hello, std::max(context_.now, stranded_from()));
   const bool calls = hello.standing.backs && eras_.founder(hello.standing.era) == seat;
   if (!calls || context_.now < stranded_from() || !eras_.back(hello.standing.era, draw())) return;
   backed_at_ = context_.now;
-  keeper_.record_era(hello.standing.era);
+  if (eras_.awaits_disk()) keeper_.record_era(hello.standing.era);
 }
 
 void Founder::on_synced() {
@@ -74,7 +76,7 @@ void Founder::consider_calling() {
   if (context_.now < std::max(enough_since_ + patience, backed_at_ + attempt) + place * attempt) return;
   if (!eras_.call(seats, draw())) return;
   backed_at_ = context_.now;
-  keeper_.record_era(eras_.standing().era);
+  if (eras_.awaits_disk()) keeper_.record_era(eras_.standing().era);
 }
 
 void Founder::say_hello() {
@@ -82,10 +84,8 @@ void Founder::say_hello() {
   said_ = eras_.standing();
   said_at_ = context_.now;
   const Hello hello{said_, voter_.votes(), keeper_.failing(), ++count_};
-  transmitter_.want(
-      {Kind::hello},
-      make_frame(context_.plan, {Kind::hello, context_.seat}, hello.sealed(context_.plan, context_.seat), 8),
-      {.expires = context_.now + context_.timing.retry});
+  transmitter_.want({Kind::hello}, hello.frame(context_.plan, context_.seat),
+                    {.expires = context_.now + context_.timing.retry});
 }
 
 // Only the backers that it counts can vote in the first round, so it waits a little for the slower ones.

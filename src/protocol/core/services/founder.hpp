@@ -18,7 +18,7 @@ class Founder {
   void start();
   // Some era is working, at least until then.
   void on_commit(Nanos until);
-  void on_hello(Seat seat, const can::Event& event);
+  void on_hello(const Header& header, const can::Event& event);
   void on_synced();
   // Returns the first state of the era that it has now founded.
   std::optional<Snapshot> on_timer();
