@@ -32,5 +32,8 @@ add_subdirectory(bench)
 add_subdirectory(python)
 add_subdirectory(port)
 add_subdirectory(examples/closed_loop)
+if(BUILD_TESTING)
+  add_subdirectory(tests/protocol/kernel_explorer)
+endif()
 
 include(cmake/Package.cmake)

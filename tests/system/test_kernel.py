@@ -1,0 +1,89 @@
+"""The real kernel is safe in every state within these bounds, and each of its rules is needed."""
+
+import subprocess
+
+import pytest
+
+WORLDS = {
+    "ballots": "--rounds 1 --ballots 4",
+    "five-ballots": "--seats 5 --rounds 1 --ballots 3",
+    "ballots-stepwise": "--rounds 1 --ballots 2 --restarts 1 --stepwise",
+    "rejoin": "--rounds 2 --ballots 2 --restarts 1 --requests 1",
+    "rejoin-twice": "--rounds 2 --restarts 2 --requests 2",
+    "five-rejoin": "--seats 5 --restless 1 --rounds 2 --restarts 1 --requests 1",
+    "disks": "--calls 2 --restarts 2 --disks 2",
+    "five-disks": "--seats 5 --restless 2 --calls 2 --restarts 2 --disks 2",
+    "slow-disks": "--calls 2 --restarts 1 --disks 1 --slow-disks",
+    "new-disks": "--calls 2 --restarts 2 --disks 2 --new-disks",
+    "eras-stepwise": "--restless 1 --calls 1 --restarts 1 --disks 1 --stepwise",
+    "three-calls": "--restless 2 --calls 3 --restarts 2 --disks 1",
+    "backed-twice": "--calls 1 --rounds 1 --ballots 2 --restarts 1 --disks 1 --restless 2",
+    "two-eras": "--calls 2 --rounds 1",
+    "everything": "--restless 1 --calls 1 --rounds 2 --restarts 1 --disks 1 --requests 1",
+}
+
+# The rule's text, what it is replaced with, and where that shows.
+BROKEN_RULES = {
+    "a minority elects": (
+        "std::popcount(promisers(ballot)) >= majority_of(seats_)",
+        "std::popcount(promisers(ballot)) >= majority_of(seats_) - 1",
+        "five-ballots",
+    ),
+    "a minority decides": (
+        "std::popcount(voters_) < majority_of(seats_)",
+        "std::popcount(voters_) < majority_of(seats_) - 1",
+        "five-ballots",
+    ),
+    "it votes below its promise": (" || proposal.ballot < promised().ballot", "", "ballots"),
+    "a promise can fall": ("ballot <= promised().ballot)", "ballot == promised().ballot)", "ballots"),
+    "an owner ignores earlier votes": ("bound() ? latest_->value : fresh", "fresh", "ballots"),
+    "any earlier value will do": (" && latest_->ballot >= *highest_reported()", "", "ballots"),
+    "votes of any ballot count": ("if (proposal == latest_) tally", "if (latest_) tally", "ballots"),
+    "a restart keeps the vote": (
+        "votes_next_ || (votes_ && round.era == round_.era)",
+        "votes_next_ || round_.era == 0 || (votes_ && round.era == round_.era)",
+        "rejoin",
+    ),
+    "it votes without a vote": ("if (!votes_ || proposal.ballot <", "if (proposal.ballot <", "rejoin"),
+    "it promises without a vote": ("if (!votes_ || ballot <=", "if (ballot <=", "rejoin"),
+    "any request admits it": ("if (nonce != joining_nonce_) return;", "", "rejoin-twice"),
+    "any backing admits it": (" || own.nonce != nonce", "", "backed-twice"),
+    "a minority founds": ("written >= majority_of(seats_)", "written >= majority_of(seats_) - 1", "disks"),
+    "blank disks count": (" && !standings_[seat].blank", "", "disks"),
+    "a blank disk records its backing": ("own.backs = own.blank && in_doubt();", "", "three-calls"),
+    "it backs a lower era": (
+        "  if (era <= own.era) return false;",
+        "  if (era == own.era) return false;",
+        "disks",
+    ),
+    "it backs before the sync": ("own.blank && in_doubt();", "true;", "slow-disks"),
+    "any sync will do": (" && era >= standing().era", "", "slow-disks"),
+    "doubt skips nothing": ("era += kCallsSkippedInDoubt * seats_", "era += 0", "five-disks"),
+    "later doubt is ignored": (" || (in_doubt() && !skipped_)", "", "disks"),
+    "a higher era is ignored": ("if (other.era > standing().era) return 0;", "", "disks"),
+    "backings of another call count": (" && other.call == standing().nonce", "", "five-disks"),
+}
+
+
+def explore(program, world):
+    return subprocess.run([program, *WORLDS[world].split()], capture_output=True, text=True, timeout=900)
+
+
+@pytest.mark.parametrize("world", WORLDS)
+def test_the_kernel_is_safe(binary, world):
+    result = explore(binary.with_name("kernel_explorer"), world)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("name", BROKEN_RULES)
+def test_a_broken_rule_gives_a_counterexample(root, binary, tmp_path, name):
+    rule, broken, world = BROKEN_RULES[name]
+    kernel = root / "src/protocol/core/kernel"
+    source = (kernel / "voter.cpp").read_text() + (kernel / "eras.cpp").read_text()
+    assert source.count(rule) == 1
+    (tmp_path / "kernel.cpp").write_text(source.replace(rule, broken))
+    parts = binary.with_name("libkernel_explorer_parts.a")
+    command = ["c++", "-std=c++20", "-O1", "-I", root / "src", "kernel.cpp", parts, "-lfmt", "-o", "explorer"]
+    subprocess.run(command, cwd=tmp_path, check=True)
+    result = explore(tmp_path / "explorer", world)
+    assert result.stdout.startswith("Counterexample: "), result.stdout
