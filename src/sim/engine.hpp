@@ -93,6 +93,9 @@ class Engine {
   [[nodiscard]] protocol::Status group_status() const;
   [[nodiscard]] protocol::Position next_position(NodeId node) const { return seats_[node].next_position; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] const protocol::Marks& marks(NodeId node) const {
+    return seats_[node].marks;
+  }                                                                      // of this life
   [[nodiscard]] const protocol::Marks& marks() const { return marks_; }  // of lives that have ended
 
  private:

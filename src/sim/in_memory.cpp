@@ -16,7 +16,7 @@ verify::Verdict run_in_memory(const Job& job, Extras extras) {
   extras.observers.push_back(&checker);
   record::Sequencer sink(extras.observers);
   link::LocalCrew crew(setup, deployment, media, std::move(extras.make_application));
-  sink.finish(Simulation(job, setup, deployment, crew, sink).run());
+  sink.finish(Simulation(job, setup, deployment, crew, sink, std::move(extras.attendant)).run());
   std::erase(media, nullptr);
   return checker.finish(verify::disk_log(media));
 }

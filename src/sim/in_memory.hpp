@@ -11,6 +11,7 @@ struct Extras {
   std::vector<record::Observer*> observers;  // beside the checker
   link::MakeApplication make_application;
   const deploy::Deployment* deployment = nullptr;  // in place of deploying the job's protocol afresh
+  Attendant attendant{};
 };
 
 // The verdict's `end` holds the marks and the counters, "late_wakes" among them.

@@ -198,6 +198,7 @@ record::Fault Injector::line(const Fault& fault) const {
 }
 
 void Injector::on_hit(const wire::Hit& hit) {
+  if (hit.tag == kUnlisted) return;
   const Fault& fault = aimed_.at(hit.tag);
   if (fault.kind == FaultKind::crash) return;
   record::Fault noted = line(fault);

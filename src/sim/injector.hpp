@@ -11,6 +11,8 @@ namespace kestrel::sim {
 class Injector final : public Witness {
  public:
   using Lives = std::array<std::uint32_t, kMaxNodes>;
+  // For a fault that is put on the wire directly. Only its omissions are recorded.
+  static constexpr wire::FaultTag kUnlisted = ~wire::FaultTag{0};
 
   Injector(const node::Setup& setup, const deploy::Deployment& deployment, link::Crew& crew, Engine& engine,
            Recorder& recorder, const Lives& lives);

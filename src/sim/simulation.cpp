@@ -63,6 +63,7 @@ record::RunEnd Simulation::run() {
   end_submits_at(std::min(submits_end_, began_ + job_.scenario.duration));
   engine_.catch_up(engine_.running());
   injector_.arm(job_.scenario.faults);
+  if (attendant_.conduct) attendant_.conduct(*this);
   while (engine_.now() < submits_end_) step(submits_end_);
   drain();
   engine_.stop_all(injector_);
@@ -116,6 +117,10 @@ void Simulation::step(Nanos limit) {
   }
 }
 
+void Simulation::advance(Nanos span) {
+  for (const Nanos end = engine_.now() + span; engine_.now() < end;) step(end);
+}
+
 Injector::Miss Simulation::inject(const vehicle::Fault& fault) {
   if (engine_.now() + std::max(fault.at, Nanos{0}) >= submits_end_)
     throw vehicle::InputError("the run would be over before that fault");
@@ -144,8 +149,7 @@ void Simulation::drain() {
   protocol::Position positions = 0;
   Nanos changed = engine_.now();
   while (engine_.now() < last) {
-    const Nanos pause = engine_.now() + kDrainStep;
-    while (engine_.now() < pause) step(pause);
+    advance(kDrainStep);
     engine_.survey();
     const Tail tail = tail_of(engine_);
     if (std::exchange(positions, tail.positions) != tail.positions) changed = engine_.now();

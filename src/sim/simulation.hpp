@@ -31,6 +31,7 @@ struct Attendant {
   Tap tap{};
   std::function<void()> finish{};
   std::function<void(const vehicle::Fault&, const std::string& why)> on_miss{};
+  std::function<void(Simulation&)> conduct{};  // called at time 0, and free to advance() the run
 };
 
 class Simulation {
@@ -42,6 +43,7 @@ class Simulation {
   // The caller adds the wall time and finishes the record.
   record::RunEnd run();
 
+  void advance(Nanos span);
   // Stops the submits now, as if the scenario's duration were over.
   void wind_up();
   // Its time counts from now. Throws vehicle::InputError if that is after the submits end.

@@ -1,0 +1,238 @@
+#include "player.hpp"
+
+#include "deploy/core.hpp"
+#include "vehicle/scenario_file.hpp"
+
+namespace kestrel::recoveries {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kStep = 5us;  // well under a reaction time, so that a node can be stopped before it replies
+constexpr Nanos kPatience = 400ms;
+constexpr Nanos kErrorFrame = 25us;
+constexpr NodeId kGuest = kMaxNodes - 1;
+
+BusSet buses_of(const Command& command) {
+  const auto bus = command.option("bus");
+  return bus.empty() ? kBothBuses : bus_bit(bus.front() == "b" ? 1 : 0);
+}
+
+}  // namespace
+
+Player::Player(const vehicle::Vehicle& vehicle, std::uint64_t seed)
+    : job_{.vehicle = vehicle, .scenario = {.seed = seed, .faults = {}}, .eager = true},
+      deployment_(deploy::make_core_deployment(job_.vehicle)),
+      random_(seed),
+      listing_(job_.vehicle, *deployment_) {
+  if (std::getenv("TRACE") != nullptr) job_.trace = stdout;
+}
+
+std::vector<std::string> Player::play(std::vector<Block>& blocks) {
+  const auto puppet = [this](NodeId node) {
+    marks_before_[node] = {};
+    return std::make_unique<Puppet>(strings_[node], listing_, lists_outcomes_);
+  };
+  sim::Attendant attendant;
+  attendant.tap = [this](const record::Attempt& attempt) {
+    attempts_.push_back(attempt);
+    listing_.add_frame(attempt, engine().alive());
+  };
+  attendant.conduct = [&](sim::Simulation& simulation) {
+    simulation_ = &simulation;
+    conduct(blocks);
+    simulation.wind_up();
+  };
+  verify::Verdict verdict = sim::run_in_memory(job_, {{}, puppet, deployment_.get(), attendant});
+  // A replay is a babbler without a guardian, which the checker cannot see to be beyond the bound.
+  if (saved_) verdict[verify::Promise::timeliness] = {};
+  for (const verify::Finding& finding : verdict.findings) {
+    for (const verify::Violation& violation : finding.first)
+      failures_.push_back(fmt::format("broken promise: {}: {}", violation.check, violation.what));
+  }
+  return failures_;
+}
+
+// The seed also decides where the script falls among the life-signs and syncs.
+void Player::conduct(std::vector<Block>& blocks) {
+  simulation_->advance(20ms + 1ms * random_.between(0, 40));
+  until(Command("until idle"));
+  start_block();
+  listing_.take();
+  for (Block& block : blocks) {
+    for (const std::string& line : block.lines) {
+      try {
+        if (const Command command(line); !command.words().empty() && failures_.empty()) obey(command);
+      } catch (const std::exception& error) {
+        failures_.push_back(fmt::format("{}: {}", line, error.what()));
+      }
+    }
+    block.listing = listing_.take();
+    start_block();
+  }
+}
+
+void Player::start_block() {
+  engine().survey();
+  for_each_node(engine().alive(), [&](NodeId node) { marks_before_[node] = engine().marks(node); });
+}
+
+void Player::obey(const Command& command) {
+  const std::string& verb = command.word(0);
+  if (verb == "submit") return submit(command);
+  if (verb == "miss") return miss(command);
+  if (verb == "save" || verb == "replay") return replay(command);
+  if (verb == "until") return until(command);
+  if (verb == "wait")
+    return simulation_->advance(std::chrono::round<Nanos>(std::stod(command.word(1)) * 1ms));
+  if (verb == "expect") return expect(command);
+  if (verb == "show" || verb == "outline" || verb == "blur") return show(command);
+  const auto no_effect =
+      simulation_->inject(vehicle::parse_fault(vehicle::fault_text(command.words()), job_.vehicle));
+  if (no_effect) throw std::runtime_error(*no_effect);
+}
+
+void Player::show(const Command& command) {
+  const std::set<std::string> kinds(command.words().begin() + 1, command.words().end());
+  if (command.word(0) == "blur") return listing_.blur(kinds);
+  listing_.show(kinds, command.word(0) == "outline");
+  lists_outcomes_ = kinds.contains("outcome");
+}
+
+void Player::submit(const Command& command) {
+  const StreamId id = stream(command.word(1));
+  const NodeId sender = job_.vehicle.streams[id].sender;
+  for (int i = 0; i < command.times(); ++i) {
+    submitted_[id] = std::bit_cast<can::Bytes>(random_.next());
+    strings_[sender].to_submit.emplace_back(id, submitted_[id]);
+  }
+  engine().order(sender, {.order = node::Order::surge});
+}
+
+// Those who miss a frame misread its last bit but one. The others misread the error flag that follows, and so
+// the sender takes the frame for sent.
+void Player::miss(const Command& command) {
+  const NodeSet missing = nodes(command, "by", 0);
+  for (int earlier = 0; earlier < command.times(); ++earlier) {
+    const wire::FrameFilter nth = [matches = filter(command, command.word(1)),
+                                   skip = earlier](const can::Frame& frame) mutable {
+      return matches(frame) && skip-- <= 0;
+    };
+    for (const wire::Flip& flip : {wire::Flip{-2, missing, nth}, wire::Flip{-1, ~missing, nth}})
+      engine().wire().inject(buses_of(command), flip, sim::Injector::kUnlisted);
+  }
+}
+
+// A guest sends it, so no guardian is in the way.
+void Player::replay(const Command& command) {
+  if (command.word(0) == "save") {
+    const auto found = std::find_if(
+        attempts_.rbegin(), attempts_.rend(),
+        [&](const record::Attempt& attempt) { return filter(command, command.word(1))(attempt.frame); });
+    if (found == attempts_.rend()) throw std::runtime_error("there has been no such frame");
+    saved_ = found->frame;
+    return;
+  }
+  if (!saved_) throw std::runtime_error("no frame is saved");
+  can::Frame frame = *saved_;
+  if (command.words().back() == "garbled") frame.data[0] ^= 1;
+  wire::Wire& wire = engine().wire();
+  wire.power_on(kGuest);
+  for_each_node(buses_of(command), [&](BusId bus) { wire.load(kGuest, bus, 0, frame); });
+  run_until([&] { return !contains(wire.holding(), kGuest); });
+  wire.power_off(kGuest);
+}
+
+void Player::until(const Command& command) {
+  const std::string& what = command.word(1);
+  const NodeSet these = nodes(command, "at", engine().running()) & ~nodes(command, "but", 0);
+  if (what == "delivered") {
+    const StreamId id = stream(command.word(2));
+    run_until([&] {
+      return at_each(these, [&](const Strings& s) {
+        return s.latest.contains(id) && s.latest.at(id) == submitted_[id];
+      });
+    });
+  } else if (what == "view") {
+    const NodeSet members = job_.vehicle.all_nodes() & ~nodes(command, "without", 0);
+    run_until([&] { return at_each(members, [&](const Strings& s) { return s.view == members; }); });
+  } else if (what == "excluded") {
+    run_until([&] { return at_each(these, [](const Strings& s) { return s.view == 0; }); });
+  } else if (what == "outcome") {
+    run_until([&] { return at_each(these, [](const Strings& s) { return s.awaiting_outcome == 0; }); });
+  } else if (what == "idle") {
+    until_frame(Command("until commit"));
+    simulation_->advance(1ms);
+    run_until([&] { return engine().wire().holding() == 0; });
+  } else {
+    return until_frame(command);
+  }
+  simulation_->advance(kErrorFrame);
+}
+
+void Player::until_frame(const Command& command) {
+  const wire::FrameFilter matches = filter(command, command.word(1));
+  std::size_t next = attempts_.size();
+  std::array<int, kBusCount> seen{};
+  run_until([&] {
+    for (; next < attempts_.size(); ++next) {
+      const record::Attempt& attempt = attempts_[next];
+      seen[attempt.bus] += contains(buses_of(command), attempt.bus) && matches(attempt.frame) ? 1 : 0;
+    }
+    return std::ranges::max(seen) >= command.times();
+  });
+}
+
+void Player::expect(const Command& command) {
+  const bool never = command.word(1) == "no";
+  const std::string& name = command.word(never ? 2 : 1);
+  const auto mark =
+      static_cast<std::size_t>(std::ranges::find(protocol::kMarkNames, name) - protocol::kMarkNames.begin());
+  engine().survey();
+  NodeSet marked = 0;
+  for_each_node(engine().alive(), [&](NodeId node) {
+    if (engine().marks(node).counts.at(mark) > marks_before_[node].counts.at(mark)) marked |= only(node);
+  });
+  const NodeSet named = nodes(command, "at", 0);
+  const NodeSet found = named != 0 ? marked & named : marked;
+  if (never ? found != 0 : found == 0 || (named & ~found) != 0)
+    throw std::runtime_error(fmt::format("the mark was hit at [{}]", listing_.names(marked)));
+}
+
+void Player::run_until(const std::function<bool()>& done) {
+  for (const Nanos limit = engine().now() + kPatience; !done(); simulation_->advance(kStep)) {
+    if (engine().now() > limit) throw std::runtime_error("it never came");
+  }
+}
+
+bool Player::at_each(NodeSet nodes, const std::function<bool(const Strings&)>& holds) const {
+  bool all = true;
+  for_each_node(nodes, [&](NodeId node) { all = all && holds(strings_[node]); });
+  return all;
+}
+
+NodeSet Player::nodes(const Command& command, const std::string& key, NodeSet otherwise) const {
+  NodeSet named = 0;
+  for (const std::string& name : command.option(key)) {
+    const auto node = job_.vehicle.find_node(name);
+    if (!node) throw std::runtime_error("no node is named " + name);
+    named |= only(*node);
+  }
+  return named != 0 ? named : otherwise;
+}
+
+StreamId Player::stream(const std::string& name) const {
+  const auto& streams = job_.vehicle.streams;
+  const auto found = std::ranges::find(streams, name, &vehicle::Stream::name);
+  if (found == streams.end()) throw std::runtime_error("no stream is named " + name);
+  return static_cast<StreamId>(found - streams.begin());
+}
+
+wire::FrameFilter Player::filter(const Command& command, const std::string& kind) const {
+  return [this, kind, owners = nodes(command, "of", 0)](const can::Frame& frame) {
+    const deploy::FrameLabel label = deployment_->label(frame);
+    return label.name == kind && (owners == 0 || (label.node != kNoNode && contains(owners, label.node)));
+  };
+}
+
+}  // namespace kestrel::recoveries

@@ -1,0 +1,56 @@
+// Plays every script. With REWRITE set, it writes what happened into the scripts instead of comparing.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "player.hpp"
+#include "vehicle/vehicle_file.hpp"
+
+namespace kestrel::recoveries {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kSeeds = 8;
+
+std::vector<std::string> script_names() {
+  std::vector<std::string> names;
+  for (const fs::path& file : fs::directory_iterator(KESTREL_SCRIPTS)) {
+    if (file.extension() == ".script") names.push_back(file.stem());
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+class Script : public testing::TestWithParam<std::string> {
+ protected:
+  // Returns the script with the listings of this run.
+  [[nodiscard]] std::string play(std::uint64_t seed) const {
+    std::vector<Block> played = written_;
+    const std::vector<std::string> failures = Player(vehicle_, seed).play(played);
+    EXPECT_TRUE(failures.empty()) << fmt::format("seed {}:\n{}\n{}", seed, fmt::join(failures, "\n"),
+                                                 to_text(played));
+    return to_text(played);
+  }
+
+  vehicle::Vehicle vehicle_ = vehicle::load_vehicle(fs::path(KESTREL_SCRIPTS) / "vehicle.toml");
+  fs::path file_ = fs::path(KESTREL_SCRIPTS) / (GetParam() + ".script");
+  std::vector<Block> written_ = read_script(file_);
+};
+
+// Seeds move clocks, jitter, payloads and the background frames, and none of that may change a listing.
+TEST_P(Script, Plays) {
+  std::string expected = to_text(written_);
+  if (std::getenv("REWRITE") != nullptr) {
+    expected = play(1);
+    std::ofstream(file_) << expected;
+  }
+  for (std::uint64_t seed = 1; seed <= kSeeds && !HasFailure(); ++seed)
+    EXPECT_EQ(expected, play(seed)) << "with seed " << seed;
+}
+
+INSTANTIATE_TEST_SUITE_P(Recoveries, Script, testing::ValuesIn(script_names()),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace kestrel::recoveries
