@@ -95,6 +95,23 @@ TEST(Accept, IsInTimeWhileComputersRestartInTurn) {
   }
 }
 
+TEST(Accept, WaitsForWhatWasOrderedBefore) {
+  LogBench bench(3, 1);
+  bench.run(100ms);
+  bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
+  bench[0].store->inject(disk::DiskFault::failing_sync);
+  bench[1].follows = false;
+  bench.order(0);
+  bench.skip(1);
+  bench[kSensor].log.on_launched(kSensor, 0);
+  bench.order(kSensor);
+  bench.run(60ms);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty());
+  bench[0].store->inject(disk::DiskFault::none);
+  bench.run(12ms);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
 TEST(Accept, IsNotMisledByOldOrDamagedAnnouncements) {
   LogBench bench(3, 1);
   bench.run(100ms);

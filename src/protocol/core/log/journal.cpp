@@ -1,11 +1,6 @@
 #include "protocol/core/log/journal.hpp"
 
 namespace kestrel::protocol::core {
-namespace {
-
-constexpr std::uint16_t kMostAnnounced = 3;
-
-}  // namespace
 
 void Journal::start() {
   synced_era_ = context_.ports.store->era();
@@ -80,7 +75,7 @@ void Journal::announce() {
   const Position reach = std::min<Position>(awaited_positions(context_.plan), Announcement::kReach / 2);
   const bool soon = next_sync_ - last_sync_ <= context_.timing.sync_period / 2;
   Position limit = tip_.position;
-  for (std::uint16_t index = 0; index < kMostAnnounced; ++index) {
+  for (std::uint16_t index = 0; index < Announcement::kMostAtOnce; ++index) {
     auto range = store.synced_below(limit);
     if (!range || range->end <= base ||
         range->end + (index == 0 ? Announcement::kReach : reach) < tip_.position)

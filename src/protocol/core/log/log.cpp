@@ -29,6 +29,11 @@ void Log::take_out_of_step(Position first, std::span<const Entry> entries) {
 void Log::on_skipped() {
   note_era();
   delivery_.note_gap(tip_.position);
+  // An outsider has missed the announcements of what every working disk has had the time to sync.
+  const Position unsynced =
+      positions_in(context_.plan, context_.timing.sync_period + context_.timing.disk_sync);
+  const Position base = era_base(tip_.id.era);
+  if (!delivery_.running()) receipts_.trust_below(std::max(tip_.position, base + unsynced) - unsynced);
   fetcher_.review();
 }
 
@@ -45,7 +50,6 @@ void Log::on_launched(StreamId stream, Serial serial) {
 
 void Log::on_frame(const Header& header, const can::Event& event) {
   if (header.kind != Kind::disk) return fetcher_.on_frame(header, event);
-  if (receipts_.empty()) return;
   const auto announcement = Announcement::read(context_.plan, header.owner, tip_, event.frame);
   if (!announcement) return;
   const Nanos waiting_since = receipts_.waiting_since();

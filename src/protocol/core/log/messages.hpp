@@ -24,6 +24,7 @@ std::size_t gap_capacity(const Plan& plan);
 
 // "My disk has synced this range."
 struct Announcement {
+  static constexpr std::uint16_t kMostAtOnce = 3;  // of one disk's ranges
   static constexpr int kEndBits = 12;
   static constexpr Position kReach = Position{1} << (kEndBits - 1);  // from a receiver's tip
 

@@ -17,7 +17,7 @@ std::size_t most_receipts(const Context& context) {
 }  // namespace
 
 Receipts::Receipts(Context& context, Arena& arena)
-    : context_(context), receipts_(arena, most_receipts(context)) {
+    : context_(context), frontier_(context, arena), receipts_(arena, most_receipts(context)) {
   static_assert(kMaxStreams < 2048);
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
@@ -101,11 +101,13 @@ void Receipts::on_outcomes(Seat server, const Page& page) {
 }
 
 void Receipts::on_synced(Seat seat, Range range) {
+  frontier_.on_synced(seat, range);
   settle([&](Receipt& receipt) {
     if (receipt.stage != Stage::placed) return false;
     if (receipt.position < range.first) receipt.beyond |= seat_bit(seat);
     if (covers(range, receipt.position)) receipt.holders |= seat_bit(seat);
-    if (std::popcount(receipt.holders) <= context_.plan.crashes) return false;
+    if (std::popcount(receipt.holders) <= context_.plan.crashes || receipt.position >= frontier_.position())
+      return false;
     context_.ports.listener.on_accept(receipt.stream, receipt.serial, receipt.position, receipt.late);
     return true;
   });

@@ -4,7 +4,7 @@
 #include <bitset>
 #include <optional>
 
-#include "protocol/core/log/messages.hpp"
+#include "protocol/core/log/frontier.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -30,6 +30,8 @@ class Receipts {
   void on_passed(Position first, std::span<const Entry> entries);
   void on_outcomes(Seat server, const Page& page);
   void on_synced(Seat seat, Range range);
+  // Accepts will not wait for the disks to hold what lies below.
+  void trust_below(Position position) { frontier_.raise(position); }
   // Tells the application that it cannot be found out: for the oldest orphans, or for everything.
   void give_up_orphans();
   void give_up();
@@ -66,6 +68,7 @@ class Receipts {
   void settle(Outcome outcome);
 
   Context& context_;
+  Frontier frontier_;
   List<Receipt> receipts_;  // in the order of their launches
   std::bitset<2048> own_;   // by stream; a view falls on the last
   std::size_t launched_ = 0;
