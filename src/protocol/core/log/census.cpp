@@ -42,6 +42,7 @@ void Census::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
   Peer& peer = peers_[seat];
   peer.heard[bus] = context_.now;
   peer.missing = inventory.missing;
+  peer.newcomer = inventory.asks == Inventory::kEverySeat;
   known_ |= seat_bit(seat);
   if (seat == context_.seat) return;
   peer.remove(inventory.window);
@@ -62,14 +63,15 @@ void Census::on_copied(BusId bus, Range range) {
   }
 }
 
-Inventory Census::inventory(Position limit) const {
+Inventory Census::inventory(Position limit, std::size_t most) const {
   const Store& store = *context_.ports.store;
   const bool knows_nobody = (known_ & ~seat_bit(context_.seat)) == 0;
   Inventory inventory{.window = {std::min(store.retained_from(), limit), limit},
                       .missing = missing(),
                       .asks = knows_nobody ? Inventory::kEverySeat : unknown()};
   for (auto range = store.held_below(limit); range; range = store.held_below(range->first)) {
-    if (inventory.count == Inventory::kMostRanges) {
+    if (inventory.count == most) {
+      inventory.cut_short = true;
       inventory.window.first = range->end;
       return inventory;
     }
@@ -167,7 +169,9 @@ std::optional<Stretch> Census::duty(BusId bus) const {
   if (!neediest) return std::nullopt;
   // The fullest disk sends, since it sees the most of what is needed.
   const SeatSet senders = neediest->holders & on_bus & punctual();
-  const auto standing = [&](Seat seat) { return std::tuple(peers_[seat].missing, seat); };
+  const auto standing = [&](Seat seat) {
+    return std::tuple(peers_[seat].newcomer, peers_[seat].missing, seat);
+  };
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
     if ((senders & seat_bit(seat)) == 0) continue;
     if (standing(seat) < standing(context_.seat) || peers_[context_.seat].overdue <= context_.now)

@@ -26,8 +26,8 @@ class Census {
   // Whoever is on that bus has taken these entries. If not, its next inventory will say so.
   void on_copied(BusId bus, Range range);
 
-  // This disk's ranges below `limit`, as many as fit.
-  [[nodiscard]] Inventory inventory(Position limit) const;
+  // This disk's ranges below `limit`, but no more than `most`.
+  [[nodiscard]] Inventory inventory(Position limit, std::size_t most) const;
   [[nodiscard]] std::uint64_t missing() const;
   // The stretch with the fewest copies that some computer on that bus lacks, if it falls to this one to send
   // it.
@@ -50,6 +50,7 @@ class Census {
     std::size_t count = 0;
     Range announced;
     std::uint64_t missing = 0;
+    bool newcomer = false;  // it may not yet know what the others lack
     Nanos overdue = kLongAgo;
     std::array<Nanos, kBusCount> heard{kLongAgo, kLongAgo};
 

@@ -127,7 +127,8 @@ void Fetcher::on_frame(const Header& header, const can::Event& event) {
   const bool fitted =
       header.owner == asked.request.server && receiver.add(context_.plan, header, event.frame);
   // Its answer may be waiting behind another's, and asking a second computer would only lengthen that queue.
-  if (fitted || (asked.job == Job::gap && header.owner < asked.request.server)) asked_->until = context_.now + patience(asked.job);
+  if (fitted || (asked.job == Job::gap && header.owner < asked.request.server))
+    asked_->until = context_.now + patience(asked.job);
   if (!fitted) return review();
   const auto parcel = receiver.take(context_.plan, header.owner);
   if (const auto page = parcel ? Page::read(context_.plan, *parcel) : std::nullopt) {

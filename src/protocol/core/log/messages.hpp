@@ -86,6 +86,7 @@ struct Page {
 // "Within this window my disk holds these ranges and nothing else."
 struct Inventory {
   static constexpr std::size_t kMostRanges = 24;
+  static constexpr std::size_t kMostRecent = 3;                   // in one that holds up slow data
   static constexpr SeatSet kEverySeat = seat_bit(kMaxSeats) - 1;  // is asked by one that has just started
 
   Range window;
@@ -93,6 +94,7 @@ struct Inventory {
   SeatSet asks = 0;           // for these computers' inventories
   std::size_t count = 0;
   std::array<Range, kMostRanges> ranges{};  // falling
+  bool cut_short = false;                   // it holds more below the window; only its sender knows
 
   [[nodiscard]] BitWriter write() const;
   static std::optional<Inventory> read(BitReader from);

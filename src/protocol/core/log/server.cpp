@@ -29,9 +29,10 @@ void Server::serve() {
   for (ParcelSender* sender : {&ahead_, &behind_}) {
     if (context_.now - sender->moved() >= 2 * context_.timing.exclusion) sender->abandon();
   }
-  if (!ahead_.busy() && !answer(true)) send_next_inventory();
+  if (!ahead_.busy() && !answer(true)) send_newest_holes();
   // A page of the refill might wait behind another computer's for long, so a client does not wait for it.
   if (behind_.kind() != Kind::fetched) answer(false);
+  if (!behind_.busy()) send_older_holes();
   if ((ahead_.busy() && behind_.busy()) || !has_bus(lines_.usable(), bus_)) return;
   if (const auto stretch = census_.duty(bus_)) copy(*stretch);
 }
@@ -50,13 +51,25 @@ bool Server::answer(bool prompt) {
   return true;
 }
 
-void Server::send_next_inventory() {
-  if (!inventory_below_) return;
-  const Inventory inventory = census_.inventory(*inventory_below_);
-  inventory_below_.reset();
-  if (inventory.count == Inventory::kMostRanges && inventory.window.first > 0)
-    inventory_below_ = inventory.window.first;
+void Server::send_newest_holes() {
+  if (!newest_below_) return;
+  const Inventory inventory =
+      census_.inventory(*std::exchange(newest_below_, std::nullopt), Inventory::kMostRecent);
   ahead_.send(Kind::recent, inventory.write());
+  if (inventory.cut_short) older_start_ = inventory.window.first;
+}
+
+// A long list is not sent often, or it would leave the refill no time to shorten it.
+void Server::send_older_holes() {
+  if (!older_below_ && older_start_ && context_.now >= older_rests_until_) {
+    older_below_ = std::exchange(older_start_, std::nullopt);
+    older_rests_until_ = context_.now + 8 * context_.timing.sync_period;
+  }
+  if (!older_below_) return;
+  Inventory inventory = census_.inventory(*std::exchange(older_below_, std::nullopt), Inventory::kMostRanges);
+  inventory.asks = 0;
+  behind_.send(Kind::fetched, inventory.write());
+  if (inventory.cut_short) older_below_ = inventory.window.first;
 }
 
 void Server::copy(const Stretch& stretch) {

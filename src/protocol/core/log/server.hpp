@@ -1,7 +1,7 @@
 // What a computer sends from its disk on one bus. It has two parcels under way at most:
 //
-//   ahead of slow data   a member's gap, its inventory, and entries whose senders are waiting for a copy
-//   behind all data      other fetches, and then the refill
+//   ahead of slow data   a member's gap, its newest holes, and entries whose senders are waiting for a copy
+//   behind all data      other fetches, its older holes, and then the refill
 #pragma once
 
 #include "protocol/core/log/reader.hpp"
@@ -16,12 +16,9 @@ class Server {
   void on_request(const Request& request, bool prompt);
   // Returns whether that ended a parcel.
   bool on_sent(const Header& header, const can::Frame& frame);
-  void send_inventory(Position limit) { inventory_below_ = limit; }
+  void send_inventory(Position limit) { newest_below_ = limit; }
   // Begins whatever is due.
   void serve();
-
-  [[nodiscard]] bool sending() const { return ahead_.busy() || behind_.busy(); }
-  [[nodiscard]] bool idle() const { return !sending() && waiting_.empty() && !inventory_below_; }
 
  private:
   struct Waiting {
@@ -30,7 +27,8 @@ class Server {
   };
 
   bool answer(bool prompt);
-  void send_next_inventory();
+  void send_newest_holes();
+  void send_older_holes();
   void copy(const Stretch& stretch);
 
   Context& context_;
@@ -40,7 +38,11 @@ class Server {
   ParcelSender ahead_;
   ParcelSender behind_;
   List<Waiting> waiting_;  // one for each client
-  std::optional<Position> inventory_below_;
+  // Where each part of an inventory that is still to be sent ends.
+  std::optional<Position> newest_below_;
+  std::optional<Position> older_below_;
+  std::optional<Position> older_start_;  // once the rest is over
+  Nanos older_rests_until_ = kLongAgo;
   BusId bus_;
 };
 
