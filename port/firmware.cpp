@@ -71,7 +71,12 @@ extern "C" std::size_t power_on(Call* call, NodeId self, std::byte* memory, std:
   answers = static_cast<Answer*>(static_cast<void*>(call + 1));
   board = {};
   protocol::core::Arena arena({memory, size});
-  const protocol::Ports ports{board, board, kHasDisk ? &disk : nullptr, &board, call->entropy()};
+  const protocol::Ports ports{board,
+                              board,
+                              kHasDisk ? &disk : nullptr,
+                              call->pulsed() ? &board : nullptr,
+                              call->entropy(),
+                              call->battery_offset()};
   stack.emplace(plan::kPlan, self, ports, arena);
   return arena.fits() ? arena.used() : 0;
 }

@@ -17,14 +17,18 @@ namespace {
 using protocol::Range;
 
 // Stands on both sides of a real stack, for one life.
-class Recorder final : public protocol::Stack, Outputs, protocol::Pulse, protocol::Store {
+class Recorder final : public protocol::Stack, Outputs, protocol::Store {
  public:
   Recorder(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment, NodeId node,
            protocol::Ports ports)
       : vehicle_(vehicle), deployment_(deployment), ports_(ports) {
     Store* store = ports.store != nullptr ? this : nullptr;
-    stack_ = deployment.make_stack(node, {*this, *this, store, this, ports.entropy});
-    print({.event = {.frame = {.data = std::bit_cast<can::Bytes>(ports.entropy)}}}, "power_on");
+    stack_ = deployment.make_stack(node, {*this, *this, store, ports.pulse != nullptr ? &pulse_ : nullptr,
+                                          ports.entropy, ports.battery_offset});
+    print({.event = {.at = ports.battery_offset.value_or(kNever),
+                     .frame = {.data = std::bit_cast<can::Bytes>(ports.entropy)}},
+           .serial = ports.pulse != nullptr ? 1U : 0U},
+          "power_on");
   }
 
   void start(Nanos now) override { pass({.now = now, .kind = Call::Kind::start}, "start"); }
@@ -48,8 +52,21 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Pulse, protoco
     return stack_->interest(callbacks);
   }
   [[nodiscard]] protocol::Status status() const override { return stack_->status(); }
+  [[nodiscard]] bool has_clock() const override { return stack_->has_clock(); }
+  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override {
+    return stack_->vehicle_time(local);
+  }
 
  private:
+  struct PulseLine final : protocol::Pulse {
+    explicit PulseLine(const Recorder& owner) : recorder(owner) {}
+    [[nodiscard]] Nanos vehicle_time(Nanos local) const override {
+      return recorder.answer(Question::vehicle_time, local.count(),
+                             recorder.ports_.pulse->vehicle_time(local));
+    }
+    const Recorder& recorder;
+  };
+
   [[nodiscard]] std::string urgency(StreamId stream) const {
     return deploy::is_urgent_class(vehicle_, vehicle_.streams[stream].class_index) ? "urgent " : "other ";
   }
@@ -64,6 +81,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Pulse, protoco
     answers_.clear();
     play(*stack_, call);
     next_timer_ = stack_->next_timer();
+    clock_changes_ = stack_->clock_changes();
     print(call, member ? step : "joining");
   }
   void print(Call call, std::string_view step) {
@@ -129,9 +147,6 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Pulse, protoco
   can::Activity activity(BusId bus) const override {
     return answer(Question::activity, bus, ports_.controllers.activity(bus));
   }
-  Nanos vehicle_time(Nanos local) const override {
-    return answer(Question::vehicle_time, local.count(), ports_.pulse->vehicle_time(local));
-  }
   std::uint32_t era() const override { return answer(Question::era, 0, ports_.store->era()); }
   std::optional<Range> held_below(Position limit) const override {
     return answer(Question::held_below, limit, ports_.store->held_below(limit));
@@ -159,6 +174,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Pulse, protoco
   const vehicle::Vehicle& vehicle_;
   const deploy::Deployment& deployment_;
   protocol::Ports ports_;
+  PulseLine pulse_{*this};
   mutable std::vector<Answer> answers_;
   std::shared_ptr<protocol::Stack> stack_;
 };

@@ -17,6 +17,11 @@ struct Call {
   Kind kind = Kind::power_on;
 
   [[nodiscard]] std::uint64_t entropy() const { return std::bit_cast<std::uint64_t>(event.frame.data); }
+  // At power-on, the event's time is the battery clock's offset, and `serial` is 1 with a pulse line.
+  [[nodiscard]] std::optional<Nanos> battery_offset() const {
+    return event.at == kNever ? std::nullopt : std::optional(event.at);
+  }
+  [[nodiscard]] bool pulsed() const { return serial != 0; }
 };
 static_assert(sizeof(Call) == 64);
 

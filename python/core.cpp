@@ -125,6 +125,11 @@ void define(py::module_& module) {
       .def_property_readonly("name",
                              [](const Node& n) { return n.host().vehicle().nodes[n.host().self()].name; })
       .def_property_readonly("life", [](const Node& n) { return n.host().life(); })
+      .def_property_readonly("clock_error_ns",
+                             [](const Node& n) {
+                               const std::optional<Nanos> error = n.host().clock_error();
+                               return error ? std::optional(error->count()) : std::nullopt;
+                             })
       .def_property_readonly("now_ns", [](const Node& n) { return n.host().now().count(); })
       .def_property_readonly("streams", &Node::own_streams)
       .def("submit", &Node::submit, py::arg("stream"), py::arg("data"))

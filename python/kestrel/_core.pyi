@@ -34,6 +34,8 @@ class Node:
         """Fetches the positions from first up to end. False if a fetch is under way or there is no log."""
     def fetch_latest(self) -> bool:
         """Fetches the last logged message of every stream."""
+    @property
+    def clock_error_ns(self) -> int | None: ...
     def shortfall(self) -> tuple[int, int]:
         """On a computer: its disk's entries that are short of f+1 copies, and those that any disk lacks."""
     def check(self, condition: object, what: str) -> None:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/core/codec/data_frames.hpp"
+#include "protocol/core/codec/time_frames.hpp"
 
 namespace kestrel::deploy {
 namespace {
@@ -40,6 +41,8 @@ std::optional<Allowance> allowance_for(const Plan& plan, Kind kind, bool compute
     case Kind::ask:
     case Kind::slow_ask:
       return Allowance{t.frame, 8, 1, t.round_period};
+    case Kind::time_ask:
+      return Allowance{ClockTiming(t.tick).retry / 2, 4, 1, t.retry};
     case Kind::join:
       return Allowance{computer ? t.frame / 2 : t.retry / 4, 8, 1, t.retry};
     case Kind::catch_up:

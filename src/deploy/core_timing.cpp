@@ -4,6 +4,7 @@
 
 #include "can/bits.hpp"
 #include "protocol/core/codec/data_frames.hpp"
+#include "protocol/core/services/timescale.hpp"
 
 namespace kestrel::deploy {
 namespace {
@@ -50,9 +51,10 @@ Timing core_timing(const Vehicle& vehicle) {
   t.round = can::worst_bits(8) * bit + (majority - 1) * can::worst_bits(2) * bit + majority * t.reaction;
   t.longest_hold = 7 * t.round;
   // Slow software stretches every exchange as a slow bus does.
-  const Nanos tick = std::max(bit, t.reaction / 40);
+  const Nanos tick = t.tick = std::max(bit, t.reaction / 40);
   t.watchdog = vehicle.hardware.guardian ? 200 * tick : Nanos{0};
-  t.clock_error = 30 * tick;
+  t.clock_error =
+      std::max(30 * tick, protocol::core::Timescale::error_for(tick, jitter, vehicle.hardware.clock_ppm));
 
   // A dead leader shows only when a round is due, and so the removal limit bounds the period too.
   t.round_period = std::clamp<Nanos>(vehicle.bound.removal / 5, 2500 * tick, 4000 * tick);

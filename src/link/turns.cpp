@@ -38,6 +38,8 @@ void require(bool condition, const char* fault) {
 // Reading a bool that holds anything else would be undefined.
 bool is_bool(const bool& flag) { return *reinterpret_cast<const unsigned char*>(&flag) <= 1; }
 
+bool is_time(Nanos time) { return time >= kLongAgo && time <= kNever; }
+
 template <class Item>
 std::span<const Item> take(Message& rest, std::size_t count) {
   require(count <= rest.size() / sizeof(Item), "too few bytes");
@@ -62,6 +64,7 @@ void check_standing(const node::Standing& standing, const node::Turn& turn) {
     require(countdown.bands == 0 || (countdown.length > Nanos{0} && countdown.length < kNever),
             "a malformed countdown");
   }
+  require(is_time(standing.battery.set_at) && is_time(standing.battery.time), "an impossible battery clock");
   require(is_bool(interest.sent) && is_bool(interest.errors) && is_bool(interest.alarm) &&
               is_bool(standing.status.member) && is_bool(standing.status.settled),
           "a malformed flag");
@@ -179,7 +182,9 @@ node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const
   const ReplyHead& head = take<ReplyHead>(message, 1)[0];
   const auto claims = take<node::Claim>(message, head.claims);
   for (const node::Claim& claim : claims)
-    require(claim.node == asked.node && claim.kind <= node::Claim::Kind::state, "a malformed claim");
+    require(claim.node == asked.node && claim.kind <= node::Claim::Kind::clock &&
+                (claim.kind != node::Claim::Kind::clock || is_time(claim.clock.now)),
+            "a malformed claim");
   const node::Reply reply{&head.standing,
                           take<node::Command>(message, head.commands),
                           take<record::Event>(message, head.events),

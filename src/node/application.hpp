@@ -35,8 +35,12 @@ class Host {
   }
   // This node's starts, counted from 1.
   [[nodiscard]] virtual std::uint32_t life() const = 0;
-  // Vehicle time: 0 until the run's first view is installed, and the time since then.
+  // Vehicle time, as this node knows it: 0 until the run's first view is installed, and the time since then.
+  // It never steps back.
   [[nodiscard]] virtual Nanos now() const = 0;
+  // How far now() may be from that of any other member that has such a bound. None while the node is not
+  // synchronised.
+  [[nodiscard]] virtual std::optional<Nanos> clock_error() const { return std::nullopt; }
 
   // Hands over one message of one of this node's streams, and returns its number in that stream, counted from
   // 0 in each life. Exactly one of on_accept, on_refuse and on_unknown follows. Throws std::invalid_argument

@@ -40,6 +40,7 @@ Software::Software(const Setup& setup, const deploy::Deployment& deployment, Nod
       node_(node),
       clock_(setup.seed, node, life_, setup.vehicle.hardware.clock_ppm),
       jitter_(setup.seed, node, deployment.needs_ideal_hardware() ? Nanos{0} : setup.vehicle.hardware.jitter),
+      application_clock_(clock_, setup.vehicle.hardware.reaction / 2),
       medium_(std::move(medium)),
       application_(application),
       submitted_(setup.vehicle.streams.size()) {}
@@ -53,6 +54,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
   standing_.syncs = 0;
   if (turn.zero != zero_ || turn.submits_end != submits_end_) {
     zero_ = turn.zero;
+    application_clock_.set_zero(zero_);
     submits_end_ = turn.submits_end;
     refresh_own_timer();
   }
@@ -89,6 +91,8 @@ Reply Software::take(const Turn& turn, EventRing log) {
     fire_timers_through(turn.until);
     now_ = turn.until;
     standing_.interest = interest();
+    if (const Nanos time = application_clock_.read(now_).now; time != kLongAgo)
+      standing_.battery = {now_, time};
     if (turn.survey) standing_.status = stack_->status();
   }
   if (turn.survey) standing_.marks = stack_->marks();
@@ -116,7 +120,15 @@ void Software::start(const Turn& turn) {
   }
   lines_.fill({.since = now_});
   const std::uint64_t entropy = vehicle::Random(setup_.seed, kEntropyDraw + node_, life_).next();
-  stack_ = deployment_.make_stack(node_, {*this, *this, disk_.get(), this, entropy});
+  const bool pulsed = vehicle().hardware.time_source == vehicle::TimeSource::pulse;
+  protocol::Ports ports{*this, *this, disk_.get(), pulsed ? this : nullptr, entropy};
+  if (turn.battery.set_at != kNever)
+    ports.battery_offset = turn.battery.time - clock_.local(turn.battery.set_at);
+  stack_ = deployment_.make_stack(node_, ports);
+  if (!pulsed && stack_->has_clock()) {
+    application_clock_.follow(*stack_);
+    look_at_clock();
+  }
   application().on_start(*this);
   reacts_ = application_.reacts();
   stack_->start(clock_.local(now_));
@@ -169,7 +181,7 @@ inline void Software::feed(const wire::Report& report, Nanos local_now) {
     event.kind = can::EventKind::sent;
   }
   stack_->on_event(local_now, event);
-  if (disk_ || !requests_.empty()) follow_up();
+  if (disk_ || !requests_.empty() || application_clock_.corrected()) follow_up();
 }
 
 // A driver serves a timer that has expired before it passes on a later event, which cuts that timer's
@@ -196,9 +208,12 @@ void Software::fire_timers_through(Nanos last, bool event_follows) {
       end_sync();
     } else if (stack_due <= now_) {
       stack_->on_timer(clock_.local(now_));
+    } else if (next_look_ <= now_) {
+      look_at_clock();
     } else {
-      set_timer(kNever);
-      if (now() < submits_end_) application().on_timer();
+      application_clock_.fire(now_);
+      refresh_own_timer();
+      if (true_time() < submits_end_) application().on_timer();
     }
     follow_up();
   }
@@ -223,6 +238,10 @@ void Software::flip_disk_bytes() {
 
 // Does what a call into the stack or the application left to be done.
 void Software::follow_up() {
+  if (application_clock_.corrected()) {
+    application_clock_.on_correction(now_);
+    refresh_own_timer();
+  }
   // Carrying out one request can add others, so this neither iterates nor keeps a reference.
   for (std::size_t i = 0; i < requests_.size(); ++i) carry_out(Request(requests_[i]));
   requests_.clear();
@@ -248,23 +267,26 @@ void Software::carry_out(const Request& request) {
 }
 
 Nanos Software::application_due() const {
-  return zero_ == kNever || application_timer_ >= submits_end_ ? kNever : zero_ + application_timer_;
+  const Nanos due = application_clock_.due();
+  return zero_ == kNever || std::max(application_clock_.timer(), due - zero_) >= submits_end_ ? kNever : due;
 }
 
-void Software::refresh_own_timer() { own_timer_ = std::min(sync_ends_, application_due()); }
+void Software::refresh_own_timer() { own_timer_ = std::min({sync_ends_, next_look_, application_due()}); }
 
 protocol::Interest Software::interest() const {
   // Until the first view, callbacks are urgent for everyone: that view fixes vehicle time 0.
   protocol::Interest wanted = setup_.eager ? protocol::Interest::everything(stack_->next_timer())
                                            : stack_->interest(reacts_ || zero_ == kNever);
+  const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);
   for (Nanos* time : {&wanted.at, &wanted.at_if_loaded, &wanted.silence.ends, &wanted.lull.ends}) {
     *time = clock_.bus(*time);
-    if (*time > now_) continue;
+    if (*time > now_ && application_wake > now_) continue;
     // That time has passed since the stack was last called, so it may act on whatever comes next.
     wanted = protocol::Interest::everything(jitter_.fires(clock_.bus(stack_->next_timer())), wanted.alarm);
     break;
   }
-  wanted.at = std::min(wanted.at, own_timer_);
+  wanted.at =
+      std::min({wanted.at, sync_ends_, application_wake > now_ ? application_wake : application_due()});
   for (protocol::Countdown* countdown : {&wanted.silence, &wanted.lull}) {
     if (countdown->bands != 0) countdown->length = clock_.at_least(countdown->length) - jitter_.most();
   }

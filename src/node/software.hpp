@@ -9,6 +9,7 @@
 
 #include "deploy/deployment.hpp"
 #include "node/application.hpp"
+#include "node/application_clock.hpp"
 #include "node/clock.hpp"
 #include "node/jitter.hpp"
 #include "node/turn.hpp"
@@ -65,17 +66,21 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void refresh_own_timer();
   [[nodiscard]] Nanos application_due() const;
   [[nodiscard]] protocol::Interest interest() const;
+  // What the record holds.
+  [[nodiscard]] Nanos true_time() const { return std::max(now_ - zero_, Nanos{0}); }
+  void look_at_clock();
   record::Event& note(record::EventKind kind, StreamId stream = 0, Serial n = 0);
   Claim& claim(Claim::Kind kind, std::string_view text);
   Application& application() {
-    if (before_callback) before_callback(now(), life_);
+    if (before_callback) before_callback(true_time(), life_);
     return application_;
   }
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return setup_.vehicle; }
   [[nodiscard]] NodeId self() const override { return node_; }
   [[nodiscard]] std::uint32_t life() const override { return life_; }
-  [[nodiscard]] Nanos now() const override { return std::max(now_ - zero_, Nanos{0}); }
+  [[nodiscard]] Nanos now() const override { return application_clock_.shown(now_); }
+  [[nodiscard]] std::optional<Nanos> clock_error() const override;
   Serial submit(StreamId stream, std::span<const std::uint8_t> data) override;
   void set_timer(Nanos at) override;
   bool replay(Range range) override;
@@ -112,9 +117,10 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   Nanos now_{};  // bus time
   Nanos zero_ = kNever;
   Nanos submits_end_ = kNever;
-  Nanos application_timer_ = kNever;  // vehicle time
+  ApplicationClock application_clock_;
+  Nanos next_look_ = kNever;
   Nanos sync_ends_ = kNever;
-  Nanos own_timer_ = kNever;                      // the earlier of those two, in bus time
+  Nanos own_timer_ = kNever;                      // the earliest of those three, in bus time
   std::array<can::Activity, kBusCount> lines_{};  // in bus time
   bool reacts_ = true;
   bool fetching_ = false;

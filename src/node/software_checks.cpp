@@ -8,9 +8,18 @@
 namespace kestrel::node {
 
 Claim& Software::claim(Claim::Kind kind, std::string_view text) {
-  Claim& made = claims_.emplace_back(Claim{.at = now(), .life = life_, .node = node_, .kind = kind});
+  Claim& made = claims_.emplace_back(Claim{.at = true_time(), .life = life_, .node = node_, .kind = kind});
   text.copy(made.text.data(), made.text.size());
   return made;
+}
+
+// Every node looks at the same instants, so that the bus can compare them.
+void Software::look_at_clock() {
+  constexpr Nanos kPeriod = std::chrono::microseconds(7001);
+  const protocol::VehicleTime time = application_clock_.read(now_);
+  if (now_ == next_look_ && time.error != kNever) claim(Claim::Kind::clock, {}).clock = time;
+  next_look_ = now_ - now_ % kPeriod + kPeriod;
+  refresh_own_timer();
 }
 
 void Software::check(bool condition, std::string_view what) {

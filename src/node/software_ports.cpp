@@ -21,13 +21,18 @@ Serial Software::submit(StreamId stream, std::span<const std::uint8_t> data) {
   }
   Request request{.kind = Request::Kind::submit, .stream = stream, .n = submitted_[stream]++};
   std::ranges::copy(data, request.data.begin());
-  if (now() < submits_end_) requests_.push_back(request);
+  if (true_time() < submits_end_) requests_.push_back(request);
   return request.n;
 }
 
 void Software::set_timer(Nanos at) {
-  application_timer_ = std::max(at, Nanos{0});
+  application_clock_.set_timer(now_, std::clamp(at, Nanos{0}, kNever));
   refresh_own_timer();
+}
+
+std::optional<Nanos> Software::clock_error() const {
+  const Nanos error = application_clock_.read(now_).error;
+  return error == kNever ? std::nullopt : std::optional(error);
 }
 
 bool Software::replay(Range range) { return fetch({.kind = Request::Kind::replay, .range = range}); }
@@ -82,12 +87,12 @@ Nanos Software::vehicle_time(Nanos local) const {
 
 record::Event& Software::note(record::EventKind kind, StreamId stream, Serial n) {
   return events_.emplace_back(
-      record::Event{.at = now(), .life = life_, .n = n, .stream = stream, .node = node_, .kind = kind});
+      record::Event{.at = true_time(), .life = life_, .n = n, .stream = stream, .node = node_, .kind = kind});
 }
 
 void Software::on_deliver(Position first, std::span<const Entry> entries) {
   if (entries.empty()) return;
-  deliveries_.push_back({{now(), first, life_, node_},
+  deliveries_.push_back({{true_time(), first, life_, node_},
                          static_cast<std::uint32_t>(entries.size()),
                          static_cast<std::uint32_t>(events_.size())});
   entries_.insert(entries_.end(), entries.begin(), entries.end());

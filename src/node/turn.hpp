@@ -28,12 +28,19 @@ enum class Order : std::uint8_t {
   stop,        // the run is over
 };
 
+// A node's battery clock was last set to `time`, in vehicle time, at `set_at`.
+struct Battery {
+  Nanos set_at = kNever;
+  Nanos time{};
+};
+
 struct Turn {
   Nanos until{};               // bus time, which counts from power-on
   Nanos zero = kNever;         // the bus time of vehicle time 0, once it is known
   Nanos submits_end = kNever;  // vehicle time
   std::uint64_t log_from = 0;
   std::uint64_t log_end = 0;
+  Battery battery{};  // start
   double factor = 1;
   std::uint32_t life = 1;
   std::int16_t class_index = 0;
@@ -61,12 +68,13 @@ struct Delivered {
   std::uint32_t events_before = 0;  // how many of Reply::events came first
 };
 
-// From Host::check or Host::check_state.
+// From Host::check or Host::check_state, or a look at the node's synchronised clock.
 struct Claim {
-  enum class Kind : std::uint8_t { failed_check, state };
+  enum class Kind : std::uint8_t { failed_check, state, clock };
   Nanos at{};  // vehicle time
   protocol::Position position = 0;
   std::uint64_t digest = 0;
+  protocol::VehicleTime clock{};
   std::uint32_t life = 1;
   NodeId node = 0;
   Kind kind = Kind::failed_check;
@@ -77,6 +85,7 @@ struct Claim {
 struct Standing {
   protocol::Interest interest;  // in bus time, the application's and the disk's wishes included
   std::uint32_t syncs = 0;      // begun in this turn
+  Battery battery;
   protocol::Status status;
   protocol::Marks marks;
 };

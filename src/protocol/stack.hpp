@@ -104,9 +104,18 @@ class Pulse {
 struct Ports {
   can::Controllers& controllers;
   Listener& listener;
-  Store* store;  // null unless the node is a computer
-  const Pulse* pulse = nullptr;
-  std::uint64_t entropy = 0;  // different at every start, as from a random number generator
+  Store* store;                  // null unless the node is a computer
+  const Pulse* pulse = nullptr;  // without one, time comes from the bus
+  std::uint64_t entropy = 0;     // different at every start, as from a random number generator
+  // Vehicle time by a battery clock, less the node's own clock. The host keeps that clock set from
+  // Stack::vehicle_time, so that time goes on after a power cycle.
+  std::optional<Nanos> battery_offset{};
+};
+
+struct VehicleTime {
+  Nanos now = kLongAgo;  // until the node knows when the first view was
+  Nanos error = kNever;  // it is proved to be this close to any other node of its era that has such a proof
+  std::uint32_t era = 0;
 };
 
 // Identifiers in bands of 32, by their first 11 bits: bit i is identifiers 32i to 32i+31.
@@ -179,12 +188,18 @@ class Stack {
   // `callbacks`: the application may submit in reply to a Listener call, so those must not be put off either.
   [[nodiscard]] virtual Interest interest(bool callbacks) const = 0;
   [[nodiscard]] virtual Status status() const = 0;
+  // What vehicle time is, or will be, at `local`. It never steps back. Not every protocol has a clock.
+  [[nodiscard]] virtual bool has_clock() const { return false; }
+  [[nodiscard]] virtual VehicleTime vehicle_time(Nanos /*local*/) const { return {}; }
+  // When this changes, so may the instant at which an application's timer is due.
+  [[nodiscard]] std::uint32_t clock_changes() const { return clock_changes_; }
   [[nodiscard]] Nanos next_timer() const { return next_timer_; }
   [[nodiscard]] const Marks& marks() const { return marks_; }
 
  protected:
   ~Stack() = default;
   Nanos next_timer_ = kNever;
+  std::uint32_t clock_changes_ = 0;
   Marks marks_{};
 };
 

@@ -171,6 +171,7 @@ void Engine::serve(NodeSet nodes, node::Turn turn) {
 void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& reply) {
   Seat& seat = seats_[node];
   seat.caught_up = turn.until;
+  if (reply.standing->battery.set_at != kNever) batteries_[node] = reply.standing->battery;
   counters_.syncs += reply.standing->syncs;
   if (turn.survey) {
     seat.status = reply.standing->status;

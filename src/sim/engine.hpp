@@ -151,6 +151,7 @@ class Engine {
   std::multimap<Nanos, std::function<void()>> agenda_;
 
   std::array<Seat, kMaxNodes> seats_;
+  std::array<node::Battery, kMaxNodes> batteries_{};
   NodeSet alive_ = 0;
   NodeSet stalled_ = 0;
   NodeSet gone_ = 0;  // alive as far as the wire knows, but their process did not answer

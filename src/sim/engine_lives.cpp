@@ -11,6 +11,8 @@ void Engine::start(NodeId node, node::Turn turn) {
   wire_.power_on(node);
   wakes_.note_loss(only(node), now_);
   turn.order = node::Order::start;
+  // A battery clock that its node has not set was set from outside, at time 0.
+  turn.battery = batteries_[node].set_at != kNever ? batteries_[node] : node::Battery{recorder_.zero()};
   serve(only(node), turn);
 }
 

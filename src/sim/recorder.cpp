@@ -39,7 +39,13 @@ void Recorder::add(const node::Reply& reply) {
     entries += delivered.entries;
   }
   for (; events < reply.events.size(); ++events) sink_.add(reply.events[events]);
-  for (const node::Claim& claim : reply.claims) checks_.add(claim);
+  for (const node::Claim& claim : reply.claims) {
+    if (claim.kind == node::Claim::Kind::clock) {
+      clocks_.add(claim);
+    } else {
+      checks_.add(claim);
+    }
+  }
 }
 
 void Recorder::add(const wire::Attempt& attempt) {

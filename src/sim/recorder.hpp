@@ -7,6 +7,7 @@
 #include "deploy/deployment.hpp"
 #include "node/turn.hpp"
 #include "record/sequencer.hpp"
+#include "sim/clock_watch.hpp"
 #include "sim/program_checks.hpp"
 
 namespace kestrel::sim {
@@ -29,6 +30,7 @@ class Recorder {
   void add(record::Fault fault);  // its times are bus times
   void watermark(Nanos bus_time);
   [[nodiscard]] const ProgramChecks& checks() const { return checks_; }
+  [[nodiscard]] const ClockWatch& clocks() const { return clocks_; }
 
  private:
   void print(const wire::Attempt& attempt, const deploy::FrameLabel& label) const;
@@ -41,6 +43,7 @@ class Recorder {
   std::FILE* trace_;
   Tap tap_;
   ProgramChecks checks_{vehicle_};
+  ClockWatch clocks_;
   Nanos zero_ = kNever;
   std::vector<record::Fault> boot_faults_;
 };

@@ -87,6 +87,10 @@ record::RunEnd Simulation::run() {
                   {"syncs", counters.syncs},
                   {"boot_us", began_ / 1us},
                   {"faults_without_effect", injector_.misses()}};
+  if (const ClockWatch& clocks = recorder_.clocks(); clocks.bound() != kNever) {
+    end.counters.emplace("clock_spread_ns", clocks.spread().count());
+    end.counters.emplace("clock_bound_ns", clocks.bound().count());
+  }
   return end;
 }
 

@@ -27,6 +27,8 @@ struct Bound {
   bool operator==(const Bound&) const = default;
 };
 
+enum class TimeSource : std::uint8_t { bus, pulse };
+
 struct Hardware {
   Nanos reaction = std::chrono::microseconds(20);
   int tx_mailboxes = 3;
@@ -37,6 +39,7 @@ struct Hardware {
   std::optional<Nanos> disk_retention;          // without it nothing ever leaves the log
   Nanos jitter = std::chrono::microseconds(2);  // a timer is up to this late, and a timestamp this early
   bool bus_off_empties_mailboxes = true;
+  TimeSource time_source = TimeSource::pulse;
 
   bool operator==(const Hardware&) const = default;
 };

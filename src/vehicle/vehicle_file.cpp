@@ -15,6 +15,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr auto kTimeSources = std::to_array<std::string_view>({"bus", "pulse"});
 constexpr Nanos kMostJitter = std::chrono::microseconds(40);  // less than the shortest frame
 constexpr std::size_t kMaxClasses = 64;
 constexpr int kLongestRemovalBits = 20'000;
@@ -34,8 +35,8 @@ Bound read_bound(const TomlTable& table, int bitrate) {
 }
 
 Hardware read_hardware(const TomlTable& table) {
-  table.allow_only({"reaction_us", "jitter_us", "bus_off_empties_mailboxes", "tx_mailboxes", "rx_queue",
-                    "clock_ppm", "disk_sync_ms", "guardian", "disk_retention_s"});
+  table.allow_only({"reaction_us", "jitter_us", "time_source", "bus_off_empties_mailboxes", "tx_mailboxes",
+                    "rx_queue", "clock_ppm", "disk_sync_ms", "guardian", "disk_retention_s"});
   Hardware hardware;
   hardware.reaction = table.time("reaction_us", 1us, 1us).value_or(hardware.reaction);
   hardware.jitter = table.time("jitter_us", 1us, 1ns).value_or(hardware.jitter);
@@ -50,6 +51,8 @@ Hardware read_hardware(const TomlTable& table) {
   hardware.disk_sync = table.time("disk_sync_ms", 1ms).value_or(hardware.disk_sync);
   hardware.guardian = table.flag("guardian").value_or(hardware.guardian);
   hardware.disk_retention = table.time("disk_retention_s", 1s, 1ms);
+  if (const auto source = table.choice("time_source", kTimeSources))
+    hardware.time_source = static_cast<TimeSource>(*source);
   return hardware;
 }
 
@@ -164,6 +167,8 @@ std::string to_toml(const Hardware& hardware) {
   line(&Hardware::disk_sync, "disk_sync_ms", toml_time(hardware.disk_sync, 1ms));
   line(&Hardware::guardian, "guardian", hardware.guardian);
   line(&Hardware::disk_retention, "disk_retention_s", toml_time(hardware.disk_retention.value_or(0s), 1s));
+  line(&Hardware::time_source, "time_source",
+       toml_string(kTimeSources[static_cast<std::size_t>(hardware.time_source)]));
   return hardware == stock ? "" : out;
 }
 

@@ -18,7 +18,8 @@ Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       detector_(context_, tip(), lines_, clock_, transmitter_, arena),
       proposer_(context_, tip(), pool_, bridge_, detector_, clock_, transmitter_, arena),
       founder_(context_, voter_, eras_, keeper_, transmitter_),
-      snapshot_server_(context_, tip(), pool_, transmitter_, arena) {}
+      snapshot_server_(context_, tip(), pool_, transmitter_, arena),
+      time_source_(context_, tip(), clock_, transmitter_) {}
 
 void Computer::start(Nanos now) {
   context_.now = now;
@@ -44,8 +45,9 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::poll:
       return detector_.on_timer(in_touch() ? hold_.until() + context_.timing.frame : context_.now + context_.timing.round);
     case Timer::snapshot:
-      if (snapshot_server_.on_timer()) clock_.on_newcomer();
-      return;
+      return snapshot_server_.on_timer();
+    case Timer::marker:
+      return time_source_.on_timer();
     case Timer::hello:
       if (context_.now >= give_up_at()) voter_.retire();
       if (const auto founding = founder_.on_timer()) {
@@ -62,6 +64,7 @@ void Computer::on_own_timer(Timer timer) {
 
 void Computer::on_error(const can::Event& event) {
   Node::on_error(event);
+  if (event.kind == can::EventKind::send_failed) time_source_.on_send_failed(event);
   const bool received = event.kind == can::EventKind::error;
   turns_.on_event(event.bus, After::error, speaker_.owns_ballot());
   asked_ = false;
@@ -125,6 +128,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       }
       break;
     case Kind::commit:
+      time_source_.on_commit(event, learner_.lag() == 0);
       diffuser_.on_carried(event);
       if (learner_.lag() > 1 || !tip().known()) founder_.on_commit(event.at);
       break;
@@ -161,9 +165,12 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     case Kind::snapshot:
       snapshot_server_.on_frame(header, event);
       break;
+    case Kind::time:
+    case Kind::time_ask:
+      time_source_.on_frame(header, event);
+      break;
     case Kind::list:
     case Kind::join:
-    case Kind::time:
       break;
     default:
       keeper_.on_frame(header, event);
@@ -223,6 +230,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   proposer_.on_advance(static_cast<int>(std::ranges::count_if(
                            batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
                        batch.toggles() != 0 || batch.lead() != 0);
+  time_source_.on_advance();
   enter_round();
 }
 
@@ -240,6 +248,7 @@ void Computer::after_install(const Snapshot& snapshot) {
   if (snapshot.tip.id.round == 0) eras_.on_founded(snapshot.tip.id.era, snapshot.backings[context_.seat]);
   keeper_.on_skipped();
   diffuser_.forget();
+  time_source_.on_install();
   proposer_.on_advance(0, true);
   detector_.on_view(detector_.strangers());
   enter_round();
@@ -254,6 +263,7 @@ Interest Computer::interest(bool callbacks) const {
   interest.bands |= plan.urgent_bands | plan.bands_of(Kind::ask, Kind::accept, Kind::commit, Kind::promise,
                                                       Kind::open, Kind::slow_ask, Kind::hello, Kind::join);
   if (!transmitter_.empty() && !proposer_.lists_ready()) interest.sent = true;
+  time_source_.add_interest(interest);
   keeper_.add_interest(interest, callbacks);
   return interest;
 }

@@ -9,6 +9,7 @@
 #include "protocol/core/policy/turns.hpp"
 #include "protocol/core/services/founder.hpp"
 #include "protocol/core/services/snapshot_server.hpp"
+#include "protocol/core/services/time_source.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -70,6 +71,7 @@ class Computer final : public Node {
   Proposer proposer_;
   Founder founder_;
   SnapshotServer snapshot_server_;
+  TimeSource time_source_;
   std::array<Doubts, kBusCount> doubts_{};
   std::optional<Proposal> considered_;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here

@@ -48,11 +48,12 @@ void Computer::schedule_round(Nanos at) {
 // round.
 Nanos Computer::clear_of_ticks() const {
   const Timing& timing = context_.timing;
+  const Nanos vehicle_now = clock_.vehicle_time(context_.now).now;
   Nanos clear = context_.now;
   for (const Tick& tick : clock_.sound() && tip().view != 0 ? context_.plan.ticks : std::span<const Tick>{}) {
     const Nanos over = tick.jitter + timing.reaction + 3 * timing.frame;
     const Nanos next =
-        tick.period - ((clock_.now() - over - tick.offset) % tick.period + tick.period) % tick.period;
+        tick.period - ((vehicle_now - over - tick.offset) % tick.period + tick.period) % tick.period;
     if (next - over < timing.round + 2 * timing.frame) clear = std::max(clear, context_.now + next);
   }
   return clear;

@@ -98,6 +98,7 @@ void Node::settle() {
 void Node::finish() {
   transmitter_.flush();
   next_timer_ = context_.timers.next();
+  clock_changes_ = clock_.changes();
 }
 
 void Node::follow() {
@@ -128,7 +129,7 @@ void Node::advance() {
   last_commit_ = context_.now;
   followed_whole_ = whole;
   asker_.on_advance();
-  clock_.on_commit();
+  clock_.on_advance();
 
   // A view comes last in its round. A node's deliveries begin with the one that admits it, and end before the
   // one that removes it.

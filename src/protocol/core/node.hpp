@@ -32,6 +32,8 @@ class Node : public Stack {
   void stop(Nanos now) final;
   [[nodiscard]] Interest interest(bool callbacks) const override;
   [[nodiscard]] Status status() const override;
+  [[nodiscard]] bool has_clock() const final { return true; }
+  [[nodiscard]] VehicleTime vehicle_time(Nanos local) const final { return clock_.vehicle_time(local); }
 
  protected:
   enum class Novelty : std::uint8_t {

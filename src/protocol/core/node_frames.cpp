@@ -173,6 +173,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::snapshot:
       return on_snapshot(header, event);
     case Kind::time:
+    case Kind::time_ask:
       return clock_.on_frame(header, event);
     case Kind::slow_ask:
     case Kind::vouch:
@@ -194,6 +195,7 @@ void Node::on_accept(const Header& header, const can::Event& event) {
 }
 
 void Node::on_commit(const Header& header, const can::Event& event) {
+  clock_.on_commit(event);
   learner_.on_commit(static_cast<int>(header.fields), tag_in(event.frame), bus_bit(event.bus));
   if (!tip().known()) asker_.ask_for_snapshot();
   follow();

@@ -34,6 +34,7 @@ enum class Kind : std::uint8_t {
   hello,
   disk,
   time,
+  time_ask,
   join,
   snapshot,
   catch_up,  // a request to fill a gap
@@ -129,6 +130,7 @@ struct Tick {
 struct Timing {
   Nanos bit{};
   Nanos reaction{};
+  Nanos tick{};          // a bit time, or more if the software is slow
   Nanos frame{};         // the longest frame
   Nanos window{};        // of the declared bound
   Nanos first_turn{};    // idle time after which no frame is waiting anywhere

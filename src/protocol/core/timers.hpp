@@ -25,7 +25,8 @@ enum class Timer : std::uint8_t {
   standing,   // check whether this node is still a member, or ask to be one
   snapshot,   // somebody has asked for one
   hello,      // call for a new era
-  time,       // the vehicle clock's
+  time,       // the vehicle clock has gone without a sample
+  marker,     // somebody has asked for one
   sync,       // the log's
   fetch,      //
   refill,     //

@@ -22,13 +22,13 @@ void SnapshotServer::announce(const Snapshot& founding) {
   context_.timers.set(Timer::snapshot, context_.now);
 }
 
-bool SnapshotServer::on_timer() {
+void SnapshotServer::on_timer() {
   const Timing& timing = context_.timing;
   const bool founding = founding_.tip.known() && founding_.tip.id == tip_.id;
-  if (!founding && asked_on_ == 0) return false;
+  if (!founding && asked_on_ == 0) return;
   if (under_way()) {
     context_.timers.set(Timer::snapshot, context_.now + timing.round);
-    return false;
+    return;
   }
   (founding ? founding_ : Snapshot{tip_}).write(context_.plan, pool_, words_);
   const Terms terms{.expires = context_.now + timing.exclusion / 2,
@@ -44,7 +44,6 @@ bool SnapshotServer::on_timer() {
   asked_on_ = 0;
   busy_until_ = context_.now + timing.retry;
   if (founding) context_.timers.set(Timer::snapshot, context_.now + context_.timing.gather / 2);
-  return true;
 }
 
 }  // namespace kestrel::protocol::core

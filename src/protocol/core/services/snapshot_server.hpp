@@ -21,8 +21,7 @@ class SnapshotServer {
   void on_frame(const Header& header, const can::Event& event);
   // It has founded an era, and tells everyone until the first round.
   void announce(const Snapshot& founding);
-  // Returns whether it sent one.
-  bool on_timer();
+  void on_timer();
 
  private:
  // Those who ask meanwhile can use that one, or will ask again.

@@ -1,32 +1,94 @@
-// Vehicle time: the clock that all members share. It never steps back.
+// The clock that all members of an era share. It never steps back: a correction backwards holds it still.
+//
+// It starts before the first view, since a node needs it to join. Vehicle time is this clock less what it
+// read at that view. Every node follows the TimeSource's Readings, and asks for some if it has gone without.
 #pragma once
 
-#include "protocol/core/codec/header.hpp"
 #include "protocol/core/context.hpp"
 #include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/services/timescale.hpp"
 
 namespace kestrel::protocol::core {
 
 class VehicleClock {
  public:
-  VehicleClock(Context& context, const Tip& /*tip*/, Transmitter& /*transmitter*/) : context_(context) {}
+  VehicleClock(Context& context, const Tip& tip, Transmitter& transmitter);
 
   // The node has a new tip from a snapshot, or has founded an era.
-  void on_install(bool /*founder*/) {}
-  // It has followed a round to its commit.
-  void on_commit() {}
-  void on_newcomer() {}
-  void on_frame(const Header& /*header*/, const can::Event& /*event*/) {}
-  void on_timer() {}
-  void add_interest(Interest& /*interest*/) const {}
+  void on_install(bool founder);
+  // It has followed a round.
+  void on_advance();
+  // Any commit frame, whatever it says.
+  void on_commit(const can::Event& event) { remember(event, 0); }
+  void on_frame(const Header& header, const can::Event& event);
+  void on_timer();
+  void add_interest(Interest& interest) const;
 
-  [[nodiscard]] Nanos at(Nanos local) const { return context_.ports.pulse->vehicle_time(local); }
-  [[nodiscard]] Nanos now() const { return at(context_.now); }
-  // Whether it is within Timing::clock_error of every other clock that is sound.
-  [[nodiscard]] bool sound() const { return true; }
+  [[nodiscard]] Nanos at(Nanos local) const {
+    return pulse_ != nullptr ? pulse_->vehicle_time(local) : scale_.shown(local);
+  }
+  [[nodiscard]] Nanos now() const { return std::max(at(context_.now), floor_); }
+  // Whether it is within Timing::clock_error of every other clock of its era that is sound.
+  [[nodiscard]] bool sound() const { return sound_at(context_.now); }
+  // `local` is no earlier than the last call into the stack.
+  [[nodiscard]] VehicleTime vehicle_time(Nanos local) const;
+  // Counts its corrections.
+  [[nodiscard]] std::uint32_t changes() const { return changes_; }
 
  private:
+  friend class TimeSource;
+  static constexpr int kAskAfterHops = 4;
+
+  // The end of a frame that a Reading may be about.
+  struct Landmark {
+    Nanos at = kLongAgo;
+    Word marker = 0;
+  };
+  struct Sample {
+    Nanos at = kLongAgo;
+    Nanos offset{};
+    Statement statement;
+  };
+  struct Bus {
+    std::array<Landmark, 4> landmarks{};
+    std::size_t oldest = 0;
+    Nanos asked_at = kLongAgo;  // by anyone
+  };
+
+  [[nodiscard]] bool sound_at(Nanos local) const {
+    return pulse_ != nullptr || (local <= scale_.expires() && local >= held_until_);
+  }
+  [[nodiscard]] bool lacking() const { return context_.now >= lacking_from(); }
+  [[nodiscard]] Nanos lacking_from() const { return scale_.fresh_at() + kAskAfterHops * scale_.timing.hop; }
+  void remember(const can::Event& event, Word marker) {
+    Bus& bus = buses_[event.bus];
+    bus.landmarks[bus.oldest++ % bus.landmarks.size()] = {event.at, marker};
+  }
+  void on_reading(Seat seat, const can::Event& event);
+  [[nodiscard]] std::optional<Sample> match(const Landmark& landmark, Seat seat, Word word) const;
+  [[nodiscard]] bool confirms_candidate(const Sample& sample) const;
+  void adopt(const Sample& sample, Nanos fresh_at);
+  void begin_change();
+  void renew(Nanos fresh_at);
+
   Context& context_;
+  const Tip& tip_;
+  Transmitter& transmitter_;
+  const Pulse* pulse_;
+  Timescale scale_;
+  std::array<Bus, kBusCount> buses_{};
+  Sample candidate_;                // a node that has no time believes only two samples that agree
+  Nanos floor_ = kLongAgo;          // the latest reading before a correction
+  Nanos vehicle_floor_ = kLongAgo;  // and the same in vehicle time, which outlasts the era
+  Nanos held_until_ = kLongAgo;     // it stands still, and is not sound, until then
+  Nanos group_seen_ = kLongAgo;
+  Era era_ = 0;
+  std::uint32_t zero_ = Marker::kNoZero;
+  std::uint32_t asks_;
+  std::uint32_t changes_ = 0;
+  bool zero_agreed_ = false;  // and not just this node's own idea of when the first view came
+  bool first_hand_ = false;   // its last sample came from the source
+  bool source_ = false;
 };
 
 }  // namespace kestrel::protocol::core

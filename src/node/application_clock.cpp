@@ -1,0 +1,69 @@
+#include "node/application_clock.hpp"
+
+#include <algorithm>
+
+namespace kestrel::node {
+namespace {
+
+// A timer that is further off than this follows every correction. A member wakes for a life-sign at least
+// once in half of it.
+constexpr Nanos kNear = std::chrono::milliseconds(40);
+
+}  // namespace
+
+void ApplicationClock::set_zero(Nanos zero) {
+  zero_ = zero;
+  if (stack_ == nullptr) earliest_ = due_ = aim(zero);
+}
+
+protocol::VehicleTime ApplicationClock::read(Nanos now) const {
+  if (stack_ != nullptr) return stack_->vehicle_time(clock_.local(now));
+  return zero_ == kNever ? protocol::VehicleTime{} : protocol::VehicleTime{now - zero_, Nanos{0}};
+}
+
+Nanos ApplicationClock::shown(Nanos now) const {
+  if (now == fired_at_) return floor_;
+  const Nanos time = read(now).now;
+  return std::max(now <= due_ ? std::min(time, timer_) : time, floor_);
+}
+
+void ApplicationClock::set_timer(Nanos now, Nanos at) {
+  floor_ = shown(now);
+  timer_ = at;
+  due_ = aim(now);
+  earliest_ = due_ == kNever || stack_ == nullptr ? due_ : due_ - leeway_;
+}
+
+// A timer that a pause or a leap of the clock made late does not hide that.
+void ApplicationClock::fire(Nanos now) {
+  floor_ = std::max(now == due_ ? timer_ : read(now).now, floor_);
+  fired_at_ = now;
+  timer_ = due_ = earliest_ = kNever;
+}
+
+// A node whose clock is not yet proved is awake for whatever corrects it.
+void ApplicationClock::on_correction(Nanos now) {
+  changes_ = stack_->clock_changes();
+  const bool free = due_ - now > kNear || !proved_;
+  proved_ = read(now).error != kNever;
+  const Nanos due = aim(now);
+  if (free) earliest_ = due == kNever ? kNever : due - leeway_;
+  due_ = std::max(due, earliest_);
+}
+
+// The two clocks run at almost the same rate, so each guess is better than the last by that much.
+Nanos ApplicationClock::aim(Nanos now) const {
+  if (timer_ == kNever) return kNever;
+  if (stack_ == nullptr) return zero_ == kNever ? kNever : zero_ + timer_;
+  const Nanos time = read(now).now;
+  if (time == kLongAgo) return kNever;
+  if (time >= timer_) return time - timer_ <= leeway_ ? now : now - Nanos{1};
+  const Nanos guess = now + (timer_ - time);
+  return std::max(guess + (timer_ - read(guess).now), now);
+}
+
+Nanos ApplicationClock::wake(Nanos now) const {
+  return stack_ != nullptr && due_ != kNever && due_ - now > kNear ? due_ - kNear / 2 : earliest_;
+}
+
+}  // namespace kestrel::node

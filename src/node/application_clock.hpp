@@ -1,0 +1,50 @@
+// The time that an application sees, and its one timer, on a stack's synchronised clock or on the pulse line.
+#pragma once
+
+#include "node/clock.hpp"
+#include "protocol/stack.hpp"
+
+namespace kestrel::node {
+
+// Arguments named `now` are bus time.
+class ApplicationClock {
+ public:
+  // `leeway`: how far a correction may bring a timer forward once it is near.
+  ApplicationClock(const Clock& clock, Nanos leeway) : clock_(clock), leeway_(leeway) {}
+
+  // Until this is called, vehicle time is the bus time since `zero`.
+  void follow(const protocol::Stack& stack) { stack_ = &stack; }
+  void set_zero(Nanos zero);
+  // Ask after each call into the stack, and if so call on_correction.
+  [[nodiscard]] bool corrected() const { return stack_ != nullptr && stack_->clock_changes() != changes_; }
+  void on_correction(Nanos now);
+
+  [[nodiscard]] protocol::VehicleTime read(Nanos now) const;
+  // What the application is told. It waits at a timer's time until that timer has fired.
+  [[nodiscard]] Nanos shown(Nanos now) const;
+
+  void set_timer(Nanos now, Nanos at);
+  void fire(Nanos now);
+  [[nodiscard]] Nanos timer() const { return timer_; }
+  // In bus time.
+  [[nodiscard]] Nanos due() const { return due_; }
+  // No correction that a sleeping node takes makes the timer due before this.
+  [[nodiscard]] Nanos wake(Nanos now) const;
+
+ private:
+  [[nodiscard]] Nanos aim(Nanos now) const;
+
+  const Clock& clock_;
+  Nanos leeway_;
+  const protocol::Stack* stack_ = nullptr;
+  Nanos zero_ = kNever;
+  Nanos timer_ = kNever;  // vehicle time
+  Nanos due_ = kNever;
+  Nanos earliest_ = kNever;
+  Nanos floor_{};  // vehicle time
+  Nanos fired_at_ = kNever;
+  std::uint32_t changes_ = 0;
+  bool proved_ = false;  // after the last correction
+};
+
+}  // namespace kestrel::node

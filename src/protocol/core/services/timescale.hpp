@@ -1,0 +1,76 @@
+// One node's model of the shared clock, and the proof of how good it is. docs/time.md has the argument.
+//
+// The `plain` time is the last sample, carried on at the node's own rate. Its staleness is the time since the
+// source last stood behind that sample, and one hop for each Reading in between. Each hop of staleness is
+// worth one unit of error. A filter learns the source's rate, but may move the time that is shown only a
+// bounded way from the plain time, so nothing is proved about the filter.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/core/codec/time_frames.hpp"
+
+namespace kestrel::protocol::core {
+
+class Timescale {
+ public:
+  static constexpr int kMostHops = 5;      // of staleness. What is left of these units, the filter may use,
+  static constexpr int kFilterUnits = 2;   // up to so many.
+  static constexpr int kRelayedUnits = 2;  // from the source to a node by way of one computer
+  // Between two sound clocks, at worst: a new source that was nearly stale, a node that has heard only the
+  // old source since, and one that has just heard the new.
+  static constexpr int kErrorUnits = 2 * kMostHops + kRelayedUnits + kFilterUnits;
+
+  // Timing::clock_error for this hardware.
+  static constexpr Nanos error_for(Nanos tick, Nanos jitter, double clock_ppm) {
+    const ClockTiming timing(tick);
+    const Nanos drift{static_cast<std::int64_t>(static_cast<double>(timing.hop.count()) * 2e-6 * clock_ppm) +
+                      1};
+    return kErrorUnits * std::max(jitter + timing.step, drift);
+  }
+
+  explicit Timescale(const Timing& timing);
+
+  // Forgets the filter, and is stale.
+  void restart(Nanos offset);
+  void expire() { fresh_at_ = kLongAgo; }
+  // The clock read `time` at `local`.
+  void sample(Nanos local, Nanos time);
+  void set_fresh_at(Nanos local) { fresh_at_ = local; }
+
+  // All of these take a time on the node's own clock.
+  [[nodiscard]] Nanos plain(Nanos local) const { return local + offset_; }
+  [[nodiscard]] Nanos shown(Nanos local) const {
+    const Nanos left = std::clamp(expires() - local, Nanos{0}, kFilterUnits * timing.hop);
+    const Nanos room = scaled(left, wear_);
+    return plain(local) + std::clamp(trim(local), -room, room);
+  }
+  [[nodiscard]] Nanos fresh_at() const { return fresh_at_; }
+  [[nodiscard]] Nanos expires() const { return fresh_at_ + kMostHops * timing.hop; }
+
+  const ClockTiming timing;
+  const Nanos unit;
+
+ private:
+  static constexpr int kRateShift = 24;
+  static constexpr int kMemory = 12;  // samples
+
+  static constexpr Nanos scaled(Nanos span, std::int32_t rate) {
+    return Nanos{span.count() * rate >> kRateShift};
+  }
+  [[nodiscard]] Nanos trim(Nanos local) const {
+    const Nanos longest = kMostHops * timing.hop;
+    return trim_ + scaled(std::clamp(local - trimmed_at_, -longest, longest), rate_);
+  }
+
+  Nanos offset_{};
+  Nanos fresh_at_ = kLongAgo;
+  Nanos trim_{};  // the filter's estimate less the plain time
+  Nanos trimmed_at_ = kLongAgo;
+  Nanos rated_at_ = kLongAgo;
+  std::int32_t rate_ = 0;  // of the trim
+  std::int32_t wear_;      // one unit a hop
+  int samples_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,172 @@
+#include "protocol/core/services/vehicle_clock.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// A sound clock ignores a sample that is further off than this. At the default hardware that is under half of
+// the shortest frame, so a Reading is never matched with the wrong frame, or the wrong copy of one.
+constexpr int kGateUnits = 9;
+
+}  // namespace
+
+VehicleClock::VehicleClock(Context& context, const Tip& tip, Transmitter& transmitter)
+    : context_(context),
+      tip_(tip),
+      transmitter_(transmitter),
+      pulse_(context.ports.pulse),
+      scale_(context.timing),
+      asks_(static_cast<std::uint32_t>(context.ports.entropy)) {
+  if (!context.ports.battery_offset) return;
+  scale_.restart(*context.ports.battery_offset);
+  zero_ = 0;
+}
+
+void VehicleClock::on_install(bool founder) {
+  if (pulse_ != nullptr) return;
+  group_seen_ = context_.now;
+  if (std::exchange(era_, tip_.id.era) != tip_.id.era) {
+    begin_change();
+    source_ = founder;
+    floor_ = held_until_ = kLongAgo;
+    candidate_ = {};
+    scale_.expire();
+  }
+  if (founder) {
+    scale_.restart(zero_ == Marker::kNoZero ? -context_.now : scale_.plain(Nanos{0}));
+    zero_agreed_ = first_hand_ = true;
+    renew(context_.now);
+  }
+  context_.timers.set(Timer::time, std::max(lacking_from(), context_.now));
+}
+
+void VehicleClock::on_advance() {
+  if (pulse_ != nullptr) return;
+  group_seen_ = context_.now;
+  if (lacking()) context_.timers.set_by(Timer::time, context_.now + scale_.timing.retry);
+  if (zero_ != Marker::kNoZero || tip_.view == 0 || !sound()) return;
+  begin_change();
+  zero_ = static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>(now() / scale_.timing.zero_step(), 0, Marker::kNoZero - 1));
+  zero_agreed_ = source_;
+}
+
+void VehicleClock::on_frame(const Header& header, const can::Event& event) {
+  if (pulse_ != nullptr) return;
+  if (header.kind == Kind::time_ask) {
+    buses_[event.bus].asked_at = event.at;
+    transmitter_.cancel({Kind::time_ask}, bus_bit(event.bus));
+  } else if (event.frame.dlc == Marker::kSize) {
+    remember(event, word_of(event.frame.data));
+  } else if (event.frame.dlc == Reading::kSize && !source_ && header.owner != context_.seat) {
+    on_reading(header.owner, event);
+  }
+}
+
+void VehicleClock::on_reading(Seat seat, const can::Event& event) {
+  for (const Landmark& landmark : buses_[event.bus].landmarks) {
+    if (event.at - landmark.at > 2 * scale_.timing.retry) continue;
+    const std::optional<Sample> sample = match(landmark, seat, word_of(event.frame.data));
+    if (!sample) continue;
+    const Nanos fresh_at =
+        sample->at - sample->statement.staleness * scale_.timing.staleness_step() - scale_.timing.hop;
+    if (sample->at <= scale_.expires()) {
+      if (std::chrono::abs(sample->offset - scale_.plain(Nanos{0})) > kGateUnits * scale_.unit) continue;
+      const bool new_zero = sample->statement.zero != zero_ && sample->statement.staleness == 0;
+      if (fresh_at > scale_.fresh_at() || new_zero) adopt(*sample, fresh_at);
+    } else if (confirms_candidate(*sample)) {
+      adopt(*sample, fresh_at);
+    } else if (landmark.marker != 0) {
+      candidate_ = *sample;
+    }
+  }
+}
+
+// The sample that a Reading gives if it is about this landmark.
+std::optional<VehicleClock::Sample> VehicleClock::match(const Landmark& landmark, Seat seat,
+                                                        Word word) const {
+  const auto reading = decode<Reading>(word);
+  const auto marker = decode<Marker>(landmark.marker);
+  const Nanos step = scale_.timing.step;
+  constexpr std::int64_t kWrap = 1 << Reading::kTimeBits;
+  const std::int64_t latest = landmark.marker != 0 ? (marker.coarse << Marker::kCoarseShift) + kWrap - 1
+                                                   : scale_.plain(landmark.at) / step + kWrap / 2;
+  const Statement statement{era_,
+                            seat,
+                            landmark.marker,
+                            latest_with(latest, reading.steps, Reading::kTimeBits),
+                            landmark.marker != 0 ? marker.zero : zero_,
+                            reading.staleness};
+  if (era_ == 0 || Reading::of(statement) != word) return std::nullopt;
+  return Sample{landmark.at, statement.steps * step - landmark.at, statement};
+}
+
+// A copy of a Marker that comes at another time than the first does not fit in with the next Marker.
+bool VehicleClock::confirms_candidate(const Sample& sample) const {
+  const Statement& first = candidate_.statement;
+  const Statement& second = sample.statement;
+  return std::chrono::abs(sample.at - candidate_.at) < scale_.timing.hop && second.marker != 0 &&
+         second.steps != first.steps && second.zero == first.zero &&
+         std::chrono::abs(sample.offset - candidate_.offset) <= 3 * scale_.unit;
+}
+
+void VehicleClock::adopt(const Sample& sample, Nanos fresh_at) {
+  // A Marker from before the first view may arrive after it.
+  if (sample.statement.zero == Marker::kNoZero && tip_.view != 0) return;
+  const bool lapsed = sample.at > scale_.expires();
+  begin_change();
+  if (lapsed) {
+    scale_.restart(sample.offset);
+    held_until_ = floor_ - sample.offset;
+  }
+  scale_.sample(sample.at, sample.at + sample.offset);
+  zero_ = sample.statement.zero;
+  zero_agreed_ = true;
+  first_hand_ = sample.statement.staleness * scale_.timing.staleness_step() < scale_.timing.hop;
+  renew(fresh_at);
+}
+
+// The floor binds only a clock that has been of some use in this era.
+void VehicleClock::begin_change() {
+  vehicle_floor_ = vehicle_time(context_.now).now;
+  if (scale_.fresh_at() != kLongAgo) floor_ = now();
+  ++changes_;
+}
+
+void VehicleClock::renew(Nanos fresh_at) {
+  scale_.set_fresh_at(fresh_at);
+  if (lacking()) return;
+  transmitter_.cancel({Kind::time_ask});
+  context_.timers.set(Timer::time, lacking_from());
+}
+
+// One node's request serves all that hear it. Nobody asks a group that has stopped.
+void VehicleClock::on_timer() {
+  const ClockTiming& timing = scale_.timing;
+  if (source_ || context_.now - group_seen_ > Timescale::kMostHops * timing.hop) return;
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus)
+    buses |= context_.now - buses_[bus].asked_at > timing.retry / 2 ? bus_bit(bus) : 0;
+  context_.timers.set(Timer::time, context_.now + timing.retry);
+  if (buses == 0) return;
+  context_.marks.hit(Mark::time_ask);
+  const auto fields = static_cast<std::uint32_t>(encode(TimeAsk{context_.self, ++asks_}));
+  transmitter_.want({Kind::time_ask}, make_frame(context_.plan, {Kind::time_ask, 0, fields, true}),
+                    {.expires = context_.now + timing.retry, .buses = buses});
+}
+
+void VehicleClock::add_interest(Interest& interest) const {
+  if (pulse_ == nullptr && (lacking() || !zero_agreed_))
+    interest.bands |= context_.plan.bands_of(Kind::commit, Kind::time, Kind::time_ask);
+}
+
+VehicleTime VehicleClock::vehicle_time(Nanos local) const {
+  if (pulse_ != nullptr) return {at(local), Nanos{0}, tip_.id.era};
+  if (zero_ == Marker::kNoZero) return {.now = vehicle_floor_};
+  const Nanos time = std::max(at(local), floor_) - zero_ * scale_.timing.zero_step();
+  // In a new era the clock may stand still for longer than the error allows.
+  const bool proved =
+      zero_agreed_ && sound_at(local) && time + Timescale::kFilterUnits * scale_.unit >= vehicle_floor_;
+  return {std::max(time, vehicle_floor_), proved ? context_.timing.clock_error : kNever, era_};
+}
+
+}  // namespace kestrel::protocol::core
