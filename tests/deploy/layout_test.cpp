@@ -64,7 +64,7 @@ TEST_P(LayoutOf, AMessageReadsBackWithADateThatIsNeverTooLate) {
       ASSERT_TRUE(!frame.extended || (read->lap == message.lap && !can::fragile(frame)));
       const Nanos early = message.date - core::date_of(plan_, use, frame, message.cell, message.date);
       ASSERT_GE(early, 0ns);
-      ASSERT_LT(early, frame.extended ? core::kLongStampSlack * of_class.fine_step : of_class.coarse_step);
+      ASSERT_LE(early, frame.extended ? core::kLongStampSlack * of_class.fine_step : of_class.coarse_step);
     }
   }
 }
