@@ -1,7 +1,26 @@
 # Deliberate bugs
 
-**Problem.** Clean fault tests show little unless they would fail on a wrong protocol. `tests/mutants/hunt.py` puts each
-of 20 bugs into a scratch copy of the source, and runs the shipped scenarios, the aimed ones in `tests/mutants`, 1,000
+**Problem.** Clean fault tests show little unless they would fail on a wrong protocol.
+
+## On the present core: scripts
+
+The hunt below rebuilt a copy of the tree and ran campaigns for each bug, so it was too slow for CI, and its seeds
+stopped reaching their bugs when timing moved. `tests/mutants/hunt.py` now compiles only the changed file, links it ahead
+of the built libraries, and runs the [scripted recoveries](scripted-recoveries.md) and the log's and layout's unit tests.
+29 bugs take about 40 s of processor time. Any failed test counts, since the scripts list no times and so do not fail by chance.
+
+Three of the 29 survived the first 34 scripts, each hidden behind a second defence:
+
+| bug | what hid it | caught by |
+| --- | --- | --- |
+| A restarted computer votes at once. | A stalled group gives it no snapshot. A script with two other computers dead missed it for that reason. | `newcomer_has_no_vote` |
+| A removed node's messages live on. | It takes a second message waiting behind a lost first, and then a new life. | `removal_voids_messages` |
+| A vouch is ignored. | The followers refuse the removal, so only the leader changes. | `vouch`, which now expects no change |
+
+## On the former core: seeds
+
+The hunt put each of 20 bugs
+into a scratch copy of the source, and ran the shipped scenarios, the aimed ones in `tests/mutants`, 1,000
 campaign seeds and one 200th of the exhaustive placements.
 
 **A wrong first measure.** At first any newly failed run counted, and every bug looked caught. But a changed protocol

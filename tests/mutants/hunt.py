@@ -1,120 +1,87 @@
 #!/usr/bin/python3
-"""Puts each bug of bugs.toml into a scratch copy of the source, and shows which fault tests catch it.
+"""Builds the test programs with each bug of bugs.toml, and shows which tests catch it. Exits 1 on a survivor.
 
-A bug counts as caught only if a run breaks a safety promise that it keeps without the bug: a missed deadline
-could be chance. Exits with 1 if any bug survives.
+Only the changed file is compiled, outside the tree. It is linked ahead of the libraries of an existing build.
 """
 
 import argparse
 import json
 import re
-import shutil
+import shlex
 import subprocess
 import sys
 import tempfile
 import tomllib
-from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from os import sched_getaffinity
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-EXHAUSTIVE_SHARD = "1/200"
-SAFETY = {"agreement", "order", "no_silent_failure", "durability"}
-# The promises that each failed run broke, by the run's name.
-Failures = dict[str, set[str]]
+CORE = ROOT / "src/protocol/core"
+PROGRAMS = ("recoveries_test", "protocol_test", "deploy_test")
 
 
-class Copy:
-    def __init__(self, folder: Path, options: argparse.Namespace) -> None:
-        self.folder = folder
-        self.options = options
-        shutil.copytree(
-            ROOT, folder, ignore=shutil.ignore_patterns(".git", "build", "runs"), dirs_exist_ok=True
-        )
-        self.call("cmake", "--preset", "release")
-
-    def call(self, *command: object, allowed: tuple[int, ...] = (0,)) -> str:
-        result = subprocess.run(list(map(str, command)), cwd=self.folder, capture_output=True, text=True)
-        if result.returncode not in allowed:
-            sys.exit(f"{command} failed:\n{result.stdout[-3000:]}{result.stderr[-3000:]}")
-        return result.stdout
-
-    def campaign(self, *arguments: object) -> Failures:
-        command = ["build/release/kestrel", "campaign", *arguments, "--jobs", self.options.jobs]
-        self.call(*command, "--examples", 0, "--out", "out", allowed=(0, 1))
-        failures: Failures = {}
-        for line in next(self.folder.glob("out/shard-*.jsonl")).read_text().splitlines()[1:]:
-            for failure in json.loads(line)["result"]["failures"]:
-                failures.setdefault(str(failure["run"]), set()).add(failure["promise"])
-        shutil.rmtree(self.folder / "out")
-        return failures
-
-    def scenarios(self) -> Failures:
-        runs = [
-            (Path("vehicles/kestrel-9.toml"), path) for path in sorted(self.folder.glob("scenarios/*.toml"))
-        ]
-        for path in sorted(self.folder.glob("tests/mutants/*/*.toml")):
-            if path.stem != "vehicle":
-                runs.append((path.with_name("vehicle.toml"), path))
-        failures: Failures = {}
-        for vehicle, scenario in runs:
-            command = ["build/release/kestrel", "run", vehicle, scenario, "--in-process", "--out", "out"]
-            report = self.call(*command, allowed=(0, 1, 2, -6, -11))
-            if "All promises held" not in report:
-                broken = re.findall(r"^ +([A-Z][a-z ]+?) +BROKEN", report, re.MULTILINE)
-                failures[scenario.stem] = {name.lower().replace(" ", "_") for name in broken} or {"program"}
-            shutil.rmtree(self.folder / "out", ignore_errors=True)
-        return failures
-
-    def build_and_test(self) -> list[Failures]:
-        self.call("cmake", "--build", "--preset", "release", "--target", "kestrel", "-j", self.options.jobs)
-        exhaustive = self.campaign("--exhaustive", "--shard", EXHAUSTIVE_SHARD)
-        return [self.scenarios(), self.campaign("--seeds", self.options.seeds), exhaustive]
-
-
-def with_bug(source: str, name: str, bug: dict[str, str]) -> str:
+def with_bug(name: str, bug: dict[str, str]) -> str:
     pattern = r"\s*".join(map(re.escape, bug["right"].split()))
-    changed, count = re.subn(pattern, lambda _: bug["wrong"], source)
+    changed, count = re.subn(pattern, lambda _: bug["wrong"], (CORE / bug["file"]).read_text())
     if count != 1:
         sys.exit(f"{name}: the text to replace occurs {count} times in {bug['file']}; update bugs.toml")
     return changed
 
 
-def newly_unsafe(before: Failures, after: Failures) -> Failures:
-    return {run: new for run, broken in after.items() if (new := broken & SAFETY - before.get(run, set()))}
+def failed_tests(program: Path) -> list[str]:
+    output = subprocess.run([program], capture_output=True, text=True, timeout=600)
+    failed = re.findall(r"^\[  FAILED  \] ([^\s,]+).* \(\d+ ms\)$", output.stdout, re.MULTILINE)
+    if output.returncode < 0:  # by one of the kernel's invariants, as a rule
+        failed.append(re.findall(r"^\[ RUN +\] (\S+)$", output.stdout, re.MULTILINE)[-1] + " (stopped)")
+    return [name.removeprefix("Recoveries/Script.Plays/") for name in failed]
 
 
-def describe(caught: Failures, by_name: bool) -> str:
-    if not caught:
-        return "-"
-    promises = Counter(promise for broken in caught.values() for promise in sorted(broken))
-    runs = ", ".join(caught) if by_name else str(len(caught))
-    return f"{runs} ({', '.join(promise for promise, _ in promises.most_common(2))})"
+class Build:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.resolve()
+        entries = json.loads((folder / "compile_commands.json").read_text())
+        self.compile_commands = {Path(entry["file"]): shlex.split(entry["command"]) for entry in entries}
+        # Ninja wraps a link command as ": && COMMAND && :".
+        self.link_commands = {
+            program: shlex.split(self.run("ninja", "-t", "commands", "-s", program))[2:-2]
+            for program in PROGRAMS
+        }
+
+    def run(self, *command: str | Path) -> str:
+        return subprocess.run(command, cwd=self.folder, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def catchers(self, file: Path, source: str) -> list[str]:
+        with tempfile.TemporaryDirectory() as scratch:
+            mutant, compiled, program = (Path(scratch, name) for name in ("mutant.cpp", "mutant.o", "test"))
+            mutant.write_text(source)
+            command = self.compile_commands[file]
+            self.run(*command[: command.index("-o")], "-w", "-c", mutant, "-o", compiled)
+            for linker, *arguments in self.link_commands.values():
+                self.run(linker, compiled, *arguments, "-o", program)
+                if failed := failed_tests(program):
+                    return failed
+        return []
 
 
 def main() -> int:
     bugs = tomllib.loads(Path(__file__).with_name("bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(bugs), metavar="BUG")
-    parser.add_argument("--seeds", type=int, default=1000)
-    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--build", type=Path, default=ROOT / "build/release", help="an up-to-date build")
     options = parser.parse_args()
-    survivors = 0
-    with tempfile.TemporaryDirectory() as scratch:
-        copy = Copy(Path(scratch), options)
-        files = {name: copy.folder / "src/protocol/bus" / bugs[name]["file"] for name in options.names}
-        mutants = {name: with_bug(file.read_text(), name, bugs[name]) for name, file in files.items()}
-        baseline = copy.build_and_test()
-        print("| bug | scenarios | campaign runs | exhaustive placements |\n| --- | --- | --- | --- |")
-        print("| none |", " | ".join(describe(found, i == 0) for i, found in enumerate(baseline)), "|")
-        for name, file in files.items():
-            original = file.read_text()
-            file.write_text(mutants[name])
-            caught = list(map(newly_unsafe, baseline, copy.build_and_test()))
-            file.write_text(original)
-            survivors += not any(caught)
-            cells = " | ".join(describe(found, i == 0) for i, found in enumerate(caught))
-            print(f"| {bugs[name]['bug']} | {cells} |", flush=True)
-    return 1 if survivors else 0
+    files = [CORE / bugs[name]["file"] for name in options.names]
+    sources = [with_bug(name, bugs[name]) for name in options.names]
+    if failed := [test for program in PROGRAMS for test in failed_tests(options.build / program)]:
+        sys.exit(f"these fail without any bug, and would pass for catches: {', '.join(failed)}")
+
+    with ThreadPoolExecutor(len(sched_getaffinity(0))) as pool:
+        caught = list(pool.map(Build(options.build).catchers, files, sources))
+    for name, tests in zip(options.names, caught, strict=True):
+        more = f" and {len(tests) - 3} more" if len(tests) > 3 else ""
+        print(f"{name}: {', '.join(tests[:3]) or 'SURVIVED'}{more}")
+    print(f"{sum(map(bool, caught))} of {len(caught)} deliberate bugs were caught")
+    return 0 if all(caught) else 1
 
 
 if __name__ == "__main__":
