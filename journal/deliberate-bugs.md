@@ -7,9 +7,9 @@
 The hunt below rebuilt a copy of the tree and ran campaigns for each bug, so it was too slow for CI, and its seeds
 stopped reaching their bugs when timing moved. `tests/mutants/hunt.py` now compiles only the changed file, links it ahead
 of the built libraries, and runs the [scripted recoveries](scripted-recoveries.md) and the log's and layout's unit tests.
-29 bugs take about 40 s of processor time. Any failed test counts, since the scripts list no times and so do not fail by chance.
+30 bugs take about 40 s of processor time. Any failed test counts, since the scripts list no times and so do not fail by chance.
 
-Three of the 29 survived the first 34 scripts, each hidden behind a second defence:
+Three of the first 29 survived the first 34 scripts, each hidden behind a second defence:
 
 | bug | what hid it | caught by |
 | --- | --- | --- |

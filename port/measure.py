@@ -26,6 +26,7 @@ PORT = Path(__file__).resolve().parent
 ROOT = PORT.parent
 COMPILE = [
     *"arm-none-eabi-g++ -std=c++20 -mcpu=cortex-m4 -mthumb -Os -flto -fno-exceptions -fno-rtti".split(),
+    "--param=max-inline-insns-size=8",  # or every comparison of two times is a call
     *"-g1 -Wno-psabi".split(),
 ]
 LINK = [
@@ -107,6 +108,15 @@ def instructions(replays: list[Replay]) -> dict[str, dict[str, int]]:
     }
 
 
+def bare_name(signature: str) -> str:
+    if operator := re.search(r"operator(\(\)|<=>|[^\w(<\s]+|<)", signature):
+        return operator[0]
+    name, changes = signature.replace("(anonymous namespace)", ""), 1
+    while changes:
+        name, changes = re.subn("<[^<>]*>", "", name)
+    return re.split("::| ", name.partition("(")[0])[-1]
+
+
 def profile(firmware: Path, replays: list[Replay], step: str) -> dict[str, int]:
     """The instructions of the longest such step, by function. Inlined headers count as their callers."""
     visits = max((each.longest.get(step, Counter()) for each in replays), key=Counter.total)
@@ -116,8 +126,7 @@ def profile(firmware: Path, replays: list[Replay], step: str) -> dict[str, int]:
     for count, place in zip(visits.values(), places, strict=False):
         frames = [line.removeprefix(" (inlined by) ").rpartition(" at ") for line in place.splitlines()]
         name, _, source = next((frame for frame in frames if ".cpp:" in frame[2]), frames[-1])
-        name = re.sub(r"\(.*", "", name.replace("(anonymous namespace)", ""))
-        functions[f"{source.partition(':')[0]} {name.split('::')[-1]}"] += count
+        functions[f"{source.partition(':')[0]} {bare_name(name)}"] += count
     return dict(functions.most_common())
 
 

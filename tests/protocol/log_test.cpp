@@ -112,6 +112,21 @@ TEST(Accept, WaitsForWhatWasOrderedBefore) {
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
 }
 
+TEST(Accept, DoesNotComeForAMessageOnOneDiskWhenLaterOnesAreSafe) {
+  LogBench bench(3, 1);
+  bench.run(100ms);
+  bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
+  for (const NodeId node : {1, 2}) bench[node].follows = false;
+  bench[kSensor].log.on_launched(kSensor, 0);
+  bench.order(kSensor);
+  for (const NodeId node : {1, 2}) bench.skip(node);
+  bench[kSensor].log.on_launched(kSensor, 1);
+  bench.order(kSensor);
+  bench.run(300ms);
+  EXPECT_EQ(outcome(bench[kSensor], 1).word, Outcome::accepted);
+  EXPECT_FALSE(bench[kSensor].outcomes.contains(0));
+}
+
 TEST(Accept, IsNotMisledByOldOrDamagedAnnouncements) {
   LogBench bench(3, 1);
   bench.run(100ms);
