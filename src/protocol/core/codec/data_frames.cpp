@@ -32,7 +32,8 @@ can::Frame short_frame(const Plan& plan, const Message& message) {
   const ClassPlan& of_class = plan.classes[channel.class_index];
   const std::int64_t stamp = modulo(steps_in(message.date, of_class.coarse_step), of_class.stamps);
   const auto id = channel.first_id + (message.cell - channel.first_cell) * of_class.stamps + stamp;
-  return {.id = static_cast<std::uint32_t>(id), .dlc = channel.size, .data = bytes_of(message.masked)};
+  if (channel.size == 0) return {.id = static_cast<std::uint32_t>(id), .remote = message.masked != 0};
+ return {.id = static_cast<std::uint32_t>(id), .dlc = channel.size, .data = bytes_of(message.masked)};
 }
 
 Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard) {

@@ -22,8 +22,9 @@ struct Message {
 };
 
 // XORed onto a payload. Zeros then stuff like random data, and a constant payload differs from lap to lap.
+// An empty payload has one bit for that, which a short frame sends as its remote bit.
 constexpr Word mask_of(CellNo cell, bool lap, int size) {
-  return low_bits(mix(0x6B657374U, 2U * cell + (lap ? 1 : 0)), 8 * size);
+  return size == 0 ? Word{lap} : low_bits(mix(0x6B657374U, 2U * cell + (lap ? 1 : 0)), 8 * size);
 }
 
 inline constexpr int kSaltBits = 2;
@@ -44,14 +45,14 @@ Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellN
 
 // Without its date. A short frame has no lap either.
 inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, const can::Frame& frame) {
-  if (!use.extended) return Message{use.index, false, word_of(frame.data)};
+  if (!use.extended) return Message{use.index, false, frame.remote ? 1 : word_of(frame.data)};
   const ClassPlan& of_class = plan.classes[use.owner];
   const std::uint32_t fields = header_of(use, frame).fields;
   const std::uint32_t turn = fields >> (of_class.stamp_bits + kSaltBits);
   if (turn / 2 >= of_class.cells) return std::nullopt;
   
   return Message{static_cast<CellNo>(of_class.first_cell + turn / 2), turn % 2 != 0,
-                 low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
+                 frame.dlc == 0 ? turn % 2 : low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
 }
 
 // The channel must have short identifiers.
