@@ -56,8 +56,8 @@ Timing core_timing(const Vehicle& vehicle) {
   t.clock_error =
       std::max(30 * tick, protocol::core::Timescale::error_for(tick, jitter, vehicle.hardware.clock_ppm));
 
-  // A dead leader shows only when a round is due, and so the removal limit bounds the period too.
-  t.round_period = std::clamp<Nanos>(vehicle.bound.removal / 5, 2500 * tick, 4000 * tick);
+  // A dead leader shows only when a round is due.
+  t.round_period = std::clamp<Nanos>(4ms, 2000 * tick, 4000 * tick);
   for (const Stream& stream : vehicle.streams) {
     if (is_urgent_class(vehicle, stream.class_index)) continue;
     t.round_period = std::min(t.round_period, std::max(vehicle.deadline(stream) / 4, 1250 * tick));
@@ -74,7 +74,7 @@ Timing core_timing(const Vehicle& vehicle) {
   t.life_sign = std::max(vehicle.bound.removal - reserve, vehicle.bound.removal / 2);
   t.catch_up = vehicle.bound.removal * 3 / 5;
 
-  t.exclusion = std::max<Nanos>(50ms, 7000 * tick);
+  t.exclusion = std::max<Nanos>(50ms, 10000 * tick);
   t.no_quorum = t.exclusion * 3 / 5;
   t.retry = std::max<Nanos>(4ms, 1200 * tick);
   t.listen = std::min<Nanos>(12000 * tick, 40ms);

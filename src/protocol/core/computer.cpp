@@ -25,6 +25,7 @@ void Computer::start(Nanos now) {
   context_.now = now;
   keeper_.start();
   founder_.start();
+  detector_.start();
   Node::start(now);
 }
 
@@ -43,7 +44,8 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::round:
       return on_round_due();
     case Timer::poll:
-      return detector_.on_timer(in_touch() ? hold_.until() + context_.timing.frame : context_.now + context_.timing.round);
+      return detector_.on_timer(in_touch() ? hold_.until() + context_.timing.frame
+                                           : context_.now + context_.timing.round);
     case Timer::snapshot:
       return snapshot_server_.on_timer();
     case Timer::marker:
@@ -74,8 +76,8 @@ void Computer::on_error(const can::Event& event) {
 }
 
 void Computer::after_message(CellNo number, Novelty novelty, const can::Event& event) {
- const bool news = novelty == Novelty::news;
- const bool first_here = novelty != Novelty::repeat;
+  const bool news = novelty == Novelty::news;
+  const bool first_here = novelty != Novelty::repeat;
   const Plan& plan = context_.plan;
   const Rank rank = plan.rank_of_cell[number];
   const ChannelPlan& channel = plan.channels[rank];
@@ -96,14 +98,15 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
         clock_.at(detector_.heard(channel.node)) > short_frame_horizon(plan, pool_.message(number));
   const bool shows_life =
       !answer && cell.waiting() && (news || !relayed) && cell.arrived + plan.timing.round > event.at;
-  if (shows_life && contains(tip().view, channel.node))
+  if (shows_life)
     detector_.on_message(channel.node, event.at, relayed ? 0 : bus_bit(event.bus),
                          channel.class_index < plan.vouching_classes);
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
   if (news) asked_ = false;
   repeat_on_ &= ~bus_bit(event.bus);
-  turns_.on_event(event.bus, (plan.urgent(rank) || answer) && first_here ? After::round_frame : After::slow_frame,
+  turns_.on_event(event.bus,
+                  (plan.urgent(rank) || answer) && first_here ? After::round_frame : After::slow_frame,
                   speaker_.owns_ballot());
   if (news && plan.urgent(rank) && cell.waiting() && cell.credible) open_round();
 }
@@ -144,7 +147,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       }
       break;
     case Kind::open:
- if (header.fields != learner_.open_round() % kRoundsOpened) break;
+      if (header.fields != learner_.open_round() % kRoundsOpened) break;
       transmitter_.cancel(Kind::open);
       open_round();
       break;
@@ -238,6 +241,12 @@ void Computer::on_admissions(NodeSet newcomers) {
   const Plan& plan = context_.plan;
   for_each_node(newcomers, [&](NodeId node) {
     const auto join = decode<Join>(pool_[pool_.cell_at(plan.member(node), 0)].masked);
+    // What it sent before it asked to join belongs to an earlier membership, and may have been refused.
+    const Nanos asked =
+        clock_.at(pool_[pool_.cell_at(plan.member(node), 0)].arrived) - plan.timing.clock_error;
+    for (Rank rank = 0; rank < plan.channels.size() && clock_.sound(); ++rank) {
+      if (plan.channels[rank].node == node) pool_.raise_floor(rank, asked);
+    }
     if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
     if (join.era > tip().id.era) eras_.fence(join.era);
   });
@@ -250,14 +259,14 @@ void Computer::after_install(const Snapshot& snapshot) {
   diffuser_.forget();
   time_source_.on_install();
   proposer_.on_advance(0, true);
-  detector_.on_view(detector_.strangers());
+  detector_.on_view(0);
   enter_round();
 }
 
 Interest Computer::interest(bool callbacks) const {
   const Plan& plan = context_.plan;
-  const bool busy =
-      turns_.open() || diffuser_.owes() || bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
+  const bool busy = turns_.open() || diffuser_.owes() || transmitter_.shares() || bridge_.lame() != 0 ||
+                    detector_.polling() || !voter_.votes();
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::interest(callbacks);
   interest.alarm = surprising_ && turns_.open();
   interest.bands |= plan.urgent_bands | plan.bands_of(Kind::ask, Kind::accept, Kind::commit, Kind::promise,

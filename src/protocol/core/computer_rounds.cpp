@@ -28,7 +28,7 @@ void Computer::enter_round() {
     if (cell.credible) open_round();
   }
   if (learner_.lag() == 0) bridge_.review_waiting();
-  if (leads()) proposer_.write_lists();
+  if (leads() && !context_.stale()) proposer_.write_lists();
   const bool founding = tip().id.round == 0;
   schedule_round(founding ? last_commit_ - plan.timing.round_period
                           : last_commit_ + plan.timing.round_period);
@@ -68,8 +68,11 @@ void Computer::on_round_due() {
   }
   context_.timers.set(Timer::round, context_.now + context_.timing.round_period);
   if (!leads()) {
-    transmitter_.want({Kind::open}, make_frame(context_.plan, {Kind::open, context_.seat, static_cast<std::uint32_t>(learner_.open_round() % kRoundsOpened)}),
-                      {.expires = context_.now + context_.timing.round_period, .held = false});
+    transmitter_.want(
+        {Kind::open},
+        make_frame(context_.plan, {Kind::open, context_.seat,
+                                   static_cast<std::uint32_t>(learner_.open_round() % kRoundsOpened)}),
+        {.expires = context_.now + context_.timing.round_period, .held = false});
     return;
   }
   if (tip().view == 0) proposer_.write_lists();
@@ -108,7 +111,7 @@ void Computer::on_turn(Turn turn) {
 
 // It first recalls whatever an error may have hidden, unless it is `overdue`.
 void Computer::propose(bool overdue) {
-  if (!voter_.may_propose() || learner_.decided()) return;
+  if (!voter_.may_propose() || learner_.decided() || context_.stale()) return;
   if (!overdue && !voter_.bound() && (recall(0) || recall(1))) return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
   const Proposal proposal = voter_.propose(voter_.bound() ? Value{} : proposer_.compose());

@@ -16,6 +16,7 @@ struct Tip {
   Position position = 0;  // of the next entry
   NodeSet view = 0;
   Seat leader = 0;  // owns the next round's first ballot
+  RoundNo last_removal = 0;
 
   [[nodiscard]] bool known() const { return id.era != 0; }
 };
@@ -27,9 +28,12 @@ struct Context {
     if (found != plan.computers.end()) seat = static_cast<Seat>(found - plan.computers.begin());
   }
 
+  // After a stall it learns from what is in its queues, but it is too late to reply.
+  [[nodiscard]] bool stale() const { return delay > timing.hold; }
   [[nodiscard]] bool is_computer() const { return seat != kNoSeat; }
 
-  Nanos now{};  // on the node's own clock, as all times are unless they are called vehicle time
+  Nanos now{};    // on the node's own clock, as all times are unless they are called vehicle time
+  Nanos delay{};  // for which the event in hand has waited
   const Plan& plan;
   const Timing& timing;
   Ports ports;

@@ -24,6 +24,7 @@ void Node::start(Nanos now) {
 
 void Node::on_timer(Nanos now) {
   context_.now = now;
+  context_.delay = {};
   while (const auto timer = context_.timers.take(now)) on_own_timer(*timer);
   settle();
 }
@@ -87,7 +88,7 @@ void Node::stop(Nanos now) {
 void Node::settle() {
   follow();
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (!has_bus(lines_.usable(), bus)) continue;
+    if (!has_bus(lines_.usable(), bus) || context_.stale()) continue;
     const bool patient = !hold_.clear(bus);
     const std::optional<can::Frame> frame = next_offer(bus);
     transmitter_.offer(bus, frame && may_offer(bus, patient) ? frame : std::nullopt, patient);
@@ -126,7 +127,7 @@ void Node::advance() {
   const Position first = tip().position;
   const Nanos latest = clock_.sound() ? clock_.now() + context_.timing.clock_error : kNever;
   const std::span<const Entry> entries = learner_.advance(latest);
-  last_commit_ = context_.now;
+  last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
   asker_.on_advance();
   clock_.on_advance();

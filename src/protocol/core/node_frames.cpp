@@ -5,6 +5,7 @@ namespace kestrel::protocol::core {
 
 void Node::on_event(Nanos now, const can::Event& event) {
   context_.now = last_event_[event.bus] = now;
+  context_.delay = now - event.at;
   switch (event.kind) {
     case can::EventKind::received:
     case can::EventKind::sent:
@@ -42,7 +43,8 @@ void Node::on_frame(const can::Event& event) {
   const IdUse& use = context_.plan.ids[event.frame.base_id()];
   lines_.on_frame(event, !is_parcel_kind(use.kind));
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
-  if (use.kind == Kind::unused || use.extended != event.frame.extended || (event.frame.remote && event.frame.dlc != 0)) {
+  if (use.kind == Kind::unused || use.extended != event.frame.extended ||
+      (event.frame.remote && event.frame.dlc != 0)) {
     hold_.on_slow_frame(event.bus);
   } else if (use.kind == Kind::data || use.kind == Kind::answer) {
     // The common case: a message that no round is waiting for.
@@ -82,7 +84,11 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
       if (plan.channels[rank].class_index < plan.vouching_classes) membership_.on_heard(event.started);
     }
   }
-  after_message(message->cell, news ? Novelty::news : first_here ? Novelty::first_on_this_bus : Novelty::repeat, event);
+  after_message(message->cell,
+                news         ? Novelty::news
+                : first_here ? Novelty::first_on_this_bus
+                             : Novelty::repeat,
+                event);
   return news && learner_.on_message();
 }
 
@@ -104,20 +110,18 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
     if (!cell.credible) cell.arrived = event.at;
     cell.credible |= credible;
     cell.was_long = use.extended;
-  } else if (!own && (!cell.waiting() || (!cell.verified && credible >= cell.credible))) {
+  } else if (!own &&
+             (!cell.waiting() || (!cell.verified && (!cell.credible || (credible && use.extended))))) {
     pool_.put(message.cell, {message.masked, clock_.sound() ? date : kLongAgo, event.at, Cell::State::waiting,
                              0, credible, false, use.extended});
   }
 }
 
 void Node::on_list_or_join(CellNo number, const can::Event& event) {
-  const ChannelPlan& channel = context_.plan.channel_of(number);
   Cell& cell = pool_[number];
   const Word word = word_of(event.frame.data);
   const bool same = cell.state != Cell::State::empty && cell.masked == word;
-  // A request that has been granted stands again if its node is out of the view again.
-  const bool spent = !cell.waiting() && (channel.role == Role::list || contains(tip().view, channel.node));
-  const bool news = same ? !spent && !(cell.waiting() && cell.credible) : !(cell.waiting() && cell.verified);
+  const bool news = same ? cell.waiting() && !cell.credible : !(cell.waiting() && cell.verified);
   if (news)
     pool_.put(number, {word,
                        {},
@@ -158,11 +162,11 @@ void Node::on_control(const Header& header, const can::Event& event) {
       asker_.on_proposal();
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::open:
- return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);
+      return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);
     case Kind::life_sign:
       if (header.owner != context_.self) return;
       outbox_.on_life_sign(event.at);
- return membership_.on_life_sign_sent(event);
+      return membership_.on_life_sign_sent(event);
     case Kind::poll:
       if (header.owner == context_.self) membership_.on_poll();
       return;

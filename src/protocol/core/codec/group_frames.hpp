@@ -2,22 +2,39 @@
 #pragma once
 
 #include "protocol/core/codec/header.hpp"
+#include "protocol/core/context.hpp"
 #include "protocol/core/kernel/eras.hpp"
 
 namespace kestrel::protocol::core {
 
-inline constexpr int kNonceBits = 31;
+inline constexpr int kNonceBits = 19;
 inline constexpr int kBackingNonceBits = 16;
 inline constexpr int kEraBits = 24;
 
 // It is ordered like a message, so the round that admits a node covers its nonce.
 struct Join {
-  bool ready = false;  // to be admitted. A node that is still in the view is removed first, ready or not.
+  bool ready = false;  // to be admitted. A node that is still in the view asks to be removed first.
   Nonce nonce = 0;
-  Era era = 0;  // the highest that a computer has recorded
-  constexpr void each(auto field) { field(ready, 1), field(nonce, kNonceBits), field(era, kEraBits); }
+  std::uint32_t stamp = 0;  // the round after which it was made
+  Era era = 0;              // the highest that a computer has recorded
+  constexpr void each(auto field) {
+    field(ready, 1), field(nonce, kNonceBits), field(stamp, kStampBits), field(era, kEraBits);
+  }
 
-  static constexpr int size(bool computer) { return computer ? 7 : 4; }
+  static constexpr int kStampBits = 20;
+  static constexpr RoundNo kRoundsValid = 128;
+  static constexpr int size(bool computer) { return computer ? 8 : 5; }
+  static constexpr std::uint32_t stamp_of(RoundId id) {
+    return static_cast<std::uint32_t>(low_bits(hash(0, id.era) + id.round, kStampBits));
+  }
+  [[nodiscard]] constexpr RoundNo age(const Tip& tip) const {
+    return low_bits(stamp_of(tip.id) - stamp, kStampBits);
+  }
+  // A replay must not admit a node that does not know it was removed, so every removal voids earlier
+  // requests.
+  [[nodiscard]] constexpr bool admits(const Tip& tip) const {
+    return ready && age(tip) <= std::min(tip.id.round - tip.last_removal, kRoundsValid);
+  }
 };
 
 struct Hello {

@@ -122,6 +122,7 @@ std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
   // With the lists in it, a node that skips a round on a wrong list can follow no further.
   tip_.digest = hash(tip_.digest, proposal_.value.names, proposal_.value.contents, batch_.lists());
   ++tip_.id.round;
+  if (removed != 0) tip_.last_removal = tip_.id.round;
   pages_[(tip_.id.round - kRoundsKept) % kRoundsNamed] = {};
   lag_ = std::max(lag_ - 1, 0);
   grasp_ = Grasp::nothing;

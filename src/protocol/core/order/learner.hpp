@@ -38,6 +38,9 @@ class Learner {
   }
   // Something that the proposal names is wrong here, so all of it is asked for again.
   void discard_payloads();
+  // Nobody has the rounds that it seemed to have missed. If it really has, the next commit will show it
+  // again.
+  void doubt_lag() { lag_ = decided_ ? lag_ : 0; }
   // Ends the open round, which must be decided and readable. Returns its entries if it was verified.
   std::span<const Entry> advance(Nanos latest_vehicle_time);
   void install(const Tip& tip);

@@ -73,6 +73,7 @@ class Pool {
   }
   // Passes over everything that may be in flight, so that no late copy is taken for a new message.
   void void_window(Rank rank);
+  void raise_floor(Rank rank, Nanos date) { floor_[rank] = date; }
   // `fresh`: the counters are those of an era's start.
   void begin_install(bool fresh);
   void install(Rank rank, int next) { next_[rank] = static_cast<std::uint8_t>(next); }

@@ -13,7 +13,7 @@ constexpr std::uint16_t kOwnAsk = 0xFFFF;  // apart from the frames of any snaps
 
 void Asker::on_error(BusId bus) {
   ++buses_[bus].errors;
- buses_[bus].asked.reset();
+  buses_[bus].asked.reset();
   buses_[bus].credit = std::min(buses_[bus].credit + 1, context_.plan.omissions + 1);
 }
 
@@ -30,7 +30,7 @@ void Asker::on_ask(const Ask& heard, BusId bus) {
   const auto own = lack(bus);
   if (!own || !own->same_thing(heard)) return;
   buses_[bus].credit = std::max(buses_[bus].credit - 1, 0);
- buses_[bus].asked = heard;
+  buses_[bus].asked = heard;
   context_.marks.hit(Mark::repair);
 }
 
@@ -38,9 +38,9 @@ bool Asker::on_stall() {
   if (learner_.grasp() == Grasp::mismatched && !std::exchange(discarded_, true)) learner_.discard_payloads();
   if (!lack(0) && !lack(1)) return false;
   for (Bus& bus : buses_) {
- bus.credit = std::max(bus.credit, 1);
- bus.asked.reset();
-}
+    bus.credit = std::max(bus.credit, 1);
+    bus.asked.reset();
+  }
   return true;
 }
 
@@ -48,6 +48,7 @@ void Asker::on_advance() {
   // An error's credit lasts one round more, since the frame that it cost may be named only then.
   for (Bus& bus : buses_) bus = {.credit = std::min(bus.credit, bus.errors)};
   stuck_since_ = kNever;
+  if (learner_.lag() == 0) behind_since_ = kNever;
   discarded_ = false;
 }
 
@@ -82,14 +83,14 @@ std::optional<Ask> Asker::lack(BusId bus) const {
 std::optional<can::Frame> Asker::offer(BusId bus) const {
   const auto wanted = buses_[bus].credit > 0 ? lack(bus) : std::nullopt;
   if (!wanted || (buses_[bus].asked && buses_[bus].asked->same_thing(*wanted))) return std::nullopt;
- return wanted->frame(context_.plan, Kind::ask);
+  return wanted->frame(context_.plan, Kind::ask);
 }
 
 void Asker::review() {
   const bool behind = learner_.lag() > 0;
   if (!lacking_ && !behind && learner_.grasp() != Grasp::incomplete) return;
-  behind_since_ = behind ? std::min(behind_since_, context_.now) : kNever;
-  stuck_since_ = behind ? std::min(stuck_since_, context_.now) : kNever;
+  if (behind) behind_since_ = std::min(behind_since_, context_.now);
+  if (behind) stuck_since_ = std::min(stuck_since_, context_.now);
   if (learner_.decided() && learner_.grasp() == Grasp::mismatched && !std::exchange(discarded_, true))
     learner_.discard_payloads();
   lacking_ = behind || learner_.grasp() == Grasp::incomplete;
@@ -129,6 +130,9 @@ void Asker::ask_slowly() {
 }
 
 void Asker::on_timer() {
+  const bool unanswered = queued_[0] && !transmitter_.pending({Kind::slow_ask, 0}) && !learner_.decided();
+  if (unanswered && learner_.lag() > 1) ask_for_snapshot();
+  if (unanswered) learner_.doubt_lag();
   again_ = !again_;
   queued_ = {};
   transmitter_.cancel(Kind::slow_ask);

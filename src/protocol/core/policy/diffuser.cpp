@@ -22,7 +22,7 @@ Diffuser::Diffuser(Context& context, const Learner& learner, const Pool& pool, c
 void Diffuser::owe(Tag tag, const can::Frame& frame, BusSet buses, Haste haste) {
   const Nanos expires = context_.now + context_.timing.round_period;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (!has_bus(buses, bus) || lines_.down(bus)) continue;
+    if (!has_bus(buses, bus) || lines_.down(bus) || context_.stale()) continue;
     if (haste == Haste::slow) {
       transmitter_.want(on_bus(tag, bus), frame, {.expires = expires, .buses = bus_bit(bus)});
       continue;
@@ -64,13 +64,18 @@ can::Frame Diffuser::frame_of(CellNo cell, Kind kind) const {
 void Diffuser::relay(CellNo cell, BusId bus) {
   const Plan& plan = context_.plan;
   const Tag tag = on_bus({Kind::answer, cell}, bus);
-  if (transmitter_.pending(tag) || !clock_.sound()) return;
+  if (transmitter_.pending(tag) || !clock_.sound() || context_.stale()) return;
   const ChannelPlan& channel = plan.channel_of(cell);
   const Message message = pool_.message(cell);
   const bool stream = channel.role == Role::stream;
-  const Nanos left =
-      stream && !pool_[cell].was_long ? short_frame_expiry(plan, message, message.date) - clock_.now() : Nanos{0};
-  const Nanos life = stream ? plan.classes[channel.class_index].deadline / 2 : plan.timing.retry;
+  // A short frame has no lap, so it must be gone well before its cell can be used again, even if this node
+  // stalls.
+  const bool verbatim = stream && !pool_[cell].was_long && pool_[cell].waiting() &&
+                        plan.timing.watchdog > Nanos{0} && learner_.lag() == 0;
+  const Nanos left = verbatim ? std::min(short_frame_expiry(plan, message, message.date) - clock_.now(),
+                                         plan.timing.round_period)
+                              : Nanos{0};
+  const Nanos life = stream ? 4 * plan.timing.round_period : plan.timing.retry;
   context_.marks.hit(Mark::relay);
   transmitter_.want(tag, left > Nanos{0} ? short_frame(plan, message) : frame_of(cell, Kind::data),
                     {.expires = context_.now + (left > Nanos{0} ? left : life), .buses = bus_bit(bus)});

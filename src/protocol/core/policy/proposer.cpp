@@ -69,10 +69,12 @@ void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
 bool Proposer::requested(NodeId node) const {
   const Cell& cell = pool_[pool_.cell_at(context_.plan.member(node), 0)];
   if (!cell.waiting() || !cell.credible || context_.now - cell.date > 4 * context_.timing.retry) return false;
-  if (contains(tip_.view, node)) return detector_.heard(node) < cell.date;
+  const auto join = decode<Join>(cell.masked);
+  if (contains(tip_.view, node))
+    return join.age(tip_) <= Join::kRoundsValid && detector_.heard(node) < cell.date;
   const bool crossed =
       (bridge_.required() & ~cell.carried) == 0 || context_.now - cell.arrived > context_.timing.round;
-  return decode<Join>(cell.masked).ready && crossed;
+  return join.admits(tip_) && crossed;
 }
 
 NodeSet Proposer::toggles() const {

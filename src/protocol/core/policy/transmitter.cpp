@@ -79,7 +79,8 @@ void Transmitter::end_offer(const can::Event& event) {
 std::optional<Tag> Transmitter::tick_off(const can::Event& event) {
   Want* want = std::ranges::find_if(wants_, [&](const Want& candidate) {
     return candidate.frame.id == event.frame.id && candidate.frame == event.frame &&
-           has_bus(candidate.buses, event.bus);
+           has_bus(candidate.buses, event.bus) &&
+           (candidate.tag.kind != Kind::data || event.kind == can::EventKind::sent);
   });
   if (want == wants_.end()) return std::nullopt;
   const auto mailbox = std::ranges::find(mailboxes_[event.bus], want->number, &Mailbox::want);
@@ -154,12 +155,11 @@ void Transmitter::refill(BusId bus) {
   std::size_t chosen = 0;
   std::size_t loads = 0;
   unsigned kept = 0;
-  for (const Want& want : wants_) {
+  for (Want& want : wants_) {
     if (!has_bus(want.buses & usable_, bus) || (want.held && has_bus(held_, bus))) continue;
-    if (chosen++ == mailboxes.size()) {
-      overflow_ = true;
-      break;
-    }
+    want.displaced |= chosen >= mailboxes.size();
+    overflow_ |= want.displaced;
+    if (chosen++ >= mailboxes.size()) continue;
     const auto in = std::ranges::find(mailboxes, want.number, &Mailbox::want);
     if (in == mailboxes.end()) {
       to_load[loads++] = &want;

@@ -62,6 +62,12 @@ class Transmitter {
   [[nodiscard]] bool empty() const { return wants_.empty(); }
   [[nodiscard]] bool has_more_than_fits() const { return overflow_; }
   [[nodiscard]] bool holds_back() const;
+  // Some frame of it may be sent by another node instead.
+  [[nodiscard]] bool shares() const {
+    return std::ranges::any_of(wants_, [](const Want& want) {
+      return want.tag.kind <= Kind::commit || want.tag.kind == Kind::vouch || want.tag.kind == Kind::open;
+    });
+  }
   [[nodiscard]] bool offering() const { return offers_[0].frame || offers_[1].frame; }
 
  private:
@@ -74,6 +80,7 @@ class Transmitter {
     BusSet buses = 0;  // still to go on
     bool sent = false;
     bool held = false;
+    bool displaced = false;  // from a mailbox, where an attempt may have begun
   };
   struct Mailbox {
     Nanos loaded{};

@@ -27,10 +27,8 @@ void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches
   on_heard(node, at);
 }
 
-NodeSet Detector::strangers() const {
-  NodeSet nodes = 0;
-  for_each_node(tip_.view, [&](NodeId node) { nodes |= members_[node].heard == kLongAgo ? only(node) : 0; });
-  return nodes;
+void Detector::start() {
+  for (Member& member : members_) member.heard = context_.now;
 }
 
 void Detector::on_heard(NodeId node, Nanos at) {
@@ -65,7 +63,7 @@ Nanos Detector::poll_at(NodeId node) const {
 }
 
 void Detector::on_timer(Nanos not_before) {
- if (not_before > context_.now) return context_.timers.set(Timer::poll, not_before);
+  if (not_before > context_.now) return context_.timers.set(Timer::poll, not_before);
   Nanos next = kNever;
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
     if (poll_at(node) <= context_.now) {
@@ -108,12 +106,13 @@ BusSet Detector::buses_to_poll(const Member& member) const {
 void Detector::on_poll(NodeId node, const can::Event& event) {
   const Timing& timing = context_.timing;
   Member& member = members_[node];
-  if (node == context_.self || !contains(tip_.view, node)) return;
+  if (node == context_.self || !contains(tip_.view, node) || context_.stale()) return;
   if (event.at - member.heard < timing.life_sign) {
     // The node itself is about to reply if it has this bus.
-    if (event.at - member.heard_on[event.bus] < timing.life_sign || event.kind == can::EventKind::sent)
+    const Nanos heard = member.heard_on[other_bus(event.bus)];
+    if (event.at - member.heard_on[event.bus] < timing.life_sign || event.at - heard >= timing.life_sign)
       return;
-    const Vouch vouch{static_cast<std::uint32_t>(clock_.at(member.heard) / Vouch::step(timing)), node};
+    const Vouch vouch{static_cast<std::uint32_t>(clock_.at(heard) / Vouch::step(timing)), node};
     context_.marks.hit(Mark::vouch);
     return transmitter_.want(
         tag_of(Kind::vouch, node, event.bus),

@@ -14,19 +14,19 @@ class Detector {
   Detector(Context& context, const Tip& tip, const Lines& lines, const VehicleClock& clock,
            Transmitter& transmitter, Arena& arena);
 
+  void start();
   // `first_hand`: the bus, unless the frame may have been a relay. `vouches`: it stands in for a life-sign.
   void on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches);
   void on_poll(NodeId node, const can::Event& event);
   void on_vouch(const Header& header, const can::Event& event);
-  // These have just been admitted, or it has only now learnt that they are members.
+  // These have just been admitted.
   void on_view(NodeSet newcomers);
   // It polls nobody before `not_before`: life-signs have been held back, or it is out of touch itself.
- void on_timer(Nanos not_before);
+  void on_timer(Nanos not_before);
 
   // Its latest frame of any kind.
   [[nodiscard]] Nanos heard(NodeId node) const { return members_[node].spoke; }
-  // Members that it has never heard.
-  [[nodiscard]] NodeSet strangers() const;
+
   [[nodiscard]] NodeSet condemned() const { return condemned_ & tip_.view; }
   [[nodiscard]] bool polling() const { return polled_ != 0; }
   // Of those, the ones that it has heard too lately for anyone to have missed them.

@@ -20,11 +20,12 @@ can::Frame Membership::frame(const Join& join) const {
 void Membership::request(bool ready, Era era) {
   const bool in_view = contains(tip_.view, context_.self);
   if (!ready && !in_view) return;
-  const bool fresh = requested_ == kNever || ready > request_.ready;
+  const bool fresh = requested_ == kNever || request_.age(tip_) > Join::kRoundsValid / 2 ||
+                     (!in_view && !request_.admits(tip_));
   if (fresh) {
     do {
       const std::uint64_t draw = hash(context_.ports.entropy, ++draws_);
-      request_ = {ready, static_cast<Nonce>(low_bits(draw, kNonceBits)), era};
+      request_ = {!in_view, static_cast<Nonce>(low_bits(draw, kNonceBits)), Join::stamp_of(tip_.id), era};
     } while (can::fragile(frame(request_)));
   } else if (context_.now - requested_ < 2 * context_.timing.retry ||
              transmitter_.pending({Kind::join, cell()})) {
