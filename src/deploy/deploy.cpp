@@ -3,13 +3,13 @@
 #include "deploy/canely.hpp"
 #include "deploy/core.hpp"
 #include "deploy/deployment.hpp"
-#include "deploy/kestrel.hpp"
+
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::deploy {
 
 std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& vehicle, std::string_view protocol) {
-  if (protocol == kDefaultProtocol) return make_kestrel_deployment(vehicle);
+  if (protocol == kDefaultProtocol) return make_core_deployment(vehicle);
   if (protocol == "next") return make_core_deployment(vehicle);
   if (protocol == "native") return make_native_deployment(vehicle);
   if (protocol == "edcan") return make_edcan_deployment(vehicle);

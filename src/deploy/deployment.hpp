@@ -37,8 +37,6 @@ class Deployment {
   [[nodiscard]] virtual bool alarms(const can::Frame& /*frame*/) const { return false; }
   // How long Interest::bands_after_loss counts.
   [[nodiscard]] virtual Nanos loss_horizon() const { return Nanos{0}; }
-  // Its stacks get no jitter, and keep their mailboxes at bus-off, whatever the vehicle says.
-  [[nodiscard]] virtual bool needs_ideal_hardware() const { return false; }
 };
 
 inline constexpr std::string_view kDefaultProtocol = "kestrel";

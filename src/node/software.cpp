@@ -39,7 +39,7 @@ Software::Software(const Setup& setup, const deploy::Deployment& deployment, Nod
       deployment_(deployment),
       node_(node),
       clock_(setup.seed, node, life_, setup.vehicle.hardware.clock_ppm),
-      jitter_(setup.seed, node, deployment.needs_ideal_hardware() ? Nanos{0} : setup.vehicle.hardware.jitter),
+      jitter_(setup.seed, node, setup.vehicle.hardware.jitter),
       application_clock_(clock_, setup.vehicle.hardware.reaction / 2),
       medium_(std::move(medium)),
       application_(application),

@@ -40,7 +40,7 @@ bool Software::replay(Range range) { return fetch({.kind = Request::Kind::replay
 bool Software::fetch_latest() { return fetch({.kind = Request::Kind::fetch_latest}); }
 
 bool Software::fetch(const Request& request) {
-  if (fetching_ || (setup_.protocol != deploy::kDefaultProtocol && setup_.protocol != "next")) return false;
+  if (fetching_ || setup_.protocol != deploy::kDefaultProtocol) return false;
   fetching_ = true;
   requests_.push_back(request);
   return true;

@@ -24,7 +24,7 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
       crew_(crew),
       recorder_(recorder),
       options_(options),
-      forgetful_(vehicle_.hardware.bus_off_empties_mailboxes && !deployment.needs_ideal_hardware()),
+      forgetful_(vehicle_.hardware.bus_off_empties_mailboxes),
       wire_({.nodes = static_cast<int>(vehicle_.nodes.size()),
              .bit_time = vehicle_.bit_time(),
              .reaction = vehicle_.hardware.reaction,

@@ -123,7 +123,7 @@ def test_a_continuation_is_never_lost_however_soon_it_follows_the_stop(live):
 
 
 def test_status_shows_a_replaced_disk_being_refilled(kestrel, live):
-    with live("--protocol", "next") as run:
+    with live() as run:
         run.wait_for_view(6)
         run.run_on(1.5)
         kestrel("inject", run.folder, "crash", "node=fc-b", "disk=empty", "restart_after_ms=50")
