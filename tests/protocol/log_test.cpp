@@ -95,7 +95,7 @@ TEST(Accept, IsInTimeWhileComputersRestartInTurn) {
   }
 }
 
-TEST(Accept, WaitsForWhatWasOrderedBefore) {
+TEST(Accept, WaitsForWhatWasOrderedBeforeButIsNotMadeLateByIt) {
   LogBench bench(3, 1);
   bench.run(100ms);
   bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
@@ -105,10 +105,9 @@ TEST(Accept, WaitsForWhatWasOrderedBefore) {
   bench.skip(1);
   bench[kSensor].log.on_launched(kSensor, 0);
   bench.order(kSensor);
-  bench.run(60ms);
+  bench.run(41ms);
   EXPECT_TRUE(bench[kSensor].outcomes.empty());
-  bench[0].store->inject(disk::DiskFault::none);
-  bench.run(12ms);
+  bench.run(2ms);
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
 }
 

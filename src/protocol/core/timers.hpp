@@ -27,6 +27,7 @@ enum class Timer : std::uint8_t {
   hello,      // call for a new era
   time,       // the vehicle clock has gone without a sample
   marker,     // somebody has asked for one
+  accept,     // a safe message has waited long enough for those before it
   sync,       // the log's
   fetch,      //
   refill,     //

@@ -58,7 +58,8 @@ Nanos Fetcher::due(Job job) const {
 
 // For the next frame of an answer. Outside a gap it waits behind all data.
 Nanos Fetcher::patience(Job job) const {
-  return job == Job::gap ? context_.timing.retry : context_.timing.exclusion;
+  return job == Job::gap ? std::max(context_.timing.retry, 24 * context_.timing.frame)
+                         : context_.timing.exclusion;
 }
 
 void Fetcher::review() {
@@ -121,6 +122,10 @@ void Fetcher::drop_request() {
 }
 
 void Fetcher::on_frame(const Header& header, const can::Event& event) {
+  if (asked_ && event.kind == can::EventKind::sent && !is_parcel_kind(header.kind)) {
+    asked_->until = context_.now + patience(asked_->job);
+    return review();
+  }
   if (!asked_ || header.kind != (asked_->job == Job::gap ? Kind::recent : Kind::fetched)) return;
   const Asked asked = *asked_;
   ParcelReceiver& receiver = receivers_[event.bus];

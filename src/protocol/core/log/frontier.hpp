@@ -1,5 +1,4 @@
-// How far the announcements have made the log safe without a hole. A message waits for what was ordered
-// before it, so that a loss of f disks can cut the log short but leaves no hole below an accepted message.
+// How far the announcements show the log to be on f+1 disks, without a hole.
 #pragma once
 
 #include <array>
@@ -10,11 +9,11 @@ namespace kestrel::protocol::core {
 
 class Frontier {
  public:
-  Frontier(Context& context, Arena& arena)
-      : context_(context), claims_(arena.take<Claims>(context.plan.computers.size())) {}
+  Frontier(const Plan& plan, Arena& arena)
+      : claims_(arena.take<Claims>(plan.computers.size())), crashes_(plan.crashes) {}
 
   void on_synced(Seat seat, Range range);
-  // Takes it on trust that everything below is safe.
+  // Passes over any hole below.
   void raise(Position position);
 
   [[nodiscard]] Position position() const { return position_; }
@@ -22,13 +21,13 @@ class Frontier {
  private:
   using Claims = std::array<Range, Announcement::kMostAtOnce>;
 
-  // Where f+1 disks' ranges end, of those that start at `from` or below.
-  [[nodiscard]] Position reach(Position from) const;
+  void advance();
+  // How far f+1 disks go on from here.
+  [[nodiscard]] Position reach() const;
 
-  Context& context_;
   std::span<Claims> claims_;  // by seat
   Position position_ = 0;
-  Nanos stuck_since_ = kNever;  // f+1 disks hold something beyond it
+  int crashes_;
 };
 
 }  // namespace kestrel::protocol::core

@@ -9,9 +9,8 @@ Log::Log(Context& context, const Tip& tip, const Lines& /*lines*/, Transmitter& 
       delivery_(context, tip, receipts_, arena),
       fetcher_(context, tip, transmitter, delivery_, receipts_) {}
 
-// The end of an era may be on no disk, so nothing more can be proved about its messages.
 void Log::note_era() {
-  if (std::exchange(era_, tip_.id.era) != tip_.id.era) receipts_.give_up();
+  if (std::exchange(era_, tip_.id.era) != tip_.id.era) receipts_.begin_era(era_);
 }
 
 void Log::on_admitted(Position view) {
@@ -29,11 +28,6 @@ void Log::take_out_of_step(Position first, std::span<const Entry> entries) {
 void Log::on_skipped() {
   note_era();
   delivery_.note_gap(tip_.position);
-  // An outsider has missed the announcements of what every working disk has had the time to sync.
-  const Position unsynced =
-      positions_in(context_.plan, context_.timing.sync_period + context_.timing.disk_sync);
-  const Position base = era_base(tip_.id.era);
-  if (!delivery_.running()) receipts_.trust_below(std::max(tip_.position, base + unsynced) - unsynced);
   fetcher_.review();
 }
 
@@ -58,6 +52,7 @@ void Log::on_frame(const Header& header, const can::Event& event) {
 }
 
 void Log::on_timer(Timer timer) {
+  if (timer == Timer::accept) receipts_.on_timer();
   if (timer == Timer::fetch) fetcher_.on_timer();
 }
 

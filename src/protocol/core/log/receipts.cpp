@@ -17,7 +17,7 @@ std::size_t most_receipts(const Context& context) {
 }  // namespace
 
 Receipts::Receipts(Context& context, Arena& arena)
-    : context_(context), frontier_(context, arena), receipts_(arena, most_receipts(context)) {
+    : context_(context), frontier_(context.plan, arena), receipts_(arena, most_receipts(context)) {
   static_assert(kMaxStreams < 2048);
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
@@ -52,6 +52,7 @@ void Receipts::place(Stage stage, Position from, Position position, const Entry&
   if (stage == Stage::launched) --launched_;
   receipt->stage = Stage::placed;
   receipt->position = position;
+  receipt->placed_at = ticks();
   receipt->late = entry.late;
 }
 
@@ -102,15 +103,44 @@ void Receipts::on_outcomes(Seat server, const Page& page) {
 
 void Receipts::on_synced(Seat seat, Range range) {
   frontier_.on_synced(seat, range);
-  settle([&](Receipt& receipt) {
-    if (receipt.stage != Stage::placed) return false;
+  for (Receipt& receipt : receipts_) {
+    if (receipt.stage != Stage::placed) continue;
     if (receipt.position < range.first) receipt.beyond |= seat_bit(seat);
     if (covers(range, receipt.position)) receipt.holders |= seat_bit(seat);
-    if (std::popcount(receipt.holders) <= context_.plan.crashes || receipt.position >= frontier_.position())
+  }
+  accept();
+}
+
+// A message also waits for those before it, so that losing f disks leaves no hole below an accepted message.
+// But it is not made late by them, since a hole may take long to fill or be there for good.
+void Receipts::accept() {
+  const Timing& timing = context_.timing;
+  const Nanos longest = timing.sync_period * 9 / 8 + timing.disk_sync;
+  const auto safe = [&](const Receipt& receipt) {
+    return std::popcount(receipt.holders) > context_.plan.crashes;
+  };
+  const auto patience = [&](const Receipt& receipt) {
+    return longest - (ticks() - receipt.placed_at) * kTick;
+  };
+  for (const Receipt& receipt : receipts_) {
+    if (safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);
+  }
+  Nanos next = kNever;
+  settle([&](const Receipt& receipt) {
+    if (!safe(receipt)) return false;
+    if (receipt.position > frontier_.position()) {
+      next = std::min(next, context_.now + patience(receipt));
       return false;
+    }
     context_.ports.listener.on_accept(receipt.stream, receipt.serial, receipt.position, receipt.late);
     return true;
   });
+  context_.timers.set(Timer::accept, next);
+}
+
+void Receipts::begin_era(Era era) {
+  give_up();
+  frontier_.raise(era_base(era));
 }
 
 void Receipts::give_up_orphans() {

@@ -30,8 +30,9 @@ class Receipts {
   void on_passed(Position first, std::span<const Entry> entries);
   void on_outcomes(Seat server, const Page& page);
   void on_synced(Seat seat, Range range);
-  // Accepts will not wait for the disks to hold what lies below.
-  void trust_below(Position position) { frontier_.raise(position); }
+  void on_timer() { accept(); }
+  // Nothing more can be proved about an era that has ended, since its last entries may be on no disk.
+  void begin_era(Era era);
   // Tells the application that it cannot be found out: for the oldest orphans, or for everything.
   void give_up_orphans();
   void give_up();
@@ -49,9 +50,12 @@ class Receipts {
 
  private:
   enum class Stage : std::uint8_t { launched, orphan, placed };
+  static constexpr Nanos kTick{1024};
+  using Ticks = std::uint32_t;  // they wrap
   struct Receipt {
     Position position = 0;  // an orphan's is a lower bound, shared by all from one spell of membership
     Serial serial = 0;
+    Ticks placed_at = 0;
     StreamId stream = 0;
     SeatSet holders = 0;
     SeatSet beyond = 0;  // have announced a range that starts above it
@@ -63,6 +67,8 @@ class Receipts {
   [[nodiscard]] std::size_t reserve() const { return receipts_.capacity() / 8; }
   void place(Stage stage, Position from, Position position, const Entry& entry);
   void examine(Position from, Position position, Entry entry);
+  void accept();
+  [[nodiscard]] Ticks ticks() const { return static_cast<Ticks>(context_.now / kTick); }
   void advance(Position from, Position to);
   template <class Outcome>
   void settle(Outcome outcome);
