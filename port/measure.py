@@ -187,7 +187,9 @@ def main() -> None:
     try:
         with tempfile.TemporaryDirectory() as scratch, ProcessPoolExecutor(workers) as pool:
             print(json.dumps(measure(options, pool, Path(scratch)), indent=2))
-    except (ValueError, OSError, subprocess.CalledProcessError) as error:
+    except subprocess.CalledProcessError:
+        sys.exit(2)  # that program has said why
+    except (ValueError, OSError) as error:
         print(f"measure.py: {error}", file=sys.stderr)
         sys.exit(2)
 
