@@ -1,1 +1,9 @@
 kestrel_folder(campaign kestrel_sim kestrel_shard kestrel_analysis kestrel_junit)
+
+# A program of its own, because it replaces can::fragile.
+if(BUILD_TESTING)
+  add_executable(unguarded_test ${PROJECT_SOURCE_DIR}/tests/campaign/unguarded/unguarded_test.cpp)
+  target_link_libraries(unguarded_test PRIVATE kestrel_campaign GTest::gmock GTest::gtest_main)
+  target_compile_definitions(unguarded_test PRIVATE KESTREL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
+  add_test(NAME unguarded COMMAND unguarded_test)
+endif()

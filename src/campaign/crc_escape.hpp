@@ -1,20 +1,18 @@
 // Corruption that passes CRC-15. Random flips almost never find it, so it is searched for and aimed.
 #pragma once
 
-#include <array>
-#include <optional>
-
-#include "can/frame.hpp"
 #include "sim/simulation.hpp"
 #include "vehicle/random.hpp"
+#include "wire/escapes.hpp"
 
 namespace kestrel::campaign {
 
-// Two wire bits whose inversion shifts the stuffing so as to make a valid frame with other data.
-std::optional<std::array<int, 2>> find_crc_escape(const can::Frame& frame);
+// Adds the two flips to the attempt of that bus and time. They come last, so that the draws of the other
+// faults stay as they were when the attempt was seen.
+void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, wire::Flips flips, NodeSet seen_by);
 
 // Rehearses the job, and adds two flips that corrupt one of its frames unnoticed at some receivers.
-// Leaves the job alone if none of the frames tried allows that.
+// If none of its frames allows that it tries the next few seeds, and failing those leaves the job alone.
 void aim_crc_escape(sim::Job& job, vehicle::Random& random);
 
 }  // namespace kestrel::campaign

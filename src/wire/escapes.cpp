@@ -4,14 +4,16 @@
 
 namespace kestrel::wire {
 
-std::optional<can::Frame> accepted_despite(const can::WireBits& sent, Flips flips) {
-  const auto flipped = [&](int bit) { return bit == flips[0] || bit == flips[1]; };
-  const auto seen = [&](int bit) { return sent.levels[bit] != flipped(bit); };
+namespace {
+
+// `decoder` has read the bits before `bit`.
+std::optional<can::Frame> read_on(const can::WireBits& sent, Flips flips, Decoder decoder, int bit) {
+  const auto seen = [&](int at) { return sent.levels[at] != (at == flips[0] || at == flips[1]); };
   const int last_start_of_tail = sent.size - can::kTailBits;
 
-  int bit = 0;
-  while (seen(bit)) ++bit;
-  Decoder decoder;
+  if (bit == 0) {
+    while (seen(bit)) ++bit;
+  }
   while (!decoder.done()) {
     if (bit == last_start_of_tail || !decoder.push(seen(bit++))) return std::nullopt;
   }
@@ -26,12 +28,27 @@ std::optional<can::Frame> accepted_despite(const can::WireBits& sent, Flips flip
   return decoder.frame();
 }
 
+}  // namespace
+
+std::optional<can::Frame> accepted_despite(const can::WireBits& sent, Flips flips) {
+  return read_on(sent, flips, {}, 0);
+}
+
 std::vector<Escape> escapes(const can::Frame& frame) {
   const can::WireBits sent = can::encode(frame);
   std::vector<Escape> found;
-  for (int first = 0; first < sent.size; ++first) {
+  const int tail = sent.size - can::kTailBits;
+  Decoder intact;
+  for (int first = 0; first < tail; intact.push(sent.levels[first++])) {
+    // Pairs share the reading of their common start, unless the first flip moves the start of frame.
+    Decoder shared = intact;
+    int read = first;
     for (int second = first + 1; second < sent.size; ++second) {
-      const auto accepted = accepted_despite(sent, {first, second});
+      if (first > 0 && read < tail && !shared.done()) {
+        if (!shared.push(sent.levels[read] != (read == first))) break;
+        ++read;
+      }
+      const auto accepted = read_on(sent, {first, second}, shared, read);
       if (accepted && *accepted != frame) found.push_back({{first, second}, *accepted});
     }
   }

@@ -3,7 +3,6 @@
 #include <csignal>
 #include <set>
 
-#include "campaign/crc_escape.hpp"
 #include "campaign/disk_turns.hpp"
 #include "campaign/fault_mix.hpp"
 #include "campaign/isolation.hpp"
@@ -111,12 +110,6 @@ TEST(Suite, SomeSeedsLackTheGuardianAndSomeReplaceMoreThanFDisks) {
   }
   EXPECT_TRUE(unguarded);
   EXPECT_TRUE(in_turn);
-}
-
-TEST(CrcEscape, FindsTheKnownPair) {
-  const can::Frame frame{.id = 0x123, .dlc = 8, .data = {0xd4, 0x54, 0xee, 0xa3, 0x52, 0x99, 0x8d, 0xf7}};
-  EXPECT_EQ(find_crc_escape(frame), (std::array{42, 78}));
-  EXPECT_EQ(find_crc_escape({.id = 0x123}), std::nullopt);
 }
 
 TEST(Shrink, KeepsOnlyWhatTheFailureNeeds) {

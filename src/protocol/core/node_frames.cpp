@@ -43,8 +43,7 @@ void Node::on_frame(const can::Event& event) {
   const IdUse& use = context_.plan.ids[event.frame.base_id()];
   lines_.on_frame(event, !is_parcel_kind(use.kind));
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
-  if (use.kind == Kind::unused || use.extended != event.frame.extended ||
-      (event.frame.remote && event.frame.dlc != 0)) {
+  if (!is_ours(use, event.frame)) {
     hold_.on_slow_frame(event.bus);
   } else if (use.kind == Kind::data || use.kind == Kind::answer) {
     // The common case: a message that no round is waiting for.

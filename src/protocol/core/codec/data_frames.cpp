@@ -16,7 +16,7 @@ constexpr std::int64_t modulo(std::int64_t value, int base) { return (value % ba
 Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellNo cell, Nanos latest) {
   const ClassPlan& of_class = plan.classes[use.owner];
   if (use.extended) {
-    const std::uint32_t fields = header_of(use, frame).fields;
+    const std::uint32_t fields = long_fields(use, frame);
  const Word stamp = fields >> kSaltBits ^ pattern_of(fields);
     return latest_with(steps_in(latest, of_class.fine_step), stamp, of_class.stamp_bits) * of_class.fine_step;
   }

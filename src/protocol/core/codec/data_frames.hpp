@@ -27,7 +27,6 @@ constexpr Word mask_of(CellNo cell, bool lap, int size) {
   return size == 0 ? Word{lap} : low_bits(mix(0x6B657374U, 2U * cell + (lap ? 1 : 0)), 8 * size);
 }
 
-inline constexpr int kSaltBits = 2;
 inline constexpr int kLongStampSlack = 3;  // steps by which a long frame's stamp may precede its submit
 // No long frame has more, which bounds its length well below the worst case.
 inline constexpr int kMostStuffBits = 10;
@@ -40,6 +39,10 @@ constexpr int long_ids_for(const ClassPlan& of_class) {
          can::kExtensionBits;
 }
 
+constexpr std::uint32_t long_fields(const IdUse& use, const can::Frame& frame) {
+  return std::uint32_t{use.index} << can::kExtensionBits | low_bits(frame.id, can::kExtensionBits);
+}
+
 // A stamp in a frame that ended at `latest`, in vehicle time, as a date.
 Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellNo cell, Nanos latest);
 
@@ -47,7 +50,7 @@ Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellN
 inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, const can::Frame& frame) {
   if (!use.extended) return Message{use.index, false, frame.remote ? 1 : word_of(frame.data)};
   const ClassPlan& of_class = plan.classes[use.owner];
-  const std::uint32_t fields = header_of(use, frame).fields;
+  const std::uint32_t fields = long_fields(use, frame);
   const std::uint32_t turn = fields >> (of_class.stamp_bits + kSaltBits);
   if (turn / 2 >= of_class.cells) return std::nullopt;
   

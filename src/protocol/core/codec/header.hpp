@@ -21,13 +21,15 @@ inline constexpr int kRoundsNamed = 16;  // identifiers hold a round's number mo
 inline constexpr int kRoundsOpened = 8;
 inline constexpr Ballot kShortBallots = 5;
 inline constexpr int kParcelIds = 4;
+inline constexpr int kSaltBits = 2;  // the lowest of a 29-bit identifier. Its sender tries each salt in turn.
+inline constexpr int kFieldBits = can::kExtensionBits - kSaltBits;
 
 // How a kind's identifiers are shared out. Two nodes must never send one identifier with different data.
 enum class Owner : std::uint8_t { shared, seat, node };
 struct IdShare {
   Owner owner = Owner::shared;
   int standard = 0;  // 11-bit identifiers for each owner
-  int extended = 0;  // and then so many with 18 more bits each
+  int extended = 0;  // and then so many with kFieldBits more each
 
   [[nodiscard]] constexpr int each() const { return standard + extended; }
 };
@@ -36,7 +38,7 @@ constexpr IdShare share_of(Kind kind) {
   switch (kind) {
     case Kind::ask:
     case Kind::slow_ask:
-      return {Owner::shared, 0, 8};
+      return {Owner::shared, 0, 32};
     case Kind::accept:
       return {Owner::shared, kRoundsNamed * kShortBallots, kRoundsNamed};
     case Kind::commit:
@@ -49,10 +51,11 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::seat, 2 * kListWindow};
     case Kind::vouch:
     case Kind::time_ask:
-      return {Owner::shared, 0, 1};
+      return {Owner::shared, 0, 4};
     case Kind::hello:
-    case Kind::snapshot:
       return {Owner::seat, 0, 1};
+    case Kind::snapshot:
+      return {Owner::seat, 0, 4};
     case Kind::life_sign:
     case Kind::poll:
     case Kind::join:
@@ -64,7 +67,7 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::seat, 1};
     case Kind::catch_up:
     case Kind::fetch:
-      return {Owner::shared, 0, 1};
+      return {Owner::shared, 0, 4};
     case Kind::recent:
     case Kind::fetched:
     case Kind::rescue:
@@ -83,19 +86,15 @@ struct Header {
   bool extended = false;
 };
 
-inline Header header_of(const IdUse& use, const can::Frame& frame) {
-  const auto extension = static_cast<std::uint32_t>(low_bits(frame.id, can::kExtensionBits));
-  const std::uint32_t index = use.index;
-  return {use.kind, use.owner, use.extended ? index << can::kExtensionBits | extension : index, use.extended};
+// Whether any node sends such a frame. Two flipped bits can make a length code of 8 a higher one.
+constexpr bool is_ours(const IdUse& use, const can::Frame& frame) {
+  return use.kind != Kind::unused && use.extended == frame.extended && frame.dlc <= (frame.remote ? 0 : 8);
 }
 
-inline can::Frame make_frame(const Plan& plan, Header header, Word data = 0, int size = 0) {
-  const IdShare share = share_of(header.kind);
-  const std::uint32_t first = plan.id_of(header.kind) + header.owner * share.each();
-  const std::uint32_t id = header.extended ? (first + share.standard) << can::kExtensionBits : first;
-  return {id + header.fields, header.extended, false, static_cast<std::uint8_t>(size),
-          bytes_of(low_bits(data, 8 * size))};
-}
+Header header_of(const IdUse& use, const can::Frame& frame);
+// A 29-bit identifier is salted so that no two flipped bits turn it into another. An 11-bit one is too short
+// for that to happen.
+can::Frame make_frame(const Plan& plan, Header header, Word data = 0, int size = 0);
 
 // A struct lists its fields once, in each(), for both writing and reading. The first field is lowest.
 template <class Fields>

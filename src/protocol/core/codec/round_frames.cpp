@@ -42,7 +42,7 @@ can::Frame Accept::frame(const Plan& plan) const {
   const Names code = to_names(names);
   const bool extended = ballot >= kShortBallots;
   const std::uint32_t fields =
-      extended ? round << can::kExtensionBits | ballot : (kShortBallots - 1 - ballot) * kRoundsNamed + round;
+      extended ? round << kFieldBits | ballot : (kShortBallots - 1 - ballot) * kRoundsNamed + round;
   return make_frame(plan, {Kind::accept, 0, fields, extended}, code.code << kContentsBits | check,
                     kCheckBytes + code.size);
 }
@@ -54,7 +54,7 @@ std::optional<Accept> Accept::read(const Header& header, const can::Frame& frame
       .names = to_word({data >> kContentsBits, static_cast<std::uint8_t>(frame.size() - kCheckBytes)}),
       .check = static_cast<std::uint32_t>(low_bits(data, kContentsBits))};
   accept.round =
-      static_cast<int>(header.extended ? header.fields >> can::kExtensionBits : header.fields % kRoundsNamed);
+      static_cast<int>(header.extended ? header.fields >> kFieldBits : header.fields % kRoundsNamed);
   accept.ballot =
       header.extended ? header.fields % kMostBallots : kShortBallots - 1 - header.fields / kRoundsNamed;
   return accept;

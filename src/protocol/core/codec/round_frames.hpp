@@ -13,7 +13,7 @@ namespace kestrel::protocol::core {
 inline constexpr int kContentsBits = 24;
 inline constexpr int kAcceptNameBytes = 5;
 inline constexpr int kTagBytes = 2;
-inline constexpr Ballot kMostBallots = 1U << 16;
+inline constexpr Ballot kMostBallots = 1U << kFieldBits;
 
 // A marker bit above the code keeps its size.
 constexpr std::uint64_t to_word(Names names) { return names.code | std::uint64_t{1} << 8 * names.size; }

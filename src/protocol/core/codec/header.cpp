@@ -1,0 +1,45 @@
+#include "protocol/core/codec/header.hpp"
+
+#include "can/fragility.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// XORed onto the fields. The first salt, which nearly always serves, leaves their order alone.
+constexpr std::uint32_t field_mask(std::uint32_t salt) { return low_bits(Word{salt} * 0x9E37U, kFieldBits); }
+
+// Its bits are far from any run of five, so that only the header can make a frame fragile.
+constexpr Word kInertData = 0x5555555555555555U;
+
+}  // namespace
+
+Header header_of(const IdUse& use, const can::Frame& frame) {
+  if (!use.extended) return {use.kind, use.owner, use.index, false};
+  const auto salt = static_cast<std::uint32_t>(low_bits(frame.id, kSaltBits));
+  const auto fields =
+      static_cast<std::uint32_t>(low_bits(frame.id >> kSaltBits, kFieldBits)) ^ field_mask(salt);
+  return {use.kind, use.owner, std::uint32_t{use.index} << kFieldBits | fields, true};
+}
+
+can::Frame make_frame(const Plan& plan, Header header, Word data, int size) {
+  const IdShare share = share_of(header.kind);
+  const std::uint32_t first = plan.id_of(header.kind) + header.owner * share.each();
+  const auto frame = [&](std::uint32_t id, Word payload) {
+    return can::Frame{id, header.extended, false, static_cast<std::uint8_t>(size),
+                      bytes_of(low_bits(payload, 8 * size))};
+  };
+  if (!header.extended) return frame(first + header.fields, data);
+
+  // No salt helps a payload that is fragile in itself. That one's check protects it.
+  std::uint32_t id = 0;
+  for (const Word payload : {data, kInertData}) {
+    for (std::uint32_t salt = 0; salt < 1U << kSaltBits; ++salt) {
+      id = ((first + share.standard) << can::kExtensionBits) +
+           ((header.fields ^ field_mask(salt)) << kSaltBits | salt);
+      if (!can::fragile(frame(id, payload))) return frame(id, data);
+    }
+  }
+  return frame(id, data);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,139 @@
+// No two flipped bits make a node act on a frame that nobody sent.
+#include <gmock/gmock.h>
+
+#include "can/fragility.hpp"
+#include "deploy/core_layout.hpp"
+#include "protocol/core/codec/header.hpp"
+#include "rehearsal.hpp"
+#include "wire/notation.hpp"
+
+namespace kestrel::campaign {
+namespace {
+
+using protocol::core::Kind;
+using protocol::core::Plan;
+using verify::Promise;
+
+// Whether the kind's payload may be misread. Every kind's identifier is believed as it stands.
+bool payload_is_guarded(Kind kind) {
+  switch (kind) {
+    case Kind::accept:  // its check must match a hash of the history and of the payloads named
+    case Kind::commit:  // these three are hashes of the history and of what they say
+    case Kind::vote:
+    case Kind::promise:
+    case Kind::list:   // the accept's check covers it
+    case Kind::hello:  // these have a checksum
+    case Kind::disk:
+    case Kind::snapshot:
+    case Kind::time:    // a Reading's seal covers it and its Marker
+    case Kind::recall:  // these only ask for something true to be said again
+    case Kind::catch_up:
+    case Kind::fetch:
+      return true;
+    default:
+      return protocol::core::is_parcel_kind(kind);
+  }
+}
+
+// What broke before the flips is for other tests.
+void expect_nothing_wrong_or_lost(const verify::Verdict& verdict, Nanos from) {
+  for (const Promise promise :
+       {Promise::agreement, Promise::order, Promise::no_silent_failure, Promise::durability}) {
+    for (const verify::Violation& violation : verdict[promise].first)
+      EXPECT_LT(violation.at, from) << violation.what;
+  }
+}
+
+// Escapes are rare, so runs go on after this, with can::fragile to pick the frames worth trying.
+constexpr Nanos kExhaustedUntil = std::chrono::milliseconds(600);
+
+// Tries every pair of flips on every frame of the job, and plays out those that pass the CRC.
+class Exhaustion {
+ public:
+  void add(const sim::Job& job, NodeSet seen_by) {
+    const deploy::CoreLayout layout(job.vehicle);
+    const Plan& plan = layout.plan();
+    for (const record::Attempt& attempt : distinct_frames(job)) {
+      const can::Frame& sent = attempt.frame;
+      const Kind kind = plan.ids[sent.base_id()].kind;
+      kinds.insert(kind);
+      if (attempt.start > kExhaustedUntil && !can::fragile(sent)) continue;
+      for (const auto& [flips, accepted] : wire::escapes(sent)) {
+        SCOPED_TRACE(wire::format_frame(sent) + " read as " + wire::format_frame(accepted));
+        EXPECT_TRUE(can::fragile(sent));
+        const bool same_identifier = accepted.arbitration_key() == sent.arbitration_key();
+        EXPECT_TRUE(!is_ours(plan.ids[accepted.base_id()], accepted) ||
+                    (same_identifier && payload_is_guarded(kind)));
+        expect_nothing_wrong_or_lost(misread(job, attempt, flips, seen_by), attempt.start);
+        ++played;
+      }
+    }
+  }
+
+  std::set<Kind> kinds;
+  int played = 0;
+};
+
+TEST(CrcEscape, NoFrameOfAnyKindCanBeMisreadToDoHarm) {
+  Exhaustion exhaustion;
+  for (const char* name : {"six-nodes", "kestrel-9"}) {
+    sim::Job job = job_of(name, "campaign/every_frame.toml");
+    job.vehicle.hardware.time_source = vehicle::TimeSource::bus;
+    exhaustion.add(job, job.vehicle.all_nodes());
+  }
+  for (const char* name : {"nodes-3", "small-frames"}) {
+    sim::Job job = job_of(name, "../scenarios/any-vehicle.toml");
+    job.scenario.duration = std::chrono::seconds(2);
+    exhaustion.add(job, job.vehicle.all_nodes());
+  }
+  for (std::size_t kind = 0; kind <= protocol::core::kControlKinds; ++kind)
+    EXPECT_TRUE(exhaustion.kinds.contains(static_cast<Kind>(kind))) << "no frame of kind " << kind;
+  EXPECT_GT(exhaustion.played, 0);
+}
+
+// tests/campaign/unguarded shows that these runs deliver wrong data without can::fragile.
+TEST(CrcEscape, TheCasesHaveNoHarmfulEscapeLeftToAimAt) {
+  for (const auto& [job, seen_by] : escape_cases()) {
+    Exhaustion exhaustion;
+    exhaustion.add(job, seen_by);
+    EXPECT_TRUE(exhaustion.kinds.contains(Kind::data));
+  }
+}
+
+TEST(CrcEscape, EveryControlFrameWithoutAPayloadIsSoundAndReadsBack) {
+  const deploy::CoreLayout layout(escape_cases().back().job.vehicle);
+  const Plan& plan = layout.plan();
+  int salted = 0;
+  for (const Kind kind : {Kind::ask, Kind::slow_ask, Kind::vouch, Kind::time_ask}) {
+    const std::uint32_t count = share_of(kind).extended << protocol::core::kFieldBits;
+    for (std::uint32_t fields = 0; fields < count; fields += 7) {
+      const can::Frame frame = make_frame(plan, {kind, 0, fields, true});
+      ASSERT_TRUE(!can::fragile(frame) || wire::escapes(frame).empty()) << wire::format_frame(frame);
+      ASSERT_EQ(header_of(plan.ids[frame.base_id()], frame).fields, fields);
+      salted += protocol::core::low_bits(frame.id, protocol::core::kSaltBits) != 0;
+    }
+  }
+  EXPECT_GT(salted, 0);
+}
+
+TEST(CrcEscape, TheCampaignFindsOneToAim) {
+  sim::Job job = escape_cases().back().job;
+  job.scenario.duration = std::chrono::seconds(5);
+  const std::size_t faults = job.scenario.faults.size();
+  vehicle::Random random(1);
+  aim_crc_escape(job, random);
+  ASSERT_EQ(job.scenario.faults.size(), faults + 2);
+
+  const vehicle::Fault& second = job.scenario.faults.back();
+  const wire::Flips flips{job.scenario.faults[faults].bit, second.bit};
+  sim::Job rehearsal = job;
+  rehearsal.scenario.faults.resize(faults);
+  const auto attempts = distinct_frames(rehearsal);
+  const auto target = std::ranges::find(attempts, second.at + Nanos{1}, &record::Attempt::start);
+  ASSERT_NE(target, attempts.end());
+  EXPECT_NE(wire::accepted_despite(can::encode(target->frame), flips).value_or(target->frame), target->frame);
+  expect_nothing_wrong_or_lost(sim::run_in_memory(job), second.at);
+}
+
+}  // namespace
+}  // namespace kestrel::campaign

@@ -1,0 +1,34 @@
+// The same protocol, linked with a can::fragile that warns of nothing. It shows that the real one is what
+// keeps wrong data out.
+#include <gmock/gmock.h>
+
+#include "../rehearsal.hpp"
+#include "can/fragility.hpp"
+
+bool kestrel::can::fragile(const Frame& /*frame*/) { return false; }
+
+namespace kestrel::campaign {
+namespace {
+
+bool delivers_wrong_data(const EscapeCase& escape_case) {
+  for (const record::Attempt& attempt : distinct_frames(escape_case.job)) {
+    if (attempt.purpose != can::Purpose::data) continue;
+    for (const wire::Escape& escape : wire::escapes(attempt.frame)) {
+      const verify::Verdict verdict = misread(escape_case.job, attempt, escape.flips, escape_case.seen_by);
+      for (const verify::Violation& violation : verdict[verify::Promise::agreement].first) {
+        if (violation.check == "not-submitted") return true;
+      }
+    }
+  }
+  return false;
+}
+
+TEST(WithoutFragile, TheCasesDeliverDataThatNobodySubmitted) {
+  for (EscapeCase& escape_case : escape_cases()) {
+    escape_case.job.scenario.duration = std::chrono::seconds(3);  // time for dozens of fragile frames
+    EXPECT_TRUE(delivers_wrong_data(escape_case)) << escape_case.job.vehicle.name;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::campaign
