@@ -4,7 +4,6 @@
 
 #include <cstring>
 
-#include "deploy/core.hpp"
 #include "deploy/core_timing.hpp"
 #include "sim/in_memory.hpp"
 #include "tape.hpp"
@@ -182,7 +181,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
 class RecordingDeployment final : public deploy::Deployment {
  public:
   RecordingDeployment(const vehicle::Vehicle& vehicle, NodeId node)
-      : vehicle_(vehicle), real_(deploy::make_core_deployment(vehicle)), node_(node) {}
+      : vehicle_(vehicle), real_(deploy::deploy(vehicle, deploy::kDefaultProtocol)), node_(node) {}
 
   [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
                                                             protocol::Ports ports) const override {

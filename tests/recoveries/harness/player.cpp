@@ -1,6 +1,5 @@
 #include "player.hpp"
 
-#include "deploy/core.hpp"
 #include "vehicle/scenario_file.hpp"
 
 namespace kestrel::recoveries {
@@ -22,7 +21,7 @@ BusSet buses_of(const Command& command) {
 
 Player::Player(const vehicle::Vehicle& vehicle, std::uint64_t seed)
     : job_{.vehicle = vehicle, .scenario = {.seed = seed, .faults = {}}, .eager = true},
-      deployment_(deploy::make_core_deployment(job_.vehicle)),
+      deployment_(deploy::deploy(job_.vehicle, job_.protocol)),
       random_(seed),
       listing_(job_.vehicle, *deployment_) {
   if (std::getenv("TRACE") != nullptr) job_.trace = stdout;
