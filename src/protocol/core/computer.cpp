@@ -44,8 +44,7 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::round:
       return on_round_due();
     case Timer::poll:
-      return detector_.on_timer(in_touch() ? hold_.until() + context_.timing.frame
-                                           : context_.now + context_.timing.round);
+      return detector_.on_timer(polls_not_before());
     case Timer::snapshot:
       return snapshot_server_.on_timer();
     case Timer::marker:
@@ -62,6 +61,15 @@ void Computer::on_own_timer(Timer timer) {
       Node::on_own_timer(timer);
       if (timer >= Timer::sync) keeper_.on_timer(timer);
   }
+}
+
+// Life-signs are held back during a round. A follower that has been out of touch has missed some.
+Nanos Computer::polls_not_before() const {
+  const Timing& timing = context_.timing;
+  if (!in_touch()) return context_.now + timing.round;
+  return std::max(
+      hold_.until() + timing.frame,
+      leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period));
 }
 
 void Computer::on_error(const can::Event& event) {
@@ -144,6 +152,8 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         if (promise->voted) asker_.on_vote(event.bus);
         open_round();
         if (voter_.promised().ballot > 0) propose(false);
+      } else if (!in_touch() && voter_.votes()) {
+        asker_.ask_for_snapshot();  // the others are in another round, and may need its vote
       }
       break;
     case Kind::open:
@@ -192,7 +202,8 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
     return diffuser_.on_ask(ask, event.bus, header.kind == Kind::ask ? Haste::round : Haste::slow,
                             voter_.latest());
   if (in_touch() || (voter_.votes() && ask.asker != 0 && ask.subject != Ask::kNoTip))
-    snapshot_server_.on_ask(ask, event.bus);
+    snapshot_server_.on_ask(ask, event.bus,
+                            in_touch() ? context_.timing.retry / 2 : 2 * context_.timing.frame);
 }
 
 // The sender may have died, so computers repeat its urgent message too.
@@ -218,6 +229,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   if (whole) {
     keeper_.on_ordered(tip().position - entries.size(), entries);
   } else {
+    missed_round_ = context_.now;
     keeper_.on_skipped();
   }
   const Learner::Page& page = learner_.page(tip().id.round);
@@ -250,7 +262,8 @@ void Computer::on_admissions(NodeSet newcomers) {
     if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
     if (join.era > tip().id.era) eras_.fence(join.era);
   });
-  if (newcomers != 0 && membership_.member()) keeper_.record_era(std::max(eras_.standing().era, tip().id.era));
+  if (newcomers != 0 && membership_.member())
+    keeper_.record_era(std::max(eras_.standing().era, tip().id.era));
 }
 
 void Computer::after_install(const Snapshot& snapshot) {

@@ -51,8 +51,12 @@ class Computer final : public Node {
   [[nodiscard]] std::optional<can::Frame> next_offer(BusId bus) const override;
   [[nodiscard]] bool may_offer(BusId bus, bool patient) const override;
   [[nodiscard]] Nanos clear_of_ticks() const;
-  [[nodiscard]] bool in_touch() const { return learner_.lag() == 0 && context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round; }
- [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
+  [[nodiscard]] bool in_touch() const {
+    return learner_.lag() == 0 &&
+           context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round;
+  }
+  [[nodiscard]] Nanos polls_not_before() const;
+  [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
 
   // Errors that may have hidden a frame from this computer and not from its sender.
   struct Doubts {
@@ -75,6 +79,7 @@ class Computer final : public Node {
   std::array<Doubts, kBusCount> doubts_{};
   std::optional<Proposal> considered_;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
+  Nanos missed_round_ = kLongAgo;
   BusSet repeat_on_ = 0;
   int repeats_ = 0;
   bool asked_ = false;     // in vain, since the round last moved

@@ -17,12 +17,12 @@ Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellN
   const ClassPlan& of_class = plan.classes[use.owner];
   if (use.extended) {
     const std::uint32_t fields = long_fields(use, frame);
- const Word stamp = fields >> kSaltBits ^ pattern_of(fields);
+    const Word stamp = fields >> kSaltBits ^ pattern_of(fields);
     return latest_with(steps_in(latest, of_class.fine_step), stamp, of_class.stamp_bits) * of_class.fine_step;
   }
   if (of_class.stamps == 1) return latest - of_class.coarse_step;
- const ChannelPlan& channel = plan.channel_of(cell);
- const std::int64_t stamp = frame.id - channel.first_id - (cell - channel.first_cell) * of_class.stamps;
+  const ChannelPlan& channel = plan.channel_of(cell);
+  const std::int64_t stamp = frame.id - channel.first_id - (cell - channel.first_cell) * of_class.stamps;
   const std::int64_t now = steps_in(latest, of_class.coarse_step);
   return (now - modulo(now - stamp, of_class.stamps)) * of_class.coarse_step;
 }
@@ -33,7 +33,7 @@ can::Frame short_frame(const Plan& plan, const Message& message) {
   const std::int64_t stamp = modulo(steps_in(message.date, of_class.coarse_step), of_class.stamps);
   const auto id = channel.first_id + (message.cell - channel.first_cell) * of_class.stamps + stamp;
   if (channel.size == 0) return {.id = static_cast<std::uint32_t>(id), .remote = message.masked != 0};
- return {.id = static_cast<std::uint32_t>(id), .dlc = channel.size, .data = bytes_of(message.masked)};
+  return {.id = static_cast<std::uint32_t>(id), .dlc = channel.size, .data = bytes_of(message.masked)};
 }
 
 Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard) {
@@ -52,7 +52,7 @@ Nanos short_frame_horizon(const Plan& plan, const Message& message) {
   return (steps_in(message.date, of_class.coarse_step) - of_class.stamps + 1) * of_class.coarse_step;
 }
 
-can::Frame long_frame(const Plan& plan, const Message& message, Kind kind) {
+can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::uint32_t first_salt) {
   const ChannelPlan& channel = plan.channel_of(message.cell);
   const ClassPlan& of_class = plan.classes[channel.class_index];
   const std::uint32_t first = kind == Kind::answer ? of_class.first_answer_id : of_class.first_long_id;
@@ -61,9 +61,10 @@ can::Frame long_frame(const Plan& plan, const Message& message, Kind kind) {
   // Each salt fails about one time in thirty. When all do, the stamp before is just as true.
   const std::int64_t stamp = steps_in(message.date, of_class.fine_step);
   for (std::uint32_t attempt = 0;; ++attempt) {
-    const auto salt = static_cast<std::uint32_t>(low_bits(attempt, kSaltBits));
+    const auto salt = static_cast<std::uint32_t>(low_bits(first_salt + attempt, kSaltBits));
     const Word stamped = low_bits((stamp - (attempt >> kSaltBits)) ^ pattern_of(salt), of_class.stamp_bits);
-    const auto fields = static_cast<std::uint32_t>((turn << of_class.stamp_bits | stamped) << kSaltBits | salt);
+    const auto fields =
+        static_cast<std::uint32_t>((turn << of_class.stamp_bits | stamped) << kSaltBits | salt);
     const can::Frame frame{(first << can::kExtensionBits) + fields, true, false, channel.size,
                            bytes_of(low_bits(message.masked ^ pattern_of(salt), 8 * channel.size))};
     const bool choosy = attempt < 2U << kSaltBits;

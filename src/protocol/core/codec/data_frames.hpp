@@ -4,7 +4,8 @@
 //   long, 29 bits   the cell and its lap, the submit time in fine steps, and a salt
 //
 // Stamps are vehicle time and not ages, so a frame stays true when it is repeated, by whoever repeats it.
-// Urgent messages are always long. Where identifiers are scarce, a short frame has a single stamp, which says that it is less than a step old.
+// Urgent messages are always long. Where identifiers are scarce, a short frame has a single stamp, which says
+// that it is less than a step old.
 #pragma once
 
 #include <optional>
@@ -32,7 +33,9 @@ inline constexpr int kLongStampSlack = 3;  // steps by which a long frame's stam
 inline constexpr int kMostStuffBits = 10;
 
 // XORed onto a long frame's payload and stamp, so that each salt gives an unrelated frame.
-constexpr Word pattern_of(std::uint32_t salt) { return (low_bits(salt, kSaltBits) + 1) * 0x9E3779B97F4A7C15U; }
+constexpr Word pattern_of(std::uint32_t salt) {
+  return (low_bits(salt, kSaltBits) + 1) * 0x9E3779B97F4A7C15U;
+}
 
 constexpr int long_ids_for(const ClassPlan& of_class) {
   return ((2 * of_class.cells << (of_class.stamp_bits + kSaltBits)) + (1 << can::kExtensionBits) - 1) >>
@@ -53,9 +56,10 @@ inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, c
   const std::uint32_t fields = long_fields(use, frame);
   const std::uint32_t turn = fields >> (of_class.stamp_bits + kSaltBits);
   if (turn / 2 >= of_class.cells) return std::nullopt;
-  
-  return Message{static_cast<CellNo>(of_class.first_cell + turn / 2), turn % 2 != 0,
-                 frame.dlc == 0 ? turn % 2 : low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
+
+  return Message{
+      static_cast<CellNo>(of_class.first_cell + turn / 2), turn % 2 != 0,
+      frame.dlc == 0 ? turn % 2 : low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
 }
 
 // The channel must have short identifiers.
@@ -69,7 +73,7 @@ Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard);
 Nanos short_frame_horizon(const Plan& plan, const Message& message);
 
 // No two flipped bits turn it into another frame. `kind` is data or answer.
-can::Frame long_frame(const Plan& plan, const Message& message, Kind kind);
+can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::uint32_t first_salt = 0);
 // No fresh frame bears an older date: a sender moves it up, to one that is still past the deadline.
 constexpr Nanos shelf_life(const ClassPlan& of_class) { return 4 * of_class.deadline; }
 constexpr Nanos date_to_send(const ClassPlan& of_class, Nanos date, Nanos now) {

@@ -117,9 +117,10 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
   terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;
 
-  // A short frame cannot show that it is not a replay, and a babbler replays the most urgent frame that its node
-  // has sent lately. So in every stretch of this length, that frame is a life-sign or a long one.
-  const bool top_class = plan.channels[own.rank].class_index == plan.channels[lanes_.front().rank].class_index;
+  // A short frame cannot show that it is not a replay, and a babbler replays the most urgent frame that its
+  // node has sent lately. So in every stretch of this length, that frame is a life-sign or a long one.
+  const bool top_class =
+      plan.channels[own.rank].class_index == plan.channels[lanes_.front().rank].class_index;
   may_be_short &= !top_class || context_.now - anchored_ < 2 * plan.timing.exclusion;
   const Nanos left = may_be_short ? short_frame_expiry(plan, message, clock_.at(heard_)) - now : Nanos{0};
   if (left > Nanos{0}) {
@@ -129,7 +130,7 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   }
   if (top_class) anchored_ = context_.now;
   terms.expires = context_.now + (message.date + shelf_life(of_class) - of_class.deadline / 2 - now);
-  transmitter_.want({Kind::data, cell}, long_frame(plan, message, Kind::data), terms);
+  transmitter_.want({Kind::data, cell}, long_frame(plan, message, Kind::data, own.resends), terms);
 }
 
 void Outbox::on_carried(CellNo cell, const can::Event& event) {
@@ -193,9 +194,11 @@ void Outbox::on_timer(Nanos round_ends) {
     const Nanos patience = context_.plan.class_of(own.rank).resend;
     if (context_.plan.urgent(own.rank) && round_ends > context_.now) {
       own.resend_at = round_ends;
-    } else if (!context_.plan.urgent(own.rank) && context_.now - advanced_ > patience) {
+    } else if (context_.now - advanced_ > patience &&
+               (!context_.plan.urgent(own.rank) || own.resends > context_.plan.omissions)) {
       own.resend_at = context_.now + patience;  // another copy does not help while nothing is ordered
     } else {
+      own.resends = static_cast<std::uint8_t>(own.resends == 0xFF ? 0xFC : own.resends + 1);
       context_.marks.hit(Mark::resend);
       send(own, false);
     }

@@ -24,7 +24,7 @@ class Outbox {
   // Some frame of this node's has shown it alive.
   void on_heard(Nanos at) { heard_ = at; }
   void on_life_sign(Nanos at) { heard_ = anchored_ = at; }
- void on_expired(CellNo cell);
+  void on_expired(CellNo cell);
   void on_recall(const can::Event& event);
   // The pool's counters have moved on.
   void on_advance();
@@ -46,6 +46,7 @@ class Outbox {
     Serial serial = 0;
     Rank rank = 0;
     std::uint8_t sequence = 0;
+    std::uint8_t resends = 0;  // each has another salt, since a guardian stops a frame that keeps repeating
     bool launched = false;
   };
   struct Lane {
@@ -72,7 +73,7 @@ class Outbox {
   std::span<Lane> lanes_;
   Nanos heard_ = kLongAgo;
   Nanos anchored_ = kLongAgo;
- Nanos advanced_ = kLongAgo;
+  Nanos advanced_ = kLongAgo;
 };
 
 }  // namespace kestrel::protocol::core

@@ -5,8 +5,6 @@ namespace {
 
 using Grasp = Learner::Grasp;
 
-// Beyond this, the log is the cheaper way to get a round.
-constexpr std::size_t kMostPayloadsAsked = 12;
 constexpr std::uint16_t kOwnAsk = 0xFFFF;  // apart from the frames of any snapshot that it sends
 
 }  // namespace
@@ -143,7 +141,8 @@ bool Asker::hopeless() const {
   if (learner_.lag() > Learner::kRoundsKept + 1 ||
       context_.now - stuck_since_ > 2 * context_.timing.round_period)
     return learner_.lag() > 0;
-  return learner_.decided() && learner_.batch().missing_count() > kMostPayloadsAsked;
+  // Answers outrank prompt data, so anything more comes from the log, which does not.
+  return learner_.decided() && learner_.batch().missing_count() > Batch::kMissingKept;
 }
 
 void Asker::ask_for_snapshot() {

@@ -51,7 +51,8 @@ void Bridge::review(CellNo number) {
   const ChannelPlan& channel = context_.plan.channel_of(number);
   if (lines_.down(missing) || lines_.noisy(missing) || !passed_over(number, missing)) return;
   diffuser_.relay(number, missing);
-  if (channel.role != Role::stream) return;
+  // Senders rest during a burst, which is no sign that they have lost the bus.
+  if (channel.role != Role::stream || lines_.past_bound(missing)) return;
   // A sender that has died between its two copies sends nothing after that is found out.
   Nanos& skipped = buses_[missing].skipped[channel.node];
   if (skipped < cell.arrived && context_.now - skipped < context_.timing.exclusion)

@@ -4,6 +4,7 @@ namespace kestrel::protocol::core {
 namespace {
 
 constexpr int kMostStrikes = 3;
+constexpr unsigned kGoodRun = 16;
 constexpr int kNearBusOff = 192;
 constexpr unsigned kMissedToGiveUp = 16;
 
@@ -18,6 +19,7 @@ Lines::Lines(Context& context, Arena& arena) : context_(context) {
 
 void Lines::count_error(const can::Event& event) {
   Line& line = lines_[event.bus];
+  line.good_run = 0;
   line.errors[line.oldest_error] = event.at;
   line.oldest_error = (line.oldest_error + 1) % line.errors.size();
   line.troubled = true;
@@ -101,8 +103,11 @@ void Lines::give_up(BusId bus) {
 
 bool Lines::noisy(BusId bus) const {
   const Line& line = lines_[bus];
-  return line.repeats > kMostRepeats ||
-         context_.now - line.errors[line.oldest_error] < context_.timing.window;
+  return line.repeats > kMostRepeats || (line.good_run < kGoodRun && past_bound(bus));
+}
+
+bool Lines::past_bound(BusId bus) const {
+  return context_.now - lines_[bus].errors[lines_[bus].oldest_error] < context_.timing.window;
 }
 
 bool Lines::bursting(BusId bus) const {

@@ -25,6 +25,7 @@ class Lines {
     if (line.repeats > kMostRepeats) return;
     line.heard = event.at;
     line.missed = 0;
+    ++line.good_run;
     lines_[other_bus(event.bus)].missed += mirrored ? 1 : 0;
     if (line.troubled) recover(event.bus, event.kind == can::EventKind::sent);
   }
@@ -39,7 +40,9 @@ class Lines {
   [[nodiscard]] BusSet usable() const { return usable_; }
   // It has been given up for dead, and is only tried now and then.
   [[nodiscard]] bool down(BusId bus) const { return lines_[bus].down && !has_bus(usable_, bus); }
-  // It has had more than k errors in the last window, or a babbler has it.
+  // It has had more than k errors in the last window.
+  [[nodiscard]] bool past_bound(BusId bus) const;
+  // And it has not carried a good run of frames since; or a babbler has it.
   [[nodiscard]] bool noisy(BusId bus) const;
   [[nodiscard]] bool keeps_up(BusId bus) const { return lines_[bus].missed < kMissedToDistrust; }
   // Others' frames are failing there, one after another.
@@ -62,11 +65,12 @@ class Lines {
     Nanos rests_until = kNever;
     Digest last_frame = 0;
     int repeats = 0;
-    unsigned missed = 0;  // frames on the other bus since this one carried any
-    int burst = 0;        // others' frames that have failed since then
-    int failures = 0;     // of its own, since its last success
-    int strikes = 0;      // times that it resumed because others got through, since its last success
-    bool down = false;    // as the application was told
+    unsigned missed = 0;    // frames on the other bus since this one carried any
+    unsigned good_run = 0;  // frames since the last error
+    int burst = 0;          // others' frames that have failed since then
+    int failures = 0;       // of its own, since its last success
+    int strikes = 0;        // times that it resumed because others got through, since its last success
+    bool down = false;      // as the application was told
     bool off = false;
     bool troubled = false;
   };

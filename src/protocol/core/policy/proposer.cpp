@@ -47,7 +47,7 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   const Nanos waited = context_.now - cell.arrived;
   draft.overdue |= waited > of_class.linger;
   const BusSet missing = bridge_.required() & ~cell.carried;
-  if (missing == 0 || waited > of_class.deadline / 3) return true;
+  if (missing == 0 || waited > of_class.last_call) return true;
   // A prompt message cannot wait for a relay. If its sender has died, the round pays for this one repair.
   const bool hurried = rank < first_patient_ && !contains(draft.hurried, sender) &&
                        bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1);

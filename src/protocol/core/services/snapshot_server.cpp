@@ -2,13 +2,13 @@
 
 namespace kestrel::protocol::core {
 
-void SnapshotServer::on_ask(const Ask& ask, BusId bus) {
+void SnapshotServer::on_ask(const Ask& ask, BusId bus, Nanos turn) {
   constexpr int kNearlyThere = 16;
   const int ahead = Ask::subject_of(ask.subject - (tip_.id.round + 1));
   if (!tip_.known() || under_way() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
   asked_on_ |= bus_bit(bus);
   const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
-  context_.timers.set_by(Timer::snapshot, context_.now + place * context_.timing.retry / 2);
+  context_.timers.set_by(Timer::snapshot, context_.now + place * turn);
 }
 
 void SnapshotServer::on_frame(const Header& header, const can::Event& event) {

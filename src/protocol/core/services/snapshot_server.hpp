@@ -17,16 +17,16 @@ class SnapshotServer {
         transmitter_(transmitter),
         words_(arena.take<Word>(Snapshot::size(context.plan))) {}
 
-  void on_ask(const Ask& ask, BusId bus);
+  // `turn`: how long each computer before it gets to begin.
+  void on_ask(const Ask& ask, BusId bus, Nanos turn);
   void on_frame(const Header& header, const can::Event& event);
   // It has founded an era, and tells everyone until the first round.
   void announce(const Snapshot& founding);
   void on_timer();
 
  private:
- // Those who ask meanwhile can use that one, or will ask again.
- [[nodiscard]] bool under_way() const { return context_.now < busy_until_; }
-
+  // Those who ask meanwhile can use that one, or will ask again.
+  [[nodiscard]] bool under_way() const { return context_.now < busy_until_; }
 
   Context& context_;
   const Tip& tip_;
