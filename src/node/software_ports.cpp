@@ -82,7 +82,8 @@ can::Activity Software::activity(BusId bus) const {
 }
 
 Nanos Software::vehicle_time(Nanos local) const {
-  return clock_.bus(local) - (zero_ == kNever ? Nanos{0} : zero_);
+  // Until time 0 it reads far below zero, so that it never steps back.
+  return clock_.bus(local) - (zero_ == kNever ? std::chrono::hours(24) : zero_);
 }
 
 record::Event& Software::note(record::EventKind kind, StreamId stream, Serial n) {

@@ -116,7 +116,8 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   turns_.on_event(event.bus,
                   (plan.urgent(rank) || answer) && first_here ? After::round_frame : After::slow_frame,
                   speaker_.owns_ballot());
-  if (news && plan.urgent(rank) && cell.waiting() && cell.credible) open_round();
+  if (news && plan.urgent(rank) && cell.waiting() && cell.credible && contains(tip().view, channel.node))
+    open_round();
 }
 
 void Computer::on_control(const Header& header, const can::Event& event) {
@@ -254,10 +255,10 @@ void Computer::on_admissions(NodeSet newcomers) {
   for_each_node(newcomers, [&](NodeId node) {
     const auto join = decode<Join>(pool_[pool_.cell_at(plan.member(node), 0)].masked);
     // What it sent before it asked to join belongs to an earlier membership, and may have been refused.
-    const Nanos asked =
-        clock_.at(pool_[pool_.cell_at(plan.member(node), 0)].arrived) - plan.timing.clock_error;
-    for (Rank rank = 0; rank < plan.channels.size() && clock_.sound(); ++rank) {
-      if (plan.channels[rank].node == node) pool_.raise_floor(rank, asked);
+    const Nanos asked = pool_[pool_.cell_at(plan.member(node), 0)].arrived;
+    for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
+      if (plan.channels[rank].role == Role::stream && plan.channels[rank].node == node)
+        pool_.disown(rank, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);
     }
     if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
     if (join.era > tip().id.era) eras_.fence(join.era);

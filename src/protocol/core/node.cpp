@@ -151,7 +151,7 @@ void Node::advance() {
     context_.marks.hit(Mark::skipped_round);
     log_.on_skipped();
   }
-  outbox_.on_advance();
+  outbox_.on_advance(learner_.lag() == 0 && !context_.stale());
   after_advance(entries, whole);
   if (toggled || !whole || !membership_.member()) review_standing();
 }
@@ -171,7 +171,7 @@ void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from)
   asker_.on_advance();
   clock_.on_install(!counters_from);
   log_.on_skipped();
-  outbox_.on_advance();
+  outbox_.on_advance(false);
   after_install(snapshot);
   learner_.turn_page();
   review_standing();

@@ -37,16 +37,16 @@ class Node : public Stack {
 
  protected:
   enum class Novelty : std::uint8_t {
- news, // the node did not have it, or had set it aside
- first_on_this_bus,
- repeat,
-};
+    news,  // the node did not have it, or had set it aside
+    first_on_this_bus,
+    repeat,
+  };
 
- // A Computer extends these.
+  // A Computer extends these.
   virtual void on_control(const Header& header, const can::Event& event);
   virtual void on_error(const can::Event& event);
   virtual void on_own_timer(Timer timer);
-  
+
   virtual void after_message(CellNo /*cell*/, Novelty /*novelty*/, const can::Event& /*event*/) {}
   virtual void after_advance(std::span<const Entry> /*entries*/, bool /*whole*/) {}
   virtual void after_install(const Snapshot& /*snapshot*/) {}
@@ -86,6 +86,7 @@ class Node : public Stack {
   void on_list_or_join(CellNo cell, const can::Event& event);
   void on_accept(const Header& header, const can::Event& event);
   void on_commit(const Header& header, const can::Event& event);
+  void on_hello(const Header& header, const can::Event& event);
   void on_snapshot(const Header& header, const can::Event& event);
   [[nodiscard]] bool round_under_way() const;
 

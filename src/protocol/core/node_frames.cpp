@@ -101,8 +101,8 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
   const Nanos date = date_of(plan, use, event.frame, message.cell, latest);
   const Nanos step = use.extended ? kLongStampSlack * of_class.fine_step : of_class.coarse_step;
   const bool in_time = date + step > pool_.floor(rank) && latest - date < shelf_life(of_class);
-  const bool credible = contains(tip().view, channel.node) && pool_.distance(message.cell) < channel.window &&
-                        (in_time || !clock_.sound());
+  const bool credible =
+      tip().known() && pool_.distance(message.cell) < channel.window && (in_time || !clock_.sound());
   const bool own = channel.node == context_.self && membership_.member();
   if (cell.waiting() && cell.masked == message.masked) {
     if (!own && !cell.verified) cell.date = clock_.sound() ? date : kLongAgo;
@@ -180,11 +180,19 @@ void Node::on_control(const Header& header, const can::Event& event) {
       return clock_.on_frame(header, event);
     case Kind::slow_ask:
     case Kind::vouch:
-    case Kind::hello:
       return;
+    case Kind::hello:
+      return on_hello(header, event);
     default:
       return log_.on_frame(header, event);
   }
+}
+
+// A stalled era is over once a computer has given up its vote for a new one.
+void Node::on_hello(const Header& header, const can::Event& event) {
+  const auto hello = Hello::read(context_.plan, header, event.frame);
+  const bool stalled = event.at - last_commit_ > 2 * context_.timing.round_period;
+  if (hello && hello->standing.backs && hello->standing.era > tip().id.era && stalled) exclude();
 }
 
 void Node::on_accept(const Header& header, const can::Event& event) {

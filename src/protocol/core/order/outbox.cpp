@@ -113,6 +113,7 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const CellNo cell = cell_of(own);
   const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
   own.resend_at = kNever;
+  own.parked = false;
   // One place for the whole stream keeps its frames in order, whatever their form.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
   terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;
@@ -130,6 +131,8 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   }
   if (top_class) anchored_ = context_.now;
   terms.expires = context_.now + (message.date + shelf_life(of_class) - of_class.deadline / 2 - now);
+  if (plan.urgent(own.rank))
+    terms.expires = context_.now + std::max(own.date + of_class.deadline - now, of_class.deadline / 2);
   transmitter_.want({Kind::data, cell}, long_frame(plan, message, Kind::data, own.resends), terms);
 }
 
@@ -142,9 +145,18 @@ void Outbox::on_carried(CellNo cell, const can::Event& event) {
   context_.timers.set_by(Timer::resend, own->resend_at);
 }
 
+// An urgent message that is late already must not make others late. It goes just after a commit, which shows
+// that its sender is in touch, and is as far from the next urgent round as can be.
+bool Outbox::park(Own& own) {
+  own.parked =
+      context_.plan.urgent(own.rank) && clock_.now() - own.date > context_.plan.class_of(own.rank).deadline;
+  if (own.parked) own.resend_at = kNever;
+  return own.parked;
+}
+
 void Outbox::on_expired(CellNo cell) {
   Own* own = in_cell(cell);
-  if (own == nullptr) return;
+  if (own == nullptr || park(*own)) return;
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= own->carried[bus] == kLongAgo ? bus_bit(bus) : 0;
   const Nanos resend_at = own->resend_at;
@@ -162,7 +174,7 @@ void Outbox::on_recall(const can::Event& event) {
   }
 }
 
-void Outbox::on_advance() {
+void Outbox::on_advance(bool in_step) {
   if (messages_.empty()) return;
   const Plan& plan = context_.plan;
   advanced_ = context_.now;
@@ -181,7 +193,11 @@ void Outbox::on_advance() {
     const ChannelPlan& channel = plan.channels[own.rank];
     // If the leader has it, the next round follows at once. If not, the computers have set it aside.
     if (plan.urgent(own.rank) && own.resend_at != kNever) own.resend_at = context_.now + plan.timing.hold / 2;
-    if (!own.launched && pool_.ahead(own.rank, lane(own.rank).next_sequence) < channel.window &&
+    if (own.parked && in_step) {
+      ++own.resends;
+      send(own, false);
+    }
+    if (!own.launched && in_step && pool_.ahead(own.rank, lane(own.rank).next_sequence) < channel.window &&
         log_.has_room(channel.stream))
       launch(own);
   }
@@ -190,7 +206,7 @@ void Outbox::on_advance() {
 
 void Outbox::on_timer(Nanos round_ends) {
   for (Own& own : messages_) {
-    if (own.resend_at > context_.now) continue;
+    if (own.resend_at > context_.now || park(own)) continue;
     const Nanos patience = context_.plan.class_of(own.rank).resend;
     if (context_.plan.urgent(own.rank) && round_ends > context_.now) {
       own.resend_at = round_ends;
@@ -198,7 +214,7 @@ void Outbox::on_timer(Nanos round_ends) {
                (!context_.plan.urgent(own.rank) || own.resends > context_.plan.omissions)) {
       own.resend_at = context_.now + patience;  // another copy does not help while nothing is ordered
     } else {
-      own.resends = static_cast<std::uint8_t>(own.resends == 0xFF ? 0xFC : own.resends + 1);
+      ++own.resends;
       context_.marks.hit(Mark::resend);
       send(own, false);
     }

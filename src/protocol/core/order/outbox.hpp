@@ -27,7 +27,8 @@ class Outbox {
   void on_expired(CellNo cell);
   void on_recall(const can::Event& event);
   // The pool's counters have moved on.
-  void on_advance();
+  // `in_step`: to the group's latest round, as far as it knows.
+  void on_advance(bool in_step);
   // `round_ends`: until then a round is under way, which may yet name its urgent messages.
   void on_timer(Nanos round_ends);
 
@@ -48,6 +49,7 @@ class Outbox {
     std::uint8_t sequence = 0;
     std::uint8_t resends = 0;  // each has another salt, since a guardian stops a frame that keeps repeating
     bool launched = false;
+    bool parked = false;  // until the next commit
   };
   struct Lane {
     Nanos admit_at = kLongAgo;  // the rate limit's virtual schedule
@@ -61,6 +63,7 @@ class Outbox {
   [[nodiscard]] Own* in_cell(CellNo cell) const;
   void launch(Own& own);
   void send(Own& own, bool may_be_short, BusSet buses = kBothBuses);
+  bool park(Own& own);
   void refuse(const Own& own, Refusal reason);
   void arm();
 

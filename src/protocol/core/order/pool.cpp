@@ -26,11 +26,17 @@ void Pool::void_window(Rank rank) {
   for (int ahead = 0; ahead < window; ++ahead) cells_[cell_at(rank, ahead)].credible = false;
 }
 
+void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
+  floor_[rank] = date;
+  for (Cell& cell : cells_.subspan(plan_.channels[rank].first_cell, plan_.channels[rank].cells()))
+    cell.credible &= cell.arrived > arrived;
+}
+
 // What it heard against other counters may already be ordered. It can still fill a proposal, whose hash
 // tells.
 void Pool::begin_install(bool fresh) {
   complete_ = fresh;
- std::ranges::fill(next_, 0);
+  std::ranges::fill(next_, 0);
   std::ranges::fill(floor_, kLongAgo);
   for (CellNo number = 0; number < cells_.size(); ++number) {
     Cell& cell = cells_[number];

@@ -73,7 +73,8 @@ class Pool {
   }
   // Passes over everything that may be in flight, so that no late copy is taken for a new message.
   void void_window(Rank rank);
-  void raise_floor(Rank rank, Nanos date) { floor_[rank] = date; }
+  // Nothing of the channel that came before `arrived`, or bears a date before `date`, may be proposed.
+  void disown(Rank rank, Nanos arrived, Nanos date);
   // `fresh`: the counters are those of an era's start.
   void begin_install(bool fresh);
   void install(Rank rank, int next) { next_[rank] = static_cast<std::uint8_t>(next); }
