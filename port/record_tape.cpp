@@ -102,10 +102,6 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
     Outputs::load(bus, mailbox, frame);
     ports_.controllers.load(bus, mailbox, frame);
   }
-  void amend(BusId bus, int mailbox, const can::Frame& frame) override {
-    Outputs::amend(bus, mailbox, frame);
-    ports_.controllers.amend(bus, mailbox, frame);
-  }
   void abort(BusId bus, int mailbox) override {
     Outputs::abort(bus, mailbox);
     ports_.controllers.abort(bus, mailbox);

@@ -75,7 +75,6 @@ class Outputs : public can::Controllers, public protocol::Listener {
   using Serial = protocol::Serial;
 
   void load(BusId bus, int mailbox, const can::Frame& frame) override { add_frame(1, bus, mailbox, frame); }
-  void amend(BusId bus, int mailbox, const can::Frame& frame) override { add_frame(2, bus, mailbox, frame); }
   void abort(BusId bus, int mailbox) override { add(3, bus, mailbox); }
   void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override {
     add_frame(static_cast<std::uint32_t>(window.count()), bus, mailbox, frame);

@@ -47,9 +47,6 @@ class Controllers {
   // Aborts what the mailbox holds and loads `frame`. An attempt already on the wire runs to its end (and
   // may be reported `sent`); the driver then loads `frame` one reaction time later.
   virtual void load(BusId bus, int mailbox, const Frame& frame) = 0;
-  // As load, but only if the abort succeeds: nothing is loaded if the mailbox's frame has been sent
-  // meanwhile.
-  virtual void amend(BusId bus, int mailbox, const Frame& frame) = 0;
   // An attempt already on the wire runs to its end, and is not retried.
   virtual void abort(BusId bus, int mailbox) = 0;
   // A load, and an abort `window` later unless another command has reached that mailbox by then.
@@ -67,11 +64,10 @@ class Controllers {
 struct GuardianRule {
   std::uint32_t first_key = 0;  // arbitration keys, inclusive
   std::uint32_t last_key = 0;
-  Nanos period{};              // one token a period; a successful transmission spends one
-  int depth = 1;               // tokens that can be saved up
-  Nanos repeat_gap{};          // the frame last sent under this rule may go again only after this long
-  bool standard_once = false;  // and never, if it has an 11-bit identifier
-  int repeats = 0;             // but so many repeats in a row are exempt from both
+  Nanos period{};      // one token a period; a successful transmission spends one
+  int depth = 1;       // tokens that can be saved up
+  Nanos repeat_gap{};  // the frame last sent under this rule may go again only after this long
+  int repeats = 0;     // but so many repeats in a row are exempt
 };
 
 }  // namespace kestrel::can

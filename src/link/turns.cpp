@@ -59,11 +59,6 @@ void check_standing(const node::Standing& standing, const node::Turn& turn) {
   const bool last_turn = turn.order == node::Order::lose_power || turn.order == node::Order::stop;
   require(last_turn || (interest.at > turn.until && interest.at_if_loaded > turn.until),
           "a wake-up in the past");
-  for (const protocol::Countdown& countdown : {interest.silence, interest.lull}) {
-    require(last_turn || countdown.ends > turn.until, "a wake-up in the past");
-    require(countdown.bands == 0 || (countdown.length > Nanos{0} && countdown.length < kNever),
-            "a malformed countdown");
-  }
   require(is_time(standing.battery.set_at) && is_time(standing.battery.time), "an impossible battery clock");
   require(is_bool(interest.sent) && is_bool(interest.errors) && is_bool(interest.alarm) &&
               is_bool(standing.status.member) && is_bool(standing.status.settled),
@@ -72,8 +67,7 @@ void check_standing(const node::Standing& standing, const node::Turn& turn) {
 
 void check_command(const node::Command& command, const vehicle::Hardware& hardware, const Asked& asked) {
   const can::Frame& frame = command.frame;
-  require(is_bool(command.load) && is_bool(command.amend) && is_bool(frame.extended) && is_bool(frame.remote),
-          "a malformed flag");
+  require(is_bool(command.load) && is_bool(frame.extended) && is_bool(frame.remote), "a malformed flag");
   require(command.node == asked.node && command.bus < kBusCount && command.mailbox < hardware.tx_mailboxes,
           "a command for a mailbox that is not its own");
   require(command.at >= Nanos{0} && command.at <= asked.turn.until + hardware.reaction, "a mistimed command");

@@ -12,7 +12,6 @@ class Jitter {
   Jitter(std::uint64_t seed, NodeId node, Nanos most)
       : key_(vehicle::Random(seed, kJitterDraw, node).next()), most_(most) {}
 
-  [[nodiscard]] Nanos most() const { return most_; }
   // Both take and give bus time.
   [[nodiscard]] Nanos fires(Nanos due) const { return due >= kNever ? kNever : due + error(due, kBusCount); }
   [[nodiscard]] Nanos stamp(Nanos instant, BusId bus) const { return instant - error(instant, bus); }

@@ -278,7 +278,7 @@ protocol::Interest Software::interest() const {
   protocol::Interest wanted = setup_.eager ? protocol::Interest::everything(stack_->next_timer())
                                            : stack_->interest(reacts_ || zero_ == kNever);
   const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);
-  for (Nanos* time : {&wanted.at, &wanted.at_if_loaded, &wanted.silence.ends, &wanted.lull.ends}) {
+  for (Nanos* time : {&wanted.at, &wanted.at_if_loaded}) {
     *time = clock_.bus(*time);
     if (*time > now_ && application_wake > now_) continue;
     // That time has passed since the stack was last called, so it may act on whatever comes next.
@@ -287,9 +287,6 @@ protocol::Interest Software::interest() const {
   }
   wanted.at =
       std::min({wanted.at, sync_ends_, application_wake > now_ ? application_wake : application_due()});
-  for (protocol::Countdown* countdown : {&wanted.silence, &wanted.lull}) {
-    if (countdown->bands != 0) countdown->length = clock_.at_least(countdown->length) - jitter_.most();
-  }
   return wanted;
 }
 

@@ -91,7 +91,6 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void check_state(std::string_view name, Position position, std::span<const std::byte> state) override;
 
   void load(BusId bus, int mailbox, const can::Frame& frame) override;
-  void amend(BusId bus, int mailbox, const can::Frame& frame) override;
   void abort(BusId bus, int mailbox) override;
   void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override;
   [[nodiscard]] can::Activity activity(BusId bus) const override;

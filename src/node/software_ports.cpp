@@ -63,11 +63,6 @@ void Software::load(BusId bus, int mailbox, const can::Frame& frame) {
   given.frame = frame;
 }
 
-void Software::amend(BusId bus, int mailbox, const can::Frame& frame) {
-  load(bus, mailbox, frame);
-  commands_.back().amend = true;
-}
-
 void Software::abort(BusId bus, int mailbox) { command(bus, mailbox); }
 
 void Software::offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) {

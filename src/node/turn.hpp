@@ -58,8 +58,7 @@ struct Command {
   NodeId node = 0;
   BusId bus = 0;
   std::uint8_t mailbox = 0;
-  bool load = false;   // or abort
-  bool amend = false;  // load only if the mailbox's frame has not been sent
+  bool load = false;  // or abort
 };
 
 struct Delivered {

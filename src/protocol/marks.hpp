@@ -12,10 +12,8 @@ enum class Mark : std::uint8_t {
   relay,
   resend,
   digest_mismatch,
-  signed_vote,
   leader_change,
   reproposal,
-  wrap,
   removal,
   rejoin,
   cold_start,
@@ -32,10 +30,9 @@ enum class Mark : std::uint8_t {
 };
 
 inline constexpr auto kMarkNames = std::to_array<std::string_view>(
-    {"repair",     "relay",         "resend",     "digest_mismatch", "signed_vote", "leader_change",
-     "reproposal", "wrap",          "removal",    "rejoin",          "cold_start",  "backoff",
-     "refill",     "outcome_query", "recall",     "skipped_round",   "snapshot",    "vouch",
-     "suspicion",  "time_ask",      "time_source"});
+    {"repair", "relay", "resend", "digest_mismatch", "leader_change", "reproposal", "removal", "rejoin",
+     "cold_start", "backoff", "refill", "outcome_query", "recall", "skipped_round", "snapshot", "vouch",
+     "suspicion", "time_ask", "time_source"});
 
 struct Marks {
   std::array<std::uint32_t, kMarkNames.size()> counts{};

@@ -122,13 +122,6 @@ struct VehicleTime {
 using BandSet = std::uint64_t;
 constexpr BandSet band_of(std::uint32_t base_id) { return BandSet{1} << (base_id / 32); }
 
-// A wake-up that frames put off: each frame in `bands` that counts sets it to `length` after that frame.
-struct Countdown {
-  Nanos ends = kNever;
-  Nanos length{};
-  BandSet bands = 0;
-};
-
 // When the stack may next command a controller or a disk. Until then a host may put off feeding it, and later
 // feed it the events and timers in between with their true times. Feeding it at once gives the same result.
 // send_failed, state, overrun and flushed events and on_synced are always fed at once.
@@ -141,12 +134,7 @@ struct Interest {
   std::uint8_t buses = 0;        // any frame at all on bus i
   bool sent = false;             // any of its own frames
   bool errors = false;
-  bool alarm = false;   // the last frame may make other nodes act, whatever their Interest says
-  Countdown silence{};  // only its own frames count
-  // One on each of `lull_buses`, where only that bus's frames count, and never to bring it forward. If they
-  // are not running, the first frame on either bus starts them.
-  Countdown lull{};
-  std::uint8_t lull_buses = 0;
+  bool alarm = false;  // the last frame may make other nodes act, whatever their Interest says
 
   static constexpr Interest everything(Nanos at, bool alarm = false) {
     return {.at = at, .buses = 3, .sent = true, .errors = true, .alarm = alarm};

@@ -112,9 +112,7 @@ void Engine::apply_commands() {
                              .bus = command.bus,
                              .mailbox = command.mailbox});
     }
-    if (command.amend) {
-      wire_.amend(command.node, command.bus, command.mailbox, command.frame);
-    } else if (command.load) {
+    if (command.load) {
       wire_.load(command.node, command.bus, command.mailbox, command.frame);
     } else {
       wire_.abort(command.node, command.bus, command.mailbox);

@@ -21,29 +21,11 @@ void WakeIndex::set(NodeId node, const protocol::Interest& interest, bool loaded
   toggle(old.bands ^ interest.bands, &Band::always);
   toggle(old.bands_if_loaded ^ interest.bands_if_loaded, &Band::if_loaded);
   toggle(old.bands_after_loss ^ interest.bands_after_loss, &Band::after_loss);
-  toggle(old.silence.bands ^ interest.silence.bands, &Band::silence);
-  toggle(old.lull.bands ^ interest.lull.bands, &Band::lull);
   for (BusId bus = 0; bus < kBusCount; ++bus) assign(buses_[bus], node, (interest.buses >> bus & 1) != 0);
   assign(sent_, node, interest.sent);
   assign(errors_, node, interest.errors);
   old = interest;
-
-  const auto lull_on = [&](BusId bus) {
-    return (interest.lull_buses >> bus & 1) != 0 ? interest.lull.ends : kNever;
-  };
-  timers_[node] = {
-      interest.at, loaded ? interest.at_if_loaded : kNever, interest.silence.ends, {lull_on(0), lull_on(1)}};
-  retime(node);
-}
-
-void WakeIndex::restart_lull(NodeId node, const can::Event& event) {
-  const protocol::Interest& interest = interests_[node];
-  const Nanos ends = event.at + interest.lull.length;
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    Nanos& lull = timers_[node].lulls[bus];
-    if ((interest.lull_buses >> bus & 1) == 0) continue;
-    if (lull == kNever || (bus == event.bus && ends > lull)) lull = ends;
-  }
+  timers_[node] = {interest.at, loaded ? interest.at_if_loaded : kNever};
   retime(node);
 }
 
@@ -63,16 +45,11 @@ void WakeIndex::expire_losses(Nanos now) {
   for_each_node(lossy_, [&](NodeId node) { assign(lossy_, node, lossy_until_[node] >= now); });
 }
 
-NodeSet WakeIndex::woken_by(const wire::Report& report, NodeSet loaded) {
+NodeSet WakeIndex::woken_by(const wire::Report& report, NodeSet loaded) const {
   const NodeSet reached = report.receivers | report.senders;
   if (report.event.kind == can::EventKind::error) return reached & errors_;
   if (report.event.kind != can::EventKind::received) return reached;
   const Band& band = bands_[report.event.frame.base_id() / 32];
-  for_each_node(band.lull & reached, [&](NodeId node) { restart_lull(node, report.event); });
-  for_each_node(band.silence & report.senders, [&](NodeId node) {
-    timers_[node].silence = report.event.at + interests_[node].silence.length;
-    retime(node);
-  });
   const NodeSet keen =
       band.always | (band.if_loaded & loaded) | (band.after_loss & lossy_) | buses_[report.event.bus];
   return (reached & keen) | (report.senders & sent_);

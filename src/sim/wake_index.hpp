@@ -19,8 +19,7 @@ class WakeIndex {
   void note_loss(NodeSet nodes, Nanos now);
   void expire_losses(Nanos now);
 
-  // Also restarts the countdowns that the event puts off.
-  NodeSet woken_by(const wire::Report& report, NodeSet loaded);
+  [[nodiscard]] NodeSet woken_by(const wire::Report& report, NodeSet loaded) const;
   [[nodiscard]] Nanos next_time();
   // Each node is named once, and then not until it is set again.
   NodeSet due(Nanos now, NodeSet loaded);
@@ -30,19 +29,14 @@ class WakeIndex {
     NodeSet always = 0;
     NodeSet if_loaded = 0;
     NodeSet after_loss = 0;
-    NodeSet silence = 0;
-    NodeSet lull = 0;
   };
   struct Timers {
     Nanos at = kNever;
     Nanos if_loaded = kNever;
-    Nanos silence = kNever;
-    std::array<Nanos, kBusCount> lulls{kNever, kNever};
 
-    [[nodiscard]] Nanos earliest() const { return std::min({at, if_loaded, silence, lulls[0], lulls[1]}); }
+    [[nodiscard]] Nanos earliest() const { return std::min(at, if_loaded); }
   };
 
-  void restart_lull(NodeId node, const can::Event& event);
   void retime(NodeId node);
 
   int nodes_;

@@ -56,10 +56,6 @@ void Bus::load(NodeId node, int mailbox, const can::Frame& frame, Nanos now) {
   command(node, mailbox, now, [&](Mailboxes& mailboxes) { mailboxes.load(mailbox, frame, now); });
 }
 
-void Bus::amend(NodeId node, int mailbox, const can::Frame& frame, Nanos now) {
-  command(node, mailbox, now, [&](Mailboxes& mailboxes) { mailboxes.amend(mailbox, frame, now); });
-}
-
 void Bus::abort(NodeId node, int mailbox, Nanos now) {
   command(node, mailbox, now, [&](Mailboxes& mailboxes) { mailboxes.abort(mailbox); });
 }

@@ -21,7 +21,6 @@ class Bus {
   void power_off(NodeId node, Nanos now);
   void set_guardian(NodeId node, std::span<const can::GuardianRule> rules, Nanos now);
   void load(NodeId node, int mailbox, const can::Frame& frame, Nanos now);
-  void amend(NodeId node, int mailbox, const can::Frame& frame, Nanos now);
   void abort(NodeId node, int mailbox, Nanos now);
   void damage(const LinkDown& fault, Nanos now);
   void damage(const BusDown& fault, Nanos now);

@@ -31,7 +31,6 @@ class Guardian {
     const can::GuardianRule& limits = rules_[rule];
     const Nanos token_at = bucket.full_at - (limits.depth - 1) * limits.period;
     if (frame != bucket.last_frame || bucket.repeated < limits.repeats) return token_at;
-    if (limits.standard_once && !frame.extended) return kNever;
     return std::max(token_at, bucket.last_at + limits.repeat_gap);
   }
 

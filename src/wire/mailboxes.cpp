@@ -29,15 +29,8 @@ void Mailboxes::load(int mailbox, const can::Frame& frame, Nanos now) {
   box.content = {frame, key, guardian_.rule_for(key)};
   box.loaded_at = on_wire(mailbox) ? kNever : now;
   superseded_ |= on_wire(mailbox);
-  amended_ &= !on_wire(mailbox);
   full_ |= 1U << mailbox;
   refresh();
-}
-
-void Mailboxes::amend(int mailbox, const can::Frame& frame, Nanos now) {
-  const bool amends_attempt = on_wire(mailbox) && (amended_ || !superseded_);
-  load(mailbox, frame, now);
-  amended_ |= amends_attempt;
 }
 
 void Mailboxes::abort(int mailbox) {
@@ -69,7 +62,6 @@ void Mailboxes::begin_attempt(Nanos at) {
     if (on_wire_ == kNone || box.content.key < boxes_[on_wire_].content.key) on_wire_ = mailbox;
   });
   attempt_ = boxes_[on_wire_].content;
-  amended_ = false;
 }
 
 void Mailboxes::end_attempt(Nanos reload_at) {
@@ -81,7 +73,7 @@ void Mailboxes::end_attempt(Nanos reload_at) {
 
 void Mailboxes::complete_attempt(Nanos now, Nanos reload_at) {
   if (attempt_.rule != Guardian::kNoRule) guardian_.spend(attempt_.rule, attempt_.frame, now);
-  if (!superseded_ || amended_) full_ &= ~(1U << on_wire_);
+  if (!superseded_) full_ &= ~(1U << on_wire_);
   end_attempt(reload_at);
   refresh();
 }

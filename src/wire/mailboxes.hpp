@@ -14,7 +14,6 @@ class Mailboxes {
   void reset();
 
   void load(int mailbox, const can::Frame& frame, Nanos now);
-  void amend(int mailbox, const can::Frame& frame, Nanos now);
   void abort(int mailbox);
   void abort_all();
   // Nothing more contends until reset().
@@ -58,7 +57,6 @@ class Mailboxes {
   Nanos ready_at_ = kNever;
   std::uint8_t full_ = 0;    // bit i is mailbox i
   bool superseded_ = false;  // the mailbox on the wire has been aborted or loaded again
-  bool amended_ = false;     // and only amended, so the attempt's success empties it
   bool frozen_ = false;
   int on_wire_ = kNone;
   Content attempt_;

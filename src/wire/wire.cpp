@@ -75,10 +75,6 @@ void Wire::load(NodeId node, BusId bus, int mailbox, const can::Frame& frame) {
   state_->buses.at(bus).load(node, mailbox, frame, now());
 }
 
-void Wire::amend(NodeId node, BusId bus, int mailbox, const can::Frame& frame) {
-  if (holds(node, bus, mailbox)) state_->buses[bus].amend(node, mailbox, frame, now());
-}
-
 void Wire::abort(NodeId node, BusId bus, int mailbox) {
   if (holds(node, bus, mailbox)) state_->buses[bus].abort(node, mailbox, now());
 }

@@ -61,7 +61,6 @@ class Wire {
 
   // As can::Controllers. A node that is switched off ignores them.
   void load(NodeId node, BusId bus, int mailbox, const can::Frame& frame);
-  void amend(NodeId node, BusId bus, int mailbox, const can::Frame& frame);
   void abort(NodeId node, BusId bus, int mailbox);
   // Aborts every mailbox on both buses.
   void flush(NodeId node);

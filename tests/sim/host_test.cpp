@@ -61,21 +61,6 @@ TEST(Host, BandsAfterLossCountOnlyAfterOne) {
   EXPECT_TRUE(extra >= 1 && extra <= 12) << extra;
 }
 
-TEST(WakeIndex, ALullIsPutOffOnlyByFramesOnItsOwnBus) {
-  WakeIndex index(1, 0ns);
-  index.set(0, {.lull = {.length = 100us, .bands = protocol::band_of(5)}, .lull_buses = 3}, false);
-  const auto frame = [&](BusId bus, Nanos at) {
-    EXPECT_EQ(index.woken_by({.event = {.at = at, .frame = {.id = 5}, .bus = bus}, .receivers = 1}, 0), 0U);
-    return index.next_time();
-  };
-  EXPECT_EQ(index.next_time(), kNever);
-  EXPECT_EQ(frame(0, 10us), 110us);
-  EXPECT_EQ(frame(0, 50us), 110us);
-  EXPECT_EQ(frame(1, 60us), 150us);
-  EXPECT_EQ(index.due(149us, 0), 0U);
-  EXPECT_EQ(index.due(150us, 0), 1U);
-}
-
 TEST(Host, AShortPauseQueuesFrames) {
   Probe probe;
   probe.run(R"({kind = "pause", node = "b", at_ms = 10.5, for_ms = 2})");

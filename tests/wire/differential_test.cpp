@@ -74,10 +74,9 @@ class RandomRun {
     const int mailbox = random_.between(0, 2);
     const can::Frame content = frame();
     const int choice = random_.between(0, 99);
-    if (choice < 50) wire_.load(who, bus, mailbox, content);
+    if (choice < 70) wire_.load(who, bus, mailbox, content);
     if (choice < 25) wire_.load(who, 1 - bus, mailbox, content);
     if (choice < 5) wire_.load(node(), bus, mailbox, content);
-    if (choice >= 50 && choice < 70) wire_.amend(who, bus, mailbox, content);
     if (choice >= 70 && choice < 95) wire_.abort(who, bus, mailbox);
     if (choice == 95) wire_.flush(who);
     if (choice == 96) note_counters(who);

@@ -197,21 +197,6 @@ TEST(Mailboxes, ALoadOverAnAttemptWaitsForItsEndAndOneReactionTime) {
   EXPECT_EQ(bench.attempts().at(1).start, bench.attempts()[0].end + 20us);
 }
 
-TEST(Mailboxes, AnAmendmentIsSentOnlyIfTheFrameItReplacesIsNot) {
-  for (const Nanos delay : {0us, 10us, 500us}) {
-    for (const bool fails : {false, true}) {
-      Bench bench;
-      if (fails) bench.inject(Flip{40});
-      bench.send(kT);
-      bench.run(delay);
-      bench.wire.amend(kT, 0, 0, kOther);
-      bench.run(1ms);
-      const bool in_time = delay == 0us || (delay == 10us && fails);
-      EXPECT_THAT(bench.received(kX), ElementsAre(in_time ? kOther : kFrame));
-    }
-  }
-}
-
 TEST(Mailboxes, AnAbortedAttemptRunsToItsEndAndIsNotRetried) {
   for (const bool fails : {false, true}) {
     Bench bench;
@@ -245,8 +230,7 @@ class GuardianTest : public testing::Test {
  protected:
   void guard(Nanos period, int depth, Nanos repeat_gap, int repeats = 0) {
     const std::uint32_t key = kFrame.arbitration_key();
-    bench.wire.set_guardian(
-        kT, std::array{can::GuardianRule{key, key, period, depth, repeat_gap, false, repeats}});
+    bench.wire.set_guardian(kT, std::array{can::GuardianRule{key, key, period, depth, repeat_gap, repeats}});
   }
   void babble(Nanos duration) {
     for (const Nanos until = bench.wire.now() + duration; bench.wire.now() < until;
