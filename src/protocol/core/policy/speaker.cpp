@@ -80,8 +80,9 @@ std::optional<can::Frame> Speaker::offer(BusId bus) const {
   const auto promised_here = [&](const Said& said) {
     return said.promise == promised.ballot && has_bus(said.promise_on, bus);
   };
-  const bool needed =
-      insists_ || (!owns_ballot() && std::ranges::count_if(said_, promised_here) < plan.majority() - 1);
+  const auto heard = std::ranges::count_if(said_, promised_here) -
+                     (promised_here(said_[voter_.owner(promised.ballot)]) ? 1 : 0);
+  const bool needed = insists_ || (!owns_ballot() && heard < plan.majority() - 1);
   if (!needed || promised_here(own)) return std::nullopt;
   return promise_frame(plan, tip_.digest, context_.seat, promised);
 }
