@@ -178,6 +178,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       break;
     case Kind::snapshot:
       snapshot_server_.on_frame(header, event);
+      if (!voter_.votes()) founder_.on_commit(event.at);
       break;
     case Kind::time:
     case Kind::time_ask:
@@ -234,7 +235,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
     keeper_.on_skipped();
   }
   const Learner::Page& page = learner_.page(tip().id.round);
-  if (whole && context_.now - proposed_at_ < plan.timing.longest_hold && learner_.lag() == 0) {
+  if (whole && context_.now - proposed_at_ < plan.timing.longest_hold && learner_.lag() == 0 && !caught_up_) {
     if (!would_go_unheard(true))
       diffuser_.owe_commit(tip().id.round, kBothBuses & ~page.commit_on, Haste::round);
     for (const CellNo cell : batch.cells()) bridge_.review(cell);

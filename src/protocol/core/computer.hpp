@@ -51,10 +51,6 @@ class Computer final : public Node {
   [[nodiscard]] std::optional<can::Frame> next_offer(BusId bus) const override;
   [[nodiscard]] bool may_offer(BusId bus, bool patient) const override;
   [[nodiscard]] Nanos clear_of_ticks() const;
-  [[nodiscard]] bool in_touch() const {
-    return learner_.lag() == 0 &&
-           context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round;
-  }
   [[nodiscard]] Nanos polls_not_before() const;
   [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
 

@@ -154,10 +154,13 @@ void Computer::diffuse(const Proposal& proposal) {
   speaker_.on_proposal();
   if (would_go_unheard(false) && voter_.owner(proposal.ballot) != context_.seat) return;
   const Batch& batch = learner_.batch();
+  const BusSet required = bridge_.required();
   surprising_ = batch.toggles() != 0;
   for (const CellNo cell : batch.cells()) {
     surprising_ |= context_.now - pool_[cell].arrived > plan.timing.exclusion / 2;
-    diffuser_.owe_message(cell, bridge_.required() & ~pool_[cell].carried, Haste::round);
+    if (pool_[cell].carried == kBothBuses) continue;
+    diffuser_.owe_message(
+        cell, bridge_.required_of(plan.channel_of(cell).node, required) & ~pool_[cell].carried, Haste::round);
   }
   const BusSet carried = learner_.open_page().accept == accept ? learner_.open_page().accept_on : 0;
   diffuser_.owe_accept(accept, kBothBuses & ~carried, Haste::round);

@@ -112,7 +112,7 @@ void Node::follow() {
   asker_.review();
   if (learner_.lag() == 0) return;
   if (asker_.hopeless()) asker_.ask_for_snapshot();
-  if (membership_.member()) context_.timers.set_by(Timer::standing, catch_up_by());
+  if (membership_.member()) review_standing();
 }
 
 // A round's names alone carry a node past it. A member then gets the entries from the log.
@@ -129,6 +129,7 @@ void Node::advance() {
   const std::span<const Entry> entries = learner_.advance(latest);
   last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
+  caught_up_ = context_.now - asker_.behind_since() > context_.timing.round;
   asker_.on_advance();
   clock_.on_advance();
 
@@ -197,8 +198,8 @@ Nanos Node::catch_up_by() const {
   const Nanos since = std::min(asker_.behind_since(), log_.gap_since());
   if (since == kNever || since == kLongAgo) return since;
   const Timing& timing = context_.timing;
-  return since +
-         (since - lines_.last_burst() < 2 * timing.exclusion ? 4 * timing.exclusion : timing.catch_up);
+  return since - lines_.last_burst() < 2 * timing.exclusion ? since + 4 * timing.exclusion
+                                                            : std::min(since, fell_behind_) + timing.catch_up;
 }
 
 // Messages wait up to a few rounds to be ordered, so a newcomer listens for that long first.
@@ -209,6 +210,9 @@ bool Node::ready_to_join() const {
 }
 
 void Node::review_standing() {
+  // A node that has missed frames lacks something in each of the next few rounds, and that is one episode.
+  const Nanos since = std::min(asker_.behind_since(), log_.gap_since());
+  if (since != kNever && since - fell_behind_ > context_.timing.catch_up * 4 / 3) fell_behind_ = since;
   if (context_.now >= std::min(give_up_at(), catch_up_by())) exclude();
   if (membership_.member())
     return context_.timers.set(Timer::standing, std::min(give_up_at(), catch_up_by()));

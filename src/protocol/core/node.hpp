@@ -61,6 +61,11 @@ class Node : public Stack {
   void install(const Snapshot& snapshot, std::optional<BusId> counters_from);
   [[nodiscard]] const Tip& tip() const { return learner_.tip(); }
   [[nodiscard]] Nanos give_up_at() const;
+  // It has followed a round lately, and knows of no later one.
+  [[nodiscard]] bool in_touch() const {
+    return learner_.lag() == 0 &&
+           context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round;
+  }
 
   Context context_;
   Lines lines_;
@@ -76,6 +81,7 @@ class Node : public Stack {
   SnapshotReceiver snapshots_;
   std::array<Nanos, kBusCount> last_event_{};
   Kind wanted_kind_ = Kind::unused;  // under which it was itself waiting to send the frame in hand
+  bool caught_up_ = false;           // the round that has just ended here had ended elsewhere some time ago
   Nanos last_commit_ = kLongAgo;     // that it followed
 
  private:
@@ -101,6 +107,7 @@ class Node : public Stack {
   void finish();
 
   Nanos started_{};
+  Nanos fell_behind_ = kLongAgo;
   bool followed_whole_ = false;  // the last round
 };
 

@@ -150,6 +150,7 @@ struct Timing {
   Nanos no_quorum{};  // without a commit, before submits are refused
   Nanos exclusion{};  // without a commit, before a member gives up
   Nanos retry{};      // of whatever a node outside the group asks for
+  Nanos hello{};      // between a computer's, while there is no era
   Nanos sync_period{};
   Nanos disk_sync{};
 };

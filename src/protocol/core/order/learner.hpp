@@ -11,7 +11,7 @@ namespace kestrel::protocol::core {
 
 class Learner {
  public:
-  static constexpr int kRoundsKept = 3;  // behind the open one, to answer those who missed them
+  static constexpr int kRoundsKept = 6;  // behind the open one, to answer those who missed them
 
   enum class Place : std::uint8_t { past, open, future };
   // How much it has of the open round's proposal.

@@ -5,6 +5,7 @@ namespace {
 
 using Grasp = Learner::Grasp;
 
+constexpr int kMostRoundsAsked = 4;        // a snapshot is cheaper than more
 constexpr std::uint16_t kOwnAsk = 0xFFFF;  // apart from the frames of any snapshot that it sends
 
 }  // namespace
@@ -138,8 +139,7 @@ void Asker::on_timer() {
 }
 
 bool Asker::hopeless() const {
-  if (learner_.lag() > Learner::kRoundsKept + 1 ||
-      context_.now - stuck_since_ > 2 * context_.timing.round_period)
+  if (learner_.lag() > kMostRoundsAsked || context_.now - stuck_since_ > 2 * context_.timing.round_period)
     return learner_.lag() > 0;
   // Answers outrank prompt data, so anything more comes from the log, which does not.
   return learner_.decided() && learner_.batch().missing_count() > Batch::kMissingKept;

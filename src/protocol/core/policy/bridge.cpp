@@ -34,12 +34,9 @@ bool Bridge::passed_over(CellNo number, BusId bus) const {
 void Bridge::on_message(CellNo cell, bool news, const can::Event& event) {
   const ChannelPlan& channel = context_.plan.channel_of(cell);
   if (channel.role != Role::stream || channel.node == context_.self || lame() == 0) return;
-  const auto misses = [&](BusId bus) {
-    return has_bus(lame(), bus) &&
-           context_.now - buses_[bus].skipped[channel.node] < context_.timing.exclusion;
-  };
+
   const BusId other = other_bus(event.bus);
-  if (news && pool_[cell].credible && pool_[cell].carried != kBothBuses && misses(other) &&
+  if (news && pool_[cell].credible && pool_[cell].carried != kBothBuses && misses(channel.node, other) &&
       !lines_.down(other))
     diffuser_.relay(cell, other);
 }
@@ -55,8 +52,11 @@ void Bridge::review(CellNo number) {
   if (channel.role != Role::stream || lines_.past_bound(missing)) return;
   // A sender that has died between its two copies sends nothing after that is found out.
   Nanos& skipped = buses_[missing].skipped[channel.node];
-  if (skipped < cell.arrived && context_.now - skipped < context_.timing.exclusion)
-    buses_[missing].lame_until = context_.now + context_.timing.exclusion;
+  if (skipped < cell.arrived && context_.now - skipped < context_.timing.exclusion) {
+    Bus& bus = buses_[missing];
+    bus.lacks = (has_bus(lame(), missing) ? bus.lacks : 0) | only(channel.node);
+    bus.lame_until = context_.now + context_.timing.exclusion;
+  }
   skipped = context_.now;
 }
 
@@ -76,9 +76,26 @@ BusSet Bridge::lame() const {
   return buses;
 }
 
+bool Bridge::misses(NodeId sender, BusId bus) const {
+  return has_bus(lame(), bus) && context_.now - buses_[bus].skipped[sender] < context_.timing.exclusion;
+}
+
+// A bus that lacks a node or two may still be the only one of some other node. One that lacks more has been
+// cut.
 BusSet Bridge::required() const {
-  const BusSet whole = lines_.trusted() & ~lame();
+  constexpr int kMostLacking = 2;
+  BusSet whole = lines_.trusted();
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(lame(), bus) && std::popcount(buses_[bus].lacks) > kMostLacking) whole &= ~bus_bit(bus);
+  }
   return whole != 0 ? whole : lines_.trusted();
+}
+
+BusSet Bridge::required_of(NodeId sender, BusSet required) const {
+  for (BusId bus = 0; bus < kBusCount && required == kBothBuses; ++bus) {
+    if (misses(sender, bus) && !has_bus(lame(), other_bus(bus))) return bus_bit(other_bus(bus));
+  }
+  return required;
 }
 
 }  // namespace kestrel::protocol::core

@@ -26,6 +26,8 @@ class Bridge {
 
   // The buses that a message should have crossed before it is named.
   [[nodiscard]] BusSet required() const;
+  // Of those, the ones that this sender gets through on.
+  [[nodiscard]] BusSet required_of(NodeId sender, BusSet required) const;
   // The sender has let that bus go idle, or carry something less urgent, without this message.
   [[nodiscard]] bool passed_over(CellNo cell, BusId bus) const;
   // Some living sender does not get through on a bus.
@@ -37,8 +39,10 @@ class Bridge {
     std::span<Nanos> skipped;  // by node: when a message of its was last found passed over
     Nanos last_end = kLongAgo;
     Nanos lame_until = kLongAgo;
+    NodeSet lacks = 0;  // the senders that have shown it to be lame
   };
 
+  [[nodiscard]] bool misses(NodeId sender, BusId bus) const;
   [[nodiscard]] bool idle_means_drained(BusId bus, Nanos from, Nanos until) const;
 
   Context& context_;

@@ -46,7 +46,8 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   if (too_late && context_.now - detector_.heard(sender) > of_class.resend) return false;
   const Nanos waited = context_.now - cell.arrived;
   draft.overdue |= waited > of_class.linger;
-  const BusSet missing = bridge_.required() & ~cell.carried;
+  const BusSet missing =
+      cell.carried == kBothBuses ? 0 : bridge_.required_of(sender, bridge_.required()) & ~cell.carried;
   if (missing == 0 || waited > of_class.last_call) return true;
   // A prompt message cannot wait for a relay. If its sender has died, the round pays for this one repair.
   const bool hurried = rank < first_patient_ && !contains(draft.hurried, sender) &&

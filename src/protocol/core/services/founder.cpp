@@ -47,7 +47,7 @@ void Founder::on_synced() {
 SeatSet Founder::present() const {
   SeatSet seats = keeper_.failing() ? 0 : seat_bit(context_.seat);
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-    seats |= context_.now - heard_[seat].at < 3 * context_.timing.retry ? seat_bit(seat) : 0;
+    seats |= context_.now - heard_[seat].at < 3 * context_.timing.hello ? seat_bit(seat) : 0;
   return seats;
 }
 
@@ -70,8 +70,8 @@ void Founder::consider_calling() {
   // A computer that has not been heard yet may have the vote that is missing, or know of a later era.
   const Nanos patience = std::popcount(seats) == context_.plan.seats() ? Nanos{0}
                          : voters > 0                                  ? timing.retry / 4
-                                                                       : 2 * timing.retry;
-  const Nanos attempt = 3 * timing.disk_sync + 3 * timing.retry;
+                                                                       : timing.hello + timing.retry;
+  const Nanos attempt = 3 * timing.disk_sync + 2 * timing.hello + timing.retry;
   const int place = std::popcount<SeatSet>(seats & (seat_bit(context_.seat) - 1));
   if (context_.now < std::max(enough_since_ + patience, backed_at_ + attempt) + place * attempt) return;
   if (!eras_.call(seats, draw())) return;
@@ -80,12 +80,12 @@ void Founder::consider_calling() {
 }
 
 void Founder::say_hello() {
-  if (eras_.standing() == said_ && context_.now - said_at_ < context_.timing.retry) return;
+  if (eras_.standing() == said_ && context_.now - said_at_ < context_.timing.hello) return;
   said_ = eras_.standing();
   said_at_ = context_.now;
   const Hello hello{said_, voter_.votes(), keeper_.failing(), ++count_};
   transmitter_.want({Kind::hello}, hello.frame(context_.plan, context_.seat),
-                    {.expires = context_.now + context_.timing.retry});
+                    {.expires = context_.now + context_.timing.hello});
 }
 
 // Only the backers that it counts can vote in the first round, so it waits a little for the slower ones.

@@ -15,6 +15,9 @@ void SnapshotServer::on_frame(const Header& header, const can::Event& event) {
   const bool last = decode<Snapshot::Id>(header.fields).index + 1U == words_.size();
   busy_until_ = event.at + (last ? Nanos{0} : context_.timing.retry);
   asked_on_ &= ~bus_bit(event.bus);
+  // Receivers take one at a time, and the lower seat's wins the bus.
+  for (std::uint16_t index = 0; header.owner < context_.seat && index < words_.size(); ++index)
+    transmitter_.cancel({Kind::snapshot, index}, bus_bit(event.bus));
 }
 
 void SnapshotServer::announce(const Snapshot& founding) {
