@@ -127,6 +127,7 @@ void Node::advance() {
   const Position first = tip().position;
   const Nanos latest = clock_.sound() ? clock_.now() + context_.timing.clock_error : kNever;
   const std::span<const Entry> entries = learner_.advance(latest);
+  if (!whole) note_behind();
   last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
   caught_up_ = context_.now - asker_.behind_since() > context_.timing.round;
@@ -166,6 +167,7 @@ void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from)
   pool_.begin_install(founding);
   if (counters_from) snapshots_.install(*counters_from, pool_);
   learner_.install(snapshot.tip);
+  note_behind();
   // An era's first round waits for everyone's request.
   last_commit_ = context_.now + (founding ? context_.timing.gather : Nanos{0});
   followed_whole_ = false;
@@ -192,14 +194,24 @@ Nanos Node::give_up_at() const {
   return std::clamp(lines_.last_burst(), last_commit_, last_commit_ + 2 * exclusion) + exclusion;
 }
 
+// It may have been deaf since its last round. It then lacks something in each of the next few, which is one
+// episode.
+void Node::note_behind() {
+  const Nanos since = std::min(context_.now, last_commit_ + context_.timing.round_period);
+  if (since - fell_behind_ > context_.timing.catch_up * 4 / 3 && log_.gap_since() == kNever)
+    fell_behind_ = since;
+}
+
 // A member that was stalled or cut off must soon be on time again, or leave. One that fell behind in a burst
 // has done nothing wrong, and the backlog of that burst takes much longer to clear.
 Nanos Node::catch_up_by() const {
   const Nanos since = std::min(asker_.behind_since(), log_.gap_since());
   if (since == kNever || since == kLongAgo) return since;
   const Timing& timing = context_.timing;
-  return since - lines_.last_burst() < 2 * timing.exclusion ? since + 4 * timing.exclusion
-                                                            : std::min(since, fell_behind_) + timing.catch_up;
+  // A single repair gets its time, unless the node has been out of step for long.
+  return since - lines_.last_burst() < 2 * timing.exclusion
+             ? since + 4 * timing.exclusion
+             : std::max(std::min(since, fell_behind_) + timing.catch_up, since + 2 * timing.round);
 }
 
 // Messages wait up to a few rounds to be ordered, so a newcomer listens for that long first.
@@ -210,9 +222,7 @@ bool Node::ready_to_join() const {
 }
 
 void Node::review_standing() {
-  // A node that has missed frames lacks something in each of the next few rounds, and that is one episode.
-  const Nanos since = std::min(asker_.behind_since(), log_.gap_since());
-  if (since != kNever && since - fell_behind_ > context_.timing.catch_up * 4 / 3) fell_behind_ = since;
+  if (learner_.lag() > 0) note_behind();
   if (context_.now >= std::min(give_up_at(), catch_up_by())) exclude();
   if (membership_.member())
     return context_.timers.set(Timer::standing, std::min(give_up_at(), catch_up_by()));

@@ -102,6 +102,7 @@ class Node : public Stack {
   void advance();
   void exclude();
   void review_standing();
+  void note_behind();
   [[nodiscard]] Nanos catch_up_by() const;
   [[nodiscard]] bool ready_to_join() const;
   void finish();

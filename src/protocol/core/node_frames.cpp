@@ -192,7 +192,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
 void Node::on_hello(const Header& header, const can::Event& event) {
   const auto hello = Hello::read(context_.plan, header, event.frame);
   const bool stalled = event.at - last_commit_ > 2 * context_.timing.round_period;
-  if (hello && hello->standing.backs && hello->standing.era > tip().id.era && stalled) exclude();
+  if (hello && !hello->votes && hello->standing.era > tip().id.era && stalled) exclude();
 }
 
 void Node::on_accept(const Header& header, const can::Event& event) {

@@ -57,6 +57,10 @@ Nanos Detector::poll_at(NodeId node) const {
   const Member& member = members_[node];
   const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
   const Nanos wait = place == 0 ? Nanos{0} : timing.overdue / 2 + place * timing.frame;
+  // What a follower hears only through bridges, it leaves to the leader.
+  const Nanos first_hand = std::max(member.heard_on[0], member.heard_on[1]);
+  if (place != 0 && member.heard - first_hand > timing.life_sign) return kNever;
+  if (place != 0 && context_.now - member.heard > 2 * timing.life_sign) return kNever;
   // A verdict lapses, since the node may have been beyond a cut that has healed.
   if (contains(condemned_, node)) return member.polled + 2 * timing.round_period;
   return std::max(member.heard + timing.life_sign + timing.overdue, member.polled + timing.hold) + wait;
@@ -64,7 +68,7 @@ Nanos Detector::poll_at(NodeId node) const {
 
 void Detector::on_timer(Nanos not_before) {
   if (not_before > context_.now) return context_.timers.set(Timer::poll, not_before);
-  Nanos next = kNever;
+  Nanos next = context_.now + context_.timing.life_sign;
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
     if (poll_at(node) <= context_.now) {
       if (contains(condemned_, node)) acquit(node);
