@@ -1,2 +1,5 @@
 add_executable(wire_speed wire_speed.cpp)
 target_link_libraries(wire_speed PRIVATE kestrel_wire)
+
+add_executable(compare_waking compare_waking.cpp)
+target_link_libraries(compare_waking PRIVATE kestrel_campaign)

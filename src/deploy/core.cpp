@@ -69,6 +69,9 @@ class CoreDeployment final : public Deployment {
     return core_guardian(plan(), node);
   }
   [[nodiscard]] Nanos watchdog() const override { return plan().timing.watchdog; }
+  [[nodiscard]] int topic(const can::Frame& frame) const override {
+    return plan().topic_of(plan().ids[frame.base_id()]);
+  }
   [[nodiscard]] bool alarms(const can::Frame& frame) const override {
     const core::Kind kind = plan().ids[frame.base_id()].kind;
     return kind == core::Kind::ask || kind == core::Kind::slow_ask;

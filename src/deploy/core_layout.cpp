@@ -206,7 +206,6 @@ void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
 int CoreLayout::assign_ids() {
   ids_.assign(1, {});  // identifier 0 is nobody's, so that no guardian lets it through
   assign_long_ids(0, plan_.urgent_classes, Kind::data);
-  plan_.urgent_bands = ids_.size() == 1 ? 0 : protocol::band_of(ids_.size() - 1) * 2 - 1;
   for (std::size_t index = 0; index < kControlKinds; ++index) {
     const auto kind = static_cast<Kind>(index);
     if (kind == Kind::snapshot) assign_data_ids(plan_.urgent_classes, plan_.prompt_classes);
@@ -247,7 +246,7 @@ void CoreLayout::assign_data_ids(int first_class, int end_class) {
 void CoreLayout::assign_control_ids(Kind kind) {
   if (starts_band(kind)) pad_to_band();
   const auto index = static_cast<std::size_t>(kind);
-  const std::size_t first = plan_.first_id[index] = static_cast<std::uint16_t>(ids_.size());
+  plan_.first_id[index] = static_cast<std::uint16_t>(ids_.size());
   const IdShare share = share_of(kind);
   if (kind == Kind::answer) assign_long_ids(plan_.urgent_classes, static_cast<int>(classes_.size()), kind);
   for (int i = 0; kind != Kind::answer && i < id_count(plan_, kind); ++i) {
@@ -256,8 +255,6 @@ void CoreLayout::assign_control_ids(Kind kind) {
     ids_.push_back({kind, static_cast<std::uint8_t>(i / share.each()),
                     static_cast<std::uint16_t>(extended ? own - share.standard : own), extended});
   }
-  plan_.bands[index] = 0;
-  for (std::size_t id = first; id < ids_.size(); ++id) plan_.bands[index] |= protocol::band_of(id % 2048);
 }
 
 void CoreLayout::pad_to_band() { ids_.resize((ids_.size() + kBand - 1) / kBand * kBand); }

@@ -33,9 +33,11 @@ class Deployment {
   [[nodiscard]] virtual std::vector<can::GuardianRule> guardian_rules(NodeId /*node*/) const { return {}; }
   // The watchdog empties the mailboxes of a node whose software has been stalled this long.
   [[nodiscard]] virtual Nanos watchdog() const { return kNever; }
+  // Its bit in a protocol::TopicSet.
+  [[nodiscard]] virtual int topic(const can::Frame& /*frame*/) const { return 0; }
   // A node that loads such a frame may have found what every node will, so all are woken with it.
   [[nodiscard]] virtual bool alarms(const can::Frame& /*frame*/) const { return false; }
-  // How long Interest::bands_after_loss counts.
+  // How long Interest::topics_after_loss counts.
   [[nodiscard]] virtual Nanos loss_horizon() const { return Nanos{0}; }
 };
 

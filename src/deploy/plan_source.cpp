@@ -97,10 +97,10 @@ class Source {
 std::string to_source(const core::Plan& plan) {
   const auto& [fingerprint, nodes, omissions, crashes, mailboxes, urgent_classes, prompt_classes,
                vouching_classes, list, timing, computers, classes, channels, ticks, rank_of_stream,
-               rank_of_cell, ids, odds, block_odds, first_id, bands, urgent_bands] = plan;
+               rank_of_cell, ids, odds, block_odds, first_id] = plan;
   return Source(fingerprint, nodes, omissions, crashes, mailboxes, urgent_classes, prompt_classes,
                 vouching_classes, list, timing, computers, classes, channels, ticks, rank_of_stream,
-                rank_of_cell, ids, odds, block_odds, first_id, bands, urgent_bands)
+                rank_of_cell, ids, odds, block_odds, first_id)
       .text();
 }
 

@@ -118,19 +118,18 @@ struct VehicleTime {
   std::uint32_t era = 0;
 };
 
-// Identifiers in bands of 32, by their first 11 bits: bit i is identifiers 32i to 32i+31.
-using BandSet = std::uint64_t;
-constexpr BandSet band_of(std::uint32_t base_id) { return BandSet{1} << (base_id / 32); }
+// Each protocol sorts its frames into at most 64 topics. Bit i is topic i.
+using TopicSet = std::uint64_t;
 
 // When the stack may next command a controller or a disk. Until then a host may put off feeding it, and later
 // feed it the events and timers in between with their true times. Feeding it at once gives the same result.
 // send_failed, state, overrun and flushed events and on_synced are always fed at once.
 struct Interest {
   Nanos at = kNever;
-  BandSet bands = 0;            // any frame in these bands, received or sent
+  TopicSet topics = 0;          // any frame on these topics, received or sent
   Nanos at_if_loaded = kNever;  // these two count only while one of the node's mailboxes holds a frame
-  BandSet bands_if_loaded = 0;
-  BandSet bands_after_loss = 0;  // counts for a while after some node got a frame that this one did not
+  TopicSet topics_if_loaded = 0;
+  TopicSet topics_after_loss = 0;  // counts for a while after some node got a frame that this one did not
   std::uint8_t buses = 0;        // any frame at all on bus i
   bool sent = false;             // any of its own frames
   bool errors = false;

@@ -45,6 +45,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
     if (crew_.has_news() && now_ >= ahead_) witness.on_news(crew_.take_news());
     const Nanos limit = agenda_.empty() ? end : std::min(end, agenda_.begin()->first);
     Nanos next = std::min({limit, wakes_.next_time(), due_by_});
+    if (spared_ != 0) next = std::min(next, wire_.closed_until());
     if (!commands_.empty()) next = std::min(next, commands_[commands_done_].at);
     for (const node::Command& abort : offer_ends_) next = std::min(next, abort.at);
     now_ = wire_.advance(std::max(next, now_));
@@ -62,7 +63,8 @@ void Engine::run_until(Nanos end, Witness& witness) {
       due_by_ =
           std::min(due_by_, options_.batched && viewed_ ? now_ + vehicle_.hardware.reaction - 1ns : now_);
     }
-    if (due_by_ <= now_) serve_batch(limit);
+    if (spared_ != 0 && (std::min(limit, wire_.closed_until()) <= now_ || crew_.has_news())) serve_put_off();
+    if (due_by_ <= now_) serve_due(limit);
     take_aftermath(witness);
     while (!agenda_.empty() && agenda_.begin()->first <= now_) agenda_.extract(agenda_.begin()).mapped()();
     if (log_end_ >= room_until_) make_room();
@@ -83,7 +85,7 @@ NodeSet Engine::take_reports(NodeSet holders) {
     const NodeSet missed = alive_ & ~reached;
     if (missed != 0 && report.event.kind == can::EventKind::received) wakes_.note_loss(missed, now_);
     if ((reached & stalled_) != 0) queue_for_stalled(report);
-    due |= wakes_.woken_by(report, holders);
+    due |= wakes_.woken_by(report, deployment_.topic(report.event.frame), holders);
     ring_[log_end_++ & (ring_.size() - 1)] = report;
   }
   counters_.events += reports.size();
@@ -107,7 +109,7 @@ void Engine::apply_commands() {
       return abort.node == command.node && abort.bus == command.bus && abort.mailbox == command.mailbox;
     });
     if (command.window != kNever) {
-      offer_ends_.push_back({.at = now_ + command.window,
+      offer_ends_.push_back({.at = command.at + command.window,
                              .node = command.node,
                              .bus = command.bus,
                              .mailbox = command.mailbox});
@@ -131,21 +133,45 @@ void Engine::end_offers() {
   });
 }
 
-void Engine::serve_batch(Nanos limit) {
-  const bool may_run_ahead = options_.batched && viewed_ && wire_.output().kills.empty() && !crew_.has_news();
-  const Nanos until = may_run_ahead ? std::max(now_, std::min(limit, wire_.quiet_until() - 1ns)) : now_;
-  due_ |= wakes_.due(until, loaded());
-  const NodeSet batch = std::exchange(due_, 0) & running();
+void Engine::serve_due(Nanos limit) {
+  const bool may_shift = options_.batched && viewed_ && wire_.output().kills.empty() && !crew_.has_news();
+  if (may_shift && std::min(limit, wire_.closed_until()) > now_) put_off_listeners();
+  const Nanos until = may_shift ? std::max(now_, std::min(limit, wire_.quiet_until() - 1ns)) : now_;
+  if (due_ != 0) serve_batch(due_, until);
+  due_by_ = kNever;
+}
+
+void Engine::put_off_listeners() {
+  if (spared_ == 0) {
+    spared_since_ = now_;
+    spared_ = alive_ & ~wire_.senders();
+  }
+  put_off_ |= due_ & spared_;
+  due_ &= ~spared_;
+}
+
+// The others that are due come along, unless a frame is about to start and may put them off in their turn.
+void Engine::serve_put_off() {
+  if (put_off_ != 0) serve_batch(put_off_ | (wire_.next_event_time() > now_ + 1ns ? due_ : 0), now_);
+  if (due_ == 0) due_by_ = kNever;
+  spared_ = 0;
+  apply_commands();
+  end_offers();
+}
+
+void Engine::serve_batch(NodeSet batch, Nanos until) {
+  due_ &= ~batch;
+  put_off_ &= ~batch;
   alarmed_ = false;
-  serve(batch, {.until = until});
+  serve(batch & running(), {.until = until});
   // What one node finds missing may be missing at all of them, although none lost a frame that another got.
   if (std::exchange(alarmed_, false)) catch_up(running() & ~batch);
-  due_by_ = kNever;
 }
 
 void Engine::serve(NodeSet nodes, node::Turn turn) {
   nodes &= ~gone_;
   due_ &= ~nodes;
+  put_off_ &= ~nodes;
   counters_.batches += nodes != 0 ? 1 : 0;
   ahead_ = turn.until = std::max({turn.until, now_, ahead_});
   turn.zero = recorder_.zero();
@@ -185,7 +211,7 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
 }
 
 void Engine::schedule(node::Command command) {
-  if (command.at < now_) [[unlikely]] {
+  if (command.at < now_ && !(contains(spared_, command.node) && command.at >= spared_since_)) [[unlikely]] {
     if (counters_.late_wakes++ < kLateWakesShown && options_.verbose) {
       fmt::print(stderr, "late wake: {} woken at {} ns, {} on bus {} mailbox {} was due {} ns earlier\n",
                  vehicle_.nodes[command.node].name, recorder_.vehicle_time(now_).count(),

@@ -15,12 +15,12 @@ WakeIndex::WakeIndex(int nodes, Nanos loss_horizon) : nodes_(nodes), loss_horizo
 
 void WakeIndex::set(NodeId node, const protocol::Interest& interest, bool loaded) {
   protocol::Interest& old = interests_[node];
-  const auto toggle = [&](protocol::BandSet changed, NodeSet Band::*field) {
-    for (; changed != 0; changed &= changed - 1) bands_[std::countr_zero(changed)].*field ^= only(node);
+  const auto toggle = [&](protocol::TopicSet changed, NodeSet Keen::*field) {
+    for (; changed != 0; changed &= changed - 1) topics_[std::countr_zero(changed)].*field ^= only(node);
   };
-  toggle(old.bands ^ interest.bands, &Band::always);
-  toggle(old.bands_if_loaded ^ interest.bands_if_loaded, &Band::if_loaded);
-  toggle(old.bands_after_loss ^ interest.bands_after_loss, &Band::after_loss);
+  toggle(old.topics ^ interest.topics, &Keen::always);
+  toggle(old.topics_if_loaded ^ interest.topics_if_loaded, &Keen::if_loaded);
+  toggle(old.topics_after_loss ^ interest.topics_after_loss, &Keen::after_loss);
   for (BusId bus = 0; bus < kBusCount; ++bus) assign(buses_[bus], node, (interest.buses >> bus & 1) != 0);
   assign(sent_, node, interest.sent);
   assign(errors_, node, interest.errors);
@@ -45,13 +45,13 @@ void WakeIndex::expire_losses(Nanos now) {
   for_each_node(lossy_, [&](NodeId node) { assign(lossy_, node, lossy_until_[node] >= now); });
 }
 
-NodeSet WakeIndex::woken_by(const wire::Report& report, NodeSet loaded) const {
+NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loaded) const {
   const NodeSet reached = report.receivers | report.senders;
   if (report.event.kind == can::EventKind::error) return reached & errors_;
   if (report.event.kind != can::EventKind::received) return reached;
-  const Band& band = bands_[report.event.frame.base_id() / 32];
+  const Keen& on = topics_[topic];
   const NodeSet keen =
-      band.always | (band.if_loaded & loaded) | (band.after_loss & lossy_) | buses_[report.event.bus];
+      on.always | (on.if_loaded & loaded) | (on.after_loss & lossy_) | buses_[report.event.bus];
   return (reached & keen) | (report.senders & sent_);
 }
 

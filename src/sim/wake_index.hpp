@@ -19,13 +19,13 @@ class WakeIndex {
   void note_loss(NodeSet nodes, Nanos now);
   void expire_losses(Nanos now);
 
-  [[nodiscard]] NodeSet woken_by(const wire::Report& report, NodeSet loaded) const;
+  [[nodiscard]] NodeSet woken_by(const wire::Report& report, int topic, NodeSet loaded) const;
   [[nodiscard]] Nanos next_time();
   // Each node is named once, and then not until it is set again.
   NodeSet due(Nanos now, NodeSet loaded);
 
  private:
-  struct Band {
+  struct Keen {
     NodeSet always = 0;
     NodeSet if_loaded = 0;
     NodeSet after_loss = 0;
@@ -42,7 +42,7 @@ class WakeIndex {
   int nodes_;
   Nanos loss_horizon_;
   std::array<protocol::Interest, kMaxNodes> interests_{};
-  std::array<Band, 64> bands_{};
+  std::array<Keen, 64> topics_{};
   std::array<NodeSet, kBusCount> buses_{};
   NodeSet sent_ = 0;
   NodeSet errors_ = 0;

@@ -18,6 +18,12 @@ void Bus::run(Nanos now) {
   rewire(now);
 }
 
+Nanos Bus::closed_until() const {
+  Nanos until = repair_at_ - Nanos{1};
+  for (const Segment& segment : segments_) until = std::min(until, segment.closed_until());
+  return until;
+}
+
 void Bus::power_on(NodeId node, Nanos now) {
   expand(now);
   powered_ |= only(node);
@@ -94,6 +100,14 @@ void Bus::mend(const Fault& fault, Nanos now) {
 
 bool Bus::sending(NodeId node, Nanos now) const {
   return contains(powered_, node) && segments_[segment_of_[node]].sending(node, now);
+}
+
+NodeSet Bus::senders(Nanos now) const {
+  NodeSet found = 0;
+  for (const Segment& segment : segments_)
+    for_each_node(segment.contenders(),
+                  [&](NodeId node) { found |= segment.sending(node, now) ? only(node) : 0; });
+  return found;
 }
 
 const Controller& Bus::controller(NodeId node, Nanos now) {

@@ -15,6 +15,7 @@ class Bus {
 
   [[nodiscard]] Nanos next() const { return next_; }
   [[nodiscard]] bool committed() const { return std::ranges::all_of(segments_, &Segment::committed); }
+  [[nodiscard]] Nanos closed_until() const;
   void run(Nanos now);
 
   void power_on(NodeId node, Nanos now);
@@ -29,6 +30,7 @@ class Bus {
 
   [[nodiscard]] NodeSet powered() const { return powered_; }
   [[nodiscard]] bool sending(NodeId node, Nanos now) const;
+  [[nodiscard]] NodeSet senders(Nanos now) const;
   [[nodiscard]] const Controller& controller(NodeId node, Nanos now);
 
  private:

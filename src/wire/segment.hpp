@@ -31,6 +31,8 @@ class Segment {
   [[nodiscard]] bool committed() const {
     return mode_ == Mode::frame || mode_ == Mode::jammed || members_ == 0;
   }
+  // No arbitration takes place before this.
+  [[nodiscard]] Nanos closed_until() const;
   void run(Nanos now);
   void expand(Nanos now);
   // Carries on with the attempt that an expanded segment had under way.
@@ -40,6 +42,7 @@ class Segment {
   void before_command(NodeId node, int mailbox, Nanos now);
   void after_command();
   [[nodiscard]] bool sending(NodeId node, Nanos now) const;
+  [[nodiscard]] NodeSet contenders() const { return transmitting_; }
   // The sender of the attempt under way, if any.
   [[nodiscard]] NodeSet attempt_senders() const { return attempt_ ? attempt_->senders : 0; }
 

@@ -54,6 +54,13 @@ Nanos Segment::free_at(NodeId node) const {
   return gap_start_ + (can::kIntermissionBits + (contains(suspended_, node) ? kSuspendBits : 0)) * bit_time_;
 }
 
+Nanos Segment::closed_until() const {
+  const Nanos intermission = can::kIntermissionBits * bit_time_;
+  if (mode_ == Mode::jammed || members_ == 0) return kNever;
+  if (mode_ == Mode::frame) return frame_end_ + intermission;
+  return mode_ == Mode::gap ? gap_start_ + intermission : cursor_;
+}
+
 Nanos Segment::next_in_gap() const {
   Nanos start = kNever;
   for_each_node(members_ & ~sidelined_ & taps_.holding, [&](NodeId node) {

@@ -56,6 +56,10 @@ Nanos Wire::quiet_until() const {
   return std::ranges::all_of(state_->buses, &Bus::committed) ? next_event_time() : now();
 }
 
+Nanos Wire::closed_until() const {
+  return std::min(state_->buses[0].closed_until(), state_->buses[1].closed_until());
+}
+
 Output& Wire::output() { return state_->output; }
 
 void Wire::power_on(NodeId node) {
@@ -120,6 +124,8 @@ bool Wire::holds(NodeId node, BusId bus, int mailbox) const {
 bool Wire::sending(NodeId node) const {
   return std::ranges::any_of(state_->buses, [&](const Bus& bus) { return bus.sending(node, now()); });
 }
+
+NodeSet Wire::senders() const { return state_->buses[0].senders(now()) | state_->buses[1].senders(now()); }
 
 ErrorCounters Wire::counters(NodeId node, BusId bus) {
   const Controller& controller = state_->buses.at(bus).controller(node, now());

@@ -50,6 +50,9 @@ class Wire {
   [[nodiscard]] Nanos next_event_time() const;
   // There is no report and no edge before this, whatever is loaded or aborted.
   [[nodiscard]] Nanos quiet_until() const;
+  // Up to this time, it makes no difference when a node that is not sending() loads or aborts. Ask again
+  // after each report, kill or fault.
+  [[nodiscard]] Nanos closed_until() const;
   [[nodiscard]] Output& output();
 
   // A node that is switched on waits for 11 recessive bits before it takes part.
@@ -77,6 +80,7 @@ class Wire {
   [[nodiscard]] bool holds(NodeId node, BusId bus, int mailbox) const;
   // It has begun a frame on either bus, and has not yet lost arbitration, failed or finished.
   [[nodiscard]] bool sending(NodeId node) const;
+  [[nodiscard]] NodeSet senders() const;
   [[nodiscard]] ErrorCounters counters(NodeId node, BusId bus);
   // Time taken by finished attempts, with their error frames and intermissions.
   [[nodiscard]] Nanos busy(BusId bus) const;

@@ -43,7 +43,7 @@ TEST(Host, ANodeThatIsHardlyWokenStillSeesEveryFrameAtItsTrueTime) {
 TEST(Host, CountsCommandsThatAnInterestLeftOut) {
   Probe honest;
   honest.echoes = true;
-  honest.interest_of_b.bands = protocol::band_of(0x100);
+  honest.interest_of_b.topics = 1;
   EXPECT_EQ(honest.run("").at("late_wakes"), 0U);
   Probe forgetful;
   forgetful.echoes = true;
@@ -53,7 +53,7 @@ TEST(Host, CountsCommandsThatAnInterestLeftOut) {
 TEST(Host, BandsAfterLossCountOnlyAfterOne) {
   const auto wakes = [](const std::string& faults) {
     Probe probe;
-    probe.interest_of_b.bands_after_loss = protocol::band_of(0x100);
+    probe.interest_of_b.topics_after_loss = 1;
     return probe.run(faults).at("wakes");
   };
   const std::uint64_t extra =

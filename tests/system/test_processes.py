@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from running import Running, eventually, process_state
@@ -65,13 +67,11 @@ def test_a_seed_gives_one_history_however_it_is_run(kestrel, six, tmp_path, prot
     assert len(results) == 1
 
 
-@pytest.mark.parametrize(
-    "seed", [19, 61, 156, 203, 320, 337, 348, 419, 465, 2133, 2897, 3242, 3744, 5075, 7626]
-)
-def test_seeds_that_once_woke_a_node_too_late(kestrel, tmp_path, seed):
-    kestrel("campaign", "--seed", seed, "--seeds", 1, "--examples", 0, "--out", tmp_path, status=None)
-    summary = json.loads((tmp_path / "summary.json").read_text())
-    assert summary["runs"] == 1 and "program/late-wake" not in summary["failures"]
+@pytest.mark.parametrize("options", ["--seeds 60", "--seeds 15 --relentless", "--seeds 4 --protocol totcan"])
+def test_lazy_and_eager_waking_agree_under_random_faults(binary, options):
+    command = [Path(binary).with_name("compare_waking"), *options.split()]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert result.returncode == 0 and result.stdout.startswith("0 of"), result.stdout + result.stderr
 
 
 def test_a_slow_host_changes_nothing(kestrel, binary, six, tmp_path):

@@ -279,16 +279,14 @@ void Computer::after_install(const Snapshot& snapshot) {
 }
 
 Interest Computer::interest(bool callbacks) const {
-  const Plan& plan = context_.plan;
-  const bool busy = turns_.open() || diffuser_.owes() || transmitter_.shares() || bridge_.lame() != 0 ||
-                    detector_.polling() || !voter_.votes();
+  const bool doubts = speaker_.owns_ballot() && doubts_[0].count + doubts_[1].count > 0;
+  const bool busy = turns_.open() || next_offer(0) || next_offer(1) || doubts || transmitter_.shares() ||
+                    bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::interest(callbacks);
   interest.alarm = surprising_ && turns_.open();
-  interest.bands |= plan.urgent_bands | plan.bands_of(Kind::ask, Kind::accept, Kind::commit, Kind::promise,
-                                                      Kind::open, Kind::slow_ask, Kind::hello, Kind::join);
+  // Between rounds, life-signs and slow data only inform it.
+  interest.topics |= ~topics_of(Kind::life_sign, Kind::data);
   if (!transmitter_.empty() && !proposer_.lists_ready()) interest.sent = true;
-  time_source_.add_interest(interest);
-  keeper_.add_interest(interest, callbacks);
   return interest;
 }
 

@@ -236,22 +236,20 @@ Interest Node::interest(bool callbacks) const {
   const Timers& timers = context_.timers;
   if (!membership_.member() || asker_.active() || transmitter_.offering() || log_.gap_since() != kNever)
     return Interest::everything(timers.next());
-  const Plan& plan = context_.plan;
-  const BandSet round = plan.bands_of(Kind::accept, Kind::commit);
   Interest interest{
       .at = std::min({timers.at(Timer::line), timers.next_from(Timer::turn), outbox_.soonest_resend()}),
-      .bands = plan.bands_of(Kind::recall, Kind::poll, Kind::snapshot),
+      .topics = topics_of(Kind::recall, Kind::poll, Kind::snapshot),
       .at_if_loaded = timers.at(Timer::expiry),
-      .bands_after_loss = round,
-      .sent = transmitter_.has_more_than_fits(),
+      .topics_if_loaded =
+          transmitter_.yields() ? kUrgentData | topics_above(Kind::life_sign) : topics_of(Kind::commit),
+      .topics_after_loss = topics_of(Kind::accept, Kind::commit),
+      .sent = transmitter_.acts_when_sent(),
       .errors = true};
-  if (!transmitter_.empty()) {
-    interest.bands_if_loaded = plan.urgent_bands | round | plan.bands_of(Kind::promise, Kind::open);
-    interest.buses = kBothBuses & ~lines_.usable();
-  }
+  // Any frame ends a bus's rest.
+  if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
   if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
   if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
-    interest.bands |= plan.bands_of(Kind::commit);
+    interest.topics |= topics_of(Kind::commit);
   log_.add_interest(interest, callbacks);
   clock_.add_interest(interest);
   return interest;

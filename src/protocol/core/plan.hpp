@@ -48,6 +48,16 @@ enum class Kind : std::uint8_t {
 };
 inline constexpr std::size_t kControlKinds = static_cast<std::size_t>(Kind::data);
 
+// For Interest, each kind is a topic, and urgent data is one of its own.
+inline constexpr int kUrgentTopic = static_cast<int>(Kind::unused) + 1;
+inline constexpr TopicSet kUrgentData = TopicSet{1} << kUrgentTopic;
+template <class... Kinds>
+constexpr TopicSet topics_of(Kinds... kinds) {
+  return ((TopicSet{1} << static_cast<int>(kinds)) | ...);
+}
+// Every kind that outranks this one.
+constexpr TopicSet topics_above(Kind kind) { return topics_of(kind) - 1; }
+
 constexpr bool is_log_kind(Kind kind) {
   return kind == Kind::disk || (kind >= Kind::catch_up && kind <= Kind::refill);
 }
@@ -176,8 +186,6 @@ struct Plan {
   std::span<const Odds> odds;
   std::span<const std::uint16_t> block_odds;
   std::array<std::uint16_t, kControlKinds> first_id{};
-  std::array<BandSet, kControlKinds> bands{};
-  BandSet urgent_bands = 0;
 
   static constexpr Rank kLead = 0;
   [[nodiscard]] int seats() const { return static_cast<int>(computers.size()); }
@@ -188,9 +196,8 @@ struct Plan {
   [[nodiscard]] const ChannelPlan& channel_of(CellNo cell) const { return channels[rank_of_cell[cell]]; }
   [[nodiscard]] const ClassPlan& class_of(Rank rank) const { return classes[channels[rank].class_index]; }
   [[nodiscard]] std::uint32_t id_of(Kind kind) const { return first_id[static_cast<std::size_t>(kind)]; }
-  template <class... Kinds>
-  [[nodiscard]] BandSet bands_of(Kinds... kinds) const {
-    return (bands[static_cast<std::size_t>(kinds)] | ...);
+  [[nodiscard]] int topic_of(const IdUse& use) const {
+    return use.kind == Kind::data && use.owner < urgent_classes ? kUrgentTopic : static_cast<int>(use.kind);
   }
 };
 

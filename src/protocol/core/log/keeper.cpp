@@ -122,11 +122,4 @@ void Keeper::serve() {
   for (Server& server : servers_) server.serve();
 }
 
-void Keeper::add_interest(Interest& interest, bool /*callbacks*/) const {
-  const Plan& plan = context_.plan;
-  // An announcement may bring forward the time at which the next is overdue.
-  interest.bands |= plan.bands_of(Kind::disk, Kind::catch_up, Kind::recent, Kind::fetch, Kind::fetched,
-                                  Kind::rescue, Kind::refill);
-}
-
 }  // namespace kestrel::protocol::core

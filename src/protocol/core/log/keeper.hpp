@@ -18,7 +18,6 @@ class Keeper {
   void on_skipped() { send_inventory_soon(); }
   void on_frame(const Header& header, const can::Event& event);
   void on_timer(Timer timer);
-  void add_interest(Interest& interest, bool callbacks) const;
 
   void on_synced(bool ok) { journal_.on_synced(ok); }
   // Writes it if it is the highest yet, and syncs at once.

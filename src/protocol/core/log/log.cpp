@@ -57,10 +57,9 @@ void Log::on_timer(Timer timer) {
 }
 
 void Log::add_interest(Interest& interest, bool callbacks) const {
-  const Plan& plan = context_.plan;
-  if (fetcher_.listening()) interest.bands |= plan.bands_of(Kind::recent, Kind::fetched);
+  if (fetcher_.listening()) interest.topics |= topics_of(Kind::recent, Kind::fetched);
   if (!receipts_.empty() && (callbacks || receipts_.crowded() || fetcher_.listening()))
-    interest.bands |= plan.bands_of(Kind::disk);
+    interest.topics |= topics_of(Kind::disk);
 }
 
 }  // namespace kestrel::protocol::core

@@ -95,6 +95,7 @@ std::optional<Tag> Transmitter::tick_off(const can::Event& event) {
   want->buses &= ~bus_bit(event.bus);
   if ((want->buses & usable_) == 0) {
     wants_.erase(want);
+    moved_ &= !wants_.empty();
     note_expiry();
   }
   return tag;
@@ -138,6 +139,7 @@ void Transmitter::refill() {
   if (usable_ != kBothBuses && usable_ != 0)
     wants_.erase_if([&](const Want& want) { return want.sent && (want.buses & usable_) == 0; });
   dirty_ = overflow_ = false;
+  moved_ &= context_.now - withdrawn_ < 2 * (context_.timing.frame + context_.timing.first_turn);
   for (BusId bus = 0; bus < kBusCount; ++bus) refill(bus);
   note_expiry();
 }
@@ -172,7 +174,9 @@ void Transmitter::refill(BusId bus) {
   for (const bool full : {false, true}) {
     for (std::size_t i = 0; i < mailboxes.size(); ++i) {
       if ((kept >> i & 1U) != 0 || (mailboxes[i].want != 0) != full) continue;
+      if (full) withdrawn_ = context_.now;
       if (next < loads) {
+        moved_ |= context_.now - withdrawn_ < context_.timing.frame + context_.timing.first_turn;
         mailboxes[i] = {context_.now, to_load[next]->number};
         kept |= 1U << i;
         context_.ports.controllers.load(bus, static_cast<int>(i), to_load[next++]->frame);

@@ -60,7 +60,10 @@ class Transmitter {
 
   [[nodiscard]] bool pending(Tag tag) const { return find(tag) != wants_.end(); }
   [[nodiscard]] bool empty() const { return wants_.empty(); }
-  [[nodiscard]] bool has_more_than_fits() const { return overflow_; }
+  // More is waiting than fits, or a frame may still be on the wire from a mailbox that it has since left.
+  [[nodiscard]] bool acts_when_sent() const { return overflow_ || moved_; }
+  // Some frame of it makes way for a round.
+  [[nodiscard]] bool yields() const { return std::ranges::any_of(wants_, &Want::held); }
   [[nodiscard]] bool holds_back() const;
   // Some frame of it may be sent by another node instead.
   [[nodiscard]] bool shares() const {
@@ -103,11 +106,13 @@ class Transmitter {
   List<Want> wants_;  // by place
   std::array<std::span<Mailbox>, kBusCount> mailboxes_;
   std::array<Offer, kBusCount> offers_{};
+  Nanos withdrawn_ = kLongAgo;  // when a frame was last taken out of a mailbox
   std::uint32_t numbered_ = 0;
   BusSet held_ = 0;
   BusSet usable_ = kBothBuses;
   bool dirty_ = false;
   bool overflow_ = false;
+  bool moved_ = false;
 };
 
 }  // namespace kestrel::protocol::core

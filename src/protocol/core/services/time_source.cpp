@@ -151,8 +151,4 @@ void TimeSource::send_reading(const can::Event& landmark, Word marker, std::uint
   scale_.sample(landmark.at, time);
 }
 
-void TimeSource::add_interest(Interest& interest) const {
-  if (clock_.pulse_ == nullptr) interest.bands |= context_.plan.bands_of(Kind::time, Kind::time_ask);
-}
-
 }  // namespace kestrel::protocol::core

@@ -19,7 +19,6 @@ class TimeSource {
   void on_frame(const Header& header, const can::Event& event);
   void on_send_failed(const can::Event& event);
   void on_timer();
-  void add_interest(Interest& interest) const;
 
  private:
   struct Bus {

@@ -156,7 +156,7 @@ void VehicleClock::on_timer() {
 
 void VehicleClock::add_interest(Interest& interest) const {
   if (pulse_ == nullptr && (lacking() || !zero_agreed_))
-    interest.bands |= context_.plan.bands_of(Kind::commit, Kind::time, Kind::time_ask);
+    interest.topics |= topics_of(Kind::commit, Kind::time, Kind::time_ask);
 }
 
 VehicleTime VehicleClock::vehicle_time(Nanos local) const {
