@@ -362,6 +362,21 @@ TEST(Refill, ReachesAComputerOnOneBusWithMoreHolesThanAnInventoryLists) {
   EXPECT_TRUE(bench.whole(2));
 }
 
+TEST(Refill, PassesToAnotherComputerAsSoonAsItsSenderIsRemoved) {
+  LogBench bench(3, 0);
+  bench.run(2s);
+  bench.crash(2);
+  bench.wipe(2);
+  bench.restart(2);
+  bench.run(20ms);
+  const auto sender = bench.plan.ids[bench.carried.back().frame.base_id()].owner;
+  bench.crash(sender);
+  bench.set_view(kComputers & ~only(sender));
+  bench.carried.clear();
+  bench.run(2ms);
+  EXPECT_GT(bench.carried.size(), 20);
+}
+
 TEST(Refill, OnOneBusDoesNotMakeTheOtherLookDead) {
   LogBench bench(5, 0);
   bench.run(1s);

@@ -56,6 +56,13 @@ void Census::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
   }
 }
 
+void Census::on_removed(NodeSet nodes) {
+  for (Seat seat = 0; seat < peers_.size(); ++seat) {
+    if (seat != context_.seat && contains(nodes, context_.plan.computers[seat]))
+      peers_[seat].overdue = kLongAgo;
+  }
+}
+
 void Census::on_copied(BusId bus, Range range) {
   const SeatSet takers = heard(bus_bit(bus));
   for (Seat seat = 0; seat < peers_.size(); ++seat) {

@@ -23,6 +23,7 @@ class Census {
 
   void on_announcement(Seat seat, BusId bus, const Announcement& announcement);
   void on_inventory(Seat seat, BusId bus, const Inventory& inventory);
+  void on_removed(NodeSet nodes);
   // Whoever is on that bus has taken these entries. If not, its next inventory will say so.
   void on_copied(BusId bus, Range range);
 

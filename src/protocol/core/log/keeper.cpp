@@ -29,6 +29,11 @@ void Keeper::start() { journal_.start(); }
 
 void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
   if (!entries.empty()) context_.ports.store->write(first, entries);
+  // A view tells of a crash sooner than a missing announcement does.
+  const NodeSet removed = std::exchange(view_, tip_.view) & ~tip_.view;
+  if (removed == 0) return;
+  census_.on_removed(removed);
+  context_.timers.set_by(Timer::sync, context_.now);
 }
 
 // Once a sync period at most, or answers and skipped rounds would add to whatever overload caused them.

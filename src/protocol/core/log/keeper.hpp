@@ -46,6 +46,7 @@ class Keeper {
   std::array<Server, kBusCount> servers_;
   std::span<ParcelReceiver> receivers_;  // by seat, bus, and whether ahead of slow data
   Position gap_capacity_;
+  NodeSet view_ = 0;
   std::uint64_t declared_missing_ = 0;
   Nanos inventory_due_ = kNever;
   Nanos last_inventory_ = kLongAgo;
