@@ -164,6 +164,13 @@ class LogBench {
     node.log.on_skipped();
     if (node.keeper) node.keeper->on_skipped();
   }
+  void begin_era() {
+    tip = {.id = {tip.id.era + 1, 0}, .position = era_base(tip.id.era + 1), .view = tip.view};
+    each([&](LogNode& node) {
+      node.log.on_excluded();
+      skip(node.context.self);
+    });
+  }
   void set_view(NodeSet view) {
     tip.view = view;
     order(Entry::view(view));
@@ -194,6 +201,7 @@ class LogBench {
   Tip tip{.id = {1, 0}};
   std::map<Position, Entry> agreed;
   std::vector<can::Event> carried;
+  bool full_of_data = false;  // so that nothing of lower priority gets through
   // May change what one node gets. Returns how many times it gets it.
   std::function<int(NodeId, can::Frame&)> fault = [](NodeId, can::Frame&) { return 1; };
 
@@ -220,6 +228,7 @@ class LogBench {
     each([&](LogNode& node) {
       for (auto& mailbox : node.mailboxes[bus]) {
         if (!mailbox || !has_bus(node.buses, bus)) continue;
+        if (full_of_data && kind_of(*mailbox) >= Kind::fetch) continue;
         if (winner != nullptr && (*winner)->arbitration_key() <= mailbox->arbitration_key()) continue;
         winner = &mailbox;
         sender = &node;

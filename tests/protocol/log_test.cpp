@@ -95,6 +95,19 @@ TEST(Accept, IsInTimeWhileComputersRestartInTurn) {
   }
 }
 
+TEST(Accept, IsInTimeOnAFullBusWhenOnlyOneOfTheDisksThatAreLeftHasTheMessage) {
+  LogBench bench(3, 1);
+  bench.full_of_data = true;
+  bench.run(100ms);
+  const Nanos longest = longest_accept(bench, [&](Serial serial) {
+    if (serial == 50) bench.crash(0);
+    if (serial == 60) bench.restart(0);
+    if (serial == 61) bench.crash(1);
+    if (serial == 76) bench.set_view(kEveryone & ~only(1));
+  });
+  EXPECT_LE(longest, 50ms);
+}
+
 TEST(Accept, WaitsForWhatWasOrderedBeforeButIsNotMadeLateByIt) {
   LogBench bench(3, 1);
   bench.run(100ms);
@@ -149,9 +162,7 @@ TEST(Accept, IsNotMisledByOldOrDamagedAnnouncements) {
   babble(0);
   while (bench.tip.position < (Position{1} << Announcement::kEndBits) + 10) bench.order(0);
   babble(1);
-  bench.tip = {.id = {2, 0}, .position = era_base(2), .view = kEveryone};
-  bench[kSensor].log.on_excluded();
-  bench.skip(kSensor);
+  bench.begin_era();
   EXPECT_EQ(outcome(bench[kSensor], 1).word, Outcome::unknown);
   bench[kSensor].log.on_admitted(bench.tip.position);
   babble(2);
@@ -181,7 +192,10 @@ TEST(Outcome, AnExcludedSenderFindsOutEachOfTwoSpells) {
     sensor.log.on_launched(kSensor, first);
     sensor.log.on_launched(kSensor, first + 1);
     sensor.follows = false;
-    bench.run(400ms);
+    if (first == 0) bench.run(400ms);
+    // The second time it gives up but still follows, and so settles these before the older ones.
+    sensor.follows = first != 0;
+    if (sensor.follows) sensor.log.on_excluded();
     positions.push_back(bench.order(kSensor));
     bench.set_view(kComputers);
     sensor.log.on_excluded();
@@ -260,11 +274,7 @@ TEST(Fetch, ReplayReadsTheUnionOfTheDisksAcrossEras) {
   for (const NodeId away : {0, 1}) {
     bench[away].follows = bench[2].follows = false;
     bench.run(70ms);
-    bench.tip = {.id = {2U + away, 0}, .position = era_base(2 + away), .view = kEveryone};
-    for (const NodeId node : {0, 1, 2, 3}) {
-      bench[node].log.on_excluded();
-      bench.skip(node);
-    }
+    bench.begin_era();
   }
   bench.fault = [&](NodeId node, const can::Frame& frame) {
     return node == kSensor || bench.kind_of(frame) == Kind::fetch ? 1 : 0;
@@ -281,8 +291,9 @@ TEST(Fetch, ReplayReadsTheUnionOfTheDisksAcrossEras) {
 TEST(Fetch, TheLatestEntriesDoNotComeFromADiskThatIsBeingRefilled) {
   LogBench bench(3, 1);
   bench.order(2);
+  bench.run(2s);
   const Position latest = bench.order(2);
-  bench.run(5s);
+  bench.run(2s);
   bench.crash(0);
   bench.wipe(0);
   bench.restart(0);
@@ -360,6 +371,30 @@ TEST(Refill, ReachesAComputerOnOneBusWithMoreHolesThanAnInventoryLists) {
   bench[2].buses = 2;
   bench.run(1s);
   EXPECT_TRUE(bench.whole(2));
+}
+
+TEST(Refill, ReachesAHoleBelowMoreErasThanAnInventoryLists) {
+  LogBench bench(3, 0);
+  bench[2].buses = 0;
+  bench[2].follows = false;
+  for (std::size_t era = 0; era < 2 * Inventory::kMostRanges; ++era) {
+    bench.run(2ms);
+    bench.begin_era();
+  }
+  bench[2].buses = kBothBuses;
+  bench.run(500ms);
+  EXPECT_TRUE(bench.whole(2));
+}
+
+TEST(Refill, AComputerThatKeepsSkippingDoesNotFloodTheBusWithInventories) {
+  LogBench bench(3, 0);
+  bench.run(100ms);
+  bench.carried.clear();
+  for (int round = 0; round < 300; ++round) {
+    bench.skip(2);
+    bench.run(1ms);
+  }
+  EXPECT_LT(bench.carried.size() / kBusCount, 100);
 }
 
 TEST(Refill, PassesToAnotherComputerAsSoonAsItsSenderIsRemoved) {
