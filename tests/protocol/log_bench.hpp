@@ -67,7 +67,7 @@ struct LogNode final : can::Controllers, Listener {
         context(plan, node, {*this, *this, store.get()}, marks),
         lines(context, arena),
         transmitter(context, lines, arena),
-        log(context, tip, lines, transmitter, arena) {
+        log(context, tip, transmitter, arena) {
     if (store) keeper.emplace(context, tip, lines, transmitter, log, arena);
   }
 
@@ -149,7 +149,11 @@ class LogBench {
 
   LogNode& operator[](NodeId node) { return *lives_[node]; }
   void crash(NodeId node) { lives_[node].reset(); }
-  void wipe(NodeId node) { disk::wipe(*media_[node]); }
+  void replace_disk(NodeId node) {
+    crash(node);
+    disk::wipe(*media_[node]);
+    restart(node);
+  }
   void restart(NodeId node) {
     lives_[node] = std::make_unique<LogNode>(plan, node, media_[node]);
     lives_[node]->context.now = now;

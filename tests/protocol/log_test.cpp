@@ -294,9 +294,7 @@ TEST(Fetch, TheLatestEntriesDoNotComeFromADiskThatIsBeingRefilled) {
   bench.run(2s);
   const Position latest = bench.order(2);
   bench.run(2s);
-  bench.crash(0);
-  bench.wipe(0);
-  bench.restart(0);
+  bench.replace_disk(0);
   bench.run(20ms);
   for (const NodeId node : {NodeId{0}, kSensor}) ASSERT_TRUE(bench[node].log.fetch_latest());
   bench.run(20ms);
@@ -320,11 +318,7 @@ TEST(Fetch, ALoneComputerReadsItsOwnDisk) {
 TEST(Refill, FillsBothBusesAndServesTwoDisksAtOnce) {
   LogBench bench(5, 0);
   bench.run(1s, 125us);
-  for (const NodeId node : {0, 3}) {
-    bench.crash(node);
-    bench.wipe(node);
-    bench.restart(node);
-  }
+  for (const NodeId node : {0, 3}) bench.replace_disk(node);
   bench.run(10ms);
   EXPECT_GT(bench[1].keeper->shortfall().to_refill, 7800);
   EXPECT_EQ(bench[1].keeper->shortfall().short_of_copies, 0);
@@ -345,9 +339,7 @@ TEST(Refill, CopiesWhatHasFewestCopiesFirst) {
   bench.restart(1);
   bench[1].buses = 0;
   bench.run(2s);
-  bench.crash(0);
-  bench.wipe(0);
-  bench.restart(0);
+  bench.replace_disk(0);
   bench[1].buses = kBothBuses;
   bench.run(50ms);
   EXPECT_GT(bench[2].keeper->shortfall().short_of_copies, 0);
@@ -400,9 +392,7 @@ TEST(Refill, AComputerThatKeepsSkippingDoesNotFloodTheBusWithInventories) {
 TEST(Refill, PassesToAnotherComputerAsSoonAsItsSenderIsRemoved) {
   LogBench bench(3, 0);
   bench.run(2s);
-  bench.crash(2);
-  bench.wipe(2);
-  bench.restart(2);
+  bench.replace_disk(2);
   bench.run(20ms);
   const auto sender = bench.plan.ids[bench.carried.back().frame.base_id()].owner;
   bench.crash(sender);
@@ -415,9 +405,7 @@ TEST(Refill, PassesToAnotherComputerAsSoonAsItsSenderIsRemoved) {
 TEST(Refill, OnOneBusDoesNotMakeTheOtherLookDead) {
   LogBench bench(5, 0);
   bench.run(1s);
-  bench.crash(4);
-  bench.wipe(4);
-  bench.restart(4);
+  bench.replace_disk(4);
   bench[4].buses = 1;
   bench.run(200ms);
   EXPECT_TRUE(bench.whole(4));
@@ -427,9 +415,7 @@ TEST(Refill, OnOneBusDoesNotMakeTheOtherLookDead) {
 TEST(Refill, WritesNothingWrongThroughLostRepeatedAndDamagedFrames) {
   LogBench bench(3, 0);
   bench.run(2s);
-  bench.crash(1);
-  bench.wipe(1);
-  bench.restart(1);
+  bench.replace_disk(1);
   bench.fault = [&, random = std::mt19937(1)](NodeId, can::Frame& frame) mutable {
     const auto draw = random() % 400;
     if (draw == 0) frame.data[random() % frame.dlc] ^= 0x11;

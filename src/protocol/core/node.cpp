@@ -11,7 +11,7 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       pool_(plan, arena),
       learner_(context_, pool_, arena),
       clock_(context_, learner_.tip(), transmitter_),
-      log_(context_, learner_.tip(), lines_, transmitter_, arena),
+      log_(context_, learner_.tip(), transmitter_, arena),
       outbox_(context_, pool_, transmitter_, clock_, log_, arena),
       asker_(context_, learner_, pool_, transmitter_),
       membership_(context_, learner_.tip(), pool_, transmitter_),

@@ -2,7 +2,7 @@
 
 namespace kestrel::protocol::core {
 
-Log::Log(Context& context, const Tip& tip, const Lines& /*lines*/, Transmitter& transmitter, Arena& arena)
+Log::Log(Context& context, const Tip& tip, Transmitter& transmitter, Arena& arena)
     : context_(context),
       tip_(tip),
       receipts_(context, arena),

@@ -7,7 +7,7 @@ namespace kestrel::protocol::core {
 
 class Log {
  public:
-  Log(Context& context, const Tip& tip, const Lines& lines, Transmitter& transmitter, Arena& arena);
+  Log(Context& context, const Tip& tip, Transmitter& transmitter, Arena& arena);
 
   // The node is a member, and deliveries start at that position.
   void on_admitted(Position view);
