@@ -232,13 +232,19 @@ void Node::review_standing() {
   context_.timers.set(Timer::standing, context_.now + context_.timing.retry / 4);
 }
 
+// A frame of any other kind wakes every node, so only the handlers of these need say when they may act.
+constexpr TopicSet kRoutine =
+    kUrgentData | topics_of(Kind::data, Kind::answer, Kind::accept, Kind::vote, Kind::commit, Kind::open,
+                            Kind::list, Kind::life_sign, Kind::time, Kind::disk, Kind::catch_up, Kind::recent,
+                            Kind::fetch, Kind::fetched, Kind::rescue, Kind::refill);
+
 Interest Node::interest(bool callbacks) const {
   const Timers& timers = context_.timers;
   if (!membership_.member() || asker_.active() || transmitter_.offering() || log_.gap_since() != kNever)
     return Interest::everything(timers.next());
   Interest interest{
       .at = std::min({timers.at(Timer::line), timers.next_from(Timer::turn), outbox_.soonest_resend()}),
-      .topics = topics_of(Kind::recall, Kind::poll, Kind::snapshot),
+      .topics = ~kRoutine,
       .at_if_loaded = timers.at(Timer::expiry),
       .topics_if_loaded =
           transmitter_.yields() ? kUrgentData | topics_above(Kind::life_sign) : topics_of(Kind::commit),
