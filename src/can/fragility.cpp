@@ -20,129 +20,238 @@
 namespace kestrel::can {
 namespace {
 
-using Syndrome = std::uint16_t;  // a polynomial modulo the CRC's generator
+using Syndrome = std::uint32_t;  // a polynomial modulo the CRC's generator
 
-constexpr int kRun = 5;
-constexpr int kMostContentBits = kExtendedHeaderBits + 64 + kCrcBits;
-constexpr int kEndingBits = 9;  // CRC delimiter to the last end-of-frame bit that a receiver checks
+// Content bits are numbered so that every frame's CRC is in the same place, and its data is in whole bytes.
+constexpr unsigned kCrcByte = 13;
+constexpr unsigned kEnd = 8 * kCrcByte + kCrcBits;
+constexpr unsigned kShortest = kBaseHeaderBits + kCrcBits - 1;  // a frame, less a revealed bit
+constexpr unsigned kRun = 5;
+constexpr unsigned kEndingBits = 9;  // CRC delimiter to the last end-of-frame bit that a receiver checks
 
-constexpr Syndrome times_x(Syndrome value) { return crc15_step(value, false); }
+// The header bits that decide a frame's length: RTR, IDE and the length code.
+constexpr std::array<std::uint8_t, 6> kBaseLengthBits{12, 13, 15, 16, 17, 18};
+constexpr std::array<std::uint8_t, 6> kExtendedLengthBits{13, 32, 35, 36, 37, 38};
+
+constexpr Syndrome times_x(Syndrome value) { return (value << 1 ^ (value >> 14) * 0xC599U); }
 
 // Each content bit weighs x times as much as the next.
 constexpr auto kWeight = [] {
-  std::array<Syndrome, kMostContentBits + 1> weight{};
-  weight.back() = 1;
-  for (int bit = kMostContentBits; bit > 0; --bit) weight[bit - 1] = times_x(weight[bit]);
+  std::array<std::uint16_t, kEnd + 1> weight{};
+  weight[kEnd - 1] = 1;
+  for (unsigned bit = kEnd - 1; bit > 0; --bit) weight[bit - 1] = times_x(weight[bit]);
   return weight;
 }();
 
-// What the last nine wire bits, newest lowest, allow.
-struct Window {
-  std::uint8_t hiding_flip : 3 = 0;  // a flip so many bits back makes the newest bit a stuff bit
-  bool ending : 1 = false;           // at most one flip makes them an acknowledged end of frame
-  bool stuff_due : 1 = false;
-};
-
-constexpr auto kWindows = [] {
-  std::array<Window, 1U << kEndingBits> windows{};
-  for (unsigned bits = 0; bits < windows.size(); ++bits) {
-    const unsigned like_newest = ((bits & 1U) != 0 ? bits : ~bits) & 0x7FU;
-    const unsigned breaks = like_newest & 0x3EU;
-    if (like_newest >= 0x40 && std::has_single_bit(breaks))
-      windows[bits].hiding_flip = std::countr_zero(breaks);
-    windows[bits].ending = bits >> 7 == 0b10 && std::popcount(bits & 0x7FU) >= 6;
-    windows[bits].stuff_due = (like_newest & 0x1FU) == 0x1FU;
+constexpr auto kNibbleWeight = [] {
+  std::array<std::array<std::uint16_t, 16>, kWeight.size() / 4> table{};
+  for (unsigned bit = 0; bit < kWeight.size(); ++bit) {
+    for (unsigned value = 0; value < 16; ++value)
+      table[bit / 4][value] ^= (value >> (3 - bit % 4) & 1U) * kWeight[bit];
   }
-  return windows;
+  return table;
 }();
 
-class Syndromes {
+// Start of frame to the end of the CRC, without stuffing, and then recessive bits.
+class Content {
  public:
-  void add(Syndrome syndrome) { all_[size_++] = syndrome; }
-  [[nodiscard]] const Syndrome* begin() const { return all_.data(); }
-  [[nodiscard]] const Syndrome* end() const { return all_.data() + size_; }
+  explicit Content(const Frame& frame) {
+    const unsigned data_byte = kCrcByte - frame.size();
+    start_ = 8 * data_byte - header_size(frame.extended);
+    std::uint64_t header = header_bits(frame);
+    for (unsigned byte = data_byte; byte-- > start_ / 8; header >>= 8) bytes_[byte] = header & 0xFFU;
+    std::copy_n(frame.data.begin(), frame.size(), &bytes_[data_byte]);
+
+    sums_[start_ / 8] = 0;
+    for (unsigned byte = start_ / 8; byte < kCrcByte; ++byte) sums_[byte + 1] = sum_with(byte, bytes_[byte]);
+    const Syndrome crc = sums_[kCrcByte];
+    bytes_[kCrcByte] = crc >> 7;
+    bytes_[kCrcByte + 1] = (crc << 1 | 1U) & 0xFFU;
+    sums_[kCrcByte + 1] = crc & 0x7FU;
+    std::fill(bytes_.begin() + kCrcByte + 2, bytes_.end(), 0xFF);
+  }
+
+  [[nodiscard]] unsigned start() const { return start_; }
+
+  // The 24 bits from this one on, first highest.
+  [[nodiscard]] std::uint32_t from(unsigned bit) const {
+    const std::uint8_t* at = &bytes_[bit / 8];
+    return (std::uint32_t{at[0]} << 24 | at[1] << 16 | at[2] << 8 | at[3]) << bit % 8 >> 8;
+  }
+
+  [[nodiscard, gnu::always_inline]] Syndrome sum_before(unsigned bit) const {
+    return sum_with(bit / 8, bytes_[bit / 8] & 0xFF00U >> bit % 8);
+  }
+
+  // The syndrome of inserting a bit of that level before this one, or of removing this one.
+  [[nodiscard]] Syndrome shift(unsigned bit, unsigned level) const {
+    const Syndrome sum = sum_before(bit);
+    return sum ^ times_x(sum) ^ level * kWeight[bit - 1];
+  }
 
  private:
-  std::array<Syndrome, 2 * kMaxFrameBits> all_;
-  int size_ = 0;
+  [[nodiscard, gnu::always_inline]] Syndrome sum_with(std::size_t byte, unsigned value) const {
+    return sums_[byte] ^ kNibbleWeight[2 * byte][value >> 4] ^ kNibbleWeight[2 * byte + 1][value & 0xFU];
+  }
+
+  unsigned start_;
+  std::array<std::uint8_t, kCrcByte + 6> bytes_;
+  std::array<std::uint16_t, kCrcByte + 2> sums_;  // of the bytes before each
+};
+
+// The next three take wire bits, newest lowest, and mark each bit at which their pattern ends.
+
+constexpr std::uint32_t runs_of_five(std::uint32_t wire) {
+  const std::uint32_t changes = wire ^ wire >> 1;
+  const std::uint32_t in_three = changes | changes >> 1;
+  return ~(in_three | in_three >> 2);
+}
+
+// One flip would make the five bits before it a run of exactly five.
+constexpr std::uint32_t hideable(std::uint32_t wire) {
+  std::uint32_t all_differ = ~0U;
+  std::uint32_t all_but_one = ~0U;
+#pragma GCC unroll 5
+  for (unsigned back = 1; back <= kRun; ++back) {
+    const std::uint32_t differs = wire ^ wire >> back;
+    all_but_one = (all_but_one & differs) | all_differ;
+    all_differ &= differs;
+  }
+  return all_but_one & ~all_differ & ~(wire ^ wire >> (kRun + 1));
+}
+
+// A recessive delimiter, a dominant ACK slot, and seven bits of which at most one is not recessive.
+constexpr std::uint32_t endings(std::uint32_t wire) {
+  std::uint32_t all = ~0U;
+  std::uint32_t all_but_one = ~0U;
+#pragma GCC unroll 7
+  for (unsigned back = 0; back < kEndingBits - 2; ++back) {
+    all_but_one = (all_but_one & wire >> back) | all;
+    all &= wire >> back;
+  }
+  return all_but_one & ~(wire >> (kEndingBits - 2)) & wire >> (kEndingBits - 1);
+}
+
+// Syndromes that no revealing flip may have.
+class Targets {
+ public:
+  [[gnu::always_inline]] void add(Syndrome syndrome) {
+    all_[size_++] = syndrome;
+    sieve_[syndrome >> kSieveShift] |= 1U << syndrome % 32;
+  }
+  [[nodiscard, gnu::always_inline]] bool has(Syndrome syndrome) const {
+    return (sieve_[syndrome >> kSieveShift] >> syndrome % 32 & 1U) != 0 &&
+           std::count(all_.begin(), all_.begin() + size_, syndrome) > 0;
+  }
+
+ private:
+  static constexpr int kSieveShift = kCrcBits - 2;
+
+  std::array<std::uint32_t, 4> sieve_{};
+  unsigned size_ = 0;
+  std::array<std::uint16_t, kMaxFrameBits + kMaxFrameBits / 4> all_;  // one a wire bit, and one an ending
 };
 
 class Search {
  public:
-  explicit Search(const Frame& frame) : size_(header_size(frame.extended) + 8 * frame.size() + kCrcBits) {
-    const int leading_ones = std::min(kRun, std::countl_one(frame.arbitration_key()));
-    for (int bit = 1; bit <= leading_ones; ++bit) lost_start_ ^= kWeight[bit];
-    // The lengths that a header can announce are multiples of 4 bits apart, so one of the two edits will do.
-    if (leading_ones == 2) {
-      revealing_.add(lost_start_);
-    } else {
-      hiding_.add(times_x(lost_start_));
-    }
-
-    const unsigned crc = crc15(frame);
-    for (int bit = 0; bit < size_ - kCrcBits; ++bit) take_content(content_bit(frame, bit));
-    for (int bit = kCrcBits - 1; bit >= 0; --bit) take_content((crc >> bit & 1U) != 0);
-    for (int bit = 2; bit < kEndingBits; ++bit) take_wire(true, false);
+  explicit Search(const Frame& frame) : content_(frame), extended_(frame.extended) {
+    const std::uint32_t identifier = content_.from(content_.start() + 1) << 8;
+    leading_ones_ = std::min<unsigned>(kRun, std::countl_one(identifier));
+    lost_start_ = content_.sum_before(content_.start() + 1 + leading_ones_);
   }
 
-  [[nodiscard]] bool found() const {
-    return found_ || std::ranges::find_first_of(revealing_, hiding_) != revealing_.end();
+  bool run() {
+    // The lengths that a header can announce are multiples of 4 bits apart, so only one kind of edit can fit
+    // a lost start of frame.
+    if (leading_ones_ != 2) targets_.add(times_x(lost_start_));
+    if (scan()) return true;
+    if (leading_ones_ == 2 && targets_.has(lost_start_)) return true;
+    for (unsigned i = 0; i < late_endings_; ++i) {
+      if (targets_.has(times_x(content_.sum_before(late_ends_[i])))) return true;
+    }
+    for (unsigned i = 0; i < stuff_bits_; ++i) {
+      const unsigned before = stuffed_before_[i] / 2;
+      const Syndrome shift = content_.shift(before, stuffed_before_[i] % 2);
+      const std::uint16_t* weights = &kWeight[before - kRun - 1];
+#pragma GCC unroll 5
+      for (unsigned flip = 0; flip < kRun; ++flip) {
+        if (targets_.has(shift ^ weights[flip])) return true;
+      }
+    }
+    return false;
   }
 
  private:
-  void take_content(bool level) {
-    const int bit = count_;
-    sums_[bit + 1] = sums_[bit] ^ (level ? kWeight[bit] : 0);
-    const Window window = take_wire(level, false);
-    if (window.hiding_flip != 0 && bit >= kRun)
-      hiding_.add(shift(bit, level) ^ kWeight[bit - window.hiding_flip]);
-    if (!window.stuff_due) return;
-    take_wire(!level, true);
-    for (int flip = std::max(1, count_ - kRun); flip < count_; ++flip) {
-      revealing_.add(shift(count_, !level) ^ kWeight[flip - 1]);
+  // Stuffs the content, 24 bits at a time or up to the next stuff bit, and notes each flip that matters.
+  bool scan() {
+    constexpr unsigned kLast = kEnd + kEndingBits - 2;
+    std::uint32_t wire = 0b01010101;  // what precedes the frame must not lengthen its first run
+    std::uint32_t stuffed = 0;
+    for (unsigned next = content_.start(); next < kLast;) {
+      const std::uint32_t ahead = wire << 24 | content_.from(next);
+      const auto until_run = static_cast<unsigned>(std::countl_zero(runs_of_five(ahead) << 8)) + 1;
+      const bool stuffs = until_run <= 24 && next + until_run <= kEnd;
+      const unsigned taken = stuffs ? until_run : std::min(24U, kLast - next);
+      const std::uint32_t fresh = (1U << taken) - 1;
+      wire = ahead >> (24 - taken);
+      stuffed <<= taken;
+      next += taken;
+
+      for (std::uint32_t marks = hideable(wire) & fresh; marks != 0; marks &= marks - 1) {
+        const int back = std::countr_zero(marks);
+        hide(next - 1 - back, wire >> back);
+      }
+      for (std::uint32_t marks = endings(wire) & fresh; marks != 0; marks &= marks - 1) {
+        const int back = std::countr_zero(marks);
+        const unsigned after = next - back + std::popcount(stuffed >> back & ((1U << kEndingBits) - 1));
+        if (after >= content_.start() + kShortest + kEndingBits && ends_early(after - kEndingBits))
+          return true;
+      }
+      if (!stuffs) continue;
+      wire = wire << 1 | (~wire & 1U);
+      stuffed = stuffed << 1 | 1U;
+      stuffed_before_[stuff_bits_++] = static_cast<std::uint8_t>(2 * next + (wire & 1U));
     }
+    return false;
   }
 
-  Window take_wire(bool level, bool stuff_bit) {
-    wire_ = wire_ << 1 | (level ? 1U : 0U);
-    stuffed_ = stuffed_ << 1 | (stuff_bit ? 1U : 0U);
-    if (!stuff_bit) ++count_;
-    const Window window = kWindows[wire_ % kWindows.size()];
-    if (window.ending) end_early(count_ - kEndingBits + std::popcount(stuffed_ % kWindows.size()));
-    return window;
+  // `wire` ends with that bit.
+  void hide(unsigned bit, std::uint32_t wire) {
+    if (bit < content_.start() + kRun || bit >= kEnd) return;
+    const unsigned level = wire & 1U;
+    const unsigned flip = bit - 1 - std::countr_zero((wire ^ (level - 1)) >> 1);
+    targets_.add(content_.shift(bit, level) ^ kWeight[flip]);
   }
 
-  // The syndrome of a bit inserted or removed after `bits` of content.
-  [[nodiscard]] Syndrome shift(int bits, bool level) const {
-    return sums_[bits] ^ times_x(sums_[bits]) ^ (level ? kWeight[bits - 1] : 0);
-  }
-
-  void end_early(int bits) {
-    if (bits < kBaseHeaderBits + kCrcBits - 1) return;
-    const Syndrome sum = sums_[bits];
-    found_ |= sum == lost_start_;
-    const unsigned lacking = static_cast<unsigned>(size_ - bits) % 4;
-    if (lacking == 1) hiding_.add(sum);
-    if (lacking == 3) revealing_.add(times_x(sum));
-    if (lacking != 0) return;
-    for (int flip = 1; flip < kExtendedHeaderBits; ++flip) {
-      found_ |= sum == kWeight[flip] || sum == (kWeight[flip] ^ kWeight[flip + kRun - 1]);
+  // Whether a flip that shifts nothing makes the CRC pass there. It notes what a shifting one would need.
+  bool ends_early(unsigned end) {
+    const Syndrome sum = content_.sum_before(end);
+    const unsigned lacking = (kEnd - end) % 4;
+    if (lacking == 1) targets_.add(sum);
+    if (lacking == 3) late_ends_[late_endings_++] = static_cast<std::uint8_t>(end);
+    if (lacking == 0) {
+      for (const unsigned bit : extended_ ? kExtendedLengthBits : kBaseLengthBits) {
+        const std::uint16_t* weight = &kWeight[content_.start() + bit];
+        const Syndrome rest = sum ^ *weight;
+        if (rest == 0 || rest == weight[1 - int{kRun}] || rest == weight[kRun - 1]) return true;
+      }
     }
+    return sum == lost_start_;
   }
 
-  int size_;
-  int count_ = 0;
-  unsigned wire_ = 0b01010101;  // what precedes the frame must not lengthen its first run
-  unsigned stuffed_ = 0;
-  std::array<Syndrome, kMostContentBits + 1> sums_{};  // of the first so many content bits
-  Syndrome lost_start_ = 0;
-  Syndromes revealing_;
-  Syndromes hiding_;
-  bool found_ = false;
+  Content content_;
+  bool extended_;
+  unsigned leading_ones_;
+  Syndrome lost_start_;
+  Targets targets_;
+  unsigned stuff_bits_ = 0;
+  unsigned late_endings_ = 0;
+  std::array<std::uint8_t, kEnd / 4> stuffed_before_;  // twice the content bit, plus the stuff bit's level
+  std::array<std::uint8_t, kEnd / 4> late_ends_;       // that a receiver reaches only after a hidden bit
 };
 
 }  // namespace
 
-bool fragile(const Frame& frame) { return Search(frame).found(); }
+bool fragile(const Frame& frame) { return Search(frame).run(); }
 
 }  // namespace kestrel::can

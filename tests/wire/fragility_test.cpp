@@ -44,7 +44,7 @@ TEST(Fragility, NoFrameThatIsCalledSoundHasAnEscape) {
   int escaping = 0;
   for (const bool extended : {false, true}) {
     for (int size = 0; size <= 8; ++size) {
-      for (int i = 0; i < 200; ++i) {
+      for (int i = 0; i < 400; ++i) {
         const can::Frame frame = frames.draw(extended, size, static_cast<Payload>(i % 4));
         if (escapes(frame).empty()) continue;
         ++escaping;
@@ -52,7 +52,65 @@ TEST(Fragility, NoFrameThatIsCalledSoundHasAnEscape) {
       }
     }
   }
-  EXPECT_GE(escaping, 1);
+  EXPECT_GE(escaping, 5);
+}
+
+// Each has just one escape, of a kind too rare for the test above to meet.
+const std::vector<std::string> kRareEscapes{
+    "123#D454EEA352998DF7",  // the common kind, for comparison
+    // The start of frame is lost, and with it any leading 1 bits.
+    "033740B1#", "08E#603106513ABAE1BB_E", "19EAC6B0#3CFBFBDF7F7CF9EF_C", "1DFC1F07#F1363B164D7220F9_A",
+    "7A0#E1F020",
+    // The frame ends early.
+    "3FD#E7EE7F", "540#FDEFBFBE7EFDFB", "0DCE7C1F#F9", "0FBC1F87#568B6F5560", "02E33F40#F3F3DFDEFEEEFCEF",
+    "76F#EFEFBEF9FBFBEF7F", "00BEF83F#CE9AFD", "19387E07#FCFEFCEF7F7E7E", "01F#F7BFBEE7CFBF3F",
+    "1963E39F#B3E96F911B32A9E0", "43C#F39FBE7F", "130C3DE0#CFCEFCFE7DCFE7", "087DF1FB#E07EFC", "060#BA7CEC3F",
+    "083CBEFF#9B"};
+
+TEST(Fragility, RareKindsOfEscapeAreFound) {
+  for (const std::string& text : kRareEscapes) {
+    EXPECT_THAT(escapes(parse_frame(text)), testing::SizeIs(1)) << text;
+    EXPECT_TRUE(can::fragile(parse_frame(text))) << text;
+  }
+}
+
+// The protocol relies on this, having no salt in such identifiers.
+TEST(Fragility, NoElevenBitHeaderIsFragileInItself) {
+  for (std::uint32_t id = 0; id < can::kBaseIdCount; ++id) {
+    std::vector<can::Frame> frames{{.id = id, .remote = true}};
+    for (can::Frame frame{.id = id}; frame.dlc <= 8; ++frame.dlc) {
+      std::fill_n(frame.data.begin(), frame.dlc, 0x55);
+      frames.push_back(frame);
+    }
+    for (const can::Frame& frame : frames)
+      EXPECT_TRUE(!can::fragile(frame) || escapes(frame).empty()) << frame;
+  }
+}
+
+// Whether the whole wire, with its error flags and retries, lets a receiver accept some other frame.
+bool misleads(const can::Frame& frame, Flips flips, NodeSet seen_by) {
+  Bench bench;
+  for (const int bit : flips) bench.inject(Flip{bit, seen_by});
+  bench.send(kT, frame);
+  bench.run(1ms);
+  return std::ranges::any_of(bench.received(kX), [&](const can::Frame& got) { return got != frame; });
+}
+
+TEST(Fragility, TheEscapesListedAreThoseThatTheWholeWireAllows) {
+  for (const std::string& text : kRareEscapes) {
+    const can::Frame frame = parse_frame(text);
+    std::vector<Flips> found;
+    for (int first = 0; first < can::wire_length(frame); ++first) {
+      for (int second = first + 1; second < can::wire_length(frame); ++second) {
+        const auto seen_by = {only(kX), only(kX) | only(kY), kEveryNode};
+        if (std::ranges::any_of(seen_by, [&](NodeSet nodes) {
+              return misleads(frame, {first, second}, nodes);
+            }))
+          found.push_back({first, second});
+      }
+    }
+    EXPECT_THAT(found, testing::ElementsAre(escapes(frame).at(0).flips)) << text;
+  }
 }
 
 TEST(Fragility, FewFramesAreCalledFragile) {
