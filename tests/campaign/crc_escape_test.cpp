@@ -14,8 +14,8 @@ using protocol::core::Kind;
 using protocol::core::Plan;
 using verify::Promise;
 
-// Whether the kind's payload may be misread. Every kind's identifier is believed as it stands.
-bool payload_is_guarded(Kind kind) {
+// Whether a wrong frame of this kind is harmless. The other kinds are believed as they stand.
+bool is_guarded(Kind kind) {
   switch (kind) {
     case Kind::accept:  // its check must match a hash of the history and of the payloads named
     case Kind::commit:  // these three are hashes of the history and of what they say
@@ -61,9 +61,8 @@ class Exhaustion {
       for (const auto& [flips, accepted] : wire::escapes(sent)) {
         SCOPED_TRACE(wire::format_frame(sent) + " read as " + wire::format_frame(accepted));
         EXPECT_TRUE(can::fragile(sent));
-        const bool same_identifier = accepted.arbitration_key() == sent.arbitration_key();
-        EXPECT_TRUE(!is_ours(plan.ids[accepted.base_id()], accepted) ||
-                    (same_identifier && payload_is_guarded(kind)));
+        const protocol::core::IdUse& use = plan.ids[accepted.base_id()];
+        EXPECT_TRUE(!is_ours(use, accepted) || (is_guarded(kind) && is_guarded(use.kind)));
         expect_nothing_wrong_or_lost(misread(job, attempt, flips, seen_by), attempt.start);
         ++played;
       }

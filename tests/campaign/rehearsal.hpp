@@ -13,9 +13,8 @@ namespace kestrel::campaign {
 
 inline sim::Job job_of(const std::string& vehicle, const std::string& scenario) {
   const std::filesystem::path root = KESTREL_SOURCE_DIR;
-  sim::Job job{.vehicle = vehicle::load_vehicle(root / "vehicles" / (vehicle + ".toml")),
-               .scenario = {},
-               .protocol = "next"};
+  sim::Job job;
+  job.vehicle = vehicle::load_vehicle(root / "vehicles" / (vehicle + ".toml"));
   job.scenario = vehicle::load_scenario(root / "tests" / scenario, job.vehicle);
   return job;
 }

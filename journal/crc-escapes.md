@@ -1,0 +1,42 @@
+# Two flips that pass the CRC
+
+**Problem.** The cases `crc-escape-*` delivered and logged data that nobody had submitted. A hash in the accept cannot
+help when the leader itself hashes the wrong copy, and all eight bytes are the application's.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| Compare the copies on the two buses | none on the bus | No use with one bus out, as in both cases |
+| Try every pair at the sender | about 0.3 ms a frame on the host | Kept as the tests' reference (`wire::escapes`) |
+| Search syndromes, a bit at a time | 0.9 µs; 11,090 Cortex-M4 instructions | Too slow for a sensor |
+| Search syndromes, 24 bits at a time | 0.34 µs; 2,860 instructions | Chosen. 2,500 at `-O2`; the aim of 1,500 was missed. |
+
+Times are for 8 random bytes with a 29-bit identifier.
+
+**The syndromes.** Give content bit k the weight w(k) = x^-k modulo the generator, and let S(a) be the summed weight of
+the 1 bits before a. A receiver accepts if the whole sum is zero. A wire bit is a stuff bit if the five before it are
+equal, so flipping bit f does one of three things:
+
+- It reveals a stuff bit of level v before content bit a. The syndrome is (1+x)S(a) + v·w(a-1) + w(f-1).
+- It hides content bit b, of level v. The syndrome is (1+x)S(b) + v·w(b-1) + w(f).
+- It changes one content bit, or two that are four apart.
+
+One of each of the first two passes the CRC exactly if their syndromes are equal, in either order.
+
+**Pairs that need no search.**
+
+- Two flips that shift nothing change at most four content bits, and the CRC's distance is six.
+- Flips within five bits of each other that shift nothing in sum make a burst shorter than the CRC.
+- A receiver that ends late acknowledges in the sender's end of frame, and the frame is destroyed.
+- One that ends early needs seven recessive bits after its acknowledgement. Stuffing allows five, so one flip is spent
+  there, and the other must pass the CRC alone. Those are searched, as is a lost start of frame.
+
+**Evidence.** Of 3.3 million random and run-heavy frames, 4,307 had an escape, 70 of them only by a lost start of frame
+and 18 only by an early end. `can::fragile` missed none.
+
+**Wrong guesses.**
+
+- I expected escapes to keep the identifier. A 29-bit header is long enough to hold both flips, so an ask or a snapshot
+  frame could become a message. Those identifiers now give two bits to a salt, at a cost of about 75 base identifiers.
+- I then argued that a shift through the length code must change the frame's size. The test found 8 read as 12, which
+  means the same size, and a longer search found 7 read as 7 with the identifier's last bit changed.
+- The first version called half of all frames fragile: the syndrome of a lost start of frame was on both lists.
