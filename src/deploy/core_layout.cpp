@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "can/fragility.hpp"
 #include "deploy/core_timing.hpp"
 #include "protocol/core/codec/data_frames.hpp"
 #include "protocol/core/codec/group_frames.hpp"
@@ -20,6 +21,8 @@ using vehicle::Stream;
 using vehicle::Vehicle;
 
 constexpr std::size_t kBand = 32;
+constexpr int kUrgentWrap = 1500;  // deadlines
+constexpr int kMostIdsSkipped = 24;
 constexpr int kUsableIds = 0x7E0;  // the rest are left to foreign nodes
 
 double ratio(Nanos a, Nanos b) { return Seconds(a) / Seconds(b); }
@@ -33,6 +36,15 @@ bool starts_band(Kind kind) {
   return kind == Kind::ask || kind == Kind::accept || kind == Kind::promise || kind == Kind::life_sign ||
          kind == Kind::vouch || kind == Kind::list || kind == Kind::slow_ask || kind == Kind::disk ||
          kind == Kind::join || kind == Kind::snapshot || kind == Kind::fetch;
+}
+
+// About one identifier in 100,000 can be changed by two flipped bits, whatever follows it in the frame.
+bool every_cell_is_sturdy(const Plan& plan, const ClassPlan& of_class, Kind kind) {
+  for (int turn = 0; turn < 2 * of_class.cells; ++turn) {
+    const Message message{static_cast<CellNo>(of_class.first_cell + turn / 2), turn % 2 != 0};
+    if (can::fragile(long_frame(plan, message, kind))) return false;
+  }
+  return true;
 }
 
 // Everything that gives a frame its meaning.
@@ -51,10 +63,9 @@ Digest fingerprint(const Plan& plan) {
 
 int id_count(const Plan& plan, Kind kind) {
   if (kind == Kind::answer) {
-    int count = 0;
-    for (const ClassPlan& of_class : plan.classes.subspan(plan.urgent_classes))
-      count += long_ids_for(of_class);
-    return count;
+    if (plan.urgent_classes == std::ssize(plan.classes)) return 0;
+    return static_cast<int>(plan.classes.back().first_answer_id + long_ids_for(plan.classes.back()) -
+                            plan.id_of(kind));
   }
   const IdShare share = share_of(kind);
   const std::array owners{1, plan.seats(), plan.nodes};
@@ -80,13 +91,13 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
   plan_.vouching_classes =
       vehicle.hardware.guardian ? static_cast<int>(classes_.size()) : plan_.urgent_classes;
   add_channels(vehicle);
+  plan_.channels = channels_;
+  plan_.rank_of_cell = rank_of_cell_;
   choose_short_forms(vehicle, assign_ids() - static_cast<int>(2 * kBand));
   assign_ids();
   ids_.resize(2048);
   estimate_odds(vehicle);
-  plan_.channels = channels_;
   plan_.rank_of_stream = rank_of_stream_;
-  plan_.rank_of_cell = rank_of_cell_;
   plan_.ids = ids_;
   plan_.odds = odds_;
   plan_.block_odds = block_odds_;
@@ -122,10 +133,15 @@ void CoreLayout::add_channels(const Vehicle& vehicle) {
   }
   // Stamps wrap after 16 deadlines at the least, and after more where there are few cells.
   for (int index = 0; ClassPlan & of_class : classes_) {
-    const int most = index++ < plan_.urgent_classes ? 15 : 12;
-    const int ids = most == 15 ? 64 : 4;
+    const bool urgent = index++ < plan_.urgent_classes;
+    const int most = urgent ? 18 : 12;
+    const int ids = urgent ? 192 : 4;
     of_class.stamp_bits = most;
     while (of_class.stamp_bits > 10 && long_ids_for(of_class) > ids) --of_class.stamp_bits;
+    // A replay that is exactly one wrap old would pass for new, so an urgent stamp's wrap is seconds long.
+    const Nanos step =
+        std::min(kUrgentWrap * of_class.deadline / (1 << of_class.stamp_bits), of_class.deadline / 32);
+    if (urgent) of_class.fine_step = std::max(of_class.fine_step, step);
   }
 }
 
@@ -174,14 +190,14 @@ void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
       // All but one of the steps span what a frame may wait, and one step is what its date may be too early
       // by.
       const int tenths = index < plan_.prompt_classes || other == 1 ? 6 : other == 2 ? 4 : 5;
- of_class.coarse_step = of_class.deadline * tenths / 10 / std::max(of_class.stamps - 1, 1);
+      of_class.coarse_step = of_class.deadline * tenths / 10 / std::max(of_class.stamps - 1, 1);
       needed += of_class.cells * of_class.stamps;
     }
     return needed;
   };
   for (const auto [prompt, other] : {std::array{6, 3}, {6, 2}, {6, 1}, {4, 1}}) {
- if (set_stamps(prompt, other) <= spare_ids) break;
-}
+    if (set_stamps(prompt, other) <= spare_ids) break;
+  }
 
   std::vector<ChannelPlan*> order;
   for (ChannelPlan& channel : channels_) {
@@ -220,9 +236,15 @@ int CoreLayout::assign_ids() {
 void CoreLayout::assign_long_ids(int first_class, int end_class, Kind kind) {
   for (int index = first_class; index < end_class; ++index) {
     ClassPlan& of_class = classes_[index];
-    const auto first = static_cast<std::uint16_t>(ids_.size());
-    if (kind == Kind::data) of_class.first_long_id = first;
-    if (kind == Kind::answer || index < plan_.urgent_classes) of_class.first_answer_id = first;
+    for (int skipped = 0;; ++skipped, ids_.emplace_back()) {
+      const auto first = static_cast<std::uint16_t>(ids_.size());
+      if (kind == Kind::data) of_class.first_long_id = first;
+      if (kind == Kind::answer || index < plan_.urgent_classes) of_class.first_answer_id = first;
+      if (every_cell_is_sturdy(plan_, of_class, kind)) break;
+      if (skipped == kMostIdsSkipped)
+        throw vehicle::InputError(
+            "a class has too many streams for identifiers that no two flipped bits can change");
+    }
     for (std::uint16_t i = 0; i < long_ids_for(of_class); ++i)
       ids_.push_back({kind, static_cast<std::uint8_t>(index), i, true});
   }

@@ -104,8 +104,9 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   if (news && !event.frame.extended && clock_.sound())
     cell.credible &=
         clock_.at(detector_.heard(channel.node)) > short_frame_horizon(plan, pool_.message(number));
-  const bool shows_life =
-      !answer && cell.waiting() && (news || !relayed) && cell.arrived + plan.timing.round > event.at;
+  const bool shows_life = !answer && cell.waiting() &&
+                          (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed) &&
+                          cell.arrived + plan.timing.round > event.at;
   if (shows_life)
     detector_.on_message(channel.node, event.at, relayed ? 0 : bus_bit(event.bus),
                          channel.class_index < plan.vouching_classes);
@@ -254,7 +255,8 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
 void Computer::on_admissions(NodeSet newcomers) {
   const Plan& plan = context_.plan;
   for_each_node(newcomers, [&](NodeId node) {
-    const auto join = decode<Join>(pool_[pool_.cell_at(plan.member(node), 0)].masked);
+    const auto join =
+        Join::read(pool_[pool_.cell_at(plan.member(node), 0)].masked, plan.channels[plan.member(node)].size);
     // What it sent before it asked to join belongs to an earlier membership, and may have been refused.
     const Nanos asked = pool_[pool_.cell_at(plan.member(node), 0)].arrived;
     for (Rank rank = 0; rank < plan.channels.size(); ++rank) {

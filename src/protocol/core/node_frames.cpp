@@ -80,7 +80,8 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
     outbox_.on_carried(message->cell, event);
     if (event.kind == can::EventKind::sent && news) {
       outbox_.on_heard(event.at);
-      if (plan.channels[rank].class_index < plan.vouching_classes) membership_.on_heard(event.started);
+      if (plan.channels[rank].class_index < plan.vouching_classes)
+        membership_.on_heard(event.started, plan.urgent(rank));
     }
   }
   after_message(message->cell,
@@ -101,8 +102,9 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
   const Nanos date = date_of(plan, use, event.frame, message.cell, latest);
   const Nanos step = use.extended ? kLongStampSlack * of_class.fine_step : of_class.coarse_step;
   const bool in_time = date + step > pool_.floor(rank) && latest - date < shelf_life(of_class);
-  const bool credible =
-      tip().known() && pool_.distance(message.cell) < channel.window && (in_time || !clock_.sound());
+  // An answer is for what a round has already named.
+  const bool credible = tip().known() && use.kind == Kind::data &&
+                        pool_.distance(message.cell) < channel.window && (in_time || !clock_.sound());
   const bool own = channel.node == context_.self && membership_.member();
   if (cell.waiting() && cell.masked == message.masked) {
     if (!own && !cell.verified) cell.date = clock_.sound() ? date : kLongAgo;
@@ -164,7 +166,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
       return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);
     case Kind::life_sign:
       if (header.owner != context_.self) return;
-      outbox_.on_life_sign(event.at);
+      outbox_.on_heard(event.at);
       return membership_.on_life_sign_sent(event);
     case Kind::poll:
       if (header.owner == context_.self) membership_.on_poll();

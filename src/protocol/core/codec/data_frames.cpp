@@ -9,6 +9,8 @@ namespace {
 constexpr std::int64_t steps_in(Nanos time, Nanos step) {
   return time / step - (time % step < Nanos{0} ? 1 : 0);
 }
+constexpr std::uint32_t kMostAttempts = 64;
+
 constexpr std::int64_t modulo(std::int64_t value, int base) { return (value % base + base) % base; }
 
 }  // namespace
@@ -69,6 +71,8 @@ can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::
                            bytes_of(low_bits(message.masked ^ pattern_of(salt), 8 * channel.size))};
     const bool choosy = attempt < 2U << kSaltBits;
     if ((!choosy || can::wire_length(frame) <= most_bits) && !can::fragile(frame)) return frame;
+    // Only the identifier's fixed part can be at fault now, and the layout gives out no such identifier.
+    if (attempt == kMostAttempts) return frame;
   }
 }
 

@@ -21,6 +21,15 @@ struct Join {
     field(ready, 1), field(nonce, kNonceBits), field(stamp, kStampBits), field(era, kEraBits);
   }
 
+  // The nonce whitens the other fields, so that another nonce gives an unrelated frame.
+  static constexpr Word whiten(Word word, bool computer) {
+    constexpr int kPlainBits = 1 + kNonceBits;
+    return low_bits(word ^ hash(0, low_bits(word, kPlainBits)) << kPlainBits, 8 * size(computer));
+  }
+  static constexpr Join read(Word word, int size) {
+    return decode<Join>(whiten(word, size == Join::size(true)));
+  }
+
   static constexpr int kStampBits = 20;
   static constexpr RoundNo kRoundsValid = 128;
   static constexpr int size(bool computer) { return computer ? 8 : 5; }

@@ -118,18 +118,12 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
   terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;
 
-  // A short frame cannot show that it is not a replay, and a babbler replays the most urgent frame that its
-  // node has sent lately. So in every stretch of this length, that frame is a life-sign or a long one.
-  const bool top_class =
-      plan.channels[own.rank].class_index == plan.channels[lanes_.front().rank].class_index;
-  may_be_short &= !top_class || context_.now - anchored_ < 2 * plan.timing.exclusion;
   const Nanos left = may_be_short ? short_frame_expiry(plan, message, clock_.at(heard_)) - now : Nanos{0};
   if (left > Nanos{0}) {
     const can::Frame frame = short_frame(plan, message);
     terms.expires = context_.now + left;
     if (!can::fragile(frame)) return transmitter_.want({Kind::data, cell}, frame, terms);
   }
-  if (top_class) anchored_ = context_.now;
   terms.expires = context_.now + (message.date + shelf_life(of_class) - of_class.deadline / 2 - now);
   if (plan.urgent(own.rank))
     terms.expires = context_.now + std::max(own.date + of_class.deadline - now, of_class.deadline / 2);

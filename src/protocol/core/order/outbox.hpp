@@ -23,7 +23,7 @@ class Outbox {
   void on_carried(CellNo cell, const can::Event& event);
   // Some frame of this node's has shown it alive.
   void on_heard(Nanos at) { heard_ = at; }
-  void on_life_sign(Nanos at) { heard_ = anchored_ = at; }
+
   void on_expired(CellNo cell);
   void on_recall(const can::Event& event);
   // The pool's counters have moved on.
@@ -75,7 +75,7 @@ class Outbox {
   List<Own> messages_;  // in submit order
   std::span<Lane> lanes_;
   Nanos heard_ = kLongAgo;
-  Nanos anchored_ = kLongAgo;
+
   Nanos advanced_ = kLongAgo;
 };
 

@@ -70,7 +70,7 @@ void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
 bool Proposer::requested(NodeId node) const {
   const Cell& cell = pool_[pool_.cell_at(context_.plan.member(node), 0)];
   if (!cell.waiting() || !cell.credible || context_.now - cell.date > 4 * context_.timing.retry) return false;
-  const auto join = decode<Join>(cell.masked);
+  const auto join = Join::read(cell.masked, context_.plan.channels[context_.plan.member(node)].size);
   if (contains(tip_.view, node))
     return join.age(tip_) <= Join::kRoundsValid && detector_.heard(node) < cell.date;
   const bool crossed =

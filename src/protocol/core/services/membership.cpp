@@ -13,8 +13,8 @@ void Membership::leave() {
 }
 
 can::Frame Membership::frame(const Join& join) const {
-  return make_frame(context_.plan, {Kind::join, context_.self}, encode(join),
-                    Join::size(context_.is_computer()));
+  return make_frame(context_.plan, {Kind::join, context_.self},
+                    Join::whiten(encode(join), context_.is_computer()), Join::size(context_.is_computer()));
 }
 
 void Membership::request(bool ready, Era era) {
@@ -39,6 +39,7 @@ void Membership::request(bool ready, Era era) {
 bool Membership::on_admitted() {
   member_ = requested_ != kNever && pool_[cell()].masked == word_of(frame(request_).data);
   if (!member_) return false;
+  outranked_ = context_.now;
   transmitter_.cancel({Kind::join, cell()});
   // Nodes that join together must not send their life-signs together.
   context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign * (context_.self + 1) /
@@ -46,12 +47,18 @@ bool Membership::on_admitted() {
   return true;
 }
 
-void Membership::on_heard(Nanos at) {
-  if (member_) context_.timers.set(Timer::life_sign, at + context_.timing.life_sign);
+// A babbler replays the most urgent frame that its node has sent lately. Slow data has few bits to show that
+// it is not a replay, so even a busy node sends a life-sign now and then, and that is what would be replayed.
+void Membership::on_heard(Nanos at, bool urgent) {
+  const Timing& timing = context_.timing;
+  if (urgent) outranked_ = at;
+  if (member_)
+    context_.timers.set(Timer::life_sign, std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion));
 }
 
 // The next is timed from now, and not from when this one goes, or delays would bunch them.
 void Membership::on_life_sign_due() {
+  outranked_ = context_.now;
   send_life_sign(true);
   context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign);
 }

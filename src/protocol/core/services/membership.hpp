@@ -20,7 +20,7 @@ class Membership {
   bool on_admitted();
 
   // Some frame of its own has gone, and stands in for a life-sign.
-  void on_heard(Nanos at);
+  void on_heard(Nanos at, bool urgent);
   void on_life_sign_due();
   // Somebody has missed it, or may have.
   void on_poll();
@@ -43,6 +43,7 @@ class Membership {
   Transmitter& transmitter_;
   Join request_;
   std::uint32_t draws_ = 0;
+  Nanos outranked_{};         // when it last sent something more urgent than slow data
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
   bool member_ = false;
