@@ -37,7 +37,7 @@ std::optional<Allowance> allowance_for(const Plan& plan, Kind kind, bool compute
   const int polls = std::min(2 * plan.omissions + 6, 64);
   switch (kind) {
     case Kind::life_sign:
-      return Allowance{t.life_sign / 16, 2 * polls, 2 * polls, t.life_sign / 16};
+      return Allowance{t.life_sign / 16, 2 * polls, 2, t.life_sign / 16};
     case Kind::ask:
     case Kind::slow_ask:
       return Allowance{t.frame, 8, 1, t.round_period};

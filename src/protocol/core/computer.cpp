@@ -164,7 +164,8 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       open_round();
       break;
     case Kind::life_sign:
-      detector_.on_message(header.owner, event.at, bus_bit(event.bus), true);
+      detector_.on_message(header.owner, event.at, event.frame.remote ? kBothBuses : bus_bit(event.bus),
+                           true);
       break;
     case Kind::poll:
       detector_.on_poll(header.owner, event);

@@ -9,10 +9,11 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       transmitter_(context_, lines_, arena),
       hold_(context_, transmitter_),
       pool_(plan, arena),
+      replays_(plan, context_.is_computer() ? all_nodes(plan) : only(self), arena),
       learner_(context_, pool_, arena),
       clock_(context_, learner_.tip(), transmitter_),
       log_(context_, learner_.tip(), transmitter_, arena),
-      outbox_(context_, pool_, transmitter_, clock_, log_, arena),
+      outbox_(context_, pool_, replays_, transmitter_, clock_, log_, arena),
       asker_(context_, learner_, pool_, transmitter_),
       membership_(context_, learner_.tip(), pool_, transmitter_),
       snapshots_(plan, arena) {}

@@ -72,6 +72,7 @@ class Node : public Stack {
   Transmitter transmitter_;
   HoldBack hold_;
   Pool pool_;
+  ReplayFilter replays_;
   Learner learner_;
   VehicleClock clock_;
   Log log_;
@@ -88,7 +89,7 @@ class Node : public Stack {
   // node_frames.cpp
   void on_frame(const can::Event& event);
   bool on_message(const IdUse& use, const can::Event& event);
-  void on_new_message(const Message& message, const IdUse& use, const can::Event& event);
+  void on_new_message(const Message& message, const IdUse& use, const can::Event& event, bool replayed);
   void on_list_or_join(CellNo cell, const can::Event& event);
   void on_accept(const Header& header, const can::Event& event);
   void on_commit(const Header& header, const can::Event& event);

@@ -41,7 +41,7 @@ void Node::on_error(const can::Event& event) {
 
 void Node::on_frame(const can::Event& event) {
   const IdUse& use = context_.plan.ids[event.frame.base_id()];
-  lines_.on_frame(event, !is_parcel_kind(use.kind));
+  lines_.on_frame(event, !is_parcel_kind(use.kind) && !(use.kind == Kind::life_sign && event.frame.remote));
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
   if (!is_ours(use, event.frame)) {
     hold_.on_slow_frame(event.bus);
@@ -68,7 +68,13 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   const bool news =
       !last_lap && !(same && cell.credible && cell.waiting() && (cell.was_long || !use.extended));
   const bool first_here = news || !has_bus(cell.carried, event.bus);
-  if (news) on_new_message(*message, use, event);
+  // Only proposers need to know others' frames.
+  const NodeId sender = plan.channels[rank].node;
+  const bool filtered = news && use.kind == Kind::data && (context_.is_computer() || sender == context_.self);
+  const bool replayed = filtered && !plan.urgent(rank) && replays_.seen(message->cell, event.frame);
+  if (news) on_new_message(*message, use, event, replayed);
+  if (filtered && !plan.urgent(rank)) replays_.remember(message->cell, event.frame, event.at);
+  if (filtered && plan.urgent(rank) && cell.credible) replays_.on_outranked(sender, event.at);
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
 
   if (!plan.urgent(rank)) {
@@ -92,7 +98,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   return news && learner_.on_message();
 }
 
-void Node::on_new_message(const Message& message, const IdUse& use, const can::Event& event) {
+void Node::on_new_message(const Message& message, const IdUse& use, const can::Event& event, bool replayed) {
   const Plan& plan = context_.plan;
   const Rank rank = plan.rank_of_cell[message.cell];
   const ChannelPlan& channel = plan.channels[rank];
@@ -103,7 +109,7 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
   const Nanos step = use.extended ? kLongStampSlack * of_class.fine_step : of_class.coarse_step;
   const bool in_time = date + step > pool_.floor(rank) && latest - date < shelf_life(of_class);
   // An answer is for what a round has already named.
-  const bool credible = tip().known() && use.kind == Kind::data &&
+  const bool credible = tip().known() && use.kind == Kind::data && !replayed &&
                         pool_.distance(message.cell) < channel.window && (in_time || !clock_.sound());
   const bool own = channel.node == context_.self && membership_.member();
   if (cell.waiting() && cell.masked == message.masked) {
@@ -111,8 +117,9 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
     if (!cell.credible) cell.arrived = event.at;
     cell.credible |= credible;
     cell.was_long = use.extended;
-  } else if (!own &&
-             (!cell.waiting() || (!cell.verified && (!cell.credible || (credible && use.extended))))) {
+  } else if (!own && (!cell.waiting() ||
+                      (!cell.verified &&
+                       (!cell.credible || (credible && (use.extended || !context_.is_computer())))))) {
     pool_.put(message.cell, {message.masked, clock_.sound() ? date : kLongAgo, event.at, Cell::State::waiting,
                              0, credible, false, use.extended});
   }
@@ -165,6 +172,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::open:
       return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);
     case Kind::life_sign:
+      replays_.on_outranked(header.owner, event.at);
       if (header.owner != context_.self) return;
       outbox_.on_heard(event.at);
       return membership_.on_life_sign_sent(event);
@@ -186,6 +194,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::hello:
       return on_hello(header, event);
     default:
+      if (header.kind == Kind::rescue) membership_.on_rescue(event);
       return log_.on_frame(header, event);
   }
 }

@@ -18,10 +18,11 @@ std::size_t own_backlog(const Context& context) {
 
 }  // namespace
 
-Outbox::Outbox(Context& context, Pool& pool, Transmitter& transmitter, const VehicleClock& clock, Log& log,
-               Arena& arena)
+Outbox::Outbox(Context& context, Pool& pool, const ReplayFilter& replays, Transmitter& transmitter,
+               const VehicleClock& clock, Log& log, Arena& arena)
     : context_(context),
       pool_(pool),
+      replays_(replays),
       transmitter_(transmitter),
       clock_(clock),
       log_(log),
@@ -122,7 +123,10 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   if (left > Nanos{0}) {
     const can::Frame frame = short_frame(plan, message);
     terms.expires = context_.now + left;
-    if (!can::fragile(frame)) return transmitter_.want({Kind::data, cell}, frame, terms);
+    // This one goes long, and a life-sign frees the short form for those that follow.
+    const bool seen = replays_.seen(cell, frame);
+    if (seen) context_.timers.set(Timer::life_sign, context_.now);
+    if (!seen && !can::fragile(frame)) return transmitter_.want({Kind::data, cell}, frame, terms);
   }
   terms.expires = context_.now + (message.date + shelf_life(of_class) - of_class.deadline / 2 - now);
   if (plan.urgent(own.rank))

@@ -4,6 +4,7 @@
 #include "protocol/core/codec/round_frames.hpp"
 #include "protocol/core/log/log.hpp"
 #include "protocol/core/order/pool.hpp"
+#include "protocol/core/order/replay_filter.hpp"
 #include "protocol/core/policy/transmitter.hpp"
 #include "protocol/core/services/vehicle_clock.hpp"
 
@@ -11,8 +12,8 @@ namespace kestrel::protocol::core {
 
 class Outbox {
  public:
-  Outbox(Context& context, Pool& pool, Transmitter& transmitter, const VehicleClock& clock, Log& log,
-         Arena& arena);
+  Outbox(Context& context, Pool& pool, const ReplayFilter& replays, Transmitter& transmitter,
+         const VehicleClock& clock, Log& log, Arena& arena);
 
   // The node is a member: its streams go on from the pool's counters.
   void open();
@@ -69,6 +70,7 @@ class Outbox {
 
   Context& context_;
   Pool& pool_;
+  const ReplayFilter& replays_;
   Transmitter& transmitter_;
   const VehicleClock& clock_;
   Log& log_;

@@ -23,7 +23,9 @@ Detector::Detector(Context& context, const Tip& tip, const Lines& lines, const V
 void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches) {
   members_[node].spoke = at;
   if (!vouches) return;
-  if (first_hand != 0) members_[node].heard_on[first_hand / 2] = at;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(first_hand, bus)) members_[node].heard_on[bus] = at;
+  }
   on_heard(node, at);
 }
 

@@ -47,8 +47,7 @@ bool Membership::on_admitted() {
   return true;
 }
 
-// A babbler replays the most urgent frame that its node has sent lately. Slow data has few bits to show that
-// it is not a replay, so even a busy node sends a life-sign now and then, and that is what would be replayed.
+// Even a busy node sends a life-sign now and then, so that a ReplayFilter has only a short time to remember.
 void Membership::on_heard(Nanos at, bool urgent) {
   const Timing& timing = context_.timing;
   if (urgent) outranked_ = at;
@@ -59,17 +58,23 @@ void Membership::on_heard(Nanos at, bool urgent) {
 // The next is timed from now, and not from when this one goes, or delays would bunch them.
 void Membership::on_life_sign_due() {
   outranked_ = context_.now;
-  send_life_sign(true);
+  // While both buses race to restore copies, each takes half of the life-signs. A poll covers the loss of
+  // one.
+  const bool racing = context_.now - std::ranges::min(rescue_) < context_.timing.life_sign &&
+                      !transmitter_.pending({Kind::life_sign});
+  send_life_sign({.buses = racing ? bus_bit(context_.self % kBusCount) : kBothBuses});
   context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign);
 }
 
 void Membership::on_poll() {
-  if (member_) send_life_sign(false);
+  if (member_) send_life_sign({.held = false});
 }
 
-void Membership::send_life_sign(bool held) {
-  transmitter_.want({Kind::life_sign}, make_frame(context_.plan, {Kind::life_sign, context_.self}),
-                    {.held = held});
+// The remote bit says that it went on one bus by choice.
+void Membership::send_life_sign(Terms terms) {
+  can::Frame frame = make_frame(context_.plan, {Kind::life_sign, context_.self});
+  frame.remote = terms.buses != kBothBuses;
+  transmitter_.want({Kind::life_sign}, frame, terms);
 }
 
 }  // namespace kestrel::protocol::core

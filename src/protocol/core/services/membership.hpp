@@ -22,6 +22,8 @@ class Membership {
   // Some frame of its own has gone, and stands in for a life-sign.
   void on_heard(Nanos at, bool urgent);
   void on_life_sign_due();
+  // That bus is carrying a refill of entries that are short of copies.
+  void on_rescue(const can::Event& event) { rescue_[event.bus] = event.at; }
   // Somebody has missed it, or may have.
   void on_poll();
   void on_life_sign_sent(const can::Event& event) { signed_[event.bus] = event.at; }
@@ -35,7 +37,7 @@ class Membership {
   [[nodiscard]] CellNo cell() const {
     return context_.plan.channels[context_.plan.member(context_.self)].first_cell;
   }
-  void send_life_sign(bool held);
+  void send_life_sign(Terms terms);
 
   Context& context_;
   const Tip& tip_;
@@ -46,6 +48,7 @@ class Membership {
   Nanos outranked_{};         // when it last sent something more urgent than slow data
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
+  std::array<Nanos, kBusCount> rescue_{kLongAgo, kLongAgo};
   bool member_ = false;
 };
 

@@ -1,0 +1,31 @@
+#include "protocol/core/order/replay_filter.hpp"
+
+namespace kestrel::protocol::core {
+
+ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
+    : plan_(plan),
+      outranked_(arena.take<Nanos>(plan.nodes)),
+      first_(arena.take<std::uint16_t>(plan.channels.size())) {
+  std::size_t count = 0;
+  for (Rank rank = plan.list; rank < plan.channels.size(); ++rank) {
+    const ChannelPlan& channel = plan.channels[rank];
+    if (channel.role != Role::stream || !contains(senders, channel.node)) continue;
+    if (!first_.empty()) first_[rank] = static_cast<std::uint16_t>(count);
+    count += channel.cells() * (1 + (channel.first_id != 0 ? plan.class_of(rank).stamps : 0));
+  }
+  sightings_ = arena.take<Sighting>(count);
+}
+
+ReplayFilter::Sighting& ReplayFilter::sighting(CellNo cell, const can::Frame& frame) const {
+  const Rank rank = plan_.rank_of_cell[cell];
+  const ChannelPlan& channel = plan_.channels[rank];
+  return sightings_[first_[rank] + (frame.extended ? cell - channel.first_cell
+                                                   : channel.cells() + frame.id - channel.first_id)];
+}
+
+bool ReplayFilter::seen(CellNo cell, const can::Frame& frame) const {
+  const Sighting& last = sighting(cell, frame);
+  return last.print == print_of(frame) && last.at > outranked_[plan_.channel_of(cell).node];
+}
+
+}  // namespace kestrel::protocol::core

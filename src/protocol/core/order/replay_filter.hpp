@@ -1,0 +1,46 @@
+// Remembers the slow data frames that a node has sent since it last sent something more urgent. A babbler
+// replays its most urgent recent frame, so any slow data that it replays is among these. A computer proposes
+// no frame that it has seen there, and a healthy sender never sends one: it first sends a life-sign, which
+// empties the memory.
+#pragma once
+
+#include <span>
+
+#include "protocol/core/codec/header.hpp"
+#include "protocol/core/memory.hpp"
+
+namespace kestrel::protocol::core {
+
+class ReplayFilter {
+ public:
+  // For the streams of those senders.
+  ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena);
+
+  // A life-sign or urgent message. The second bus's copy comes later, and must not count again.
+  void on_outranked(NodeId node, Nanos at) {
+    if (at - outranked_[node] > plan_.timing.longest_hold) outranked_[node] = at;
+  }
+  // Both of these take a data frame of a slow stream.
+  [[nodiscard]] bool seen(CellNo cell, const can::Frame& frame) const;
+  void remember(CellNo cell, const can::Frame& frame, Nanos at) {
+    sighting(cell, frame) = {at, print_of(frame)};
+  }
+
+ private:
+  struct Sighting {
+    Nanos at = kLongAgo;
+    std::uint32_t print = 0;
+  };
+
+  static std::uint32_t print_of(const can::Frame& frame) {
+    return static_cast<std::uint32_t>(mix(frame.arbitration_key(), word_of(frame.data)));
+  }
+  [[nodiscard]] Sighting& sighting(CellNo cell, const can::Frame& frame) const;
+
+  const Plan& plan_;
+  std::span<Nanos> outranked_;
+  std::span<std::uint16_t> first_;  // by rank
+  std::span<Sighting> sightings_;   // one for each short identifier, and one for each cell's long frames
+};
+
+}  // namespace kestrel::protocol::core
