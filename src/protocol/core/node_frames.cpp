@@ -117,12 +117,16 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
     if (!cell.credible) cell.arrived = event.at;
     cell.credible |= credible;
     cell.was_long = use.extended;
-  } else if (!own && (!cell.waiting() ||
-                      (!cell.verified &&
-                       (!cell.credible || (credible && (use.extended || !context_.is_computer())))))) {
+    return;
+  }
+  const bool disputed = cell.waiting() && !own;
+  if (!own &&
+      (!cell.waiting() ||
+       (!cell.verified && (!cell.credible || (credible && (use.extended || !context_.is_computer())))))) {
     pool_.put(message.cell, {message.masked, clock_.sound() ? date : kLongAgo, event.at, Cell::State::waiting,
                              0, credible, false, use.extended});
   }
+  cell.disputed = disputed;
 }
 
 void Node::on_list_or_join(CellNo number, const can::Event& event) {

@@ -83,13 +83,17 @@ void Learner::inspect() {
   if (page.commit) check_decided();
 }
 
-void Learner::discard_payloads() {
+bool Learner::discard_payloads() {
+  const auto disputed = [&](CellNo cell) { return pool_[cell].disputed && !pool_[cell].verified; };
+  const bool narrowed = std::ranges::any_of(batch_.cells(), disputed);
   for (const CellNo cell : batch_.cells()) {
+    if (narrowed && !disputed(cell)) continue;
     // A payload that an earlier ballot confirmed may yet be proposed again.
     if (decided_ || !pool_[cell].verified) pool_[cell] = {};
   }
   verified_.reset();
   inspect();
+  return !narrowed;
 }
 
 std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {

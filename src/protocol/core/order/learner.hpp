@@ -36,8 +36,9 @@ class Learner {
     if (waiting) inspect();
     return waiting;
   }
-  // Something that the proposal names is wrong here, so all of it is asked for again.
-  void discard_payloads();
+  // Something that the proposal names is wrong here. It drops what is disputed, or else all, and returns
+  // whether all.
+  bool discard_payloads();
   // Nobody has the rounds that it seemed to have missed. If it really has, the next commit will show it
   // again.
   void doubt_lag() { lag_ = decided_ ? lag_ : 0; }

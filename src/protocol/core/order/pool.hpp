@@ -19,6 +19,7 @@ struct Cell {
   bool credible = false;  // nothing suggests a replay, so it may be proposed
   bool verified = false;  // a proposal's hash has confirmed it, so nothing replaces it before its round ends
   bool was_long = false;
+  bool disputed = false;  // another payload has come for it too
 
   [[nodiscard]] bool waiting() const { return state == State::waiting; }
 };

@@ -34,7 +34,7 @@ void Asker::on_ask(const Ask& heard, BusId bus) {
 }
 
 bool Asker::on_stall() {
-  if (learner_.grasp() == Grasp::mismatched && !std::exchange(discarded_, true)) learner_.discard_payloads();
+  if (learner_.grasp() == Grasp::mismatched && !discarded_) discarded_ = learner_.discard_payloads();
   if (!lack(0) && !lack(1)) return false;
   for (Bus& bus : buses_) {
     bus.credit = std::max(bus.credit, 1);
@@ -90,8 +90,8 @@ void Asker::review() {
   if (!lacking_ && !behind && learner_.grasp() != Grasp::incomplete) return;
   if (behind) behind_since_ = std::min(behind_since_, context_.now);
   if (behind) stuck_since_ = std::min(stuck_since_, context_.now);
-  if (learner_.decided() && learner_.grasp() == Grasp::mismatched && !std::exchange(discarded_, true))
-    learner_.discard_payloads();
+  if (learner_.decided() && learner_.grasp() == Grasp::mismatched && !discarded_)
+    discarded_ = learner_.discard_payloads();
   lacking_ = behind || learner_.grasp() == Grasp::incomplete;
   if (behind) {
     context_.timers.set_by(Timer::repair, context_.now + 2 * context_.timing.round);
