@@ -42,10 +42,10 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
 void Engine::run_until(Nanos end, Witness& witness) {
   const bool viewed_before = viewed_;
   while (now_ < end && viewed_ == viewed_before) {
-    if (crew_.has_news() && now_ >= ahead_) witness.on_news(crew_.take_news());
+    if (crew_.has_news()) witness.on_news(crew_.take_news());
     const Nanos limit = agenda_.empty() ? end : std::min(end, agenda_.begin()->first);
     Nanos next = std::min({limit, wakes_.next_time(), due_by_});
-    if (spared_ != 0) next = std::min(next, wire_.closed_until());
+    if (put_off_since_ != kNever) next = std::min(next, wire_.closed_until());
     if (!commands_.empty()) next = std::min(next, commands_[commands_done_].at);
     for (const node::Command& abort : offer_ends_) next = std::min(next, abort.at);
     now_ = wire_.advance(std::max(next, now_));
@@ -63,8 +63,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
       due_by_ =
           std::min(due_by_, options_.batched && viewed_ ? now_ + vehicle_.hardware.reaction - 1ns : now_);
     }
-    if (spared_ != 0 && (std::min(limit, wire_.closed_until()) <= now_ || crew_.has_news())) serve_put_off();
-    if (due_by_ <= now_) serve_due(limit);
+    if (std::min(due_by_, put_off_since_) <= now_) serve_due(limit);
     take_aftermath(witness);
     while (!agenda_.empty() && agenda_.begin()->first <= now_) agenda_.extract(agenda_.begin()).mapped()();
     if (log_end_ >= room_until_) make_room();
@@ -115,7 +114,7 @@ void Engine::apply_commands() {
                              .mailbox = command.mailbox});
     }
     if (command.load) {
-      wire_.load(command.node, command.bus, command.mailbox, command.frame);
+      wire_.load(command.node, command.bus, command.mailbox, command.frame, command.at);
     } else {
       wire_.abort(command.node, command.bus, command.mailbox);
     }
@@ -134,36 +133,26 @@ void Engine::end_offers() {
 }
 
 void Engine::serve_due(Nanos limit) {
-  const bool may_shift = options_.batched && viewed_ && wire_.output().kills.empty() && !crew_.has_news();
-  if (may_shift && std::min(limit, wire_.closed_until()) > now_) put_off_listeners();
-  const Nanos until = may_shift ? std::max(now_, std::min(limit, wire_.quiet_until() - 1ns)) : now_;
-  if (due_ != 0) serve_batch(due_, until);
-  due_by_ = kNever;
-}
-
-void Engine::put_off_listeners() {
-  if (spared_ == 0) {
-    spared_since_ = now_;
-    spared_ = alive_ & ~wire_.senders();
+  const bool may_wait = options_.batched && viewed_ && wire_.output().kills.empty() && !crew_.has_news() &&
+                        std::min(limit, wire_.closed_until()) > now_;
+  // Those that could still wait come along, unless a frame is about to start that would put them off too.
+  if (due_by_ <= now_ || (!may_wait && put_off_ != 0 && wire_.next_event_time() > now_ + 1ns)) {
+    put_off_ |= std::exchange(due_, 0);
+    put_off_since_ = std::min(put_off_since_, now_);
+    due_by_ = kNever;
   }
-  put_off_ |= due_ & spared_;
-  due_ &= ~spared_;
-}
-
-// The others that are due come along, unless a frame is about to start and may put them off in their turn.
-void Engine::serve_put_off() {
-  if (put_off_ != 0) serve_batch(put_off_ | (wire_.next_event_time() > now_ + 1ns ? due_ : 0), now_);
+  if (may_wait) return;
+  serve_batch(put_off_);
   if (due_ == 0) due_by_ = kNever;
-  spared_ = 0;
+  put_off_since_ = kNever;
   apply_commands();
   end_offers();
 }
 
-void Engine::serve_batch(NodeSet batch, Nanos until) {
-  due_ &= ~batch;
-  put_off_ &= ~batch;
+void Engine::serve_batch(NodeSet batch) {
+  put_off_ = 0;
   alarmed_ = false;
-  serve(batch & running(), {.until = until});
+  serve(batch & running(), {});
   // What one node finds missing may be missing at all of them, although none lost a frame that another got.
   if (std::exchange(alarmed_, false)) catch_up(running() & ~batch);
 }
@@ -173,7 +162,7 @@ void Engine::serve(NodeSet nodes, node::Turn turn) {
   due_ &= ~nodes;
   put_off_ &= ~nodes;
   counters_.batches += nodes != 0 ? 1 : 0;
-  ahead_ = turn.until = std::max({turn.until, now_, ahead_});
+  turn.until = now_;
   turn.zero = recorder_.zero();
   turn.submits_end = submits_end_;
   turn.log_end = log_end_;
@@ -211,7 +200,7 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
 }
 
 void Engine::schedule(node::Command command) {
-  if (command.at < now_ && !(contains(spared_, command.node) && command.at >= spared_since_)) [[unlikely]] {
+  if (command.at < std::min(now_, put_off_since_)) [[unlikely]] {
     if (counters_.late_wakes++ < kLateWakesShown && options_.verbose) {
       fmt::print(stderr, "late wake: {} woken at {} ns, {} on bus {} mailbox {} was due {} ns earlier\n",
                  vehicle_.nodes[command.node].name, recorder_.vehicle_time(now_).count(),

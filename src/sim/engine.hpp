@@ -4,8 +4,8 @@
 // the agenda. A command takes a reaction time, so no turn can change the instant in which it is taken.
 //
 // Turns are cheapest in batches, and a node does the same whenever it gets its turn. So a turn that falls due
-// is put off for just under the reaction time. If both buses are then in mid-frame, a node that is not
-// sending is put off again until the next arbitration, and one that is runs ahead to the frame's end.
+// is put off for just under the reaction time. If both buses are then in mid-frame, it is put off again
+// until the next arbitration, which is the first that its commands can change.
 #pragma once
 
 #include <functional>
@@ -117,10 +117,8 @@ class Engine {
   void take_aftermath(Witness& witness);
   void apply_commands();
   void end_offers();
-  void put_off_listeners();
-  void serve_put_off();
-  void serve_batch(NodeSet batch, Nanos until);
   void serve_due(Nanos limit);
+  void serve_batch(NodeSet batch);
   void serve(NodeSet nodes, node::Turn turn);
   void take_reply(NodeId node, const node::Turn& turn, const node::Reply& reply);
   void schedule(node::Command command);
@@ -140,13 +138,10 @@ class Engine {
   WakeIndex wakes_;
 
   Nanos now_{};
-  Nanos ahead_{};  // some nodes have run this far
   NodeSet due_ = 0;
   Nanos due_by_ = kNever;
-  // From `spared_since_` to the next arbitration, the wire cannot tell when the commands of `spared_` come.
-  NodeSet spared_ = 0;
-  Nanos spared_since_{};
-  NodeSet put_off_ = 0;  // of those, the ones that are due
+  NodeSet put_off_ = 0;  // to the next arbitration
+  Nanos put_off_since_ = kNever;
   Nanos submits_end_ = kNever;
   std::span<wire::Report> ring_;
   std::uint64_t log_end_ = 0;

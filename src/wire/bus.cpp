@@ -58,8 +58,8 @@ void Bus::command(NodeId node, int mailbox, Nanos now, Change change) {
   if (segment.next() != before) schedule();
 }
 
-void Bus::load(NodeId node, int mailbox, const can::Frame& frame, Nanos now) {
-  command(node, mailbox, now, [&](Mailboxes& mailboxes) { mailboxes.load(mailbox, frame, now); });
+void Bus::load(NodeId node, int mailbox, const can::Frame& frame, Nanos now, Nanos due) {
+  command(node, mailbox, now, [&](Mailboxes& mailboxes) { mailboxes.load(mailbox, frame, now, due); });
 }
 
 void Bus::abort(NodeId node, int mailbox, Nanos now) {
@@ -100,14 +100,6 @@ void Bus::mend(const Fault& fault, Nanos now) {
 
 bool Bus::sending(NodeId node, Nanos now) const {
   return contains(powered_, node) && segments_[segment_of_[node]].sending(node, now);
-}
-
-NodeSet Bus::senders(Nanos now) const {
-  NodeSet found = 0;
-  for (const Segment& segment : segments_)
-    for_each_node(segment.contenders(),
-                  [&](NodeId node) { found |= segment.sending(node, now) ? only(node) : 0; });
-  return found;
 }
 
 const Controller& Bus::controller(NodeId node, Nanos now) {

@@ -14,14 +14,13 @@ class Bus {
   explicit Bus(Segment::Context context);
 
   [[nodiscard]] Nanos next() const { return next_; }
-  [[nodiscard]] bool committed() const { return std::ranges::all_of(segments_, &Segment::committed); }
   [[nodiscard]] Nanos closed_until() const;
   void run(Nanos now);
 
   void power_on(NodeId node, Nanos now);
   void power_off(NodeId node, Nanos now);
   void set_guardian(NodeId node, std::span<const can::GuardianRule> rules, Nanos now);
-  void load(NodeId node, int mailbox, const can::Frame& frame, Nanos now);
+  void load(NodeId node, int mailbox, const can::Frame& frame, Nanos now, Nanos due);
   void abort(NodeId node, int mailbox, Nanos now);
   void damage(const LinkDown& fault, Nanos now);
   void damage(const BusDown& fault, Nanos now);
@@ -30,7 +29,6 @@ class Bus {
 
   [[nodiscard]] NodeSet powered() const { return powered_; }
   [[nodiscard]] bool sending(NodeId node, Nanos now) const;
-  [[nodiscard]] NodeSet senders(Nanos now) const;
   [[nodiscard]] const Controller& controller(NodeId node, Nanos now);
 
  private:

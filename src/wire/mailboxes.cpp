@@ -23,11 +23,11 @@ void Mailboxes::reset() {
   refresh();
 }
 
-void Mailboxes::load(int mailbox, const can::Frame& frame, Nanos now) {
+void Mailboxes::load(int mailbox, const can::Frame& frame, Nanos now, Nanos due) {
   const std::uint32_t key = frame.arbitration_key();
   Box& box = boxes_.at(mailbox);
   box.content = {frame, key, guardian_.rule_for(key)};
-  box.loaded_at = on_wire(mailbox) ? kNever : now;
+  box.loaded_at = on_wire(mailbox) ? kNever : due < box.sent_at ? std::max(box.reload_at, now) : now;
   superseded_ |= on_wire(mailbox);
   full_ |= 1U << mailbox;
   refresh();
@@ -73,6 +73,8 @@ void Mailboxes::end_attempt(Nanos reload_at) {
 
 void Mailboxes::complete_attempt(Nanos now, Nanos reload_at) {
   if (attempt_.rule != Guardian::kNoRule) guardian_.spend(attempt_.rule, attempt_.frame, now);
+  boxes_[on_wire_].sent_at = now;
+  boxes_[on_wire_].reload_at = reload_at;
   if (!superseded_) full_ &= ~(1U << on_wire_);
   end_attempt(reload_at);
   refresh();

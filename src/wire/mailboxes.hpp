@@ -13,7 +13,7 @@ class Mailboxes {
   void set_rules(std::span<const can::GuardianRule> rules, Nanos now);
   void reset();
 
-  void load(int mailbox, const can::Frame& frame, Nanos now);
+  void load(int mailbox, const can::Frame& frame, Nanos now, Nanos due);
   void abort(int mailbox);
   void abort_all();
   // Nothing more contends until reset().
@@ -50,6 +50,8 @@ class Mailboxes {
     Content content;
     Nanos loaded_at{};
     Nanos ready_at{};
+    Nanos sent_at = kLongAgo;  // its last frame
+    Nanos reload_at{};         // for a load that was due before that
   };
 
   void refresh();

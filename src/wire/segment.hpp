@@ -27,11 +27,7 @@ class Segment {
   Segment(Context context, NodeSet members, Cable cable, bool main, Nanos now);
 
   [[nodiscard]] Nanos next() const { return next_; }
-  // No command can bring next() forward.
-  [[nodiscard]] bool committed() const {
-    return mode_ == Mode::frame || mode_ == Mode::jammed || members_ == 0;
-  }
-  // No arbitration takes place before this.
+  // As Wire::closed_until.
   [[nodiscard]] Nanos closed_until() const;
   void run(Nanos now);
   void expand(Nanos now);
@@ -42,7 +38,6 @@ class Segment {
   void before_command(NodeId node, int mailbox, Nanos now);
   void after_command();
   [[nodiscard]] bool sending(NodeId node, Nanos now) const;
-  [[nodiscard]] NodeSet contenders() const { return transmitting_; }
   // The sender of the attempt under way, if any.
   [[nodiscard]] NodeSet attempt_senders() const { return attempt_ ? attempt_->senders : 0; }
 

@@ -8,6 +8,7 @@ namespace {
 
 constexpr unsigned kSidelinedPhases = phase_set({Phase::joining, Phase::bus_off});
 constexpr int kBitsAfterAckSlot = 8;
+constexpr int kLeastBitsAfterArbitration = 28;
 
 }  // namespace
 
@@ -57,7 +58,11 @@ Nanos Segment::free_at(NodeId node) const {
 Nanos Segment::closed_until() const {
   const Nanos intermission = can::kIntermissionBits * bit_time_;
   if (mode_ == Mode::jammed || members_ == 0) return kNever;
-  if (mode_ == Mode::frame) return frame_end_ + intermission;
+  if (mode_ == Mode::frame) {
+    // A loser's mailbox takes a load one reaction time after it has lost, which must be within this frame.
+    const bool slow = context_.config.reaction > kLeastBitsAfterArbitration * bit_time_;
+    return slow && transmitting_ != attempt_->senders ? cursor_ : frame_end_ + intermission;
+  }
   return mode_ == Mode::gap ? gap_start_ + intermission : cursor_;
 }
 

@@ -52,10 +52,6 @@ Nanos Wire::next_event_time() const {
   return std::max(next, state_->now);
 }
 
-Nanos Wire::quiet_until() const {
-  return std::ranges::all_of(state_->buses, &Bus::committed) ? next_event_time() : now();
-}
-
 Nanos Wire::closed_until() const {
   return std::min(state_->buses[0].closed_until(), state_->buses[1].closed_until());
 }
@@ -75,8 +71,8 @@ void Wire::set_guardian(NodeId node, std::span<const can::GuardianRule> rules) {
   for (Bus& bus : state_->buses) bus.set_guardian(node, rules, now());
 }
 
-void Wire::load(NodeId node, BusId bus, int mailbox, const can::Frame& frame) {
-  state_->buses.at(bus).load(node, mailbox, frame, now());
+void Wire::load(NodeId node, BusId bus, int mailbox, const can::Frame& frame, Nanos due) {
+  state_->buses.at(bus).load(node, mailbox, frame, now(), due);
 }
 
 void Wire::abort(NodeId node, BusId bus, int mailbox) {
@@ -124,8 +120,6 @@ bool Wire::holds(NodeId node, BusId bus, int mailbox) const {
 bool Wire::sending(NodeId node) const {
   return std::ranges::any_of(state_->buses, [&](const Bus& bus) { return bus.sending(node, now()); });
 }
-
-NodeSet Wire::senders() const { return state_->buses[0].senders(now()) | state_->buses[1].senders(now()); }
 
 ErrorCounters Wire::counters(NodeId node, BusId bus) {
   const Controller& controller = state_->buses.at(bus).controller(node, now());

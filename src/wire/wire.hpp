@@ -48,10 +48,8 @@ class Wire {
   [[nodiscard]] Nanos now() const;
   // Unless a command comes first, nothing is reported before this. It may be too early, never too late.
   [[nodiscard]] Nanos next_event_time() const;
-  // There is no report and no edge before this, whatever is loaded or aborted.
-  [[nodiscard]] Nanos quiet_until() const;
-  // Up to this time, it makes no difference when a node that is not sending() loads or aborts. Ask again
-  // after each report, kill or fault.
+  // No arbitration takes place before this, so until then a command may be given after its time, to the same
+  // effect. Ask again after each report, kill or fault.
   [[nodiscard]] Nanos closed_until() const;
   [[nodiscard]] Output& output();
 
@@ -62,8 +60,9 @@ class Wire {
   // `rules` are sorted and disjoint; with none, every frame passes. They outlive a restart.
   void set_guardian(NodeId node, std::span<const can::GuardianRule> rules);
 
-  // As can::Controllers. A node that is switched off ignores them.
-  void load(NodeId node, BusId bus, int mailbox, const can::Frame& frame);
+  // As can::Controllers. A node that is switched off ignores them. `due` is for a load that comes after its
+  // time.
+  void load(NodeId node, BusId bus, int mailbox, const can::Frame& frame, Nanos due = kNever);
   void abort(NodeId node, BusId bus, int mailbox);
   // Aborts every mailbox on both buses.
   void flush(NodeId node);
@@ -80,7 +79,6 @@ class Wire {
   [[nodiscard]] bool holds(NodeId node, BusId bus, int mailbox) const;
   // It has begun a frame on either bus, and has not yet lost arbitration, failed or finished.
   [[nodiscard]] bool sending(NodeId node) const;
-  [[nodiscard]] NodeSet senders() const;
   [[nodiscard]] ErrorCounters counters(NodeId node, BusId bus);
   // Time taken by finished attempts, with their error frames and intermissions.
   [[nodiscard]] Nanos busy(BusId bus) const;

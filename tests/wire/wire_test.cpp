@@ -197,6 +197,24 @@ TEST(Mailboxes, ALoadOverAnAttemptWaitsForItsEndAndOneReactionTime) {
   EXPECT_EQ(bench.attempts().at(1).start, bench.attempts()[0].end + 20us);
 }
 
+TEST(Mailboxes, ALoadThatComesByTheNextArbitrationActsAsItWouldHaveInTime) {
+  for (const int mailbox : {0, 1}) {
+    const auto second_start = [&](bool in_time) {
+      Bench bench;
+      bench.send(kT);
+      bench.wire.load(kT, 1, 0, kFrame);
+      bench.run(10us);
+      const Nanos due = bench.wire.now();
+      if (!in_time) bench.run(bench.wire.closed_until() - due);
+      EXPECT_EQ(bench.sent(kT).size(), in_time ? 0 : 1);
+      bench.wire.load(kT, 0, mailbox, kOther, due);
+      bench.run(1ms);
+      return bench.attempts().at(2).start;
+    };
+    EXPECT_EQ(second_start(false), second_start(true));
+  }
+}
+
 TEST(Mailboxes, AnAbortedAttemptRunsToItsEndAndIsNotRetried) {
   for (const bool fails : {false, true}) {
     Bench bench;
