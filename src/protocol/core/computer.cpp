@@ -143,7 +143,10 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     case Kind::commit:
       time_source_.on_commit(event, learner_.lag() == 0);
       diffuser_.on_carried(event);
-      if (learner_.lag() > 1 || !tip().known()) founder_.on_commit(event.at);
+      // Some era is at work, unless this is a babbler's replay.
+      if (std::exchange(last_commit_tag_[event.bus], tag_in(event.frame)) != tag_in(event.frame) &&
+          !in_touch())
+        founder_.on_commit(event.at);
       break;
     case Kind::vote:
       speaker_.on_vote(header.owner, tag_in(event.frame), event.bus);

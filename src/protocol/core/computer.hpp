@@ -76,6 +76,7 @@ class Computer final : public Node {
   std::optional<Proposal> considered_;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
   Nanos missed_round_ = kLongAgo;
+  std::array<Tag16, kBusCount> last_commit_tag_{};
   BusSet repeat_on_ = 0;
   int repeats_ = 0;
   bool asked_ = false;     // in vain, since the round last moved

@@ -22,12 +22,13 @@ void SnapshotServer::on_frame(const Header& header, const can::Event& event) {
 
 void SnapshotServer::announce(const Snapshot& founding) {
   founding_ = founding;
+  announce_until_ = context_.now + context_.timing.gather;
   context_.timers.set(Timer::snapshot, context_.now);
 }
 
 void SnapshotServer::on_timer() {
   const Timing& timing = context_.timing;
-  const bool founding = founding_.tip.known() && founding_.tip.id == tip_.id;
+  const bool founding = founding_.tip.id == tip_.id && context_.now < announce_until_;
   if (!founding && asked_on_ == 0) return;
   if (under_way()) {
     context_.timers.set(Timer::snapshot, context_.now + timing.round);

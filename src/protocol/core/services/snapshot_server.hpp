@@ -34,6 +34,7 @@ class SnapshotServer {
   Transmitter& transmitter_;
   std::span<Word> words_;
   Snapshot founding_;
+  Nanos announce_until_ = kLongAgo;
   Nanos busy_until_ = kLongAgo;
   std::uint16_t serial_ = 0;
   BusSet asked_on_ = 0;
