@@ -240,7 +240,8 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
     keeper_.on_skipped();
   }
   const Learner::Page& page = learner_.page(tip().id.round);
-  if (whole && context_.now - proposed_at_ < plan.timing.longest_hold && learner_.lag() == 0 && !caught_up_) {
+  if (whole && context_.now - proposed_at_ < plan.timing.longest_hold &&
+      (learner_.lag() == 0 || page.commit_on == 0)) {
     if (!would_go_unheard(true))
       diffuser_.owe_commit(tip().id.round, kBothBuses & ~page.commit_on, Haste::round);
     for (const CellNo cell : batch.cells()) bridge_.review(cell);

@@ -131,7 +131,7 @@ void Node::advance() {
   if (!whole) note_behind();
   last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
-  caught_up_ = context_.now - asker_.behind_since() > context_.timing.round;
+
   asker_.on_advance();
   clock_.on_advance();
 

@@ -82,8 +82,8 @@ class Node : public Stack {
   SnapshotReceiver snapshots_;
   std::array<Nanos, kBusCount> last_event_{};
   Kind wanted_kind_ = Kind::unused;  // under which it was itself waiting to send the frame in hand
-  bool caught_up_ = false;           // the round that has just ended here had ended elsewhere some time ago
-  Nanos last_commit_ = kLongAgo;     // that it followed
+
+  Nanos last_commit_ = kLongAgo;  // that it followed
 
  private:
   // node_frames.cpp

@@ -11,7 +11,9 @@ namespace kestrel::protocol::core {
 
 class Learner {
  public:
-  static constexpr int kRoundsKept = 6;  // behind the open one, to answer those who missed them
+  // Behind the open one. Computers answer for half of them, so that an answer is still of a past round when
+  // it arrives.
+  static constexpr int kRoundsKept = 6;
 
   enum class Place : std::uint8_t { past, open, future };
   // How much it has of the open round's proposal.

@@ -93,7 +93,7 @@ void Diffuser::on_ask(const Ask& ask, BusId bus, Haste haste, const std::optiona
   const RoundNo open = learner_.open_round();
   if (ask.subject == Ask::subject_of(open) && ask.what == Ask::For::accept && voted)
     owe_accept(Accept::of(open, learner_.tip().digest, *voted), here, haste);
-  for (RoundNo round = open - 1; round > 0 && open - round <= Learner::kRoundsKept; --round) {
+  for (RoundNo round = open - 1; round > 0 && open - round <= Learner::kRoundsKept / 2; --round) {
     const Learner::Page& page = learner_.page(round);
     if (ask.subject != Ask::subject_of(round) || !page.accept || !page.commit) continue;
     if (ask.what == Ask::For::accept) owe_accept(*page.accept, here, haste);
