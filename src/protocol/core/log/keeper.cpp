@@ -36,9 +36,11 @@ void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
   context_.timers.set_by(Timer::sync, context_.now);
 }
 
-// Once a sync period at most, or answers and skipped rounds would add to whatever overload caused them.
+// Not too often, or answers and skipped rounds would add to whatever overload caused them.
 void Keeper::send_inventory_soon() {
-  inventory_due_ = std::max(context_.now, last_inventory_ + context_.timing.sync_period);
+  const Timing& timing = context_.timing;
+  const Nanos rest = std::max(timing.sync_period, 32 * context_.plan.seats() * timing.frame);
+  inventory_due_ = std::max(context_.now, last_inventory_ + rest);
   context_.timers.set_by(Timer::refill, inventory_due_);
 }
 
