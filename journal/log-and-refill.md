@@ -19,14 +19,15 @@ A sender assumes that its pages arrive, and a later inventory corrects it. It st
 disk, so its memory does not grow with the number of eras.
 
 On Kestrel-9 the refill takes the bus from 88% to 96.7%; the rest is the reaction time inside rounds. That is about
-1,500 entries a second. **`disk-refill-48` still lost 417 of the 6,561 entries that it has to copy.** It needs about 7%
-more, which is 0.6 of a point of each bus. Accepted messages lost in that case, as each change went in:
+1,500 entries a second. **`disk-refill-48` still lost 705 of the 6,561 entries that it has to copy.** It needs about 12%
+more, which is a point of each bus. Accepted messages lost in that case, as each change went in:
 
 | | lost |
 | --- | --- |
 | an inventory every 100 ms during a refill, 8 bits for a stream, 8-byte announcements from a holed disk | 1,665 |
 | every 0.8 s, 4.7 bits, 5 bytes | 897 |
 | the core's own load down by about a point | 417 |
+| life-signs up again by half a point | 705 |
 
 Worked out and not built: 29-bit identifiers that carry 14 bits of data (3% more), leaving one of five announcements off
 each bus (3%), and a better code for streams (1%).
@@ -49,7 +50,7 @@ The last leaves a gap: an entry that stays on f disks for 42 ms, and then loses 
 
 - A computer that lacked an inventory asked everyone, and everyone answered and synced. With nine computers the answers
   starved one another for good, and took 41% of the bus. A request now names whom it asks, and a computer answers once
-  a period at most.
+  a period at most, or less often on a slow bus.
 - With restarts every 40 ms the disks had dozens of holes, and inventories ahead of slow data took 21% of the bus. Bulk
   messages took 238 ms. Only the three newest ranges now go ahead: 10%, and 20 ms.
 
