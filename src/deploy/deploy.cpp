@@ -10,7 +10,6 @@ namespace kestrel::deploy {
 
 std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& vehicle, std::string_view protocol) {
   if (protocol == kDefaultProtocol) return make_core_deployment(vehicle);
-  if (protocol == "next") return make_core_deployment(vehicle);
   if (protocol == "native") return make_native_deployment(vehicle);
   if (protocol == "edcan") return make_edcan_deployment(vehicle);
   if (protocol == "relcan") return make_relcan_deployment(vehicle);
