@@ -18,9 +18,9 @@ Figures are from single runs of those cases and of campaigns, with `--trace`, wh
 A sender assumes that its pages arrive, and a later inventory corrects it. It stores only what others lack of its own
 disk, so its memory does not grow with the number of eras.
 
-On Kestrel-9 the refill takes the bus from 88% to 96.7%; the rest is the reaction time inside rounds. That is about
-1,500 entries a second. **`disk-refill-48` still lost 705 of the 6,561 entries that it has to copy.** It needs about 12%
-more, which is a point of each bus. Accepted messages lost in that case, as each change went in:
+On Kestrel-9 the refill takes the bus to 96.5%; the rest is the reaction time inside rounds. `disk-refill-48` has 6,561
+entries to copy, which takes about 9.5% of each bus. **So it holds only while everything else stays under about 87%.**
+Accepted messages lost in that case, as each change went in:
 
 | | lost |
 | --- | --- |
@@ -28,6 +28,7 @@ more, which is a point of each bus. Accepted messages lost in that case, as each
 | every 0.8 s, 4.7 bits, 5 bytes | 897 |
 | the core's own load down by about a point | 417 |
 | life-signs up again by half a point | 705 |
+| life-signs down by two points | 0 |
 
 Worked out and not built: 29-bit identifiers that carry 14 bits of data (3% more), leaving one of five announcements off
 each bus (3%), and a better code for streams (1%).
