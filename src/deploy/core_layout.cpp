@@ -163,15 +163,22 @@ void CoreLayout::add_stream(const Vehicle& vehicle, StreamId id) {
   if (of_class.cells == 0) of_class.first_cell = static_cast<CellNo>(rank_of_cell_.size());
   of_class.cells += 2 * window;
   rank_of_stream_[id] = static_cast<Rank>(channels_.size());
+  const auto tick =
+      std::ranges::find(ticks_, Tick{stream.offset.value_or(kNever), stream.period, stream.jitter});
+  const bool on_tick = tick != ticks_.end() && !stream.min_gap && stream.burst == 1;
   // A stream may run a fiftieth fast, and one release early.
   add_channel({.admit_period = std::max(least_gap(stream) * 50 / 51 / stream.burst, Nanos{1}),
+               .spacing = stream.burst > 1 ? Nanos{0} : std::max(least_gap(stream) - stream.jitter, Nanos{0}),
+
                .stream = id,
                .admit_depth = at_most(messages_in(Nanos{0}) + stream.burst),
                .backlog = at_most(messages_in(longest_wait) + window),
                .node = stream.sender,
                .class_index = static_cast<std::uint8_t>(stream.class_index),
                .size = static_cast<std::uint8_t>(stream.bytes),
-               .window = static_cast<std::uint8_t>(window)});
+               .window = static_cast<std::uint8_t>(window),
+               .tick = static_cast<std::uint8_t>(
+                   on_tick ? std::min<std::ptrdiff_t>(tick - ticks_.begin(), kNoTick) : kNoTick)});
 }
 
 void CoreLayout::add_channel(ChannelPlan channel) {

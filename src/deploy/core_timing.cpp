@@ -19,6 +19,7 @@ using vehicle::Vehicle;
 constexpr Nanos kAcceptLimit = 50ms;
 constexpr int kUrgentBits = 5000;
 constexpr int kErrorFrameBits = 24;
+constexpr int kUsualErrorBits = 17;  // after an error in a frame's last bits
 
 }  // namespace
 
@@ -42,10 +43,13 @@ Timing core_timing(const Vehicle& vehicle) {
   t.bit = bit;
   t.reaction = vehicle.hardware.reaction;
   t.frame = (can::unstuffed_bits(8, true) + protocol::core::kMostStuffBits) * bit;
+  t.jitter = jitter;
+  t.error_frame = kErrorFrameBits * bit;
   t.window = vehicle.bound.window;
   t.first_turn = (can::kIntermissionBits + 1) * bit + jitter;
   t.turn = t.reaction + 2 * jitter + 2 * bit;
   t.offer = std::max(kErrorFrameBits * bit - t.reaction, Nanos{0}) + 4 * bit + jitter;
+  t.lag = vehicle.bound.omissions * (t.frame + kUsualErrorBits * bit) + t.turn;
   // After an error: a slow frame that slips in, the turns, and the next frame of the round.
   t.hold = 2 * t.frame + 4 * t.turn + 14 * bit;
   t.round = can::worst_bits(8) * bit + (majority - 1) * can::worst_bits(2) * bit + majority * t.reaction;
@@ -87,7 +91,8 @@ std::vector<ClassPlan> core_classes(const Vehicle& vehicle, const Timing& timing
   std::vector<ClassPlan> classes;
   for (int index = 0; index < std::ssize(vehicle.classes); ++index) {
     const Nanos deadline = vehicle.classes[index].deadline;
-    ClassPlan plan{.deadline = deadline, .fine_step = deadline / (is_urgent_class(vehicle, index) ? 64 : 32)};
+    ClassPlan plan{.deadline = deadline,
+                   .fine_step = deadline / (is_urgent_class(vehicle, index) ? 256 : 32)};
     if (is_urgent_class(vehicle, index)) {
       plan.resend = timing.hold;
     } else {
@@ -105,10 +110,8 @@ std::vector<Tick> core_ticks(const Vehicle& vehicle) {
   for (const Stream& stream : vehicle.streams) {
     if (!is_urgent_class(vehicle, stream.class_index) || !stream.offset || stream.min_gap) continue;
     const Tick tick{*stream.offset, stream.period, stream.jitter};
-    const auto same = [&](const Tick& other) {
-      return other.offset == tick.offset && other.period == tick.period && other.jitter == tick.jitter;
-    };
-    if (stream.jitter < 500 * vehicle.bit_time() && std::ranges::none_of(ticks, same)) ticks.push_back(tick);
+    if (stream.jitter < 500 * vehicle.bit_time() && std::ranges::count(ticks, tick) == 0)
+      ticks.push_back(tick);
   }
   return ticks;
 }

@@ -49,10 +49,10 @@ std::string literal(const core::ClassPlan& of_class) {
                 first_answer_id, stamps, stamp_bits);
 }
 std::string literal(const core::ChannelPlan& channel) {
-  const auto& [admit_period, stream, first_id, first_cell, admit_depth, backlog, role, node, class_index,
-               size, window] = channel;
-  return braced(admit_period, stream, first_id, first_cell, admit_depth, backlog, role, node, class_index,
-                size, window);
+  const auto& [admit_period, spacing, stream, first_id, first_cell, admit_depth, backlog, role, node,
+               class_index, size, window, tick] = channel;
+  return braced(admit_period, spacing, stream, first_id, first_cell, admit_depth, backlog, role, node,
+                class_index, size, window, tick);
 }
 
 class Source {

@@ -6,6 +6,17 @@ namespace kestrel::protocol::core {
 using After = Turns::After;
 using Haste = Diffuser::Haste;
 
+namespace {
+
+constexpr After after(Kind kind) {
+  if (kind == Kind::ask) return After::ask;
+  if (kind == Kind::recall) return After::recall;
+  if (kind == Kind::accept || kind == Kind::vote || kind == Kind::promise) return After::step;
+  return kind < Kind::life_sign ? After::round_frame : After::slow_frame;
+}
+
+}  // namespace
+
 Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
     : Node(plan, self, ports, arena),
       voter_(plan.seats(), context_.seat),
@@ -39,8 +50,7 @@ void Computer::on_synced(Nanos now, bool ok) {
 void Computer::on_own_timer(Timer timer) {
   switch (timer) {
     case Timer::turn:
-      if (const auto turn = turns_.take()) on_turn(*turn);
-      return;
+      return on_turn_timer();
     case Timer::round:
       return on_round_due();
     case Timer::poll:
@@ -76,11 +86,16 @@ void Computer::on_error(const can::Event& event) {
   Node::on_error(event);
   if (event.kind == can::EventKind::send_failed) time_source_.on_send_failed(event);
   const bool received = event.kind == can::EventKind::error;
-  turns_.on_event(event.bus, After::error, speaker_.owns_ballot());
+  turns_.on_event(event, After::error);
+  // Those that got the commit hold back no longer, so its repeat has to queue.
+  if (!turns_.open() && diffuser_.owes() && learner_.page(tip().id.round).commit)
+    hold_.release(bus_bit(event.bus));
+  // It may be cut off, and what it had to say would be stale by the time that it is back.
+  if (lines_.unheard(0) && lines_.unheard(1) && voter_.promised().ballot == 0) diffuser_.forget(kBothBuses);
   asked_ = false;
-  Doubts& doubts = doubts_[event.bus];
-  if (received && doubts.count < doubts.times.size()) doubts.times[doubts.count++] = event.at;
-  if (lines_.noisy(event.bus) && !has_bus(lines_.watched(), event.bus)) doubts = {};
+  // Slow frames are held back from a proposal on, and urgent ones that it leaves out are sent again.
+  if (received && learner_.grasp() == Learner::Grasp::nothing) doubts_[event.bus].add(event.at);
+  if (lines_.noisy(event.bus) && !has_bus(lines_.watched(), event.bus)) doubts_[event.bus].clear();
 }
 
 void Computer::after_message(CellNo number, Novelty novelty, const can::Event& event) {
@@ -112,19 +127,30 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
                          channel.class_index < plan.vouching_classes);
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
+  speaker_.on_frame(event.bus);
   if (news) asked_ = false;
   repeat_on_ &= ~bus_bit(event.bus);
-  turns_.on_event(event.bus,
-                  (plan.urgent(rank) || answer) && first_here ? After::round_frame : After::slow_frame,
-                  speaker_.owns_ballot());
-  if (news && plan.urgent(rank) && cell.waiting() && cell.credible && contains(tip().view, channel.node))
-    open_round();
+  const bool urgent = plan.urgent(rank) && cell.waiting();
+  const bool opens = news && urgent && cell.credible;
+  if (urgent && doubts_[event.bus].recalled()) doubts_[event.bus].clear();
+  if (opens) open_round();
+  if (opens && clock_.sound()) {
+    const Nanos age =
+        clock_.at(event.at) - cell.date - plan.class_of(rank).fine_step - plan.timing.clock_error;
+    turns_.on_release(event.at - std::max(age, Nanos{0}));
+  }
+  const After first = urgent                        ? After::step
+                      : plan.urgent(rank) || answer ? After::round_frame
+                                                    : After::slow_frame;
+  turns_.on_event(event, first_here ? first : After::slow_frame);
+  if (opens) propose_if_ready();
 }
 
 void Computer::on_control(const Header& header, const can::Event& event) {
   const Plan& plan = context_.plan;
   repeat_on_ &= ~bus_bit(event.bus);
   bridge_.on_frame(event, header.kind >= Kind::fetch ? static_cast<int>(plan.classes.size()) : 0);
+  speaker_.on_frame(event.bus);
   Node::on_control(header, event);
   switch (header.kind) {
     case Kind::ask:
@@ -132,7 +158,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       on_ask(header, event);
       break;
     case Kind::recall:
-      on_recall(header.owner, event);
+      on_recall(event);
       break;
     case Kind::accept:
       if (const auto accept = Accept::read(header, event.frame)) {
@@ -155,8 +181,14 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       if (const auto promise = read_promise(tip().digest, header, event.frame)) {
         speaker_.on_promise(header.owner, *promise, event.bus);
         if (promise->voted) asker_.on_vote(event.bus);
+        if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
+        // Its sender found both buses silent, and this computer can confirm that of one.
+        const bool confirmed =
+            !voter_.latest() && turns_.follows_silence(event) && outstanding() == Outstanding::none;
+        if (turns_.suspicions() == 0 && (speaker_.deposed() || (speaker_.contested() && confirmed)))
+          suspect();
+
         open_round();
-        if (voter_.promised().ballot > 0) propose(false);
       } else if (!in_touch() && voter_.votes()) {
         asker_.ask_for_snapshot();  // the others are in another round, and may need its vote
       }
@@ -195,10 +227,9 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     default:
       keeper_.on_frame(header, event);
   }
-  const After after = header.kind == Kind::recall     ? After::recall
-                      : header.kind < Kind::life_sign ? After::round_frame
-                                                      : After::slow_frame;
-  turns_.on_event(event.bus, after, speaker_.owns_ballot());
+  turns_.on_event(event, after(header.kind));
+  if (header.kind == Kind::promise && voter_.promised().ballot > 0) propose_if_ready();
+  if (header.kind == Kind::commit) turns_.look_soon();
 }
 
 // A stalled group answers only computers, whose vote it may need. To others its state may be a dead end.
@@ -214,11 +245,10 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
 }
 
 // The sender may have died, so computers repeat its urgent message too.
-void Computer::on_recall(Seat seat, const can::Event& event) {
-  if (seat == context_.seat) {
-    doubts_[event.bus] = {};
-    return;
-  }
+void Computer::on_recall(const can::Event& event) {
+  const bool insists = turns_.open() && outstanding() == Outstanding::probably;
+  doubts_[event.bus].on_recall(context_, clock_, event.frame, insists);
+  if (event.kind == can::EventKind::sent) return;
   const Plan& plan = context_.plan;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     for (int ahead = 0; ahead < plan.channels[rank].window; ++ahead) {
@@ -286,7 +316,7 @@ void Computer::after_install(const Snapshot& snapshot) {
 }
 
 Interest Computer::interest(bool callbacks) const {
-  const bool doubts = speaker_.owns_ballot() && doubts_[0].count + doubts_[1].count > 0;
+  const bool doubts = doubts_[0].any() || doubts_[1].any();
   const bool busy = turns_.open() || next_offer(0) || next_offer(1) || doubts || transmitter_.shares() ||
                     bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::interest(callbacks);

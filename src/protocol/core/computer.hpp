@@ -4,6 +4,7 @@
 #include "protocol/core/kernel/eras.hpp"
 #include "protocol/core/log/keeper.hpp"
 #include "protocol/core/node.hpp"
+#include "protocol/core/policy/doubts.hpp"
 #include "protocol/core/policy/proposer.hpp"
 #include "protocol/core/policy/speaker.hpp"
 #include "protocol/core/policy/turns.hpp"
@@ -33,7 +34,7 @@ class Computer final : public Node {
   void after_request() override { eras_.renew(membership_.nonce()); }
   [[nodiscard]] Era recorded_era() const override { return eras_.standing().era; }
   void on_ask(const Header& header, const can::Event& event);
-  void on_recall(Seat seat, const can::Event& event);
+  void on_recall(const can::Event& event);
   void on_admissions(NodeSet newcomers);
 
   // computer_rounds.cpp: from a round's opening to its decision.
@@ -41,24 +42,27 @@ class Computer final : public Node {
   void schedule_round(Nanos at);
   void on_round_due();
   void open_round();
+  void on_turn_timer();
   void on_turn(Turn turn);
-  void propose(bool overdue);
+  void suspect();
+  void propose_if_ready();
+  void propose();
   void consider_proposal() override;
   void diffuse(const Proposal& proposal);
   [[nodiscard]] bool objects_to(const Proposal& proposal) const;
   [[nodiscard]] bool would_go_unheard(bool commit) const;
-  [[nodiscard]] std::optional<can::Frame> recall(BusId bus) const;
+  // Both buses have carried the urgent messages that it has, so the owner has them too.
+  [[nodiscard]] bool urgent_crossed() const;
+  [[nodiscard]] bool recalls(BusId bus) const;
   [[nodiscard]] std::optional<can::Frame> next_offer(BusId bus) const override;
   [[nodiscard]] bool may_offer(BusId bus, bool patient) const override;
   [[nodiscard]] Nanos clear_of_ticks() const;
   [[nodiscard]] Nanos polls_not_before() const;
+  // It has missed its turn.
+  [[nodiscard]] bool stalled() const {
+    return context_.delay > context_.timing.first_turn && context_.plan.seats() > 1;
+  }
   [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
-
-  // Errors that may have hidden a frame from this computer and not from its sender.
-  struct Doubts {
-    std::array<Nanos, Recall::kMostTimes> times{};
-    std::size_t count = 0;
-  };
 
   Voter voter_;
   Eras eras_;

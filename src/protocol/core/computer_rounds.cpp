@@ -17,7 +17,10 @@ void Computer::enter_round() {
   repeat_on_ = repeats_ = 0;
   asked_ = deferred_ = surprising_ = false;
   context_.timers.clear(Timer::round);
-  if (!leads()) doubts_ = {};
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (doubts_[bus].recalled() || lines_.noisy(bus) || !has_bus(lines_.watched() & lines_.usable(), bus))
+      doubts_[bus].clear();
+  }
 
   // An urgent message that the leader left out is set aside until its sender repeats it. If the sender has
   // died, a later leader would otherwise deliver it late.
@@ -79,16 +82,50 @@ void Computer::on_round_due() {
   if (tip().view == 0 && !proposer_.lists_ready())
     return context_.timers.set(Timer::round, context_.now + context_.timing.frame);
   open_round();
-  propose(true);
+  propose();
 }
 
 void Computer::open_round() {
-  if (voter_.votes()) turns_.begin(speaker_.owns_ballot());
+  if (!voter_.votes() || turns_.open()) return;
+  turns_.begin();
+  transmitter_.cancel(Kind::open);
+}
+
+// A computer that lacks a message that is due may have been cut off. Those that have it then speak first.
+void Computer::on_turn_timer() {
+  // Slow frames flow again after a commit, and one would slip in before the answer to an ask.
+  const BusSet rejected = turns_.look();
+  if (!turns_.open() && rejected != 0 && learner_.page(tip().id.round).commit)
+    diffuser_.owe_commit(tip().id.round, rejected, Haste::round);
+  if (!turns_.open()) return;
+  speaker_.on_rejected(rejected);
+  Turns::Patience patience;
+  if (learner_.grasp() == Learner::Grasp::nothing && turns_.suspicions() == 0 && !speaker_.contested()) {
+    const Outstanding lacks = outstanding();
+    patience = {.lacks = lacks != Outstanding::none,
+                .for_others = lacks == Outstanding::probably,
+                .for_owner = lines_.watched() == kBothBuses && !urgent_crossed()};
+  }
+  if (const auto turn = turns_.take(patience)) on_turn(*turn);
+}
+
+bool Computer::urgent_crossed() const {
+  for (Rank rank = Plan::kLead + 1; rank < context_.plan.list; ++rank) {
+    const Cell& cell = pool_[pool_.cell_at(rank, 0)];
+    if (cell.waiting() && cell.credible && cell.carried != kBothBuses) return false;
+  }
+  return true;
 }
 
 void Computer::on_turn(Turn turn) {
   if (!voter_.votes() || learner_.decided()) return turns_.end();
-  if (voter_.may_propose()) return propose(turn != Turn::propose);
+  if (voter_.may_propose()) {
+    const auto recalling = [&](BusId bus) {
+      return recalls(bus) && !context_.ports.controllers.activity(bus).busy;
+    };
+    if (turn != Turn::propose || !(recalling(0) || recalling(1))) propose();
+    return;
+  }
   if (turn == Turn::propose) return;
   if (turn == Turn::repair) {
     const bool proposed = voter_.promised().voted == voter_.promised().ballot;
@@ -100,19 +137,31 @@ void Computer::on_turn(Turn turn) {
     // Somebody else may have a reason to take this turn.
     if (turns_.after_error() || proposed || learner_.grasp() == Learner::Grasp::incomplete) return;
   }
+  suspect();
+  if (voter_.promised().ballot > 0) propose();
+}
+
+void Computer::suspect() {
   speaker_.suspect();
   turns_.on_suspicion();
   repeats_ = 0;
   asked_ = false;
   // It may be the one that is behind, in a round that the others have long ended.
   if (turns_.suspicions() > 2) asker_.ask_for_snapshot();
-  if (voter_.promised().ballot > 0) propose(false);
 }
 
-// It first recalls whatever an error may have hidden, unless it is `overdue`.
-void Computer::propose(bool overdue) {
+// It need wait for no silence if it has all that can be due, or has sat one out already.
+void Computer::propose_if_ready() {
+  if (!voter_.may_propose()) return;
+  if (voter_.bound() || turns_.suspicions() > 0 || outstanding() == Outstanding::none) propose();
+}
+
+void Computer::propose() {
   if (!voter_.may_propose() || learner_.decided() || context_.stale()) return;
-  if (!overdue && !voter_.bound() && (recall(0) || recall(1))) return;
+  // After a stall or a cut the others have given up on its ballot, and an accept would only be in their way.
+  if (stalled() || speaker_.deposed()) return suspect();
+  if (learner_.grasp() != Learner::Grasp::nothing && learner_.proposal().ballot > voter_.promised().ballot)
+    return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
   const Proposal proposal = voter_.propose(voter_.bound() ? Value{} : proposer_.compose());
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
@@ -130,14 +179,18 @@ bool Computer::objects_to(const Proposal& proposal) const {
 }
 
 void Computer::consider_proposal() {
+  if (stalled() && speaker_.owns_ballot()) diffuser_.forget(kBothBuses);
   if (learner_.grasp() == Learner::Grasp::verified && !learner_.decided() &&
       considered_ != learner_.proposal()) {
     considered_ = learner_.proposal();
     const bool later = !voter_.latest() || considered_->ballot > voter_.latest()->ballot;
-    if (later && !objects_to(*considered_)) {
-      voter_.on_proposal(*considered_);
+    if (later) {
+      // It withholds its vote by promising the next ballot, whose owner may yet be bound to this proposal.
+      const bool objects = objects_to(*considered_);
       open_round();
-      diffuse(*considered_);
+      if (objects && voter_.promised().ballot == 0) suspect();
+      voter_.on_proposal(*considered_);
+      if (!objects) diffuse(*considered_);
     }
   }
   if (!voter_.decision() || learner_.decided()) return;
@@ -175,21 +228,21 @@ bool Computer::would_go_unheard(bool commit) const {
   return listeners == 0 && context_.plan.seats() > 1 && proposed == commit;
 }
 
-std::optional<can::Frame> Computer::recall(BusId bus) const {
-  const Doubts& doubts = doubts_[bus];
-  if (doubts.count == 0 || !speaker_.owns_ballot() || !voter_.elected() ||
-      !has_bus(lines_.watched() & lines_.usable(), bus))
-    return std::nullopt;
-  Word times = 0;
-  for (std::size_t i = 0; i < doubts.count; ++i)
-    times |= Word{Recall::stamp(context_.timing, clock_.at(doubts.times[i]))} << 16 * i;
-  return make_frame(context_.plan, {Kind::recall, context_.seat}, times, static_cast<int>(2 * doubts.count));
+// A recall holds up a round, so there it is only for an urgent message that the proposal is waiting for.
+bool Computer::recalls(BusId bus) const {
+  if (!doubts_[bus].any() || !voter_.votes() || !has_bus(lines_.watched() & lines_.usable(), bus))
+    return false;
+  if (speaker_.contested() || voter_.promised().ballot > 0 ||
+      (lines_.noisy(bus) && !(speaker_.owns_ballot() && turns_.open())))
+    return false;
+  if (!turns_.open()) return !has_bus(hold_.buses(), bus) || outstanding() != Outstanding::none;
+  return learner_.grasp() == Learner::Grasp::nothing && outstanding() != Outstanding::none;
 }
 
 std::optional<can::Frame> Computer::next_offer(BusId bus) const {
   if (const auto frame = diffuser_.offer(bus)) return frame;
   if (const auto frame = asker_.offer(bus)) return frame;
-  if (const auto frame = recall(bus)) return frame;
+  if (recalls(bus)) return doubts_[bus].recall(context_, clock_);
   if (has_bus(repeat_on_, bus) && voter_.latest())
     return Accept::of(learner_.open_round(), tip().digest, *voter_.latest()).frame(context_.plan);
   return speaker_.offer(bus);

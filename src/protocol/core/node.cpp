@@ -25,7 +25,7 @@ void Node::start(Nanos now) {
 
 void Node::on_timer(Nanos now) {
   context_.now = now;
-  context_.delay = {};
+  context_.delay = now - std::min(context_.timers.at(Timer::turn), now);
   while (const auto timer = context_.timers.take(now)) on_own_timer(*timer);
   settle();
 }
@@ -44,7 +44,7 @@ void Node::on_own_timer(Timer timer) {
     case Timer::repair:
       return asker_.on_timer();
     case Timer::resend:
-      return outbox_.on_timer(hold_.until());
+      return outbox_.on_timer(left_out() ? context_.now : hold_.until());
     case Timer::life_sign:
       return membership_.on_life_sign_due();
     case Timer::standing:
@@ -92,7 +92,8 @@ void Node::settle() {
     if (!has_bus(lines_.usable(), bus) || context_.stale()) continue;
     const bool patient = !hold_.clear(bus);
     const std::optional<can::Frame> frame = next_offer(bus);
-    transmitter_.offer(bus, frame && may_offer(bus, patient) ? frame : std::nullopt, patient);
+    const bool stands = frame && (transmitter_.offers(bus, *frame) || may_offer(bus, patient));
+    transmitter_.offer(bus, stands ? frame : std::nullopt, patient);
   }
   finish();
 }

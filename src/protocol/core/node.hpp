@@ -5,6 +5,7 @@
 #include "protocol/core/log/log.hpp"
 #include "protocol/core/order/learner.hpp"
 #include "protocol/core/order/outbox.hpp"
+#include "protocol/core/order/releases.hpp"
 #include "protocol/core/policy/asker.hpp"
 #include "protocol/core/policy/hold_back.hpp"
 #include "protocol/core/services/membership.hpp"
@@ -66,6 +67,7 @@ class Node : public Stack {
     return learner_.lag() == 0 &&
            context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round;
   }
+  [[nodiscard]] Outstanding outstanding() const;
 
   Context context_;
   Lines lines_;
@@ -99,6 +101,11 @@ class Node : public Stack {
 
   // node.cpp
   void follow();
+  // A round has just ended, and no other has followed for the urgent messages that it left.
+  [[nodiscard]] bool left_out() const {
+    return learner_.lag() == 0 && context_.now - last_commit_ < context_.timing.hold &&
+           learner_.grasp() == Learner::Grasp::nothing;
+  }
   [[nodiscard]] bool may_skip() const;
   void advance();
   void exclude();

@@ -28,15 +28,24 @@ void Node::on_event(Nanos now, const can::Event& event) {
 }
 
 void Node::on_error(const can::Event& event) {
-  if (event.kind == can::EventKind::send_failed) {
+  const bool received = event.kind == can::EventKind::error;
+  if (received) {
+    lines_.on_error(event);
+    if (has_bus(lines_.watched(), event.bus)) asker_.on_error(event.bus);
+  } else {
     lines_.on_send_failed(event);
-    return;
   }
-  lines_.on_error(event);
-  if (!has_bus(lines_.watched(), event.bus)) return;
-  asker_.on_error(event.bus);
-  // The frame that it lost may have begun a round.
-  if (!lines_.noisy(event.bus)) hold_.extend(bus_bit(event.bus), event.at);
+  if (lines_.noisy(event.bus) && !context_.is_computer()) asker_.forfeit(bus_bit(event.bus));
+  // The frame that failed may have been part of a round, or have begun one.
+  const bool held = has_bus(hold_.buses(), event.bus);
+  if (!lines_.noisy(event.bus) && (held || (received && outstanding() != Outstanding::none)))
+    hold_.on_error(event);
+}
+
+Outstanding Node::outstanding() const {
+  const VehicleTime time = clock_.vehicle_time(context_.now);
+  if (time.error == kNever) return Outstanding::possibly;
+  return core::outstanding(context_.plan, pool_, tip().view, clock_.now(), clock_.now() - time.now);
 }
 
 void Node::on_frame(const can::Event& event) {
@@ -79,7 +88,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
 
   if (!plan.urgent(rank)) {
     if (use.kind == Kind::data) hold_.on_slow_frame(event.bus);
-  } else if (first_here) {
+  } else if (first_here || (cell.waiting() && event.at - cell.arrived < context_.timing.longest_hold)) {
     hold_.extend(last_lap ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
   }
   if (plan.channels[rank].node == context_.self && !last_lap) {
@@ -216,6 +225,7 @@ void Node::on_accept(const Header& header, const can::Event& event) {
   const Learner::Page before = learner_.page(accept->round);
   const Learner::Place place = learner_.on_accept(*accept, bus_bit(event.bus));
   if (place == Learner::Place::open && before.accept != accept) asker_.on_proposal();
+  if (place == Learner::Place::future && !context_.is_computer()) asker_.forfeit(kBothBuses);
   const bool live = place != Learner::Place::past && !before.commit;
   hold_.extend(live ? kBothBuses : hold_.buses() & bus_bit(event.bus), event.at);
 }
@@ -233,7 +243,7 @@ bool Node::round_under_way() const {
   if (learner_.lag() == 0 && learner_.grasp() == Learner::Grasp::verified) return true;
   for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && learner_.lag() == 0; ++rank) {
     const Cell& cell = pool_[pool_.cell_at(rank, 0)];
-    if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived < 2 * context_.timing.round)
+    if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived < context_.timing.longest_hold)
       return tip().known();
   }
   return false;

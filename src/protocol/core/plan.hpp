@@ -105,8 +105,12 @@ enum class Role : std::uint8_t {
   member,  // admits the node, or removes it
 };
 
+inline constexpr std::uint8_t kNoTick = 0xFF;
+
 struct ChannelPlan {
   Nanos admit_period{};  // one submit a period, with `admit_depth` saved up
+  Nanos spacing{};       // the least time between two submits, as declared
+
   StreamId stream = 0;
   std::uint16_t first_id = 0;  // of its short frames; 0 if it has none
   CellNo first_cell = 0;
@@ -117,6 +121,7 @@ struct ChannelPlan {
   std::uint8_t class_index = 0;
   std::uint8_t size = 0;
   std::uint8_t window = 0;  // messages in flight: a power of two
+  std::uint8_t tick = kNoTick;
 
   [[nodiscard]] constexpr int cells() const { return role == Role::member ? 1 : 2 * window; }
 };
@@ -135,17 +140,21 @@ struct Tick {
   Nanos offset{};
   Nanos period{};
   Nanos jitter{};
+  bool operator==(const Tick&) const = default;
 };
 
 struct Timing {
   Nanos bit{};
   Nanos reaction{};
-  Nanos tick{};          // a bit time, or more if the software is slow
-  Nanos frame{};         // the longest frame
+  Nanos tick{};  // a bit time, or more if the software is slow
+  Nanos jitter{};
+  Nanos frame{};  // the longest frame
+  Nanos error_frame{};
   Nanos window{};        // of the declared bound
   Nanos first_turn{};    // idle time after which no frame is waiting anywhere
   Nanos turn{};          // from one speaker's turn to the next
   Nanos offer{};         // how long an offered frame stays in its mailbox
+  Nanos lag{};           // by which omissions can put the good bus behind the other
   Nanos hold{};          // hold-back outlasts a round's latest frame by this
   Nanos longest_hold{};  // without a commit
   Nanos round{};         // one without faults

@@ -16,6 +16,12 @@ void Asker::on_error(BusId bus) {
   buses_[bus].credit = std::min(buses_[bus].credit + 1, context_.plan.omissions + 1);
 }
 
+void Asker::forfeit(BusSet buses) {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(buses, bus)) buses_[bus].credit = 0;
+  }
+}
+
 void Asker::on_vote(BusId bus) {
   ++buses_[bus].votes;
   buses_[bus].errors = 0;

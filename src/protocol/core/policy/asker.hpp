@@ -20,6 +20,8 @@ class Asker {
       : context_(context), learner_(learner), pool_(pool), transmitter_(transmitter) {}
 
   void on_error(BusId bus);
+  // It has missed more there than the bound explains, so its asks must not hold up the others.
+  void forfeit(BusSet buses);
   void on_vote(BusId bus);
   void on_proposal();
   void on_ask(const Ask& ask, BusId bus);
@@ -44,7 +46,7 @@ class Asker {
   struct Bus {
     int credit = 0;
     std::optional<Ask> asked{};  // and no error has come since
- int votes = 0;
+    int votes = 0;
     int errors = 0;  // since the round's last frame
   };
 

@@ -57,7 +57,9 @@ can::Frame Diffuser::frame_of(CellNo cell, Kind kind) const {
                       message.masked, channel.size);
   if (channel.role == Role::member)
     return make_frame(plan, {Kind::join, channel.node}, message.masked, channel.size);
-  message.date = date_to_send(plan.classes[channel.class_index], message.date, clock_.now());
+  // Only its sender may make a message look fresh. This computer may be laps behind, and not know it.
+  const ClassPlan& of_class = plan.classes[channel.class_index];
+  message.date = date_to_send(of_class, message.date, clock_.now() - shelf_life(of_class));
   return long_frame(plan, message, kind);
 }
 
@@ -110,8 +112,14 @@ void Diffuser::on_carried(const can::Event& event) {
   debts_[event.bus].erase_if([&](const Debt& debt) { return debt.frame == event.frame; });
 }
 
+void Diffuser::forget(BusSet buses) {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(buses, bus)) debts_[bus].clear();
+  }
+}
+
 void Diffuser::forget() {
-  for (List<Debt>& debts : debts_) debts.clear();
+  forget(kBothBuses);
   for (const Kind kind : {Kind::answer, Kind::accept, Kind::commit}) transmitter_.cancel(kind);
 }
 

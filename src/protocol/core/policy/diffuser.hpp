@@ -31,6 +31,8 @@ class Diffuser {
   void on_carried(Tag tag, BusId bus);
   void on_carried(const can::Event& event);
   void forget();
+  // Only what is owed within a round.
+  void forget(BusSet buses);
 
   // Each bus has its own copy in the transmitter's queue.
   static constexpr Tag on_bus(Tag tag, BusId bus) {

@@ -2,7 +2,7 @@
 
 namespace kestrel::protocol::core {
 
-void HoldBack::extend(BusSet buses, Nanos from) {
+void HoldBack::extend(BusSet buses, Nanos from, Nanos length) {
   const Timing& timing = context_.timing;
   for (BusId index = 0; index < kBusCount; ++index) {
     Bus& bus = buses_[index];
@@ -11,7 +11,7 @@ void HoldBack::extend(BusSet buses, Nanos from) {
     const bool resting =
         bus.until - bus.since >= timing.longest_hold && from - bus.until < timing.longest_hold;
     if (bus.until < from && !resting) bus = {.since = from};
-    bus.until = std::clamp(from + timing.hold, bus.until, bus.since + timing.longest_hold);
+    bus.until = std::clamp(from + length, bus.until, bus.since + timing.longest_hold);
   }
   update();
 }

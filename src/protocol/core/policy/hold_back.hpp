@@ -12,7 +12,11 @@ class HoldBack {
  public:
   HoldBack(Context& context, Transmitter& transmitter) : context_(context), transmitter_(transmitter) {}
 
-  void extend(BusSet buses, Nanos from);
+  // After a frame of a round. The next may have to wait for the other bus.
+  void extend(BusSet buses, Nanos from) {
+    extend(buses, from, context_.timing.hold + context_.timing.lag + context_.timing.frame);
+  }
+  void on_error(const can::Event& event) { extend(bus_bit(event.bus), event.at, context_.timing.hold); }
   void release(BusSet buses);
   void on_timer();
   // A frame that should have been held back was not, so somebody on that bus does not play along.
@@ -36,6 +40,7 @@ class HoldBack {
     int intruders = 0;
   };
 
+  void extend(BusSet buses, Nanos from, Nanos length);
   void update();
 
   Context& context_;

@@ -20,9 +20,11 @@ Lines::Lines(Context& context, Arena& arena) : context_(context) {
 void Lines::count_error(const can::Event& event) {
   Line& line = lines_[event.bus];
   line.good_run = 0;
+  line.troubled = true;
+  // An error in an error frame belongs to the same omission.
+  if (event.at - last_error(line) < 2 * context_.timing.error_frame) return;
   line.errors[line.oldest_error] = event.at;
   line.oldest_error = (line.oldest_error + 1) % line.errors.size();
-  line.troubled = true;
 }
 
 void Lines::on_error(const can::Event& event) {
@@ -112,8 +114,8 @@ bool Lines::past_bound(BusId bus) const {
 
 bool Lines::bursting(BusId bus) const {
   const Line& line = lines_[bus];
-  const Nanos last = line.errors[(line.oldest_error + line.errors.size() - 1) % line.errors.size()];
-  return line.burst > 1 && context_.now - last < context_.timing.round_period;
+
+  return line.burst > 1 && context_.now - last_error(line) < context_.timing.round_period;
 }
 
 BusSet Lines::watched() const {

@@ -45,6 +45,8 @@ class Lines {
   // And it has not carried a good run of frames since; or a babbler has it.
   [[nodiscard]] bool noisy(BusId bus) const;
   [[nodiscard]] bool keeps_up(BusId bus) const { return lines_[bus].missed < kMissedToDistrust; }
+  // More than k of its own frames have failed there, one after another.
+  [[nodiscard]] bool unheard(BusId bus) const { return lines_[bus].failures > context_.plan.omissions; }
   // Others' frames are failing there, one after another.
   [[nodiscard]] bool bursting(BusId bus) const;
   // Where a silence shows that nobody has anything to say. Never empty.
@@ -75,6 +77,9 @@ class Lines {
     bool troubled = false;
   };
 
+  static Nanos last_error(const Line& line) {
+    return line.errors[(line.oldest_error + line.errors.size() - 1) % line.errors.size()];
+  }
   void count_error(const can::Event& event);
   void recover(BusId bus, bool own);
   void rest(BusId bus, Nanos until);

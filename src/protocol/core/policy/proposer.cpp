@@ -49,11 +49,10 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   const BusSet missing =
       cell.carried == kBothBuses ? 0 : bridge_.required_of(sender, bridge_.required()) & ~cell.carried;
   if (missing == 0 || waited > of_class.last_call) return true;
-  // A prompt message cannot wait for a relay. If its sender has died, the round pays for this one repair.
-  const bool hurried = rank < first_patient_ && !contains(draft.hurried, sender) &&
-                       bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1);
-  if (hurried) draft.hurried |= only(sender);
-  return hurried;
+  // A prompt message cannot wait for a relay, so its round carries it across. Not an urgent round, though.
+  const bool hurried = rank < first_patient_ && bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1);
+  draft.put_off |= hurried && draft.urgent;
+  return hurried && !draft.urgent;
 }
 
 void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
@@ -107,11 +106,12 @@ Value Proposer::compose() {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
     add_streams(draft, Plan::kLead + 1, plan.list);
+    draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());
     draft.add(plan.list, ripe_lists());
     add_toggles(draft);
     add_streams(draft, first_slow, static_cast<Rank>(plan.channels.size()));
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
-    crowded_ = packed.count < draft.count && draft.ranks[packed.count] < first_patient_;
+    crowded_ = draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
     batch_.read(packed.names, tip_.view);
     if (batch_.missing_count() == 0 && batch_.readable()) return {to_word(packed.names), batch_.contents()};
     forget_lists();  // it has since had to discard something that they name

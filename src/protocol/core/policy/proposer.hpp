@@ -33,7 +33,8 @@ class Proposer {
   struct Draft {
     std::array<Rank, kMostInAccept> ranks{};
     std::size_t count = 0;
-    NodeSet hurried = 0;  // senders that have had a message named although a bus lacks it
+    bool urgent = false;
+    bool put_off = false;  // a prompt message, for the sake of the urgent ones
     bool overdue = false;
 
     void add(Rank rank, int times);
@@ -60,7 +61,7 @@ class Proposer {
   Rank first_patient_;              // the first stream that may be left for a list
   NodeSet listed_toggles_ = 0;
   int lists_ = 0;
-  bool crowded_ = false;  // its last accept had no room for a prompt message
+  bool crowded_ = false;  // its last accept left out a prompt message
 };
 
 }  // namespace kestrel::protocol::core

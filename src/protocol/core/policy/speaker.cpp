@@ -34,12 +34,20 @@ void Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
   if (promise.ballot < said.promise) return;
   said.promise_on =
       (std::exchange(said.promise, promise.ballot) == promise.ballot ? said.promise_on : 0) | bus_bit(bus);
+  last_promise_[bus] = seat;
   voter_.on_promise(seat, promise);
   highest_ = std::max(highest_, promise.ballot);
   const bool suspects_too = voter_.promised().ballot > 0 && !proposed_in(voter_.promised().ballot);
   const bool carried = std::popcount(voter_.promisers(promise.ballot)) >= context_.plan.majority() - 1 &&
                        voter_.owner(promise.ballot) == context_.seat;
   if ((suspects_too || carried) && voter_.promise(promise.ballot)) insists_ = false;
+}
+
+void Speaker::on_rejected(BusSet buses) {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(buses, bus) && last_promise_[bus] != kNoSeat)
+      said_[last_promise_[bus]].promise_on &= ~bus_bit(bus);
+  }
 }
 
 // Computers outside the view are passed over at first, as they are probably dead.

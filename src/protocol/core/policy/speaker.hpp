@@ -19,12 +19,22 @@ class Speaker {
   void on_proposal();
   void on_vote(Seat seat, Tag16 tag, BusId bus);
   void on_promise(Seat seat, Promise promise, BusId bus);
+  // Call first for every frame.
+  void on_frame(BusId bus) { last_promise_[bus] = kNoSeat; }
+  // Some node, perhaps the owner, missed the last frame there. If that was a promise, it needs saying again.
+  void on_rejected(BusSet buses);
   // The ballot that it has promised has gone quiet.
   void suspect();
 
   [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
   [[nodiscard]] bool owns_ballot() const {
     return voter_.votes() && voter_.owner(voter_.promised().ballot) == context_.seat;
+  }
+  // Some computer has promised a higher ballot than this one has; or so many that it has been given up.
+  [[nodiscard]] bool contested() const { return highest_ > voter_.promised().ballot; }
+  [[nodiscard]] bool deposed() const {
+    return contested() &&
+           std::popcount(voter_.promisers(highest_)) >= std::max(context_.plan.majority() - 1, 2);
   }
   [[nodiscard]] Ballot ballot_after(Ballot ballot) const;
 
@@ -46,6 +56,7 @@ class Speaker {
   const Tip& tip_;
   Voter& voter_;
   std::array<Said, kMaxSeats> said_{};
+  std::array<Seat, kBusCount> last_promise_{kNoSeat, kNoSeat};
   Ballot highest_ = 0;  // that anyone has promised
   bool insists_ = false;
 };

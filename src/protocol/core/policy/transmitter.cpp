@@ -175,6 +175,7 @@ void Transmitter::refill(BusId bus) {
     for (std::size_t i = 0; i < mailboxes.size(); ++i) {
       if ((kept >> i & 1U) != 0 || (mailboxes[i].want != 0) != full) continue;
       if (full) withdrawn_ = context_.now;
+      moved_ |= full && loads > 0;
       if (next < loads) {
         moved_ |= context_.now - withdrawn_ < context_.timing.frame + context_.timing.first_turn;
         mailboxes[i] = {context_.now, to_load[next]->number};

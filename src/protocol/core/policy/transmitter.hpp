@@ -71,6 +71,8 @@ class Transmitter {
       return want.tag.kind <= Kind::commit || want.tag.kind == Kind::vouch || want.tag.kind == Kind::open;
     });
   }
+  // Patiently.
+  [[nodiscard]] bool offers(BusId bus, const can::Frame& frame) const { return offers_[bus].frame == frame; }
   [[nodiscard]] bool offering() const { return offers_[0].frame || offers_[1].frame; }
 
  private:

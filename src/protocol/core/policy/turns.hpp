@@ -1,4 +1,4 @@
-// One rule for who speaks next. While a round is open, each silence on the watched buses is cut into turns:
+// One rule for who speaks next. While a round is open, each silence on the heeded buses is cut into turns:
 //
 //   0  No more urgent data is coming, so the ballot's owner proposes.
 //   1  The owner repeats itself, and a computer that lacks something asks for it.
@@ -9,7 +9,7 @@
 
 #include <optional>
 
-#include "protocol/core/policy/lines.hpp"
+#include "protocol/core/policy/pace.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -17,28 +17,44 @@ enum class Turn : std::uint8_t { propose, repair, suspect };
 
 class Turns {
  public:
-  // What a bus has just carried.
-  enum class After : std::uint8_t { slow_frame, round_frame, recall, error };
+  // What a bus has just carried. A step is an urgent message, an accept, a vote or a promise.
+  enum class After : std::uint8_t { slow_frame, round_frame, step, ask, recall, error };
 
-  Turns(Context& context, const Lines& lines) : context_(context), lines_(lines) {}
+  // Before the first proposal.
+  struct Patience {
+    bool lacks = false;       // this computer may lack an urgent message
+    bool for_others = false;  // it probably does, so those that have it get two turns first
+    bool for_owner = false;  // the owner may, and be waiting for it on a bus that this computer does not hear
+  };
 
-  void begin(bool owner);
+  Turns(Context& context, const Lines& lines) : context_(context), pace_(context, lines) {}
+
+  void begin();
   void end();
-  void on_event(BusId bus, After after, bool owner);
-  // The timer has fired. Returns the turn that has come, if one has.
-  std::optional<Turn> take();
+  // Before on_event(): it is the first copy of an urgent message, which was submitted by then.
+  void on_release(Nanos submitted) { pace_.on_release(submitted); }
+  void on_event(const can::Event& event, After after);
+  // Sets the timer for a look() outside a round.
+  void look_soon();
+  // The timer has fired. Returns the buses on which some node has rejected the last frame.
+  BusSet look() { return pace_.look(); }
+  // Then returns the turn that has come, if one has.
+  std::optional<Turn> take(Patience patience);
   void on_suspicion();
 
   [[nodiscard]] bool open() const { return open_; }
   [[nodiscard]] bool after_error() const { return after_ == After::error; }
+  // Before on_event(): its bus had been silent for as long as the owner had to speak.
+  [[nodiscard]] bool follows_silence(const can::Event& event) const;
   [[nodiscard]] int suspicions() const { return suspicions_; }
 
  private:
-  [[nodiscard]] Nanos offset() const;
-  void arm();
+  [[nodiscard]] Nanos due_on(BusId bus, Nanos offset) const;
+  [[nodiscard]] Nanos due(Nanos offset, Nanos cap);
 
   Context& context_;
-  const Lines& lines_;
+  Pace pace_;
+  Nanos opened_{};
   Nanos event_{};
   Nanos progress_{};  // the last event that was not a slow frame
   Nanos not_before_ = kLongAgo;
@@ -46,6 +62,7 @@ class Turns {
   int next_ = 0;
   int suspicions_ = 0;
   bool open_ = false;
+  bool waited_ = false;  // for the owner
 };
 
 }  // namespace kestrel::protocol::core

@@ -114,10 +114,9 @@ void Detector::on_poll(NodeId node, const can::Event& event) {
   Member& member = members_[node];
   if (node == context_.self || !contains(tip_.view, node) || context_.stale()) return;
   if (event.at - member.heard < timing.life_sign) {
-    // The node itself is about to reply if it has this bus.
-    const Nanos heard = member.heard_on[other_bus(event.bus)];
-    if (event.at - member.heard_on[event.bus] < timing.life_sign || event.at - heard >= timing.life_sign)
-      return;
+    // The poller has missed a frame of it. If the node is alive and has this bus, its reply goes first.
+    const Nanos heard = std::ranges::max(member.heard_on);
+    if (event.at - heard >= timing.life_sign) return;
     const Vouch vouch{static_cast<std::uint32_t>(clock_.at(heard) / Vouch::step(timing)), node};
     context_.marks.hit(Mark::vouch);
     return transmitter_.want(

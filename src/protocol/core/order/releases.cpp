@@ -1,0 +1,34 @@
+#include "protocol/core/order/releases.hpp"
+
+namespace kestrel::protocol::core {
+
+Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos now, Nanos zero) {
+  // One that is released during the next frame would get the bus before an accept.
+  const Nanos latest = now + plan.timing.clock_error + plan.timing.frame;
+  Outstanding most = Outstanding::none;
+  for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
+    const ChannelPlan& channel = plan.channels[rank];
+    if (!contains(view, channel.node)) continue;
+    const Cell& ordered = pool[pool.cell_at(rank, -1)];
+    Nanos date = ordered.state == Cell::State::ordered && ordered.verified ? ordered.date : kLongAgo;
+    int waiting = 0;
+    for (; waiting < channel.window; ++waiting) {
+      const Cell& cell = pool[pool.cell_at(rank, waiting)];
+      if (!cell.waiting() || !cell.credible || cell.carried == 0) break;
+      date = cell.date;
+    }
+    if (channel.tick == kNoTick) {
+      if (date + channel.spacing <= latest) most = Outstanding::possibly;
+      continue;
+    }
+    const Tick& tick = plan.ticks[channel.tick];
+    const Nanos release = latest - (latest - zero + tick.period - tick.offset % tick.period) % tick.period;
+    const bool recent = latest - release < plan.class_of(rank).deadline;
+    if (recent && date < release - plan.timing.frame) return Outstanding::probably;
+    // One application is not keeping to its tick, so others may not be.
+    if (waiting > 0 && date > release + tick.jitter + plan.timing.frame) most = Outstanding::possibly;
+  }
+  return most;
+}
+
+}  // namespace kestrel::protocol::core

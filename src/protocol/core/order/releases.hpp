@@ -1,0 +1,18 @@
+// Whether an urgent message may be on its way. The plan and the streams' last dates tell when one can come,
+// so a node that has every such message needs no silence to know that none is missing.
+#pragma once
+
+#include "protocol/core/order/pool.hpp"
+
+namespace kestrel::protocol::core {
+
+enum class Outstanding : std::uint8_t {
+  none,
+  possibly,  // one whose time is not known
+  probably,  // one whose tick has come
+};
+
+// `now` is on the clock that dates messages, which read `zero` at the vehicle's time 0.
+Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos now, Nanos zero);
+
+}  // namespace kestrel::protocol::core
