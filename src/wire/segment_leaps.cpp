@@ -61,7 +61,9 @@ Nanos Segment::closed_until() const {
   if (mode_ == Mode::frame) {
     // A loser's mailbox takes a load one reaction time after it has lost, which must be within this frame.
     const bool slow = context_.config.reaction > kLeastBitsAfterArbitration * bit_time_;
-    return slow && transmitting_ != attempt_->senders ? cursor_ : frame_end_ + intermission;
+    if (slow && transmitting_ != attempt_->senders) return cursor_;
+    const bool acknowledged = (listening_ & ~attempt_->senders) != 0;
+    return acknowledged ? frame_end_ + intermission : frame_end_;
   }
   return mode_ == Mode::gap ? gap_start_ + intermission : cursor_;
 }

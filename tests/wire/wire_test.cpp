@@ -215,6 +215,15 @@ TEST(Mailboxes, ALoadThatComesByTheNextArbitrationActsAsItWouldHaveInTime) {
   }
 }
 
+TEST(Mailboxes, ALoadCannotWaitForTheFailureOfAnUnacknowledgedFrame) {
+  Bench bench(1);
+  bench.send(kT);
+  bench.wire.load(kT, 1, 0, kFrame);
+  bench.run(10us);
+  bench.run(bench.wire.closed_until() - bench.wire.now());
+  EXPECT_TRUE(bench.failures(kT).empty());
+}
+
 TEST(Mailboxes, AnAbortedAttemptRunsToItsEndAndIsNotRetried) {
   for (const bool fails : {false, true}) {
     Bench bench;

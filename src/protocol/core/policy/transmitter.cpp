@@ -103,6 +103,7 @@ std::optional<Tag> Transmitter::tick_off(const can::Event& event) {
 
 void Transmitter::on_emptied(BusId bus) {
   for (Mailbox& mailbox : mailboxes_[bus]) mailbox.want = 0;
+  withdrawn_ = context_.now;
   offers_[bus] = {};
   dirty_ = true;
 }
