@@ -278,7 +278,7 @@ protocol::Interest Software::interest() const {
   protocol::Interest wanted = setup_.eager ? protocol::Interest::everything(stack_->next_timer())
                                            : stack_->interest(reacts_ || zero_ == kNever);
   const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);
-  for (Nanos* time : {&wanted.at, &wanted.at_if_loaded}) {
+  for (Nanos* time : {&wanted.at, &wanted.at_if_loaded, &wanted.vigil.not_before}) {
     *time = clock_.bus(*time);
     if (*time > now_ && application_wake > now_) continue;
     // That time has passed since the stack was last called, so it may act on whatever comes next.
@@ -287,6 +287,10 @@ protocol::Interest Software::interest() const {
   }
   wanted.at =
       std::min({wanted.at, sync_ends_, application_wake > now_ ? application_wake : application_due()});
+  wanted.vigil.began = clock_.bus(wanted.vigil.began);
+  // Stamps are early by up to the jitter, and the node's clock may run fast.
+  for (Nanos* length : {&wanted.vigil.silence, &wanted.vigil.patience})
+    *length = std::max(clock_.at_least(*length) - vehicle().hardware.jitter, Nanos{1});
   return wanted;
 }
 

@@ -121,6 +121,17 @@ struct VehicleTime {
 // Each protocol sorts its frames into at most 64 topics. Bit i is topic i.
 using TopicSet = std::uint64_t;
 
+// A wait that ends once one of `buses` has been idle for `silence`, and after `patience` at the latest. Only
+// for nodes that can read their lines.
+struct Vigil {
+  Nanos began = kNever;       // if it has not, any frame on one of `topics` begins it
+  Nanos not_before = kNever;  // it does not end before this, unless a frame comes first
+  TopicSet topics = 0;
+  Nanos silence{};
+  Nanos patience{};
+  BusSet buses = 0;
+};
+
 // When the stack may next command a controller or a disk. Until then a host may put off feeding it, and later
 // feed it the events and timers in between with their true times. Feeding it at once gives the same result.
 // send_failed, state, overrun and flushed events and on_synced are always fed at once.
@@ -134,6 +145,7 @@ struct Interest {
   bool sent = false;             // any of its own frames
   bool errors = false;
   bool alarm = false;  // the last frame may make other nodes act, whatever their Interest says
+  Vigil vigil{};
 
   static constexpr Interest everything(Nanos at, bool alarm = false) {
     return {.at = at, .buses = 3, .sent = true, .errors = true, .alarm = alarm};

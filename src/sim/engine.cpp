@@ -72,6 +72,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
 
 NodeSet Engine::take_reports(NodeSet holders) {
   for (const wire::Report& edge : wire_.output().edges) {
+    wakes_.on_edge(edge);
     if ((edge.receivers & stalled_) != 0) queue_for_stalled(edge);
     ring_[log_end_++ & (ring_.size() - 1)] = edge;
   }

@@ -1,6 +1,7 @@
 #include "sim/wake_index.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::sim {
 namespace {
@@ -21,12 +22,38 @@ void WakeIndex::set(NodeId node, const protocol::Interest& interest, bool loaded
   toggle(old.topics ^ interest.topics, &Keen::always);
   toggle(old.topics_if_loaded ^ interest.topics_if_loaded, &Keen::if_loaded);
   toggle(old.topics_after_loss ^ interest.topics_after_loss, &Keen::after_loss);
+  toggle(old.vigil.topics ^ interest.vigil.topics, &Keen::vigil);
+  assign(vigilant_, node, interest.vigil.began != kNever);
   for (BusId bus = 0; bus < kBusCount; ++bus) assign(buses_[bus], node, (interest.buses >> bus & 1) != 0);
   assign(sent_, node, interest.sent);
   assign(errors_, node, interest.errors);
   old = interest;
   timers_[node] = {interest.at, loaded ? interest.at_if_loaded : kNever};
+  if (contains(vigilant_, node)) retime_vigil(node);
   retime(node);
+}
+
+void WakeIndex::retime_vigil(NodeId node) {
+  const protocol::Vigil& vigil = interests_[node].vigil;
+  Timers& timers = timers_[node];
+  timers.vigil = vigil.began + vigil.patience;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (contains(vigil.buses, bus) && !contains(line_busy_[bus], node))
+      timers.vigil = std::min(timers.vigil, std::max(vigil.began, idle_since_[node][bus]) + vigil.silence);
+  }
+  timers.vigil = std::max(timers.vigil, vigil.not_before);
+  retime(node);
+}
+
+// An overload frame follows its frame with no gap, and ends with no report to stop the wire at. So it counts
+// as silence.
+void WakeIndex::on_edge(const wire::Report& edge) {
+  const BusId bus = edge.event.bus;
+  for_each_node(edge.receivers, [&](NodeId node) {
+    const bool busy = edge.edge == wire::Edge::busy && edge.event.started > idle_since_[node][bus];
+    assign(line_busy_[bus], node, busy);
+    if (contains(vigilant_, node)) retime_vigil(node);
+  });
 }
 
 void WakeIndex::retime(NodeId node) {
@@ -45,13 +72,22 @@ void WakeIndex::expire_losses(Nanos now) {
   for_each_node(lossy_, [&](NodeId node) { assign(lossy_, node, lossy_until_[node] >= now); });
 }
 
-NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loaded) const {
+NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loaded) {
   const NodeSet reached = report.receivers | report.senders;
   if (report.event.kind == can::EventKind::error) return reached & errors_;
   if (report.event.kind != can::EventKind::received) return reached;
   const Keen& on = topics_[topic];
-  const NodeSet keen =
-      on.always | (on.if_loaded & loaded) | (on.after_loss & lossy_) | buses_[report.event.bus];
+  const BusId bus = report.event.bus;
+  for_each_node(std::exchange(line_busy_[bus], line_busy_[bus] & ~reached) & reached,
+                [&](NodeId node) { idle_since_[node][bus] = report.event.at; });
+  vigilant_ |= on.vigil & reached;
+  for_each_node(vigilant_ & reached, [&](NodeId node) {
+    protocol::Vigil& vigil = interests_[node].vigil;
+    vigil.began = std::min(vigil.began, report.event.at);
+    vigil.not_before = report.event.at;
+    retime_vigil(node);
+  });
+  const NodeSet keen = on.always | (on.if_loaded & loaded) | (on.after_loss & lossy_) | buses_[bus];
   return (reached & keen) | (report.senders & sent_);
 }
 
@@ -84,6 +120,7 @@ NodeSet WakeIndex::due(Nanos now, NodeSet loaded) {
     if (timers.earliest() <= now) {
       nodes |= only(node);
       timers = {};
+      assign(vigilant_, node, false);
     }
     retime(node);
   });

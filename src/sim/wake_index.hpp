@@ -19,7 +19,9 @@ class WakeIndex {
   void note_loss(NodeSet nodes, Nanos now);
   void expire_losses(Nanos now);
 
-  [[nodiscard]] NodeSet woken_by(const wire::Report& report, int topic, NodeSet loaded) const;
+  void on_edge(const wire::Report& edge);
+  // Also begins the vigils that wait for the event.
+  NodeSet woken_by(const wire::Report& report, int topic, NodeSet loaded);
   [[nodiscard]] Nanos next_time();
   // Each node is named once, and then not until it is set again.
   NodeSet due(Nanos now, NodeSet loaded);
@@ -29,14 +31,17 @@ class WakeIndex {
     NodeSet always = 0;
     NodeSet if_loaded = 0;
     NodeSet after_loss = 0;
+    NodeSet vigil = 0;
   };
   struct Timers {
     Nanos at = kNever;
     Nanos if_loaded = kNever;
+    Nanos vigil = kNever;
 
-    [[nodiscard]] Nanos earliest() const { return std::min(at, if_loaded); }
+    [[nodiscard]] Nanos earliest() const { return std::min({at, if_loaded, vigil}); }
   };
 
+  void retime_vigil(NodeId node);
   void retime(NodeId node);
 
   int nodes_;
@@ -46,6 +51,9 @@ class WakeIndex {
   std::array<NodeSet, kBusCount> buses_{};
   NodeSet sent_ = 0;
   NodeSet errors_ = 0;
+  NodeSet vigilant_ = 0;
+  std::array<NodeSet, kBusCount> line_busy_{};
+  std::array<std::array<Nanos, kBusCount>, kMaxNodes> idle_since_{};  // the last frame's end
   NodeSet lossy_ = 0;
   std::array<Nanos, kMaxNodes> lossy_until_{};
   std::array<Timers, kMaxNodes> timers_{};

@@ -317,12 +317,27 @@ void Computer::after_install(const Snapshot& snapshot) {
 
 Interest Computer::interest(bool callbacks) const {
   const bool doubts = doubts_[0].any() || doubts_[1].any();
-  const bool busy = turns_.open() || next_offer(0) || next_offer(1) || doubts || transmitter_.shares() ||
-                    bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
+  // Until the leader has proposed, or has let its turn pass in silence, a follower only listens.
+  const bool listens = !leads() && turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
+                       learner_.grasp() == Learner::Grasp::nothing && !learner_.open_page().commit;
+  const bool busy = (turns_.open() && !listens) || next_offer(0) || next_offer(1) || doubts ||
+                    transmitter_.shares() || bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
+  const Timing& timing = context_.timing;
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::interest(callbacks);
   interest.alarm = surprising_ && turns_.open();
-  // Between rounds, life-signs and slow data only inform it.
-  interest.topics |= ~topics_of(Kind::life_sign, Kind::data);
+  // Life-signs and slow data only inform it.
+  interest.topics |= ~(topics_of(Kind::life_sign, Kind::data) | (listens ? kUrgentData : 0));
+  if (listens && !busy) {
+    interest.vigil = {turns_.open() ? turns_.progress() : kNever,
+                      context_.timers.at(Timer::turn),
+                      kUrgentData,
+                      timing.first_turn + timing.turn,
+                      timing.hold + 2 * timing.frame,
+                      static_cast<BusSet>(lines_.usable() | lines_.watched())};
+  }
+  if (!busy && context_.timers.at(Timer::poll) < interest.at)
+    interest.at = std::min(interest.at, detector_.soonest_poll());
+  if (!turns_.open()) interest.at = std::min(interest.at, context_.timers.at(Timer::turn));
   if (!transmitter_.empty() && !proposer_.lists_ready()) interest.sent = true;
   return interest;
 }

@@ -245,7 +245,10 @@ Interest Node::interest(bool callbacks) const {
   if (!membership_.member() || asker_.active() || transmitter_.offering() || log_.gap_since() != kNever)
     return Interest::everything(timers.next());
   Interest interest{
-      .at = std::min({timers.at(Timer::line), timers.next_from(Timer::turn), outbox_.soonest_resend()}),
+      .at = std::min(
+          {timers.next_except<Timer::expiry, Timer::hold, Timer::turn, Timer::poll, Timer::standing>(),
+           std::max(timers.at(Timer::standing), std::min(give_up_at(), catch_up_by())),
+           outbox_.soonest_resend()}),
       .topics = ~kRoutine,
       .at_if_loaded = timers.at(Timer::expiry),
       .topics_if_loaded =

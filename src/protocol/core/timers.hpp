@@ -47,8 +47,11 @@ class Timers {
 
   [[nodiscard]] Nanos at(Timer timer) const { return at_[static_cast<std::size_t>(timer)]; }
   [[nodiscard]] Nanos next() const { return next_; }
-  [[nodiscard]] Nanos next_from(Timer first) const {
-    return *std::min_element(at_.begin() + static_cast<std::size_t>(first), at_.end());
+  template <Timer... Ignored>
+  [[nodiscard]] Nanos next_except() const {
+    auto times = at_;
+    ((times[static_cast<std::size_t>(Ignored)] = kNever), ...);
+    return std::ranges::min(times);
   }
   // Clears and returns a timer that is due.
   std::optional<Timer> take(Nanos now) {

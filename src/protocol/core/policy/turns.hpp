@@ -46,6 +46,7 @@ class Turns {
   [[nodiscard]] bool after_error() const { return after_ == After::error; }
   // Before on_event(): its bus had been silent for as long as the owner had to speak.
   [[nodiscard]] bool follows_silence(const can::Event& event) const;
+  [[nodiscard]] Nanos progress() const { return progress_; }
   [[nodiscard]] int suspicions() const { return suspicions_; }
 
  private:

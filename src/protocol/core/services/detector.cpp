@@ -54,31 +54,45 @@ void Detector::on_view(NodeSet newcomers) {
 }
 
 // The leader polls first. Each of the others waits a little longer, in case the leader has failed too.
+Nanos Detector::wait() const {
+  const int place = context_.seat - tip_.leader + (context_.seat < tip_.leader ? context_.plan.seats() : 0);
+  return place == 0 ? Nanos{0} : context_.timing.overdue / 2 + place * context_.timing.frame;
+}
+
 Nanos Detector::poll_at(NodeId node) const {
   const Timing& timing = context_.timing;
   const Member& member = members_[node];
-  const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
-  const Nanos wait = place == 0 ? Nanos{0} : timing.overdue / 2 + place * timing.frame;
+  const bool follows = context_.seat != tip_.leader;
   // What a follower hears only through bridges, it leaves to the leader.
   const Nanos first_hand = std::max(member.heard_on[0], member.heard_on[1]);
-  if (place != 0 && member.heard - first_hand > timing.life_sign) return kNever;
-  if (place != 0 && context_.now - member.heard > 2 * timing.life_sign) return kNever;
+  if (follows && member.heard - first_hand > timing.life_sign) return kNever;
+  if (follows && context_.now - member.heard > 2 * timing.life_sign) return kNever;
   // A verdict lapses, since the node may have been beyond a cut that has healed.
   if (contains(condemned_, node)) return member.polled + 2 * timing.round_period;
-  return std::max(member.heard + timing.life_sign + timing.overdue, member.polled + timing.hold) + wait;
+  return std::max(member.heard + timing.life_sign + timing.overdue, member.polled + timing.hold) + wait();
+}
+
+Nanos Detector::soonest_poll() const {
+  Nanos oldest = kNever;
+  for_each_node(tip_.view & ~only(context_.self),
+                [&](NodeId node) { oldest = std::min(oldest, members_[node].heard); });
+  const Timing& timing = context_.timing;
+  return std::max(context_.timers.at(Timer::poll),
+                  std::min(oldest + timing.life_sign + timing.overdue + wait(), kNever));
 }
 
 void Detector::on_timer(Nanos not_before) {
   if (not_before > context_.now) return context_.timers.set(Timer::poll, not_before);
   Nanos next = context_.now + context_.timing.life_sign;
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
-    if (poll_at(node) <= context_.now) {
+    Nanos at = poll_at(node);
+    if (at <= context_.now) {
       if (contains(condemned_, node)) acquit(node);
       polled_ |= only(node);
       for (BusId bus = 0; bus < kBusCount; ++bus) poll(node, bus);
+      at = poll_at(node);
     }
-    next =
-        std::min(next, poll_at(node) > context_.now ? poll_at(node) : context_.now + context_.timing.overdue);
+    next = std::min(next, at > context_.now ? at : context_.now + context_.timing.overdue);
   });
   context_.timers.set(Timer::poll, next);
 }

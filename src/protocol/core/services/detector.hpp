@@ -29,6 +29,8 @@ class Detector {
 
   [[nodiscard]] NodeSet condemned() const { return condemned_ & tip_.view; }
   [[nodiscard]] bool polling() const { return polled_ != 0; }
+  // Unless it is polling(), it polls nobody before this.
+  [[nodiscard]] Nanos soonest_poll() const;
   // Of those, the ones that it has heard too lately for anyone to have missed them.
   [[nodiscard]] NodeSet alive(NodeSet nodes) const;
 
@@ -41,6 +43,7 @@ class Detector {
     std::array<std::uint8_t, kBusCount> polls{};
   };
 
+  [[nodiscard]] Nanos wait() const;
   [[nodiscard]] Nanos poll_at(NodeId node) const;
   [[nodiscard]] int polls_needed(BusId bus) const;
   [[nodiscard]] BusSet buses_to_poll(const Member& member) const;

@@ -1,0 +1,57 @@
+#include "sim/wake_index.hpp"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Vigil : public testing::Test {
+ protected:
+  static constexpr int kTopic = 3;
+
+  Vigil() {
+    index_.set(0, {.vigil = {.topics = 1U << kTopic, .silence = 30us, .patience = 500us, .buses = 1}}, false);
+  }
+  void start(Nanos at) {
+    index_.on_edge({.event = {.at = at, .started = at}, .receivers = 1, .edge = wire::Edge::busy});
+  }
+  void end(Nanos at, int topic) {
+    EXPECT_EQ(index_.woken_by({.event = {.at = at}, .receivers = 1}, topic, 0), 0U);
+  }
+
+  WakeIndex index_{1, 0ns};
+};
+
+TEST_F(Vigil, OnlyItsTopicsBeginIt) {
+  start(10us);
+  end(100us, 0);
+  EXPECT_EQ(index_.next_time(), kNever);
+  start(103us);
+  end(200us, kTopic);
+  EXPECT_EQ(index_.due(229us, 0), 0U);
+  EXPECT_EQ(index_.due(230us, 0), 1U);
+}
+
+TEST_F(Vigil, AnyFramePutsItOffUntilPatienceRunsOut) {
+  start(10us);
+  end(100us, kTopic);
+  start(120us);
+  EXPECT_EQ(index_.next_time(), 600us);
+  end(250us, 0);
+  EXPECT_EQ(index_.next_time(), 280us);
+  start(253us);
+  end(590us, kTopic);
+  EXPECT_EQ(index_.next_time(), 600us);
+}
+
+TEST_F(Vigil, AnOverloadFrameCountsAsSilence) {
+  start(10us);
+  end(100us, kTopic);
+  start(100us);
+  EXPECT_EQ(index_.next_time(), 130us);
+}
+
+}  // namespace
+}  // namespace kestrel::sim
