@@ -4,7 +4,8 @@ import re
 
 
 def test_folders_include_only_those_above_them(root):
-    rows = re.findall(r"^\| (`.*?`) \|", (root / "docs/architecture.md").read_text(), re.M)
+    overview = (root / "docs/architecture.md").read_text().split("\n## ")[0]
+    rows = re.findall(r"^\| (`.*?`) \|", overview, re.M)
     layers = re.findall(r"\w+", " ".join(rows))
     assert set(layers) == {folder.name for folder in (root / "src").iterdir()}
     for rank, layer in enumerate(layers):
@@ -12,12 +13,29 @@ def test_folders_include_only_those_above_them(root):
             assert set(re.findall(r'#include "(\w+)/', file.read_text())) <= set(layers[: rank + 1]), file
 
 
-def test_pages_link_to_files_that_exist(root):
-    pages = [root / "README.md", *root.glob("docs/*.md"), *root.glob("journal/*.md")]
+def links(page):
+    return re.findall(r"\]\((?!https?:)([^)#]*)#?([^)]*)\)", page.read_text())
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def test_pages_link_to_files_and_headings_that_exist(root):
+    pages = [*root.glob("*.md"), *root.glob("docs/*.md"), *root.glob("journal/*.md")]
     broken = [
-        f"{page.relative_to(root)}: {target}"
+        f"{page.relative_to(root)}: {target}#{anchor}"
         for page in pages
-        for target in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())
-        if not (page.parent / target).exists()
+        for target, anchor in links(page)
+        if not (file := page.parent / (target or page.name)).exists()
+        or (anchor and anchor not in anchors(file))
     ]
     assert not broken
+
+
+def test_installed_pages_link_only_to_what_is_installed_with_them(root):
+    manual = [target for page in root.glob("docs/*.md") for target, _ in links(page)]
+    assert [target for target in manual if target.startswith("..")] == []
+    front = [target for name in ("README.md", "CHANGELOG.md") for target, _ in links(root / name)]
+    assert [target for target in front if not target.startswith(("docs/", "LICENSE"))] == []
