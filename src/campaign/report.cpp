@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kShrinkTries = 200;
+constexpr Allowance kShrinking{.runs = 200, .steps = 10'000'000};
 constexpr std::size_t kRunsListed = 20;
 constexpr std::size_t kListWidth = 80;
 
@@ -61,17 +61,20 @@ Json count_by_promise(const Suite& suite, const Tally& tally) {
 // Writes the vehicle and scenario, and describes them with paths relative to `folder`.
 Json write_example(const Suite& suite, const Failure& failure, const fs::path& folder, bool as_drawn) {
   std::string what = failure.what;
-  const auto still_fails = [&](const sim::Job& job) -> std::optional<Nanos> {
-    for (const Failure& found : run_trial(job, folder).failures) {
+  const auto still_fails = [&](const sim::Job& job) {
+    const Tally trial = run_trial(job, folder);
+    Rerun rerun{std::nullopt, static_cast<std::int64_t>(trial.steps)};
+    for (const Failure& found : trial.failures) {
+      if (found.check == "hang") rerun.steps = kShrinking.steps;
       if (found.group() != failure.group()) continue;
       what = found.what;
-      return Nanos{found.at_ns};
+      rerun.failed_at = Nanos{found.at_ns};
     }
-    return std::nullopt;
+    return rerun;
   };
   // Every try at a hang would take the whole time limit.
-  const sim::Job job =
-      shrink(suite.job(failure.run), still_fails, as_drawn || failure.check == "hang" ? 0 : kShrinkTries);
+  const sim::Job job = shrink(suite.job(failure.run), still_fails,
+                              as_drawn || failure.check == "hang" ? Allowance{} : kShrinking);
   const fs::path place = fs::path("failures") /
                          fmt::format("{}-{}-{}", failure.promise, failure.check, suite.name_of(failure.run));
   fs::create_directories(folder / place);

@@ -32,11 +32,11 @@ bool remove_node(sim::Job& job, NodeId node) {
 
 class Shrinker {
  public:
-  Shrinker(sim::Job job, const StillFails& still_fails, int tries)
-      : best_(std::move(job)), still_fails_(still_fails), tries_(tries) {}
+  Shrinker(sim::Job job, const StillFails& still_fails, Allowance allowance)
+      : best_(std::move(job)), still_fails_(still_fails), left_(allowance) {}
 
   sim::Job shrink() {
-    if (tries_-- > 0) failed_at_ = still_fails_(best_).value_or(0ns);
+    failed_at_ = rerun(best_).value_or(0ns);
     do {
       progress_ = false;
       shorten();
@@ -51,10 +51,18 @@ class Shrinker {
   }
 
  private:
+  std::optional<Nanos> rerun(const sim::Job& job) {
+    if (left_.runs <= 0 || left_.steps <= 0) return std::nullopt;
+    const Rerun outcome = still_fails_(job);
+    --left_.runs;
+    left_.steps -= outcome.steps;
+    return outcome.failed_at;
+  }
+
   bool keep_if_it_fails(sim::Job candidate) {
     const bool same = candidate.vehicle == best_.vehicle && candidate.scenario == best_.scenario;
-    if (same || tries_-- <= 0) return false;
-    const auto at = still_fails_(candidate);
+    if (same) return false;
+    const auto at = rerun(candidate);
     if (!at) return false;
     failed_at_ = *at;
     best_ = std::move(candidate);
@@ -127,15 +135,15 @@ class Shrinker {
 
   sim::Job best_;
   const StillFails& still_fails_;
-  int tries_;
+  Allowance left_;
   Nanos failed_at_{};
   bool progress_ = false;
 };
 
 }  // namespace
 
-sim::Job shrink(sim::Job job, const StillFails& still_fails, int tries) {
-  return Shrinker(std::move(job), still_fails, tries).shrink();
+sim::Job shrink(sim::Job job, const StillFails& still_fails, Allowance allowance) {
+  return Shrinker(std::move(job), still_fails, allowance).shrink();
 }
 
 }  // namespace kestrel::campaign

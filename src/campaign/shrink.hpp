@@ -8,10 +8,19 @@
 
 namespace kestrel::campaign {
 
-// If the job still fails in the way being chased: when (zero if that is not known).
-using StillFails = std::function<std::optional<Nanos>(const sim::Job&)>;
+struct Rerun {
+  std::optional<Nanos> failed_at;  // if it fails in the way being chased; zero if the time is not known
+  std::int64_t steps = 0;          // the simulator's work
+};
+using StillFails = std::function<Rerun(const sim::Job&)>;
 
-// `job` must fail. The result does too, and takes at most `tries` runs to find.
-sim::Job shrink(sim::Job job, const StillFails& still_fails, int tries);
+// No run starts once either is used up. Unlike a time limit, this gives the same result on every machine.
+struct Allowance {
+  int runs = 0;
+  std::int64_t steps = 0;
+};
+
+// `job` must fail. The result does too.
+sim::Job shrink(sim::Job job, const StillFails& still_fails, Allowance allowance);
 
 }  // namespace kestrel::campaign

@@ -18,6 +18,7 @@ Tally tally_of(verify::Verdict verdict) {
   tally.simulated_us = verdict.end.at / 1us;
   tally.within_bound_us = std::llround(static_cast<double>(tally.simulated_us) * verdict.share_within_bound);
   tally.messages = verdict.tally.submitted;
+  tally.steps = verdict.end.counters["events"] + verdict.end.counters["wakes"];
   tally.marks = verdict.end.marks;
   tally.runs_past_a_limit = verdict.passed_limit ? 1 : 0;
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
@@ -53,6 +54,7 @@ Tally& Tally::operator+=(const Tally& other) {
   simulated_us += other.simulated_us;
   within_bound_us += other.within_bound_us;
   messages += other.messages;
+  steps += other.steps;
   for (const auto& [name, count] : other.marks) marks[name] += count;
   for (const auto& [name, count] : other.faults) faults[name] += count;
   for (const auto& [name, count] : other.judged) judged[name] += count;

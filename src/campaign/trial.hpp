@@ -34,6 +34,7 @@ struct Tally {
   std::uint64_t simulated_us = 0;
   std::uint64_t within_bound_us = 0;
   std::uint64_t messages = 0;
+  std::uint64_t steps = 0;  // the simulator's events, and the turns that it gave to nodes
   Counts marks;
   Counts faults;  // as scripted, by kind
   Counts judged;  // runs, by promise
@@ -43,7 +44,7 @@ struct Tally {
   [[nodiscard]] double hours() const { return static_cast<double>(simulated_us) / 3.6e9; }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, failed_runs, runs_past_a_limit, simulated_us,
-                                   within_bound_us, messages, marks, faults, judged, failures)
+                                   within_bound_us, messages, steps, marks, faults, judged, failures)
 
 Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 

@@ -112,20 +112,30 @@ TEST(Suite, SomeSeedsLackTheGuardianAndSomeReplaceMoreThanFDisks) {
   EXPECT_TRUE(in_turn);
 }
 
+TEST(Shrink, StopsWhenItsWorkIsUsedUp) {
+  int runs = 0;
+  const auto costly = [&](const sim::Job&) {
+    return Rerun{++runs == 1 ? std::optional(1ms) : std::nullopt, 400};
+  };
+  const sim::Job job = random_job(3, 20s);
+  EXPECT_EQ(shrink(job, costly, {.runs = 200, .steps = 1000}).scenario, job.scenario);
+  EXPECT_EQ(runs, 3);
+}
+
 TEST(Shrink, KeepsOnlyWhatTheFailureNeeds) {
   sim::Job job = random_job(3, 20s);
   const std::string culprit = job.vehicle.nodes.back().name;
   job.scenario.faults.push_back(parse_fault("kind='pause'\nat_ms=777\nnode='" + culprit + "'", job.vehicle));
-  const auto fails = [&](const sim::Job& tried) -> std::optional<Nanos> {
+  const auto fails = [&](const sim::Job& tried) -> Rerun {
     for (const Fault& fault : tried.scenario.faults) {
       if (fault.at == 777ms && fault.at < tried.scenario.duration &&
           tried.vehicle.nodes[fault.node].name == culprit) {
-        return fault.at;
+        return {fault.at, 1};
       }
     }
-    return std::nullopt;
+    return {std::nullopt, 1};
   };
-  const sim::Job small = shrink(job, fails, 200);
+  const sim::Job small = shrink(job, fails, {.runs = 200, .steps = 200});
   EXPECT_EQ(small.scenario.faults.size(), 1);
   EXPECT_EQ(small.scenario.duration, 782ms);
   EXPECT_TRUE(small.vehicle.streams.empty());
