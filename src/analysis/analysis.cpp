@@ -22,10 +22,16 @@ bool can_analyze(std::string_view protocol) {
 }
 
 Analysis analyze(const vehicle::Vehicle& vehicle, std::string_view protocol) {
-  if (protocol == "native") return analyze_native(vehicle);
-  if (protocol == deploy::kDefaultProtocol || protocol == "next") return analyze_kestrel(vehicle);
-  throw vehicle::InputError(fmt::format("there is no timing analysis for protocol '{}': choose {} or native",
-                                        protocol, deploy::kDefaultProtocol));
+  if (!can_analyze(protocol)) {
+    throw vehicle::InputError(
+        fmt::format("there is no timing analysis for protocol '{}': choose {} or native", protocol,
+                    deploy::kDefaultProtocol));
+  }
+  Analysis analysis = protocol == "native" ? analyze_native(vehicle) : analyze_kestrel(vehicle);
+  if (!vehicle.hardware.guardian)
+    analysis.assumptions.emplace_back(
+        "No node babbles: with guardian = false, one that does can hold a bus for any time.");
+  return analysis;
 }
 
 std::vector<StreamId> misses(const vehicle::Vehicle& vehicle, const Analysis& analysis) {

@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 
 def three_messages(path):
     text = 'name = "three"\nbitrate = 125_000\n[bound]\nomissions = 0\nwindow_ms = 10\ncrashes = 0\n'
@@ -25,6 +27,14 @@ def test_plain_can_gives_the_corrected_response_times(kestrel, tmp_path):
     ]
     text = kestrel("analyze", vehicle, "--protocol", "native", status=1).stdout
     assert "first c (3.500 ms against 3.250 ms)" in text and "raise the slow deadline" in text
+
+
+@pytest.mark.parametrize("protocol", ["kestrel", "native"])
+def test_a_vehicle_without_guardians_is_told_that_no_node_may_babble(kestrel, tmp_path, protocol):
+    vehicle = three_messages(tmp_path / "three.toml")
+    assert "No node babbles" not in kestrel("analyze", vehicle, "--protocol", protocol, status=1).stdout
+    vehicle.write_text(vehicle.read_text() + "[hardware]\nguardian = false\n")
+    assert "No node babbles" in kestrel("analyze", vehicle, "--protocol", protocol, status=1).stdout
 
 
 def test_the_published_protocols_are_refused(kestrel, root):
