@@ -141,8 +141,8 @@ struct Interest {
   Nanos at_if_loaded = kNever;  // these two count only while one of the node's mailboxes holds a frame
   TopicSet topics_if_loaded = 0;
   TopicSet topics_after_loss = 0;  // counts for a while after some node got a frame that this one did not
-  std::uint8_t buses = 0;        // any frame at all on bus i
-  bool sent = false;             // any of its own frames
+  std::uint8_t buses = 0;          // any frame at all on bus i
+  bool sent = false;               // any of its own frames
   bool errors = false;
   bool alarm = false;  // the last frame may make other nodes act, whatever their Interest says
   Vigil vigil{};

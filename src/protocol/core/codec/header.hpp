@@ -46,8 +46,8 @@ constexpr IdShare share_of(Kind kind) {
     case Kind::promise:
       return {Owner::seat, kShortBallots};
     case Kind::open:
- return {Owner::seat, kRoundsOpened};
- case Kind::list:
+      return {Owner::seat, kRoundsOpened};
+    case Kind::list:
       return {Owner::seat, 2 * kListWindow};
     case Kind::vouch:
     case Kind::time_ask:
@@ -92,8 +92,8 @@ constexpr bool is_ours(const IdUse& use, const can::Frame& frame) {
 }
 
 Header header_of(const IdUse& use, const can::Frame& frame);
-// A 29-bit header is salted so that no two flipped bits within it pass the CRC. An 11-bit one is too short for
-// that to happen. docs/corruption.md has the rest of the argument.
+// A 29-bit header is salted so that no two flipped bits within it pass the CRC. An 11-bit one is too short
+// for that to happen. docs/corruption.md has the rest of the argument.
 can::Frame make_frame(const Plan& plan, Header header, Word data = 0, int size = 0);
 
 // A struct lists its fields once, in each(), for both writing and reading. The first field is lowest.
