@@ -45,12 +45,13 @@ void WakeIndex::retime_vigil(NodeId node) {
   retime(node);
 }
 
-// An overload frame follows its frame with no gap, and ends with no report to stop the wire at. So it counts
-// as silence.
+// An overload frame, which follows its frame with no gap, counts as silence: the node may want to look.
 void WakeIndex::on_edge(const wire::Report& edge) {
   const BusId bus = edge.event.bus;
   for_each_node(edge.receivers, [&](NodeId node) {
     const bool busy = edge.edge == wire::Edge::busy && edge.event.started > idle_since_[node][bus];
+    if (edge.edge == wire::Edge::idle && contains(line_busy_[bus], node))
+      idle_since_[node][bus] = edge.event.started;
     assign(line_busy_[bus], node, busy);
     if (contains(vigilant_, node)) retime_vigil(node);
   });

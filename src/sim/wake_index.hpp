@@ -53,7 +53,7 @@ class WakeIndex {
   NodeSet errors_ = 0;
   NodeSet vigilant_ = 0;
   std::array<NodeSet, kBusCount> line_busy_{};
-  std::array<std::array<Nanos, kBusCount>, kMaxNodes> idle_since_{};  // the last frame's end
+  std::array<std::array<Nanos, kBusCount>, kMaxNodes> idle_since_{};
   NodeSet lossy_ = 0;
   std::array<Nanos, kMaxNodes> lossy_until_{};
   std::array<Timers, kMaxNodes> timers_{};

@@ -25,7 +25,11 @@ Wire::~Wire() = default;
 
 Nanos Wire::advance(Nanos until) {
   State& state = *state_;
-  const auto news = [&] { return state.output.reports.size() + state.output.kills.size(); };
+  const auto news = [&] {
+    const auto falls_idle = [](const Report& edge) { return edge.edge == Edge::idle; };
+    return state.output.reports.size() + state.output.kills.size() +
+           std::ranges::count_if(state.output.edges, falls_idle);
+  };
   const std::size_t news_before = news();
   for (Nanos at = next_event_time(); at <= until && at < kNever; at = next_event_time()) {
     state.now = at;

@@ -43,7 +43,8 @@ class Wire {
   Wire& operator=(const Wire&) = delete;
   ~Wire();
 
-  // Runs to `until`, or to the first instant that yields a report or a kill. Returns the new now().
+  // Runs to `until`, or to the first instant that yields a report, a kill or an idle edge. Returns the new
+  // now().
   Nanos advance(Nanos until);
   [[nodiscard]] Nanos now() const;
   // Unless a command comes first, nothing is reported before this. It may be too early, never too late.
