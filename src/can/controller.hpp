@@ -25,7 +25,7 @@ enum class EventKind : std::uint8_t {
 // Every timestamp is on the node's clock, and early by up to the hardware's jitter.
 struct Event {
   Nanos at{};       // when the interrupt was raised: for a frame, the end of its last end-of-frame bit
-  Nanos started{};  // start of frame (received, sent)
+  Nanos started{};  // start of frame: sent, and at a computer received too
   Frame frame{};    // received, sent, send_failed
   EventKind kind = EventKind::received;
   BusId bus = 0;

@@ -12,6 +12,8 @@ class Clock {
   Clock(std::uint64_t seed, NodeId node, std::uint32_t life, double tolerance_ppm)
       : drift_(static_cast<std::int64_t>((2 * vehicle::Random(seed, kDriftDraw, node).unit() - 1) *
                                          tolerance_ppm * 1e-6 * 0x1p64)),
+        inverse_drift_(static_cast<std::int64_t>(static_cast<double>(drift_) /
+                                                 (1 + static_cast<double>(drift_) * 0x1p-64))),
         origin_(vehicle::Random(seed, kOriginDraw + node, life).between(Nanos{0}, std::chrono::hours(1))) {}
 
   [[nodiscard]] Nanos local(Nanos bus) const { return origin_ + bus + gained(bus); }
@@ -23,10 +25,7 @@ class Clock {
   [[nodiscard]] Nanos bus(Nanos reading) const {
     if (reading >= kNever / 2) return kNever;
     if (reading <= origin_) return Nanos{0};
-    Nanos guess = reading - origin_;
-    for (Nanos error = gained(guess); std::chrono::abs(error) > Nanos{1}; error = local(guess) - reading) {
-      guess -= error;
-    }
+    Nanos guess = reading - origin_ - scaled(reading - origin_, inverse_drift_);
     while (local(guess) < reading) ++guess;
     while (local(guess - Nanos{1}) >= reading) --guess;
     return guess;
@@ -36,11 +35,13 @@ class Clock {
   static constexpr std::uint64_t kDriftDraw = 0x6472'6966'7400;
   static constexpr std::uint64_t kOriginDraw = 0x6F72'6967'696E'00;
 
-  [[nodiscard]] Nanos gained(Nanos bus) const {
-    return Nanos{static_cast<std::int64_t>(static_cast<__int128_t>(bus.count()) * drift_ >> 64)};
+  static Nanos scaled(Nanos time, std::int64_t share) {
+    return Nanos{static_cast<std::int64_t>(static_cast<__int128_t>(time.count()) * share >> 64)};
   }
+  [[nodiscard]] Nanos gained(Nanos bus) const { return scaled(bus, drift_); }
 
   std::int64_t drift_;  // in units of 2^-64
+  std::int64_t inverse_drift_;  // what it has gained, as a share of its own reading
   Nanos origin_;
 };
 

@@ -176,10 +176,10 @@ void Software::take_edge(const wire::Report& report) {
 inline void Software::feed(const wire::Report& report, Nanos local_now) {
   can::Event event = report.event;
   event.at = last_stamp_ = std::max(stamp(event.at, event.bus), last_stamp_);
-  event.started = stamp(event.started, event.bus);
-  if (contains(report.senders, node_) && report.event.kind == can::EventKind::received) [[unlikely]] {
+  const bool own = contains(report.senders, node_);
+  event.started = own || disk_ ? stamp(event.started, event.bus) : event.at;
+  if (own && event.kind == can::EventKind::received) [[unlikely]]
     event.kind = can::EventKind::sent;
-  }
   stack_->on_event(local_now, event);
   if (disk_ || !requests_.empty() || application_clock_.corrected()) follow_up();
 }

@@ -88,6 +88,7 @@ void Node::stop(Nanos now) {
 
 void Node::settle() {
   follow();
+  if (!context_.is_computer() && !asker_.active() && !transmitter_.offer_stands()) return finish();
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (!has_bus(lines_.usable(), bus) || context_.stale()) continue;
     const bool patient = !hold_.clear(bus);

@@ -73,6 +73,9 @@ class Transmitter {
   }
   // Patiently.
   [[nodiscard]] bool offers(BusId bus, const can::Frame& frame) const { return offers_[bus].frame == frame; }
+  [[nodiscard]] bool offer_stands() const {
+    return std::max(offers_[0].until, offers_[1].until) > context_.now;
+  }
   [[nodiscard]] bool offering() const { return offers_[0].frame || offers_[1].frame; }
 
  private:
