@@ -44,6 +44,22 @@ class LayoutOf : public testing::TestWithParam<const char*> {
   const core::Plan& plan_ = layout_.plan();
 };
 
+TEST_P(LayoutOf, AMessageThatCameEarlyIsVisitedOnceTheWindowReachesIt) {
+  std::vector<std::byte> memory(1 << 20);
+  core::Arena arena(memory);
+  core::Pool pool(plan_, arena);
+  const core::Rank rank = plan_.rank_of_stream[0];
+  const auto visited = [&] {
+    bool found = false;
+    pool.for_each_busy([&](core::Rank busy) { found |= busy == rank; });
+    return found;
+  };
+  pool.put(pool.cell_at(rank, plan_.channels[rank].window), {.state = core::Cell::State::waiting});
+  EXPECT_FALSE(visited());
+  pool.consume(rank);
+  EXPECT_TRUE(visited());
+}
+
 TEST_P(LayoutOf, AMoreUrgentClassOutranksALessUrgentOne) {
   std::vector<std::pair<std::uint32_t, int>> classes_by_key;
   for (const core::Message& message : messages()) {

@@ -62,8 +62,7 @@ class Pool {
 
   void put(CellNo cell, const Cell& content) {
     cells_[cell] = content;
-    const Rank rank = plan_.rank_of_cell[cell];
-    busy_[rank / 64] |= std::uint64_t{1} << rank % 64;
+    stir(plan_.rank_of_cell[cell]);
   }
   // The channel's next message has been ordered.
   void consume(Rank rank) {
@@ -71,6 +70,7 @@ class Pool {
     if (cell.waiting() && cell.verified) floor_[rank] = cell.date;
     cell.state = cell.waiting() ? Cell::State::ordered : Cell::State::empty;
     next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * plan_.channels[rank].cells() - 1));
+stir(rank);
   }
   // Passes over everything that may be in flight, so that no late copy is taken for a new message.
   void void_window(Rank rank);
@@ -78,7 +78,7 @@ class Pool {
   void disown(Rank rank, Nanos arrived, Nanos date);
   // `fresh`: the counters are those of an era's start.
   void begin_install(bool fresh);
-  void install(Rank rank, int next) { next_[rank] = static_cast<std::uint8_t>(next); }
+  void install(Rank rank, int next) { next_[rank] = static_cast<std::uint8_t>(next); stir(rank); }
 
   // Visits, in rising order, the channels that have a message waiting.
   template <class Visit>
@@ -97,6 +97,8 @@ class Pool {
 
  private:
   [[nodiscard]] bool any_waiting(Rank rank) const;
+  // A message may have entered the channel's window: it has arrived, or the window has moved.
+  void stir(Rank rank) { busy_[rank / 64] |= std::uint64_t{1} << rank % 64; }
 
   const Plan& plan_;
   std::span<Cell> cells_;
