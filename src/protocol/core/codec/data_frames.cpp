@@ -9,9 +9,13 @@ namespace {
 constexpr std::int64_t steps_in(Nanos time, Nanos step) {
   return time / step - (time % step < Nanos{0} ? 1 : 0);
 }
-constexpr std::uint32_t kMostAttempts = 64;
 
 constexpr std::int64_t modulo(std::int64_t value, int base) { return (value % base + base) % base; }
+
+// The pattern's top bits, which differ from salt to salt. So no run of stamps begins with a fragile prefix.
+constexpr Word stamp_pattern(const ClassPlan& of_class, std::uint32_t salt) {
+  return pattern_of(salt) >> (64 - of_class.stamp_bits);
+}
 
 }  // namespace
 
@@ -19,7 +23,7 @@ Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellN
   const ClassPlan& of_class = plan.classes[use.owner];
   if (use.extended) {
     const std::uint32_t fields = long_fields(use, frame);
-    const Word stamp = fields >> kSaltBits ^ pattern_of(fields);
+    const Word stamp = fields >> kSaltBits ^ stamp_pattern(of_class, fields);
     return latest_with(steps_in(latest, of_class.fine_step), stamp, of_class.stamp_bits) * of_class.fine_step;
   }
   if (of_class.stamps == 1) return latest - of_class.coarse_step;
@@ -60,20 +64,24 @@ can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::
   const std::uint32_t first = kind == Kind::answer ? of_class.first_answer_id : of_class.first_long_id;
   const std::uint32_t turn = 2U * (message.cell - of_class.first_cell) + (message.lap ? 1 : 0);
   const int most_bits = can::unstuffed_bits(channel.size, true) - can::kIntermissionBits + kMostStuffBits;
-  // Each salt fails about one time in thirty. When all do, the stamp before is just as true.
   const std::int64_t stamp = steps_in(message.date, of_class.fine_step);
-  for (std::uint32_t attempt = 0;; ++attempt) {
+  // Each salt fails about one time in thirty. When all do, the stamp before is just as true.
+  const auto form = [&](std::uint32_t attempt) {
     const auto salt = static_cast<std::uint32_t>(low_bits(first_salt + attempt, kSaltBits));
-    const Word stamped = low_bits((stamp - (attempt >> kSaltBits)) ^ pattern_of(salt), of_class.stamp_bits);
+    const Word stamped = low_bits((stamp - (attempt >> kSaltBits)) ^ stamp_pattern(of_class, salt), of_class.stamp_bits);
     const auto fields =
         static_cast<std::uint32_t>((turn << of_class.stamp_bits | stamped) << kSaltBits | salt);
-    const can::Frame frame{(first << can::kExtensionBits) + fields, true, false, channel.size,
-                           bytes_of(low_bits(message.masked ^ pattern_of(salt), 8 * channel.size))};
-    const bool choosy = attempt < 2U << kSaltBits;
-    if ((!choosy || can::wire_length(frame) <= most_bits) && !can::fragile(frame)) return frame;
-    // Only the identifier's fixed part can be at fault now, and the layout gives out no such identifier.
-    if (attempt == kMostAttempts) return frame;
+    return can::Frame{(first << can::kExtensionBits) + fields, true, false, channel.size,
+                      bytes_of(low_bits(message.masked ^ pattern_of(salt), 8 * channel.size))};
+  };
+  for (const bool choosy : {true, false}) {
+    for (std::uint32_t attempt = 0; attempt < kLongStampSlack << kSaltBits; ++attempt) {
+      const can::Frame frame = form(attempt);
+      if ((!choosy || can::wire_length(frame) <= most_bits) && !can::fragile(frame)) return frame;
+    }
   }
+  // Only the identifier's fixed part can be at fault now, and the layout gives out no such identifier.
+  return form(0);
 }
 
 }  // namespace kestrel::protocol::core
