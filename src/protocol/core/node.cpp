@@ -156,7 +156,9 @@ void Node::advance() {
     context_.marks.hit(Mark::skipped_round);
     log_.on_skipped();
   }
-  outbox_.on_advance(learner_.lag() == 0 && !context_.stale());
+  using Counters = Outbox::Counters;
+  const bool in_step = learner_.lag() == 0 && !context_.stale();
+  outbox_.on_advance(!whole ? Counters::guessed : in_step ? Counters::current : Counters::behind);
   after_advance(entries, whole);
   if (toggled || !whole || !membership_.member()) review_standing();
 }
@@ -177,7 +179,7 @@ void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from)
   asker_.on_advance();
   clock_.on_install(!counters_from);
   log_.on_skipped();
-  outbox_.on_advance(false);
+  outbox_.on_advance(Outbox::Counters::behind);
   after_install(snapshot);
   learner_.turn_page();
   review_standing();

@@ -45,7 +45,8 @@ CellNo Outbox::cell_of(const Own& own) const {
 }
 
 Outbox::Own* Outbox::in_cell(CellNo cell) const {
-  Own* own = std::ranges::find_if(messages_, [&](const Own& o) { return o.launched && cell_of(o) == cell; });
+  Own* own = std::ranges::find_if(
+      messages_, [&](const Own& o) { return o.launched && !o.presumed && cell_of(o) == cell; });
   return own == messages_.end() ? nullptr : own;
 }
 
@@ -100,11 +101,15 @@ void Outbox::launch(Own& own) {
   const Cell& last = pool_[cell];
   const bool differs =
       last.state == Cell::State::empty ? pool_.complete() : last.verified && last.masked != own.payload;
-  // The leader may name it although every attempt has failed at this end.
-  pool_.put(
-      cell,
-      {.masked = own.payload, .date = own.date, .arrived = context_.now, .state = Cell::State::waiting});
+  put(own);
   send(own, differs && channel.first_id != 0);
+}
+
+// The leader may name it although every attempt has failed at this end.
+void Outbox::put(const Own& own) {
+  pool_.put(
+      cell_of(own),
+      {.masked = own.payload, .date = own.date, .arrived = context_.now, .state = Cell::State::waiting});
 }
 
 void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
@@ -172,17 +177,33 @@ void Outbox::on_recall(const can::Event& event) {
   }
 }
 
-void Outbox::on_advance(bool in_step) {
+bool Outbox::is_ordered(Own& own, Counters counters) {
+  const bool passed =
+      own.launched && pool_.ahead(own.rank, own.sequence) >= context_.plan.channels[own.rank].window;
+  if (passed) {
+    transmitter_.cancel({Kind::data, cell_of(own)});
+    own.presumed = true;
+    own.parked = false;
+    own.resend_at = kNever;
+    own.carried = {kLongAgo, kLongAgo};
+  } else if (std::exchange(own.presumed, false)) {
+    put(own);
+    send(own, false);
+  }
+  return passed && counters != Counters::guessed;
+}
+
+void Outbox::on_advance(Counters counters) {
   if (messages_.empty()) return;
+  const bool in_step = counters == Counters::current;
   const Plan& plan = context_.plan;
   advanced_ = context_.now;
   const Nanos now = clock_.now();
-  messages_.erase_if([&](const Own& own) {
-    const bool ordered =
-        own.launched && pool_.ahead(own.rank, own.sequence) >= plan.channels[own.rank].window;
+  messages_.erase_if([&](Own& own) {
+    const bool ordered = is_ordered(own, counters);
     // What has not started by its deadline is dropped, so a backlog always drains.
     const bool stale = !own.launched && now - own.date > plan.class_of(own.rank).deadline;
-    if (ordered) transmitter_.cancel({Kind::data, cell_of(own)});
+
     if (stale) refuse(own, Refusal::queue_full);
     lane(own.rank).open -= ordered || stale ? 1 : 0;
     return ordered || stale;
@@ -227,8 +248,9 @@ void Outbox::arm() {
 }
 
 bool Outbox::awaits_commit() const {
-  return std::ranges::any_of(messages_,
-                             [&](const Own& own) { return !own.launched || context_.plan.urgent(own.rank); });
+  return std::ranges::any_of(messages_, [&](const Own& own) {
+    return !own.launched || own.presumed || context_.plan.urgent(own.rank);
+  });
 }
 
 Nanos Outbox::soonest_resend() const {

@@ -27,9 +27,13 @@ class Outbox {
 
   void on_expired(CellNo cell);
   void on_recall(const can::Event& event);
-  // The pool's counters have moved on.
-  // `in_step`: to the group's latest round, as far as it knows.
-  void on_advance(bool in_step);
+  // How far the pool's counters can be trusted.
+  enum class Counters : std::uint8_t {
+    guessed,  // from a skipped round, whose lists no hash has confirmed
+    behind,   // right, but not for the group's latest round
+    current,
+  };
+  void on_advance(Counters counters);
   // `round_ends`: until then a round is under way, which may yet name its urgent messages.
   void on_timer(Nanos round_ends);
 
@@ -50,7 +54,8 @@ class Outbox {
     std::uint8_t sequence = 0;
     std::uint8_t resends = 0;  // each has another salt, since a guardian stops a frame that keeps repeating
     bool launched = false;
-    bool parked = false;  // until the next commit
+    bool presumed = false;  // ordered, by guessed counters: it is neither sent nor forgotten
+    bool parked = false;    // until the next commit
   };
   struct Lane {
     Nanos admit_at = kLongAgo;  // the rate limit's virtual schedule
@@ -63,6 +68,8 @@ class Outbox {
   [[nodiscard]] CellNo cell_of(const Own& own) const;
   [[nodiscard]] Own* in_cell(CellNo cell) const;
   void launch(Own& own);
+  void put(const Own& own);
+  bool is_ordered(Own& own, Counters counters);
   void send(Own& own, bool may_be_short, BusSet buses = kBothBuses);
   bool park(Own& own);
   void refuse(const Own& own, Refusal reason);
