@@ -54,7 +54,7 @@ TEST_P(LayoutOf, AMessageThatCameEarlyIsVisitedOnceTheWindowReachesIt) {
     pool.for_each_busy([&](core::Rank busy) { found |= busy == rank; });
     return found;
   };
-  pool.put(pool.cell_at(rank, plan_.channels[rank].window), {.state = core::Cell::State::waiting});
+  pool.put(pool.cell_at(rank, plan_.channels[rank].window), 0, {}, {});
   EXPECT_FALSE(visited());
   pool.consume(rank);
   EXPECT_TRUE(visited());

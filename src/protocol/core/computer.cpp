@@ -121,7 +121,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
         clock_.at(detector_.heard(channel.node)) > short_frame_horizon(plan, pool_.message(number));
   const bool shows_life = !answer && cell.waiting() &&
                           (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed) &&
-                          cell.arrived + plan.timing.round > event.at;
+                          cell.arrived() + plan.timing.round > event.at;
   if (shows_life)
     detector_.on_message(channel.node, event.at, relayed ? 0 : bus_bit(event.bus),
                          channel.class_index < plan.vouching_classes);
@@ -136,7 +136,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   if (opens) open_round();
   if (opens && clock_.sound()) {
     const Nanos age =
-        clock_.at(event.at) - cell.date - plan.class_of(rank).fine_step - plan.timing.clock_error;
+        clock_.at(event.at) - cell.date() - plan.class_of(rank).fine_step - plan.timing.clock_error;
     turns_.on_release(event.at - std::max(age, Nanos{0}));
   }
   const After first = urgent                        ? After::step
@@ -254,7 +254,8 @@ void Computer::on_recall(const can::Event& event) {
     for (int ahead = 0; ahead < plan.channels[rank].window; ++ahead) {
       const CellNo number = pool_.cell_at(rank, ahead);
       const Cell& cell = pool_[number];
-      if (cell.waiting() && cell.credible && Recall::names(plan.timing, event.frame, clock_.at(cell.arrived)))
+      if (cell.waiting() && cell.credible &&
+          Recall::names(plan.timing, event.frame, clock_.at(cell.arrived())))
         diffuser_.owe_message(number, bus_bit(event.bus), Haste::round);
     }
   }
@@ -293,7 +294,7 @@ void Computer::on_admissions(NodeSet newcomers) {
     const auto join =
         Join::read(pool_[pool_.cell_at(plan.member(node), 0)].masked, plan.channels[plan.member(node)].size);
     // What it sent before it asked to join belongs to an earlier membership, and may have been refused.
-    const Nanos asked = pool_[pool_.cell_at(plan.member(node), 0)].arrived;
+    const Nanos asked = pool_[pool_.cell_at(plan.member(node), 0)].arrived();
     for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
       if (plan.channels[rank].role == Role::stream && plan.channels[rank].node == node)
         pool_.disown(rank, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);

@@ -27,7 +27,7 @@ void Computer::enter_round() {
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     Cell& cell = pool_[pool_.cell_at(rank, 0)];
     if (!cell.waiting() || cell.carried == 0 || !contains(tip().view, plan.channels[rank].node)) continue;
-    if (!leads() && cell.arrived < proposed_at) cell.credible = false;
+    if (!leads() && cell.arrived() < proposed_at) cell.credible = false;
     if (cell.credible) open_round();
   }
   if (learner_.lag() == 0) bridge_.review_waiting();
@@ -210,7 +210,7 @@ void Computer::diffuse(const Proposal& proposal) {
   const BusSet required = bridge_.required();
   surprising_ = batch.toggles() != 0;
   for (const CellNo cell : batch.cells()) {
-    surprising_ |= context_.now - pool_[cell].arrived > plan.timing.exclusion / 2;
+    surprising_ |= context_.now - pool_[cell].arrived() > plan.timing.exclusion / 2;
     if (pool_[cell].carried == kBothBuses) continue;
     diffuser_.owe_message(
         cell, bridge_.required_of(plan.channel_of(cell).node, required) & ~pool_[cell].carried, Haste::round);

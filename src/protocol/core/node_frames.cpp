@@ -88,7 +88,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
 
   if (!plan.urgent(rank)) {
     if (use.kind == Kind::data) hold_.on_slow_frame(event.bus);
-  } else if (first_here || (cell.waiting() && event.at - cell.arrived < context_.timing.longest_hold)) {
+  } else if (first_here || (cell.waiting() && event.at - cell.arrived() < context_.timing.longest_hold)) {
     hold_.extend(last_lap ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
   }
   if (plan.channels[rank].node == context_.self && !last_lap) {
@@ -122,8 +122,8 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
                         pool_.distance(message.cell) < channel.window && (in_time || !clock_.sound());
   const bool own = channel.node == context_.self && membership_.member();
   if (cell.waiting() && cell.masked == message.masked) {
-    if (!own && !cell.verified) cell.date = clock_.sound() ? date : kLongAgo;
-    if (!cell.credible) cell.arrived = event.at;
+    if (!own && !cell.verified) cell.set_date(clock_.sound() ? date : kLongAgo);
+    if (!cell.credible) cell.set_arrived(event.at);
     cell.credible |= credible;
     cell.was_long = use.extended;
     return;
@@ -132,8 +132,9 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
   if (!own &&
       (!cell.waiting() ||
        (!cell.verified && (!cell.credible || (credible && (use.extended || !context_.is_computer())))))) {
-    pool_.put(message.cell, {message.masked, clock_.sound() ? date : kLongAgo, event.at, Cell::State::waiting,
-                             0, credible, false, use.extended});
+    pool_.put(message.cell, message.masked, clock_.sound() ? date : kLongAgo, event.at);
+    cell.credible = credible;
+    cell.was_long = use.extended;
   }
   cell.disputed = disputed;
 }
@@ -143,17 +144,15 @@ void Node::on_list_or_join(CellNo number, const can::Event& event) {
   const Word word = word_of(event.frame.data);
   const bool same = cell.state != Cell::State::empty && cell.masked == word;
   const bool news = same ? cell.waiting() && !cell.credible : !(cell.waiting() && cell.verified);
-  if (news)
-    pool_.put(number, {word,
-                       {},
-                       event.at,
-                       Cell::State::waiting,
-                       0,
-                       tip().known(),
-                       same && cell.waiting() && cell.verified});
+  if (news) {
+    const bool verified = same && cell.waiting() && cell.verified;
+    pool_.put(number, word, {}, event.at);
+    cell.credible = tip().known();
+    cell.verified = verified;
+  }
   if (cell.masked == word) {
     cell.carried |= bus_bit(event.bus);
-    cell.date = event.at;  // of the latest copy, and on its own clock
+    cell.set_date(event.at);  // of the latest copy, and on its own clock
   }
   after_message(number, news ? Novelty::news : Novelty::repeat, event);
   if (news) learner_.on_message();
@@ -243,7 +242,7 @@ bool Node::round_under_way() const {
   if (learner_.lag() == 0 && learner_.grasp() == Learner::Grasp::verified) return true;
   for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && learner_.lag() == 0; ++rank) {
     const Cell& cell = pool_[pool_.cell_at(rank, 0)];
-    if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived < context_.timing.longest_hold)
+    if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived() < context_.timing.longest_hold)
       return tip().known();
   }
   return false;

@@ -77,9 +77,9 @@ constexpr Position era_base(Era era) { return Position{era - 1} << kEraShift; }
 // What the first 11 bits of an identifier say.
 struct IdUse {
   Kind kind = Kind::unused;
-  std::uint8_t owner = 0;   // the seat or node that it belongs to; for data and answers, the class
-  std::uint16_t index = 0;  // among its owner's identifiers; for short data, the cell
-  bool extended = false;
+  std::uint8_t owner = 0;        // the seat or node that it belongs to; for data and answers, the class
+  std::uint16_t index : 15 = 0;  // among its owner's identifiers; for short data, the cell
+  bool extended : 1 = false;
 };
 
 struct ClassPlan {

@@ -106,7 +106,7 @@ std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
     Cell& cell = pool_[number];
     cell.verified = whole;
     if (channel.role == Role::stream) {
-      const bool late = latest_vehicle_time - cell.date > plan.classes[channel.class_index].deadline;
+      const bool late = latest_vehicle_time - cell.date() > plan.classes[channel.class_index].deadline;
       entries_.push({bytes_of(pool_.payload(number)), channel.stream, channel.size, late});
     }
     pool_.consume(rank);

@@ -106,11 +106,7 @@ void Outbox::launch(Own& own) {
 }
 
 // The leader may name it although every attempt has failed at this end.
-void Outbox::put(const Own& own) {
-  pool_.put(
-      cell_of(own),
-      {.masked = own.payload, .date = own.date, .arrived = context_.now, .state = Cell::State::waiting});
-}
+void Outbox::put(const Own& own) { pool_.put(cell_of(own), own.payload, own.date, context_.now); }
 
 void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const Plan& plan = context_.plan;

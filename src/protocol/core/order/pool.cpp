@@ -29,7 +29,7 @@ void Pool::void_window(Rank rank) {
 void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
   floor_[rank] = date;
   for (Cell& cell : cells_.subspan(plan_.channels[rank].first_cell, plan_.channels[rank].cells()))
-    cell.credible &= cell.arrived > arrived;
+    cell.credible &= cell.arrived() > arrived;
 }
 
 // What it heard against other counters may already be ordered. It can still fill a proposal, whose hash

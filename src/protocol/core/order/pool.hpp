@@ -8,21 +8,39 @@
 
 namespace kestrel::protocol::core {
 
-struct Cell {
+// Cells take most of a node's memory, so the flags share words with the times, which keep 18 years.
+class Cell {
+ public:
   enum class State : std::uint8_t { empty, waiting, ordered };
 
-  Word masked = 0;
-  Nanos date{};     // vehicle time
-  Nanos arrived{};  // its first copy
-  State state = State::empty;
-  BusSet carried = 0;
-  bool credible = false;  // nothing suggests a replay, so it may be proposed
-  bool verified = false;  // a proposal's hash has confirmed it, so nothing replaces it before its round ends
-  bool was_long = false;
-  bool disputed = false;  // another payload has come for it too
-
   [[nodiscard]] bool waiting() const { return state == State::waiting; }
+  // In vehicle time.
+  [[nodiscard]] Nanos date() const { return date_ == kUndated ? kLongAgo : Nanos{date_}; }
+  void set_date(Nanos date) { date_ = std::max<std::int64_t>(date.count(), kUndated); }
+  // Of its first copy.
+  [[nodiscard]] Nanos arrived() const { return Nanos{arrived_}; }
+  void set_arrived(Nanos at) { arrived_ = at.count(); }
+
+  Word masked = 0;
+  State state : 2 = State::empty;
+  BusSet carried : 2 = 0;
+
+ private:
+  static constexpr int kTimeBits = 60;
+  static constexpr std::int64_t kUndated = -(std::int64_t{1} << (kTimeBits - 1));
+  std::int64_t date_ : kTimeBits = 0;
+
+ public:
+  bool credible : 1 = false;  // nothing suggests a replay, so it may be proposed
+  bool verified : 1 =
+      false;  // a proposal's hash has confirmed it, so nothing replaces it before its round ends
+  bool was_long : 1 = false;
+  bool disputed : 1 = false;  // another payload has come for it too
+
+ private:
+  std::int64_t arrived_ : kTimeBits = 0;
 };
+static_assert(sizeof(Cell) == 24);
 
 class Pool {
  public:
@@ -49,7 +67,7 @@ class Pool {
   }
   [[nodiscard]] Cell& operator[](CellNo cell) const { return cells_[cell]; }
   [[nodiscard]] Message message(CellNo cell) const {
-    return {cell, coming_lap(cell) == cells_[cell].waiting(), cells_[cell].masked, cells_[cell].date};
+    return {cell, coming_lap(cell) == cells_[cell].waiting(), cells_[cell].masked, cells_[cell].date()};
   }
   // Of the cell's next message.
   [[nodiscard]] Word payload(CellNo cell) const {
@@ -60,14 +78,21 @@ class Pool {
   // It has followed this era from its start, so an empty cell has never been used.
   [[nodiscard]] bool complete() const { return complete_; }
 
-  void put(CellNo cell, const Cell& content) {
-    cells_[cell] = content;
-    stir(plan_.rank_of_cell[cell]);
+  // The cell then holds that message, waiting, and with no flag set.
+  Cell& put(CellNo number, Word masked, Nanos date, Nanos arrived) {
+    const Rank rank = plan_.rank_of_cell[number];
+    busy_[rank / 64] |= std::uint64_t{1} << rank % 64;
+    Cell cell;
+    cell.masked = masked;
+    cell.state = Cell::State::waiting;
+    cell.set_date(date);
+    cell.set_arrived(arrived);
+    return cells_[number] = cell;
   }
   // The channel's next message has been ordered.
   void consume(Rank rank) {
     Cell& cell = cells_[cell_at(rank, 0)];
-    if (cell.waiting() && cell.verified) floor_[rank] = cell.date;
+    if (cell.waiting() && cell.verified) floor_[rank] = cell.date();
     cell.state = cell.waiting() ? Cell::State::ordered : Cell::State::empty;
     next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * plan_.channels[rank].cells() - 1));
 stir(rank);

@@ -25,9 +25,9 @@ void Bridge::on_frame(const can::Event& event, int class_index) {
 
 bool Bridge::passed_over(CellNo number, BusId bus) const {
   const Cell& cell = pool_[number];
-  if (buses_[bus].drained[context_.plan.channel_of(number).class_index] > cell.arrived) return true;
+  if (buses_[bus].drained[context_.plan.channel_of(number).class_index] > cell.arrived()) return true;
   const can::Activity line = context_.ports.controllers.activity(bus);
-  return !line.busy && idle_means_drained(bus, std::max(line.since, cell.arrived), context_.now);
+  return !line.busy && idle_means_drained(bus, std::max(line.since, cell.arrived()), context_.now);
 }
 
 // A sender that is known to miss a bus has its messages relayed at once.
@@ -52,7 +52,7 @@ void Bridge::review(CellNo number) {
   if (channel.role != Role::stream || lines_.past_bound(missing)) return;
   // A sender that has died between its two copies sends nothing after that is found out.
   Nanos& skipped = buses_[missing].skipped[channel.node];
-  if (skipped < cell.arrived && context_.now - skipped < context_.timing.exclusion) {
+  if (skipped < cell.arrived() && context_.now - skipped < context_.timing.exclusion) {
     Bus& bus = buses_[missing];
     bus.lacks = (has_bus(lame(), missing) ? bus.lacks : 0) | only(channel.node);
     bus.lame_until = context_.now + context_.timing.exclusion;

@@ -42,9 +42,9 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   const NodeId sender = plan.channels[rank].node;
   const ClassPlan& of_class = plan.class_of(rank);
   // A dead sender's message is delivered on time or not at all. A living one repeats its message.
-  const bool too_late = clock_.now() - cell.date > of_class.deadline - 2 * plan.timing.round;
+  const bool too_late = clock_.now() - cell.date() > of_class.deadline - 2 * plan.timing.round;
   if (too_late && context_.now - detector_.heard(sender) > of_class.resend) return false;
-  const Nanos waited = context_.now - cell.arrived;
+  const Nanos waited = context_.now - cell.arrived();
   draft.overdue |= waited > of_class.linger;
   const BusSet missing =
       cell.carried == kBothBuses ? 0 : bridge_.required_of(sender, bridge_.required()) & ~cell.carried;
@@ -68,12 +68,13 @@ void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
 
 bool Proposer::requested(NodeId node) const {
   const Cell& cell = pool_[pool_.cell_at(context_.plan.member(node), 0)];
-  if (!cell.waiting() || !cell.credible || context_.now - cell.date > 4 * context_.timing.retry) return false;
+  if (!cell.waiting() || !cell.credible || context_.now - cell.date() > 4 * context_.timing.retry)
+    return false;
   const auto join = Join::read(cell.masked, context_.plan.channels[context_.plan.member(node)].size);
   if (contains(tip_.view, node))
-    return join.age(tip_) <= Join::kRoundsValid && detector_.heard(node) < cell.date;
+    return join.age(tip_) <= Join::kRoundsValid && detector_.heard(node) < cell.date();
   const bool crossed =
-      (bridge_.required() & ~cell.carried) == 0 || context_.now - cell.arrived > context_.timing.round;
+      (bridge_.required() & ~cell.carried) == 0 || context_.now - cell.arrived() > context_.timing.round;
   return join.admits(tip_) && crossed;
 }
 
@@ -159,8 +160,7 @@ void Proposer::write_lists() {
 
     const CellNo cell = pool_.cell_at(plan.list, lists_++);
     const Word masked = packed.names.code ^ mask_of(cell, pool_.coming_lap(cell), sizeof(Word));
-    pool_.put(cell,
-              {.masked = masked, .arrived = context_.now, .state = Cell::State::waiting, .credible = true});
+    pool_.put(cell, masked, {}, context_.now).credible = true;
     const Header header{Kind::list, context_.seat, std::uint32_t{cell} - plan.channels[plan.list].first_cell};
     transmitter_.want({Kind::list, cell}, make_frame(plan, header, masked, sizeof(Word)), {});
     count_listed(ranks.first(packed.count));
