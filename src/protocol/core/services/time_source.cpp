@@ -146,9 +146,9 @@ void TimeSource::send_reading(const can::Event& landmark, Word marker, std::uint
       make_frame(context_.plan, {Kind::time, context_.seat}, Reading::of(statement), Reading::kSize),
       {.expires = context_.now + timing.retry, .buses = bus_bit(landmark.bus)});
   if (!clock_.source_) return;
-  // A new source brings a new rate. It learns that rate as the others do, and so stays with them meanwhile.
+  // It learns its own rate as the others do, so that a new source does not run away from them.
   clock_.begin_change();
-  scale_.sample(landmark.at, time);
+  scale_.sample(landmark.at, time, context_.seat);
 }
 
 }  // namespace kestrel::protocol::core

@@ -1,5 +1,7 @@
 #include "protocol/core/services/timescale.hpp"
 
+#include <utility>
+
 namespace kestrel::protocol::core {
 
 Timescale::Timescale(const Timing& plan_timing)
@@ -16,7 +18,12 @@ void Timescale::restart(Nanos offset) {
 
 // An alpha-beta filter, with the gains of a least-squares line through the last few samples. One that follows
 // closely on another, as from the second bus, says nothing about the rate.
-void Timescale::sample(Nanos local, Nanos time) {
+void Timescale::sample(Nanos local, Nanos time, Seat source) {
+  // A new source brings a new rate. All keep the old one until they have measured it, and so stay together.
+  if (source != kNoSeat && std::exchange(source_, source) != source) {
+    samples_ = 0;
+    rated_at_ = kLongAgo;
+  }
   const Nanos surprise = samples_ == 0 ? Nanos{0} : time - plain(local) - trim(local);
   const Nanos gap = local - rated_at_;
   const bool apart = gap >= timing.hop;

@@ -34,8 +34,8 @@ class Timescale {
   // Forgets the filter, and is stale.
   void restart(Nanos offset);
   void expire() { fresh_at_ = kLongAgo; }
-  // The clock read `time` at `local`.
-  void sample(Nanos local, Nanos time);
+  // The clock read `time` at `local`. `source` is kNoSeat if that is second hand.
+  void sample(Nanos local, Nanos time, Seat source);
   void set_fresh_at(Nanos local) { fresh_at_ = local; }
 
   // All of these take a time on the node's own clock.
@@ -71,6 +71,7 @@ class Timescale {
   std::int32_t rate_ = 0;  // of the trim
   std::int32_t wear_;      // one unit a hop
   int samples_ = 0;
+  Seat source_ = kNoSeat;
 };
 
 }  // namespace kestrel::protocol::core

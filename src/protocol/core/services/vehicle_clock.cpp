@@ -118,10 +118,10 @@ void VehicleClock::adopt(const Sample& sample, Nanos fresh_at) {
     scale_.restart(sample.offset);
     held_until_ = floor_ - sample.offset;
   }
-  scale_.sample(sample.at, sample.at + sample.offset);
   zero_ = sample.statement.zero;
   zero_agreed_ = true;
   first_hand_ = sample.statement.staleness * scale_.timing.staleness_step() < scale_.timing.hop;
+  scale_.sample(sample.at, sample.at + sample.offset, first_hand_ ? sample.statement.seat : kNoSeat);
   renew(fresh_at);
 }
 
