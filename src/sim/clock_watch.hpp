@@ -15,6 +15,7 @@ class ClockWatch {
     auto& [least, most] = looks_.try_emplace({claim.at, clock.era}, clock.now, clock.now).first->second;
     least = std::min(least, clock.now);
     most = std::max(most, clock.now);
+    if (most - least > spread_) spread_at_ = claim.at;
     spread_ = std::max(spread_, most - least);
     bound_ = std::min(bound_, clock.error);
     if (looks_.size() > kLooksKept) looks_.erase(looks_.begin());
@@ -22,6 +23,7 @@ class ClockWatch {
 
   // The furthest that two were apart.
   [[nodiscard]] Nanos spread() const { return spread_; }
+  [[nodiscard]] Nanos spread_at() const { return spread_at_; }
   // The least that any claimed, or kNever.
   [[nodiscard]] Nanos bound() const { return bound_; }
 
@@ -30,6 +32,7 @@ class ClockWatch {
 
   std::map<std::pair<Nanos, std::uint32_t>, std::pair<Nanos, Nanos>> looks_;  // by instant and era
   Nanos spread_{};
+  Nanos spread_at_{};
   Nanos bound_ = kNever;
 };
 

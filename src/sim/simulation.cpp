@@ -89,6 +89,7 @@ record::RunEnd Simulation::run() {
                   {"faults_without_effect", injector_.misses()}};
   if (const ClockWatch& clocks = recorder_.clocks(); clocks.bound() != kNever) {
     end.counters.emplace("clock_spread_ns", clocks.spread().count());
+    end.counters.emplace("clock_spread_at_ns", clocks.spread_at().count());
     end.counters.emplace("clock_bound_ns", clocks.bound().count());
   }
   return end;

@@ -39,7 +39,7 @@ struct Hardware {
   std::optional<Nanos> disk_retention;          // without it nothing ever leaves the log
   Nanos jitter = std::chrono::microseconds(2);  // a timer is up to this late, and a timestamp this early
   bool bus_off_empties_mailboxes = true;
-  TimeSource time_source = TimeSource::pulse;
+  TimeSource time_source = TimeSource::bus;
 
   bool operator==(const Hardware&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "verify/agreed_order.hpp"
+#include "verify/clocks.hpp"
 #include "verify/local_orders.hpp"
 
 namespace kestrel::verify {
@@ -131,6 +132,7 @@ void Checker::on_end(const record::RunEnd& end) {
   state_->context.verdict.end = end;
   std::ranges::copy(end.program_failures, std::back_inserter(state_->context.verdict.program_failures));
   state_->context.verdict.finished = true;
+  check_clocks(end, state_->context);
 }
 
 const Verdict& Checker::so_far() const { return state_->context.verdict; }

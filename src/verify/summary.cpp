@@ -76,6 +76,8 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   }
   text += fmt::format("  bus load  a {:.1f}%, b {:.1f}%; {} omissions\n", 100 * total(verdict.load[0]),
                       100 * total(verdict.load[1]), tally.omissions);
+  if (verdict.max_clock_error != Nanos{0})
+    text += fmt::format("  clocks    at most {:.1f} us apart\n", verdict.max_clock_error.count() / 1e3);
   text += fmt::format("  views     {}; slowest removal {}\n\n", tally.views, millis(verdict.max_removal));
   constexpr std::string_view kRow = "  {:<14} {:>11} {:>11} {:>11} {:>14} {:>11}\n";
   text += fmt::format(kRow, "delivery time", "median", "99%", "worst", "worst in bound", "deadline");
@@ -173,6 +175,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"late_between_correct", tally.late_between_correct},
                {"views", tally.views},
                {"omissions", tally.omissions},
+               {"max_clock_error_us", micros(verdict.max_clock_error)},
                {"max_removal_us", micros(verdict.max_removal)}};
   add_latency(summary, info.vehicle, verdict);
   for (std::size_t bus = 0; bus < kBusCount; ++bus) {

@@ -72,6 +72,7 @@ struct Verdict {
   Tally tally;
   std::vector<ClassLatency> latency;  // by class
   Nanos max_removal{};
+  Nanos max_clock_error{};  // between two nodes that gave a bound
   double share_within_bound = 1;
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good

@@ -183,7 +183,9 @@ class ClockBench {
       if (node) visit(*node);
     }
   }
-  [[nodiscard]] Nanos local(NodeId node, Nanos at) const { return origins_[node] + at + at * ppm_[node] / 1'000'000; }
+  [[nodiscard]] Nanos local(NodeId node, Nanos at) const {
+    return origins_[node] + at + at * ppm_[node] / 1'000'000;
+  }
 
   void step() {
     each([](ClockNode& node) { node.tick(); });
@@ -236,7 +238,8 @@ class ClockBench {
                        .frame = frame,
                        .kind = own ? can::EventKind::sent : can::EventKind::received,
                        .bus = bus};
-      if (own ? !failed : has_bus(node.buses, bus) && gets(node.context.self, event.frame)) node.on_frame(event, tip);
+      if (own ? !failed : has_bus(node.buses, bus) && gets(node.context.self, event.frame))
+        node.on_frame(event, tip);
     });
   }
 

@@ -13,8 +13,7 @@ class Clocks : public testing::TestWithParam<int> {
     bench.run(4ms);
     bench.forget();
   }
-  void TearDown() override { EXPECT_LE(bench.spread.count(), most_apart.count()); 
-  if (std::getenv("SHOW")) std::printf("S %s %ld\n", testing::UnitTest::GetInstance()->current_test_info()->name(), bench.spread.count()); }
+  void TearDown() override { EXPECT_LE(bench.spread.count(), most_apart.count()); }
 
   [[nodiscard]] bool is(const can::Frame& frame, int size) const {
     return bench.kind_of(frame) == Kind::time && frame.dlc == size;
@@ -129,6 +128,17 @@ TEST_P(Clocks, ASourceThatIsCutOffStopsBeingSound) {
   most_apart = bench.plan.timing.clock_error;
 }
 
+TEST_P(Clocks, ALeaderWithoutTheTimeWaitsUntilNobodyHasIt) {
+  bench.gets = [&](NodeId node, can::Frame& frame) {
+    return node != 1 || bench.kind_of(frame) != Kind::time;
+  };
+  bench.run(1s);
+  bench.tip.leader = 1;
+  bench.run(70ms);
+  EXPECT_TRUE(bench[1].clock.sound() && bench[kListener].clock.sound());
+  most_apart = bench.plan.timing.clock_error;
+}
+
 TEST_P(Clocks, RecoverFromALongOutageWithOrWithoutTheirSource) {
   for (const bool source_dies : {false, true}) {
     bench.run(a_while());
@@ -185,7 +195,8 @@ TEST_P(Clocks, GoOnInANewEraAndAfterAPowerCycle) {
   const Nanos battery = bench[0].time().now + 100ms;
   bench.rounds = false;
   bench.run(100ms);
-  for (NodeId node = 0; node < kClockNodes; ++node) bench.restart(node, node == 2 ? std::optional(battery) : std::nullopt);
+  for (NodeId node = 0; node < kClockNodes; ++node)
+    bench.restart(node, node == 2 ? std::optional(battery) : std::nullopt);
   bench.found(2);
   bench.rounds = true;
   const Nanos founded = bench.now;
