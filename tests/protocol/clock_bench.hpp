@@ -77,11 +77,11 @@ struct ClockNode final : can::Controllers, Listener {
       if (source) source->on_frame(header, event);
       return;
     }
-    clock.on_commit(event);
     if (tip.id.era == agreed.id.era && std::exchange(tip, agreed).id != agreed.id) {
       clock.on_advance();
       if (source) source->on_advance();
     }
+    clock.on_commit(event);
     if (source) source->on_commit(event, true);
   }
   void tick() {

@@ -56,6 +56,17 @@ TEST_P(Clocks, ANodeThatMissedWhenTheFirstViewWasLearnsIt) {
   EXPECT_NE(bench[kListener].time().error, kNever);
 }
 
+TEST_P(Clocks, ASourceDeposedAtTheFirstViewTakesItsSuccessorsZero) {
+  bench.gets = [&](NodeId node, can::Frame& /*frame*/) { return node != 1 || bench.tip.id.round > 1; };
+  while (bench.tip.id.round == 0) bench.run(ClockBench::kSlot);
+  bench.tip.leader = 1;
+  bench.run(12ms);
+  for (const NodeId node : {NodeId{0}, kListener}) {
+    const Nanos zero = bench[node].clock.now() - bench[node].time().now;
+    EXPECT_EQ(zero, bench[1].clock.now() - bench[1].time().now);
+  }
+}
+
 TEST_P(Clocks, StaySoundWhileSourcesCrashAndRejoin) {
   for (int round = 0; round < 8; ++round) {
     bench.run(a_while());

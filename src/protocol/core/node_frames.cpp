@@ -230,9 +230,9 @@ void Node::on_accept(const Header& header, const can::Event& event) {
 }
 
 void Node::on_commit(const Header& header, const can::Event& event) {
-  clock_.on_commit(event);
   learner_.on_commit(static_cast<int>(header.fields), tag_in(event.frame), bus_bit(event.bus));
   follow();
+  clock_.on_commit(event);
   // So far behind, a round's number no longer tells.
   if (!in_touch() && learner_.lag() == 0 && !context_.stale()) asker_.ask_for_snapshot();
   if (!round_under_way()) hold_.release(bus_bit(event.bus));

@@ -43,10 +43,16 @@ void VehicleClock::on_advance() {
   if (pulse_ != nullptr) return;
   group_seen_ = context_.now;
   if (lacking()) context_.timers.set_by(Timer::time, context_.now + scale_.timing.retry);
+}
+
+// Some computers know a round's outcome before its commit, so the commit is the instant that all share.
+void VehicleClock::on_commit(const can::Event& event) {
+  if (pulse_ != nullptr) return;
+  remember(event, 0);
   if (zero_ != Marker::kNoZero || tip_.view == 0 || !sound()) return;
   begin_change();
   zero_ = static_cast<std::uint32_t>(
-      std::clamp<std::int64_t>(now() / scale_.timing.zero_step(), 0, Marker::kNoZero - 1));
+      std::clamp<std::int64_t>(at(event.at) / scale_.timing.zero_step(), 0, Marker::kNoZero - 1));
   zero_agreed_ = source_;
 }
 
@@ -71,7 +77,7 @@ void VehicleClock::on_reading(Seat seat, const can::Event& event) {
         sample->at - sample->statement.staleness * scale_.timing.staleness_step() - scale_.timing.hop;
     if (sample->at <= scale_.expires()) {
       if (std::chrono::abs(sample->offset - scale_.plain(Nanos{0})) > kGateUnits * scale_.unit) continue;
-      const bool new_zero = sample->statement.zero != zero_ && sample->statement.staleness == 0;
+      const bool new_zero = sample->statement.zero != zero_ && seat == tip_.leader;
       if (fresh_at > scale_.fresh_at() || new_zero) adopt(*sample, fresh_at);
     } else if (confirms_candidate(*sample)) {
       adopt(*sample, fresh_at);

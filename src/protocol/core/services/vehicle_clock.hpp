@@ -18,8 +18,8 @@ class VehicleClock {
   void on_install(bool founder);
   // It has followed a round.
   void on_advance();
-  // Any commit frame, whatever it says.
-  void on_commit(const can::Event& event) { remember(event, 0); }
+  // Any commit frame, once the node has followed what it can.
+  void on_commit(const can::Event& event);
   void on_frame(const Header& header, const can::Event& event);
   void on_timer();
   void add_interest(Interest& interest) const;
