@@ -72,7 +72,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   record::Event& note(record::EventKind kind, StreamId stream = 0, Serial n = 0);
   Claim& claim(Claim::Kind kind, std::string_view text);
   Application& application() {
-    if (before_callback) before_callback(true_time(), life_);
+    if (before_callback) before_callback(now(), life_);
     return application_;
   }
 

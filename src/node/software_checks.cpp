@@ -8,7 +8,7 @@
 namespace kestrel::node {
 
 Claim& Software::claim(Claim::Kind kind, std::string_view text) {
-  Claim& made = claims_.emplace_back(Claim{.at = true_time(), .life = life_, .node = node_, .kind = kind});
+  Claim& made = claims_.emplace_back(Claim{.at = now(), .life = life_, .node = node_, .kind = kind});
   text.copy(made.text.data(), made.text.size());
   return made;
 }
@@ -17,7 +17,9 @@ Claim& Software::claim(Claim::Kind kind, std::string_view text) {
 void Software::look_at_clock() {
   constexpr Nanos kPeriod = std::chrono::microseconds(7001);
   const protocol::VehicleTime time = application_clock_.read(now_);
-  if (now_ == next_look_ && time.error != kNever) claim(Claim::Kind::clock, {}).clock = time;
+  if (now_ == next_look_ && time.error != kNever)
+    claims_.push_back(
+        {.at = true_time(), .clock = time, .life = life_, .node = node_, .kind = Claim::Kind::clock});
   next_look_ = now_ - now_ % kPeriod + kPeriod;
   refresh_own_timer();
 }

@@ -70,7 +70,7 @@ struct Delivered {
 // From Host::check or Host::check_state, or a look at the node's synchronised clock.
 struct Claim {
   enum class Kind : std::uint8_t { failed_check, state, clock };
-  Nanos at{};  // vehicle time
+  Nanos at{};  // vehicle time: the true one for a clock, and otherwise the application's
   protocol::Position position = 0;
   std::uint64_t digest = 0;
   protocol::VehicleTime clock{};

@@ -51,7 +51,6 @@ struct ClockNode final : can::Controllers, Listener {
   }
 
   void load(BusId bus, int mailbox, const can::Frame& frame) override { mailboxes[bus][mailbox] = frame; }
-  void amend(BusId bus, int mailbox, const can::Frame& frame) override { load(bus, mailbox, frame); }
   void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos) override { load(bus, mailbox, frame); }
   [[nodiscard]] can::Activity activity(BusId) const override { return {}; }
   void abort(BusId bus, int mailbox) override { mailboxes[bus][mailbox].reset(); }

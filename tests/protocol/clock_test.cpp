@@ -1,4 +1,6 @@
 // The shared clock, with crystals at the ends of their tolerance.
+#include <map>
+
 #include "clock_bench.hpp"
 
 namespace kestrel::protocol::core {
@@ -197,6 +199,20 @@ TEST_P(Clocks, ANewcomerThatGetsOnlyTheFailedAttemptsAtMarkersIsNotMisled) {
   };
   bench.run(20ms);
   EXPECT_TRUE(bench[kListener].clock.sound());
+}
+
+TEST_P(Clocks, TwoComputersNeverSendTheSameMarker) {
+  bench.run(a_while());
+  bench.gets = [&](NodeId node, can::Frame& frame) { return node >= kListener || !is(frame, Marker::kSize); };
+  for (int i = 0; i < 20; ++i) {
+    bench.run(bench.random.between(5ms, 10ms));
+    bench.restart(kListener);
+  }
+  std::map<can::Bytes, std::uint32_t> senders;
+  for (const can::Frame& frame : bench.carried) {
+    if (!is(frame, Marker::kSize)) continue;
+    EXPECT_EQ(senders.try_emplace(frame.data, frame.id).first->second, frame.id);
+  }
 }
 
 TEST_P(Clocks, GoOnInANewEraAndAfterAPowerCycle) {

@@ -50,8 +50,9 @@ constexpr IdShare share_of(Kind kind) {
     case Kind::list:
       return {Owner::seat, 2 * kListWindow};
     case Kind::vouch:
-    case Kind::time_ask:
       return {Owner::shared, 0, 4};
+    case Kind::time_ask:
+      return {Owner::shared, 0, 1};
     case Kind::hello:
       return {Owner::seat, 0, 1};
     case Kind::snapshot:

@@ -29,7 +29,10 @@ struct Marker {
   std::int64_t coarse = 0;       // when it was queued, in steps, less the low kCoarseShift bits
   std::uint32_t zero = kNoZero;  // what the clock read at the first view, in zero steps
   std::uint32_t count = 0;       // so that no two in a row are the same
-  constexpr void each(auto field) { field(coarse, 40), field(zero, kZeroBits), field(count, 3); }
+  Seat seat = 0;                 // nor two that answer one request
+  constexpr void each(auto field) {
+    field(coarse, 36), field(zero, kZeroBits), field(count, 3), field(seat, 4);
+  }
 };
 
 // What a Reading says in full. The frame has room for only part of it, and the seal covers the rest.
@@ -61,7 +64,7 @@ struct Reading {
 struct TimeAsk {
   NodeId node = 0;
   std::uint32_t count = 0;
-  constexpr void each(auto field) { field(node, 6), field(count, 12); }
+  constexpr void each(auto field) { field(node, 6), field(count, kFieldBits - 6); }
 };
 
 }  // namespace kestrel::protocol::core

@@ -85,7 +85,9 @@ bool TimeSource::may_answer() const {
 void TimeSource::on_ask(std::uint32_t ask, BusId bus_id) {
   Bus& bus = buses_[bus_id];
   const bool answering = bus.markers_left > 0 && context_.now < bus.answer_by;
-  if (std::exchange(bus.last_ask, ask) == ask || answering || !may_answer()) return;
+  const bool recent = context_.now - std::exchange(bus.asked_at, context_.now) < scale_.timing.period();
+  const bool babbled = std::exchange(bus.last_ask, ask) == ask && recent;
+  if (babbled || answering || !may_answer()) return;
   if (clock_.source_) return answer(bus_id);
   const int place = 1 + (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
   bus.answer_at = std::min(bus.answer_at, context_.now + place * 2 * context_.timing.frame);
@@ -115,7 +117,8 @@ void TimeSource::send_marker(BusId bus_id) {
   Bus& bus = buses_[bus_id];
   const std::int64_t steps = std::max(scale_.plain(context_.now) / scale_.timing.step, std::int64_t{0});
   // The count is never 0, since an empty word stands for a commit.
-  bus.marker = encode(Marker{steps >> Marker::kCoarseShift, clock_.zero_, 1 + markers_++ % 7});
+  bus.marker =
+      encode(Marker{steps >> Marker::kCoarseShift, clock_.zero_, 1 + bus.markers++ % 7, context_.seat});
   bus.spoiled = false;
   transmitter_.want(tag(bus_id, kMarkerIndex),
                     make_frame(context_.plan, {Kind::time, context_.seat}, bus.marker, Marker::kSize),

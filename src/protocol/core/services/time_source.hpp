@@ -25,8 +25,10 @@ class TimeSource {
     Nanos published = kLongAgo;  // the last Reading from a source
     Nanos answer_at = kNever;
     Nanos answer_by = kLongAgo;
-    std::uint32_t last_ask = ~0U;
+    Nanos asked_at = kLongAgo;
+    std::uint32_t last_ask = 0;
     Word marker = 0;  // on its way
+    std::uint32_t markers = 0;
     int markers_left = 0;
     bool spoiled = false;  // an attempt at it failed, so some node may have taken that copy
   };
@@ -50,7 +52,6 @@ class TimeSource {
   Transmitter& transmitter_;
   std::array<Bus, kBusCount> buses_{};
   Nanos leading_since_ = kNever;
-  std::uint32_t markers_ = 0;
   std::uint32_t announced_zero_ = Marker::kNoZero;
   bool advanced_ = false;  // since the last commit frame
 };
