@@ -59,8 +59,8 @@ void TimeSource::on_frame(const Header& header, const can::Event& event) {
   if (header.kind == Kind::time_ask) {
     on_ask(header.fields, event.bus);
   } else if (event.frame.dlc == Reading::kSize) {
-    if (decode<Reading>(word).staleness == 0 && (!clock_.source_ || header.owner == context_.seat))
-      bus.published = event.at;
+    // An answer does not stand in for the source's regular Reading, since it takes two frames to be of use.
+    if (clock_.source_ ? word == bus.regular : decode<Reading>(word).staleness == 0) bus.published = event.at;
   } else if (header.owner == context_.seat) {
     if (word == bus.marker) on_marker_sent(event);
   } else if (!clock_.source_ && bus.markers_left != 1) {
@@ -148,6 +148,7 @@ void TimeSource::send_reading(const can::Event& landmark, Word marker, std::uint
       tag(landmark.bus, index),
       make_frame(context_.plan, {Kind::time, context_.seat}, Reading::of(statement), Reading::kSize),
       {.expires = context_.now + timing.retry, .buses = bus_bit(landmark.bus)});
+  if (index == kRegularIndex) buses_[landmark.bus].regular = Reading::of(statement);
   if (!clock_.source_) return;
   // It learns its own rate as the others do, so that a new source does not run away from them.
   clock_.begin_change();

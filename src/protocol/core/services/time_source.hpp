@@ -23,6 +23,7 @@ class TimeSource {
  private:
   struct Bus {
     Nanos published = kLongAgo;  // the last Reading from a source
+    Word regular = 0;            // its own latest about a commit
     Nanos answer_at = kNever;
     Nanos answer_by = kLongAgo;
     Nanos asked_at = kLongAgo;
