@@ -75,6 +75,8 @@ def test_a_programs_log_has_the_time_and_life_of_each_line(kestrel, heater, envi
         """,
         before="print('loading')",
     )
+    # A restart's true time is then also the program's.
+    vehicle.write_text(vehicle.read_text() + '\n[hardware]\ntime_source = "pulse"\n')
     scenario = tmp_path / "scenario.toml"
     scenario.write_text('fault = [{kind = "crash", node = "heater", at_ms = 100, restart_after_ms = 100}]')
     ran = kestrel("run", vehicle, scenario, "--duration", 0.3, "--out", tmp_path / "run", env=environment)

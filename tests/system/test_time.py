@@ -1,0 +1,43 @@
+"""Synchronised time, as programs in running processes and the checker see it."""
+
+import json
+import re
+
+import pytest
+
+FAULTS = """fault = [
+  {kind = "crash", node = "leader", at_ms = 100, restart_after_ms = 50, every_ms = 230},
+  {kind = "crash", node = "heater", at_ms = 200, restart_after_ms = 20},
+  {kind = "power_cycle", at_ms = 400, for_ms = 30},
+  {kind = "bus_down", bus = "b", at_ms = 600},
+]"""
+
+
+@pytest.mark.parametrize("source, bound_ns", [("bus", 30_000), ("pulse", 0)])
+def test_a_programs_time_never_steps_back_and_has_a_bound(
+    kestrel, heater, environment, tmp_path, source, bound_ns
+):
+    vehicle = heater(
+        """
+        def on_start(self):
+            self.on_timer()
+        def on_timer(self):
+            print("time", self.node.now_ns, self.node.clock_error_ns)
+            self.node.set_timer(self.node.now_ns + kestrel.MS)
+        def on_deliver(self, message):
+            print("time", self.node.now_ns, self.node.clock_error_ns)
+        """
+    )
+    vehicle.write_text(vehicle.read_text() + f'\n[hardware]\ntime_source = "{source}"\n')
+    (tmp_path / "scenario.toml").write_text(FAULTS)
+    out = tmp_path / "run"
+    kestrel("run", vehicle, tmp_path / "scenario.toml", "--duration", 0.9, "--out", out, env=environment)
+
+    told = re.findall(r"out: time (\d+) (\w+)", (out / "logs/heater.log").read_text())
+    times = [int(time) for time, _ in told]
+    assert times == sorted(times)
+    assert abs(times[-1] - 900_000_000) < 1_300_000, "a tick, the first commit and drift"
+    assert {error for _, error in told} == {"None", str(bound_ns)}
+    assert sum(error == "None" for _, error in told) < len(told) / 10
+    apart_us = json.loads((out / "summary.json").read_text())["max_clock_error_us"]
+    assert 0 < apart_us < 10 if source == "bus" else apart_us == 0
