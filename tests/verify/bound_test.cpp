@@ -54,6 +54,14 @@ TEST_F(Bound, CountsFailedNodesOnlyWhileTheyAreInTheView) {
   EXPECT_LT(judge().share_within_bound, 1);
 }
 
+TEST_F(Bound, ClocksMustKeepTheErrorThatTheyClaim) {
+  traffic(10ms);
+  counters = {{"clock_bound_ns", 30'000}, {"clock_spread_ns", 30'000}};
+  EXPECT_THAT(breaches(), IsEmpty());
+  ++counters["clock_spread_ns"];
+  EXPECT_THAT(breaches(), testing::ElementsAre("no_silent_failure/clock-error"));
+}
+
 TEST_F(Bound, ResumingARunEndsItsEarlierFaults) {
   fault(FaultKind::link_down, kSun, kBothBuses);
   fault(FaultKind::resume);

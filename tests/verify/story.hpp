@@ -156,7 +156,7 @@ class Story {
     for (const Delivered& one : deliveries)
       lines.emplace(one.by.at, [&] { sink.add(one.by, {&one.entry, 1}); });
     for (const auto& [at, add] : lines) add();
-    sink.finish({.at = now, .submits_end = now, .marks = {}, .counters = {}});
+    sink.finish({.at = now, .submits_end = now, .marks = {}, .counters = counters});
     const auto scan = [&](const Log::Visit& visit) {
       for (const auto& [position, entry] : log) {
         visit(position, entry);
@@ -178,6 +178,7 @@ class Story {
   }
 
   Nanos now{};
+  std::map<std::string, std::uint64_t> counters;
   Position next = 0;
   NodeSet members = 0;
   std::vector<record::Event> events;
