@@ -280,7 +280,11 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   if (batch.lead() != 0) context_.marks.hit(Mark::leader_change);
   if ((batch.toggles() & ~tip().view) != 0) context_.marks.hit(Mark::removal);
   if (batch.toggles() != 0 || batch.lead() != 0) detector_.on_view(batch.toggles() & tip().view);
-  if (whole) on_admissions(batch.toggles() & tip().view);
+  if (whole) {
+on_admissions(batch.toggles() & tip().view);
+} else {
+for_each_node(batch.toggles() & tip().view, [&](NodeId node) { disown(node, context_.now); });
+}
   proposer_.on_advance(static_cast<int>(std::ranges::count_if(
                            batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
                        batch.toggles() != 0 || batch.lead() != 0);
@@ -288,17 +292,21 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   enter_round();
 }
 
+// What a node sent before it asked to join belongs to an earlier membership, and may have been refused.
+void Computer::disown(NodeId node, Nanos asked) {
+const Plan& plan = context_.plan;
+    for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
+      if (plan.channels[rank].role == Role::stream && plan.channels[rank].node == node)
+        pool_.disown(rank, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);
+    }
+}
+
 void Computer::on_admissions(NodeSet newcomers) {
   const Plan& plan = context_.plan;
   for_each_node(newcomers, [&](NodeId node) {
     const auto join =
         Join::read(pool_[pool_.cell_at(plan.member(node), 0)].masked, plan.channels[plan.member(node)].size);
-    // What it sent before it asked to join belongs to an earlier membership, and may have been refused.
-    const Nanos asked = pool_[pool_.cell_at(plan.member(node), 0)].arrived();
-    for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
-      if (plan.channels[rank].role == Role::stream && plan.channels[rank].node == node)
-        pool_.disown(rank, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);
-    }
+    disown(node, pool_[pool_.cell_at(plan.member(node), 0)].arrived());
     if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
     if (join.era > tip().id.era) eras_.fence(join.era);
   });

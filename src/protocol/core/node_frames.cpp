@@ -83,6 +83,9 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   const bool replayed = filtered && !plan.urgent(rank) && replays_.seen(message->cell, event.frame);
   if (news) on_new_message(*message, use, event, replayed);
   if (filtered && !plan.urgent(rank)) replays_.remember(message->cell, event.frame, event.at);
+// A message that came only in the long form may have gone out short before, unheard here.
+if (news && use.extended && plan.channels[rank].first_id != 0 && cell.masked == message->masked && (context_.is_computer() || sender == context_.self))
+replays_.remember(message->cell, short_frame(plan, pool_.message(message->cell)), event.at);
   if (filtered && plan.urgent(rank) && cell.credible) replays_.on_outranked(sender, event.at);
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
 
@@ -194,6 +197,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::list:
       return on_list_or_join(static_cast<CellNo>(plan.channels[plan.list].first_cell + header.fields), event);
     case Kind::join:
+replays_.on_outranked(header.owner, event.at);
       return on_list_or_join(plan.channels[plan.member(header.owner)].first_cell, event);
     case Kind::snapshot:
       return on_snapshot(header, event);

@@ -25,7 +25,9 @@ ReplayFilter::Sighting& ReplayFilter::sighting(CellNo cell, const can::Frame& fr
 
 bool ReplayFilter::seen(CellNo cell, const can::Frame& frame) const {
   const Sighting& last = sighting(cell, frame);
-  return last.print == print_of(frame) && last.at > outranked_[plan_.channel_of(cell).node];
+  const Nanos outranked = outranked_[plan_.channel_of(cell).node];
+if (!frame.extended && deaf_until_ > outranked) return true;
+return last.print == print_of(frame) && last.at > outranked;
 }
 
 }  // namespace kestrel::protocol::core

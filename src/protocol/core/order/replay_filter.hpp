@@ -20,7 +20,9 @@ class ReplayFilter {
   void on_outranked(NodeId node, Nanos at) {
     if (at - outranked_[node] > plan_.timing.longest_hold) outranked_[node] = at;
   }
-  // Both of these take a data frame of a slow stream.
+  // It may have missed frames until now, so it doubts each sender's short frames until that one's next life-sign.
+void on_deaf(Nanos until) { deaf_until_ = until; }
+// Both of these take a data frame of a slow stream.
   [[nodiscard]] bool seen(CellNo cell, const can::Frame& frame) const;
   void remember(CellNo cell, const can::Frame& frame, Nanos at) {
     sighting(cell, frame) = {at, print_of(frame)};
@@ -38,7 +40,8 @@ class ReplayFilter {
   [[nodiscard]] Sighting& sighting(CellNo cell, const can::Frame& frame) const;
 
   const Plan& plan_;
-  std::span<Nanos> outranked_;
+  Nanos deaf_until_ = kLongAgo;
+std::span<Nanos> outranked_;
   std::span<std::uint16_t> first_;  // by rank
   std::span<Sighting> sightings_;   // one for each short identifier, and one for each cell's long frames
 };

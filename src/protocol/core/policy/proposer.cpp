@@ -103,7 +103,8 @@ int Proposer::ripe_lists() const {
 Value Proposer::compose() {
   const Plan& plan = context_.plan;
   const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
-  for (;;) {
+  if (!lists_intact()) forget_lists();
+for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
     add_streams(draft, Plan::kLead + 1, plan.list);
@@ -114,8 +115,9 @@ Value Proposer::compose() {
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
     crowded_ = draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
     batch_.read(packed.names, tip_.view);
-    if (batch_.missing_count() == 0 && batch_.readable()) return {to_word(packed.names), batch_.contents()};
-    forget_lists();  // it has since had to discard something that they name
+    const auto proposable = [&](CellNo cell) { return pool_[cell].waiting() && pool_[cell].credible; };
+if (lists_ == 0 || (batch_.readable() && std::ranges::all_of(batch_.cells(), proposable))) return {to_word(packed.names), batch_.contents()};
+    forget_lists();  // it has since had to discard or doubt something that they name
   }
 }
 
@@ -125,6 +127,15 @@ void Proposer::count_listed(std::span<const Rank> ranks) {
     ++listed_[rank];
     if (channel.role == Role::member) listed_toggles_ |= only(channel.node);
   }
+}
+
+// A stale list of another leader's, relayed late, can take the place of one of its own.
+bool Proposer::lists_intact() const {
+  for (int ahead = 0; ahead < lists_; ++ahead) {
+    const CellNo cell = pool_.cell_at(context_.plan.list, ahead);
+    if (pool_[cell].masked != written_[cell % written_.size()]) return false;
+  }
+  return true;
 }
 
 void Proposer::forget_lists() {
@@ -137,6 +148,7 @@ void Proposer::on_advance(int lists_named, bool voided) {
   if (lists_ == 0) return;
   if (voided || lists_named >= lists_) return forget_lists();
   lists_ -= lists_named;
+if (!lists_intact()) return forget_lists();
   std::ranges::fill(listed_, 0);
   listed_toggles_ = 0;
   for (int ahead = 0; ahead < lists_; ++ahead) {
@@ -161,6 +173,7 @@ void Proposer::write_lists() {
     const CellNo cell = pool_.cell_at(plan.list, lists_++);
     const Word masked = packed.names.code ^ mask_of(cell, pool_.coming_lap(cell), sizeof(Word));
     pool_.put(cell, masked, {}, context_.now).credible = true;
+    written_[cell % written_.size()] = masked;
     const Header header{Kind::list, context_.seat, std::uint32_t{cell} - plan.channels[plan.list].first_cell};
     transmitter_.want({Kind::list, cell}, make_frame(plan, header, masked, sizeof(Word)), {});
     count_listed(ranks.first(packed.count));

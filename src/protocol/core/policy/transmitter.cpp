@@ -27,8 +27,12 @@ Transmitter::Transmitter(Context& context, Lines& lines, Arena& arena)
 void Transmitter::want(Tag tag, const can::Frame& frame, Terms terms) {
   lines_.give_up_silent();
   cancel(tag);
-  // Dropping a frame is like losing it on the wire, and every sender recovers from that.
-  if (wants_.full()) wants_.erase(wants_.end() - 1);
+  // Its own messages always fit. Dropping any other frame is like losing it on the wire.
+  if (wants_.full()) {
+Want* last = wants_.end() - 1;
+while (last->tag.kind == Kind::data) --last;
+wants_.erase(last);
+}
   numbered_ = std::max(numbered_ + 1, std::uint32_t{1});
   const std::uint32_t place = terms.place != 0 ? terms.place : frame.arbitration_key();
   wants_.insert(std::ranges::upper_bound(wants_, place, {}, &Want::place),
