@@ -24,7 +24,7 @@ it extends in place of a wide round number, so a frame from another past matches
   forgotten its votes, so it may not vote until a batch admits the nonce that it drew at this start. The old core waited
   out a quarantine instead, which a long pause elsewhere defeated.
 - **Eras** cover the loss of a majority. They are the only thing that the kernel writes to disk.
-- **Membership changes and receipts are ordered like messages.** One mechanism orders everything, so "the same view at
+- **Membership changes are ordered like messages.** One mechanism orders everything, so "the same view at
   the same place in the order" needs no argument of its own.
 
 ## Speaking
@@ -67,7 +67,7 @@ which one still passed for new:
 | what was replayed | what happened | rule now |
 | --- | --- | --- |
 | a JOIN | It readmitted a node that did not know it had been out. | A JOIN is stamped, and void if older than the node's last removal. |
-| a life-sign | The babbler stayed in the view until the stamp wrapped. | Only a stamp that advances shows life. |
+| urgent data | The babbler stayed in the view until the stamp wrapped. | A repeat shows life only just after its first copy, and urgent stamps take 3 s to wrap. |
 | a short relay | It was read in the wrong period. | An old payload is relayed in the long form. |
 | an answer to an ask | It was proposed as a new message. | An answer fills a gap and is never proposable. |
 | a COMMIT | It kept a new era from starting. | Only progress counts as a sign that the era lives. |

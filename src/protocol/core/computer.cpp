@@ -42,6 +42,7 @@ void Computer::start(Nanos now) {
 
 void Computer::on_synced(Nanos now, bool ok) {
   context_.now = now;
+  context_.delay = {};
   keeper_.on_synced(ok);
   founder_.on_synced();
   settle();
@@ -80,6 +81,11 @@ Nanos Computer::polls_not_before() const {
   return std::max(
       hold_.until() + timing.frame,
       leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period));
+}
+
+void Computer::on_stray(const can::Event& event) {
+  Node::on_stray(event);
+  turns_.on_event(event, After::slow_frame);
 }
 
 void Computer::on_error(const can::Event& event) {
@@ -281,10 +287,10 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   if ((batch.toggles() & ~tip().view) != 0) context_.marks.hit(Mark::removal);
   if (batch.toggles() != 0 || batch.lead() != 0) detector_.on_view(batch.toggles() & tip().view);
   if (whole) {
-on_admissions(batch.toggles() & tip().view);
-} else {
-for_each_node(batch.toggles() & tip().view, [&](NodeId node) { disown(node, context_.now); });
-}
+    on_admissions(batch.toggles() & tip().view);
+  } else {
+    for_each_node(batch.toggles() & tip().view, [&](NodeId node) { disown(node, context_.now); });
+  }
   proposer_.on_advance(static_cast<int>(std::ranges::count_if(
                            batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
                        batch.toggles() != 0 || batch.lead() != 0);
@@ -294,11 +300,11 @@ for_each_node(batch.toggles() & tip().view, [&](NodeId node) { disown(node, cont
 
 // What a node sent before it asked to join belongs to an earlier membership, and may have been refused.
 void Computer::disown(NodeId node, Nanos asked) {
-const Plan& plan = context_.plan;
-    for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
-      if (plan.channels[rank].role == Role::stream && plan.channels[rank].node == node)
-        pool_.disown(rank, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);
-    }
+  const Plan& plan = context_.plan;
+  for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
+    if (plan.channels[rank].role == Role::stream && plan.channels[rank].node == node)
+      pool_.disown(rank, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);
+  }
 }
 
 void Computer::on_admissions(NodeSet newcomers) {

@@ -27,6 +27,7 @@ class Computer final : public Node {
   // computer.cpp: which part hears of what.
   void on_control(const Header& header, const can::Event& event) override;
   void on_error(const can::Event& event) override;
+  void on_stray(const can::Event& event) override;
   void on_own_timer(Timer timer) override;
   void after_message(CellNo cell, Novelty novelty, const can::Event& event) override;
   void after_advance(std::span<const Entry> entries, bool whole) override;
@@ -36,7 +37,7 @@ class Computer final : public Node {
   void on_ask(const Header& header, const can::Event& event);
   void on_recall(const can::Event& event);
   void disown(NodeId node, Nanos asked);
-void on_admissions(NodeSet newcomers);
+  void on_admissions(NodeSet newcomers);
 
   // computer_rounds.cpp: from a round's opening to its decision.
   void enter_round();

@@ -46,6 +46,8 @@ class Node : public Stack {
   // A Computer extends these.
   virtual void on_control(const Header& header, const can::Event& event);
   virtual void on_error(const can::Event& event);
+  // A frame that means nothing to the protocol. It has still taken up the bus.
+  virtual void on_stray(const can::Event& event) { hold_.on_slow_frame(event.bus); }
   virtual void on_own_timer(Timer timer);
 
   virtual void after_message(CellNo /*cell*/, Novelty /*novelty*/, const can::Event& /*event*/) {}

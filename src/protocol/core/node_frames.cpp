@@ -53,7 +53,7 @@ void Node::on_frame(const can::Event& event) {
   lines_.on_frame(event, !is_parcel_kind(use.kind) && !(use.kind == Kind::life_sign && event.frame.remote));
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
   if (!is_ours(use, event.frame)) {
-    hold_.on_slow_frame(event.bus);
+    on_stray(event);
   } else if (use.kind == Kind::data || use.kind == Kind::answer) {
     // The common case: a message that no round is waiting for.
     if (!on_message(use, event) && !context_.is_computer() && !asker_.active()) return finish();
@@ -68,7 +68,10 @@ void Node::on_frame(const can::Event& event) {
 bool Node::on_message(const IdUse& use, const can::Event& event) {
   const Plan& plan = context_.plan;
   const auto message = read_message(plan, use, event.frame);
-  if (!message || event.frame.dlc != plan.channel_of(message->cell).size) return false;
+  if (!message || event.frame.dlc != plan.channel_of(message->cell).size) {
+    on_stray(event);
+    return false;
+  }
   const Rank rank = plan.rank_of_cell[message->cell];
   Cell& cell = pool_[message->cell];
   const bool same = cell.state != Cell::State::empty && cell.masked == message->masked;
@@ -83,9 +86,10 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   const bool replayed = filtered && !plan.urgent(rank) && replays_.seen(message->cell, event.frame);
   if (news) on_new_message(*message, use, event, replayed);
   if (filtered && !plan.urgent(rank)) replays_.remember(message->cell, event.frame, event.at);
-// A message that came only in the long form may have gone out short before, unheard here.
-if (news && use.extended && plan.channels[rank].first_id != 0 && cell.masked == message->masked && (context_.is_computer() || sender == context_.self))
-replays_.remember(message->cell, short_frame(plan, pool_.message(message->cell)), event.at);
+
+  if (news && use.extended && plan.channels[rank].first_id != 0 && cell.masked == message->masked &&
+      (context_.is_computer() || sender == context_.self))
+    replays_.remember_short_form(pool_.message(message->cell), event.at);
   if (filtered && plan.urgent(rank) && cell.credible) replays_.on_outranked(sender, event.at);
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
 
@@ -122,7 +126,7 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
   const bool in_time = date + step > pool_.floor(rank) && latest - date < shelf_life(of_class);
   // An answer is for what a round has already named.
   const bool credible = tip().known() && use.kind == Kind::data && !replayed &&
-                        pool_.distance(message.cell) < channel.window && (in_time || !clock_.sound());
+                        pool_.distance(message.cell) < channel.window && in_time && clock_.sound();
   const bool own = channel.node == context_.self && membership_.member();
   if (cell.waiting() && cell.masked == message.masked) {
     if (!own && !cell.verified) cell.set_date(clock_.sound() ? date : kLongAgo);
@@ -197,7 +201,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::list:
       return on_list_or_join(static_cast<CellNo>(plan.channels[plan.list].first_cell + header.fields), event);
     case Kind::join:
-replays_.on_outranked(header.owner, event.at);
+      replays_.on_outranked(header.owner, event.at);
       return on_list_or_join(plan.channels[plan.member(header.owner)].first_cell, event);
     case Kind::snapshot:
       return on_snapshot(header, event);

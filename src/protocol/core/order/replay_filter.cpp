@@ -23,11 +23,18 @@ ReplayFilter::Sighting& ReplayFilter::sighting(CellNo cell, const can::Frame& fr
                                                    : channel.cells() + frame.id - channel.first_id)];
 }
 
+// A long frame's date is a little early, so the short stamp may be the next one.
+void ReplayFilter::remember_short_form(Message message, Nanos at) {
+  remember(message.cell, short_frame(plan_, message), at);
+  message.date += kLongStampSlack * plan_.class_of(plan_.rank_of_cell[message.cell]).fine_step;
+  remember(message.cell, short_frame(plan_, message), at);
+}
+
 bool ReplayFilter::seen(CellNo cell, const can::Frame& frame) const {
   const Sighting& last = sighting(cell, frame);
   const Nanos outranked = outranked_[plan_.channel_of(cell).node];
-if (!frame.extended && deaf_until_ > outranked) return true;
-return last.print == print_of(frame) && last.at > outranked;
+  if (!frame.extended && deaf_until_ > outranked) return true;
+  return last.print == print_of(frame) && last.at > outranked;
 }
 
 }  // namespace kestrel::protocol::core

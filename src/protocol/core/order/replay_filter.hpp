@@ -6,7 +6,7 @@
 
 #include <span>
 
-#include "protocol/core/codec/header.hpp"
+#include "protocol/core/codec/data_frames.hpp"
 #include "protocol/core/memory.hpp"
 
 namespace kestrel::protocol::core {
@@ -20,13 +20,17 @@ class ReplayFilter {
   void on_outranked(NodeId node, Nanos at) {
     if (at - outranked_[node] > plan_.timing.longest_hold) outranked_[node] = at;
   }
-  // It may have missed frames until now, so it doubts each sender's short frames until that one's next life-sign.
-void on_deaf(Nanos until) { deaf_until_ = until; }
-// Both of these take a data frame of a slow stream.
+  // It may have missed frames until now, so it doubts each sender's short frames until that one's next
+  // life-sign.
+  void on_deaf(Nanos until) { deaf_until_ = until; }
+  // Both of these take a data frame of a slow stream.
   [[nodiscard]] bool seen(CellNo cell, const can::Frame& frame) const;
   void remember(CellNo cell, const can::Frame& frame, Nanos at) {
     sighting(cell, frame) = {at, print_of(frame)};
   }
+
+  // A message that came in the long form may have gone out short before, unheard here.
+  void remember_short_form(Message message, Nanos at);
 
  private:
   struct Sighting {
@@ -41,7 +45,7 @@ void on_deaf(Nanos until) { deaf_until_ = until; }
 
   const Plan& plan_;
   Nanos deaf_until_ = kLongAgo;
-std::span<Nanos> outranked_;
+  std::span<Nanos> outranked_;
   std::span<std::uint16_t> first_;  // by rank
   std::span<Sighting> sightings_;   // one for each short identifier, and one for each cell's long frames
 };
