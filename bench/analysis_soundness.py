@@ -14,8 +14,6 @@ from pathlib import Path
 from statistics import median
 
 KESTREL = Path(__file__).resolve().parents[1] / "build/release/kestrel"
-# What the bounds of the slower classes and of removal assume.
-AS_ASSUMED = ["--long-dead-bus", "--spare-slow-frames", "--senders-see-errors"]
 
 
 def kestrel(*arguments: object) -> str:
@@ -28,17 +26,21 @@ def kestrel(*arguments: object) -> str:
 def attack(seed: int, options: argparse.Namespace) -> dict[str, float]:
     """Found over analysed, for each class that has streams and a bound, and for removal."""
     text = kestrel("generate", "--shape", options.shape, "--seed", seed)
+    for key in ("omissions", "crashes"):
+        if (most := getattr(options, key)) is not None:
+            text = re.sub(
+                rf"(?m)^{key} = .*", f"{key} = {min(most, tomllib.loads(text)['bound'][key])}", text
+            )
     vehicle = options.keep / f"vehicle-{seed}.toml"
     vehicle.write_text(text)
     targets = {stream["class"]: ["--class", stream["class"]] for stream in tomllib.loads(text)["stream"]}
-    targets |= {"attitude, errors seen": ["--class", "attitude", "--senders-see-errors"]}
     effort = ["--jobs", 1, "--climbs", options.climbs, "--steps", options.steps]
+    effort += ["--one-bus-out"] if options.one_bus_out else []
     ratios = {}
     for name, target in (targets | {"removal": ["--removal"]}).items():
         if options.only and name not in options.only:
             continue
-        limits = [] if name.startswith("attitude") else AS_ASSUMED
-        scenario = kestrel("adversary", vehicle, *target, *effort, *limits)
+        scenario = kestrel("adversary", vehicle, *target, *effort)
         found, analysed = map(float, re.findall(r"(\S+) us", scenario.splitlines()[0]))
         if found > analysed:
             (options.keep / f"vehicle-{seed}-{name}.toml").write_text(scenario)
@@ -56,6 +58,9 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=1, help="the first vehicle's seed")
     parser.add_argument("--shape", default="random")
     parser.add_argument("--only", nargs="*", help="classes, or removal")
+    parser.add_argument("--omissions", type=int, help="declare no more than this")
+    parser.add_argument("--crashes", type=int, help="declare no more than this")
+    parser.add_argument("--one-bus-out", action="store_true")
     parser.add_argument("--climbs", type=int, default=4)
     parser.add_argument("--steps", type=int, default=300)
     parser.add_argument("--jobs", type=int, default=8)

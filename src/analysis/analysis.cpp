@@ -17,20 +17,26 @@ Nanos total(const std::vector<Term>& terms) {
   return sum;
 }
 
+StreamBound with_flag_margin(StreamBound bound, Nanos margin) {
+  if (bound.worst == kNever) return bound;
+  bound.worst += bound.flag_margin = margin;
+  bound.terms.push_back({"the late flag: stamp step and clock error", margin});
+  return bound;
+}
+
 bool can_analyze(std::string_view protocol) {
   return protocol == "native" || protocol == deploy::kDefaultProtocol;
 }
 
-Analysis analyze(const vehicle::Vehicle& vehicle, std::string_view protocol) {
+Analysis analyze(const vehicle::Vehicle& vehicle, std::string_view protocol, Buses buses) {
   if (!can_analyze(protocol)) {
     throw vehicle::InputError(
         fmt::format("there is no timing analysis for protocol '{}': choose {} or native", protocol,
                     deploy::kDefaultProtocol));
   }
-  Analysis analysis = protocol == "native" ? analyze_native(vehicle) : analyze_kestrel(vehicle);
+  Analysis analysis = protocol == "native" ? analyze_native(vehicle) : analyze_kestrel(vehicle, buses);
   if (!vehicle.hardware.guardian)
-    analysis.assumptions.emplace_back(
-        "No node babbles: with guardian = false, one that does can hold a bus for any time.");
+    analysis.obstacle = "with guardian = false, one node that babbles can hold both buses for any time";
   return analysis;
 }
 
@@ -54,7 +60,8 @@ Nanos worst_of_class(const vehicle::Vehicle& vehicle, const Analysis& analysis, 
 }
 
 bool schedulable(const vehicle::Vehicle& vehicle, const Analysis& analysis) {
-  return misses(vehicle, analysis).empty();
+  const bool removes = !analysis.removal || analysis.removal->worst <= vehicle.bound.removal;
+  return !analysis.obstacle && removes && misses(vehicle, analysis).empty();
 }
 
 }  // namespace kestrel::analysis

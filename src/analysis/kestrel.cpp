@@ -1,37 +1,38 @@
 #include "analysis/kestrel.hpp"
 
-#include <algorithm>
-
 #include "analysis/unhurried.hpp"
 #include "analysis/urgent.hpp"
 #include "deploy/core_layout.hpp"
 
 namespace kestrel::analysis {
 
-Analysis analyze_kestrel(const vehicle::Vehicle& vehicle) {
+Analysis analyze_kestrel(const vehicle::Vehicle& vehicle, Buses buses) {
   const deploy::CoreLayout layout(vehicle);
   const Plan& plan = layout.plan();
   const Rounds rounds(vehicle, plan);
+  const Faults faults{plan.omissions, plan.crashes, buses};
   Analysis analysis;
   analysis.streams.resize(vehicle.streams.size());
-  for (Rank rank = 1; const StreamBound& bound : urgent_bounds(rounds, {plan.omissions, plan.crashes}))
-    analysis.streams[plan.channels[rank++].stream] = bound;
+  for (Rank rank = 1; const StreamBound& bound : urgent_bounds(rounds, faults)) {
+    // A stamp may be a step before the one that holds the submit, and a receiver allows for two clocks'
+    // errors.
+    const Nanos margin = 2 * (plan.class_of(rank).fine_step + plan.timing.clock_error);
+    analysis.streams[plan.channels[rank++].stream] = with_flag_margin(bound, margin);
+  }
 
-  Nanos urgent_round{0};
-  for (const StreamBound& bound : urgent_bounds(rounds, {})) {
-    urgent_round = std::max(urgent_round, bound.worst);
-  }
-  Unhurried unhurried(rounds, std::min(urgent_round, kNever / 16));
+  Unhurried unhurried(rounds, faults);
   analysis.removal = unhurried.removal();
-  for (auto rank = static_cast<Rank>(plan.list + 1 + plan.nodes); rank < plan.channels.size(); ++rank) {
+  for (auto rank = static_cast<Rank>(plan.list + 1 + plan.nodes); rank < plan.channels.size(); ++rank)
     analysis.streams[plan.channels[rank].stream] = unhurried.next_stream(rank);
-  }
   analysis.load = unhurried.load();
+  analysis.frames_per_second = unhurried.frames_per_second();
   analysis.assumptions = {
-      "At most f nodes fail or rejoin while one message or removal is under way.",
-      "Urgent classes: worst-case stuffing, whatever the payloads.",
-      "Other classes and removal: stuffing is statistical. Payloads are whitened, so any that are not chosen "
-      "against the mask stuff like random ones."};
+      "At most f nodes fail or come back while one message or removal is under way, each of them once.",
+      "A babbler, or a node whose link comes back while it is sending, counts as an omission too.",
+      "Urgent classes: worst-case stuffing, and streams keep to their declared offsets and jitter.",
+      "Other classes and removal: stuffing and the length of names are statistical, and no node is catching "
+      "up "
+      "from the log."};
   return analysis;
 }
 

@@ -5,6 +5,6 @@
 
 namespace kestrel::analysis {
 
-Analysis analyze_kestrel(const vehicle::Vehicle& vehicle);
+Analysis analyze_kestrel(const vehicle::Vehicle& vehicle, Buses buses = Buses::any);
 
 }  // namespace kestrel::analysis

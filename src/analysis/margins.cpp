@@ -66,6 +66,7 @@ std::optional<Nanos> sufficient_deadline(Vehicle vehicle, std::string_view proto
   for (int tried = 0; tried < kTries && deadline < limit; ++tried) {
     const Nanos worst = worst_of_class(vehicle, analyze(vehicle, protocol), class_index);
     if (worst <= deadline) return deadline;
+    if (worst == kNever) break;
     deadline = (worst / kStep + 1) * kStep;
   }
   return std::nullopt;

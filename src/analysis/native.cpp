@@ -44,6 +44,7 @@ Analysis analyze_native(const vehicle::Vehicle& vehicle) {
     contention.higher.push_back(contention.own);
     contention.higher.back().jitter += (contention.own.burst - 1) * contention.own_gap;
     analysis.load += contention.own.load();
+    analysis.frames_per_second += contention.own.burst / Seconds(contention.own.period).count();
   }
   analysis.load += contention.errors.load();
   return analysis;

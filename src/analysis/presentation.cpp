@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "analysis/error_rate.hpp"
 #include "analysis/margins.hpp"
 
 namespace kestrel::analysis {
@@ -15,7 +16,7 @@ using vehicle::Vehicle;
 double micros(Nanos time) { return static_cast<double>(time.count()) / 1e3; }
 
 std::string millis(Nanos time) {
-  if (time == kNever) return "unbounded";
+  if (time == kNever) return "no bound";
   return fmt::format("{:.3f} ms", micros(std::chrono::ceil<std::chrono::microseconds>(time)) / 1e3);
 }
 
@@ -29,7 +30,8 @@ std::vector<StreamId> worst_of_each_class(const Vehicle& vehicle, const Analysis
   return worst;
 }
 
-std::string table(const Vehicle& vehicle, const Analysis& analysis, bool every_stream) {
+std::string table(const Vehicle& vehicle, const Analysis& analysis, const Analysis& one_out,
+                  bool every_stream) {
   std::vector<StreamId> rows = worst_of_each_class(vehicle, analysis);
   if (every_stream) {
     rows.clear();
@@ -37,32 +39,61 @@ std::string table(const Vehicle& vehicle, const Analysis& analysis, bool every_s
   }
   std::size_t width = 14;
   for (const StreamId id : rows) width = std::max(width, vehicle.streams[id].name.size() + 2);
-  const auto row = [&](std::string_view label, std::string_view name, Nanos worst, Nanos deadline) {
-    return fmt::format("{:<12} {:<{}}{:>11} {:>11}  {}\n", label, name, width, millis(worst),
-                       millis(deadline), worst <= deadline ? "ok" : "MISSED");
+  const auto row = [&](std::string_view label, std::string_view name, Nanos worst, Nanos one_bus,
+                       Nanos deadline) {
+    return fmt::format("{:<12} {:<{}}{:>11} {:>12} {:>11}  {}\n", label, name, width, millis(worst),
+                       millis(one_bus), millis(deadline), worst <= deadline ? "ok" : "NOT PROVED");
   };
-  std::string text = fmt::format("{:<12} {:<{}}{:>11} {:>11}\n", "class",
-                                 every_stream ? "stream" : "worst stream", width, "bound", "deadline");
+  std::string text =
+      fmt::format("{:<12} {:<{}}{:>11} {:>12} {:>11}\n", "class", every_stream ? "stream" : "worst stream",
+                  width, "bound", "one bus out", "deadline");
   for (const StreamId id : rows) {
     const vehicle::Stream& stream = vehicle.streams[id];
     text += row(vehicle.classes[stream.class_index].name, stream.name, analysis.streams[id].worst,
-                vehicle.deadline(stream));
+                one_out.streams[id].worst, vehicle.deadline(stream));
   }
-  if (analysis.removal) text += row("removal", "a failed node", *analysis.removal, vehicle.bound.removal);
+  if (analysis.removal)
+    text += row("removal", "a failed node", analysis.removal->worst, one_out.removal->worst,
+                vehicle.bound.removal);
   return text;
 }
 
-std::string breakdown(const Vehicle& vehicle, const Analysis& analysis, StreamId id) {
-  const StreamBound& bound = analysis.streams[id];
-  if (bound.worst == kNever) {
-    return fmt::format("{} has no bound: it, or a stream that outranks it, can fall ever further behind.\n",
-                       vehicle.streams[id].name);
-  }
-  std::string text = fmt::format("Where the {} of {} go:\n", millis(bound.worst), vehicle.streams[id].name);
+std::string breakdown(std::string_view name, const StreamBound& bound) {
+  if (bound.terms.empty())
+    return fmt::format("{} has no bound: what outranks it has none, or leaves it too little of the bus.\n\n",
+                       name);
+  std::string text =
+      bound.worst == kNever
+          ? fmt::format("{} has no bound: its round may outlast hold-back, as these come to {}:\n", name,
+                        millis(total(bound.terms)))
+          : fmt::format("Where the {} of {} go:\n", millis(bound.worst), name);
   for (const Term& term : bound.terms) {
     if (term.time != Nanos{0}) text += fmt::format("  {:>10}  {}\n", millis(term.time), term.cause);
   }
-  return text;
+  return text + "\n";
+}
+
+std::string every(double times_a_second) {
+  constexpr auto kUnits = std::to_array<std::pair<double, std::string_view>>(
+      {{31'557'600, "years"}, {86'400, "days"}, {3'600, "hours"}, {60, "minutes"}, {1, "s"}});
+  if (times_a_second <= 0) return "never";
+  const double seconds = 1 / times_a_second;
+  const auto* unit = std::find_if(kUnits.begin(), kUnits.end() - 1,
+                                  [&](const auto& one) { return seconds >= 2 * one.first; });
+  return fmt::format("every {:.4g} {}", seconds / unit->first, unit->second);
+}
+
+std::string excess_table(const Vehicle& vehicle, const Analysis& analysis, double error_rate) {
+  std::string text = fmt::format("At a frame error rate of {:g}, k is exceeded:\n{:9}{:<26}with one\n",
+                                 error_rate, "", "with two buses");
+  vehicle::Bound bound = vehicle.bound;
+  const int last = vehicle.bound.omissions + 2;
+  for (bound.omissions = std::max(last - 4, 0); bound.omissions <= last; ++bound.omissions) {
+    const Excesses rates = excesses(bound, analysis.frames_per_second, error_rate);
+    text +=
+        fmt::format("  k = {:<3}{:<26}{}\n", bound.omissions, every(rates.two_buses), every(rates.one_bus));
+  }
+  return text + "\n";
 }
 
 std::string sustained(const Vehicle& vehicle, std::string_view protocol) {
@@ -83,7 +114,11 @@ std::string sustained(const Vehicle& vehicle, std::string_view protocol) {
 }
 
 std::string first_miss(const Vehicle& vehicle, const Analysis& analysis) {
+  if (analysis.obstacle) return *analysis.obstacle;
   const std::vector<StreamId> missed = misses(vehicle, analysis);
+  if (missed.empty())
+    return fmt::format("the removal of a failed node is not proved ({} against {})",
+                       millis(analysis.removal->worst), millis(vehicle.bound.removal));
   const vehicle::Stream& stream = vehicle.streams[missed[0]];
   return fmt::format("{} of {} streams are not proved to meet their deadlines, first {} ({} against {})",
                      missed.size(), vehicle.streams.size(), stream.name,
@@ -93,21 +128,25 @@ std::string first_miss(const Vehicle& vehicle, const Analysis& analysis) {
 }  // namespace
 
 std::string to_text(const Vehicle& vehicle, std::string_view protocol, const Analysis& analysis,
-                    bool every_stream) {
+                    const Extras& extras) {
   std::string text =
-      fmt::format("{} under {}, on one bus, with k = {} in {:g} ms and f = {}\n", vehicle.name, protocol,
+      fmt::format("{} under {}, with k = {} in {:g} ms and f = {}\n", vehicle.name, protocol,
                   vehicle.bound.omissions, micros(vehicle.bound.window) / 1e3, vehicle.bound.crashes);
   text += fmt::format("Application load {:.1f}%, and up to {:.1f}% in all\n\n",
                       100 * vehicle.application_load(), 100 * analysis.load);
-  text += table(vehicle, analysis, every_stream) + "\n";
+  text += table(vehicle, analysis, analyze(vehicle, protocol, Buses::one_out), extras.every_stream) + "\n";
   std::vector<StreamId> shown = misses(vehicle, analysis);
   if (shown.empty()) shown = worst_of_each_class(vehicle, analysis);
-  if (!shown.empty()) text += breakdown(vehicle, analysis, shown[0]) + "\n";
+  if (!shown.empty()) text += breakdown(vehicle.streams[shown[0]].name, analysis.streams[shown[0]]);
+  if (analysis.removal && analysis.removal->worst > vehicle.bound.removal)
+    text += breakdown("a removal", *analysis.removal);
+  if (extras.error_rate) text += excess_table(vehicle, analysis, *extras.error_rate);
   text += sustained(vehicle, protocol) + "\nAssumptions:\n";
   for (const std::string& line : analysis.assumptions) text += fmt::format("  {}\n", line);
   if (schedulable(vehicle, analysis)) return text + "\nSchedulable: every stream meets its deadline.\n";
 
   text += fmt::format("\nNot schedulable: {}.\n", first_miss(vehicle, analysis));
+  if (analysis.obstacle || misses(vehicle, analysis).empty()) return text;
   const std::vector<std::string> changes = advice(vehicle, protocol, analysis);
   if (changes.empty())
     return text + "No single change helps: move streams to a less urgent class, or drop some.\n";
@@ -115,13 +154,24 @@ std::string to_text(const Vehicle& vehicle, std::string_view protocol, const Ana
                             fmt::join(changes, "\n  - "));
 }
 
-std::string to_json(const Vehicle& vehicle, std::string_view protocol, const Analysis& analysis) {
+std::string to_json(const Vehicle& vehicle, std::string_view protocol, const Analysis& analysis,
+                    const Extras& extras) {
+  const Analysis one_out = analyze(vehicle, protocol, Buses::one_out);
   nlohmann::ordered_json json = {{"schedulable", schedulable(vehicle, analysis)},
                                  {"protocol", protocol},
                                  {"load", analysis.load},
                                  {"assumptions", analysis.assumptions},
                                  {"max_omissions", sustainable_omissions(vehicle, protocol)}};
-  if (analysis.removal) json["removal_us"] = micros(*analysis.removal);
+  json["schedulable_one_bus_out"] = schedulable(vehicle, one_out);
+  if (analysis.removal) {
+    json["removal_us"] = micros(analysis.removal->worst);
+    json["removal_one_bus_out_us"] = micros(one_out.removal->worst);
+  }
+  if (extras.error_rate) {
+    const Excesses rates = excesses(vehicle.bound, analysis.frames_per_second, *extras.error_rate);
+    json["k_exceeded_per_s"] = {{"two_buses", rates.two_buses}, {"one_bus", rates.one_bus}};
+  }
+  if (!schedulable(vehicle, analysis)) json["reason"] = first_miss(vehicle, analysis);
   if (!schedulable(vehicle, analysis)) json["advice"] = advice(vehicle, protocol, analysis);
   auto& streams = json["streams"] = nlohmann::ordered_json::array();
   for (StreamId id = 0; id < vehicle.streams.size(); ++id) {
@@ -133,6 +183,7 @@ std::string to_json(const Vehicle& vehicle, std::string_view protocol, const Ana
                        {"class", vehicle.classes[stream.class_index].name},
                        {"worst_us", micros(bound.worst)},
                        {"deadline_us", micros(vehicle.deadline(stream))},
+                       {"one_bus_out_us", micros(one_out.streams[id].worst)},
                        {"if_senders_see_errors_us", micros(bound.worst)},
                        {"bounded", bound.worst != kNever},
                        {"terms_us", terms}});

@@ -1,12 +1,37 @@
-// The most that one fault adds to a round: the longest of the protocol's recoveries from it.
+// The most that each fault adds to a round: the longest of the protocol's recoveries from it.
 #pragma once
 
+#include "analysis/analysis.hpp"
 #include "analysis/rounds.hpp"
 
 namespace kestrel::analysis {
 
-Nanos omission(const Rounds& rounds);
-// Crashed, paused or cut off.
-Nanos failed_node(const Rounds& rounds);
+struct Faults {
+  int omissions = 0;  // in each window
+  int crashes = 0;
+  Buses buses = Buses::one_out;
+};
+
+class Recovery {
+ public:
+  // `frames`: the bus time of the urgent messages that the round is to order.
+  Recovery(const Rounds& rounds, Faults faults, Nanos frames);
+
+  [[nodiscard]] Nanos omission() const;
+  // What omissions cost together, beyond what each does alone.
+  [[nodiscard]] Nanos missed_recall() const;
+  // Crashed, paused or cut off, for good or for a moment. A babbler costs an omission as well.
+  [[nodiscard]] Nanos failed_node() const;
+  [[nodiscard]] Nanos other_bus() const;
+
+ private:
+  [[nodiscard]] Nanos lost_ballot() const;
+  [[nodiscard]] Nanos second_round() const;
+
+  const Rounds& rounds_;
+  const protocol::core::Timing& timing_;
+  Faults faults_;
+  Nanos frames_;
+};
 
 }  // namespace kestrel::analysis

@@ -36,6 +36,14 @@ Nanos lull_between(std::vector<Flow> triggers, const vehicle::Vehicle& vehicle, 
   return std::min(lull, between_ticks);
 }
 
+// The entropy of a stream's answers in one round, for each message that they name.
+double name_bits(const Plan& plan, Rank rank) {
+  const auto entropy = [](double p) { return p == 0 ? 0 : -p * std::log2(p) - (1 - p) * std::log2(1 - p); };
+  const double named = plan.odds[rank].alone / 65536.0;
+  const double again = plan.odds[rank].again / 65536.0;
+  return entropy(named) / named * (1 - again) + entropy(again);
+}
+
 }  // namespace
 
 Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
@@ -43,22 +51,45 @@ Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
       plan(of_plan),
       gap(std::max(Nanos{0}, plan.timing.reaction - 3 * plan.timing.bit)) {
   std::vector<Rank> leading;
+  std::vector<bool> followed;
   for (Rank rank = 1; rank < plan.list; ++rank) {
     urgent.push_back(flow_of(stream(rank), long_frame(stream(rank).bytes)));
-    const auto takes_along = [&](Rank other) {
-      return deploy::goes_with(vehicle, stream(rank), stream(other));
-    };
-    if (std::ranges::any_of(leading, takes_along)) continue;
+    on_ticks &= plan.channels[rank].tick != core::kNoTick;
+    const auto leader = std::ranges::find_if(
+        leading, [&](Rank other) { return deploy::goes_with(vehicle, stream(rank), stream(other)); });
+    if (leader != leading.end()) {
+      if (stream(rank).period == stream(*leader).period && stream(rank).jitter < urgent.front().cost)
+        followed[leader - leading.begin()] = true;
+      continue;
+    }
     leading.push_back(rank);
+    followed.push_back(false);
     triggers.push_back(flow_of(stream(rank), Nanos{0}));
     triggers.back().burst = 1;
   }
+  alone = std::ranges::count(followed, false) > 0;
   longest_lull = lull_between(triggers, vehicle, plan);
+
+  double bits = 0;  // of names in a round
+  const auto round = static_cast<double>(deploy::mean_round_gap(vehicle, plan.timing).count());
+  for (const Rank rank : plan.rank_of_stream)
+    bits += name_bits(plan, rank) * flow_of(stream(rank), Nanos{1}).load() * round;
+  overflow = std::max(0.0, 1 - 8 * core::kAcceptNameBytes / std::max(bits, 1.0));
 }
 
 Nanos Rounds::length() const {
-  return plan.timing.first_turn + gap + worst_frame(8) +
-         (plan.majority() - 1) * (gap + worst_frame(core::kTagBytes));
+  const Nanos silence = on_ticks ? Nanos{0} : plan.timing.first_turn + plan.timing.jitter;
+  return silence + reply(8) + (plan.majority() - 1) * reply(core::kTagBytes);
+}
+
+Nanos Rounds::usual_length() const {
+  return length() - worst_frame(8) + usual_frame(8) -
+         (plan.majority() - 1) * (worst_frame(core::kTagBytes) - usual_frame(core::kTagBytes)) + gap;
+}
+
+Nanos Rounds::name_cost(Rank rank) const {
+  return Nanos{
+      std::llround(overflow * name_bits(plan, rank) / 64 * static_cast<double>(usual_frame(8).count()))};
 }
 
 Nanos Rounds::long_frame(int size) const {

@@ -18,10 +18,18 @@ struct Rounds {
   // With the most stuff bits that there can be, and with as many as ordinary payloads have over a long run.
   [[nodiscard]] Nanos worst_frame(int size, bool extended = false) const;
   [[nodiscard]] Nanos usual_frame(int size, bool extended = false) const;
+  // A message with a 29-bit identifier, whose sender limits its stuff bits.
   [[nodiscard]] Nanos long_frame(int size) const;
   [[nodiscard]] Nanos stuffing_margin(Nanos run) const;
-  // From the end of the last urgent frame to the commit, on a bus that carries nothing else.
+  // A frame that software sends in reply to the one before.
+  [[nodiscard]] Nanos reply(int size, bool extended = false) const {
+    return gap + worst_frame(size, extended);
+  }
+  // From the last urgent frame to the commit, on a bus that carries nothing else.
   [[nodiscard]] Nanos length() const;
+  [[nodiscard]] Nanos usual_length() const;
+  // The share of a list that naming one message takes, on average.
+  [[nodiscard]] Nanos name_cost(Rank rank) const;
 
   const vehicle::Vehicle& vehicle;
   const Plan& plan;
@@ -29,6 +37,9 @@ struct Rounds {
   std::vector<Flow> urgent;    // the urgent streams' frames, from rank 1
   std::vector<Flow> triggers;  // the releases that start a round; their cost is not set
   Nanos longest_lull{};        // between two triggers
+  bool on_ticks = true;        // every node knows when each urgent message is due
+  bool alone = false;          // some urgent message has no other with it
+  double overflow = 0;         // the share of names that do not fit in accepts
 };
 
 }  // namespace kestrel::analysis

@@ -7,13 +7,11 @@
 #include <utility>
 
 #include "analysis/phasing.hpp"
-#include "analysis/recovery.hpp"
 
 namespace kestrel::analysis {
 namespace {
 
 constexpr std::size_t kMostInstants = 500;
-constexpr int kMostWindows = 8;  // a busy period that spans more counts as endless
 
 class UrgentAnalysis {
  public:
@@ -31,7 +29,7 @@ class UrgentAnalysis {
     std::vector<StreamBound> bounds(flows_.size(), {Nanos{0}, {}});
     for (const Nanos start : instants_) {
       const std::vector<Term> terms = busy_period(start);
-      if (terms.empty()) return std::vector<StreamBound>(flows_.size());
+      if (total(terms) > limit()) return {flows_.size(), {kNever, terms}};
       for (std::size_t rank = 0; rank < flows_.size(); ++rank) {
         const Nanos head_start = std::max(Nanos{0}, first_release(flows_[rank], start));
         if (total(terms) - head_start <= bounds[rank].worst) continue;
@@ -54,40 +52,42 @@ class UrgentAnalysis {
 
   // The leader keeps its other rounds clear of the ticks.
   [[nodiscard]] Nanos earlier_round() const {
-    const bool on_ticks = std::ranges::all_of(
-        flows_, [&](const Flow& flow) { return flow.offset && flow.jitter < 500 * timing_.bit; });
-    return overlapping_ || !on_ticks ? rounds_.length() : Nanos{0};
+    return overlapping_ || !rounds_.on_ticks ? timing_.frame + rounds_.length() : Nanos{0};
   }
 
   // Hold-back begins one reaction after the first urgent frame, too late if no other follows it.
-  [[nodiscard]] Nanos slip() const {
-    return 2 * rounds_.triggers.size() > flows_.size() ? timing_.frame : Nanos{0};
-  }
+  [[nodiscard]] Nanos slip() const { return rounds_.alone ? timing_.frame : Nanos{0}; }
 
   [[nodiscard]] std::vector<Term> terms_within(Nanos start, Nanos length) const {
     Nanos frames{0};
-    for (const Flow& flow : flows_)
+    Nanos first_frames{0};
+    for (const Flow& flow : flows_) {
       frames += releases(flow, first_release(flow, start), length) * flow.burst * flow.cost;
-    std::vector<Term> terms{{"reaction to the submit", timing_.reaction},
-                            {"a slower frame on the bus", timing_.frame + slip()},
-                            {"urgent frames", frames},
-                            {"an earlier round", earlier_round()},
-                            {"accept, votes and commit", rounds_.length()}};
-    const auto windows = static_cast<int>((length - Nanos{1}) / rounds_.vehicle.bound.window + 1);
-    terms.push_back({"omissions", faults_.omissions * windows * omission(rounds_)});
-    terms.push_back({"failed nodes", faults_.crashes * failed_node(rounds_)});
-    return terms;
+      first_frames += releases(flow, first_release(flow, start), std::min(length, 2 * timing_.round)) *
+                      flow.burst * flow.cost;
+    }
+    const Recovery recovery(rounds_, faults_, first_frames);
+    const auto windows = static_cast<int>((length - Nanos{1}) / timing_.window + 1);
+    return {{"reaction to the submit", timing_.reaction},
+            {"a slower frame on the bus", timing_.frame + slip()},
+            {"urgent frames", frames},
+            {"an earlier round", earlier_round()},
+            {"accept, votes and commit", rounds_.length()},
+            {"omissions", windows * (faults_.omissions * recovery.omission() + recovery.missed_recall())},
+            {"failed nodes", faults_.crashes * recovery.failed_node()},
+            {"the other bus", recovery.other_bus()}};
   }
 
-  // Empty if it has no end.
+  // The costs of recoveries hold only while slow frames are held back, and hold-back has a limit. Past it,
+  // the terms are only a first estimate.
+  [[nodiscard]] Nanos limit() const { return timing_.reaction + 2 * timing_.frame + timing_.longest_hold; }
+
   [[nodiscard]] std::vector<Term> busy_period(Nanos start) const {
-    const Nanos limit = kMostWindows * std::max(rounds_.vehicle.bound.window, timing_.longest_hold);
-    for (Nanos length = timing_.bit; length < limit;) {
+    for (Nanos length = timing_.bit;;) {
       std::vector<Term> terms = terms_within(start, length);
-      if (total(terms) <= length) return terms;
+      if (total(terms) <= length || total(terms) > limit()) return terms;
       length = total(terms);
     }
-    return {};
   }
 
   const Rounds& rounds_;

@@ -1,17 +1,11 @@
 // Delivery times of the classes that start a round of their own, with worst-case stuffing.
 #pragma once
 
-#include "analysis/analysis.hpp"
-#include "analysis/rounds.hpp"
+#include "analysis/recovery.hpp"
 
 namespace kestrel::analysis {
 
-struct Faults {
-  int omissions = 0;  // in each window
-  int crashes = 0;
-};
-
-// By rank.
+// From rank 1, and without the late flag's margin.
 std::vector<StreamBound> urgent_bounds(const Rounds& rounds, Faults faults);
 
 }  // namespace kestrel::analysis

@@ -72,9 +72,10 @@ class Adversary final : public Command {
   }
 
   [[nodiscard]] Nanos analysed_bound(const vehicle::Vehicle& vehicle) const {
-    const analysis::Analysis result = analysis::analyze(vehicle, search_.protocol);
+    const analysis::Analysis result = analysis::analyze(
+        vehicle, search_.protocol, search_.one_bus_out ? analysis::Buses::one_out : analysis::Buses::any);
     if (removal_ && !result.removal) throw vehicle::InputError("this protocol removes no nodes");
-    return removal_ ? *result.removal
+    return removal_ ? result.removal->worst
                     : analysis::worst_of_class(vehicle, result, *search_.target.class_index);
   }
 

@@ -3,6 +3,7 @@
 #include "analysis/presentation.hpp"
 #include "cli/command.hpp"
 #include "deploy/deployment.hpp"
+#include "vehicle/input_error.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
@@ -13,22 +14,25 @@ class Analyze final : public Command {
   std::vector<Argument> arguments() override {
     return {{"VEHICLE", &vehicle_file_, "Vehicle file", kRequired},
             {"--protocol", &protocol_, "kestrel, or native for plain CAN"},
-            {"--all", &every_stream_, "List every stream, not only each class's worst"},
+            {"--all", &extras_.every_stream, "List every stream, not only each class's worst"},
+            {"--error-rate", &extras_.error_rate, "Say how often this frame error rate exceeds k"},
             {"--json", &json_, "Print JSON"}};
   }
 
   int run() override {
     const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_file_);
+    if (const double rate = extras_.error_rate.value_or(0); !(rate >= 0 && rate <= 1))
+      throw vehicle::InputError("--error-rate must be from 0 to 1");
     const analysis::Analysis result = analysis::analyze(vehicle, protocol_);
-    fmt::print("{}", json_ ? analysis::to_json(vehicle, protocol_, result)
-                           : analysis::to_text(vehicle, protocol_, result, every_stream_));
+    fmt::print("{}", json_ ? analysis::to_json(vehicle, protocol_, result, extras_)
+                           : analysis::to_text(vehicle, protocol_, result, extras_));
     return analysis::schedulable(vehicle, result) ? kExitOk : kExitBroken;
   }
 
  private:
   std::filesystem::path vehicle_file_;
   std::string protocol_{deploy::kDefaultProtocol};
-  bool every_stream_ = false;
+  analysis::Extras extras_;
   bool json_ = false;
 };
 

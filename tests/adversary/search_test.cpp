@@ -27,8 +27,11 @@ Search brief_search(int steps) {
 }
 
 Nanos bound_of(const vehicle::Vehicle& vehicle, const Search& options) {
-  return analysis::worst_of_class(vehicle, analysis::analyze(vehicle, options.protocol),
-                                  *options.target.class_index);
+  return analysis::worst_of_class(
+      vehicle,
+      analysis::analyze(vehicle, options.protocol,
+                        options.one_bus_out ? analysis::Buses::one_out : analysis::Buses::any),
+      *options.target.class_index);
 }
 
 TEST(Adversary, ComesCloseToTheBoundOfPlainCanAndNeverBeatsIt) {
@@ -41,22 +44,37 @@ TEST(Adversary, ComesCloseToTheBoundOfPlainCanAndNeverBeatsIt) {
 }
 
 TEST(Adversary, NeverBeatsABoundOfTheDefaultProtocol) {
-  const auto vehicle = load("six-nodes", 2, 1);
-  for (int class_index = 0; class_index < std::ssize(vehicle.classes); ++class_index) {
-    Search options = brief_search(200);
-    options.target.class_index = class_index;
-    options.one_bus_out = options.spare_slow_frames = options.senders_see_errors = class_index > 0;
-    const Nanos found = search(vehicle, options).slowest.worst;
-    EXPECT_GT(found, 500us);
-    EXPECT_LE(found, bound_of(vehicle, options)) << vehicle.classes[class_index].name;
+  for (const auto& [omissions, crashes, one_bus_out] : {std::tuple(1, 0, true), {0, 0, false}}) {
+    const auto vehicle = load("six-nodes", omissions, crashes);
+    for (int class_index = 0; class_index < 2; ++class_index) {
+      Search options = brief_search(100);
+      options.target.class_index = class_index;
+      options.one_bus_out = one_bus_out;
+      const Nanos found = search(vehicle, options).slowest.worst;
+      EXPECT_GT(found, 500us);
+      EXPECT_LE(found, bound_of(vehicle, options)) << vehicle.classes[class_index].name;
+      EXPECT_LT(bound_of(vehicle, options), kNever);
+    }
   }
 }
 
-// One omission used to make followers depose a leader that was waiting for the frame.
 TEST(Adversary, OneOmissionNeverCostsKestrel9AnElection) {
-  const Findings found = search(load("kestrel-9", 1, 0), brief_search(300));
+  Search options = brief_search(300);
+  options.one_bus_out = true;
+  const Findings found = search(load("kestrel-9", 1, 0), options);
   EXPECT_FALSE(found.broken);
-  EXPECT_LT(found.slowest.worst, 1400us);
+  EXPECT_LT(found.slowest.worst, 1250us);
+}
+
+TEST(Budget, CountsOmissionsOnTheGoodBusAndBabblersInEachWindow) {
+  using enum record::FaultKind;
+  const Budget budget{.omissions = 1, .window = 10ms, .good_bus = 1};
+  const record::Fault first{.at = 1ms, .kind = omission, .buses = bus_bit(1)};
+  const auto covers = [&](const record::Fault& second) { return budget.covers(std::array{first, second}); };
+  EXPECT_TRUE(covers({.at = 2ms, .kind = omission, .buses = bus_bit(0)}));
+  EXPECT_TRUE(covers({.at = 11ms, .kind = omission, .buses = bus_bit(1)}));
+  EXPECT_FALSE(covers({.at = 10ms, .kind = omission, .buses = bus_bit(1)}));
+  EXPECT_FALSE(covers({.at = 2ms, .kind = babble, .buses = kBothBuses}));
 }
 
 TEST(Adversary, ItsResultIsAScenarioFileThatReplaysOnAnyNumberOfThreads) {

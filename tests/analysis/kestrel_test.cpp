@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+
+#include "analysis/error_rate.hpp"
 #include "analysis/margins.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -10,49 +13,85 @@ namespace {
 
 using namespace std::chrono_literals;
 
-vehicle::Vehicle kestrel_9(int omissions, int crashes) {
-  vehicle::Vehicle vehicle = vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/kestrel-9.toml");
+vehicle::Vehicle load(const std::string& name, int omissions, int crashes) {
+  vehicle::Vehicle vehicle = vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/" + name + ".toml");
   vehicle.bound.omissions = omissions;
   vehicle.bound.crashes = crashes;
   return vehicle;
 }
 
-Nanos attitude_bound(const vehicle::Vehicle& vehicle) {
-  return worst_of_class(vehicle, analyze_kestrel(vehicle), 0);
+Nanos attitude_bound(const vehicle::Vehicle& vehicle, Buses buses = Buses::one_out) {
+  return worst_of_class(vehicle, analyze_kestrel(vehicle, buses), 0);
 }
 
-TEST(Kestrel, DISABLED_ProvesEveryClassOfKestrel9WithoutFaults) {
-  const auto vehicle = kestrel_9(0, 0);
+TEST(Kestrel, ProvesEveryTimeOfSixNodesWithoutFaults) {
+  const auto vehicle = load("six-nodes", 0, 0);
   EXPECT_TRUE(schedulable(vehicle, analyze_kestrel(vehicle)));
-  EXPECT_LE(attitude_bound(vehicle), 1ms);
+}
+
+TEST(Kestrel, ProvesKestrel9sAttitudeUnderTwoOmissionsOnOneBus) {
+  EXPECT_LE(attitude_bound(load("kestrel-9", 0, 0)), 1100us);
+  EXPECT_LE(attitude_bound(load("kestrel-9", 2, 0)), 2ms);
 }
 
 TEST(Kestrel, EveryFaultAndEverySlowerPartRaisesTheBound) {
-  const auto vehicle = kestrel_9(1, 1);
-  EXPECT_GT(attitude_bound(kestrel_9(2, 1)), attitude_bound(vehicle));
-  EXPECT_GT(attitude_bound(kestrel_9(1, 2)), attitude_bound(vehicle));
-  auto sluggish = vehicle;
-  sluggish.hardware.reaction *= 2;
-  EXPECT_GT(attitude_bound(sluggish), attitude_bound(vehicle));
+  const auto vehicle = load("kestrel-9", 0, 0);
+  const Nanos bound = attitude_bound(vehicle);
+  EXPECT_GT(attitude_bound(load("kestrel-9", 1, 0)), bound);
+  EXPECT_GT(attitude_bound(load("kestrel-9", 0, 1)), bound);
+  EXPECT_GT(attitude_bound(vehicle, Buses::any), bound);
+  for (Nanos vehicle::Hardware::*part : {&vehicle::Hardware::reaction, &vehicle::Hardware::jitter}) {
+    auto sluggish = vehicle;
+    sluggish.hardware.*part *= 5;
+    EXPECT_GT(attitude_bound(sluggish), bound);
+  }
   auto unphased = vehicle;
   for (vehicle::Stream& stream : unphased.streams) stream.offset.reset();
-  EXPECT_GT(attitude_bound(unphased), attitude_bound(vehicle));
+  EXPECT_GT(attitude_bound(unphased), bound);
 }
 
-TEST(Kestrel, TermsAddUpToTheBound) {
-  for (const StreamBound& bound : analyze_kestrel(kestrel_9(1, 0)).streams) {
-    EXPECT_EQ(bound.terms.empty() ? kNever : total(bound.terms), bound.worst);
+TEST(Kestrel, TermsAddUpToTheBoundAndIncludeTheLateFlag) {
+  for (const StreamBound& bound : analyze_kestrel(load("six-nodes", 1, 0), Buses::one_out).streams) {
+    EXPECT_EQ(total(bound.terms), bound.worst);
+    EXPECT_GE(bound.flag_margin, 60us);
   }
 }
 
-TEST(Kestrel, DISABLED_AnOverfullBusLeavesOnlyTheMoreUrgentClassesBounded) {
-  auto vehicle = kestrel_9(0, 0);
-  for (vehicle::Stream& stream : vehicle.streams) stream.burst *= stream.class_index == 3 ? 2 : 1;
+TEST(Kestrel, ARoundThatMayOutlastHoldBackHasNoBoundAndNorHasAnythingElse) {
+  const Analysis analysis = analyze_kestrel(load("kestrel-9", 8, 2));
+  for (const StreamBound& bound : analysis.streams) EXPECT_EQ(bound.worst, kNever);
+  EXPECT_EQ(analysis.removal->worst, kNever);
+}
+
+TEST(Kestrel, AnOverfullBusLeavesOnlyTheMoreUrgentClassesBounded) {
+  auto vehicle = load("six-nodes", 0, 0);
+  for (vehicle::Stream& stream : vehicle.streams) stream.burst *= stream.class_index == 3 ? 4 : 1;
   const Analysis analysis = analyze_kestrel(vehicle);
   EXPECT_LT(worst_of_class(vehicle, analysis, 2), 50ms);
   EXPECT_EQ(worst_of_class(vehicle, analysis, 3), kNever);
   EXPECT_THAT(advice(vehicle, "kestrel", analysis),
               testing::Contains(testing::HasSubstr("% of their rates")));
+}
+
+TEST(Kestrel, SchedulableNeedsTheRemovalAndTheGuardian) {
+  auto vehicle = load("six-nodes", 0, 0);
+  Analysis slow_removal = analyze(vehicle, "kestrel");
+  slow_removal.removal->worst = vehicle.bound.removal + 1ns;
+  EXPECT_FALSE(schedulable(vehicle, slow_removal));
+  vehicle.hardware.guardian = false;
+  const Analysis unguarded = analyze(vehicle, "kestrel");
+  EXPECT_THAT(unguarded.obstacle, testing::Optional(testing::HasSubstr("guardian")));
+  EXPECT_FALSE(schedulable(vehicle, unguarded));
+}
+
+// One error a second, so a window holds 0.01 of them.
+TEST(ErrorRate, FollowsThePoissonTail) {
+  const Excesses rates = excesses({.omissions = 1, .window = 10ms}, 10'000, 1e-4);
+  const double one_or_more = 1 - std::exp(-0.01);
+  const double two_or_more = one_or_more - 0.01 * std::exp(-0.01);
+  EXPECT_NEAR(rates.one_bus, one_or_more, 1e-9);
+  EXPECT_NEAR(rates.two_buses, 2 * one_or_more * two_or_more, 1e-12);
+  EXPECT_EQ(excesses({}, 10'000, 0).one_bus, 0);
 }
 
 }  // namespace

@@ -30,11 +30,11 @@ def test_plain_can_gives_the_corrected_response_times(kestrel, tmp_path):
 
 
 @pytest.mark.parametrize("protocol", ["kestrel", "native"])
-def test_a_vehicle_without_guardians_is_told_that_no_node_may_babble(kestrel, tmp_path, protocol):
+def test_a_vehicle_without_guardians_is_not_proved(kestrel, tmp_path, protocol):
     vehicle = three_messages(tmp_path / "three.toml")
-    assert "No node babbles" not in kestrel("analyze", vehicle, "--protocol", protocol, status=1).stdout
+    assert "guardian" not in kestrel("analyze", vehicle, "--protocol", protocol, status=1).stdout
     vehicle.write_text(vehicle.read_text() + "[hardware]\nguardian = false\n")
-    assert "No node babbles" in kestrel("analyze", vehicle, "--protocol", protocol, status=1).stdout
+    assert "guardian" in kestrel("analyze", vehicle, "--protocol", protocol, status=1).stdout
 
 
 def test_the_published_protocols_are_refused(kestrel, root):
@@ -55,3 +55,10 @@ def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_pat
     kestrel("run", vehicle, scenario, "--out", tmp_path / "run")
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert abs(summary["max_latency_us"]["attitude"] - found_us) <= 1
+
+
+def test_an_error_rate_gives_how_often_k_is_exceeded(kestrel, root):
+    vehicle = root / "vehicles/kestrel-9.toml"
+    result = json.loads(kestrel("analyze", vehicle, "--json", "--error-rate", 1e-4, status=1).stdout)
+    assert 0 < result["k_exceeded_per_s"]["two_buses"] < result["k_exceeded_per_s"]["one_bus"] < 1e-3
+    assert "--error-rate" in kestrel("analyze", vehicle, "--error-rate", "nan", status=2).stderr

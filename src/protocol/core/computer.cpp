@@ -99,8 +99,9 @@ void Computer::on_error(const can::Event& event) {
   // It may be cut off, and what it had to say would be stale by the time that it is back.
   if (lines_.unheard(0) && lines_.unheard(1) && voter_.promised().ballot == 0) diffuser_.forget(kBothBuses);
   asked_ = false;
-  // Slow frames are held back from a proposal on, and urgent ones that it leaves out are sent again.
-  if (received && learner_.grasp() == Learner::Grasp::nothing) doubts_[event.bus].add(event.at);
+  // From a proposal on, only a slow frame that slipped in can be missed unnoticed.
+  const bool covered = learner_.grasp() != Learner::Grasp::nothing && hold_.settled(event.bus);
+  if (received && !covered) doubts_[event.bus].add(event.at);
   if (lines_.noisy(event.bus) && !has_bus(lines_.watched(), event.bus)) doubts_[event.bus].clear();
 }
 

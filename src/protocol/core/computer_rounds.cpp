@@ -103,6 +103,7 @@ void Computer::on_turn_timer() {
   if (learner_.grasp() == Learner::Grasp::nothing && turns_.suspicions() == 0 && !speaker_.contested()) {
     const Outstanding lacks = outstanding();
     patience = {.lacks = lacks != Outstanding::none,
+                .for_doubt = doubts_[0].any() || doubts_[1].any() || lines_.trusted() != kBothBuses,
                 .for_others = lacks == Outstanding::probably,
                 .for_owner = lines_.watched() == kBothBuses && !urgent_crossed()};
   }
@@ -245,7 +246,10 @@ std::optional<can::Frame> Computer::next_offer(BusId bus) const {
   if (recalls(bus)) return doubts_[bus].recall(context_, clock_);
   if (has_bus(repeat_on_, bus) && voter_.latest())
     return Accept::of(learner_.open_round(), tip().digest, *voter_.latest()).frame(context_.plan);
-  return speaker_.offer(bus);
+  // Its promise would bind the next owner to a proposal that it made while nobody could hear it.
+  const bool unheard = voter_.latest() && voter_.owner(voter_.latest()->ballot) == context_.seat &&
+                       learner_.open_page().accept_on == 0;
+  return unheard && !speaker_.needed() ? std::nullopt : speaker_.offer(bus);
 }
 
 // The end of the frame that is under way will bring another chance, and may make the offer needless.

@@ -169,7 +169,8 @@ void Outbox::on_recall(const can::Event& event) {
     if (event.at - carried > context_.timing.round_period) continue;
     if (!Recall::names(context_.timing, event.frame, clock_.at(carried))) continue;
     context_.marks.hit(Mark::recall);
-    send(own, false);
+    // Another copy on the other bus would only hold that one up.
+    send(own, false, transmitter_.pending({Kind::data, cell_of(own)}) ? kBothBuses : bus_bit(event.bus));
   }
 }
 
@@ -208,7 +209,9 @@ void Outbox::on_advance(Counters counters) {
     const ChannelPlan& channel = plan.channels[own.rank];
     // If the leader has it, the next round follows at once. If not, the computers have set it aside.
     if (plan.urgent(own.rank) && own.resend_at != kNever) own.resend_at = context_.now + plan.timing.hold / 2;
-    if (own.parked && in_step) {
+    const bool passed_over = plan.urgent(own.rank) && own.resend_at != kNever &&
+                             context_.now - std::ranges::max(own.carried) > 2 * plan.timing.round;
+    if ((own.parked || passed_over) && in_step) {
       ++own.resends;
       send(own, false);
     }

@@ -27,6 +27,11 @@ class HoldBack {
   [[nodiscard]] bool clear(BusId bus) const {
     return has_bus(held_, bus) && buses_[bus].intruders <= kStragglers;
   }
+  // Any frame that slipped in is over.
+  [[nodiscard]] bool settled(BusId bus) const {
+    const Timing& timing = context_.timing;
+    return has_bus(held_, bus) && context_.now - buses_[bus].since > timing.reaction + timing.frame;
+  }
   [[nodiscard]] Nanos until() const { return std::max(buses_[0].until, buses_[1].until); }
   [[nodiscard]] Nanos released(BusId bus) const { return has_bus(held_, bus) ? kNever : buses_[bus].until; }
 

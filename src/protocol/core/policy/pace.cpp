@@ -38,9 +38,9 @@ void Pace::on_slow_frame(const can::Event& event) {
 
 void Pace::on_other_frame(const can::Event& event) {
   Bus& bus = buses_[event.bus];
+  bus.last = bus.last == Last::rejected && bus.frame == event.frame ? Last::step : Last::other;
   bus.frame = event.frame;
   bus.ended = event.at;
-  bus.last = Last::other;
 }
 
 void Pace::on_error(const can::Event& event) {
@@ -90,7 +90,9 @@ BusSet Pace::heeded() const {
 
 Nanos Pace::limit(BusId index) const {
   const Bus& bus = buses_[index];
-  const bool behind = bus.steps < buses_[other_bus(index)].steps;
+  const Bus& other = buses_[other_bus(index)];
+  const bool behind = bus.steps < other.steps;
+  if (!behind && other.last == Last::error) return kNever;
   if (due_ == kLongAgo || (!behind && bus.last == Last::step)) return kNever;
   // If it is not behind, the frame that failed was a step that the other bus has not shown.
   const bool unknown = !behind && bus.last == Last::error;

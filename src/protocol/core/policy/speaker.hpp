@@ -36,6 +36,8 @@ class Speaker {
     return contested() &&
            std::popcount(voter_.promisers(highest_)) >= std::max(context_.plan.majority() - 1, 2);
   }
+  // Others have promised its ballot too, and that was not enough.
+  [[nodiscard]] bool needed() const { return needed_; }
   [[nodiscard]] Ballot ballot_after(Ballot ballot) const;
 
  private:
@@ -59,6 +61,7 @@ class Speaker {
   std::array<Seat, kBusCount> last_promise_{kNoSeat, kNoSeat};
   Ballot highest_ = 0;  // that anyone has promised
   bool insists_ = false;
+  bool needed_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -90,7 +90,8 @@ std::optional<Turn> Turns::take(Patience patience) {
   // overdue.
   const Nanos overdue = progress_ + timing.hold + (1 + 2 * next_) * timing.frame;
   const Nanos slowest = pace_.slowest() + (patience.lacks ? timing.frame : Nanos{0});
-  Nanos at = due(timing.first_turn + turns * timing.turn, next_ == 0 && patience.lacks ? slowest : kNever);
+  Nanos at = due(timing.first_turn + turns * timing.turn,
+                 next_ == 0 && patience.lacks && !patience.for_doubt ? slowest : kNever);
   if (next_ > 0 && patience.for_owner && !waited_) at = std::max(at, slowest + 2 * timing.turn);
   at = std::max(std::min(at, overdue), next_ > 0 ? not_before_ : kLongAgo);
   if (now < at) {

@@ -23,6 +23,7 @@ class Turns {
   // Before the first proposal.
   struct Patience {
     bool lacks = false;       // this computer may lack an urgent message
+    bool for_doubt = false;   // an error or a lagging bus may explain that, so it waits for both
     bool for_others = false;  // it probably does, so those that have it get two turns first
     bool for_owner = false;  // the owner may, and be waiting for it on a bus that this computer does not hear
   };
