@@ -182,7 +182,7 @@ def test_frames_sent_while_time_stands_still_each_appear_once(start):
                 sender.send(numbered(number))
             time.sleep(0.2)
         assert [m.data for m in receive(watcher, 0x7E0, 10)] == [numbered(n).data for n in range(10)]
-    assert re.findall(r"7E0#(\w+)", run.finish()) == [f"{n:04X}" for n in range(10)]
+    assert re.findall(r" 7E0#(\w+)", run.finish()) == [f"{n:04X}" for n in range(10)]
 
 
 def test_a_remote_frame_never_becomes_a_data_frame(start):
@@ -232,15 +232,19 @@ def test_frames_for_a_bus_that_takes_none_are_dropped_and_not_sent_late(start, k
     run = start("nodes-3")
     with run.raw() as client:
         read_until(client, b"< frame ")
-        said = kestrel("inject", run.folder, *fault, "bus=a", "for_ms=2000").stdout
-        back = EPOCH + float(re.search(r"at (\S+) s", said)[1]) + 2
-        client.sendall(b"".join(b"< send 7E1 1 %x >" % number for number in range(50)))
+        kestrel("inject", run.folder, *fault, "bus=a")
+        client.sendall(b"".join(b"< send 7E1 1 %x >" % number for number in range(50)) + b"< echo >")
+        replies = read_until(client, b"< echo >")
+        with run.bus("can1") as other_bus:
+            receive_for(other_bus, 2)
+        said = kestrel("inject", run.folder, "repair", "bus=a").stdout
+        back = EPOCH + float(re.search(r"at (\S+) s", said)[1])
         with run.bus() as watcher:
             while watcher.recv(30).timestamp < back + 0.1:
                 pass
             client.sendall(b"< send 7E0 1 0 >< echo >")
             receive(watcher, 0x7E0, 1)
-        told = read_until(client, b"< echo >").count("< error 001 ")
+        told = (replies + read_until(client, b"< echo >")).count("< error 001 ")
     # Noise may strike a bit that does not matter, and let a frame through.
     sent = re.findall(r"\((\S+)\) can0 7E1#(\w+)", run.finish())
     assert all(fault[0] == "noise" and float(time) < back - 0.01 for time, _ in sent)
@@ -307,7 +311,7 @@ def test_bad_requests_and_garbage_harm_neither_the_run_nor_other_clients(start):
         sender.send(can.Message(arbitration_id=0x7E2, data=[]))
         sender.shutdown()
         assert receive(watcher, 0x7E2, 1)[0].data == b""
-    assert run.finish().count("7E2#") == 1
+    assert run.finish().count(" 7E2#") == 1
 
 
 def test_a_port_in_use_and_bad_options_are_refused(kestrel, root, tmp_path):
