@@ -25,6 +25,7 @@ class Vehicle:
         self.window_us, self.removal_us = round(bound["window_ms"] * MS), round(bound["removal_ms"] * MS)
         # `removal_ms` shortens only the removal time, but lengthens every 20 ms.
         self.grace_us = max(20 * MS, self.removal_us)
+        self.has_pulse = hardware.get("time_source") == "pulse"
         self.bit_us = 1e6 / toml.get("bitrate", 1_000_000)
         self.guardian, self.clock_ppm = hardware["guardian"], hardware["clock_ppm"]
         self.retention_us = hardware.get("disk_retention_s", NEVER) * 1000 * MS
@@ -152,9 +153,11 @@ class History:
         return self._crashes[node][bisect_left(self._crashes[node], t)]
 
     def holes(self) -> list[tuple[int, int]]:
-        """When the position before each jump, and the one after it, were first delivered."""
-        pairs = zip(self.positions, self.positions[1:])
-        return [(self.first_seen[a], self.first_seen[b]) for a, b in pairs if b != a + 1]
+        """When the group last moved on before each jump, and when it delivered the position after it."""
+        times = [self.first_seen[pos] for pos in self.positions]
+        jumps = (i for i in range(1, len(times)) if self.positions[i] != self.positions[i - 1] + 1)
+        # A stalled node may wake after the jump, and be the first to deliver the positions before it.
+        return [(max((t for t in times[:i] if t <= times[i]), default=0), times[i]) for i in jumps]
 
     def _read(self, lines: Iterable[str]) -> None:
         # Nearly every line is a delivery, whose parts other lines repeat, so each part is parsed once.

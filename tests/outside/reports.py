@@ -3,7 +3,8 @@
 import json
 from collections import Counter, defaultdict
 
-from history import Entry, Line
+from bound import LONGEST_ATTEMPT_BITS
+from history import Entry, Line, Vehicle
 from judge import Verdict
 from membership import slowest_crash_removal
 
@@ -42,7 +43,14 @@ def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
     if all_judged and summary["share_judged"] < 0.99:
         wrong(f"share_judged is {summary['share_judged']}, but every message had a deadline")
     within_bound = verdict.slowest_us if all_judged else {}
-    for key, times in (("max_latency_us", slowest), ("max_latency_within_bound_us", within_bound)):
+    if set(summary["max_latency_us"]) != {stream["class"] for stream in history.vehicle.streams.values()}:
+        wrong("max_latency_us lacks a class")
+    # max_latency_us leaves out paused and cut-off receivers, so only deliveries with a deadline bound it.
+    for key, times in (
+        ("max_latency_anywhere_us", slowest),
+        ("max_latency_us", within_bound),
+        ("max_latency_within_bound_us", within_bound),
+    ):
         for stream, took in times.items():
             if took > summary[key].get(history.vehicle.streams[stream]["class"], 0) + 1:
                 wrong(f"{key} is under the {took} us that {stream} took")
@@ -59,6 +67,14 @@ def check_analysis(verdict: Verdict, analysis: Line) -> None:
             verdict.history.flag("Interface", "analysis-exceeded", text)
 
 
+def same_line(vehicle: Vehicle, noted: Line, told: Line) -> bool:
+    """A program reads vehicle time. Without a pulse that starts up to a frame from bus time, and drifts."""
+    t = told.get("t", 0)
+    apart_us = LONGEST_ATTEMPT_BITS * vehicle.bit_us + t * vehicle.clock_ppm / 1e6
+    slack_us = 0 if vehicle.has_pulse else apart_us
+    return noted | {"t": t} == told | {"t": t} and abs(noted.get("t", 0) - t) <= slack_us
+
+
 def check_diary(verdict: Verdict, diary: list[Line]) -> int:
     """Compares the recorder's own notes with the history and the log. Returns how much it fetched."""
     flag = verdict.history.flag
@@ -66,7 +82,7 @@ def check_diary(verdict: Verdict, diary: list[Line]) -> int:
     own = ("missed", "fetched", "replayed")
     noted = [line | {"node": "recorder"} for line in diary if line["ev"] not in own]
     for ours, theirs in zip(noted + [{}], told + [{}]):
-        if ours != theirs:
+        if not same_line(verdict.history.vehicle, ours, theirs):
             flag("Interface", "history-differs", f"the application saw {ours}, the history has {theirs}")
             break
     fetched = {line["pos"]: Entry.of(line) for line in diary if line["ev"] == "fetched"}

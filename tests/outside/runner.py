@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import cases
+from broad_scripts import BroadScript
 from history import Finding, Line, Vehicle
 from judge import KESTREL, ROOT, broken_by_summary, judge_folder, kestrel
 from reports import check_analysis, check_diary, check_summary
@@ -43,6 +44,8 @@ def load_vehicle(case: Case, folder: Path) -> Line:
     if case.script == "unguarded_babblers":
         vehicle["hardware"] = vehicle.get("hardware", {}) | {"guardian": False}
     if case.script == "absences":
+        if case.seed % 2 == 0:  # then the diary's times must be the history's exactly
+            vehicle["hardware"] = vehicle.get("hardware", {}) | {"time_source": "pulse"}
         program = [
             "/usr/bin/python3",
             str(HERE / "recorder.py"),
@@ -108,6 +111,8 @@ def run_case(case: Case, folder: Path) -> Result:
     verdict = judge_folder(out, folder / "vehicle.toml")
     history, summary = verdict.history, json.loads((out / "summary.json").read_text())
     check_summary(verdict, summary, status)
+    if cases.SCRIPTS[case.script] is BroadScript and max(summary["bus_load"].values()) <= 0.5:
+        history.flag("Interface", "summary", f"bus_load {summary['bus_load']} is not a full load")
     check_analysis(verdict, json.loads(kestrel("analyze", folder / "vehicle.toml", "--json").stdout))
     if kestrel("check", out).returncode != status:
         history.flag("Interface", "check", "`check` and `run` disagree")

@@ -130,6 +130,18 @@ def test_positions_jump_only_after_the_quorum_was_lost(story, crashed, broken):
     assert ("hole" in story.checks()) == broken
 
 
+@edge("crashed", "ab", "a")
+def test_a_node_that_wakes_after_a_jump_does_not_move_it(story, crashed, broken):
+    for node in crashed:
+        story.crash(node, 102, restart=105)
+    story.fault("pause", 105, 300, node="w").restart_group(110, 150, without="w").write()
+    last = story.find("deliver", 105, node="w")
+    story.drop(lambda line: line["ev"] == "deliver" and line["pos"] > last["pos"] and line["t"] < 150_000)
+    story.drop(lambda line: line["ev"] == "deliver" and line["pos"] == last["pos"] and line is not last)
+    last["t"] = 300_000
+    assert ("hole" in story.checks()) == broken
+
+
 def test_equal_payloads_are_told_apart(story):
     """The first of two equal messages dies with its sender, and the second is on time."""
     story.payload = "00"
@@ -543,6 +555,7 @@ SUMMARY = {  # the truth, and a lie
     "wall_s": (1, 0),
     "simulated_s": (1.1, 0.9),
     "max_latency_us": ({"urgent": 500, "slow": 500}, {"urgent": 498, "slow": 500}),
+    "max_latency_anywhere_us": ({"urgent": 500, "slow": 500}, {"urgent": 500, "slow": 498}),
     "max_latency_within_bound_us": ({"urgent": 500, "slow": 500}, {"urgent": 500}),
     "max_removal_us": (10_000, 9_998),
     "share_judged": (1.0, 0.9),
