@@ -1,4 +1,5 @@
 // No two flipped bits make a node act on a frame that nobody sent.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "can/fragility.hpp"
@@ -35,12 +36,10 @@ bool is_guarded(Kind kind) {
   }
 }
 
-// What broke before the flips is for other tests.
-void expect_nothing_wrong_or_lost(const verify::Verdict& verdict, Nanos from) {
+void expect_nothing_wrong_or_lost(const verify::Verdict& verdict) {
   for (const Promise promise :
        {Promise::agreement, Promise::order, Promise::no_silent_failure, Promise::durability}) {
-    for (const verify::Violation& violation : verdict[promise].first)
-      EXPECT_LT(violation.at, from) << violation.what;
+    for (const verify::Violation& violation : verdict[promise].first) ADD_FAILURE() << violation.what;
   }
 }
 
@@ -59,11 +58,12 @@ class Exhaustion {
       kinds.insert(kind);
       if (attempt.start > kExhaustedUntil && !can::fragile(sent)) continue;
       for (const auto& [flips, accepted] : wire::escapes(sent)) {
-        SCOPED_TRACE(wire::format_frame(sent) + " read as " + wire::format_frame(accepted));
+        SCOPED_TRACE(fmt::format("{} at {} ns: {} read as {}", job.vehicle.name, attempt.start.count(),
+                                 wire::format_frame(sent), wire::format_frame(accepted)));
         EXPECT_TRUE(can::fragile(sent));
         const protocol::core::IdUse& use = plan.ids[accepted.base_id()];
         EXPECT_TRUE(!is_ours(use, accepted) || (is_guarded(kind) && is_guarded(use.kind)));
-        expect_nothing_wrong_or_lost(misread(job, attempt, flips, seen_by), attempt.start);
+        expect_nothing_wrong_or_lost(misread(job, attempt, flips, seen_by));
         ++played;
       }
     }
@@ -131,7 +131,7 @@ TEST(CrcEscape, TheCampaignFindsOneToAim) {
   const auto target = std::ranges::find(attempts, second.at + Nanos{1}, &record::Attempt::start);
   ASSERT_NE(target, attempts.end());
   EXPECT_NE(wire::accepted_despite(can::encode(target->frame), flips).value_or(target->frame), target->frame);
-  expect_nothing_wrong_or_lost(sim::run_in_memory(job), second.at);
+  expect_nothing_wrong_or_lost(sim::run_in_memory(job));
 }
 
 }  // namespace

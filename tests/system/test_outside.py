@@ -1,12 +1,14 @@
-"""A slice of tests/outside/run, and the command that judges any run."""
+"""A slice of tests/outside/run, the command that judges any run, and real recordings that are doctored."""
 
+import json
 import shutil
 import subprocess
 
 import cases
 import pytest
 from commands import check_commands
-from judge import describe
+from history import Vehicle
+from judge import Verdict, describe
 from runner import Case, load_vehicle, run_case
 
 
@@ -15,6 +17,10 @@ def test_promises_hold_seen_from_outside(script, tmp_path):
     result = run_case(Case("cubesat", script, 1), tmp_path / "run")
     assert not describe(result.findings)
     assert result.counts["messages"] > 5000
+
+
+def test_with_a_pulse_the_history_has_the_very_times_that_a_program_saw(tmp_path):
+    assert not describe(run_case(Case("cubesat", "absences", 2), tmp_path / "run").findings)
 
 
 def test_the_commands_are_as_promised(tmp_path):
@@ -41,3 +47,53 @@ def test_the_judge_command_takes_any_run_folder(kestrel, root, six, tmp_path):
     shutil.rmtree(out / "disks")
     assert (judge(out).returncode, judge(out).stdout[:15]) == (1, "Durability/lost")
     assert (judge(tmp_path).returncode, judge(tmp_path).stdout) == (2, "")
+
+
+@pytest.fixture(scope="module")
+def recorded(kestrel, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("outside")
+    vehicle = cases.make_vehicle("cubesat", load=0.2)
+    (folder / "vehicle.toml").write_text(cases.to_toml(vehicle))
+    kestrel("run", folder / "vehicle.toml", "--duration", 0.4, "--out", folder / "out")
+    return vehicle, kestrel("history", folder / "out").stdout, kestrel("log", folder / "out").stdout
+
+
+def first(lines, ev, **fields):
+    return next(line for line in lines if line["ev"] == ev and fields.items() <= line.items())
+
+
+def crash_unnoticed(lines, log):
+    lines.append({"ev": "fault", "t": 100_000, "kind": "crash", "node": "n3"})
+
+
+def exclude_for_good(lines, log):
+    lines[:] = [line for line in lines if line["node"] != "n3" or line["t"] < 100_000]
+    lines.append({"ev": "excluded", "t": 100_000, "node": "n3", "life": 1})
+
+
+DOCTORINGS = {
+    "same-position": lambda lines, log: first(lines, "deliver", node="n3").update(data="00"),
+    "rise-by-one": lambda lines, log: lines.remove(first(lines, "deliver", node="n3", pos=9)),
+    "no-outcome": lambda lines, log: lines.remove(first(lines, "accept")),
+    "refused-but-delivered": lambda lines, log: first(lines, "accept").update(ev="refuse", reason="excluded"),
+    "needless-unknown": lambda lines, log: first(lines, "accept").update(ev="unknown"),
+    "late-unflagged": lambda lines, log: first(lines, "deliver", node="n3").update(t=300_000),
+    "deadline": lambda lines, log: first(lines, "deliver", node="n3").update(t=300_000, late=True),
+    "flagged-late": lambda lines, log: first(lines, "deliver", node="n3").update(late=True),
+    "accept-time": lambda lines, log: first(lines, "accept").update(t=300_000),
+    "lost": lambda lines, log: log.pop(5),
+    "removal-time": crash_unnoticed,
+    "correct-excluded": exclude_for_good,
+    "rejoin-time": exclude_for_good,
+}
+
+
+@pytest.mark.parametrize("check", [None, *DOCTORINGS])
+def test_a_doctored_recording_is_noticed(recorded, check):
+    vehicle, *texts = recorded
+    lines, log = ([json.loads(line) for line in text.splitlines()] for text in texts)
+    if check:
+        DOCTORINGS[check](lines, log)
+    verdict = Verdict(Vehicle(vehicle), [json.dumps(x, separators=(",", ":")) for x in lines], log)
+    found = {finding.check for finding in verdict.findings}
+    assert check in found if check else not found

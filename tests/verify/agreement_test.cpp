@@ -109,7 +109,7 @@ TEST_F(Agreement, AllZeroMessagesAreMatchedPastRefusedAndLostOnes) {
   restart(kSun);
   wait(1ms);
   outcome(submit(kAngle), EventKind::refuse);
-  wait(30ms);
+  wait(10ms);
   view(kAll);
   send(kAngle, 3ms);
   EXPECT_THAT(breaches(), IsEmpty());

@@ -44,7 +44,8 @@ std::vector<std::string> Player::play(std::vector<Block>& blocks) {
   };
   verify::Verdict verdict = sim::run_in_memory(job_, {{}, puppet, deployment_.get(), attendant});
   // A replay is a babbler without a guardian, which the checker cannot see to be beyond the bound.
-  if (saved_) verdict[verify::Promise::timeliness] = {};
+  std::erase_if(verdict[verify::Promise::timeliness].first,
+                [this](const verify::Violation& violation) { return violation.at >= first_replay_; });
   for (const verify::Finding& finding : verdict.findings) {
     for (const verify::Violation& violation : finding.first)
       failures_.push_back(fmt::format("broken promise: {}: {}", violation.check, violation.what));
@@ -133,6 +134,7 @@ void Player::replay(const Command& command) {
     return;
   }
   if (!saved_) throw std::runtime_error("no frame is saved");
+  first_replay_ = std::min(first_replay_, simulation_->vehicle_time());
   can::Frame frame = *saved_;
   if (command.words().back() == "garbled") frame.data[0] ^= 1;
   wire::Wire& wire = engine().wire();

@@ -45,6 +45,7 @@ class Player {
   std::map<StreamId, can::Bytes> submitted_;  // the latest
   std::vector<record::Attempt> attempts_;
   std::optional<can::Frame> saved_;
+  Nanos first_replay_ = kNever;
   std::array<protocol::Marks, kMaxNodes> marks_before_;  // this block
   std::vector<std::string> failures_;
 };
