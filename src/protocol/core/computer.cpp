@@ -55,7 +55,7 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::round:
       return on_round_due();
     case Timer::poll:
-      return detector_.on_timer(polls_not_before());
+      return detector_.on_timer(polls_not_before(), hold_.until() + context_.timing.frame);
     case Timer::snapshot:
       return snapshot_server_.on_timer();
     case Timer::marker:
@@ -74,13 +74,12 @@ void Computer::on_own_timer(Timer timer) {
   }
 }
 
-// Life-signs are held back during a round. A follower that has been out of touch has missed some.
+// A follower that has been out of touch has missed some life-signs. If it is the group that has stalled, the
+// polls go on, so that the first batch can carry their verdicts.
 Nanos Computer::polls_not_before() const {
   const Timing& timing = context_.timing;
-  if (!in_touch()) return context_.now + timing.round;
-  return std::max(
-      hold_.until() + timing.frame,
-      leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period));
+  if (!in_touch() && !(voter_.votes() && detector_.hears_the_group())) return context_.now + timing.round;
+  return leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period);
 }
 
 void Computer::on_stray(const can::Event& event) {
@@ -90,7 +89,10 @@ void Computer::on_stray(const can::Event& event) {
 
 void Computer::on_error(const can::Event& event) {
   Node::on_error(event);
-  if (event.kind == can::EventKind::send_failed) time_source_.on_send_failed(event);
+  if (event.kind == can::EventKind::send_failed) {
+    time_source_.on_send_failed(event);
+    detector_.on_send_failed(event);
+  }
   const bool received = event.kind == can::EventKind::error;
   turns_.on_event(event, After::error);
   // Those that got the commit hold back no longer, so its repeat has to queue.

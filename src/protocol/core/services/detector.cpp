@@ -53,10 +53,13 @@ void Detector::on_view(NodeSet newcomers) {
   context_.timers.set(Timer::poll, context_.now);
 }
 
+int Detector::place() const {
+  return context_.seat - tip_.leader + (context_.seat < tip_.leader ? context_.plan.seats() : 0);
+}
+
 // The leader polls first. Each of the others waits a little longer, in case the leader has failed too.
 Nanos Detector::wait() const {
-  const int place = context_.seat - tip_.leader + (context_.seat < tip_.leader ? context_.plan.seats() : 0);
-  return place == 0 ? Nanos{0} : context_.timing.overdue / 2 + place * context_.timing.frame;
+  return place() == 0 ? Nanos{0} : context_.timing.overdue / 2 + place() * context_.timing.frame;
 }
 
 Nanos Detector::poll_at(NodeId node) const {
@@ -81,11 +84,23 @@ Nanos Detector::soonest_poll() const {
                   std::min(oldest + timing.life_sign + timing.overdue + wait(), kNever));
 }
 
-void Detector::on_timer(Nanos not_before) {
+bool Detector::hears_the_group() const {
+  const Timing& timing = context_.timing;
+  int overdue = 0;
+  for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
+    overdue += context_.now - members_[node].heard >= timing.life_sign + timing.overdue;
+  });
+  return overdue <= std::max(context_.plan.crashes, context_.plan.majority());
+}
+
+void Detector::on_timer(Nanos not_before, Nanos held_until) {
+  not_before = std::max(not_before, listens_until_);
   if (not_before > context_.now) return context_.timers.set(Timer::poll, not_before);
   Nanos next = context_.now + context_.timing.life_sign;
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
     Nanos at = poll_at(node);
+    // A life-sign that was held back gets its chance, but round after round must not put the poll off.
+    if (at != kNever) at = std::clamp(held_until, at, at + context_.timing.overdue);
     if (at <= context_.now) {
       if (contains(condemned_, node)) acquit(node);
       polled_ |= only(node);
@@ -95,6 +110,14 @@ void Detector::on_timer(Nanos not_before) {
     next = std::min(next, at > context_.now ? at : context_.now + context_.timing.overdue);
   });
   context_.timers.set(Timer::poll, next);
+}
+
+// A poll that every living node sends at once is acknowledged by none, so the followers stand back in turn.
+void Detector::on_send_failed(const can::Event& event) {
+  if (place() == 0 || context_.plan.ids[event.frame.base_id()].kind != Kind::poll) return;
+  transmitter_.cancel(Kind::poll);
+  listens_until_ = context_.now + place() * context_.timing.frame;
+  context_.timers.set(Timer::poll, listens_until_);
 }
 
 void Detector::poll(NodeId node, BusId bus) {

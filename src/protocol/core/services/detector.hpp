@@ -21,8 +21,9 @@ class Detector {
   void on_vouch(const Header& header, const can::Event& event);
   // These have just been admitted.
   void on_view(NodeSet newcomers);
-  // It polls nobody before `not_before`: life-signs have been held back, or it is out of touch itself.
-  void on_timer(Nanos not_before);
+  // It polls nobody before `not_before`. Life-signs have been held back until `held_until`.
+  void on_timer(Nanos not_before, Nanos held_until);
+  void on_send_failed(const can::Event& event);
 
   // Its latest frame of any kind.
   [[nodiscard]] Nanos heard(NodeId node) const { return members_[node].spoke; }
@@ -31,6 +32,8 @@ class Detector {
   [[nodiscard]] bool polling() const { return polled_ != 0; }
   // Unless it is polling(), it polls nobody before this.
   [[nodiscard]] Nanos soonest_poll() const;
+  // So few members are overdue that it cannot have been deaf itself.
+  [[nodiscard]] bool hears_the_group() const;
   // Of those, the ones that it has heard too lately for anyone to have missed them.
   [[nodiscard]] NodeSet alive(NodeSet nodes) const;
 
@@ -43,6 +46,7 @@ class Detector {
     std::array<std::uint8_t, kBusCount> polls{};
   };
 
+  [[nodiscard]] int place() const;
   [[nodiscard]] Nanos wait() const;
   [[nodiscard]] Nanos poll_at(NodeId node) const;
   [[nodiscard]] int polls_needed(BusId bus) const;
@@ -57,6 +61,7 @@ class Detector {
   const VehicleClock& clock_;
   Transmitter& transmitter_;
   std::span<Member> members_;
+  Nanos listens_until_ = kLongAgo;
   NodeSet polled_ = 0;
   NodeSet condemned_ = 0;
 };
