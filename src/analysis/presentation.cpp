@@ -49,8 +49,10 @@ std::string table(const Vehicle& vehicle, const Analysis& analysis, const Analys
                   width, "bound", "one bus out", "deadline");
   for (const StreamId id : rows) {
     const vehicle::Stream& stream = vehicle.streams[id];
-    text += row(vehicle.classes[stream.class_index].name, stream.name, analysis.streams[id].worst,
-                one_out.streams[id].worst, vehicle.deadline(stream));
+    text +=
+        row(vehicle.classes[stream.class_index].name, stream.name, analysis.streams[id].worst,
+            every_stream ? one_out.streams[id].worst : worst_of_class(vehicle, one_out, stream.class_index),
+            vehicle.deadline(stream));
   }
   if (analysis.removal)
     text += row("removal", "a failed node", analysis.removal->worst, one_out.removal->worst,

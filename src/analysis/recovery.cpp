@@ -11,14 +11,13 @@ namespace core = protocol::core;
 Recovery::Recovery(const Rounds& rounds, Faults faults, Nanos frames)
     : rounds_(rounds), timing_(rounds.plan.timing), faults_(faults), frames_(frames) {}
 
-// The frame may go twice. Whoever missed it then recalls or asks for it, and is answered. The owner allows a
-// turn for replies to a recall. A repeated accept, vote, promise or commit costs less.
+// The sender repeats the frame. Whoever missed the first copy may not know that this was it, and recalls it;
+// or the sender saw nothing, and it is recalled or asked for. The owner allows a turn for replies to a
+// recall. A repeated accept, vote, promise or commit costs less.
 Nanos Recovery::omission() const {
   const int times = std::clamp<int>(faults_.omissions, 1, core::Recall::kMostTimes);
   const Nanos question = std::max(rounds_.reply(0, true), rounds_.reply(2 * times));
-  const Nanos repair = timing_.error_frame + question + rounds_.gap + timing_.frame + timing_.turn;
-  // A frame that its sender saw fail can also have reached only some, and a lone one lets a slow frame in.
-  return repair + (rounds_.alone ? timing_.frame : Nanos{0});
+  return timing_.error_frame + timing_.frame + question + rounds_.gap + timing_.frame + timing_.turn;
 }
 
 // A recall is repeated only for a message whose tick has come. Any other is then left out.

@@ -20,8 +20,7 @@ Unhurried::Unhurried(const Rounds& rounds, Faults faults)
   // Slow frames wait for each round, so one that has no bound leaves them with none.
   for (const StreamBound& bound : urgent_bounds(rounds, faults)) backlogged_ |= bound.worst == kNever;
   const Recovery recovery(rounds, faults, urgent_round_ - timing_.frame - rounds.length());
-  // Every computer that saw the error may recall it, and a second recall starts before the first is heard.
-  omission_ = recovery.omission() + rounds.usual_frame(2);
+  omission_ = recovery.omission();
   failed_node_ = recovery.failed_node();
   other_bus_ = recovery.other_bus();
 

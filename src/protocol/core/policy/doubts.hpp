@@ -1,6 +1,7 @@
 // Errors that may have hidden a frame from this computer and not from its sender, until a recall names them.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "protocol/core/codec/round_frames.hpp"
@@ -17,8 +18,12 @@ class Doubts {
   // The recall may be another computer's. If it `insists`, it has as many as the sender could have missed.
   void on_recall(const Context& context, const VehicleClock& clock, const can::Frame& recall, bool insists) {
     const auto named = [&](Nanos at) { return Recall::names(context.timing, recall, clock.at(at)); };
-    if (!std::all_of(times_.begin(), times_.begin() + count_, named)) return;
-    if (!insists || ++recalls_ + count_ > context.plan.omissions) clear();
+    auto* const end = times_.begin() + count_;
+    if (std::none_of(times_.begin(), end, named) ||
+        (insists && ++recalls_ + count_ <= context.plan.omissions))
+      return;
+    count_ = static_cast<std::uint8_t>(std::remove_if(times_.begin(), end, named) - times_.begin());
+    recalls_ = 0;
   }
 
   [[nodiscard]] bool any() const { return count_ > 0; }
