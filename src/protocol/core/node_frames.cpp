@@ -214,7 +214,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::hello:
       return on_hello(header, event);
     default:
-      if (header.kind == Kind::rescue) membership_.on_rescue(event);
+      if (header.kind == Kind::rescue || header.kind == Kind::refill) membership_.on_refill(event);
       return log_.on_frame(header, event);
   }
 }

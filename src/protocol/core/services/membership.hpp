@@ -23,7 +23,7 @@ class Membership {
   void on_heard(Nanos at, bool urgent);
   void on_life_sign_due();
   // That bus is carrying a refill of entries that are short of copies.
-  void on_rescue(const can::Event& event) { rescue_[event.bus] = event.at; }
+  void on_refill(const can::Event& event) { refill_[event.bus] = event.at; }
   // Somebody has missed it, or may have.
   void on_poll();
   void on_life_sign_sent(const can::Event& event) { signed_[event.bus] = event.at; }
@@ -48,7 +48,7 @@ class Membership {
   Nanos outranked_{};         // when it last sent something more urgent than slow data
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
-  std::array<Nanos, kBusCount> rescue_{kLongAgo, kLongAgo};
+  std::array<Nanos, kBusCount> refill_{kLongAgo, kLongAgo};
   bool member_ = false;
 };
 
