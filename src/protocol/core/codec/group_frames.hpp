@@ -9,7 +9,6 @@ namespace kestrel::protocol::core {
 
 inline constexpr int kNonceBits = 19;
 inline constexpr int kBackingNonceBits = 16;
-inline constexpr int kEraBits = 24;
 
 // It is ordered like a message, so the round that admits a node covers its nonce.
 struct Join {

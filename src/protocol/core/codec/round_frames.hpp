@@ -61,10 +61,10 @@ struct Ask {
   static constexpr std::uint16_t kNoTip = (1U << kSubjectBits) - 1;
 
   For what = For::cell;
-  std::uint16_t subject =
-      0;  // twice the cell plus its lap, or the low bits of the round after the asker's tip
-  std::uint8_t asker =
-      0;  // 0 for listeners, whose asks merge; else a seat plus one, so that someone acknowledges
+  // Twice the cell plus its lap, or the low bits of the round after the asker's tip.
+  std::uint16_t subject = 0;
+  // 0 for listeners, whose asks merge. Otherwise a seat plus one, so that someone acknowledges.
+  std::uint8_t asker = 0;
   bool again = false;  // alternates, since a guardian stops a frame that keeps repeating
   constexpr void each(auto field) {
     field(again, 1), field(asker, 4), field(subject, kSubjectBits), field(what, 2);

@@ -32,8 +32,7 @@ class Cell {
 
  public:
   bool credible : 1 = false;  // nothing suggests a replay, so it may be proposed
-  bool verified : 1 =
-      false;  // a proposal's hash has confirmed it, so nothing replaces it before its round ends
+  bool verified : 1 = false;  // by a proposal's hash, so nothing replaces it before its round ends
   bool was_long : 1 = false;
   bool disputed : 1 = false;  // another payload has come for it too
 
@@ -95,7 +94,7 @@ class Pool {
     if (cell.waiting() && cell.verified) floor_[rank] = cell.date();
     cell.state = cell.waiting() ? Cell::State::ordered : Cell::State::empty;
     next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * plan_.channels[rank].cells() - 1));
-stir(rank);
+    stir(rank);
   }
   // Passes over everything that may be in flight, so that no late copy is taken for a new message.
   void void_window(Rank rank);
@@ -103,7 +102,10 @@ stir(rank);
   void disown(Rank rank, Nanos arrived, Nanos date);
   // `fresh`: the counters are those of an era's start.
   void begin_install(bool fresh);
-  void install(Rank rank, int next) { next_[rank] = static_cast<std::uint8_t>(next); stir(rank); }
+  void install(Rank rank, int next) {
+    next_[rank] = static_cast<std::uint8_t>(next);
+    stir(rank);
+  }
 
   // Visits, in rising order, the channels that have a message waiting.
   template <class Visit>

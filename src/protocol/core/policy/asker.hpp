@@ -1,9 +1,8 @@
 // Asks for what the open round lacks. There are two ways to ask:
 //
-//   in the round   at once, ahead of the votes. That delays everyone, so each such ask is paid for by an
-//   error that
-//                  this node saw: the declared bound then limits them all.
-//   after it       like any slow frame. A node that was deaf or stalled therefore delays nobody.
+//   in the round   At once, ahead of the votes. That delays everyone, so each such ask is paid for by an
+//                  error that this node saw. The declared bound then limits them all.
+//   after it       Like any slow frame. A node that was deaf or stalled therefore delays nobody.
 #pragma once
 
 #include <array>

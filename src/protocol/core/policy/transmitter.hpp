@@ -1,9 +1,8 @@
 // A node's few mailboxes. A frame gets there in one of two ways:
 //
-//   want()   It waits in priority order until it has gone on each bus. Most kinds are held back during a
-//   round. offer()  It contends for one bus now, in a mailbox kept for that, and is forgotten. A round's own
-//   frames go
-//            like this: whoever offers one works out afresh, after every event, what to offer next.
+//   want()   It waits in priority order until it has gone on each bus. Most kinds are held back in a round.
+//   offer()  It contends for one bus now, in a mailbox kept for that, and is forgotten. A round's own frames
+//            go like this: whoever offers one works out afresh, after every event, what to offer next.
 #pragma once
 
 #include <array>
