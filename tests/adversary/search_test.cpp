@@ -58,6 +58,18 @@ TEST(Adversary, NeverBeatsABoundOfTheDefaultProtocol) {
   }
 }
 
+TEST(Adversary, NeverBeatsABoundOfAnyClassUnderTwoOmissionsAndACrash) {
+  const auto vehicle = load("six-nodes", 2, 1);
+  for (int class_index = 0; class_index < std::ssize(vehicle.classes); ++class_index) {
+    Search options = brief_search(200);
+    options.target.class_index = class_index;
+    options.one_bus_out = options.spare_slow_frames = options.senders_see_errors = class_index > 0;
+    const Nanos found = search(vehicle, options).slowest.worst;
+    EXPECT_GT(found, 500us);
+    EXPECT_LE(found, bound_of(vehicle, options)) << vehicle.classes[class_index].name;
+  }
+}
+
 TEST(Adversary, OneOmissionNeverCostsKestrel9AnElection) {
   Search options = brief_search(300);
   options.one_bus_out = true;

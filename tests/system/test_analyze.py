@@ -62,3 +62,19 @@ def test_an_error_rate_gives_how_often_k_is_exceeded(kestrel, root):
     result = json.loads(kestrel("analyze", vehicle, "--json", "--error-rate", 1e-4, status=1).stdout)
     assert 0 < result["k_exceeded_per_s"]["two_buses"] < result["k_exceeded_per_s"]["one_bus"] < 1e-3
     assert "--error-rate" in kestrel("analyze", vehicle, "--error-rate", "nan", status=2).stderr
+
+
+def kestrel_9_without_crashes(root, tmp_path, omissions):
+    text = (root / "vehicles/kestrel-9.toml").read_text().replace("crashes = 2", "crashes = 0")
+    (tmp_path / "vehicle.toml").write_text(text.replace("omissions = 2", f"omissions = {omissions}"))
+    return tmp_path / "vehicle.toml"
+
+
+def test_every_class_of_kestrel_9_is_proved_without_faults(kestrel, root, tmp_path):
+    result = json.loads(kestrel("analyze", kestrel_9_without_crashes(root, tmp_path, 0), "--json").stdout)
+    assert max(s["worst_us"] for s in result["streams"] if s["deadline_us"] == 2000) <= 1000
+
+
+def test_one_omission_costs_kestrel_9_no_election_whenever_the_other_bus_fails(kestrel, root, tmp_path):
+    found = kestrel("adversary", kestrel_9_without_crashes(root, tmp_path, 1), "--climbs", 2, "--steps", 300)
+    assert float(found.stdout.split()[2]) < 1400
