@@ -50,7 +50,7 @@ TEST(Host, CountsCommandsThatAnInterestLeftOut) {
   EXPECT_GT(forgetful.run("").at("late_wakes"), 90U);
 }
 
-TEST(Host, BandsAfterLossCountOnlyAfterOne) {
+TEST(Host, TopicsAfterLossCountOnlyAfterOne) {
   const auto wakes = [](const std::string& faults) {
     Probe probe;
     probe.interest_of_b.topics_after_loss = 1;
