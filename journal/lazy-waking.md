@@ -32,3 +32,50 @@ any, and `test_seeds_that_once_woke_a_node_too_late` repeats the seeds.
 
 The two that remain are a follower's promise 29 bit times late and an `ask` 64 bit times late, both deep in random
 fault mixes. Such a run is still checked in full, but its history may differ from that with `--eager`.
+
+## On the new core
+
+All of the above is about the old core. The new one began with a late wake in 20 of 200 campaign runs, 52,700 turns a
+second on `mission.toml` against the release's 23,600, and no check of whole histories. `compare_waking` is that check.
+
+| step | turns a second | note |
+| --- | --- | --- |
+| The new core as it became the default | 52,700 | Under a third gave a command. |
+| Kinds of frame in place of bands of identifiers, and listeners wait for the next arbitration | 40,300 | A vote shared its band with commits. |
+| Senders wait too, and nobody runs ahead | 37,400 | The wire gives a late load the reload delay that it would have had. |
+| A follower sleeps through urgent data until a silence | 35,700 | We expected to save 4,500. Its poll timer woke it in mid-round anyway. |
+| A fresh look at the poll and standing timers | 33,700 | |
+| The bounded waits of the urgent path, which came meanwhile | 35,900 | |
+
+Two rules replace lists that each new handler had to extend. A computer is awake whenever it has anything to offer. Every
+node wakes for every kind of frame but a named few.
+
+| late wake, or different history | fix |
+| --- | --- |
+| A recall or a debt waited for a resting bus, which any frame frees. | Any frame there wakes a computer. |
+| A frame was still on the wire from a mailbox that it had left, or that a flush had emptied. | The node then wakes for its own frames. |
+| A turn waited past the failure of an unacknowledged frame. No command counted as late: only `compare_waking` saw it. | The wire is closed only to that frame's acknowledgement slot. |
+| A line fell idle with no event. | The wire stops at idle edges. |
+| A follower waited for silence on a line that was stuck after an error. | It stays awake after an error. |
+
+Before the last fix, 2 of 3,000 runs and 4 of 1,000 relentless ones had a late wake or differed. Two of them were a node
+that lacked something a round named although it was not alert for a loss, and that cause is open.
+
+**Not tried.** Ending a node's alertness when it gets the lost frame on a later attempt would save about 4% of turns, and
+would add a way to be wrong. Link-time optimisation made `--in-process` 11% faster, but every test program would pay for it
+when it links.
+
+**Speed.** The aim was the release's speed and then twice that. Neither was reached. Wall seconds for ten simulated ones,
+three alternating runs each:
+
+| | a65fdfd | b96455c |
+| --- | --- | --- |
+| processes, one core | 3.37, 3.04, 3.09 | 4.43, 4.37, 4.38 |
+| `--in-process` | 1.37, 1.17, 1.18 | 1.72, 1.69, 1.55 |
+| `storm.toml` | 5.40, 4.38, 4.65 | 5.15, 5.58, 5.77 |
+| 20 vehicles, 4 cores | 18.0, 15.9, 16.5 | 23.0, 22.8, 23.5 |
+
+On a busy host, the new core began at 4.13 s against 2.57 s with processes, and 1.32 s against 0.83 s in one process.
+The profile is flat: a listener spends about 120 instructions on stamping an event and 250 on a data frame. Skipping empty
+offers, stamping fewer starts and a cheaper inverse of the clock took 7% of the instructions. Five computers each need a
+turn for the accept, the vote and the commit, so the next large step is probably in the protocol's shape, not in waking.
