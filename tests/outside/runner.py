@@ -111,7 +111,8 @@ def run_case(case: Case, folder: Path) -> Result:
     verdict = judge_folder(out, folder / "vehicle.toml")
     history, summary = verdict.history, json.loads((out / "summary.json").read_text())
     check_summary(verdict, summary, status)
-    if cases.SCRIPTS[case.script] is BroadScript and max(summary["bus_load"].values()) <= 0.5:
+    senders_return = cases.SCRIPTS[case.script] is BroadScript and not signalled
+    if senders_return and max(summary["bus_load"].values()) <= 0.5:
         history.flag("Interface", "summary", f"bus_load {summary['bus_load']} is not a full load")
     check_analysis(verdict, json.loads(kestrel("analyze", folder / "vehicle.toml", "--json").stdout))
     if kestrel("check", out).returncode != status:
