@@ -40,7 +40,7 @@ class Clock {
   }
   [[nodiscard]] Nanos gained(Nanos bus) const { return scaled(bus, drift_); }
 
-  std::int64_t drift_;  // in units of 2^-64
+  std::int64_t drift_;          // in units of 2^-64
   std::int64_t inverse_drift_;  // what it has gained, as a share of its own reading
   Nanos origin_;
 };

@@ -20,7 +20,7 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
 
 void Node::start(Nanos now) {
   context_.now = started_ = now;
-replays_.on_deaf(now);
+  replays_.on_deaf(now);
   settle();
 }
 
@@ -132,7 +132,7 @@ void Node::advance() {
   const Nanos latest = clock_.sound() ? clock_.now() + context_.timing.clock_error : kNever;
   const std::span<const Entry> entries = learner_.advance(latest);
   if (!whole) note_behind();
-if (!whole && membership_.member()) replays_.on_deaf(context_.now);
+  if (!whole && membership_.member()) replays_.on_deaf(context_.now);
   last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
 
@@ -171,7 +171,7 @@ void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from)
   if (!stays) exclude();
   if (!membership_.member()) membership_.leave();
   const bool founding = snapshot.tip.id.round == 0;
-if (tip().known() && !founding) replays_.on_deaf(context_.now);
+  if (tip().known() && !founding) replays_.on_deaf(context_.now);
   pool_.begin_install(founding);
   if (counters_from) snapshots_.install(*counters_from, pool_);
   learner_.install(snapshot.tip);

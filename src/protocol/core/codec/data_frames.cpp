@@ -68,7 +68,8 @@ can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::
   // Each salt fails about one time in thirty. When all do, the stamp before is just as true.
   const auto form = [&](std::uint32_t attempt) {
     const auto salt = static_cast<std::uint32_t>(low_bits(first_salt + attempt, kSaltBits));
-    const Word stamped = low_bits((stamp - (attempt >> kSaltBits)) ^ stamp_pattern(of_class, salt), of_class.stamp_bits);
+    const Word stamped =
+        low_bits((stamp - (attempt >> kSaltBits)) ^ stamp_pattern(of_class, salt), of_class.stamp_bits);
     const auto fields =
         static_cast<std::uint32_t>((turn << of_class.stamp_bits | stamped) << kSaltBits | salt);
     return can::Frame{(first << can::kExtensionBits) + fields, true, false, channel.size,

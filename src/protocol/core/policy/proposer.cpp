@@ -104,7 +104,7 @@ Value Proposer::compose() {
   const Plan& plan = context_.plan;
   const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
   if (!lists_intact()) forget_lists();
-for (;;) {
+  for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
     add_streams(draft, Plan::kLead + 1, plan.list);
@@ -116,7 +116,8 @@ for (;;) {
     crowded_ = draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
     batch_.read(packed.names, tip_.view);
     const auto proposable = [&](CellNo cell) { return pool_[cell].waiting() && pool_[cell].credible; };
-if (lists_ == 0 || (batch_.readable() && std::ranges::all_of(batch_.cells(), proposable))) return {to_word(packed.names), batch_.contents()};
+    if (lists_ == 0 || (batch_.readable() && std::ranges::all_of(batch_.cells(), proposable)))
+      return {to_word(packed.names), batch_.contents()};
     forget_lists();  // it has since had to discard or doubt something that they name
   }
 }
@@ -148,7 +149,7 @@ void Proposer::on_advance(int lists_named, bool voided) {
   if (lists_ == 0) return;
   if (voided || lists_named >= lists_) return forget_lists();
   lists_ -= lists_named;
-if (!lists_intact()) return forget_lists();
+  if (!lists_intact()) return forget_lists();
   std::ranges::fill(listed_, 0);
   listed_toggles_ = 0;
   for (int ahead = 0; ahead < lists_; ++ahead) {

@@ -48,7 +48,7 @@ class Proposer {
   [[nodiscard]] bool requested(NodeId node) const;
   void count_listed(std::span<const Rank> ranks);
   [[nodiscard]] bool lists_intact() const;
-void forget_lists();
+  void forget_lists();
 
   Context& context_;
   const Tip& tip_;
@@ -61,7 +61,7 @@ void forget_lists();
   std::span<std::uint8_t> listed_;  // by rank
   Rank first_patient_;              // the first stream that may be left for a list
   NodeSet listed_toggles_ = 0;
-std::array<Word, 2 * kListWindow> written_{};  // by cell
+  std::array<Word, 2 * kListWindow> written_{};  // by cell
   int lists_ = 0;
   bool crowded_ = false;  // its last accept left out a prompt message
 };

@@ -29,10 +29,10 @@ void Transmitter::want(Tag tag, const can::Frame& frame, Terms terms) {
   cancel(tag);
   // Its own messages always fit. Dropping any other frame is like losing it on the wire.
   if (wants_.full()) {
-Want* last = wants_.end() - 1;
-while (last->tag.kind == Kind::data) --last;
-wants_.erase(last);
-}
+    Want* last = wants_.end() - 1;
+    while (last->tag.kind == Kind::data) --last;
+    wants_.erase(last);
+  }
   numbered_ = std::max(numbered_ + 1, std::uint32_t{1});
   const std::uint32_t place = terms.place != 0 ? terms.place : frame.arbitration_key();
   wants_.insert(std::ranges::upper_bound(wants_, place, {}, &Want::place),
