@@ -293,7 +293,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   if (whole) {
     on_admissions(batch.toggles() & tip().view);
   } else {
-    for_each_node(batch.toggles() & tip().view, [&](NodeId node) { disown(node, context_.now); });
+    for_each_node(batch.toggles() & tip().view, [&](NodeId node) { disown(node, context_.now, kLongAgo); });
   }
   proposer_.on_advance(static_cast<int>(std::ranges::count_if(
                            batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
@@ -303,11 +303,11 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
 }
 
 // What a node sent before it asked to join belongs to an earlier membership, and may have been refused.
-void Computer::disown(NodeId node, Nanos asked) {
+void Computer::disown(NodeId node, Nanos asked, Nanos date) {
   const Plan& plan = context_.plan;
   for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
     if (plan.channels[rank].role == Role::stream && plan.channels[rank].node == node)
-      pool_.disown(rank, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);
+      pool_.disown(rank, asked, date);
   }
 }
 
@@ -316,7 +316,8 @@ void Computer::on_admissions(NodeSet newcomers) {
   for_each_node(newcomers, [&](NodeId node) {
     const auto join =
         Join::read(pool_[pool_.cell_at(plan.member(node), 0)].masked, plan.channels[plan.member(node)].size);
-    disown(node, pool_[pool_.cell_at(plan.member(node), 0)].arrived());
+    const Nanos asked = pool_[pool_.cell_at(plan.member(node), 0)].arrived();
+    disown(node, asked, clock_.sound() ? clock_.at(asked) - plan.timing.clock_error : kLongAgo);
     if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
     if (join.era > tip().id.era) eras_.fence(join.era);
   });

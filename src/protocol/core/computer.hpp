@@ -36,7 +36,7 @@ class Computer final : public Node {
   [[nodiscard]] Era recorded_era() const override { return eras_.standing().era; }
   void on_ask(const Header& header, const can::Event& event);
   void on_recall(const can::Event& event);
-  void disown(NodeId node, Nanos asked);
+  void disown(NodeId node, Nanos asked, Nanos date);
   void on_admissions(NodeSet newcomers);
 
   // computer_rounds.cpp: from a round's opening to its decision.
