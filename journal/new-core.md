@@ -90,3 +90,32 @@ be found out first. A babbler chooses any recent frame, and repeated babblers ga
 | The 48-node refill missed its time | Every life-sign went on both buses while one was carrying the refill. |
 
 Every one of these was in `policy/`, `services/` or the codec. None was in `Voter`.
+
+## What reviews and long campaigns found
+
+The kernel was right, and messages were still lost or garbled around it. Each of these needed thousands of seeds, or a
+reader who had not written the code.
+
+| symptom | cause | rule now |
+| --- | --- | --- |
+| The log held a payload that nobody had submitted. | A stale list took the place of the leader's own, and named a cell that still held an earlier lap's payload. The hash covers the masked bytes, so everyone agreed, and unmasked them wrongly. | A leader proposes only its own lists, and only credible cells. |
+| A stream stopped for good. | A replay waited just beyond the window, where nothing looks. The real message was equal to it, so it was no news. | A channel is looked at again whenever its window moves. |
+| Another one did. | The salts left a stamp's top bits alone, so a fragile prefix walked the stamp back below the stream's floor. | Salts change the top bits, and a stamp goes back two steps at most. |
+| A third did. | A full queue dropped a node's own message, and no timer was left to resend it. | Own messages are never dropped. |
+| A member's message had no outcome. | It skipped a round on a stale list, and took its own message for ordered. | Only counters that a hash has confirmed end a message. |
+| A replay passed after one omission. | The leader had never heard the short frame that was replayed. | It remembers the short form of whatever came long, and doubts short frames after a deaf spell. |
+| One foreign frame deposed the leader. | The turns waited for the end of a frame that they were never told of. | Every frame counts as activity. |
+
+**Still open.** The filter forgets a sender's frames at its next life-sign. That is enough for the babbler of the fault
+model, which repeats its most urgent recent frame, but not against a replay of any old 11-bit frame.
+
+## Load
+
+On one bus, vehicles with many attitude ticks or hundreds of streams fill 94% of the line, and the gaps inside rounds
+take 4.6% more. Any backlog then ages bulk messages past their short form, the long form costs five points more, and
+the backlog stays. `loop-rates`, `sporadic` and `streams-1000` miss bulk deadlines in `one-bus-edge` for this reason.
+
+We tried sending each life-sign on one bus whenever both work. Kestrel-9's `mission` fell to 85.4% load, but 99 of 2,000
+seeds failed with it and without it, and `hot-one-cable-cut` broke. It does nothing for one bus, so life-signs are split
+only during a refill. There it cut the loss in five disk swaps, 685 ms apart, from 1,157 accepted messages to 200.
+What is still lost is the 3% of each bus that counts as spare but lies in gaps inside rounds.
