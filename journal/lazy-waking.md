@@ -57,8 +57,9 @@ node wakes for every kind of frame but a named few.
 | A turn waited past the failure of an unacknowledged frame. No command counted as late: only `compare_waking` saw it. | The wire is closed only to that frame's acknowledgement slot. |
 | A line fell idle with no event. | The wire stops at idle edges. |
 | A follower waited for silence on a line that was stuck after an error. | It stays awake after an error. |
+| A load that had waited missed a frame that began within the same bit, as a fault ended. | A load counts from when it was due. |
 
-Before the last fix, 2 of 3,000 runs and 4 of 1,000 relentless ones had a late wake or differed. Two of them were a node
+Before the last two fixes, 2 of 3,000 runs and 4 of 1,000 relentless ones had a late wake or differed. Two of them were a node
 that lacked something a round named although it was not alert for a loss, and that cause is open.
 
 **Not tried.** Ending a node's alertness when it gets the lost frame on a later attempt would save about 4% of turns, and

@@ -27,7 +27,7 @@ void Mailboxes::load(int mailbox, const can::Frame& frame, Nanos now, Nanos due)
   const std::uint32_t key = frame.arbitration_key();
   Box& box = boxes_.at(mailbox);
   box.content = {frame, key, guardian_.rule_for(key)};
-  box.loaded_at = on_wire(mailbox) ? kNever : due < box.sent_at ? std::max(box.reload_at, now) : now;
+  box.loaded_at = on_wire(mailbox) ? kNever : due < box.sent_at ? box.reload_at : std::min(due, now);
   superseded_ |= on_wire(mailbox);
   full_ |= 1U << mailbox;
   refresh();
