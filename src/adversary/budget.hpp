@@ -17,6 +17,7 @@ struct Budget {
   BusId good_bus = 0;        // it joins all correct nodes. The other may fail in any way.
   bool one_bus_out = false;  // the other is dead from power-on
   bool deceives_senders = true;
+  bool nodes_return = true;         // or they crash, pause or are cut off for good
   int spared_from_class = INT_MAX;  // data frames of that class and slower are only destroyed for everyone
 
   [[nodiscard]] vehicle::BusChoice good() const { return static_cast<vehicle::BusChoice>(good_bus); }

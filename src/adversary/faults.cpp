@@ -77,9 +77,11 @@ Fault FaultDraw::node_failure() {
   fault.node = node();
   fault.kind =
       random_.pick(std::array{crash, crash, crash, pause, pause, pause, link_down, link_down, babble});
-  if (fault.kind == babble && (budget_.omissions == 0 || !vehicle_.hardware.guardian)) fault.kind = crash;
+  if (fault.kind == babble &&
+      (!budget_.nodes_return || budget_.omissions == 0 || !vehicle_.hardware.guardian))
+    fault.kind = crash;
   fault.at = instant();
-  if (fault.kind != crash) fault.length = length();
+  if (fault.kind != crash && budget_.nodes_return) fault.length = length();
   fault.own_frames = fault.kind == babble && random_.chance(0.8);
   fault.newest = fault.own_frames && random_.chance(0.5);
   return fault;

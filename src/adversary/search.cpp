@@ -29,7 +29,8 @@ Budget budget_for(const vehicle::Vehicle& vehicle, const Search& options, int cl
                 .window = vehicle.bound.window,
                 .good_bus = static_cast<BusId>(plain ? 0 : climb % 2),
                 .one_bus_out = plain || options.one_bus_out,
-                .deceives_senders = !options.senders_see_errors};
+                .deceives_senders = !options.senders_see_errors,
+                .nodes_return = !options.lasting_failures};
   if (options.spare_slow_frames) {
     int& first = budget.spared_from_class = 0;
     while (first < std::ssize(vehicle.classes) && deploy::is_urgent_class(vehicle, first)) ++first;

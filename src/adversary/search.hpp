@@ -15,6 +15,7 @@ struct Search {
   bool one_bus_out = false;        // from power-on; or it may fail in any way, at the worst moment
   bool spare_slow_frames = false;  // from inconsistent omissions
   bool senders_see_errors = false;
+  bool lasting_failures = false;
   std::optional<vehicle::Scenario> start;  // in place of finding bad phases
   std::uint64_t seed = 1;
   int climbs = 16;  // each from its own phases

@@ -23,6 +23,7 @@ class Adversary final : public Command {
             {"--crashes", &search_.crashes, "Inject this many at most, in place of the declared f"},
             {"--one-bus-out,--long-dead-bus", &search_.one_bus_out,
              "One bus is dead from power-on, and does not fail at the worst moment"},
+            {"--lasting-failures", &search_.lasting_failures, "No failed node comes back or babbles"},
             {"--start", &start_file_, "Climb from this scenario"},
             {"--spare-slow-frames", &search_.spare_slow_frames,
              "No inconsistent omissions of messages that are not urgent"},
