@@ -249,6 +249,9 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   if (ask.what != Ask::For::snapshot)
     return diffuser_.on_ask(ask, event.bus, header.kind == Kind::ask ? Haste::round : Haste::slow,
                             voter_.latest());
+  // A voter that has only missed a commit can go on at once, and without a gap.
+  if (ask.asker != 0 && turns_.suspicions() > 0)
+    diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);
   if (in_touch() || (voter_.votes() && ask.asker != 0 && ask.subject != Ask::kNoTip))
     snapshot_server_.on_ask(ask, event.bus,
                             in_touch() ? context_.timing.retry / 2 : 2 * context_.timing.frame);

@@ -2,6 +2,12 @@
 #include "protocol/core/node.hpp"
 
 namespace kestrel::protocol::core {
+namespace {
+
+// For this long after a fault of its own, whatever a node lacks is put down to that fault.
+constexpr Nanos episode(const Timing& timing) { return timing.catch_up * 4 / 3; }
+
+}  // namespace
 
 Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
     : context_(plan, self, ports, marks_),
@@ -130,8 +136,9 @@ void Node::advance() {
   const bool whole = learner_.grasp() == Learner::Grasp::verified;
   const Position first = tip().position;
   const Nanos latest = clock_.sound() ? clock_.now() + context_.timing.clock_error : kNever;
+  if (!whole && context_.stale()) note_absence();
+  note_pace(learner_.lag());
   const std::span<const Entry> entries = learner_.advance(latest);
-  if (!whole) note_behind();
   if (!whole && membership_.member()) replays_.on_deaf(context_.now);
   last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
@@ -173,9 +180,10 @@ void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from)
   const bool founding = snapshot.tip.id.round == 0;
   if (tip().known() && !founding) replays_.on_deaf(context_.now);
   pool_.begin_install(founding);
+  if (stays) note_pace(snapshot.tip.id.round - tip().id.round);
   if (counters_from) snapshots_.install(*counters_from, pool_);
   learner_.install(snapshot.tip);
-  note_behind();
+  note_absence();
   // An era's first round waits for everyone's request.
   last_commit_ = context_.now + (founding ? context_.timing.gather : Nanos{0});
   followed_whole_ = false;
@@ -204,22 +212,34 @@ Nanos Node::give_up_at() const {
 
 // It may have been deaf since its last round. It then lacks something in each of the next few, which is one
 // episode.
-void Node::note_behind() {
+void Node::note_absence() {
   const Nanos since = std::min(context_.now, last_commit_ + context_.timing.round_period);
-  if (since - fell_behind_ > context_.timing.catch_up * 4 / 3 && log_.gap_since() == kNever)
-    fell_behind_ = since;
+  if (since - absence_.began <= episode(context_.timing) || log_.gap_since() != kNever) return;
+  absence_ = {since, context_.now};
 }
 
-// A member that was stalled or cut off must soon be on time again, or leave. One that fell behind in a burst
-// has done nothing wrong, and the backlog of that burst takes much longer to clear.
+// A working group ends a round in every period, or a little later to keep clear of a tick. If it has ended
+// only so many since this node's last, it has stood still itself.
+void Node::note_pace(RoundNo rounds) {
+  const Nanos at = context_.now - context_.delay;
+  const Nanos expected = static_cast<std::int64_t>(rounds + 2) * context_.timing.round_period;
+  if (membership_.member() && at - last_commit_ > expected) excused_at_ = at;
+}
+
+// A member that was stalled or cut off must soon be on time again, or leave. Any other has done nothing
+// wrong, and may have to wait for the backlog of a burst or a standstill. Rounds missed in a standstill show
+// no fault of its own, but deafness does.
 Nanos Node::catch_up_by() const {
   const Nanos since = std::min(asker_.behind_since(), log_.gap_since());
   if (since == kNever || since == kLongAgo) return since;
   const Timing& timing = context_.timing;
+  const bool burst = since - lines_.last_burst() < 2 * timing.exclusion;
+  const bool excused = since - excused_at_ < 2 * timing.exclusion;
+  if (burst || since - (excused ? back_at_ : absence_.noticed) > episode(timing))
+    return since + 4 * timing.exclusion;
   // A single repair gets its time, unless the node has been out of step for long.
-  return since - lines_.last_burst() < 2 * timing.exclusion
-             ? since + 4 * timing.exclusion
-             : std::max(std::min(since, fell_behind_) + timing.catch_up, since + 2 * timing.round);
+  const Nanos from = excused ? back_at_ : std::min(since, absence_.began);
+  return std::max(from + timing.catch_up, since + 2 * timing.round);
 }
 
 // Messages wait up to a few rounds to be ordered, so a newcomer listens for that long first.
@@ -230,8 +250,14 @@ bool Node::ready_to_join() const {
 }
 
 void Node::review_standing() {
-  if (learner_.lag() > 0) note_behind();
-  if (context_.now >= std::min(give_up_at(), catch_up_by())) exclude();
+  if (learner_.lag() > 0) {
+    if (!learner_.decided() || context_.stale()) note_absence();
+    note_pace(learner_.lag());
+  }
+  if (membership_.member() && context_.now >= std::min(give_up_at(), catch_up_by())) {
+    excused_at_ = context_.now;  // if it is behind again as soon as it is back, leaving is no cure
+    exclude();
+  }
   if (membership_.member())
     return context_.timers.set(Timer::standing, std::min(give_up_at(), catch_up_by()));
   if (!tip().known() || context_.now >= give_up_at()) return;

@@ -90,6 +90,12 @@ class Node : public Stack {
   Nanos last_commit_ = kLongAgo;  // that it followed
 
  private:
+  // Rounds went by without it.
+  struct Absence {
+    Nanos began = kLongAgo;
+    Nanos noticed = kLongAgo;
+  };
+
   // node_frames.cpp
   void on_frame(const can::Event& event);
   bool on_message(const IdUse& use, const can::Event& event);
@@ -112,13 +118,17 @@ class Node : public Stack {
   void advance();
   void exclude();
   void review_standing();
-  void note_behind();
+  void note_absence();
+  void note_pace(RoundNo rounds);
   [[nodiscard]] Nanos catch_up_by() const;
   [[nodiscard]] bool ready_to_join() const;
   void finish();
 
   Nanos started_{};
-  Nanos fell_behind_ = kLongAgo;
+  Absence absence_;
+  Nanos last_received_ = kLongAgo;
+  Nanos back_at_ = kLongAgo;     // from a stall or a spell of deafness
+  Nanos excused_at_ = kLongAgo;  // the last sign that missed rounds are no fault of its own
   bool followed_whole_ = false;  // the last round
 };
 

@@ -8,6 +8,8 @@ void Node::on_event(Nanos now, const can::Event& event) {
   context_.delay = now - event.at;
   switch (event.kind) {
     case can::EventKind::received:
+      if (now - std::exchange(last_received_, now) > 2 * context_.timing.round_period) back_at_ = now;
+      [[fallthrough]];
     case can::EventKind::sent:
       return on_frame(event);
     case can::EventKind::error:
@@ -232,6 +234,7 @@ void Node::on_accept(const Header& header, const can::Event& event) {
   const Learner::Page before = learner_.page(accept->round);
   const Learner::Place place = learner_.on_accept(*accept, bus_bit(event.bus));
   if (place == Learner::Place::open && before.accept != accept) asker_.on_proposal();
+  if (place == Learner::Place::future) note_absence();
   if (place == Learner::Place::future && !context_.is_computer()) asker_.forfeit(kBothBuses);
   const bool live = place != Learner::Place::past && !before.commit;
   hold_.extend(live ? kBothBuses : hold_.buses() & bus_bit(event.bus), event.at);

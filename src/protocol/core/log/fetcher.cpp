@@ -77,6 +77,9 @@ void Fetcher::on_timer() {
     // Silence says nothing of what that disk holds, but the next computer may be easier to reach.
     server_ = static_cast<Seat>((asked_->request.server + 1) % context_.plan.seats());
     if (asked_->job == Job::doubt) hunt_of(Job::doubt).rests_until = context_.now + context_.timing.exclusion;
+    // Its own disk takes every page that it overhears.
+    if (asked_->job == Job::gap && own_disk_ != nullptr)
+      hunt_of(Job::gap).lacking &= ~seat_bit(context_.seat);
     drop_request();
   }
   for (const Job job : {Job::gap, Job::orphans, Job::doubt, Job::application}) {
@@ -109,7 +112,9 @@ void Fetcher::ask(Job job, Need need) {
     server_ = static_cast<Seat>((server_ + 1) % context_.plan.seats());
   request.server = server_;
   asked_ = {request, context_.now + patience(job), job};
-  for (ParcelReceiver& receiver : receivers_) receiver.reset();
+  if (job != Job::gap) {
+    for (ParcelReceiver& receiver : receivers_) receiver.reset();
+  }
   transmitter_.want({Kind::fetch},
                     request.frame(context_.plan, job == Job::gap ? Kind::catch_up : Kind::fetch), {});
   if (job == Job::orphans) context_.marks.hit(Mark::outcome_query);
@@ -121,25 +126,53 @@ void Fetcher::drop_request() {
   asked_.reset();
 }
 
+// Requests outrank answers, so members that all kept asking would leave no room for one.
+void Fetcher::on_other_request(const Request& other, BusId bus) {
+  Request& own = asked_->request;
+  const bool may_have_it =
+      other.server < context_.plan.seats() && (hunt_of(Job::gap).lacking & seat_bit(other.server)) == 0;
+  if (other.query == own.query && other.from == own.from && may_have_it) {
+    transmitter_.cancel(Tag{Kind::fetch}, bus_bit(bus));
+    server_ = own.server = other.server;
+  }
+  asked_->until = context_.now + patience(Job::gap);
+  review();
+}
+
+// Any computer's page may fill a gap: one that answers late, or answers another member. The lower seat's wins
+// the bus.
+bool Fetcher::follows(const Header& header, const can::Event& event) {
+  Seat& followed = followed_[event.bus];
+  const bool overhears =
+      header.kind == Kind::recent && (!receivers_[event.bus].busy() || header.owner < followed);
+  if ((header.owner == asked_->request.server || overhears) &&
+      begins_parcel(context_.plan, header, event.frame))
+    followed = header.owner;
+  return header.owner == followed;
+}
+
 void Fetcher::on_frame(const Header& header, const can::Event& event) {
   if (asked_ && event.kind == can::EventKind::sent && !is_parcel_kind(header.kind)) {
     asked_->until = context_.now + patience(asked_->job);
     return review();
   }
+  if (asked_ && asked_->job == Job::gap && header.kind == Kind::catch_up)
+    return on_other_request(Request::read(header, event.frame), event.bus);
   if (!asked_ || header.kind != (asked_->job == Job::gap ? Kind::recent : Kind::fetched)) return;
   const Asked asked = *asked_;
   ParcelReceiver& receiver = receivers_[event.bus];
-  const bool fitted =
-      header.owner == asked.request.server && receiver.add(context_.plan, header, event.frame);
+  const bool fitted = follows(header, event) && receiver.add(context_.plan, header, event.frame);
+  const bool from_server = header.owner == asked.request.server;
   // Its answer may be waiting behind another's, and asking a second computer would only lengthen that queue.
-  if (fitted || (asked.job == Job::gap && header.owner < asked.request.server))
+  if ((fitted && from_server) || (asked.job == Job::gap && header.owner < asked.request.server))
     asked_->until = context_.now + patience(asked.job);
   if (!fitted) return review();
   const auto parcel = receiver.take(context_.plan, header.owner);
   if (const auto page = parcel ? Page::read(context_.plan, *parcel) : std::nullopt) {
     if (asked.job == Job::gap && page->query == Query::entries)
       delivery_.take(page->from, page->held(), true);
-    const bool answers = page->query == asked.request.query && page->from == asked.request.from &&
+    const bool answers = from_server && page->query == asked.request.query &&
+                         page->from == asked.request.from &&
                          (page->query != Query::outcomes || page->client == context_.self);
     const auto gap = delivery_.gap();
     if (answers || (asked.job == Job::gap && (!gap || gap->first != asked.request.from))) drop_request();

@@ -50,6 +50,8 @@ class Fetcher {
   [[nodiscard]] Hunt& hunt_of(Job job) { return hunts_[static_cast<std::size_t>(job)]; }
   void ask(Job job, Need need);
   void drop_request();
+  void on_other_request(const Request& other, BusId bus);
+  bool follows(const Header& header, const can::Event& event);
   void on_page(Job job, const Request& request, const Page& page);
   void hand_over(const Page& page);
   void on_nobody_has_it(Job job);
@@ -64,7 +66,8 @@ class Fetcher {
   std::optional<Asked> asked_;
   std::array<Hunt, kJobs> hunts_{};
   std::array<ParcelReceiver, kBusCount> receivers_{};
-  std::optional<Range> wanted_;  // by the application
+  std::array<Seat, kBusCount> followed_{};  // whose parcel each receiver holds
+  std::optional<Range> wanted_;             // by the application
   Query wanted_query_ = Query::entries;
   Seat server_ = kNoSeat;  // the last to answer, or the next to try
 };

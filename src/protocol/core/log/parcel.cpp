@@ -108,10 +108,14 @@ Tag ParcelSender::tag_at(std::size_t index) const {
   return {kind_, static_cast<std::uint16_t>(index % kInFlight * kBusCount + bus_)};
 }
 
+bool begins_parcel(const Plan& plan, const Header& header, const can::Frame& frame) {
+  const auto head = decode<Head>(word_of(frame.data));
+  return header.fields == 0 && head.mark == head.right_mark(plan) && head.words <= kParcelWords;
+}
+
 bool ParcelReceiver::add(const Plan& plan, const Header& header, const can::Frame& frame) {
   const Word word = word_of(frame.data);
-  const auto head = decode<Head>(word);
-  if (header.fields == 0 && head.mark == head.right_mark(plan) && head.words <= kParcelWords) {
+  if (begins_parcel(plan, header, frame)) {
     if (word == head_) return false;
     head_ = word;
     received_ = frame_bit(0);

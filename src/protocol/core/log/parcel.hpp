@@ -72,6 +72,8 @@ class ParcelSender {
   BusId bus_;
 };
 
+[[nodiscard]] bool begins_parcel(const Plan& plan, const Header& header, const can::Frame& frame);
+
 // Follows one computer on one bus.
 class ParcelReceiver {
  public:
@@ -79,6 +81,7 @@ class ParcelReceiver {
   bool add(const Plan& plan, const Header& header, const can::Frame& frame);
   // The parcel, if it is now whole and intact. It is valid until the next frame.
   std::optional<BitReader> take(const Plan& plan, Seat seat);
+  [[nodiscard]] bool busy() const { return received_ != 0; }
   void reset() { received_ = 0; }
 
  private:
