@@ -20,7 +20,7 @@ using namespace protocol::core;  // NOLINT(google-build-using-namespace): this f
 using vehicle::Stream;
 using vehicle::Vehicle;
 
-constexpr std::size_t kBand = 32;
+constexpr int kIdsInReserve = 64;  // a second layout may have to skip more fragile ones than the first
 constexpr int kUrgentWrap = 1500;  // deadlines
 constexpr int kMostIdsSkipped = 24;
 constexpr int kUsableIds = 0x7E0;  // the rest are left to foreign nodes
@@ -29,13 +29,6 @@ double ratio(Nanos a, Nanos b) { return Seconds(a) / Seconds(b); }
 Nanos least_gap(const Stream& stream) { return stream.min_gap.value_or(stream.period); }
 std::uint16_t to_odds(double chance) {
   return static_cast<std::uint16_t>(std::clamp(chance, 1.0 / 8192, 0.98) * 65536);
-}
-
-// Frequent kinds get bands of their own, so that a node can wait for a rare kind without being woken by them.
-bool starts_band(Kind kind) {
-  return kind == Kind::ask || kind == Kind::accept || kind == Kind::promise || kind == Kind::life_sign ||
-         kind == Kind::vouch || kind == Kind::list || kind == Kind::slow_ask || kind == Kind::disk ||
-         kind == Kind::join || kind == Kind::snapshot || kind == Kind::fetch;
 }
 
 // About one identifier in 100,000 can be changed by two flipped bits, whatever follows it in the frame.
@@ -93,7 +86,7 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
   add_channels(vehicle);
   plan_.channels = channels_;
   plan_.rank_of_cell = rank_of_cell_;
-  choose_short_forms(vehicle, assign_ids() - static_cast<int>(2 * kBand));
+  choose_short_forms(vehicle, assign_ids() - kIdsInReserve);
   assign_ids();
   ids_.resize(2048);
   estimate_odds(vehicle);
@@ -259,7 +252,6 @@ void CoreLayout::assign_long_ids(int first_class, int end_class, Kind kind) {
 
 // A class's long frames outrank its short ones, since they are mostly the older.
 void CoreLayout::assign_data_ids(int first_class, int end_class) {
-  pad_to_band();
   for (int index = first_class; index < end_class; ++index) {
     assign_long_ids(index, index + 1, Kind::data);
     for (ChannelPlan& channel : channels_) {
@@ -273,7 +265,6 @@ void CoreLayout::assign_data_ids(int first_class, int end_class) {
 }
 
 void CoreLayout::assign_control_ids(Kind kind) {
-  if (starts_band(kind)) pad_to_band();
   const auto index = static_cast<std::size_t>(kind);
   plan_.first_id[index] = static_cast<std::uint16_t>(ids_.size());
   const IdShare share = share_of(kind);
@@ -285,8 +276,6 @@ void CoreLayout::assign_control_ids(Kind kind) {
                     static_cast<std::uint16_t>(extended ? own - share.standard : own), extended});
   }
 }
-
-void CoreLayout::pad_to_band() { ids_.resize((ids_.size() + kBand - 1) / kBand * kBand); }
 
 void CoreLayout::estimate_odds(const Vehicle& vehicle) {
   const Nanos round = mean_round_gap(vehicle, plan_.timing);

@@ -30,7 +30,6 @@ class CoreLayout {
   void assign_long_ids(int first_class, int end_class, protocol::core::Kind kind);
   void assign_data_ids(int first_class, int end_class);
   void assign_control_ids(protocol::core::Kind kind);
-  void pad_to_band();
   void estimate_odds(const vehicle::Vehicle& vehicle);
 
   protocol::core::Plan plan_;
