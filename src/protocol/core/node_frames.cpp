@@ -253,8 +253,10 @@ bool Node::round_under_way() const {
   if (learner_.lag() == 0 && learner_.grasp() == Learner::Grasp::verified) return true;
   for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && learner_.lag() == 0; ++rank) {
     const Cell& cell = pool_[pool_.cell_at(rank, 0)];
-    if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived() < context_.timing.longest_hold)
-      return tip().known();
+    // One that a round has just left out is soon ordered, or its sender is dead.
+    const Nanos patience =
+        cell.arrived() > last_commit_ ? context_.timing.longest_hold : 2 * context_.timing.round;
+    if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived() < patience) return tip().known();
   }
   return false;
 }

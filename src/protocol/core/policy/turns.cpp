@@ -15,7 +15,7 @@ void Turns::begin() {
 }
 
 void Turns::end() {
-  open_ = waited_ = false;
+  open_ = waited_ = errored_ = false;
   suspicions_ = 0;
   not_before_ = kLongAgo;
   pace_.restart();
@@ -44,6 +44,7 @@ void Turns::on_event(const can::Event& event, After after) {
   event_ = event.at;
   if (after != After::slow_frame) progress_ = event.at;
   if (!open_) return;
+  errored_ = after == After::error || (errored_ && after != After::step);
   if (after != After::slow_frame || event.at - progress_ < context_.timing.hold) next_ = 0;
   look_soon();
 }

@@ -44,7 +44,8 @@ class Turns {
   void on_suspicion();
 
   [[nodiscard]] bool open() const { return open_; }
-  [[nodiscard]] bool after_error() const { return after_ == After::error; }
+  // An error since the last step may have hidden the next one.
+  [[nodiscard]] bool after_error() const { return after_ == After::error || errored_; }
   // Before on_event(): its bus had been silent for as long as the owner had to speak.
   [[nodiscard]] bool follows_silence(const can::Event& event) const;
   [[nodiscard]] Nanos progress() const { return progress_; }
@@ -64,6 +65,7 @@ class Turns {
   int next_ = 0;
   int suspicions_ = 0;
   bool open_ = false;
+  bool errored_ = false;
   bool waited_ = false;  // for the owner
 };
 
