@@ -119,3 +119,15 @@ We tried sending each life-sign on one bus whenever both work. Kestrel-9's `miss
 seeds failed with it and without it, and `hot-one-cable-cut` broke. It does nothing for one bus, so life-signs are split
 only during a refill. There it cut the loss in five disk swaps, 685 ms apart, from 1,157 accepted messages to 200.
 What is still lost is the 3% of each bus that counts as spare but lies in gaps inside rounds.
+
+## A tag that was too short
+
+We had argued that a 16-bit commit tag was enough, because only corruption or a replay could bring a wrong one. Cut
+buses bring them all the time: the small side holds a losing proposal, and then hears the winner's commit. One run with
+thousands of cuts delivered two values at one position. Neither the explorer, which has ideal tags, nor the review saw it.
+
+| option | |
+| --- | --- |
+| Name the ballot in the commit. | One value can be decided in two ballots, and two different commits with one identifier collide on the wire. |
+| Widen every tag. | 32 more bits in every round, about 1.4% of Kestrel-9's bus. |
+| **Widen it for a value composed after ballot 0.** | One bit of the contents' hash marks such a value. Ballot 0 has no rival, so a round without an election costs nothing more. |

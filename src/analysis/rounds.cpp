@@ -79,12 +79,12 @@ Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
 
 Nanos Rounds::length() const {
   const Nanos silence = on_ticks ? Nanos{0} : plan.timing.first_turn + plan.timing.jitter;
-  return silence + reply(8) + (plan.majority() - 1) * reply(core::kTagBytes);
+  return silence + reply(8) + (plan.majority() - 1) * reply(core::kWideTagBytes);
 }
 
 Nanos Rounds::usual_length() const {
   return length() - worst_frame(8) + usual_frame(8) -
-         (plan.majority() - 1) * (worst_frame(core::kTagBytes) - usual_frame(core::kTagBytes)) + gap;
+         (plan.majority() - 1) * (worst_frame(core::kWideTagBytes) - usual_frame(core::kTagBytes)) + gap;
 }
 
 Nanos Rounds::name_cost(Rank rank) const {

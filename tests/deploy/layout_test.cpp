@@ -60,6 +60,24 @@ TEST_P(LayoutOf, AMessageThatCameEarlyIsVisitedOnceTheWindowReachesIt) {
   EXPECT_TRUE(visited());
 }
 
+// With 16-bit tags, about four of these rivals would pass for the one that was decided.
+TEST_P(LayoutOf, NoRivalValueSharesACommitOrAVote) {
+  const auto commit = [&](core::Value value) {
+    return core::tag_in(core::commit_frame(plan_, 0, core::commit_tag(7, value)));
+  };
+  const auto vote = [&](const core::Proposal& proposal) {
+    return core::tag_in(core::vote_frame(plan_, 7, 0, proposal));
+  };
+  const core::Proposal first{0, {1, 0}};
+  const core::Proposal second{1, {1, core::kRival}};
+  ASSERT_EQ(commit(second.value), core::commit_tag(7, second.value));
+  for (std::uint32_t contents = 1; contents < 1U << 18; ++contents) {
+    const core::Proposal rival{2, {1, contents | core::kRival}};
+    ASSERT_TRUE(commit(rival.value) != commit(first.value) && commit(rival.value) != commit(second.value));
+    ASSERT_TRUE(vote(rival) != vote(first) && vote(rival) != vote(second));
+  }
+}
+
 TEST_P(LayoutOf, AMoreUrgentClassOutranksALessUrgentOne) {
   std::vector<std::pair<std::uint32_t, int>> classes_by_key;
   for (const core::Message& message : messages()) {
@@ -102,7 +120,7 @@ TEST_P(LayoutOf, ASensorsGuardianPassesOnlyItsOwnDataAndNoVote) {
     ASSERT_FALSE(passes({}));
     const bool computer = vehicle_.nodes[node].is_computer();
     for (const auto& [frame, sender] : senders) ASSERT_EQ(passes(frame), computer || sender == node);
-    ASSERT_EQ(passes(core::commit_frame(plan_, 0, 0)), computer);
+    ASSERT_EQ(passes(core::commit_frame(plan_, 0, core::commit_tag(0, {}))), computer);
     for (core::Seat seat = 0; seat < plan_.seats(); ++seat)
       ASSERT_EQ(passes(core::vote_frame(plan_, 0, seat, {})), plan_.computers[seat] == node);
   }

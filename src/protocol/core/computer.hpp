@@ -83,7 +83,7 @@ class Computer final : public Node {
   Nanos last_error_ = kLongAgo;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
   Nanos missed_round_ = kLongAgo;
-  std::array<Tag16, kBusCount> last_commit_tag_{};
+  std::array<RoundTag, kBusCount> last_commit_tag_{};
   BusSet repeat_on_ = 0;
   int repeats_ = 0;
   bool asked_ = false;     // in vain, since the round last moved

@@ -164,7 +164,8 @@ void Computer::propose() {
   if (learner_.grasp() != Learner::Grasp::nothing && learner_.proposal().ballot > voter_.promised().ballot)
     return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
-  const Proposal proposal = voter_.propose(voter_.bound() ? Value{} : proposer_.compose());
+  const Proposal proposal =
+      voter_.propose(voter_.bound() ? Value{} : proposer_.compose(voter_.promised().ballot));
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
   considered_ = proposal;
   diffuse(proposal);

@@ -60,12 +60,14 @@ std::optional<Accept> Accept::read(const Header& header, const can::Frame& frame
   return accept;
 }
 
-can::Frame commit_frame(const Plan& plan, int round, Tag16 tag) {
-  return make_frame(plan, {Kind::commit, 0, static_cast<std::uint32_t>(round)}, tag, kTagBytes);
+can::Frame commit_frame(const Plan& plan, int round, RoundTag tag) {
+  const Names bytes = to_names(tag);
+  return make_frame(plan, {Kind::commit, 0, static_cast<std::uint32_t>(round)}, bytes.code, bytes.size);
 }
 
 can::Frame vote_frame(const Plan& plan, Digest history, Seat seat, const Proposal& proposal) {
-  return make_frame(plan, {Kind::vote, seat}, vote_tag(history, seat, proposal), kTagBytes);
+  const Names bytes = to_names(vote_tag(history, seat, proposal));
+  return make_frame(plan, {Kind::vote, seat}, bytes.code, bytes.size);
 }
 
 can::Frame promise_frame(const Plan& plan, Digest history, Seat seat, Promise promise) {
@@ -79,7 +81,7 @@ can::Frame promise_frame(const Plan& plan, Digest history, Seat seat, Promise pr
 
 std::optional<Promise> read_promise(Digest history, const Header& header, const can::Frame& frame) {
   Promise promise{header.fields + 1, std::nullopt};
-  std::uint64_t tag = tag_in(frame);
+  std::uint64_t tag = word_of(frame.data);
   int tag_bits = 8 * kTagBytes;
   if (promise.ballot == kShortBallots) {
     const auto data = decode<LongPromise>(word_of(frame.data));

@@ -2,6 +2,7 @@
 // frames. What makes one count is a hash of the era's whole history, which no other round shares.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "protocol/core/codec/header.hpp"
@@ -10,9 +11,12 @@
 
 namespace kestrel::protocol::core {
 
-inline constexpr int kContentsBits = 24;
 inline constexpr int kAcceptNameBytes = 5;
+inline constexpr int kContentsBits = 24;
+// The top one of those bits is no hash. It marks a value that was composed after ballot 0.
+inline constexpr std::uint32_t kRival = 1U << (kContentsBits - 1);
 inline constexpr int kTagBytes = 2;
+inline constexpr int kWideTagBytes = 4;
 inline constexpr Ballot kMostBallots = 1U << kFieldBits;
 
 // A marker bit above the code keeps its size.
@@ -37,17 +41,28 @@ struct Accept {
   bool operator==(const Accept&) const = default;
 };
 
-using Tag16 = std::uint16_t;
-constexpr Tag16 tag_in(const can::Frame& frame) { return static_cast<Tag16>(word_of(frame.data)); }
+// Ballot 0 has one value, so a short tag is enough to confirm it. Rival values need a later ballot, and are
+// common when buses are cut. Their tags are wide, and no wide tag equals a short one: a marker bit keeps the
+// size.
+using RoundTag = std::uint64_t;
+constexpr RoundTag round_tag(std::uint64_t bits, int size) {
+  return low_bits(bits, 8 * size) | RoundTag{1} << 8 * size;
+}
+constexpr RoundTag tag_in(const can::Frame& frame) {
+  return round_tag(word_of(frame.data), std::min(frame.size(), kWideTagBytes + 1));
+}
 
-constexpr Tag16 commit_tag(Digest history, Value value) {
-  return static_cast<Tag16>(hash(history, Kind::commit, value.names, value.contents));
+// Its width depends on the value alone, so that all who announce one decision send the same frame.
+constexpr RoundTag commit_tag(Digest history, Value value) {
+  return round_tag(hash(history, Kind::commit, value.names, value.contents),
+                   (value.contents & kRival) != 0 ? kWideTagBytes : kTagBytes);
 }
-constexpr Tag16 vote_tag(Digest history, Seat seat, const Proposal& proposal) {
-  return static_cast<Tag16>(
-      hash(history, Kind::vote, seat, proposal.ballot, proposal.value.names, proposal.value.contents));
+constexpr RoundTag vote_tag(Digest history, Seat seat, const Proposal& proposal) {
+  return round_tag(
+      hash(history, Kind::vote, seat, proposal.ballot, proposal.value.names, proposal.value.contents),
+      proposal.ballot > 0 ? kWideTagBytes : kTagBytes);
 }
-can::Frame commit_frame(const Plan& plan, int round, Tag16 tag);
+can::Frame commit_frame(const Plan& plan, int round, RoundTag tag);
 can::Frame vote_frame(const Plan& plan, Digest history, Seat seat, const Proposal& proposal);
 can::Frame promise_frame(const Plan& plan, Digest history, Seat seat, Promise promise);
 // Nothing, unless it belongs to this history.

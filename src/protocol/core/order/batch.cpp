@@ -18,9 +18,7 @@ void Batch::read(Names names, NodeSet view) {
   for (const CellNo cell : cells_) taken_[plan_.rank_of_cell[cell]] = 0;
 }
 
-std::uint32_t Batch::contents() const {
-  return static_cast<std::uint32_t>(low_bits(payloads_, kContentsBits));
-}
+std::uint32_t Batch::contents() const { return static_cast<std::uint32_t>(payloads_ & (kRival - 1)); }
 
 void Batch::add(Names names, NodeSet view, bool from_list) {
   std::array<Rank, kMaxNames> ranks;

@@ -27,7 +27,7 @@ Learner::Place Learner::on_accept(const Accept& accept, BusSet buses) {
   return place;
 }
 
-Learner::Place Learner::on_commit(int round, Tag16 tag, BusSet buses) {
+Learner::Place Learner::on_commit(int round, RoundTag tag, BusSet buses) {
   const Place place = place_of(round);
   Page& page = pages_[round];
   if (page.commit == tag) {
@@ -72,7 +72,7 @@ void Learner::inspect() {
   batch_.read(to_names(proposal_.value.names), tip_.view);
   if (batch_.missing_count() > 0 || !batch_.readable()) {
     grasp_ = Grasp::incomplete;
-  } else if (batch_.contents() != proposal_.value.contents) {
+  } else if (batch_.contents() != (proposal_.value.contents & ~kRival)) {
     grasp_ = Grasp::mismatched;
     context_.marks.hit(Mark::digest_mismatch);
   } else {

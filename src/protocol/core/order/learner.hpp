@@ -21,7 +21,7 @@ class Learner {
   // One round, as the buses have carried it.
   struct Page {
     std::optional<Accept> accept;
-    std::optional<Tag16> commit;
+    std::optional<RoundTag> commit;
     BusSet accept_on = 0;
     BusSet commit_on = 0;
   };
@@ -29,7 +29,7 @@ class Learner {
   Learner(Context& context, Pool& pool, Arena& arena);
 
   Place on_accept(const Accept& accept, BusSet buses);
-  Place on_commit(int round, Tag16 tag, BusSet buses);
+  Place on_commit(int round, RoundTag tag, BusSet buses);
   // This computer's own tally has a majority for it.
   void decide(const Accept& accept);
   // The pool has gained a message. Returns whether it was waiting for one.

@@ -100,7 +100,7 @@ int Proposer::ripe_lists() const {
   return count;
 }
 
-Value Proposer::compose() {
+Value Proposer::compose(Ballot ballot) {
   const Plan& plan = context_.plan;
   const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
   if (!lists_intact()) forget_lists();
@@ -117,7 +117,7 @@ Value Proposer::compose() {
     batch_.read(packed.names, tip_.view);
     const auto proposable = [&](CellNo cell) { return pool_[cell].waiting() && pool_[cell].credible; };
     if (lists_ == 0 || (batch_.readable() && std::ranges::all_of(batch_.cells(), proposable)))
-      return {to_word(packed.names), batch_.contents()};
+      return {to_word(packed.names), batch_.contents() | (ballot > 0 ? kRival : 0)};
     forget_lists();  // it has since had to discard or doubt something that they name
   }
 }

@@ -12,7 +12,7 @@ class Proposer {
   Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge, const Detector& detector,
            const VehicleClock& clock, Transmitter& transmitter, Arena& arena);
 
-  Value compose();
+  Value compose(Ballot ballot);
   // `voided`: lists that the round did not name count no longer.
   void on_advance(int lists_named, bool voided);
   // Only the leader calls this.

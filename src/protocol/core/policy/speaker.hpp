@@ -17,7 +17,7 @@ class Speaker {
   void on_advance();
   // The kernel has a new latest proposal.
   void on_proposal();
-  void on_vote(Seat seat, Tag16 tag, BusId bus);
+  void on_vote(Seat seat, RoundTag tag, BusId bus);
   void on_promise(Seat seat, Promise promise, BusId bus);
   // Call first for every frame.
   void on_frame(BusId bus) { last_promise_[bus] = kNoSeat; }
@@ -42,7 +42,7 @@ class Speaker {
 
  private:
   struct Said {
-    Tag16 vote = 0;
+    RoundTag vote = 0;
     BusSet vote_on = 0;
     bool counted = false;  // for the latest proposal
     Ballot promise = 0;
