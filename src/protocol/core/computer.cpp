@@ -133,8 +133,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
                           (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed) &&
                           cell.arrived() + plan.timing.round > event.at;
   if (shows_life)
-    detector_.on_message(channel.node, event.at, relayed ? 0 : bus_bit(event.bus),
-                         channel.class_index < plan.vouching_classes);
+    detector_.on_message(channel.node, event.at, relayed ? 0 : bus_bit(event.bus), vouches(number, event));
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
   speaker_.on_frame(event.bus);

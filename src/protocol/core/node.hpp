@@ -70,6 +70,8 @@ class Node : public Stack {
            context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round;
   }
   [[nodiscard]] Outstanding outstanding() const;
+  // Whether this frame of a message stands in for a life-sign of its sender.
+  [[nodiscard]] bool vouches(CellNo number, const can::Event& event) const;
 
   Context context_;
   Lines lines_;

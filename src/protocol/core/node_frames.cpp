@@ -66,6 +66,13 @@ void Node::on_frame(const can::Event& event) {
   settle();
 }
 
+// An old message in the long form may be a relay from the other bus, made long after its sender died.
+bool Node::vouches(CellNo number, const can::Event& event) const {
+  const bool old = event.frame.extended && clock_.sound() && !lines_.down(other_bus(event.bus)) &&
+                   clock_.at(event.at) - pool_[number].date() >= context_.timing.round_period;
+  return context_.plan.channel_of(number).class_index < context_.plan.vouching_classes && !old;
+}
+
 // Returns whether the learner was waiting for messages.
 bool Node::on_message(const IdUse& use, const can::Event& event) {
   const Plan& plan = context_.plan;
@@ -104,8 +111,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
     outbox_.on_carried(message->cell, event);
     if (event.kind == can::EventKind::sent && news) {
       outbox_.on_heard(event.at);
-      if (plan.channels[rank].class_index < plan.vouching_classes)
-        membership_.on_heard(event.started, plan.urgent(rank));
+      if (vouches(message->cell, event)) membership_.on_heard(event.started, plan.urgent(rank));
     }
   }
   after_message(message->cell,

@@ -71,11 +71,11 @@ void Diffuser::relay(CellNo cell, BusId bus) {
   const Message message = pool_.message(cell);
   const bool stream = channel.role == Role::stream;
   // A short frame has no lap, so it must be gone well before its cell can be used again, even if this node
-  // stalls.
+  // stalls. Nor has it a fine date, so a late one would pass for a sign that its sender lives.
   const bool verbatim = stream && !pool_[cell].was_long && pool_[cell].waiting() &&
                         plan.timing.watchdog > Nanos{0} && learner_.lag() == 0;
   const Nanos left = verbatim ? std::min(short_frame_expiry(plan, message, message.date) - clock_.now(),
-                                         plan.timing.round_period)
+                                         pool_[cell].arrived() + plan.timing.round_period - context_.now)
                               : Nanos{0};
   const Nanos life = stream ? 4 * plan.timing.round_period : plan.timing.retry;
   context_.marks.hit(Mark::relay);

@@ -49,7 +49,10 @@ void Detector::acquit(NodeId node) {
 
 void Detector::on_view(NodeSet newcomers) {
   for_each_node(polled_ & ~tip_.view, [&](NodeId node) { acquit(node); });
-  for_each_node(newcomers, [&](NodeId node) { on_heard(node, context_.now); });
+  for_each_node(newcomers, [&](NodeId node) {
+    members_[node].heard_on.fill(context_.now);
+    on_heard(node, context_.now);
+  });
   context_.timers.set(Timer::poll, context_.now);
 }
 
