@@ -72,7 +72,7 @@ Timing core_timing(const Vehicle& vehicle) {
       std::max<Nanos>(kAcceptLimit - t.disk_sync - std::max<Nanos>(12ms, 2ms + 2500 * tick), 10ms);
 
   // What remains of the removal limit after a stalled node's last frame, the polls, and a round among faults.
-  t.overdue = 600 * tick;
+  t.overdue = std::min(600 * tick, vehicle.bound.removal / 10);
   const Nanos polls = (std::min(vehicle.bound.omissions, 8) + 2) * (t.frame + can::worst_bits(0) * bit);
   const Nanos reserve = t.watchdog + t.frame + t.overdue * 3 / 2 + polls + 2400 * tick;
   t.life_sign = std::max(vehicle.bound.removal - reserve, vehicle.bound.removal / 2);

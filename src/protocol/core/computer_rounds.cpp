@@ -8,6 +8,7 @@ using Haste = Diffuser::Haste;
 void Computer::enter_round() {
   const Plan& plan = context_.plan;
   const Nanos proposed_at = std::exchange(proposed_at_, kNever);
+  slow_round_ = context_.now - proposed_at > plan.timing.longest_hold;
   voter_.open({tip().id.era, learner_.open_round()}, tip().leader);
   speaker_.on_advance();
   turns_.end();
@@ -164,8 +165,8 @@ void Computer::propose() {
   if (learner_.grasp() != Learner::Grasp::nothing && learner_.proposal().ballot > voter_.promised().ballot)
     return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
-  const Proposal proposal =
-      voter_.propose(voter_.bound() ? Value{} : proposer_.compose(voter_.promised().ballot));
+  const Proposal proposal = voter_.propose(
+      voter_.bound() ? Value{} : proposer_.compose(voter_.promised().ballot, slow_round_ || !in_touch()));
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
   considered_ = proposal;
   diffuse(proposal);

@@ -100,10 +100,12 @@ int Proposer::ripe_lists() const {
   return count;
 }
 
-Value Proposer::compose(Ballot ballot) {
+Value Proposer::compose(Ballot ballot, bool backlog) {
   const Plan& plan = context_.plan;
   const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
-  if (!lists_intact()) forget_lists();
+  // A removal does not wait for a backlog, which follows in the next round.
+  const bool lean = backlog && detector_.condemned() != 0;
+  if (lean || !lists_intact()) forget_lists();
   for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
@@ -111,9 +113,10 @@ Value Proposer::compose(Ballot ballot) {
     draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());
     draft.add(plan.list, ripe_lists());
     add_toggles(draft);
-    add_streams(draft, first_slow, static_cast<Rank>(plan.channels.size()));
+    if (!lean) add_streams(draft, first_slow, static_cast<Rank>(plan.channels.size()));
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
-    crowded_ = draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
+    crowded_ =
+        lean || draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
     batch_.read(packed.names, tip_.view);
     const auto proposable = [&](CellNo cell) { return pool_[cell].waiting() && pool_[cell].credible; };
     if (lists_ == 0 || (batch_.readable() && std::ranges::all_of(batch_.cells(), proposable)))

@@ -12,7 +12,8 @@ class Proposer {
   Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge, const Detector& detector,
            const VehicleClock& clock, Transmitter& transmitter, Arena& arena);
 
-  Value compose(Ballot ballot);
+  // `backlog`: rounds are slow, as when a voter has to ask for each message that a batch names.
+  Value compose(Ballot ballot, bool backlog);
   // `voided`: lists that the round did not name count no longer.
   void on_advance(int lists_named, bool voided);
   // Only the leader calls this.
