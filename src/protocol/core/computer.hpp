@@ -86,9 +86,9 @@ class Computer final : public Node {
   std::array<RoundTag, kBusCount> last_commit_tag_{};
   BusSet repeat_on_ = 0;
   int repeats_ = 0;
-  bool asked_ = false;     // in vain, since the round last moved
+  bool asked_ = false;       // in vain, since the round last moved
   bool slow_round_ = false;  // the last one outlasted its hold-back
-  bool deferred_ = false;  // this round has already waited for a tick
+  bool deferred_ = false;    // this round has already waited for a tick
   bool surprising_ = false;
 };
 

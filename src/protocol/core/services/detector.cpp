@@ -47,6 +47,13 @@ void Detector::acquit(NodeId node) {
   context_.timers.set_by(Timer::poll, std::max(poll_at(node), context_.now));
 }
 
+// It stands while the polls that would renew it are under way, so that no batch goes without it meanwhile.
+void Detector::review_verdict(NodeId node) {
+  Member& member = members_[node];
+  if (context_.now - member.condemned > 3 * context_.timing.round_period) return acquit(node);
+  if (member.polled == member.condemned) member.polls = {};
+}
+
 void Detector::on_view(NodeSet newcomers) {
   for_each_node(polled_ & ~tip_.view, [&](NodeId node) { acquit(node); });
   for_each_node(newcomers, [&](NodeId node) {
@@ -73,8 +80,8 @@ Nanos Detector::poll_at(NodeId node) const {
   const Nanos first_hand = std::max(member.heard_on[0], member.heard_on[1]);
   if (follows && member.heard - first_hand > timing.life_sign) return kNever;
   if (follows && context_.now - member.heard > 2 * timing.life_sign) return kNever;
-  // A verdict lapses, since the node may have been beyond a cut that has healed.
-  if (contains(condemned_, node)) return member.polled + 2 * timing.round_period;
+  // A verdict must be renewed, since the node may have been beyond a cut that has healed.
+  if (contains(condemned_, node)) return member.condemned + 2 * timing.round_period;
   return std::max(member.heard + timing.life_sign + timing.overdue, member.polled + timing.hold) + wait();
 }
 
@@ -105,7 +112,7 @@ void Detector::on_timer(Nanos not_before, Nanos held_until) {
     // A life-sign that was held back gets its chance, but round after round must not put the poll off.
     if (at != kNever) at = std::clamp(held_until, at, at + context_.timing.overdue);
     if (at <= context_.now) {
-      if (contains(condemned_, node)) acquit(node);
+      if (contains(condemned_, node)) review_verdict(node);
       polled_ |= only(node);
       for (BusId bus = 0; bus < kBusCount; ++bus) poll(node, bus);
       at = poll_at(node);
@@ -174,6 +181,7 @@ void Detector::on_poll(NodeId node, const can::Event& event) {
     enough &= !has_bus(buses, bus) || member.polls[bus] >= std::min(polls_needed(bus), 0xFF);
   if (enough) {
     condemned_ |= only(node);
+    member.condemned = event.at;
     for (BusId bus = 0; bus < kBusCount; ++bus) transmitter_.cancel(tag_of(Kind::poll, node, bus));
   } else if (event.kind == can::EventKind::sent) {
     poll(node, event.bus);

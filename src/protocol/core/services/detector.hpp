@@ -42,6 +42,7 @@ class Detector {
     Nanos heard = kLongAgo;
     Nanos spoke = kLongAgo;
     Nanos polled = kLongAgo;
+    Nanos condemned = kLongAgo;
     std::array<Nanos, kBusCount> heard_on{kLongAgo, kLongAgo};
     std::array<std::uint8_t, kBusCount> polls{};
   };
@@ -54,6 +55,7 @@ class Detector {
   void on_heard(NodeId node, Nanos at);
   void poll(NodeId node, BusId bus);
   void acquit(NodeId node);
+  void review_verdict(NodeId node);
 
   Context& context_;
   const Tip& tip_;
