@@ -4,10 +4,11 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "../protocol/log_bench.hpp"
 #include "can/fragility.hpp"
 #include "deploy/core_guardian.hpp"
 #include "protocol/core/codec/round_frames.hpp"
-#include "protocol/core/order/pool.hpp"
+#include "protocol/core/order/learner.hpp"
 #include "vehicle/random.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -76,6 +77,28 @@ TEST_P(LayoutOf, NoRivalValueSharesACommitOrAVote) {
     ASSERT_TRUE(commit(rival.value) != commit(first.value) && commit(rival.value) != commit(second.value));
     ASSERT_TRUE(vote(rival) != vote(first) && vote(rival) != vote(second));
   }
+}
+
+// So no late copy from before the removal is taken for a message of the sender's next membership.
+TEST_P(LayoutOf, ARemovalMovesTheSendersStreamsPastAllThatMayBeInFlight) {
+  core::LogBench bench(3, 0);
+  protocol::Marks marks;
+  core::Context context(plan_, 0, bench[0].context.ports, marks);
+  std::vector<std::byte> memory(1 << 20);
+  core::Arena arena(memory);
+  core::Pool pool(plan_, arena);
+  core::Learner learner(context, pool, arena);
+  learner.install({.id = {1, 0}, .view = vehicle_.all_nodes()});
+
+  const core::Rank rank = plan_.rank_of_stream[0];
+  const core::CellNo in_flight = pool.cell_at(rank, 0);
+  const std::array removal{plan_.member(plan_.channels[rank].node)};
+  const core::Proposal proposal{0,
+                                {core::to_word(core::pack(plan_, removal, core::kAcceptNameBytes).names), 0}};
+  learner.on_accept(core::Accept::of(learner.open_round(), learner.tip().digest, proposal), kBothBuses);
+  learner.advance(kNever);
+  ASSERT_FALSE(contains(learner.tip().view, plan_.channels[rank].node));
+  EXPECT_GE(pool.distance(in_flight), plan_.channels[rank].window);
 }
 
 TEST_P(LayoutOf, AMoreUrgentClassOutranksALessUrgentOne) {

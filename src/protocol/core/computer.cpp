@@ -247,7 +247,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   if (event.kind == can::EventKind::sent) return;
   if (ask.what != Ask::For::snapshot)
     return diffuser_.on_ask(ask, event.bus, header.kind == Kind::ask ? Haste::round : Haste::slow,
-                            voter_.latest());
+                            voter_.votes() ? voter_.latest() : std::nullopt);
   // A voter that has only missed a commit can go on at once, and without a gap.
   if (ask.asker != 0 && turns_.suspicions() > 0)
     diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);

@@ -88,6 +88,8 @@ void Diffuser::on_ask(const Ask& ask, BusId bus, Haste haste, const std::optiona
   if (ask.what == Ask::For::cell) {
     const CellNo cell = ask.subject / 2;
     if (cell >= context_.plan.rank_of_cell.size() || !pool_[cell].verified) return;
+    // A copy that came before it had the time would be flagged late, so it offers that only for its own vote.
+    if (pool_[cell].date() == kLongAgo && !voted) return;
     const bool lapped = context_.plan.channel_of(cell).role != Role::member;
     if (!lapped || pool_.message(cell).lap == (ask.subject % 2 != 0)) owe_message(cell, here, haste);
     return;
