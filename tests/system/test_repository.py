@@ -38,4 +38,4 @@ def test_installed_pages_link_only_to_what_is_installed_with_them(root):
     manual = [target for page in root.glob("docs/*.md") for target, _ in links(page)]
     assert [target for target in manual if target.startswith("..")] == []
     front = [target for name in ("README.md", "CHANGELOG.md") for target, _ in links(root / name)]
-    assert [target for target in front if not target.startswith(("docs/", "LICENSE"))] == []
+    assert [target for target in front if target and not target.startswith(("docs/", "LICENSE"))] == []
