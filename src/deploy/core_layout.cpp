@@ -22,7 +22,7 @@ using vehicle::Vehicle;
 
 constexpr int kIdsInReserve = 64;  // a second layout may have to skip more fragile ones than the first
 constexpr int kUrgentWrap = 1500;  // deadlines
-constexpr int kMostIdsSkipped = 24;
+constexpr int kMostIdsSkipped = 128;
 constexpr int kUsableIds = 0x7E0;  // the rest are left to foreign nodes
 
 double ratio(Nanos a, Nanos b) { return Seconds(a) / Seconds(b); }

@@ -91,3 +91,9 @@ def test_a_new_leader_does_not_spin_while_it_hands_out_its_snapshot(kestrel, tmp
     vehicle.write_text(f'bound.crashes = 1\nclasses.attitude = 2\n{nodes}[[node]]\nname = "imu"\n{stream}')
     kestrel("run", vehicle, "--duration", 0.1, "--in-process", "--out", tmp_path / "run")
     assert summary(tmp_path / "run")["counters"]["wakes"] < 10_000
+
+
+def test_a_large_class_gets_past_a_long_run_of_fragile_identifiers(kestrel, tmp_path):
+    options = "--seeds", 1, "--seed", 101697, "--duration", 0.05, "--no-shrink", "--out", tmp_path
+    report = kestrel("campaign", *options, status=None).stdout
+    assert " of 1 runs failed" in report and "BROKEN program" not in report
