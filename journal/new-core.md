@@ -104,6 +104,7 @@ reader who had not written the code.
 | A third did. | A full queue dropped a node's own message, and no timer was left to resend it. | Own messages are never dropped. |
 | A member's message had no outcome. | It skipped a round on a stale list, and took its own message for ordered. | Only counters that a hash has confirmed end a message. |
 | A replay passed after one omission. | The leader had never heard the short frame that was replayed. | It remembers the short form of whatever came long, and doubts short frames after a deaf spell. |
+| A bulk message was delivered twice, once in 20,000 seeds. | Its relay waited in a queue while a burst took the stream two laps on, inside one step of its stamp. | A cell's next message withdraws the relay of its last. |
 | One foreign frame deposed the leader. | The turns waited for the end of a frame that they were never told of. | Every frame counts as activity. |
 
 **Still open.** The filter forgets a sender's frames at its next life-sign. That is enough for the babbler of the fault

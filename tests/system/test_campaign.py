@@ -97,3 +97,11 @@ def test_a_large_class_gets_past_a_long_run_of_fragile_identifiers(kestrel, tmp_
     options = "--seeds", 1, "--seed", 101697, "--duration", 0.05, "--no-shrink", "--out", tmp_path
     report = kestrel("campaign", *options, status=None).stdout
     assert " of 1 runs failed" in report and "BROKEN program" not in report
+
+
+def test_a_relay_that_waits_two_laps_is_not_ordered_again(kestrel, tmp_path):
+    report = kestrel(
+        "campaign", "--seeds", 1, "--seed", 117396, "--no-shrink", "--out", tmp_path, status=None
+    ).stdout
+    assert " of 1 runs failed" in report
+    assert "BROKEN agreement" not in report and "BROKEN durability" not in report

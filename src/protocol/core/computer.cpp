@@ -125,6 +125,8 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
     return;
   }
 
+  if (news && cell.carried == bus_bit(event.bus) && cell.arrived() == event.at)
+    diffuser_.withdraw_relays(number);
   const bool answer = plan.ids[event.frame.base_id()].kind == Kind::answer;
   if (news && !event.frame.extended && clock_.sound())
     cell.credible &=

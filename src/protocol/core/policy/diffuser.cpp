@@ -83,6 +83,11 @@ void Diffuser::relay(CellNo cell, BusId bus) {
                     {.expires = context_.now + (left > Nanos{0} ? left : life), .buses = bus_bit(bus)});
 }
 
+void Diffuser::withdraw_relays(CellNo cell) {
+  for (BusId bus = 0; bus < kBusCount && !transmitter_.empty(); ++bus)
+    transmitter_.cancel(on_bus({Kind::answer, cell}, bus));
+}
+
 void Diffuser::on_ask(const Ask& ask, BusId bus, Haste haste, const std::optional<Proposal>& voted) {
   const BusSet here = bus_bit(bus);
   if (ask.what == Ask::For::cell) {

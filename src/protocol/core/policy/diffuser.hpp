@@ -25,6 +25,8 @@ class Diffuser {
   void owe_message(CellNo cell, BusSet buses, Haste haste);
   // In the message's own form and at its own priority, so that it merges with a copy that is still to come.
   void relay(CellNo cell, BusId bus);
+  // The cell has a new message. A relay of the last one, if it waited one lap more, would pass for new.
+  void withdraw_relays(CellNo cell);
   // `voted`: the proposal that it has for the open round.
   void on_ask(const Ask& ask, BusId bus, Haste haste, const std::optional<Proposal>& voted);
   // That bus has carried it, whoever sent it.
