@@ -118,9 +118,9 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const bool relayed = wanted_kind_ == Kind::answer || diffuser_.relaying(number, event.bus);
   diffuser_.on_carried({Kind::answer, number}, event.bus);
   if (channel.role != Role::stream) {
-    if (leads() && (tip().view != 0 || proposer_.toggles() == all_nodes(plan))) proposer_.write_lists();
-    if (proposer_.in_a_hurry() && (tip().view != 0 || proposer_.toggles() == all_nodes(plan)))
-      schedule_round(context_.now);
+    const bool gathered = tip().view != 0 || proposer_.toggles() == all_nodes(plan);
+    if (gathered && leads()) proposer_.write_lists();
+    if (gathered && proposer_.in_a_hurry()) schedule_round(context_.now);
     if (news && channel.role == Role::member && cell.credible) bridge_.review(number);
     return;
   }

@@ -91,13 +91,13 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   const bool first_here = news || !has_bus(cell.carried, event.bus);
   // Only proposers need to know others' frames.
   const NodeId sender = plan.channels[rank].node;
-  const bool filtered = news && use.kind == Kind::data && (context_.is_computer() || sender == context_.self);
+  const bool remembers = news && (context_.is_computer() || sender == context_.self);
+  const bool filtered = remembers && use.kind == Kind::data;
   const bool replayed = filtered && !plan.urgent(rank) && replays_.seen(message->cell, event.frame);
   if (news) on_new_message(*message, use, event, replayed);
   if (filtered && !plan.urgent(rank)) replays_.remember(message->cell, event.frame, event.at);
 
-  if (news && use.extended && plan.channels[rank].first_id != 0 && cell.masked == message->masked &&
-      (context_.is_computer() || sender == context_.self))
+  if (remembers && use.extended && plan.channels[rank].first_id != 0 && cell.masked == message->masked)
     replays_.remember_short_form(pool_.message(message->cell), event.at);
   if (filtered && plan.urgent(rank) && cell.credible) replays_.on_outranked(sender, event.at);
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
@@ -107,7 +107,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   } else if (first_here || (cell.waiting() && event.at - cell.arrived() < context_.timing.longest_hold)) {
     hold_.extend(last_lap ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
   }
-  if (plan.channels[rank].node == context_.self && !last_lap) {
+  if (sender == context_.self && !last_lap) {
     outbox_.on_carried(message->cell, event);
     if (event.kind == can::EventKind::sent && news) {
       outbox_.on_heard(event.at);

@@ -46,7 +46,7 @@ struct Accept {
 // size.
 using RoundTag = std::uint64_t;
 constexpr RoundTag round_tag(std::uint64_t bits, int size) {
-  return low_bits(bits, 8 * size) | RoundTag{1} << 8 * size;
+  return to_word({low_bits(bits, 8 * size), static_cast<std::uint8_t>(size)});
 }
 constexpr RoundTag tag_in(const can::Frame& frame) {
   return round_tag(word_of(frame.data), std::min(frame.size(), kWideTagBytes + 1));
