@@ -128,15 +128,20 @@ Fd connect_to(const std::string& address) {
   throw Unreachable(std::strerror(errno == EINPROGRESS ? ETIMEDOUT : errno));
 }
 
+ucred credentials_of_peer(int socket) {
+  ucred who{};
+  socklen_t size = sizeof who;
+  checked(::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &who, &size), "getsockopt");
+  return who;
+}
+
 Peer meet(const Fd& socket) {
   limit_sending(socket);
   sockaddr_storage address{};
   socklen_t size = sizeof address;
   if (::getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) throw Closed();
   if (address.ss_family == AF_UNIX) {
-    ucred who{};
-    size = sizeof who;
-    checked(::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &who, &size), "getsockopt");
+    const ucred who = credentials_of_peer(socket.get());
     return {fmt::format("process {}", who.pid), who.pid, who.uid == ::geteuid()};
   }
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);

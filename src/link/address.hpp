@@ -1,7 +1,7 @@
 // Where a bus process listens: a Unix socket that belongs to its run folder, and optionally a TCP port.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/socket.h>
 
 #include <filesystem>
 
@@ -23,6 +23,9 @@ std::string bound_address(const Fd& listener);
 // `address` is a run folder, or "tcp://HOST:PORT". Throws Unreachable.
 Fd connect_to(const std::string& address);
 inline constexpr std::string_view kTcpScheme = "tcp://";
+
+// Over TCP its pid is 0.
+ucred credentials_of_peer(int socket);
 
 struct Peer {
   std::string name;  // for messages

@@ -9,7 +9,7 @@
 
 #include "link/board.hpp"
 #include "link/door.hpp"
-#include "link/process_state.hpp"
+#include "link/reprieve.hpp"
 #include "link/stamp.hpp"
 #include "node/traffic.hpp"
 
@@ -91,7 +91,7 @@ std::pair<Channel, Welcome> attach(const Attachment& attachment, const std::stri
 
 void serve(const Attachment& attachment, Channel& channel, const node::Setup& setup,
            const deploy::Deployment& deployment, NodeId node, node::Application& application) {
-  keep_continuations_pending();
+  allow_reprieves_by(credentials_of_peer(channel.fd()).pid);
   const bool has_disk = setup.vehicle.nodes[node].is_computer();
   if (has_disk && attachment.dir.empty()) throw LinkError("a computer needs a folder for its disk");
   node::Software software(setup, deployment, node,

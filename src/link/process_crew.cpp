@@ -4,7 +4,10 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 
+#include <csignal>
+
 #include "link/process_state.hpp"
+#include "link/reprieve.hpp"
 
 namespace kestrel::link {
 namespace {
@@ -57,7 +60,7 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
   const Seat& seat = seats_[node];
   std::optional<std::chrono::milliseconds> first_used;
   std::chrono::milliseconds slept{};
-  bool thawed = false;
+  std::optional<Reprieve> reprieve;
   for (const WallClock::time_point since = WallClock::now();; note_wait(node, since)) {
     const bool hung_up = seat.bell && seat.channel->hung_up();
     if (contains(options_.debugged, node)) {
@@ -66,16 +69,20 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
       if (WallClock::now() - seat.posted > kNetworkPatience) throw Unreachable("it stalled in its turn");
     } else if (const ProcessState state = state_of(seat.local_pid); state.activity == Activity::stopped) {
       // It may be half-way through the turn, so it has to finish: its pause begins at this instant of bus
-      // time.
-      thaw(seat.local_pid);
-      thawed = true;
+      // time. After its last turn there is no pause left to keep.
+      if (seat.asked.turn.order == node::Order::stop) {
+        ::kill(seat.local_pid, SIGCONT);
+      } else if (!reprieve) {
+        reprieve.emplace(seat.local_pid);
+      }
     } else if (state.activity != Activity::gone) {
       first_used = first_used.value_or(state.processor_time);
       if (state.activity == Activity::sleeping) slept += kCheckPeriod;
       if (state.processor_time - *first_used + slept > options_.stall_limit) throw Stalled();
     }
+    if (reprieve && !reprieve->keep_running()) note_no_reprieve(node, since);
     if (const std::optional<Message> message = try_reply(node)) {
-      if (thawed && seat.asked.turn.order != node::Order::stop && freeze(seat.local_pid)) {
+      if (reprieve && reprieve->end()) {
         stopped_ |= only(node);
         news_.stopped |= only(node);
       }
@@ -87,6 +94,16 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
 
 void ProcessCrew::note_wait(NodeId node, WallClock::time_point since) const {
   if (const auto waited = WallClock::now() - since; waited >= kHeldAfter) options_.on_held(node, waited);
+}
+
+// The node then holds up the bus, as one in a debugger does.
+void ProcessCrew::note_no_reprieve(NodeId node, WallClock::time_point since) {
+  if (WallClock::now() - since < kHeldAfter) return;
+  if (options_.interrupted()) throw Abandoned();
+  if (std::exchange(told_of_no_reprieve_, true)) return;
+  fmt::print(stderr,
+             "kestrel: {} is stopped and ptrace is not permitted, so bus time waits for its SIGCONT\n",
+             setup_.vehicle.nodes[node].name);
 }
 
 void ProcessCrew::drop(NodeId node, const LinkError& error) {

@@ -71,6 +71,7 @@ class ProcessCrew final : public Crew {
   void publish_pids();
   void dismiss_launchers();
   void note_wait(NodeId node, WallClock::time_point since) const;
+  void note_no_reprieve(NodeId node, WallClock::time_point since);
 
   std::optional<Message> try_reply(NodeId node);
   Message await_slow_reply(NodeId node);
@@ -90,6 +91,7 @@ class ProcessCrew final : public Crew {
   NodeSet ever_seated_ = 0;
   NodeSet remote_ = 0;
   bool dismissed_ = false;
+  bool told_of_no_reprieve_ = false;
   Pids pids_{};
   Pids published_{};
   std::vector<std::byte> outbox_;

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <vector>
 
 namespace kestrel::link {
 
@@ -19,12 +20,6 @@ struct ProcessState {
 };
 
 ProcessState state_of(pid_t pid);
-
-// Stopping is undone for a moment, so that a node can finish its turn. A SIGCONT that its user sends in that
-// moment must not be lost, so a node blocks the signal, and freeze() asks it to look before it stops itself.
-void keep_continuations_pending();
-void thaw(pid_t pid);
-// Returns false, and does nothing, if the process has been continued from outside since it was last stopped.
-bool freeze(pid_t pid);
+std::vector<pid_t> threads_of(pid_t pid);
 
 }  // namespace kestrel::link

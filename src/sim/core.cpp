@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "link/address.hpp"
+#include "link/process_state.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -39,11 +40,7 @@ void keep_to_core(int core) {
 }
 
 void move_to_core(pid_t pid, int core) {
-  std::error_code gone;
-  for (std::filesystem::directory_iterator task(fmt::format("/proc/{}/task", pid), gone), end; task != end;
-       task.increment(gone)) {
-    pin(std::stoi(task->path().filename()), core);
-  }
+  for (const pid_t thread : link::threads_of(pid)) pin(thread, core);
 }
 
 link::Fd claim_core() {
