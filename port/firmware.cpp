@@ -51,7 +51,12 @@ class Disk final : public protocol::Store {
   bool blank() const override { return answer<bool>(Question::blank); }
   std::size_t read(Position first, std::span<Entry> into) override {
     const auto count = answer<std::uint32_t>(Question::read, first);
-    for (Entry& entry : into.first(count)) entry = answer<Entry>(Question::entry, first++);
+    for (Entry& entry : into.first(count)) {
+      entry = answer<Entry>(Question::entry, first++);
+      if (!entry.is_long()) continue;
+      const auto offset = static_cast<std::size_t>(std::bit_cast<std::uint64_t>(entry.data));
+      entry = Entry::message(entry.stream, {bytes_after(answers) + offset, entry.size});
+    }
     return count;
   }
   std::optional<Position> latest(StreamId stream) const override {
@@ -84,7 +89,8 @@ extern "C" std::size_t power_on(Call* call, NodeId self, std::byte* memory, std:
 // Returns whether the stack has so far done just what it did in the simulator.
 extern "C" bool play_call(Call* call) {
   answers = static_cast<Answer*>(static_cast<void*>(call + 1));
-  play(*stack, *call);
+  play(*stack, *call,
+       call->long_parts == 0 ? ByteSpan{} : ByteSpan(bytes_after(answers), 8 * call->long_parts));
   return board.digest_with(stack->next_timer()) == call->digest_after;
 }
 

@@ -38,12 +38,18 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
   void on_synced(Nanos now, bool ok) override {
     pass({.now = now, .kind = ok ? Call::Kind::synced : Call::Kind::sync_failed}, "synced");
   }
-  void submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) override {
+  void submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) override {
+    const int parts = can::frames_for(static_cast<int>(data.size()));
+    if (parts > 1) {
+      bytes_.assign(data.begin(), data.end());
+      bytes_.resize(parts * sizeof(can::Bytes));
+    }
     pass({.now = now,
-          .event = {.frame = {.data = data}},
+          .event = {.frame = {.data = can::first_eight(data)}},
           .serial = serial,
           .stream = stream,
-          .kind = Call::Kind::submit},
+          .kind = Call::Kind::submit,
+          .long_parts = static_cast<std::uint8_t>(parts > 1 ? parts : 0)},
          urgency(stream) + "submit");
   }
   void stop(Nanos now) override { stack_->stop(now); }
@@ -78,7 +84,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
   void pass(const Call& call, const std::string& step) {
     const bool member = stack_->status().member;
     answers_.clear();
-    play(*stack_, call);
+    play(*stack_, call, std::vector(bytes_));
     next_timer_ = stack_->next_timer();
     clock_changes_ = stack_->clock_changes();
     print(call, member ? step : "joining");
@@ -86,9 +92,10 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
   void print(Call call, std::string_view step) {
     call.digest_after = digest_with(next_timer_);
     answers_.emplace_back();
-    fmt::print("{}\t{}\t{:02x}{:02x}\n", step, call.now.count(),
+    fmt::print("{}\t{}\t{:02x}{:02x}{:02x}\n", step, call.now.count(),
                fmt::join(std::as_bytes(std::span(&call, 1)), ""),
-               fmt::join(std::as_bytes(std::span(answers_)), ""));
+               fmt::join(std::as_bytes(std::span(answers_)), ""), fmt::join(bytes_, ""));
+    bytes_.clear();
   }
   template <class Value>
   Value answer(Question question, std::uint64_t argument, const Value& value) const {
@@ -156,7 +163,14 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
   std::size_t read(Position first, std::span<Entry> into) override {
     const std::uint32_t count =
         answer(Question::read, first, static_cast<std::uint32_t>(ports_.store->read(first, into)));
-    for (const Entry& entry : into.first(count)) answer(Question::entry, first++, entry);
+    for (Entry entry : into.first(count)) {
+      // On the tape, an offset stands for a long message's address.
+      if (const ByteSpan bytes = entry.bytes(); entry.is_long()) {
+        entry.data = std::bit_cast<can::Bytes>(std::uint64_t{bytes_.size()});
+        bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+      }
+      answer(Question::entry, first++, entry);
+    }
     return count;
   }
   std::optional<Position> latest(StreamId stream) const override {
@@ -171,6 +185,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
   protocol::Ports ports_;
   PulseLine pulse_{*this};
   mutable std::vector<Answer> answers_;
+  std::vector<std::uint8_t> bytes_;  // of the long messages in this call
   std::shared_ptr<protocol::Stack> stack_;
 };
 

@@ -6,15 +6,17 @@
 
 namespace kestrel::port {
 
-// On the tape it is followed by its Answers, and then by an empty one.
+// On the tape it is followed by its Answers, an empty one, and the bytes of any long messages that it passes
+// in.
 struct Call {
   enum class Kind : std::uint8_t { power_on, start, event, timer, synced, sync_failed, submit };
   Nanos now{};
   std::uint64_t digest_after = 0;
-  can::Event event{};  // its frame's data is also a submit's payload, and the entropy at power-on
+  can::Event event{};  // its frame's data is also a short submit's payload, and the entropy at power-on
   protocol::Serial serial = 0;
   StreamId stream = 0;
   Kind kind = Kind::power_on;
+  std::uint8_t long_parts = 0;  // of a long submit, in eights of bytes
 
   [[nodiscard]] std::uint64_t entropy() const { return std::bit_cast<std::uint64_t>(event.frame.data); }
   // At power-on, the event's time is the battery clock's offset, and `serial` is 1 with a pulse line.
@@ -49,7 +51,13 @@ struct Answer {
 };
 static_assert(sizeof(Answer) == 40);
 
-inline void play(protocol::Stack& stack, const Call& call) {
+// Where the bytes of the long messages begin, from any of a call's answers.
+inline const std::uint8_t* bytes_after(const Answer* answer) {
+  while (answer->question != Question::none) ++answer;
+  return static_cast<const std::uint8_t*>(static_cast<const void*>(answer + 1));
+}
+
+inline void play(protocol::Stack& stack, const Call& call, ByteSpan long_submit) {
   switch (call.kind) {
     case Call::Kind::power_on:
       return;
@@ -63,7 +71,8 @@ inline void play(protocol::Stack& stack, const Call& call) {
     case Call::Kind::sync_failed:
       return stack.on_synced(call.now, call.kind == Call::Kind::synced);
     case Call::Kind::submit:
-      return stack.submit(call.now, call.stream, call.serial, call.event.frame.data);
+      return stack.submit(call.now, call.stream, call.serial,
+                          long_submit.empty() ? call.event.frame.data : long_submit);
   }
 }
 
@@ -91,7 +100,8 @@ class Outputs : public can::Controllers, public protocol::Listener {
   void on_bus_health(BusId bus, bool working) override { add(8, bus, working); }
   void on_fetched(Position position, const Entry& entry) override {
     add(position, entry.stream, entry.late);
-    add_bytes(entry.data);
+    if (!entry.is_long()) return add_bytes(entry.data);
+    for (const std::uint8_t byte : entry.bytes()) add(byte);
   }
   void on_fetch_done() override { add(9); }
 

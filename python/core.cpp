@@ -104,7 +104,7 @@ class Forwarder final : public node::Application {
 
   [[nodiscard]] py::object convert(node::Position position, const node::Entry& entry) const {
     if (!entry.is_view()) {
-      const py::bytes data(reinterpret_cast<const char*>(entry.data.data()), entry.size);
+      const py::bytes data(reinterpret_cast<const char*>(entry.bytes().data()), entry.bytes().size());
       return message_type_(position, streams_[entry.stream], data, entry.late);
     }
     py::list members;

@@ -36,7 +36,7 @@ struct State {  // from each computer, at each control step
 template <class Message>
 Message read(const Entry& entry) {
   Message message;
-  std::memcpy(&message, entry.data.data(), sizeof message);
+  std::memcpy(&message, entry.bytes().data(), sizeof message);
   return message;
 }
 

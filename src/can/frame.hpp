@@ -3,10 +3,18 @@
 
 #include <array>
 #include <cstdint>
+#include <span>
 
 namespace kestrel::can {
 
 using Bytes = std::array<std::uint8_t, 8>;
+
+// At most the first eight of `bytes`, and then zeros.
+constexpr Bytes first_eight(std::span<const std::uint8_t> bytes) {
+  Bytes data{};
+  for (std::size_t i = 0; i < bytes.size() && i < data.size(); ++i) data[i] = bytes[i];
+  return data;
+}
 
 inline constexpr std::uint32_t kBaseIdCount = 2032;  // the first seven bits must not all be ones
 inline constexpr int kExtensionBits = 18;
@@ -35,5 +43,13 @@ constexpr int unstuffed_bits(int size, bool extended = false) { return (extended
 constexpr int worst_bits(int size, bool extended = false) { return (extended ? 80 : 55) + 10 * size; }
 // The mean over random identifiers and payloads.
 constexpr double mean_bits(int size, bool extended = false) { return (extended ? 69.6 : 48.6) + 8.2 * size; }
+
+// How many frames a message of that size fills.
+constexpr int frames_for(int size) { return size <= 8 ? 1 : (size + 7) / 8; }
+// As mean_bits, of all those frames.
+constexpr double mean_message_bits(int size, bool extended = false) {
+  const int full = frames_for(size) - 1;
+  return full * mean_bits(8, extended) + mean_bits(size - 8 * full, extended);
+}
 
 }  // namespace kestrel::can

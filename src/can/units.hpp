@@ -4,6 +4,7 @@
 #include <bit>
 #include <chrono>
 #include <cstdint>
+#include <span>
 
 namespace kestrel {
 
@@ -20,9 +21,12 @@ using NodeSet = std::uint64_t;   // bit i is node i
 using BusId = std::uint8_t;      // 0 is bus a, 1 is bus b
 using BusSet = std::uint8_t;     // bit i is bus i
 
+using ByteSpan = std::span<const std::uint8_t>;
+
 inline constexpr int kMaxNodes = 64;
 inline constexpr int kMaxComputers = 9;
 inline constexpr int kMaxStreams = 2000;
+inline constexpr int kMaxMessageBytes = 256;
 inline constexpr int kBusCount = 2;
 inline constexpr NodeId kNoNode = 0xFF;
 inline constexpr BusSet kBothBuses = 3;

@@ -8,6 +8,7 @@
 #include "record/reader.hpp"
 #include "vehicle/input_error.hpp"
 #include "verify/checker.hpp"
+#include "verify/disk_log.hpp"
 #include "verify/ledger.hpp"
 
 namespace kestrel::cli {
@@ -73,7 +74,7 @@ class LogCommand final : public Command {
 
   // False if two disks differ.
   bool print(disk::AgreedLog& log, const vehicle::Vehicle& vehicle, verify::Ledger& accepted) {
-    const record::LineFormat format(vehicle);
+    record::LineFormat format(vehicle);
     std::string text;
     bool agreed = true;
     while (const auto logged = log.next()) {
@@ -86,10 +87,12 @@ class LogCommand final : public Command {
         fmt::print(stderr, "kestrel: the disks differ, first at position {}\n", logged->position);
       log_has_entries_ = true;
       accepted.compare(logged->position, {});
-      format.append_logged(text, logged->position, {entry.data, entry.stream, entry.size});
+      if (entry.is_long()) format.bodies.add(entry.bytes());
+      format.append_logged(text, logged->position, verify::recorded(entry));
       if (text.size() < kPrintBytes) continue;
       fmt::print("{}", text);
       text.clear();
+      format.bodies.clear();
     }
     fmt::print("{}", text);
     return agreed;

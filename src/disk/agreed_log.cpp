@@ -36,8 +36,7 @@ std::optional<LoggedEntry> AgreedLog::next() {
     if (reader.taken == reader.ahead.size() || reader.position != found->position) continue;
     const Entry& entry = reader.ahead[reader.taken++];
     ++reader.position;
-    if (entry.stream == found->entry.stream && entry.size == found->entry.size &&
-        entry.data == found->entry.data) {
+    if (entry.stream == found->entry.stream && std::ranges::equal(entry.bytes(), found->entry.bytes())) {
       ++found->copies;
     } else {
       found->conflict = entry;

@@ -17,7 +17,7 @@ class AgreedLog {
   // Changes nothing on the disks. Throws VersionError.
   explicit AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks);
 
-  // The next position that any disk holds.
+  // The next position that any disk holds. A long message's bytes last until the next call.
   std::optional<LoggedEntry> next();
   // The highest retention limit of any disk: positions below it may be missing by the user's choice.
   [[nodiscard]] Position retained_from() const;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace kestrel::disk {
 namespace {
@@ -16,6 +17,7 @@ constexpr std::uint32_t kMagic = 0x474F4C4B;  // "KLOG"
 constexpr int kSizeShift = 12;                // an entry's tag is its size above its stream
 constexpr std::uint16_t kStreamMask = (1U << kSizeShift) - 1;
 static_assert(kMaxStreams < kStreamMask);
+constexpr std::size_t kLong = 15;  // in place of a size: one byte follows, with the size less one
 
 enum class Kind : std::uint16_t { run, summary };
 
@@ -24,7 +26,7 @@ struct Header {
   std::uint32_t magic = kMagic;
   std::uint32_t size = 0;
   std::uint64_t checksum = 0;  // of everything after it
-  std::uint16_t version = kFormatVersion;
+  std::uint16_t version = kFirstFormatVersion;
   Kind kind = Kind::run;
   std::uint32_t era = 0;
   Position retained_from = 0;
@@ -48,16 +50,16 @@ class Cursor {
   explicit Cursor(std::span<const std::uint8_t> bytes) : rest_(bytes) {}
 
   template <class T>
-  T take(std::size_t size = sizeof(T)) {
+  T take() {
     T value{};
-    if (size > rest_.size() || size > sizeof(T)) {
-      ok_ = false;
-      rest_ = {};
-      return value;
-    }
-    if (size > 0) std::memcpy(&value, rest_.data(), size);
-    rest_ = rest_.subspan(size);
+    if (const ByteSpan bytes = take_bytes(sizeof value); !bytes.empty())
+      std::memcpy(&value, bytes.data(), sizeof value);
     return value;
+  }
+  ByteSpan take_bytes(std::size_t size) {
+    ok_ &= size <= rest_.size();
+    if (!ok_) return rest_ = {};
+    return std::exchange(rest_, rest_.subspan(size)).first(size);
   }
   [[nodiscard]] std::size_t left() const { return rest_.size(); }
   [[nodiscard]] bool ok() const { return ok_; }
@@ -72,12 +74,14 @@ Header header_of(std::span<const std::uint8_t> bytes) {
 }
 
 template <class WriteBody>
-void append_block(Buffer& to, std::size_t offset, Kind kind, const Stamp& stamp, WriteBody write_body) {
+void append_block(Buffer& to, std::size_t offset, std::uint16_t version, Kind kind, const Stamp& stamp,
+                  WriteBody write_body) {
   const std::size_t start = to.size();
   to.resize(start + sizeof(Header));
   write_body();
   const auto block = std::span(to).subspan(start);
   Header header{.size = static_cast<std::uint32_t>(block.size()),
+                .version = version,
                 .kind = kind,
                 .era = stamp.era,
                 .retained_from = stamp.retained_from};
@@ -86,15 +90,20 @@ void append_block(Buffer& to, std::size_t offset, Kind kind, const Stamp& stamp,
   std::memcpy(block.data(), &header, sizeof header);
 }
 
+std::uint16_t version_for(const Run& run) {
+  return run.bodies.empty() ? kFirstFormatVersion : kFormatVersion;
+}
+
 bool parse_run(Cursor body, Run& run) {
   run.first = body.take<Position>();
   run.entries.reserve(kBlockEntries);
   while (body.left() > 0) {
     const auto tag = body.take<std::uint16_t>();
     const auto stream = static_cast<StreamId>(tag & kStreamMask);
-    const auto size = static_cast<std::uint8_t>(tag >> kSizeShift);
-    run.entries.push_back(
-        {body.take<can::Bytes>(size), stream == kStreamMask ? protocol::kViewStream : stream, size});
+    const std::size_t size = tag >> kSizeShift;
+    if (size > sizeof(can::Bytes) && (size != kLong || stream == kStreamMask)) return false;
+    run.add(Entry::message(stream == kStreamMask ? protocol::kViewStream : stream,
+                           body.take_bytes(size == kLong ? body.take<std::uint8_t>() + 1U : size)));
   }
   return body.ok() && run.range().end >= run.first;
 }
@@ -116,6 +125,16 @@ bool parse_summary(Cursor body, Summary& summary) {
 void Stamp::raise_to(const Stamp& other) {
   era = std::max(era, other.era);
   retained_from = std::max(retained_from, other.retained_from);
+}
+
+void Run::add(Entry entry) {
+  if (entry.is_long()) {
+    const ByteSpan bytes = entry.bytes();
+    entry = Entry::message(entry.stream,
+                           *bodies.emplace_back(std::make_shared<Buffer>(bytes.begin(), bytes.end())));
+  }
+  entry.late = false;
+  entries.push_back(entry);
 }
 
 void Latest::note(StreamId stream, Position position) {
@@ -147,17 +166,20 @@ std::vector<std::pair<StreamId, Position>> Latest::all() const {
 }
 
 void append_run(Buffer& to, std::size_t offset, const Stamp& stamp, const Run& run) {
-  append_block(to, offset, Kind::run, stamp, [&] {
+  append_block(to, offset, version_for(run), Kind::run, stamp, [&] {
     put(to, run.first);
     for (const Entry& entry : run.entries) {
-      put(to, static_cast<std::uint16_t>(entry.size << kSizeShift | (entry.stream & kStreamMask)));
-      to.insert(to.end(), entry.data.begin(), entry.data.begin() + entry.size);
+      const ByteSpan bytes = entry.bytes();
+      const std::size_t size = entry.is_long() ? kLong : bytes.size();
+      put(to, static_cast<std::uint16_t>(size << kSizeShift | (entry.stream & kStreamMask)));
+      if (entry.is_long()) put(to, static_cast<std::uint8_t>(bytes.size() - 1));
+      to.insert(to.end(), bytes.begin(), bytes.end());
     }
   });
 }
 
 void append_summary(Buffer& to, std::size_t offset, const Summary& summary) {
-  append_block(to, offset, Kind::summary, summary.stamp, [&] {
+  append_block(to, offset, kFirstFormatVersion, Kind::summary, summary.stamp, [&] {
     put(to, static_cast<std::uint32_t>(summary.held.ranges().size()));
     for (const Range& range : summary.held.ranges()) put(to, range);
     for (const auto& [stream, position] : summary.latest.all()) {
@@ -180,13 +202,14 @@ std::optional<Block> parse_block(std::span<const std::uint8_t> bytes, std::size_
   const auto [magic, size, sum, version, kind, era, retained_from] = header_of(bytes);
   bytes = bytes.first(size);
   if (sum != checksum(bytes, offset)) return {};
-  if (version != kFormatVersion) {
-    throw VersionError(fmt::format("the disk log has format version {}, and this program reads version {}",
-                                   version, kFormatVersion));
+  if (version < kFirstFormatVersion || version > kFormatVersion) {
+    throw VersionError(
+        fmt::format("the disk log has format version {}, and this program reads versions {} to {}", version,
+                    kFirstFormatVersion, kFormatVersion));
   }
   Block block{size, {era, retained_from}, {}, {}};
   const Cursor body(bytes.subspan(sizeof(Header)));
-  if (kind == Kind::run && parse_run(body, block.run)) return block;
+  if (kind == Kind::run && parse_run(body, block.run) && version == version_for(block.run)) return block;
   if (kind == Kind::summary && parse_summary(body, block.summary.emplace(block.stamp))) return block;
   return {};
 }

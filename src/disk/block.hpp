@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <stdexcept>
 
@@ -11,7 +12,9 @@
 
 namespace kestrel::disk {
 
-inline constexpr std::uint16_t kFormatVersion = 1;
+// Version 2 adds long messages, and only a block that holds one bears it.
+inline constexpr std::uint16_t kFirstFormatVersion = 1;
+inline constexpr std::uint16_t kFormatVersion = 2;
 inline constexpr std::size_t kBlockEntries = 256;  // the most that one damaged byte can cost
 inline constexpr std::size_t kMaxBlockBytes = 1U << 22;
 
@@ -33,7 +36,10 @@ struct Stamp {
 struct Run {
   Position first = 0;
   std::vector<Entry> entries;
+  std::vector<std::shared_ptr<const Buffer>> bodies{};  // the bytes of the long ones
 
+  // Keeps a copy of a long message's bytes.
+  void add(Entry entry);
   [[nodiscard]] Range range() const { return {first, first + entries.size()}; }
 };
 

@@ -56,10 +56,9 @@ void DiskLog::keep(Position first, std::span<const Entry> entries) {
   for (Run& candidate : open_runs) {
     if (candidate.range().end == first) run = &candidate;
   }
-  for (Entry entry : entries) {
+  for (const Entry& entry : entries) {
     if (run == nullptr || run->entries.size() == kBlockEntries) run = &unsynced_.emplace_back(Run{first, {}});
-    entry.late = false;
-    run->entries.push_back(entry);
+    run->add(entry);
     ++first;
   }
 }
@@ -186,12 +185,14 @@ const Run* DiskLog::find(Position position) {
 
 std::size_t DiskLog::read(Position first, std::span<Entry> into) {
   std::size_t count = 0;
+  lent_.clear();
   while (count < into.size()) {
     const Run* run = find(first + count);
     if (run == nullptr) break;
     const auto rest = std::span(run->entries).subspan(first + count - run->first);
     const std::size_t taken = std::min(rest.size(), into.size() - count);
     std::ranges::copy(rest.first(taken), into.subspan(count).begin());
+    lent_.insert(lent_.end(), run->bodies.begin(), run->bodies.end());
     count += taken;
   }
   notice_losses();

@@ -72,6 +72,7 @@ class DiskLog final : public protocol::Store {
   RangeSet held_;                       // the archive's and the unsynced
   Latest unsynced_latest_;
   std::deque<Run> unsynced_;
+  std::vector<std::shared_ptr<const Buffer>> lent_;  // the bytes of the long messages last read
   std::optional<Batch> batch_;
   DiskFault fault_ = DiskFault::none;
   std::uint64_t losses_seen_ = 0;

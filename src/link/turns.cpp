@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "link/messages.hpp"
+#include "record/bodies.hpp"
 
 namespace kestrel::link {
 namespace {
@@ -13,7 +14,8 @@ struct ReplyHead {
   std::uint32_t events;
   std::uint32_t deliveries;
   std::uint32_t entries;
-  std::uint64_t claims;
+  std::uint32_t claims;
+  std::uint32_t body_bytes;
   node::Standing standing;
 };
 
@@ -80,7 +82,7 @@ void check_command(const node::Command& command, const vehicle::Hardware& hardwa
 void check_event(const record::Event& event, const vehicle::Vehicle& vehicle, const Asked& asked) {
   require(event.node == asked.node && event.life == asked.life, "another's history");
   require(event.kind <= record::EventKind::excluded && event.reason <= record::Refusal::excluded &&
-              event.size <= 8 && is_bool(event.late),
+              event.size <= record::kLong && is_bool(event.late),
           "a malformed event");
   require(event.kind == record::EventKind::excluded ||
               (event.stream < vehicle.streams.size() && vehicle.streams[event.stream].sender == asked.node),
@@ -115,9 +117,11 @@ void check_history(const node::Reply& reply, const vehicle::Vehicle& vehicle, co
   const NodeSet strangers = reply.entries.empty() ? 0 : ~vehicle.all_nodes();
   for (const record::Entry& entry : reply.entries) {
     require((entry.stream < streams || (entry.is_view() && (entry.members() & strangers) == 0)) &&
-                entry.size <= 8 && is_bool(entry.late),
+                entry.size <= record::kLong && is_bool(entry.late),
             "a malformed entry");
   }
+  for (ByteSpan rest = reply.bodies; !rest.empty();)
+    require(record::unpack_body(rest).has_value(), "a long message that is cut short");
 }
 
 }  // namespace
@@ -146,19 +150,22 @@ node::Turn decode_turn(Message message, std::vector<wire::Report>& ring) {
 
 std::size_t encoded_size(const node::Reply& reply) {
   return sizeof(ReplyHead) + reply.commands.size_bytes() + reply.events.size_bytes() +
-         reply.deliveries.size_bytes() + reply.entries.size_bytes() + reply.claims.size_bytes();
+         reply.deliveries.size_bytes() + reply.entries.size_bytes() + reply.claims.size_bytes() +
+         reply.bodies.size();
 }
 
 void encode(const node::Reply& reply, std::byte* into) {
   const auto count = [](const auto& items) { return static_cast<std::uint32_t>(items.size()); };
   const ReplyHead head{count(reply.commands), count(reply.events), count(reply.deliveries),
-                       count(reply.entries),  count(reply.claims), *reply.standing};
+                       count(reply.entries),  count(reply.claims), count(reply.bodies),
+                       *reply.standing};
   put(into, std::span(&head, 1));
   put(into, reply.claims);
   put(into, reply.commands);
   put(into, reply.events);
   put(into, reply.deliveries);
   put(into, reply.entries);
+  put(into, reply.bodies);
 }
 
 std::size_t encoded_size(const Thrown& thrown) { return sizeof(ThrownHead) + text_of(thrown).size(); }
@@ -186,7 +193,8 @@ node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const
                           take<record::Event>(message, head.events),
                           take<node::Delivered>(message, head.deliveries),
                           take<record::Entry>(message, head.entries),
-                          claims};
+                          claims,
+                          take<std::uint8_t>(message, head.body_bytes)};
   require(message.empty(), "too many bytes");
   check_standing(head.standing, asked.turn);
   for (const node::Command& command : reply.commands) check_command(command, vehicle.hardware, asked);

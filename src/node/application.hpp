@@ -14,11 +14,32 @@
 
 namespace kestrel::node {
 
-using protocol::Entry;
 using protocol::Position;
 using protocol::Range;
 using protocol::Refusal;
 using protocol::Serial;
+
+// What one position holds: a message, or a view with its members in `data`.
+struct Entry {
+  can::Bytes data{};  // the first eight bytes at most, and then zeros
+  StreamId stream = 0;
+  std::uint8_t size = 0;  // how many of them
+  bool late = false;      // not provably on time at this node
+  ByteSpan long_bytes{};  // empty unless there are more
+
+  // The whole message. One of more than eight bytes lasts only until the callback returns.
+  [[nodiscard]] constexpr ByteSpan bytes() const {
+    return long_bytes.empty() ? std::span(data).first(size) : long_bytes;
+  }
+  [[nodiscard]] constexpr bool is_view() const { return stream == protocol::kViewStream; }
+  [[nodiscard]] constexpr NodeSet members() const { return std::bit_cast<NodeSet>(data); }
+  static constexpr Entry view(NodeSet members) { return from(protocol::Entry::view(members)); }
+  static constexpr Entry from(const protocol::Entry& entry) {
+    if (!entry.is_long())
+      return {entry.data, entry.stream, static_cast<std::uint8_t>(entry.size), entry.late};
+    return {can::first_eight(entry.bytes()), entry.stream, sizeof data, entry.late, entry.bytes()};
+  }
+};
 
 // The node, as its application sees it. Every call may be made from inside any callback: it takes effect when
 // the callback returns, so no callback ever runs inside another.

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "disk/damage.hpp"
+#include "record/bodies.hpp"
 
 namespace kestrel::node {
 namespace {
@@ -15,9 +16,6 @@ constexpr std::uint64_t kPowerLossDraw = 0x746F'726E'00;
 constexpr std::uint64_t kFlipDraw = 0x666C'6970'00;
 constexpr std::uint64_t kEntropyDraw = 0x6E6F'6973'6500;
 constexpr int kMostTimersAnInstant = 100'000;
-
-static_assert(sizeof(Entry) == sizeof(record::Entry) &&
-              offsetof(Entry, late) == offsetof(record::Entry, late));
 
 // The retention time as a count of positions, at the fastest that the streams may go.
 disk::LogOptions log_options(const vehicle::Vehicle& vehicle) {
@@ -50,6 +48,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
   events_.clear();
   deliveries_.clear();
   entries_.clear();
+  bodies_.clear();
   claims_.clear();
   standing_.syncs = 0;
   if (turn.zero != zero_ || turn.submits_end != submits_end_) {
@@ -96,12 +95,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
     if (turn.survey) standing_.status = stack_->status();
   }
   if (turn.survey) standing_.marks = stack_->marks();
-  return {&standing_,
-          commands_,
-          events_,
-          deliveries_,
-          {reinterpret_cast<const record::Entry*>(entries_.data()), entries_.size()},
-          claims_};
+  return {&standing_, commands_, events_, deliveries_, entries_, claims_, bodies_};
 }
 
 void Software::start(const Turn& turn) {
@@ -245,6 +239,7 @@ void Software::follow_up() {
   // Carrying out one request can add others, so this neither iterates nor keeps a reference.
   for (std::size_t i = 0; i < requests_.size(); ++i) carry_out(Request(requests_[i]));
   requests_.clear();
+  request_bytes_.clear();
   if (disk_ && disk_->syncing() && sync_ends_ == kNever) {
     sync_ends_ = now_ + setup_.vehicle.hardware.disk_sync;
     ++standing_.syncs;
@@ -255,10 +250,13 @@ void Software::follow_up() {
 void Software::carry_out(const Request& request) {
   const Nanos local = clock_.local(now_);
   if (request.kind == Request::Kind::submit) {
-    record::Event& event = note(record::EventKind::submit, request.stream, request.n);
-    event.data = request.data;
-    event.size = static_cast<std::uint8_t>(vehicle().streams[request.stream].bytes);
-    stack_->submit(local, request.stream, request.n, request.data);
+    // A copy, since the application may submit again when it is told of a refusal.
+    std::array<std::uint8_t, kMaxMessageBytes> copy;
+    const auto data = std::span(copy).first(vehicle().streams[request.stream].bytes);
+    std::ranges::copy(std::span(request_bytes_).subspan(request.data_at, data.size()), data.begin());
+    record::set_payload(note(record::EventKind::submit, request.stream, request.n), data);
+    record::pack_body(bodies_, data);
+    stack_->submit(local, request.stream, request.n, data);
     return;
   }
   const bool begun = request.kind == Request::Kind::replay ? stack_->replay(local, request.range)

@@ -46,7 +46,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
     enum class Kind : std::uint8_t { submit, replay, fetch_latest } kind;
     StreamId stream = 0;
     Serial n = 0;
-    can::Bytes data{};
+    std::size_t data_at = 0;  // in request_bytes_
     Range range{};
   };
 
@@ -97,13 +97,13 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   [[nodiscard]] Nanos vehicle_time(Nanos local) const override;
   Command& command(BusId bus, int mailbox);
 
-  void on_deliver(Position first, std::span<const Entry> entries) override;
+  void on_deliver(Position first, std::span<const protocol::Entry> entries) override;
   void on_accept(StreamId stream, Serial serial, Position position, bool late) override;
   void on_refuse(StreamId stream, Serial serial, Refusal reason) override;
   void on_unknown(StreamId stream, Serial serial) override;
   void on_excluded() override;
   void on_bus_health(BusId bus, bool working) override;
-  void on_fetched(Position position, const Entry& entry) override;
+  void on_fetched(Position position, const protocol::Entry& entry) override;
   void on_fetch_done() override;
 
   const Setup& setup_;
@@ -132,13 +132,16 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   std::shared_ptr<protocol::Stack> stack_;
   Application& application_;
   std::vector<Request> requests_;
+  std::vector<std::uint8_t> request_bytes_;
+  std::vector<Entry> given_;       // to the application, in this callback
   std::vector<Serial> submitted_;  // by stream
 
   Standing standing_;
   std::vector<Command> commands_;
   std::vector<record::Event> events_;
   std::vector<Delivered> deliveries_;
-  std::vector<Entry> entries_;
+  std::vector<record::Entry> entries_;
+  std::vector<std::uint8_t> bodies_;
   std::vector<Claim> claims_;
 };
 

@@ -5,6 +5,7 @@
 #include <stdexcept>
 
 #include "node/software.hpp"
+#include "record/bodies.hpp"
 
 namespace kestrel::node {
 
@@ -19,10 +20,11 @@ Serial Software::submit(StreamId stream, std::span<const std::uint8_t> data) {
     throw std::invalid_argument(fmt::format("stream {} carries {} bytes, not {}", streams[stream].name,
                                             streams[stream].bytes, data.size()));
   }
-  Request request{.kind = Request::Kind::submit, .stream = stream, .n = submitted_[stream]++};
-  std::ranges::copy(data, request.data.begin());
-  if (true_time() < submits_end_) requests_.push_back(request);
-  return request.n;
+  const Serial n = submitted_[stream]++;
+  if (true_time() >= submits_end_) return n;
+  requests_.push_back({Request::Kind::submit, stream, n, request_bytes_.size()});
+  request_bytes_.insert(request_bytes_.end(), data.begin(), data.end());
+  return n;
 }
 
 void Software::set_timer(Nanos at) {
@@ -86,13 +88,20 @@ record::Event& Software::note(record::EventKind kind, StreamId stream, Serial n)
       record::Event{.at = true_time(), .life = life_, .n = n, .stream = stream, .node = node_, .kind = kind});
 }
 
-void Software::on_deliver(Position first, std::span<const Entry> entries) {
+void Software::on_deliver(Position first, std::span<const protocol::Entry> entries) {
   if (entries.empty()) return;
   deliveries_.push_back({{true_time(), first, life_, node_},
                          static_cast<std::uint32_t>(entries.size()),
                          static_cast<std::uint32_t>(events_.size())});
-  entries_.insert(entries_.end(), entries.begin(), entries.end());
-  application().on_entries(first, entries);
+  given_.clear();
+  for (const protocol::Entry& entry : entries) {
+    const Entry& given = given_.emplace_back(Entry::from(entry));
+    entries_.push_back({given.data, given.stream, given.size, given.late});
+    if (!entry.is_long()) continue;
+    record::set_payload(entries_.back(), entry.bytes());
+    record::pack_body(bodies_, entry.bytes());
+  }
+  application().on_entries(first, given_);
 }
 
 void Software::on_accept(StreamId stream, Serial serial, Position position, bool late) {
@@ -119,8 +128,8 @@ void Software::on_excluded() {
 
 void Software::on_bus_health(BusId bus, bool working) { application().on_bus_health(bus, working); }
 
-void Software::on_fetched(Position position, const Entry& entry) {
-  application().on_fetched(position, entry);
+void Software::on_fetched(Position position, const protocol::Entry& entry) {
+  application().on_fetched(position, Entry::from(entry));
 }
 
 void Software::on_fetch_done() {

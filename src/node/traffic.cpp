@@ -67,10 +67,14 @@ void Traffic::on_surge(int class_index, double factor) {
 void Traffic::release(Source& source) {
   const int size = source.stream->bytes;
   for (int i = 0; i < source.stream->burst; ++i) {
-    can::Bytes data{};
-    if (options_.payload == vehicle::Payload::random)
-      data = std::bit_cast<can::Bytes>(source.payloads.next());
-    if (options_.payload == vehicle::Payload::stuffed) data = most_stuffed(size);
+    std::array<std::uint8_t, kMaxMessageBytes> data;
+    for (int part = 0; part < can::frames_for(size); ++part) {
+      can::Bytes bytes{};
+      if (options_.payload == vehicle::Payload::random)
+        bytes = std::bit_cast<can::Bytes>(source.payloads.next());
+      if (options_.payload == vehicle::Payload::stuffed) bytes = most_stuffed(std::min(size, 8));
+      std::ranges::copy(bytes, &data[part * bytes.size()]);
+    }
     host_->submit(source.id, std::span(data).first(size));
   }
 }

@@ -8,6 +8,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <span>
 
@@ -22,18 +23,39 @@ using Serial = std::uint32_t;    // the application's own number for a message, 
 inline constexpr StreamId kViewStream = 0xFFFF;
 
 // What one position holds: a message, or a view with its members in `data`.
+//
+// A long message, of more than eight bytes, is not in its entry. bytes() then lasts only for the call that
+// passes the entry.
 struct Entry {
-  can::Bytes data{};  // zero past `size`
+  can::Bytes data{};  // zero past `size`. Of a long message, the address of its bytes.
   StreamId stream = 0;
-  std::uint8_t size = 0;
-  bool late = false;  // not provably on time at this node; not part of the agreed content
+  std::uint16_t size : 15 = 0;
+  bool late : 1 = false;  // not provably on time at this node; not part of the agreed content
 
+  [[nodiscard]] constexpr bool is_long() const { return size > sizeof data; }
+  [[nodiscard]] ByteSpan bytes() const {
+    const std::uint8_t* first = data.data();
+    if (is_long()) std::memcpy(&first, data.data(), sizeof first);
+    return {first, size};
+  }
   [[nodiscard]] constexpr bool is_view() const { return stream == kViewStream; }
   [[nodiscard]] constexpr NodeSet members() const { return std::bit_cast<NodeSet>(data); }
   static constexpr Entry view(NodeSet members) {
     return {std::bit_cast<can::Bytes>(members), kViewStream, 8};
   }
+  static Entry message(StreamId stream, ByteSpan bytes, bool late = false) {
+    Entry entry{{}, stream, 0, late};
+    entry.size = bytes.size() & 0x7FFFU;
+    const std::uint8_t* first = bytes.data();
+    if (entry.is_long()) {
+      std::memcpy(entry.data.data(), &first, sizeof first);
+    } else {
+      entry.data = can::first_eight(bytes);
+    }
+    return entry;
+  }
 };
+static_assert(sizeof(Entry) == 12);
 
 // Each means that no node has delivered the message or ever will.
 enum class Refusal : std::uint8_t { not_member, no_quorum, over_rate, queue_full, excluded };
@@ -82,6 +104,7 @@ class Store {
   // since.
   [[nodiscard]] virtual bool blank() const = 0;
   // Reads consecutive entries until `into` is full or a position is missing. Returns how many.
+  // The bytes of long messages must last until the next read. It may stop when it has no room for more.
   virtual std::size_t read(Position first, std::span<Entry> into) = 0;
   // The highest position held for a stream.
   [[nodiscard]] virtual std::optional<Position> latest(StreamId stream) const = 0;
@@ -176,8 +199,9 @@ class Stack {
   // Call when next_timer() is reached, before any event with a later time.
   virtual void on_timer(Nanos now) = 0;
   virtual void on_synced(Nanos now, bool ok) = 0;
-  // `data` is zero past the stream's size. Exactly one outcome follows, possibly before this returns.
-  virtual void submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) = 0;
+  // `data` has the stream's size, or zeros past it. Exactly one outcome follows, possibly before this
+  // returns.
+  virtual void submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) = 0;
   // Fetch logged entries in the background. False if a fetch is under way or the protocol keeps no log.
   virtual bool replay(Nanos /*now*/, Range /*range*/) { return false; }
   virtual bool fetch_latest(Nanos /*now*/) { return false; }

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "can/frame.hpp"
@@ -18,8 +19,6 @@ namespace kestrel::record {
 
 enum class Column : std::uint8_t { tag, time, length, node, stream, number, position, copy, payload, rare };
 inline constexpr std::size_t kColumnCount = 10;
-
-using ByteSpan = std::span<const std::uint8_t>;
 
 [[noreturn]] void throw_damaged(const char* cause);
 
@@ -70,6 +69,12 @@ class ColumnWriter {
     buffer.used += std::min(size, data.size());
   }
 
+  void body(const ByteSpan& data) {
+    plain(Column::length, data.size());
+    for (ByteSpan rest = data; !rest.empty(); rest = rest.subspan(std::min(rest.size(), sizeof(can::Bytes))))
+      bytes(can::first_eight(rest), rest.size());
+  }
+
   [[nodiscard]] ByteSpan column(std::size_t index) const {
     return {buffers_[index].bytes.data(), buffers_[index].used};
   }
@@ -113,17 +118,19 @@ class ColumnReader {
     value = from_word<Value>(to_word(guess) + (zigzag >> 1 ^ (0 - (zigzag & 1))));
   }
 
-  void bytes(can::Bytes& data, std::size_t size) {
-    ByteSpan& rest = columns_[static_cast<std::size_t>(Column::payload)];
-    if (size > data.size() || size > rest.size()) throw_damaged("a payload is cut short");
-    data = {};
-    std::copy_n(rest.begin(), size, data.begin());
-    rest = rest.subspan(size);
-  }
+  void bytes(can::Bytes& data, std::size_t size) { data = can::first_eight(payload(size, data.size())); }
+
+  void body(ByteSpan& data) { data = payload(word(Column::length), kMaxMessageBytes); }
 
   [[nodiscard]] bool empty() const { return columns_[0].empty(); }
 
  private:
+  ByteSpan payload(std::size_t size, std::size_t most) {
+    ByteSpan& rest = columns_[static_cast<std::size_t>(Column::payload)];
+    if (size > most || size > rest.size()) throw_damaged("a payload is cut short");
+    return std::exchange(rest, rest.subspan(size)).first(size);
+  }
+
   std::uint64_t word(Column column) {
     ByteSpan& rest = columns_[static_cast<std::size_t>(column)];
     std::uint64_t value = 0;

@@ -17,6 +17,8 @@ using Position = std::uint64_t;
 
 inline constexpr StreamId kViewStream = 0xFFFF;
 inline constexpr StreamId kNoStream = 0xFFFF;
+// The `size` of every message of more than eight bytes. Its `data` is then their digest (bodies.hpp).
+inline constexpr std::uint8_t kLong = 9;
 
 // What a node delivered at one position: a message, or a view with its members in `data`.
 struct Entry {

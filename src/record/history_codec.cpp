@@ -6,7 +6,7 @@ namespace kestrel::record {
 namespace {
 
 // The tags below these are the kinds of Event.
-enum class Tag : std::uint8_t { life = kEventNames.size(), fault, entries, reference };
+enum class Tag : std::uint8_t { life = kEventNames.size(), fault, entries, reference, body };
 
 constexpr std::size_t kLongestBatch = 1 << 24;
 
@@ -15,12 +15,18 @@ void check_named(Enum value, const std::array<std::string_view, N>& /*names*/) {
   if (static_cast<std::size_t>(value) >= N) throw_damaged("a kind is out of range");
 }
 
+template <class Io>
+void code_data(Io& io, can::Bytes& data, std::uint8_t size) {
+  io.bytes(data, size == kLong ? data.size() : size);
+}
+
 }  // namespace
 
 HistoryCodec::HistoryCodec(const vehicle::Vehicle& vehicle) : all_nodes_(vehicle.all_nodes()) {
   streams_.reserve(vehicle.streams.size());
   for (const vehicle::Stream& stream : vehicle.streams) {
-    streams_.push_back({.size = static_cast<std::uint8_t>(stream.bytes), .sender = stream.sender});
+    streams_.push_back(
+        {.size = static_cast<std::uint8_t>(std::min<int>(stream.bytes, kLong)), .sender = stream.sender});
   }
 }
 
@@ -63,7 +69,7 @@ void HistoryCodec::code_event(Io& io, Event& event) {
   next = event.n + 1;
   if (event.kind == EventKind::submit) {
     io.near(Column::node, event.size, stream.size);
-    io.bytes(event.data, event.size);
+    code_data(io, event.data, event.size);
     stream.payloads[stream.payload_count++ % kRecentPayloads] = event.data;
   } else if (event.kind == EventKind::accept) {
     io.near(Column::position, event.position, stream.last_position != 0 ? stream.last_position : last_first_);
@@ -105,11 +111,11 @@ void HistoryCodec::code_entry(Io& io, Position position, Entry& entry) {
   io.plain(Column::copy, age);
   io.near(Column::node, entry.size, stream.size);
   io.plain(Column::node, entry.late);
-  if (entry.size > entry.data.size()) throw_damaged("a payload is too long");
+  if (entry.size > kLong) throw_damaged("a payload is too long");
   if (age < kRecentPayloads) {
     entry.data = recent(age);
   } else {
-    io.bytes(entry.data, entry.size);
+    code_data(io, entry.data, entry.size);
   }
 }
 
@@ -154,6 +160,12 @@ void HistoryCodec::put_life(ColumnWriter& out, Nanos at, NodeId node, std::uint3
   code_life(out, at, node, life);
 }
 
+void HistoryCodec::put_body(ColumnWriter& out, ByteSpan body) {
+  if (!bodies_.add(body)) return;
+  out.plain(Column::tag, Tag::body);
+  out.body(body);
+}
+
 void HistoryCodec::put(ColumnWriter& out, Event event) {
   out.plain(Column::tag, event.kind);
   code_event(out, event);
@@ -179,13 +191,19 @@ void HistoryCodec::put(ColumnWriter& out, const Delivery& delivery) {
 }
 
 void HistoryCodec::get_all(ColumnReader& in, Observer& observer) {
+  const auto pass_on = [&](ByteSpan body) { observer.on_body(body); };
   while (!in.empty()) {
     Tag tag{};
     in.plain(Column::tag, tag);
     if (tag < Tag::life) {
       Event event{.kind = static_cast<EventKind>(tag)};
       code_event(in, event);
+      bodies_.visit(std::span(&event, 1), pass_on);
       observer.on_event(event);
+    } else if (tag == Tag::body) {
+      ByteSpan body;
+      in.body(body);
+      bodies_.add(body);
     } else if (tag == Tag::life) {
       Batch start;
       code_life(in, start.at, start.node, start.life);
@@ -204,6 +222,7 @@ void HistoryCodec::get_all(ColumnReader& in, Observer& observer) {
       }
       delivery.entries = known(delivery.first, count);
       if (delivery.entries.empty()) throw_damaged("a batch refers to positions that it lacks");
+      bodies_.visit(delivery.entries, pass_on);
       observer.on_delivery(delivery);
     }
   }

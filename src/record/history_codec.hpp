@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "record/bodies.hpp"
 #include "record/columns.hpp"
 #include "record/observer.hpp"
 
@@ -13,6 +14,7 @@ class HistoryCodec {
   explicit HistoryCodec(const vehicle::Vehicle& vehicle);
 
   void put_life(ColumnWriter& out, Nanos at, NodeId node, std::uint32_t life);
+  void put_body(ColumnWriter& out, ByteSpan body);
   void put(ColumnWriter& out, Event event);
   void put(ColumnWriter& out, const Delivery& delivery);
   void put(ColumnWriter& out, Fault fault);
@@ -53,6 +55,7 @@ class HistoryCodec {
   std::vector<StreamState> streams_;
   std::array<std::uint32_t, kMaxNodes> lives_{};
   std::vector<Entry> known_;  // the latest copy of each position from known_first_, for references
+  Bodies bodies_;
   Position known_first_ = 0;
   Position last_first_ = 0;
   NodeSet last_group_ = 0;

@@ -29,9 +29,19 @@ bool HistoryFilter::wants(Nanos at, std::string_view event, StreamId stream,
              [&](const auto& reading) { return query_.signals.contains(reading.signal->name); });
 }
 
+void HistoryFilter::on_body(ByteSpan body) {
+  bodies_.add(body);
+  next_.on_body(body);
+}
+
+void HistoryFilter::on_progress(Nanos at) {
+  bodies_.clear();
+  next_.on_progress(at);
+}
+
 void HistoryFilter::on_event(const Event& event) {
   const StreamId stream = event.kind == EventKind::excluded ? kNoStream : event.stream;
-  const auto data = std::span(event.data).first(event.kind == EventKind::submit ? event.size : 0);
+  const auto data = event.kind == EventKind::submit ? bodies_.payload(event) : ByteSpan{};
   if (wanted(only(event.node)) != 0 && wants(event.at, name_of(event.kind, kEventNames), stream, data))
     next_.on_event(event);
 }
@@ -43,7 +53,7 @@ void HistoryFilter::on_delivery(const Delivery& delivery) {
   for (std::size_t index = 0; index < delivery.entries.size(); ++index) {
     const Entry& entry = delivery.entries[index];
     if (entry.is_view() ? wants(delivery.at, kView)
-                        : wants(delivery.at, kDeliver, entry.stream, std::span(entry.data).first(entry.size)))
+                        : wants(delivery.at, kDeliver, entry.stream, bodies_.payload(entry)))
       kept.push_back(index);
   }
   if (kept.size() == delivery.entries.size())

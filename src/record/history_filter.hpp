@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "record/bodies.hpp"
 #include "record/observer.hpp"
 
 namespace kestrel::record {
@@ -28,9 +29,11 @@ class HistoryFilter final : public Observer {
       : vehicle_(vehicle), query_(std::move(query)), next_(next) {}
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override { next_.on_life(at, node, life); }
+  void on_body(ByteSpan body) override;
   void on_event(const Event& event) override;
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;
+  void on_progress(Nanos at) override;
 
  private:
   [[nodiscard]] NodeSet wanted(NodeSet nodes) const {
@@ -42,6 +45,7 @@ class HistoryFilter final : public Observer {
   const vehicle::Vehicle& vehicle_;
   HistoryQuery query_;
   Observer& next_;
+  Bodies bodies_;
 };
 
 }  // namespace kestrel::record

@@ -93,14 +93,15 @@ constexpr auto kLineNames = [] {
   return names;
 }();
 
-std::uint8_t parse_data(const std::string& hex, can::Bytes& data) {
-  bool valid = hex.size() % 2 == 0 && hex.size() <= 2 * data.size();
+std::vector<std::uint8_t> parse_data(const std::string& hex) {
+  std::vector<std::uint8_t> data(hex.size() / 2);
+  bool valid = hex.size() % 2 == 0 && data.size() <= kMaxMessageBytes;
   for (std::size_t index = 0; valid && 2 * index < hex.size(); ++index) {
     const char* digits = &hex[2 * index];
     valid = std::from_chars(digits, digits + 2, data[index], 16).ptr == digits + 2;
   }
-  if (!valid) throw InputError("data must be 0 to 8 bytes in hex");
-  return static_cast<std::uint8_t>(hex.size() / 2);
+  if (!valid) throw InputError(fmt::format("data must be 0 to {} bytes in hex", kMaxMessageBytes));
+  return data;
 }
 
 class Parser {
@@ -150,13 +151,19 @@ class Parser {
     return found->second;
   }
 
-  [[nodiscard]] Entry message_of(const Line& line) const {
+  void read_payload(const Line& line, auto& into) {
+    const std::vector<std::uint8_t> data = parse_data(line.text("data"));
+    set_payload(into, data);
+    if (into.size == kLong) sink_.add_body(data);
+  }
+
+  [[nodiscard]] Entry message_of(const Line& line) {
     Entry entry{.stream = stream_of(line), .late = line.flag("late")};
-    entry.size = parse_data(line.text("data"), entry.data);
+    read_payload(line, entry);
     return entry;
   }
 
-  [[nodiscard]] Event event_of(const Line& line, Nanos at, EventKind kind) const {
+  [[nodiscard]] Event event_of(const Line& line, Nanos at, EventKind kind) {
     Event event{.at = at,
                 .life = line.count<std::uint32_t>("life"),
                 .node = node_named(line.text("node")),
@@ -164,7 +171,7 @@ class Parser {
     if (kind == EventKind::excluded) return event;
     event.stream = stream_of(line);
     event.n = line.count<std::uint32_t>("n");
-    if (kind == EventKind::submit) event.size = parse_data(line.text("data"), event.data);
+    if (kind == EventKind::submit) read_payload(line, event);
     if (kind == EventKind::refuse) event.reason = line.choice<Refusal>("reason", kRefusalNames);
     if (kind == EventKind::accept) {
       event.position = line.count<Position>("pos");

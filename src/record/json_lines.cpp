@@ -26,13 +26,13 @@ void append_number(std::string& out, std::string_view label, std::integral auto 
   out.append(label).append(digits.data(), digits.size());
 }
 
-void append_data(std::string& out, const can::Bytes& data, std::size_t size) {
-  std::array<char, 16> digits{};
+void append_hex(std::string& out, std::string_view label, ByteSpan data) {
+  std::array<char, 2 * kMaxMessageBytes> digits;
   for (std::size_t index = 0; index < data.size(); ++index) {
     digits[2 * index] = "0123456789abcdef"[data[index] >> 4];
     digits[2 * index + 1] = "0123456789abcdef"[data[index] & 15];
   }
-  out.append(R"(,"data":")").append(digits.data(), 2 * size) += '"';
+  out.append(label).append(digits.data(), 2 * data.size()) += '"';
 }
 
 std::string_view opening(const Entry& entry) {
@@ -71,6 +71,13 @@ void LineFormat::append_signals(std::string& out, StreamId stream, std::span<con
   out += '}';
 }
 
+void LineFormat::append_payload(std::string& out, const auto& line) const {
+  const ByteSpan data = bodies.payload(line);
+  if (data.size() < line.size) return append_hex(out, R"(,"digest":")", line.data);
+  append_hex(out, R"(,"data":")", data);
+  append_signals(out, line.stream, data);
+}
+
 void LineFormat::append_origin(std::string& out, Nanos at, NodeId node, std::uint32_t life) const {
   append_number(out, R"(,"t":)", micros(at));
   out.append(R"(,"node":)").append(nodes_.at(node));
@@ -93,8 +100,7 @@ void LineFormat::append_content(std::string& out, Position position, const Entry
     append_nodes(out, entry.members());
   } else {
     out.append(R"(,"stream":)").append(streams_.at(entry.stream));
-    append_data(out, entry.data, entry.size);
-    append_signals(out, entry.stream, std::span(entry.data).first(entry.size));
+    append_payload(out, entry);
   }
 }
 
@@ -118,10 +124,7 @@ void LineFormat::append(std::string& out, const Event& event) const {
     out.append(R"(,"stream":)").append(streams_.at(event.stream));
     append_number(out, R"(,"n":)", event.n);
   }
-  if (event.kind == EventKind::submit) {
-    append_data(out, event.data, event.size);
-    append_signals(out, event.stream, std::span(event.data).first(event.size));
-  }
+  if (event.kind == EventKind::submit) append_payload(out, event);
   if (event.kind == EventKind::accept) append_number(out, R"(,"pos":)", event.position);
   if (event.kind == EventKind::refuse) {
     out.append(R"(,"reason":")").append(name_of(event.reason, kRefusalNames)) += '"';

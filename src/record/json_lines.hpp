@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "record/bodies.hpp"
 #include "record/observer.hpp"
 
 namespace kestrel::record {
@@ -28,11 +29,15 @@ class LineFormat {
   // A line of the agreed log, which has no time, node or late flag.
   void append_logged(std::string& out, Position position, const Entry& entry) const;
 
+  // A long message that is not among these has its `digest` in place of its `data`.
+  Bodies bodies;
+
  private:
   friend class HistoryPrinter;
 
   void append_origin(std::string& out, Nanos at, NodeId node, std::uint32_t life) const;
   void append_content(std::string& out, Position position, const Entry& entry) const;
+  void append_payload(std::string& out, const auto& line) const;
   void append_signals(std::string& out, StreamId stream, std::span<const std::uint8_t> data) const;
   void append_nodes(std::string& out, NodeSet nodes) const;
 
@@ -53,9 +58,11 @@ class HistoryPrinter final : public Observer {
   HistoryPrinter(const vehicle::Vehicle& vehicle, std::FILE* out);
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
+  void on_body(ByteSpan body) override { format_.bodies.add(body); }
   void on_event(const Event& event) override;
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;
+  void on_progress(Nanos /*at*/) override { format_.bodies.clear(); }
   // Call after the last event.
   void flush();
 

@@ -24,6 +24,8 @@ class Observer {
 
   // Precedes the first line of each of a node's lives after the first.
   virtual void on_life(Nanos /*at*/, NodeId /*node*/, std::uint32_t /*life*/) {}
+  // The bytes of a long message. They come just before each event and delivery that has it.
+  virtual void on_body(ByteSpan /*body*/) {}
   virtual void on_event(const Event& /*event*/) {}
   virtual void on_delivery(const Delivery& /*delivery*/) {}
   virtual void on_fault(const Fault& /*fault*/) {}

@@ -134,6 +134,7 @@ void Sequencer::release(Nanos before) {
   held_.events.clear();
   held_.entries.clear();
   held_.faults.clear();
+  held_.bodies.clear();
   rebuild_chains();
 }
 
@@ -143,7 +144,14 @@ void Sequencer::release_attempts(Nanos before) {
   attempts_.erase(attempts_.begin(), later);
 }
 
+void Sequencer::visit_bodies(const Item& item, auto visit) const {
+  if (item.kind == Kind::event) pending_.bodies.visit(std::span(&pending_.events[item.index], 1), visit);
+  if (item.kind == Kind::delivery)
+    pending_.bodies.visit(std::span(&pending_.entries[item.index], item.count), visit);
+}
+
 void Sequencer::hold(Item item) {
+  visit_bodies(item, [&](ByteSpan body) { held_.bodies.add(body); });
   if (item.kind == Kind::event) item.index = append(held_.events, {&pending_.events[item.index], 1});
   if (item.kind == Kind::fault) item.index = append(held_.faults, {&pending_.faults[item.index], 1});
   if (item.kind == Kind::delivery) {
@@ -154,6 +162,7 @@ void Sequencer::hold(Item item) {
 
 void Sequencer::emit(const Item& item) {
   for (Observer* observer : observers_) {
+    visit_bodies(item, [&](ByteSpan body) { observer->on_body(body); });
     switch (item.kind) {
       case Kind::fault:
         observer->on_fault(pending_.faults[item.index]);

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "record/bodies.hpp"
 #include "record/observer.hpp"
 
 namespace kestrel::record {
@@ -22,6 +23,8 @@ class Sequencer {
   // Each node's events and batches must come in its own order. Nodes may interleave in any way.
   void add(const Event& event);
   void add(const Batch& batch, std::span<const Entry> entries);
+  // Of a long message among those, before the next watermark.
+  void add_body(ByteSpan body) { pending_.bodies.add(body); }
   void add(const Fault& fault);
   void add(const Attempt& attempt) { attempts_.push_back(attempt); }
   // Every event, batch and fault before `at` has been added. Call every 10 to 100 ms of bus time.
@@ -54,6 +57,7 @@ class Sequencer {
     std::vector<Event> events;
     std::vector<Entry> entries;
     std::vector<Fault> faults;
+    Bodies bodies;
   };
 
   Turn next_turn(NodeId node, std::uint32_t life, Nanos at);
@@ -61,6 +65,7 @@ class Sequencer {
   void rebuild_chains();
   void release(Nanos before);
   void release_attempts(Nanos before);
+  void visit_bodies(const Item& item, auto visit) const;
   void emit(const Item& item);
   void hold(Item item);
 

@@ -68,6 +68,8 @@ void Writer::on_life(Nanos at, NodeId node, std::uint32_t life) {
   state_->history.put_life(state_->history_columns, at, node, life);
 }
 
+void Writer::on_body(ByteSpan body) { state_->history.put_body(state_->history_columns, body); }
+
 void Writer::on_event(const Event& event) { state_->history.put(state_->history_columns, event); }
 
 void Writer::on_delivery(const Delivery& delivery) { state_->history.put(state_->history_columns, delivery); }

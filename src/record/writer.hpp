@@ -17,6 +17,7 @@ class Writer final : public Observer {
   ~Writer() override;
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
+  void on_body(ByteSpan body) override;
   void on_event(const Event& event) override;
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;

@@ -39,6 +39,7 @@ void Recorder::add(const node::Reply& reply) {
     entries += delivered.entries;
   }
   for (; events < reply.events.size(); ++events) sink_.add(reply.events[events]);
+  for (ByteSpan rest = reply.bodies; const auto body = record::unpack_body(rest);) sink_.add_body(*body);
   for (const node::Claim& claim : reply.claims) {
     if (claim.kind == node::Claim::Kind::clock) {
       clocks_.add(claim);

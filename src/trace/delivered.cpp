@@ -8,6 +8,7 @@
 #include <set>
 
 #include "disk/range_set.hpp"
+#include "record/bodies.hpp"
 #include "trace/sighting.hpp"
 #include "vehicle/input_error.hpp"
 #include "wire/notation.hpp"
@@ -15,33 +16,47 @@
 namespace kestrel::trace {
 namespace {
 
-using Visit = std::function<void(Nanos at, const record::Entry&)>;
+struct Message {
+  StreamId stream = 0;
+  std::vector<std::uint8_t> data;
+};
+
+using Visit = std::function<void(Nanos at, const Message&)>;
+using VisitDelivery = std::function<void(const record::Delivery&, const record::Bodies&)>;
 
 // Far from the identifiers that people choose, so that their DBC file does not claim these.
 constexpr std::uint32_t kFirstSpareId = 0x1F000000;
 
-void for_each_delivery(const record::Reader& run, const std::function<void(const record::Delivery&)>& visit) {
+void for_each_delivery(const record::Reader& run, const VisitDelivery& visit) {
   struct Adapter final : record::Observer {
-    explicit Adapter(const std::function<void(const record::Delivery&)>& to) : target(to) {}
-    void on_delivery(const record::Delivery& delivery) override { target(delivery); }
-    const std::function<void(const record::Delivery&)>& target;
+    explicit Adapter(const VisitDelivery& to) : target(to) {}
+    void on_body(ByteSpan body) override { bodies.add(body); }
+    void on_delivery(const record::Delivery& delivery) override { target(delivery, bodies); }
+    void on_progress(Nanos /*at*/) override { bodies.clear(); }
+    const VisitDelivery& target;
+    record::Bodies bodies;
   } adapter(visit);
   run.replay(adapter, {.attempts = false});
+}
+
+Message message_of(const record::Entry& entry, const record::Bodies& bodies) {
+  const ByteSpan data = bodies.payload(entry);
+  return {entry.stream, {data.begin(), data.end()}};
 }
 
 // A joiner can deliver its first view before anyone has delivered the position below, and positions jump when
 // the group restarts. A first pass tells the two apart.
 void play_agreed_order(const record::Reader& run, const Visit& visit) {
   disk::RangeSet positions;
-  for_each_delivery(run, [&](const record::Delivery& delivery) {
+  for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& /*bodies*/) {
     positions.add({delivery.first, delivery.first + delivery.entries.size()});
   });
 
-  std::map<record::Position, record::Entry> early;
+  std::map<record::Position, Message> early;
   auto due = positions.from(0);
-  for_each_delivery(run, [&](const record::Delivery& delivery) {
+  for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
     for (record::Position position = delivery.first; const record::Entry& entry : delivery.entries) {
-      if (due && position >= due->first) early.emplace(position, entry);
+      if (due && position >= due->first) early.emplace(position, message_of(entry, bodies));
       ++position;
     }
     for (; !early.empty() && early.begin()->first == due->first; early.erase(early.begin())) {
@@ -52,9 +67,9 @@ void play_agreed_order(const record::Reader& run, const Visit& visit) {
 }
 
 void play_node(const record::Reader& run, NodeId node, const Visit& visit) {
-  for_each_delivery(run, [&](const record::Delivery& delivery) {
+  for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
     if (!contains(delivery.nodes, node)) return;
-    for (const record::Entry& entry : delivery.entries) visit(delivery.at, entry);
+    for (const record::Entry& entry : delivery.entries) visit(delivery.at, message_of(entry, bodies));
   });
 }
 
@@ -86,15 +101,14 @@ std::size_t write_delivered(const record::Reader& run, const Window& window, std
                             std::FILE* out) {
   const std::vector<vehicle::CanId> ids = identifiers_of(run.info().vehicle.streams);
   std::size_t too_long = 0;
-  const Visit write = [&](Nanos at, const record::Entry& entry) {
-    if (entry.is_view() || at < window.from || at >= window.to) return;
-    const auto data = std::span(entry.data).first(entry.size);
-    if (data.size() > kLongestFdFrame) {
+  const Visit write = [&](Nanos at, const Message& message) {
+    if (message.stream == record::kViewStream || at < window.from || at >= window.to) return;
+    if (message.data.size() > kLongestFdFrame) {
       ++too_long;
       return;
     }
     fmt::print(out, "({}) {} {}\n", format_timestamp(at), kInterfaceNames[0],
-               format_message(ids.at(entry.stream), data));
+               format_message(ids.at(message.stream), message.data));
   };
   if (node) {
     play_node(run, *node, write);

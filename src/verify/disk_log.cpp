@@ -1,15 +1,22 @@
 #include "verify/disk_log.hpp"
 
 #include "disk/agreed_log.hpp"
+#include "record/bodies.hpp"
 
 namespace kestrel::verify {
+
+record::Entry recorded(const disk::Entry& entry) {
+  record::Entry line{.stream = entry.stream};
+  record::set_payload(line, entry.bytes());
+  return line;
+}
 
 Log disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
   const auto log = std::make_shared<disk::AgreedLog>(disks);
   const auto scan = [log](const Log::Visit& visit) {
     while (const auto logged = log->next()) {
-      visit(logged->position, std::bit_cast<record::Entry>(logged->entry));
-      if (logged->conflict) visit(logged->position, std::bit_cast<record::Entry>(*logged->conflict));
+      visit(logged->position, recorded(logged->entry));
+      if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
     }
   };
   return {scan, log->retained_from()};

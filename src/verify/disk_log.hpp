@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "disk/medium.hpp"
+#include "disk/range_set.hpp"
 #include "verify/checker.hpp"
 
 namespace kestrel::verify {
@@ -13,5 +14,8 @@ namespace kestrel::verify {
 // The log on a run's disks: what `kestrel log` prints.
 Log disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks);
 Log disk_log(const std::filesystem::path& directory);
+
+// A disk's entry as a record would have it.
+record::Entry recorded(const disk::Entry& entry);
 
 }  // namespace kestrel::verify

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <numeric>
 #include <random>
 #include <set>
 
@@ -211,6 +212,41 @@ TEST(DiskLog, RetentionDropsOnlyTheLowestPositionsAndIsRemembered) {
   EXPECT_LE(medium->segments().size(), 5);
   fill(log, 0, 100);
   EXPECT_EQ(reopened(medium), span_of(log.retained_from(), 5000));
+}
+
+TEST(DiskLog, KeepsMessagesOfEverySizeAfterTheWritersBytesAreGone) {
+  const auto bytes_at = [](Position position) {
+    Buffer bytes(position);
+    std::iota(bytes.begin(), bytes.end(), static_cast<std::uint8_t>(position));
+    return bytes;
+  };
+  const auto expect_whole = [&](DiskLog& log) {
+    std::array<Entry, kMaxMessageBytes + 1> entries;
+    ASSERT_EQ(log.read(0, entries), entries.size());
+    for (Position position = 0; position < entries.size(); ++position)
+      EXPECT_TRUE(std::ranges::equal(entries[position].bytes(), bytes_at(position))) << position;
+  };
+  const auto medium = memory_medium();
+  DiskLog log(medium, kSmallSegments);
+  for (Position position = 0; position <= kMaxMessageBytes; ++position) {
+    log.write(position, std::array{Entry::message(7, bytes_at(position))});
+    ASSERT_TRUE(position % 10 != 0 || sync(log));
+  }
+  expect_whole(log);
+  ASSERT_TRUE(sync(log));
+  DiskLog again(medium);
+  expect_whole(again);
+}
+
+// So a release that knows only version 1 reads every disk that it could have written, and refuses the rest.
+TEST(DiskLog, OnlyABlockWithALongMessageHasVersion2) {
+  for (const auto [size, version] : {std::array{8, 1}, {9, 2}}) {
+    disk::Run run;
+    run.add(Entry::message(7, Buffer(size)));
+    Buffer block;
+    append_run(block, 0, {}, run);
+    EXPECT_EQ(block[16], version);
+  }
 }
 
 TEST(DiskLog, ALaterFormatIsRefusedAndNotTakenForDamage) {

@@ -6,6 +6,8 @@
 
 #include <cstring>
 
+#include "record/bodies.hpp"
+
 namespace kestrel::link {
 namespace {
 
@@ -72,6 +74,20 @@ TEST_F(Replies, PassWhole) {
   EXPECT_EQ(reply.events[0].at, 6ms);
   EXPECT_EQ(reply.deliveries[0].batch.first, 40U);
   EXPECT_EQ(reply.entries[1].members(), 3U);
+}
+
+TEST_F(Replies, CarryLongMessagesOnlyWhole) {
+  std::vector<std::uint8_t> bodies;
+  record::pack_body(bodies, std::vector<std::uint8_t>(kMaxMessageBytes, 7));
+  const node::Standing standing;
+  const auto pass = [&](ByteSpan packed) {
+    const node::Reply reply{&standing, {}, {}, {}, {}, {}, packed};
+    good.resize(encoded_size(reply));
+    encode(reply, good.data());
+    return decode_reply(good, vehicle, asked).bodies;
+  };
+  EXPECT_TRUE(std::ranges::equal(pass(bodies), bodies));
+  EXPECT_THROW(pass(std::span(bodies).first(kMaxMessageBytes)), LinkError);
 }
 
 TEST_F(Replies, AreRefusedFromAnotherNodeOrTime) {

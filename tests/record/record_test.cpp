@@ -37,6 +37,8 @@ class Lines final : public Observer {
   explicit Lines(const vehicle::Vehicle& vehicle) : format_(vehicle) { lives_.fill(1); }
 
   void on_life(Nanos /*at*/, NodeId node, std::uint32_t life) override { lives_[node] = life; }
+  void on_body(ByteSpan body) override { format_.bodies.add(body); }
+  void on_progress(Nanos /*at*/) override { format_.bodies.clear(); }
   void on_event(const Event& event) override { note(event.node, event.at, event); }
   void on_fault(const Fault& fault) override { note(kNoNode, fault.at, fault); }
   void on_delivery(const Delivery& delivery) override {
@@ -203,6 +205,32 @@ class Record : public testing::Test {
     lives_ = {};
   }
 };
+
+TEST_F(Record, GivesBackLongMessagesThatAreDeliveredChunksAfterTheirSubmits) {
+  {
+    Writer writer(folder_, info_);
+    Sequencer sink({&writer});
+    for (std::uint32_t size = 0; size <= kMaxMessageBytes; ++size) {
+      const std::vector<std::uint8_t> bytes(size, static_cast<std::uint8_t>(size));
+      Event submit{.at = size * 10ms, .n = size};
+      Entry entry;
+      set_payload(submit, bytes);
+      set_payload(entry, bytes);
+      const Batch batch{submit.at + 600ms, size, 1, 1};
+      truth_.on_body(bytes);
+      truth_.on_event(submit);
+      truth_.add(batch, {&entry, 1});
+      sink.add(submit);
+      sink.add(batch, {&entry, 1});
+      sink.add_body(bytes);
+      sink.watermark(submit.at);
+    }
+    sink.finish({4s, 4s, 1.5, {}, {}});
+  }
+  const Lines lines = read();
+  EXPECT_TRUE(lines.by_node == truth_.by_node);
+  EXPECT_NE(lines.text.find(R"("data":")" + std::string(2 * 255, 'f') + '"'), std::string::npos);
+}
 
 TEST_F(Record, GivesBackEveryNodesOwnLinesAndEveryAttempt) {
   record(1500ms);

@@ -57,7 +57,7 @@ struct Rig final : deploy::Deployment {
       if (node_ == 0) rig_.act(ports_.controllers, (now - started_) / 1ms);
     }
     void on_synced(Nanos /*now*/, bool /*ok*/) override {}
-    void submit(Nanos /*now*/, StreamId stream, protocol::Serial n, const can::Bytes& /*data*/) override {
+    void submit(Nanos /*now*/, StreamId stream, protocol::Serial n, ByteSpan /*data*/) override {
       ports_.listener.on_refuse(stream, n, protocol::Refusal::no_quorum);
     }
     void stop(Nanos /*now*/) override {}

@@ -50,7 +50,7 @@ struct Probe final : deploy::Deployment {
       next_timer_ = now - (now - started_) % 1ms + 1ms;
     }
     void on_synced(Nanos now, bool ok) override { notes().synced.push_back(ok ? now - started_ : kNever); }
-    void submit(Nanos /*now*/, StreamId stream, protocol::Serial n, const can::Bytes& /*data*/) override {
+    void submit(Nanos /*now*/, StreamId stream, protocol::Serial n, ByteSpan /*data*/) override {
       ports_.listener.on_refuse(stream, n, protocol::Refusal::no_quorum);
     }
     void stop(Nanos /*now*/) override {}

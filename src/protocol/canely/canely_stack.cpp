@@ -113,7 +113,7 @@ void CanelyStack::on_timer(Nanos now) {
   finish_step();
 }
 
-void CanelyStack::submit(Nanos /*now*/, StreamId stream, Serial serial, const can::Bytes& data) {
+void CanelyStack::submit(Nanos /*now*/, StreamId stream, Serial serial, ByteSpan data) {
   if (reported_view_ == 0) {
     listener_.on_refuse(stream, serial, Refusal::not_member);
     return;
@@ -123,7 +123,7 @@ void CanelyStack::submit(Nanos /*now*/, StreamId stream, Serial serial, const ca
   const Identifier id{spec.rank < config_.urgent_ranks ? Type::urgent_data : Type::data, spec.rank, sequence,
                       self_};
   if (outbox_.submits_waiting(stream) >= spec.queue_limit ||
-      !outbox_.push({id.frame(spec.size, data), lane_of(id), serial, stream})) {
+      !outbox_.push({id.frame(spec.size, can::first_eight(data)), lane_of(id), serial, stream})) {
     listener_.on_refuse(stream, serial, Refusal::queue_full);
     return;
   }

@@ -34,7 +34,7 @@ class CanelyStack : public Stack {
   void on_event(Nanos now, const can::Event& event) final;
   void on_timer(Nanos now) final;
   void on_synced(Nanos /*now*/, bool /*ok*/) final {}
-  void submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) final;
+  void submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) final;
   void stop(Nanos now) final;
   // Any frame may need an echo.
   [[nodiscard]] Interest interest(bool /*callbacks*/) const final {

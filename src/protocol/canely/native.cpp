@@ -21,9 +21,9 @@ void NativeStack::on_event(Nanos /*now*/, const can::Event& event) {
   outbox_.load_mailboxes();
 }
 
-void NativeStack::submit(Nanos /*now*/, StreamId stream, Serial serial, const can::Bytes& data) {
+void NativeStack::submit(Nanos /*now*/, StreamId stream, Serial serial, ByteSpan data) {
   const StreamSpec& spec = config_.streams[stream];
-  const can::Frame frame{.id = spec.rank, .dlc = spec.size, .data = data};
+  const can::Frame frame{.id = spec.rank, .dlc = spec.size, .data = can::first_eight(data)};
   if (outbox_.submits_waiting(stream) >= spec.queue_limit ||
       !outbox_.push({frame, spec.rank, serial, stream})) {
     listener_.on_refuse(stream, serial, Refusal::queue_full);

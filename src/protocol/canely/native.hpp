@@ -15,7 +15,7 @@ class NativeStack final : public Stack {
   void on_event(Nanos now, const can::Event& event) override;
   void on_timer(Nanos /*now*/) override {}
   void on_synced(Nanos /*now*/, bool /*ok*/) override {}
-  void submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) override;
+  void submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) override;
   void stop(Nanos now) override;
   [[nodiscard]] Interest interest(bool callbacks) const override;
   [[nodiscard]] Status status() const override;

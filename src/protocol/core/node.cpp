@@ -63,13 +63,13 @@ void Node::on_own_timer(Timer timer) {
   }
 }
 
-void Node::submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) {
+void Node::submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) {
   context_.now = now;
   Listener& listener = context_.ports.listener;
   if (!membership_.member()) return listener.on_refuse(stream, serial, Refusal::not_member);
   if (now - last_commit_ > context_.timing.no_quorum)
     return listener.on_refuse(stream, serial, Refusal::no_quorum);
-  outbox_.submit(context_.plan.rank_of_stream[stream], serial, word_of(data));
+  outbox_.submit(context_.plan.rank_of_stream[stream], serial, word_of(can::first_eight(data)));
   finish();
 }
 

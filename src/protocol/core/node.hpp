@@ -27,7 +27,7 @@ class Node : public Stack {
   void on_event(Nanos now, const can::Event& event) final;
   void on_timer(Nanos now) final;
   void on_synced(Nanos /*now*/, bool /*ok*/) override {}
-  void submit(Nanos now, StreamId stream, Serial serial, const can::Bytes& data) final;
+  void submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) final;
   bool replay(Nanos now, Range range) final;
   bool fetch_latest(Nanos now) final;
   void stop(Nanos now) final;
