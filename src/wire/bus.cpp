@@ -141,6 +141,7 @@ void Bus::rewire(Nanos now) {
     const NodeSet senders = segment.attempt_senders() & context_.taps.connected;
     segments_[senders != 0 ? segment_of_[first_node(senders)] : 0].inherit(segment);
   }
+  for (Segment& segment : segments_) segment.adopt_fragment();
   schedule();
 }
 

@@ -31,6 +31,8 @@ void Segment::inherit(Segment& old) {
   finish_attempt();
   attempt_ = old.attempt_;
   listening_ = old.listening_;
+  // A node whose link returns in mid-frame misses a frame of a working bus.
+  if (!attempt_->sent) listening_ |= members_ & ~old.members_ & ~find_sidelined();
   attempt_->cut |= (old.transmitting_ & attempt_->senders) != 0 && (transmitting_ & attempt_->senders) == 0;
   note_winners();
   if (cable_ == Cable::working) return;
@@ -39,6 +41,13 @@ void Segment::inherit(Segment& old) {
   attempt_->end = cursor_;
   context_.output.attempts.push_back(*attempt_);
   attempt_.reset();
+}
+
+void Segment::adopt_fragment() {
+  if (cable_ != Cable::working || attempt_ || transmitting_ == 0) return;
+  attempt_ = {.start = cursor_, .frame = {}, .bus = taps_.bus};
+  listening_ = members_ & ~find_sidelined();
+  note_winners();
 }
 
 void Segment::run(Nanos now) {

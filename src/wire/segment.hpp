@@ -33,6 +33,8 @@ class Segment {
   void expand(Nanos now);
   // Carries on with the attempt that an expanded segment had under way.
   void inherit(Segment& old);
+  // After that: the rest of a frame that a member began while it was off the bus is an attempt too.
+  void adopt_fragment();
 
   // Bracket every change to a member's mailboxes.
   void before_command(NodeId node, int mailbox, Nanos now);

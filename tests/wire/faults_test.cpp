@@ -26,6 +26,32 @@ TEST(Faults, LinkDownLeavesTheNodePassiveAndRetryingUntilItEnds) {
   EXPECT_THAT(bench.received(kY), ElementsAre(kUrgent, kFrame));
 }
 
+TEST(Faults, ASenderThatReturnsInMidFrameCostsAnOmission) {
+  for (int bit = 1; bit < kLength; ++bit) {
+    for (const Fault& fault :
+         {Fault(LinkDown{kT, Bench::kStart + bit * 1us}), Fault(BusDown{false, Bench::kStart + bit * 1us})}) {
+      Bench bench;
+      bench.inject(fault);
+      bench.send(kT);
+      bench.run(bit * 1us);
+      const bool in_mid_frame = bench.wire.sending(kT);
+      bench.run(1ms);
+      EXPECT_THAT(bench.received(kX), ElementsAre(kFrame)) << bit;
+      EXPECT_EQ(bench.omissions(), in_mid_frame ? 1 : 0) << bit;
+    }
+  }
+}
+
+TEST(Faults, AReceiverThatReturnsInMidFrameCostsAnOmission) {
+  for (int bit = 1; bit < kLength; ++bit) {
+    Bench bench;
+    bench.inject(LinkDown{kX, Bench::kStart + bit * 1us});
+    bench.send(kT);
+    bench.run(1ms);
+    EXPECT_EQ(bench.omissions(), 1) << bit;
+  }
+}
+
 TEST(Faults, BusOffTakes32FailuresKeepsTheMailboxAndRecovers) {
   Bench bench;
   bench.inject(BusOff{kT, 2ms});
