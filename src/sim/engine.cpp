@@ -33,7 +33,8 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
              .watchers = vehicle_.computers(),
              .forgetful = forgetful_ ? vehicle_.all_nodes() : 0}),
       wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon()),
-      ring_(crew.event_ring()) {
+      ring_(crew.event_ring()),
+      recent_(ring_.size()) {
   if (!vehicle_.hardware.guardian) return;
   for_each_node(vehicle_.all_nodes(),
                 [&](NodeId node) { wire_.set_guardian(node, deployment.guardian_rules(node)); });
@@ -86,6 +87,7 @@ NodeSet Engine::take_reports(NodeSet holders) {
     if (missed != 0 && report.event.kind == can::EventKind::received) wakes_.note_loss(missed, now_);
     if ((reached & stalled_) != 0) queue_for_stalled(report);
     due |= wakes_.woken_by(report, deployment_.topic(report.event.frame), holders);
+    recent_.add(report);
     ring_[log_end_++ & (ring_.size() - 1)] = report;
   }
   counters_.events += reports.size();

@@ -15,6 +15,7 @@
 #include "link/crew.hpp"
 #include "node/software.hpp"
 #include "sim/backlog.hpp"
+#include "sim/recent_frames.hpp"
 #include "sim/recorder.hpp"
 #include "sim/wake_index.hpp"
 #include "wire/wire.hpp"
@@ -144,6 +145,7 @@ class Engine {
   Nanos put_off_since_ = kNever;
   Nanos submits_end_ = kNever;
   std::span<wire::Report> ring_;
+  RecentFrames recent_;
   std::uint64_t log_end_ = 0;
   std::uint64_t room_until_ = 0;         // no node is half a ring behind before the log is this long
   std::vector<node::Command> commands_;  // by time, from commands_done_

@@ -119,22 +119,11 @@ void Engine::babble(NodeId node, BusSet buses, const std::optional<can::Frame>& 
   }
 }
 
-// The lowest identifier that the node has put on the wire as far back as the event log goes, in this life or
-// an earlier one. It may be older than many of the same stream, and nobody need have received it. With
-// `newest`, it is the last frame of that stream or kind.
+// The lowest identifier that the node has lately put on the wire. It may be older than many of the same
+// stream. With `newest`, it is the last frame of that stream or kind.
 std::optional<can::Frame> Engine::most_urgent_recent_frame(NodeId node, bool newest) const {
-  std::vector<can::Frame> frames;
-  for (std::uint64_t i = log_end_ - std::min<std::uint64_t>(log_end_, ring_.size()); i != log_end_; ++i) {
-    const wire::Report& report = ring_[i & (ring_.size() - 1)];
-    const can::EventKind kind = report.event.kind;
-    const bool attempted =
-        kind == can::EventKind::received
-            ? contains(report.senders, node)
-            : kind == can::EventKind::send_failed && contains(report.senders | report.receivers, node);
-    if (attempted) frames.push_back(report.event.frame);
-  }
+  const std::vector<can::Frame> frames = recent_.of(node);
   if (frames.empty()) return std::nullopt;
-  std::ranges::reverse(frames);
   const can::Frame lowest = std::ranges::min(frames, {}, &can::Frame::arbitration_key);
   if (!newest) return lowest;
   const auto kind_of = [this](const can::Frame& frame) {
