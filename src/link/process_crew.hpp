@@ -31,12 +31,14 @@ class ProcessCrew final : public Crew {
   ProcessCrew& operator=(const ProcessCrew&) = delete;
   ~ProcessCrew() override { dismiss_launchers(); }
 
-  // Waits until every node has a launcher or a process, or for this long. Returns those that have.
-  NodeSet muster(std::chrono::milliseconds patience);
+  // Waits until every node has a launcher or a process, or for this long.
+  void muster(std::chrono::milliseconds patience);
   // Seats those who have come to the door, and looks for processes that died or were continued.
   void look_around();
   // Those on this machine.
   [[nodiscard]] std::vector<pid_t> local_pids() const;
+  // Those with neither a process nor a launcher.
+  [[nodiscard]] NodeSet away() const { return setup_.vehicle.all_nodes() & ~(offered() | seated_); }
   // Those that have attached over TCP at some time.
   [[nodiscard]] NodeSet remote() const { return remote_; }
 

@@ -55,15 +55,13 @@ void ProcessCrew::dismiss_launchers() {
   }
 }
 
-NodeSet ProcessCrew::muster(std::chrono::milliseconds patience) {
+void ProcessCrew::muster(std::chrono::milliseconds patience) {
   const WallClock::time_point deadline = WallClock::now() + patience;
-  while ((offered() | seated_) != setup_.vehicle.all_nodes() && WallClock::now() < deadline &&
-         !options_.interrupted()) {
+  while (away() != 0 && WallClock::now() < deadline && !options_.interrupted()) {
     door_.attend(20ms);
     look_around();
   }
   news_ = {};
-  return offered() | seated_;
 }
 
 NodeSet ProcessCrew::launch(NodeSet nodes) {

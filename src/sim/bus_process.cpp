@@ -23,6 +23,8 @@ constexpr Nanos kUnpacedVisits = 10ms;
 // A node that holds up the bus cannot be asked how it stands, so `status` then goes by the last survey.
 constexpr Nanos kSurveys = 500ms;
 constexpr Nanos kSurveysWhenDebugging = 1ms;
+// A machine comes back by the wall clock, and must not find that the bus has raced to the end meanwhile.
+constexpr Nanos kMostMadeUpWhileAway = 20ms;
 
 class BusProcess {
  public:
@@ -103,7 +105,8 @@ class BusProcess {
             [this](const auto& pids) { write_pids(options_.folder, setup_.vehicle, pids); }, interrupted,
             options_.debugged, std::bind_front(&BusProcess::on_held, this)});
     processes_ = crew.get();
-    const NodeSet absent = setup_.vehicle.all_nodes() & ~crew->muster(options_.muster);
+    crew->muster(options_.muster);
+    const NodeSet absent = crew->away();
     if (absent != 0 && !interrupted()) {
       fmt::print(stderr, "kestrel: starting without {} of the nodes, {} among them\n", std::popcount(absent),
                  setup_.vehicle.nodes[std::countr_zero(absent)].name);
@@ -117,6 +120,8 @@ class BusProcess {
     if (options_.realtime && simulation.under_way()) {
       const Nanos lag = pacer_.keep_to(simulation.elapsed());
       if (options_.progress != nullptr) options_.progress->lag_ns = lag.count();
+      if (processes_ != nullptr && processes_->away() != 0)
+        pacer_.make_up_at_most(kMostMadeUpWhileAway, simulation.elapsed());
     }
     door_.attend({});
     if (processes_ != nullptr) processes_->look_around();

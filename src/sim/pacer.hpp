@@ -28,6 +28,11 @@ class Pacer {
   // The time lost so far is not to be made up.
   void start_again() { origin_.reset(); }
 
+  // Likewise, but for the last `most` of it.
+  void make_up_at_most(Nanos most, Nanos elapsed) {
+    if (origin_) origin_ = std::max(*origin_, link::WallClock::now() - elapsed - most);
+  }
+
   void report(std::map<std::string, std::uint64_t>& counters) const {
     for (const auto& [name, percent] :
          {std::pair{"lag_p50_us", 50U}, {"lag_p99_us", 99U}, {"lag_max_us", 100U}}) {

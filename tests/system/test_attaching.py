@@ -4,10 +4,12 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import struct
 import subprocess
 import sys
+import time
 
 import pytest
 from running import Running, eventually, process_state
@@ -94,6 +96,27 @@ def test_a_node_can_come_late_go_and_come_back(bus, nodes):
             run.wait_for_view(5)
             assert process_state(pid) is None
         run.interrupt()
+
+
+def test_a_paced_bus_that_is_behind_does_not_outrun_nodes_that_are_coming_back(bus, nodes, tmp_path):
+    began = time.monotonic()
+    with bus("--realtime", "--listen", "127.0.0.1:0") as run:
+        with nodes(tcp_address(run), "--dir", tmp_path / "far"):
+            run.wait_for_view(6)
+            os.kill(run.process.pid, signal.SIGSTOP)
+            eventually(lambda: process_state(run.process.pid) == "T", "a stop")
+            stopped = time.monotonic()
+            pids = [pid for name, pid in run.pids().items() if name != "bus"]
+        eventually(lambda: not any(map(process_state, pids)), "every node gone")
+        time.sleep(2)
+        lost = time.monotonic() - stopped
+        os.kill(run.process.pid, signal.SIGCONT)
+        run.run_on(0.5)
+        # The lost time was not made up. A slow host only widens the margin.
+        assert run.status()["time_s"] < time.monotonic() - began - lost + 0.1
+        with nodes(tcp_address(run), "--dir", tmp_path / "far"):
+            assert {node["life"] for node in run.wait_for_view(6)["nodes"]} == {2}
+            run.interrupt()
 
 
 def test_tcp_needs_the_token(kestrel, bus, nodes):
