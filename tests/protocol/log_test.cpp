@@ -3,6 +3,7 @@
 #include <random>
 
 #include "log_bench.hpp"
+#include "protocol/core/services/founder.hpp"
 
 namespace kestrel::protocol::core {
 namespace {
@@ -163,9 +164,9 @@ TEST(Accept, IsNotMisledByOldOrDamagedAnnouncements) {
   while (bench.tip.position < (Position{1} << Announcement::kEndBits) + 10) bench.order(0);
   babble(1);
   bench.begin_era();
-  EXPECT_EQ(outcome(bench[kSensor], 1).word, Outcome::unknown);
   bench[kSensor].log.on_admitted(bench.tip.position);
   babble(2);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty());
 }
 
 TEST(Accept, ComesForAMessageBelowAHoleThatNoDiskCanFill) {
@@ -235,6 +236,104 @@ TEST(Outcome, IsUnknownIfNoDiskHoldsWhatTheSenderMissed) {
   bench.set_view(kComputers);
   bench.run(1s);
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::unknown);
+}
+
+// The sensor delivers its first message, misses the round of its second, and its third is never ordered.
+void expect_outcomes_across_an_era(LogBench& bench, Nanos within) {
+  LogNode& sensor = bench[kSensor];
+  for (const Serial serial : {0, 1, 2}) sensor.log.on_launched(kSensor, serial);
+  const Position first = bench.order(kSensor);
+  sensor.follows = false;
+  bench.order(kSensor);
+  sensor.log.on_excluded();
+  bench.begin_era();
+  bench.run(within);
+  for (const Serial serial : {0, 1}) {
+    EXPECT_EQ(outcome(sensor, serial).word, Outcome::accepted);
+    EXPECT_EQ(outcome(sensor, serial).position, first + serial);
+  }
+  EXPECT_EQ(outcome(sensor, 2).word, Outcome::unknown);
+}
+
+TEST(Outcome, ComesFromTheLogOfAnEraThatHasEnded) {
+  LogBench bench(3, 1);
+  expect_outcomes_across_an_era(bench, 150ms);
+}
+
+TEST(Outcome, IsSearchedForIfTheSenderMissedWhereTheEraEnded) {
+  LogBench bench(3, 1);
+  bench.fault = [&](NodeId node, const can::Frame&) { return node == kSensor && bench.now < 300ms ? 0 : 1; };
+  expect_outcomes_across_an_era(bench, 2s);
+}
+
+TEST(Outcome, IsUnknownIfAnEraEndedBeforeAnyDiskHadTheDelivery) {
+  for (const Nanos deaf_until : {0ms, 300ms}) {
+    LogBench bench(3, 1);
+    bench.fault = [&](NodeId node, const can::Frame&) {
+      return node == kSensor && bench.now < deaf_until ? 0 : 1;
+    };
+    bench.run(50ms);
+    bench[kSensor].log.on_launched(kSensor, 0);
+    for (const NodeId node : {0, 1, 2}) bench[node].follows = false;
+    bench.order(kSensor);
+    bench.begin_era();
+    bench.run(deaf_until == 0ms ? 150ms : 2s);
+    EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::unknown);
+  }
+}
+
+TEST(Outcome, TheOldestMakeRoomForNewMessagesWhileMostDisksAreOutOfReach) {
+  LogBench bench(3, 1);
+  LogNode& sensor = bench[kSensor];
+  for (const NodeId node : {0, 1}) bench.crash(node);
+  for (Serial serial = 0; serial < 300; ++serial) {
+    ASSERT_TRUE(sensor.log.has_room(kSensor));
+    sensor.log.on_launched(kSensor, serial);
+    bench.order(kSensor);
+    bench.run(1ms);
+  }
+  EXPECT_EQ(outcome(sensor, 0).word, Outcome::unknown);
+  EXPECT_FALSE(sensor.outcomes.contains(250));
+}
+
+TEST(Outcome, OfALaterOrphanIsNotTakenFromOneThatMadeRoom) {
+  LogBench bench(3, 1);
+  LogNode& sensor = bench[kSensor];
+  for (const Serial serial : {0, 1}) sensor.log.on_launched(kSensor, serial);
+  sensor.follows = false;
+  bench.order(kSensor);
+  sensor.log.on_excluded();
+  bench.begin_era();
+  for (Serial serial = 2; sensor.outcomes.empty(); ++serial) sensor.log.on_launched(kSensor, serial);
+  bench.run(1s);
+  for (const Serial serial : {0, 1}) EXPECT_EQ(outcome(sensor, serial).word, Outcome::unknown);
+}
+
+// The position at which the first era after a restart of that computer could begin.
+Position next_era_begins(LogBench& bench, NodeId node) {
+  bench.run(20ms);
+  bench.restart(node);
+  return era_base(bench[node].keeper->synced_era() + 1);
+}
+
+TEST(Era, BeginsAboveAllThatADiskOfTheFirstReleaseMayHaveUsed) {
+  LogBench bench(3, 0);
+  bench[0].store->write_era(6);
+  EXPECT_EQ(next_era_begins(bench, 0), Position{6} << 40);
+  bench[0].keeper->record_era(bench[0].keeper->synced_era() + 1);
+  EXPECT_EQ(next_era_begins(bench, 0), (Position{6} << 40) + era_base(2));
+}
+
+TEST(Era, BeginsAboveALongOneThatOutgrewItsOwnPositions) {
+  LogBench bench(3, 0);
+  const Position reached = era_base(4) - 1000;
+  {
+    LogNode& node = bench[0];
+    Voter voter(3, 0);
+    Eras eras(3, 0, voter);
+    Founder(node.context, voter, eras, *node.keeper, node.transmitter).spend_up_to(reached);
+  }
+  EXPECT_EQ(next_era_begins(bench, 0), era_base(5));
 }
 
 TEST(Gap, IsFilledAndDeliveredInOrderAndLateEvenIfTheFirstServerIsSilent) {

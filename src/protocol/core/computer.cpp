@@ -299,6 +299,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   } else {
     for_each_node(batch.toggles() & tip().view, [&](NodeId node) { disown(node, context_.now, kLongAgo); });
   }
+  if (membership_.member()) founder_.spend_up_to(tip().position);
   proposer_.on_advance(static_cast<int>(std::ranges::count_if(
                            batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
                        batch.toggles() != 0 || batch.lead() != 0);
@@ -325,8 +326,6 @@ void Computer::on_admissions(NodeSet newcomers) {
     if (node == context_.self && membership_.member()) eras_.on_admitted(tip().id.era, join.nonce);
     if (join.era > tip().id.era) eras_.fence(join.era);
   });
-  if (newcomers != 0 && membership_.member())
-    keeper_.record_era(std::max(eras_.standing().era, tip().id.era));
 }
 
 void Computer::after_install(const Snapshot& snapshot) {

@@ -305,7 +305,7 @@ Status Node::status() const {
   const Plan& plan = context_.plan;
   status.leader = plan.computers[tip().leader];
   status.successor = plan.computers[(tip().leader + 1) % plan.seats()];
-  status.term = Position{tip().id.era} << kEraShift | tip().id.round;
+  status.term = Position{tip().id.era} << kRoundBits | tip().id.round;
   return status;
 }
 

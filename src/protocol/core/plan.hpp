@@ -70,9 +70,14 @@ inline constexpr int kMaxBatch = 160;
 inline constexpr int kMaxCells = 8192;
 inline constexpr int kMaxWindow = 32;
 inline constexpr int kListWindow = 4;
-inline constexpr int kEraShift = 40;
+inline constexpr int kRoundBits = 40;
 
+// Each era number stands for a block of positions. An era begins in its own, and a long one runs on into the
+// next, whose number it spends first.
+inline constexpr int kEraShift = 30;
 constexpr Position era_base(Era era) { return Position{era - 1} << kEraShift; }
+constexpr Era era_at(Position position) { return static_cast<Era>(position >> kEraShift) + 1; }
+static_assert(era_base(kLastEra + 1) <= Position{1} << 53, "many JSON readers have only doubles");
 
 // What the first 11 bits of an identifier say.
 struct IdUse {

@@ -51,7 +51,7 @@ bool Eras::call(SeatSet present, Nonce nonce) {
   skipped_ = in_doubt();
   if (skipped_) era += kCallsSkippedInDoubt * seats_;
   while (founder(era) != self_) ++era;
-  if (era >> kEraBits != 0) return false;  // a number that wrapped would be used twice
+  if (era > kLastEra) return false;
   invariant(5, back(era, nonce));
   return true;
 }

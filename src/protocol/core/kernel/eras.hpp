@@ -34,7 +34,8 @@ class Eras {
   void renew(Nonce nonce) { joining_nonce_ = nonce; }
   // A round of `era` has admitted this computer's request with that nonce.
   void on_admitted(Era era, Nonce nonce);
-  // The running era is admitting a computer that has backed `era`. That call must now never succeed.
+  // No call of `era` or a lower one may succeed now: the running era is admitting a computer that has backed
+  // it, or is about to use its positions.
   void fence(Era era);
 
   void on_standing(Seat seat, const Standing& standing) { standings_[seat] = standing; }

@@ -10,6 +10,7 @@ using Seat = std::uint8_t;      // a computer's place among the computers
 using SeatSet = std::uint16_t;  // bit i is seat i
 using Era = std::uint32_t;      // one life of the whole group, counted from 1
 inline constexpr int kEraBits = 24;
+inline constexpr Era kLastEra = Era{1} << 23;
 using RoundNo = std::uint64_t;  // counted from 1 in each era
 using Ballot = std::uint32_t;   // counted from 0 in each round
 using Nonce = std::uint32_t;    // tells one request of a node from all its earlier ones

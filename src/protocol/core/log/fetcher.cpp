@@ -223,6 +223,7 @@ void Fetcher::on_nobody_has_it(Job job) {
   hunt.rests_until = context_.now + pause * hunt.laps;
   if (hunt.laps < kMostLaps) return;
   if (job == Job::orphans) receipts_.give_up_orphans();
+  if (job == Job::doubt) receipts_.give_up_doubt();
   if (job == Job::application) move_application_to(kEndOfLog);
 }
 

@@ -1,16 +1,28 @@
 #include "protocol/core/log/journal.hpp"
 
 namespace kestrel::protocol::core {
+namespace {
+
+// Release 0.1.0 wrote numbers without this mark, and each of them stood for 2^40 positions.
+constexpr std::uint32_t kSmallBlocks = 1U << 31;
+
+constexpr Era era_in(std::uint32_t record) {
+  if (record >= kSmallBlocks) return record - kSmallBlocks;
+  return static_cast<Era>(std::min(Position{record} << (40 - kEraShift), Position{kLastEra}));
+}
+
+}  // namespace
 
 void Journal::start() {
-  synced_era_ = context_.ports.store->era();
+  synced_era_ = written_era_ = era_in(context_.ports.store->era());
   next_sync_ = context_.now;
   schedule();
 }
 
 void Journal::record_era(Era era) {
-  if (era <= context_.ports.store->era()) return;
-  context_.ports.store->write_era(era);
+  if (era <= written_era_) return;
+  written_era_ = era;
+  context_.ports.store->write_era(kSmallBlocks + era);
   next_sync_ = context_.now;
   schedule();
 }
@@ -51,7 +63,7 @@ void Journal::begin_sync() {
   sync_before_last_ = std::exchange(last_sync_, context_.now);
   if (hurried()) hurry();
   syncing_ = true;
-  syncing_era_ = context_.ports.store->era();
+  syncing_era_ = written_era_;
   context_.ports.store->sync();
 }
 
@@ -67,6 +79,18 @@ void Journal::on_synced(bool ok) {
   schedule();
 }
 
+// Senders settle what an era left open by where the disks' logs of it end.
+void Journal::announce_ended_era(bool soon) {
+  const Timing& timing = context_.timing;
+  if (std::exchange(announced_era_, tip_.id.era) != tip_.id.era) era_seen_at_ = context_.now;
+  if (context_.now - era_seen_at_ > inquest_time(timing)) return;
+  if (const auto range = context_.ports.store->synced_below(era_base(tip_.id.era))) {
+    transmitter_.want({Kind::disk, Announcement::kMostAtOnce},
+                      Announcement{*range, soon}.frame(context_.plan, context_.seat, tip_),
+                      {.expires = context_.now + timing.sync_period});
+  }
+}
+
 // Senders may still be waiting for entries below a recent hole, so those ranges are announced too.
 void Journal::announce() {
   if (!tip_.known() || failing_) return;
@@ -74,6 +98,7 @@ void Journal::announce() {
   const Position base = era_base(tip_.id.era);
   const Position reach = std::min<Position>(awaited_positions(context_.plan), Announcement::kReach / 2);
   const bool soon = next_sync_ - last_sync_ <= context_.timing.sync_period / 2;
+  announce_ended_era(soon);
   Position limit = tip_.position;
   for (std::uint16_t index = 0; index < Announcement::kMostAtOnce; ++index) {
     auto range = store.synced_below(limit);

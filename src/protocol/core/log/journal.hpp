@@ -28,6 +28,7 @@ class Journal {
   [[nodiscard]] bool hurried() const { return context_.now < hurried_until_; }
   void hurry();
   void begin_sync();
+  void announce_ended_era(bool soon);
 
   Context& context_;
   const Tip& tip_;
@@ -37,6 +38,9 @@ class Journal {
   Nanos last_sync_ = kLongAgo;
   Nanos sync_before_last_ = kLongAgo;
   Nanos hurried_until_ = kLongAgo;
+  Nanos era_seen_at_ = kLongAgo;
+  Era announced_era_ = 0;
+  Era written_era_ = 0;
   Era syncing_era_ = 0;
   Era synced_era_ = 0;
   bool syncing_ = false;

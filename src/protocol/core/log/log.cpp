@@ -45,20 +45,25 @@ void Log::on_launched(StreamId stream, Serial serial) {
 void Log::on_frame(const Header& header, const can::Event& event) {
   if (header.kind != Kind::disk) return fetcher_.on_frame(header, event);
   const auto announcement = Announcement::read(context_.plan, header.owner, tip_, event.frame);
-  if (!announcement) return;
   const Nanos waiting_since = receipts_.waiting_since();
-  receipts_.on_synced(header.owner, announcement->range);
+  if (announcement) {
+    receipts_.on_synced(header.owner, announcement->range);
+  } else if (receipts_.any_ended()) {
+    receipts_.on_last_words(header.owner, event.frame);
+  }
   if (receipts_.waiting_since() != waiting_since) fetcher_.review();
 }
 
 void Log::on_timer(Timer timer) {
   if (timer == Timer::accept) receipts_.on_timer();
+  if (timer == Timer::accept && receipts_.any_ended()) fetcher_.review();
   if (timer == Timer::fetch) fetcher_.on_timer();
 }
 
 void Log::add_interest(Interest& interest, bool callbacks) const {
   if (fetcher_.listening()) interest.topics |= topics_of(Kind::recent, Kind::fetched);
-  if (!receipts_.empty() && (callbacks || receipts_.crowded() || fetcher_.listening()))
+  if (!receipts_.empty() &&
+      (callbacks || receipts_.crowded() || receipts_.any_ended() || fetcher_.listening()))
     interest.topics |= topics_of(Kind::disk);
 }
 

@@ -22,6 +22,9 @@ std::size_t awaited_positions(const Plan& plan);
 // How far behind the tip a member's deliveries may fall.
 std::size_t gap_capacity(const Plan& plan);
 
+// For how long after an era's start the computers tell how far their logs of the last one go.
+constexpr Nanos inquest_time(const Timing& timing) { return timing.gather + 3 * timing.sync_period; }
+
 // "My disk has synced this range."
 struct Announcement {
   static constexpr std::uint16_t kMostAtOnce = 3;  // of one disk's ranges
@@ -31,7 +34,7 @@ struct Announcement {
   Range range;
   bool hurried = false;  // the next comes after half a sync period
 
-  // `range` lies in the tip's era. Its start may be raised.
+  // The range's start may be raised. Only a reader whose `tip` is within kReach of its end can make it out.
   [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat, const Tip& tip) const;
   static std::optional<Announcement> read(const Plan& plan, Seat seat, const Tip& tip,
                                           const can::Frame& frame);

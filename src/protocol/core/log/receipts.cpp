@@ -17,7 +17,11 @@ std::size_t most_receipts(const Context& context) {
 }  // namespace
 
 Receipts::Receipts(Context& context, Arena& arena)
-    : context_(context), frontier_(context.plan, arena), receipts_(arena, most_receipts(context)) {
+    : context_(context),
+      frontier_(context.plan, arena),
+      announced_(arena.take<Nanos>(context.plan.computers.size())),
+      receipts_(arena, most_receipts(context)) {
+  std::ranges::fill(announced_, kLongAgo);
   static_assert(kMaxStreams < 2048);
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
@@ -25,13 +29,19 @@ Receipts::Receipts(Context& context, Arena& arena)
 }
 
 bool Receipts::has_room(StreamId stream) const {
-  return context_.plan.stream(stream).class_index == 0 ? !receipts_.full() : !crowded();
+  const bool spare = context_.plan.stream(stream).class_index == 0 ? !receipts_.full() : !crowded();
+  return spare || expendable() != receipts_.end();
 }
 
-void Receipts::add(StreamId stream, Serial serial) {
-  if (receipts_.empty()) waiting_since_ = context_.now;
-  receipts_.push({.serial = serial, .stream = stream});
-  ++launched_;
+// New messages matter more than the outcome of one whose era has ended, or that waits for disks that are
+// failing or out of reach.
+Receipts::Receipt* Receipts::expendable() const {
+  const Nanos two_syncs = 2 * (context_.timing.sync_period + context_.timing.disk_sync);
+  const auto writing =
+      std::ranges::count_if(announced_, [&](Nanos at) { return context_.now - at < two_syncs; });
+  return std::ranges::find_if(receipts_, [&](const Receipt& receipt) {
+    return ended(receipt) || (receipt.stage == Stage::placed && writing <= context_.plan.crashes);
+  });
 }
 
 // `outcome` gives a receipt its outcome, or returns false.
@@ -42,6 +52,28 @@ void Receipts::settle(Outcome outcome) {
     if (&receipt == receipts_.begin()) waiting_since_ = context_.now;
     return true;
   });
+}
+
+template <class Predicate>
+void Receipts::give_up_if(Predicate hopeless) {
+  settle([&](const Receipt& receipt) {
+    if (!hopeless(receipt)) return false;
+    context_.ports.listener.on_unknown(receipt.stream, receipt.serial);
+    return true;
+  });
+}
+
+// Orphans are matched with the log by counting, so those of one spell of membership all go together.
+void Receipts::give_up_at(Stage stage, Position position) {
+  give_up_if([&](const Receipt& receipt) { return receipt.stage == stage && receipt.position == position; });
+}
+
+void Receipts::add(StreamId stream, Serial serial) {
+  if (const Receipt* oldest = crowded() ? expendable() : receipts_.end(); oldest != receipts_.end())
+    give_up_at(oldest->stage, oldest->position);
+  if (receipts_.empty()) waiting_since_ = context_.now;
+  receipts_.push({.serial = serial, .stream = stream});
+  ++launched_;
 }
 
 void Receipts::place(Stage stage, Position from, Position position, const Entry& entry) {
@@ -102,6 +134,7 @@ void Receipts::on_outcomes(Seat server, const Page& page) {
 }
 
 void Receipts::on_synced(Seat seat, Range range) {
+  announced_[seat] = context_.now;
   frontier_.on_synced(seat, range);
   for (Receipt& receipt : receipts_) {
     if (receipt.stage != Stage::placed) continue;
@@ -135,31 +168,54 @@ void Receipts::accept() {
     context_.ports.listener.on_accept(receipt.stream, receipt.serial, receipt.position, receipt.late);
     return true;
   });
+  if (any_ended() && context_.now < inquest_.closes) {
+    next = std::min(next, inquest_.closes);
+  } else if (any_ended() && std::popcount(inquest_.witnesses) > context_.plan.crashes) {
+    give_up_if([&](const Receipt& open) { return ended(open) && open.position >= inquest_.logged_to; });
+  }
   context_.timers.set(Timer::accept, next);
 }
 
 void Receipts::begin_era(Era era) {
-  give_up();
-  frontier_.raise(era_base(era));
+  era_base_ = era_base(era);
+  frontier_.raise(era_base_);
+  inquest_ = {.closes = context_.now + inquest_time(context_.timing)};
+  waiting_since_ = context_.now;
+  accept();
+}
+
+void Receipts::on_last_words(Seat seat, const can::Frame& frame) {
+  Tip last{.id = {.era = 1}};
+  for (const Receipt& receipt : receipts_) {
+    if (ended(receipt)) last.position = std::max(last.position, receipt.position);
+  }
+  const auto announcement = Announcement::read(context_.plan, seat, last, frame);
+  if (!announcement) return;
+  inquest_.witnesses |= seat_bit(seat);
+  inquest_.logged_to = std::max(inquest_.logged_to, announcement->range.end);
+  on_synced(seat, announcement->range);
 }
 
 void Receipts::give_up_orphans() {
-  const auto from = search_from();
-  settle([&](const Receipt& receipt) {
-    if (receipt.stage != Stage::orphan || receipt.position != from) return false;
-    context_.ports.listener.on_unknown(receipt.stream, receipt.serial);
-    return true;
+  if (const auto from = search_from()) give_up_at(Stage::orphan, *from);
+}
+
+void Receipts::give_up_doubt() {
+  give_up_if([this, doubt = doubt()](const Receipt& receipt) {
+    return doubt && ended(receipt) && receipt.stage == Stage::placed && receipt.position >= doubt->position;
   });
 }
 
 void Receipts::give_up() {
-  for (const Receipt& receipt : receipts_) context_.ports.listener.on_unknown(receipt.stream, receipt.serial);
-  receipts_.clear();
+  give_up_if([](const Receipt& /*receipt*/) { return true; });
   launched_ = 0;
 }
 
+// The inquest spares the bus a search by every sender for what no disk has.
 std::optional<Position> Receipts::search_from() const {
-  const Receipt* orphan = std::ranges::find(receipts_, Stage::orphan, &Receipt::stage);
+  const Receipt* orphan = std::ranges::find_if(receipts_, [&](const Receipt& receipt) {
+    return receipt.stage == Stage::orphan && (!ended(receipt) || context_.now >= inquest_.closes);
+  });
   return orphan == receipts_.end() ? std::nullopt : std::optional(orphan->position);
 }
 

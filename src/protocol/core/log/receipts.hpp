@@ -13,7 +13,7 @@ class Receipts {
   Receipts(Context& context, Arena& arena);
 
   [[nodiscard]] bool has_room(StreamId stream) const;
-  // Whether some stream has none.
+  // Whether some stream has none to spare.
   [[nodiscard]] bool crowded() const { return receipts_.size() + reserve() >= receipts_.capacity(); }
   [[nodiscard]] bool empty() const { return receipts_.empty(); }
   void add(StreamId stream, Serial serial);
@@ -30,11 +30,16 @@ class Receipts {
   void on_passed(Position first, std::span<const Entry> entries);
   void on_outcomes(Seat server, const Page& page);
   void on_synced(Seat seat, Range range);
+  // An announcement that is not about the present era.
+  void on_last_words(Seat seat, const can::Frame& frame);
   void on_timer() { accept(); }
-  // Nothing more can be proved about an era that has ended, since its last entries may be on no disk.
+  // What is still open belongs to an era that has ended. Its last entries may be on no disk, so a message
+  // that the log lacks may have been delivered all the same.
   void begin_era(Era era);
-  // Tells the application that it cannot be found out: for the oldest orphans, or for everything.
+  // Tells the application that it cannot be found out: for the oldest orphans, for the doubt() if its era has
+  // ended, or for everything.
   void give_up_orphans();
+  void give_up_doubt();
   void give_up();
 
   // Where the oldest orphans may be in the log.
@@ -45,6 +50,7 @@ class Receipts {
     SeatSet seats = 0;
   };
   [[nodiscard]] std::optional<Doubt> doubt() const;
+  [[nodiscard]] bool any_ended() const { return !receipts_.empty() && ended(*receipts_.begin()); }
   // When the oldest receipt became the oldest.
   [[nodiscard]] Nanos waiting_since() const { return waiting_since_; }
 
@@ -63,6 +69,20 @@ class Receipts {
     bool late = true;
   };
 
+  // What the disks say of the era that has ended.
+  struct Inquest {
+    Nanos closes = kLongAgo;
+    Position logged_to = 0;
+    SeatSet witnesses = 0;
+  };
+
+  [[nodiscard]] bool ended(const Receipt& receipt) const {
+    return receipt.stage != Stage::launched && receipt.position < era_base_;
+  }
+  [[nodiscard]] Receipt* expendable() const;
+  template <class Predicate>
+  void give_up_if(Predicate hopeless);
+  void give_up_at(Stage stage, Position position);
   // Less urgent streams run out of room first.
   [[nodiscard]] std::size_t reserve() const { return receipts_.capacity() / 8; }
   void place(Stage stage, Position from, Position position, const Entry& entry);
@@ -75,10 +95,13 @@ class Receipts {
 
   Context& context_;
   Frontier frontier_;
-  List<Receipt> receipts_;  // in the order of their launches
-  std::bitset<2048> own_;   // by stream; a view falls on the last
+  std::span<Nanos> announced_;  // by seat: when it last heard of a sync
+  List<Receipt> receipts_;      // in the order of their launches
+  std::bitset<2048> own_;       // by stream; a view falls on the last
   std::size_t launched_ = 0;
   Nanos waiting_since_{};
+  Position era_base_ = 0;
+  Inquest inquest_;
 };
 
 }  // namespace kestrel::protocol::core

@@ -51,6 +51,7 @@ Outbox::Own* Outbox::in_cell(CellNo cell) const {
 }
 
 void Outbox::open() {
+  last_date_ = clock_.sound() ? clock_.now() : kLongAgo;
   for (Lane& own : lanes_) own.next_sequence = static_cast<std::uint8_t>(pool_.next(own.rank));
 }
 
@@ -74,8 +75,8 @@ void Outbox::refuse(const Own& own, Refusal reason) {
 // A stream is held to its declared rate here, so that its surge costs no other stream anything.
 void Outbox::submit(Rank rank, Serial serial, Word payload) {
   const ChannelPlan& channel = context_.plan.channels[rank];
-  const Own own{
-      .payload = payload, .date = clock_.sound() ? clock_.now() : kLongAgo, .serial = serial, .rank = rank};
+  if (clock_.sound()) last_date_ = clock_.now();
+  const Own own{.payload = payload, .date = last_date_, .serial = serial, .rank = rank};
   Lane& stream = lane(rank);
   if (stream.admit_at - context_.now > channel.admit_period * (channel.admit_depth - 1))
     return refuse(own, Refusal::over_rate);
@@ -116,6 +117,7 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
   own.resend_at = kNever;
   own.parked = false;
+  if (!pool_[cell].waiting()) put(own);  // a proposal that did not match has made it discard its own copy
   // One place for the whole stream keeps its frames in order, whatever their form.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
   terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;

@@ -84,6 +84,8 @@ class Outbox {
   List<Own> messages_;  // in submit order
   std::span<Lane> lanes_;
   Nanos heard_ = kLongAgo;
+  // Stands in while the clock is not sound. Nobody would believe a date before that of an ordered message.
+  Nanos last_date_ = kLongAgo;
 
   Nanos advanced_ = kLongAgo;
 };

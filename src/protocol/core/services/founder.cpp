@@ -3,8 +3,14 @@
 namespace kestrel::protocol::core {
 
 void Founder::start() {
-  eras_.start(context_.ports.store->era(), keeper_.blank(), draw());
+  eras_.start(keeper_.synced_era(), keeper_.blank(), draw());
   on_commit(context_.now);
+}
+
+// Half a block is hours of traffic, and a disk that has not been written for so long is an old one.
+void Founder::spend_up_to(Position position) {
+  eras_.fence(era_at(position + (Position{1} << (kEraShift - 1))));
+  keeper_.record_era(eras_.standing().era);
 }
 
 Nonce Founder::draw() {

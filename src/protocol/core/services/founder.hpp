@@ -16,6 +16,8 @@ class Founder {
       : context_(context), voter_(voter), eras_(eras), keeper_(keeper), transmitter_(transmitter) {}
 
   void start();
+  // A member's era has come this far, so no later one may be called at these positions or those just ahead.
+  void spend_up_to(Position position);
   // Some era is working, at least until then.
   void on_commit(Nanos until);
   void on_hello(const Header& header, const can::Event& event);

@@ -12,8 +12,8 @@ void each_field(const Plan& plan, Snapshot& snapshot, Field field) {
   };
   Tip& tip = snapshot.tip;
   pass(tip.id.era, kEraBits);
-  pass(tip.id.round, kEraShift);
-  pass(tip.last_removal, kEraShift);
+  pass(tip.id.round, kRoundBits);
+  pass(tip.last_removal, kRoundBits);
   pass(tip.view, plan.nodes);
   pass(tip.leader, 4);
   pass(tip.position, 64);
