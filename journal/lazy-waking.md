@@ -59,8 +59,26 @@ node wakes for every kind of frame but a named few.
 | A follower waited for silence on a line that was stuck after an error. | It stays awake after an error. |
 | A load that had waited missed a frame that began within the same bit, as a fault ended. | A load counts from when it was due. |
 
-Before the last two fixes, 2 of 3,000 runs and 4 of 1,000 relentless ones had a late wake or differed. Two of them were a node
-that lacked something a round named although it was not alert for a loss, and that cause is open.
+**Two rules for the rest.** After those fixes 7 of 20,000 seeds still had a late wake, and each fix so far had named one
+more case in a declaration. Six were a listener that asked for a message over 100 ms after it had failed or been excluded.
+We had guessed that it had missed a frame. In two traces the frame that it asked for had just gone by undisturbed, so what it
+lacked came from its own state, and no time limit on alertness could be right. The seventh was a follower that waited for
+silence on a bus that had stuck in an intermission, with no error.
+
+| option | verdict |
+| --- | --- |
+| Name both cases in `interest()` | Goes stale with the next change to the core. |
+| Wake listeners for every round | Right by construction, but about 80,000 more turns a second by estimate. |
+| Run a twin of every stack in the bus, and wake a node when its twin acts | Right by construction, but each stack would run twice. Not built. |
+| Let the engine decide when to trust a declaration (chosen) | `mission.toml` 38,000 to 40,700 turns a second, `storm.toml` 46,300 to 52,500. All seven seeds agree. |
+
+The engine wakes computers for everything after any fault or error, which replaced the rule about stuck lines. It keeps
+a node alert until `Status::holdings` equals that of every computer, whatever made them differ. The first digest took in
+the counters of the members' channels, which no snapshot carries, so no restarted node ever came level and the turns rose
+to 70,500.
+
+This is not a proof. Between faults the declarations still count, and a listener's new reaction to a routine frame must
+still be declared. `compare_waking` remains the check: none of 1,000 relentless runs differs, where 4 did.
 
 **Not tried.** Ending a node's alertness when it gets the lost frame on a later attempt would save about 4% of turns, and
 would add a way to be wrong. Link-time optimisation made `--in-process` 11% faster, but every test program would pay for it

@@ -37,7 +37,7 @@ class Deployment {
   [[nodiscard]] virtual int topic(const can::Frame& /*frame*/) const { return 0; }
   // A node that loads such a frame may have found what every node will, so all are woken with it.
   [[nodiscard]] virtual bool alarms(const can::Frame& /*frame*/) const { return false; }
-  // How long Interest::topics_after_loss counts.
+  // For how long a lost frame, an error or a fault may make a node act, at the least.
   [[nodiscard]] virtual Nanos loss_horizon() const { return Nanos{0}; }
 };
 

@@ -89,7 +89,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
   if (turn.order != Order::lose_power && turn.order != Order::stop) {
     fire_timers_through(turn.until);
     now_ = turn.until;
-    standing_.interest = interest();
+    standing_.interest = interest(setup_.eager || turn.eager);
     if (const Nanos time = application_clock_.read(now_).now; time != kLongAgo)
       standing_.battery = {now_, time};
     if (turn.survey) standing_.status = stack_->status();
@@ -271,10 +271,10 @@ Nanos Software::application_due() const {
 
 void Software::refresh_own_timer() { own_timer_ = std::min({sync_ends_, next_look_, application_due()}); }
 
-protocol::Interest Software::interest() const {
+protocol::Interest Software::interest(bool eager) const {
   // Until the first view, callbacks are urgent for everyone: that view fixes vehicle time 0.
-  protocol::Interest wanted = setup_.eager ? protocol::Interest::everything(stack_->next_timer())
-                                           : stack_->interest(reacts_ || zero_ == kNever);
+  protocol::Interest wanted = eager ? protocol::Interest::everything(stack_->next_timer())
+                                    : stack_->interest(reacts_ || zero_ == kNever);
   const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);
   for (Nanos* time : {&wanted.at, &wanted.at_if_loaded, &wanted.vigil.not_before}) {
     *time = clock_.bus(*time);

@@ -65,7 +65,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void carry_out(const Request& request);
   void refresh_own_timer();
   [[nodiscard]] Nanos application_due() const;
-  [[nodiscard]] protocol::Interest interest() const;
+  [[nodiscard]] protocol::Interest interest(bool eager) const;
   // What the record holds.
   [[nodiscard]] Nanos true_time() const { return std::max(now_ - zero_, Nanos{0}); }
   void look_at_clock();

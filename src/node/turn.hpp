@@ -47,6 +47,7 @@ struct Turn {
   std::uint16_t flips = 0;  // disk bytes to invert (start, disk_fault)
   Order order = Order::run;
   bool survey = false;                               // fill in Reply::status and Reply::marks
+  bool eager = false;                                // ask for the next turn at any event or timer
   vehicle::DiskFate disk = vehicle::DiskFate::kept;  // start
   disk::DiskFault disk_fault = disk::DiskFault::none;
 };

@@ -157,15 +157,18 @@ struct Vigil {
 
 // When the stack may next command a controller or a disk. Until then a host may put off feeding it, and later
 // feed it the events and timers in between with their true times. Feeding it at once gives the same result.
-// send_failed, state, overrun and flushed events and on_synced are always fed at once.
+// send_failed, state, overrun and flushed events and on_synced are always fed at once, and so is everything
+// to a computer for a while after an error or a fault.
 struct Interest {
   Nanos at = kNever;
   TopicSet topics = 0;          // any frame on these topics, received or sent
   Nanos at_if_loaded = kNever;  // these two count only while one of the node's mailboxes holds a frame
   TopicSet topics_if_loaded = 0;
-  TopicSet topics_after_loss = 0;  // counts for a while after some node got a frame that this one did not
-  std::uint8_t buses = 0;          // any frame at all on bus i
-  bool sent = false;               // any of its own frames
+  // Counts from when some node gets a frame that this one does not, until its Status::holdings are again
+  // those of every computer.
+  TopicSet topics_after_loss = 0;
+  std::uint8_t buses = 0;  // any frame at all on bus i
+  bool sent = false;       // any of its own frames
   bool errors = false;
   bool alarm = false;  // the last frame may make other nodes act, whatever their Interest says
   Vigil vigil{};
@@ -190,6 +193,8 @@ struct Status {
   NodeId successor = kNoNode;  // whom it would turn to next
   std::uint64_t term = 0;      // of two nodes that disagree on the leader, the higher term is right
   Shortfall shortfall{};       // computers only
+  // A digest of how far it has followed the order, and of what it has heard that is yet to be ordered.
+  std::uint64_t holdings = 0;
 };
 
 class Stack {

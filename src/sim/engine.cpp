@@ -25,12 +25,13 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
       recorder_(recorder),
       options_(options),
       forgetful_(vehicle_.hardware.bus_off_empties_mailboxes),
+      computers_(vehicle_.computers()),
       wire_({.nodes = static_cast<int>(vehicle_.nodes.size()),
              .bit_time = vehicle_.bit_time(),
              .reaction = vehicle_.hardware.reaction,
              .seed = setup.seed,
              .every_bit = options_.every_bit,
-             .watchers = vehicle_.computers(),
+             .watchers = computers_,
              .forgetful = forgetful_ ? vehicle_.all_nodes() : 0}),
       wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon()),
       ring_(crew.event_ring()),
@@ -66,7 +67,10 @@ void Engine::run_until(Nanos end, Witness& witness) {
     }
     if (std::min(due_by_, put_off_since_) <= now_) serve_due(limit);
     take_aftermath(witness);
-    while (!agenda_.empty() && agenda_.begin()->first <= now_) agenda_.extract(agenda_.begin()).mapped()();
+    while (!agenda_.empty() && agenda_.begin()->first <= now_) {
+      agenda_.extract(agenda_.begin()).mapped()();
+      catch_up(note_trouble());
+    }
     if (log_end_ >= room_until_) make_room();
   }
 }
@@ -85,6 +89,7 @@ NodeSet Engine::take_reports(NodeSet holders) {
     const NodeSet reached = report.receivers | report.senders;
     const NodeSet missed = alive_ & ~reached;
     if (missed != 0 && report.event.kind == can::EventKind::received) wakes_.note_loss(missed, now_);
+    if ((reached & computers_) != 0 && report.event.kind != can::EventKind::received) due |= note_trouble();
     if ((reached & stalled_) != 0) queue_for_stalled(report);
     due |= wakes_.woken_by(report, deployment_.topic(report.event.frame), holders);
     recent_.add(report);
@@ -172,6 +177,7 @@ void Engine::serve(NodeSet nodes, node::Turn turn) {
   for_each_node(nodes, [&](NodeId node) {
     const bool reads_log = turn.order == node::Order::run || turn.order == node::Order::resume;
     turn.log_from = reads_log ? std::exchange(seats_[node].cursor, log_end_) : log_end_;
+    turn.eager = now_ < troubled_until_ && contains(computers_, node);
     crew_.post(node, turn);
   });
   for_each_node(nodes, [&](NodeId node) {
@@ -241,7 +247,7 @@ void Engine::make_room() {
 
 protocol::Status Engine::group_status() const {
   protocol::Status best;
-  for_each_node(running() & vehicle_.computers(), [&](NodeId node) {
+  for_each_node(running() & computers_, [&](NodeId node) {
     const protocol::Status& told = status(node);
     if (std::tie(told.term, told.member) > std::tie(best.term, best.member)) best = told;
   });
@@ -257,7 +263,27 @@ void Engine::tidy() {
   Nanos complete = now_ - kLongestFrameBits * vehicle_.bit_time();
   for_each_node(running(), [&](NodeId node) { complete = std::min(complete, seats_[node].caught_up); });
   recorder_.watermark(complete);
-  wakes_.expire_losses(now_);
+  review_losses();
+}
+
+// Returns those that need a turn to hear of it.
+NodeSet Engine::note_trouble() {
+  const bool known = std::exchange(troubled_until_, now_ + deployment_.loss_horizon()) > now_;
+  return known || troubled_until_ == now_ ? 0 : computers_;
+}
+
+void Engine::review_losses() {
+  const NodeSet candidates = wakes_.long_since_lossy(now_) & running();
+  if (candidates == 0) return;
+  survey(candidates | computers_);
+  NodeSet level = candidates;
+  for_each_node(running() & computers_, [&](NodeId computer) {
+    if (!status(computer).member) return;
+    for_each_node(level, [&](NodeId node) {
+      if (status(node).holdings != status(computer).holdings) level &= ~only(node);
+    });
+  });
+  wakes_.forget_losses(level);
 }
 
 }  // namespace kestrel::sim

@@ -6,6 +6,10 @@
 // Turns are cheapest in batches, and a node does the same whenever it gets its turn. So a turn that falls due
 // is put off for just under the reaction time. If both buses are then in mid-frame, it is put off again
 // until the next arbitration, which is the first that its commands can change.
+//
+// A stack's Interest is relied on least where it is hardest to get right. Computers are woken for everything
+// for a while after any fault or error. Any node that has lost a frame stays alert until it has shown that it
+// holds what the computers hold, however the stack came to differ.
 #pragma once
 
 #include <functional>
@@ -124,6 +128,8 @@ class Engine {
   void take_reply(NodeId node, const node::Turn& turn, const node::Reply& reply);
   void schedule(node::Command command);
   void make_room();
+  NodeSet note_trouble();
+  void review_losses();
   void flush(NodeId node);
   void retire(NodeId node);
   void drop_commands(NodeId node);
@@ -135,6 +141,7 @@ class Engine {
   Recorder& recorder_;
   Options options_;
   bool forgetful_;  // controllers empty their mailboxes at bus-off
+  NodeSet computers_;
   wire::Wire wire_;
   WakeIndex wakes_;
 
@@ -143,6 +150,7 @@ class Engine {
   Nanos due_by_ = kNever;
   NodeSet put_off_ = 0;  // to the next arbitration
   Nanos put_off_since_ = kNever;
+  Nanos troubled_until_{};
   Nanos submits_end_ = kNever;
   std::span<wire::Report> ring_;
   RecentFrames recent_;

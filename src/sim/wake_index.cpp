@@ -69,8 +69,10 @@ void WakeIndex::note_loss(NodeSet nodes, Nanos now) {
   for_each_node(nodes, [&](NodeId node) { lossy_until_[node] = now + loss_horizon_; });
 }
 
-void WakeIndex::expire_losses(Nanos now) {
-  for_each_node(lossy_, [&](NodeId node) { assign(lossy_, node, lossy_until_[node] >= now); });
+NodeSet WakeIndex::long_since_lossy(Nanos now) const {
+  NodeSet nodes = 0;
+  for_each_node(lossy_, [&](NodeId node) { assign(nodes, node, lossy_until_[node] < now); });
+  return nodes;
 }
 
 NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loaded) {

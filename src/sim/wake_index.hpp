@@ -17,7 +17,9 @@ class WakeIndex {
   void set(NodeId node, const protocol::Interest& interest, bool loaded);
   void clear(NodeId node) { set(node, {}, false); }
   void note_loss(NodeSet nodes, Nanos now);
-  void expire_losses(Nanos now);
+  // Those that are alert for a loss, and have had none for the horizon.
+  [[nodiscard]] NodeSet long_since_lossy(Nanos now) const;
+  void forget_losses(NodeSet nodes) { lossy_ &= ~nodes; }
 
   void on_edge(const wire::Report& edge);
   // Also begins the vigils that wait for the event.

@@ -61,6 +61,24 @@ TEST_P(LayoutOf, AMessageThatCameEarlyIsVisitedOnceTheWindowReachesIt) {
   EXPECT_TRUE(visited());
 }
 
+TEST_P(LayoutOf, PoolsHaveOneDigestOnlyIfTheSameMessagesWait) {
+  std::vector<std::byte> memory(2 << 20);
+  core::Arena arena(memory);
+  core::Pool pool(plan_, arena);
+  core::Pool newcomer(plan_, arena);
+  const core::Rank rank = plan_.rank_of_stream[0];
+  pool.put(pool.cell_at(rank, 0), 7, {}, {}).carried = 1;
+  EXPECT_NE(pool.digest(), newcomer.digest());
+  pool.consume(rank);
+  pool.consume(plan_.member(0));
+  EXPECT_NE(pool.digest(), newcomer.digest());
+  newcomer.install(rank, pool.next(rank));
+  EXPECT_EQ(pool.digest(), newcomer.digest());
+  // What it heard before its snapshot will pass for a message of the next lap.
+  newcomer.put(newcomer.cell_at(rank, -1), 7, {}, {}).carried = 1;
+  EXPECT_NE(pool.digest(), newcomer.digest());
+}
+
 // With 16-bit tags, about four of these rivals would pass for the one that was decided.
 TEST_P(LayoutOf, NoRivalValueSharesACommitOrAVote) {
   const auto commit = [&](core::Value value) {

@@ -51,14 +51,49 @@ TEST(Host, CountsCommandsThatAnInterestLeftOut) {
 }
 
 TEST(Host, TopicsAfterLossCountOnlyAfterOne) {
-  const auto wakes = [](const std::string& faults) {
+  const auto wakes = [](const std::string& faults, protocol::TopicSet topics) {
     Probe probe;
-    probe.interest_of_b.topics_after_loss = 1;
+    probe.interest_of_b.topics_after_loss = topics;
     return probe.run(faults).at("wakes");
   };
-  const std::uint64_t extra =
-      wakes(R"({kind = "link_down", node = "b", at_ms = 50.5, for_ms = 1})") - wakes("");
+  const std::uint64_t after_start = wakes("", 1) - wakes("", 0);
+  EXPECT_LE(after_start, 12U);
+  const std::string loss = R"({kind = "link_down", node = "b", at_ms = 50.5, for_ms = 1})";
+  const std::uint64_t extra = wakes(loss, 1) - wakes(loss, 0) - after_start;
   EXPECT_TRUE(extra >= 1 && extra <= 12) << extra;
+}
+
+TEST(Host, ANodeStaysAlertUntilItHoldsWhatTheComputersHold) {
+  const auto late_wakes = [](std::uint64_t holdings) {
+    Probe probe;
+    probe.echoes = true;
+    probe.interest_of_b.topics_after_loss = 1;
+    probe.holdings_of_b = holdings;
+    return probe.run("").at("late_wakes");  // a start counts as a loss
+  };
+  EXPECT_EQ(late_wakes(1), 0U);
+  EXPECT_GT(late_wakes(0), 50U);
+}
+
+TEST(Host, AComputerIsWokenForEverythingAfterAFault) {
+  const auto late_wakes = [](const std::string& faults) {
+    Probe probe;
+    probe.echoes = true;
+    probe.echoes_if = [](const auto& seen) { return seen.back().frame.data[0] == 52; };
+    return probe.run(faults).at("late_wakes");
+  };
+  EXPECT_EQ(late_wakes(R"({kind = "link_down", node = "c", bus = "b", at_ms = 50.5})"), 0U);
+  EXPECT_EQ(late_wakes(""), 1U);
+}
+
+TEST(Host, AComputerIsWokenForEverythingAfterAnError) {
+  Probe probe;
+  probe.echoes = true;
+  probe.echoes_if = [](const auto& seen) {
+    return seen.size() > 1 && seen[seen.size() - 2].kind == EventKind::error;
+  };
+  EXPECT_EQ(probe.run(R"({kind = "noise", bus = "a", frame_error_rate = 0.1})").at("late_wakes"), 0U);
+  EXPECT_GT(std::ranges::count(probe.notes[1].events, EventKind::sent, &Seen::kind), 3);
 }
 
 TEST(Host, AShortPauseQueuesFrames) {

@@ -41,7 +41,8 @@ struct Probe final : deploy::Deployment {
     }
     void on_event(Nanos now, const can::Event& event) override {
       notes().events.push_back({now - started_, now - event.at, event.kind, event.frame});
-      if (node_ == 1 && probe_.echoes && event.kind == can::EventKind::received) {
+      if (node_ == 1 && event.kind == can::EventKind::received && probe_.echoes &&
+          probe_.echoes_if(notes().events)) {
         ports_.controllers.load(1, 0, {.id = 0x200});
       }
     }
@@ -60,7 +61,11 @@ struct Probe final : deploy::Deployment {
       return wanted;
     }
     [[nodiscard]] protocol::Status status() const override {
-      return {.member = true, .view = 7, .leader = 1, .successor = 2};
+      return {.member = true,
+              .view = 7,
+              .leader = 1,
+              .successor = 2,
+              .holdings = node_ == 1 ? probe_.holdings_of_b : 0};
     }
 
    private:
@@ -100,7 +105,9 @@ struct Probe final : deploy::Deployment {
 
   bool echoes = false;        // node 1 answers each frame on bus b
   std::uint32_t id_step = 0;  // from each of node 0's frames to the next
+  std::function<bool(const std::vector<Seen>&)> echoes_if = [](const auto& /*seen*/) { return true; };
   protocol::Interest interest_of_b;
+  std::uint64_t holdings_of_b = 0;
   mutable std::array<Notes, 3> notes;
 };
 

@@ -1,5 +1,6 @@
 // Several controllers on one wire: arbitration, merging, when a frame counts, mailboxes and the guardian.
 #include "bench.hpp"
+#include "wire/mailboxes.hpp"
 
 namespace kestrel::wire {
 namespace {
@@ -222,6 +223,17 @@ TEST(Mailboxes, ALoadCannotWaitForTheFailureOfAnUnacknowledgedFrame) {
   bench.run(10us);
   bench.run(bench.wire.closed_until() - bench.wire.now());
   EXPECT_TRUE(bench.failures(kT).empty());
+}
+
+// A fault that ends in mid-bit lets a frame start from that bit's beginning, which is before the load came.
+TEST(Mailboxes, ALoadThatHasWaitedCountsFromWhenItWasDue) {
+  Mailboxes mailboxes;
+  mailboxes.load(0, kFrame, 10500ns, 3us);
+  EXPECT_EQ(mailboxes.ready_at(), 3us);
+  mailboxes.begin_attempt(10us);
+  mailboxes.complete_attempt(119us, 139us);
+  mailboxes.load(0, kOther, 150us, 100us);
+  EXPECT_EQ(mailboxes.ready_at(), 139us);
 }
 
 TEST(Mailboxes, AnAbortedAttemptRunsToItsEndAndIsNotRetried) {

@@ -88,7 +88,6 @@ void Computer::on_stray(const can::Event& event) {
 }
 
 void Computer::on_error(const can::Event& event) {
-  last_error_ = context_.now;
   Node::on_error(event);
   if (event.kind == can::EventKind::send_failed) {
     time_source_.on_send_failed(event);
@@ -340,10 +339,8 @@ void Computer::after_install(const Snapshot& snapshot) {
 
 Interest Computer::interest(bool callbacks) const {
   const bool doubts = doubts_[0].any() || doubts_[1].any();
-  // Until the leader has proposed, or has let its turn pass in silence, a follower only listens. After an
-  // error a stuck line may pass for a silent one.
-  const bool listens = !leads() && context_.now - last_error_ > context_.timing.round_period &&
-                       turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
+  // Until the leader has proposed, or has let its turn pass in silence, a follower only listens.
+  const bool listens = !leads() && turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
                        learner_.grasp() == Learner::Grasp::nothing && !learner_.open_page().commit;
   const bool busy = (turns_.open() && !listens) || next_offer(0) || next_offer(1) || doubts ||
                     transmitter_.shares() || bridge_.lame() != 0 || detector_.polling() || !voter_.votes();

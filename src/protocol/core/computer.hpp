@@ -80,7 +80,6 @@ class Computer final : public Node {
   TimeSource time_source_;
   std::array<Doubts, kBusCount> doubts_{};
   std::optional<Proposal> considered_;
-  Nanos last_error_ = kLongAgo;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
   Nanos missed_round_ = kLongAgo;
   std::array<RoundTag, kBusCount> last_commit_tag_{};

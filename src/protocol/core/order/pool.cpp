@@ -1,5 +1,7 @@
 #include "protocol/core/order/pool.hpp"
 
+#include "protocol/core/codec/hash.hpp"
+
 namespace kestrel::protocol::core {
 
 Pool::Pool(const Plan& plan, Arena& arena)
@@ -15,6 +17,19 @@ bool Pool::any_waiting(Rank rank) const {
     if (cells_[cell_at(rank, ahead)].waiting()) return true;
   }
   return false;
+}
+
+std::uint64_t Pool::digest() const {
+  std::uint64_t digest = 0;
+  // A member's channel has one cell, so its counter means nothing.
+  for (Rank rank = 0; rank < next_.size(); ++rank) {
+    if (plan_.channels[rank].role != Role::member) digest = hash(digest, next_[rank]);
+  }
+  for (CellNo number = 0; number < cells_.size(); ++number) {
+    const Cell& cell = cells_[number];
+    if (cell.waiting() && cell.carried != 0) digest = hash(digest, number, cell.masked);
+  }
+  return digest;
 }
 
 void Pool::void_window(Rank rank) {

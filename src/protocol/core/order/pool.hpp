@@ -77,6 +77,9 @@ class Pool {
   // It has followed this era from its start, so an empty cell has never been used.
   [[nodiscard]] bool complete() const { return complete_; }
 
+  // Of the counters, and of the waiting messages that a bus has carried.
+  [[nodiscard]] std::uint64_t digest() const;
+
   // The cell then holds that message, waiting, and with no flag set.
   Cell& put(CellNo number, Word masked, Nanos date, Nanos arrived) {
     const Rank rank = plan_.rank_of_cell[number];
