@@ -18,9 +18,9 @@ constexpr auto kLabels = std::to_array<std::pair<Purpose, std::string_view>>({
     {Purpose::life_sign, "vouch"},   {Purpose::life_sign, "poll"},      {Purpose::order, "list"},
     {Purpose::repair, "slow_ask"},   {Purpose::membership, "hello"},    {Purpose::disk, "disk"},
     {Purpose::membership, "time"},   {Purpose::membership, "time_ask"}, {Purpose::membership, "join"},
-    {Purpose::transfer, "snapshot"}, {Purpose::transfer, "catch_up"},   {Purpose::transfer, "recent"},
-    {Purpose::transfer, "fetch"},    {Purpose::transfer, "fetched"},    {Purpose::transfer, "rescue"},
-    {Purpose::transfer, "refill"},   {Purpose::data, "data"},
+    {Purpose::transfer, "snapshot"}, {Purpose::transfer, "catch_up"},   {Purpose::transfer, "thrift"},
+    {Purpose::transfer, "recent"},   {Purpose::transfer, "fetch"},      {Purpose::transfer, "fetched"},
+    {Purpose::transfer, "rescue"},   {Purpose::transfer, "refill"},     {Purpose::data, "data"},
 });
 static_assert(kLabels.size() == core::kControlKinds + 1);
 

@@ -45,6 +45,7 @@ std::optional<Allowance> allowance_for(const Plan& plan, Kind kind, bool compute
       return Allowance{ClockTiming(t.tick).retry / 2, 4, 1, t.retry};
     case Kind::join:
       return Allowance{computer ? t.frame / 2 : t.retry / 4, 8, 1, t.retry};
+    case Kind::thrift:
     case Kind::catch_up:
     case Kind::fetch:
       return Allowance{t.frame, 4, 1, t.retry};

@@ -27,12 +27,14 @@ enum class Mark : std::uint8_t {
   suspicion,
   time_ask,
   time_source,
+  thrift,
+  objection,
 };
 
 inline constexpr auto kMarkNames = std::to_array<std::string_view>(
-    {"repair", "relay", "resend", "digest_mismatch", "leader_change", "reproposal", "removal", "rejoin",
-     "cold_start", "backoff", "refill", "outcome_query", "recall", "skipped_round", "snapshot", "vouch",
-     "suspicion", "time_ask", "time_source"});
+    {"repair",   "relay",      "resend",    "digest_mismatch", "leader_change", "reproposal", "removal",
+     "rejoin",   "cold_start", "backoff",   "refill",          "outcome_query", "recall",     "skipped_round",
+     "snapshot", "vouch",      "suspicion", "time_ask",        "time_source",   "thrift",     "objection"});
 
 struct Marks {
   std::array<std::uint32_t, kMarkNames.size()> counts{};

@@ -25,9 +25,9 @@ Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       turns_(context_, lines_),
       speaker_(context_, tip(), voter_),
       diffuser_(context_, learner_, pool_, lines_, clock_, transmitter_, arena),
-      bridge_(context_, pool_, lines_, hold_, diffuser_, arena),
+      bridge_(context_, pool_, lines_, hold_, thrift_, diffuser_, arena),
       detector_(context_, tip(), lines_, clock_, transmitter_, arena),
-      proposer_(context_, tip(), pool_, bridge_, detector_, clock_, transmitter_, arena),
+      proposer_(context_, tip(), pool_, bridge_, detector_, clock_, thrift_, transmitter_, arena),
       founder_(context_, voter_, eras_, keeper_, transmitter_),
       snapshot_server_(context_, tip(), pool_, transmitter_, arena),
       time_source_(context_, tip(), clock_, transmitter_) {}
@@ -71,6 +71,7 @@ void Computer::on_own_timer(Timer timer) {
     default:
       Node::on_own_timer(timer);
       if (timer >= Timer::sync) keeper_.on_timer(timer);
+      if (timer == Timer::sync && keeper_.wants_room() && in_touch() && bridge_.lame() == 0) thrift_.call();
   }
 }
 
@@ -133,8 +134,9 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const bool shows_life = !answer && cell.waiting() &&
                           (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed) &&
                           cell.arrived() + plan.timing.round > event.at;
+  const BusSet own_buses = thrift_.applies(channel.class_index) ? kBothBuses : bus_bit(event.bus);
   if (shows_life)
-    detector_.on_message(channel.node, event.at, relayed ? 0 : bus_bit(event.bus), vouches(number, event));
+    detector_.on_message(channel.node, event.at, relayed ? 0 : own_buses, vouches(number, event));
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
   speaker_.on_frame(event.bus);
@@ -232,6 +234,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       time_source_.on_frame(header, event);
       break;
     case Kind::list:
+    case Kind::thrift:
     case Kind::join:
       break;
     default:
@@ -249,6 +252,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   if (ask.what != Ask::For::snapshot)
     return diffuser_.on_ask(ask, event.bus, header.kind == Kind::ask ? Haste::round : Haste::slow,
                             voter_.votes() ? voter_.latest() : std::nullopt);
+  if (keeper_.wants_room()) thrift_.call_again();
   // A voter that has only missed a commit can go on at once, and without a gap.
   if (ask.asker != 0 && turns_.suspicions() > 0)
     diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);
@@ -288,7 +292,9 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
       (learner_.lag() == 0 || page.commit_on == 0)) {
     if (!would_go_unheard(true))
       diffuser_.owe_commit(tip().id.round, kBothBuses & ~page.commit_on, Haste::round);
-    for (const CellNo cell : batch.cells()) bridge_.review(cell);
+    for (const CellNo cell : batch.cells()) {
+      if (!thrifty(cell)) bridge_.review(cell);
+    }
   }
   if (batch.lead() != 0) context_.marks.hit(Mark::leader_change);
   if ((batch.toggles() & ~tip().view) != 0) context_.marks.hit(Mark::removal);

@@ -64,6 +64,11 @@ class Computer final : public Node {
   [[nodiscard]] bool stalled() const {
     return context_.delay > context_.timing.first_turn && context_.plan.seats() > 1;
   }
+  // The message may have taken one bus by choice. If a round names it, no member has objected.
+  [[nodiscard]] bool thrifty(CellNo cell) const {
+    const ChannelPlan& channel = context_.plan.channel_of(cell);
+    return channel.role == Role::stream && thrift_.excuses(channel.class_index, pool_[cell].arrived());
+  }
   [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
 
   Voter voter_;

@@ -31,6 +31,7 @@ void Computer::enter_round() {
     if (!leads() && cell.arrived() < proposed_at) cell.credible = false;
     if (cell.credible) open_round();
   }
+  if (thrift_.on() && bridge_.lame() != 0) thrift_.object();
   if (learner_.lag() == 0) bridge_.review_waiting();
   if (leads() && !context_.stale()) proposer_.write_lists();
   const bool founding = tip().id.round == 0;
@@ -214,7 +215,7 @@ void Computer::diffuse(const Proposal& proposal) {
   surprising_ = batch.toggles() != 0;
   for (const CellNo cell : batch.cells()) {
     surprising_ |= context_.now - pool_[cell].arrived() > plan.timing.exclusion / 2;
-    if (pool_[cell].carried == kBothBuses) continue;
+    if (pool_[cell].carried == kBothBuses || thrifty(cell)) continue;
     diffuser_.owe_message(
         cell, bridge_.required_of(plan.channel_of(cell).node, required) & ~pool_[cell].carried, Haste::round);
   }

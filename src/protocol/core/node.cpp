@@ -15,13 +15,14 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       transmitter_(context_, lines_, arena),
       hold_(context_, transmitter_),
       pool_(plan, arena),
+      thrift_(context_, pool_, lines_, transmitter_, arena),
       replays_(plan, context_.is_computer() ? all_nodes(plan) : only(self), arena),
       learner_(context_, pool_, arena),
       clock_(context_, learner_.tip(), transmitter_),
       log_(context_, learner_.tip(), transmitter_, arena),
-      outbox_(context_, pool_, replays_, transmitter_, clock_, log_, arena),
+      outbox_(context_, pool_, replays_, thrift_, transmitter_, clock_, log_, arena),
       asker_(context_, learner_, pool_, transmitter_),
-      membership_(context_, learner_.tip(), pool_, transmitter_),
+      membership_(context_, learner_.tip(), pool_, thrift_, transmitter_),
       snapshots_(plan, arena) {}
 
 void Node::start(Nanos now) {
@@ -145,6 +146,7 @@ void Node::advance() {
 
   asker_.on_advance();
   clock_.on_advance();
+  if (!context_.stale()) thrift_.check_buses();
 
   // A view comes last in its round. A node's deliveries begin with the one that admits it, and end before the
   // one that removes it.
@@ -293,6 +295,7 @@ Interest Node::interest(bool callbacks) const {
   if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
   if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
     interest.topics |= topics_of(Kind::commit);
+  if (thrift_.possible()) interest.topics |= topics_of(Kind::list, Kind::commit);
   log_.add_interest(interest, callbacks);
   clock_.add_interest(interest);
   return interest;

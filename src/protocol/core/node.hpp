@@ -8,6 +8,7 @@
 #include "protocol/core/order/releases.hpp"
 #include "protocol/core/policy/asker.hpp"
 #include "protocol/core/policy/hold_back.hpp"
+#include "protocol/core/policy/thrift.hpp"
 #include "protocol/core/services/membership.hpp"
 #include "protocol/core/services/snapshot.hpp"
 #include "protocol/core/services/vehicle_clock.hpp"
@@ -78,6 +79,7 @@ class Node : public Stack {
   Transmitter transmitter_;
   HoldBack hold_;
   Pool pool_;
+  Thrift thrift_;
   ReplayFilter replays_;
   Learner learner_;
   VehicleClock clock_;

@@ -52,7 +52,9 @@ Outstanding Node::outstanding() const {
 
 void Node::on_frame(const can::Event& event) {
   const IdUse& use = context_.plan.ids[event.frame.base_id()];
-  lines_.on_frame(event, !is_parcel_kind(use.kind) && !(use.kind == Kind::life_sign && event.frame.remote));
+  const bool one_bus = is_parcel_kind(use.kind) || (use.kind == Kind::life_sign && event.frame.remote) ||
+                       (use.kind == Kind::data && thrift_.excuses(use.owner, event.at));
+  lines_.on_frame(event, !one_bus);
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
   if (!is_ours(use, event.frame)) {
     on_stray(event);
@@ -207,7 +209,11 @@ void Node::on_control(const Header& header, const can::Event& event) {
       if (header.owner == context_.self) membership_.on_poll();
       return;
     case Kind::list:
-      return on_list_or_join(static_cast<CellNo>(plan.channels[plan.list].first_cell + header.fields), event);
+      on_list_or_join(static_cast<CellNo>(plan.channels[plan.list].first_cell + header.fields), event);
+      if (membership_.member()) thrift_.check_lists(tip().view);
+      return;
+    case Kind::thrift:
+      return thrift_.on_frame(header, event);
     case Kind::join:
       replays_.on_outranked(header.owner, event.at);
       return on_list_or_join(plan.channels[plan.member(header.owner)].first_cell, event);
@@ -222,7 +228,6 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::hello:
       return on_hello(header, event);
     default:
-      if (header.kind == Kind::rescue || header.kind == Kind::refill) membership_.on_refill(event);
       return log_.on_frame(header, event);
   }
 }

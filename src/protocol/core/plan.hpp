@@ -38,6 +38,7 @@ enum class Kind : std::uint8_t {
   join,
   snapshot,
   catch_up,  // a request to fill a gap
+  thrift,    // a call for it, or an objection
   recent,    // parcels from the log that must not wait for slow data
   fetch,
   fetched,
@@ -59,7 +60,7 @@ constexpr TopicSet topics_of(Kinds... kinds) {
 constexpr TopicSet topics_above(Kind kind) { return topics_of(kind) - 1; }
 
 constexpr bool is_log_kind(Kind kind) {
-  return kind == Kind::disk || (kind >= Kind::catch_up && kind <= Kind::refill);
+  return kind == Kind::disk || kind == Kind::catch_up || (kind >= Kind::recent && kind <= Kind::refill);
 }
 // Each bus carries its own parcels, so one of their frames says nothing about the other bus.
 constexpr bool is_parcel_kind(Kind kind) {

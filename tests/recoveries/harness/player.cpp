@@ -80,6 +80,7 @@ void Player::start_block() {
 void Player::obey(const Command& command) {
   const std::string& verb = command.word(0);
   if (verb == "submit") return submit(command);
+  if (verb == "fill") return fill(command);
   if (verb == "miss") return miss(command);
   if (verb == "save" || verb == "replay") return replay(command);
   if (verb == "until") return until(command);
@@ -107,6 +108,15 @@ void Player::submit(const Command& command) {
     strings_[sender].to_submit.emplace_back(id, submitted_[id]);
   }
   engine().order(sender, {.order = node::Order::surge});
+}
+
+void Player::fill(const Command& command) {
+  const vehicle::Stream& declared = job_.vehicle.streams[stream(command.word(1))];
+  for (int sent = 0; sent < command.times(); sent += declared.burst) {
+    submit(Command(fmt::format("submit {} times={}", declared.name, declared.burst)));
+    simulation_->advance(declared.period);
+  }
+  listing_.take();
 }
 
 // Those who miss a frame misread its last bit but one. The others misread the error flag that follows, and so

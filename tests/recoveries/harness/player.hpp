@@ -20,6 +20,7 @@ class Player {
   void conduct(std::vector<Block>& blocks);
   void obey(const Command& command);
   void submit(const Command& command);
+  void fill(const Command& command);
   void miss(const Command& command);
   void replay(const Command& command);
   void until(const Command& command);

@@ -67,6 +67,8 @@ constexpr IdShare share_of(Kind kind) {
     case Kind::time:
       return {Owner::seat, 1};
     case Kind::catch_up:
+    case Kind::thrift:
+      return {Owner::shared, 0, 2};
     case Kind::fetch:
       return {Owner::shared, 0, 4};
     case Kind::recent:

@@ -105,6 +105,12 @@ void Keeper::on_timer(Timer timer) {
   if (timer != Timer::sync && timer != Timer::refill) return;
   take_stock();
   serve();
+  if (!census_.owes() || census_.shortfall().to_refill == 0) last_whole_ = context_.now;
+}
+
+bool Keeper::wants_room() const {
+  return context_.now - last_whole_ > context_.timing.sync_period * 3 / 2 &&
+         (census_.duty(0) || census_.duty(1));
 }
 
 void Keeper::take_stock() {

@@ -27,6 +27,8 @@ class Keeper {
   [[nodiscard]] bool failing() const { return journal_.failing(); }
   // The disk was found with nothing on it, and no era has been recorded since.
   [[nodiscard]] bool blank() const { return context_.ports.store->blank(); }
+  // It is sending a refill that has outlasted a sync period.
+  [[nodiscard]] bool wants_room() const;
   [[nodiscard]] Shortfall shortfall() const { return census_.shortfall(); }
 
  private:
@@ -51,6 +53,7 @@ class Keeper {
   Nanos inventory_due_ = kNever;
   Nanos last_inventory_ = kLongAgo;
   Nanos last_page_ = kLongAgo;  // that it lacked
+  Nanos last_whole_{};          // that no disk lacked anything of its own
   bool repeats_ = false;        // news of a loss goes twice
 };
 

@@ -41,6 +41,8 @@ struct RequestId {
   }
 };
 
+static_assert(Page::kMostRecent < 32, "a catch_up has identifiers for five bits of its count");
+
 // A round's entries come in the order of their channels, so each is named by its step from the last one.
 class EntryCoder {
  public:

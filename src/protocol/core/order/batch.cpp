@@ -18,6 +18,12 @@ void Batch::read(Names names, NodeSet view) {
   for (const CellNo cell : cells_) taken_[plan_.rank_of_cell[cell]] = 0;
 }
 
+void Batch::read_lists(int count, NodeSet view) {
+  std::array<Rank, kListWindow> lists{};
+  lists.fill(plan_.list);
+  read(pack_in(plan_, std::span(lists).first(count), sizeof(Word)).names, view);
+}
+
 std::uint32_t Batch::contents() const { return static_cast<std::uint32_t>(payloads_ & (kRival - 1)); }
 
 void Batch::add(Names names, NodeSet view, bool from_list) {

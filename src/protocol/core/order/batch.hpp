@@ -16,6 +16,8 @@ class Batch {
   Batch(const Plan& plan, const Pool& pool, Arena& arena);
 
   void read(Names names, NodeSet view);
+  // As if an accept named the next so many lists, and nothing else.
+  void read_lists(int count, NodeSet view);
 
   // Messages in the order of their delivery, with the lists and the requests to join among them.
   [[nodiscard]] std::span<const CellNo> cells() const { return {cells_.begin(), cells_.end()}; }

@@ -18,11 +18,12 @@ std::size_t own_backlog(const Context& context) {
 
 }  // namespace
 
-Outbox::Outbox(Context& context, Pool& pool, const ReplayFilter& replays, Transmitter& transmitter,
-               const VehicleClock& clock, Log& log, Arena& arena)
+Outbox::Outbox(Context& context, Pool& pool, const ReplayFilter& replays, const Thrift& thrift,
+               Transmitter& transmitter, const VehicleClock& clock, Log& log, Arena& arena)
     : context_(context),
       pool_(pool),
       replays_(replays),
+      thrift_(thrift),
       transmitter_(transmitter),
       clock_(clock),
       log_(log),
@@ -103,7 +104,9 @@ void Outbox::launch(Own& own) {
   const bool differs =
       last.state == Cell::State::empty ? pool_.complete() : last.verified && last.masked != own.payload;
   put(own);
-  send(own, differs && channel.first_id != 0);
+  const bool thrifty = thrift_.applies(channel.class_index);
+  send(own, differs && channel.first_id != 0, thrifty ? Thrift::bus_for(own.rank) : kBothBuses);
+  own.thrifty = thrifty;
 }
 
 // The leader may name it although every attempt has failed at this end.
@@ -116,7 +119,7 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const CellNo cell = cell_of(own);
   const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
   own.resend_at = kNever;
-  own.parked = false;
+  own.parked = own.thrifty = false;
   if (!pool_[cell].waiting()) put(own);  // a proposal that did not match has made it discard its own copy
   // One place for the whole stream keeps its frames in order, whatever their form.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
@@ -141,6 +144,7 @@ void Outbox::on_carried(CellNo cell, const can::Event& event) {
   Own* own = in_cell(cell);
   if (own == nullptr) return;
   own->carried[event.bus] = event.at;
+  own->thrifty = false;
   if (own->resend_at != kNever) return;
   own->resend_at = event.at + context_.plan.class_of(own->rank).resend;
   context_.timers.set_by(Timer::resend, own->resend_at);
@@ -217,6 +221,8 @@ void Outbox::on_advance(Counters counters) {
       ++own.resends;
       send(own, false);
     }
+    // Its bus may have failed. Once that has carried it, the computers see to the other.
+    if (own.thrifty && !own.presumed && !thrift_.on()) send(own, false);
     if (!own.launched && in_step && pool_.ahead(own.rank, lane(own.rank).next_sequence) < channel.window &&
         log_.has_room(channel.stream))
       launch(own);
@@ -250,7 +256,7 @@ void Outbox::arm() {
 
 bool Outbox::awaits_commit() const {
   return std::ranges::any_of(messages_, [&](const Own& own) {
-    return !own.launched || own.presumed || context_.plan.urgent(own.rank);
+    return !own.launched || own.presumed || own.thrifty || context_.plan.urgent(own.rank);
   });
 }
 

@@ -5,15 +5,15 @@
 #include "protocol/core/log/log.hpp"
 #include "protocol/core/order/pool.hpp"
 #include "protocol/core/order/replay_filter.hpp"
-#include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/policy/thrift.hpp"
 #include "protocol/core/services/vehicle_clock.hpp"
 
 namespace kestrel::protocol::core {
 
 class Outbox {
  public:
-  Outbox(Context& context, Pool& pool, const ReplayFilter& replays, Transmitter& transmitter,
-         const VehicleClock& clock, Log& log, Arena& arena);
+  Outbox(Context& context, Pool& pool, const ReplayFilter& replays, const Thrift& thrift,
+         Transmitter& transmitter, const VehicleClock& clock, Log& log, Arena& arena);
 
   // The node is a member: its streams go on from the pool's counters.
   void open();
@@ -56,6 +56,7 @@ class Outbox {
     bool launched = false;
     bool presumed = false;  // ordered, by guessed counters: it is neither sent nor forgotten
     bool parked = false;    // until the next commit
+    bool thrifty = false;   // it is waiting for one bus alone
   };
   struct Lane {
     Nanos admit_at = kLongAgo;  // the rate limit's virtual schedule
@@ -78,6 +79,7 @@ class Outbox {
   Context& context_;
   Pool& pool_;
   const ReplayFilter& replays_;
+  const Thrift& thrift_;
   Transmitter& transmitter_;
   const VehicleClock& clock_;
   Log& log_;

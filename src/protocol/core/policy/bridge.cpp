@@ -3,8 +3,8 @@
 namespace kestrel::protocol::core {
 
 Bridge::Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold,
-               Diffuser& diffuser, Arena& arena)
-    : context_(context), pool_(pool), lines_(lines), hold_(hold), diffuser_(diffuser) {
+               const Thrift& thrift, Diffuser& diffuser, Arena& arena)
+    : context_(context), pool_(pool), lines_(lines), hold_(hold), thrift_(thrift), diffuser_(diffuser) {
   for (Bus& bus : buses_) {
     bus.drained = arena.take<Nanos>(context.plan.classes.size());
     bus.skipped = arena.take<Nanos>(context.plan.nodes);
@@ -23,11 +23,14 @@ void Bridge::on_frame(const can::Event& event, int class_index) {
   std::ranges::fill(bus.drained.first(drained), event.started - context_.timing.turn);
 }
 
-bool Bridge::passed_over(CellNo number, BusId bus) const {
-  const Cell& cell = pool_[number];
-  if (buses_[bus].drained[context_.plan.channel_of(number).class_index] > cell.arrived()) return true;
+bool Bridge::drained(BusId bus, int class_index, Nanos time) const {
+  if (buses_[bus].drained[class_index] > time) return true;
   const can::Activity line = context_.ports.controllers.activity(bus);
-  return !line.busy && idle_means_drained(bus, std::max(line.since, cell.arrived()), context_.now);
+  return !line.busy && idle_means_drained(bus, std::max(line.since, time), context_.now);
+}
+
+bool Bridge::passed_over(CellNo number, BusId bus) const {
+  return drained(bus, context_.plan.channel_of(number).class_index, pool_[number].arrived());
 }
 
 // A sender that is known to miss a bus has its messages relayed at once.
@@ -46,10 +49,12 @@ void Bridge::review(CellNo number) {
   if (cell.carried == kBothBuses || cell.carried == 0 || !cell.credible) return;
   const BusId missing = cell.carried == bus_bit(0) ? 1 : 0;
   const ChannelPlan& channel = context_.plan.channel_of(number);
+  if (channel.role == Role::stream && thrift_.applies(channel.class_index)) return;
   if (lines_.down(missing) || lines_.noisy(missing) || !passed_over(number, missing)) return;
   diffuser_.relay(number, missing);
   // Senders rest during a burst, which is no sign that they have lost the bus.
   if (channel.role != Role::stream || lines_.past_bound(missing)) return;
+  if (thrift_.excuses(channel.class_index, cell.arrived())) return;
   // A sender that has died between its two copies sends nothing after that is found out.
   Nanos& skipped = buses_[missing].skipped[channel.node];
   if (skipped < cell.arrived() && context_.now - skipped < context_.timing.exclusion) {

@@ -8,13 +8,14 @@
 
 #include "protocol/core/policy/diffuser.hpp"
 #include "protocol/core/policy/hold_back.hpp"
+#include "protocol/core/policy/thrift.hpp"
 
 namespace kestrel::protocol::core {
 
 class Bridge {
  public:
-  Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold, Diffuser& diffuser,
-         Arena& arena);
+  Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold, const Thrift& thrift,
+         Diffuser& diffuser, Arena& arena);
 
   // Call for every frame. `class_index` is past all classes for what ranks below data, and 0 for what ranks
   // above.
@@ -30,6 +31,8 @@ class Bridge {
   [[nodiscard]] BusSet required_of(NodeId sender, BusSet required) const;
   // The sender has let that bus go idle, or carry something less urgent, without this message.
   [[nodiscard]] bool passed_over(CellNo cell, BusId bus) const;
+  // Since `time`, that bus has at some point had no frame of that class waiting, nor any that outranks it.
+  [[nodiscard]] bool drained(BusId bus, int class_index, Nanos time) const;
   // Some living sender does not get through on a bus.
   [[nodiscard]] BusSet lame() const;
 
@@ -49,6 +52,7 @@ class Bridge {
   const Pool& pool_;
   const Lines& lines_;
   const HoldBack& hold_;
+  const Thrift& thrift_;
   Diffuser& diffuser_;
   std::array<Bus, kBusCount> buses_;
 };

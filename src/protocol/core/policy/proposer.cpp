@@ -16,14 +16,15 @@ Rank first_patient(const Plan& plan) {
 }  // namespace
 
 Proposer::Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge,
-                   const Detector& detector, const VehicleClock& clock, Transmitter& transmitter,
-                   Arena& arena)
+                   const Detector& detector, const VehicleClock& clock, const Thrift& thrift,
+                   Transmitter& transmitter, Arena& arena)
     : context_(context),
       tip_(tip),
       pool_(pool),
       bridge_(bridge),
       detector_(detector),
       clock_(clock),
+      thrift_(thrift),
       transmitter_(transmitter),
       batch_(context.plan, pool, arena),
       listed_(arena.take<std::uint8_t>(context.plan.channels.size())),
@@ -46,6 +47,9 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   if (too_late && context_.now - detector_.heard(sender) > of_class.resend) return false;
   const Nanos waited = context_.now - cell.arrived();
   draft.overdue |= waited > of_class.linger;
+  if (thrift_.applies(plan.channels[rank].class_index)) return draft.list;
+  // A name takes the stream's next message, which would be the one that is waiting in a list.
+  if (!draft.list && thrifty_lists_ != 0 && listed_[rank] > 0) return false;
   const BusSet missing =
       cell.carried == kBothBuses ? 0 : bridge_.required_of(sender, bridge_.required()) & ~cell.carried;
   if (missing == 0 || waited > of_class.last_call) return true;
@@ -100,18 +104,44 @@ int Proposer::ripe_lists() const {
   return count;
 }
 
+// An objection would have outranked whatever comes after prompt data.
+int Proposer::unopposed_lists() const {
+  const BusSet required = bridge_.required();
+  const int last_prompt = std::max(context_.plan.prompt_classes - 1, 0);
+  const auto unopposed = [&](int ahead) {
+    const Nanos heard_by = pool_[pool_.cell_at(context_.plan.list, ahead)].date() + context_.timing.frame;
+    const auto quiet = [&](BusId bus) {
+      return !has_bus(required, bus) || bridge_.drained(bus, last_prompt, heard_by);
+    };
+    return quiet(0) && quiet(1);
+  };
+  const int ripe = ripe_lists();
+  int count = 0;
+  while (count < ripe && ((thrifty_lists_ >> count & 1U) == 0 || unopposed(count))) ++count;
+  return count;
+}
+
+void Proposer::heed_objection() {
+  const Nanos last = thrift_.last_objection();
+  if (std::exchange(objection_, last) == last || thrifty_lists_ == 0) return;
+  forget_lists();
+  // One of them may yet be relayed across a cut, and would take the place of a new one.
+  rests_until_ = context_.now + context_.timing.retry + context_.timing.round_period;
+}
+
 Value Proposer::compose(Ballot ballot, bool backlog) {
   const Plan& plan = context_.plan;
   const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
   // A removal does not wait for a backlog, which follows in the next round.
   const bool lean = backlog && detector_.condemned() != 0;
+  heed_objection();
   if (lean || !lists_intact()) forget_lists();
   for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
     add_streams(draft, Plan::kLead + 1, plan.list);
     draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());
-    draft.add(plan.list, ripe_lists());
+    draft.add(plan.list, unopposed_lists());
     add_toggles(draft);
     if (!lean) add_streams(draft, first_slow, static_cast<Rank>(plan.channels.size()));
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
@@ -144,7 +174,7 @@ bool Proposer::lists_intact() const {
 
 void Proposer::forget_lists() {
   std::ranges::fill(listed_, 0);
-  listed_toggles_ = lists_ = 0;
+  listed_toggles_ = thrifty_lists_ = lists_ = 0;
   transmitter_.cancel(Kind::list);
 }
 
@@ -152,6 +182,7 @@ void Proposer::on_advance(int lists_named, bool voided) {
   if (lists_ == 0) return;
   if (voided || lists_named >= lists_) return forget_lists();
   lists_ -= lists_named;
+  thrifty_lists_ >>= lists_named;
   if (!lists_intact()) return forget_lists();
   std::ranges::fill(listed_, 0);
   listed_toggles_ = 0;
@@ -165,15 +196,18 @@ void Proposer::on_advance(int lists_named, bool voided) {
 // A list is worth its frame when it is full, when a message has lingered, or when the view changes by much.
 void Proposer::write_lists() {
   const Plan& plan = context_.plan;
-  while (lists_ < kListWindow) {
-    Draft draft;
-    const bool many_toggles = std::popcount(toggles() & ~listed_toggles_) > kMostTogglesInAccept;
+  heed_objection();
+  while (lists_ < kListWindow && context_.now >= rests_until_) {
+    Draft draft{.list = true};
+    const bool many_toggles =
+        thrifty_lists_ == 0 && std::popcount(toggles() & ~listed_toggles_) > kMostTogglesInAccept;
     if (many_toggles) add_toggles(draft);
     if (!many_toggles) add_streams(draft, first_patient_, static_cast<Rank>(plan.channels.size()));
     const auto ranks = draft.all().first(std::min(draft.count, kMostInList));
     const Packed packed = pack_in(plan, ranks, sizeof(Word));
     if (packed.count == 0 || (packed.count == draft.count && !draft.overdue && !many_toggles)) return;
 
+    if (thrift_.on() && !many_toggles) thrifty_lists_ |= 1U << lists_;
     const CellNo cell = pool_.cell_at(plan.list, lists_++);
     const Word masked = packed.names.code ^ mask_of(cell, pool_.coming_lap(cell), sizeof(Word));
     pool_.put(cell, masked, {}, context_.now).credible = true;

@@ -10,7 +10,7 @@ namespace kestrel::protocol::core {
 class Proposer {
  public:
   Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge, const Detector& detector,
-           const VehicleClock& clock, Transmitter& transmitter, Arena& arena);
+           const VehicleClock& clock, const Thrift& thrift, Transmitter& transmitter, Arena& arena);
 
   // `backlog`: rounds are slow, as when a voter has to ask for each message that a batch names.
   Value compose(Ballot ballot, bool backlog);
@@ -34,6 +34,7 @@ class Proposer {
   struct Draft {
     std::array<Rank, kMostInAccept> ranks{};
     std::size_t count = 0;
+    bool list = false;
     bool urgent = false;
     bool put_off = false;  // a prompt message, for the sake of the urgent ones
     bool overdue = false;
@@ -46,6 +47,8 @@ class Proposer {
   void add_toggles(Draft& draft) const;
   [[nodiscard]] bool ripe(CellNo cell, Draft& draft) const;
   [[nodiscard]] int ripe_lists() const;
+  [[nodiscard]] int unopposed_lists() const;
+  void heed_objection();
   [[nodiscard]] bool requested(NodeId node) const;
   void count_listed(std::span<const Rank> ranks);
   [[nodiscard]] bool lists_intact() const;
@@ -57,6 +60,7 @@ class Proposer {
   const Bridge& bridge_;
   const Detector& detector_;
   const VehicleClock& clock_;
+  const Thrift& thrift_;
   Transmitter& transmitter_;
   Batch batch_;
   std::span<std::uint8_t> listed_;  // by rank
@@ -64,7 +68,10 @@ class Proposer {
   NodeSet listed_toggles_ = 0;
   std::array<Word, 2 * kListWindow> written_{};  // by cell
   int lists_ = 0;
-  bool crowded_ = false;  // its last accept left out a prompt message
+  unsigned thrifty_lists_ = 0;    // bit i: the list i ahead may name messages that only one bus has carried
+  Nanos rests_until_ = kLongAgo;  // from writing lists
+  Nanos objection_ = kLongAgo;    // the last that it has heeded
+  bool crowded_ = false;          // its last accept left out a prompt message
 };
 
 }  // namespace kestrel::protocol::core

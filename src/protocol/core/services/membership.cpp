@@ -58,11 +58,9 @@ void Membership::on_heard(Nanos at, bool urgent) {
 // The next is timed from now, and not from when this one goes, or delays would bunch them.
 void Membership::on_life_sign_due() {
   outranked_ = context_.now;
-  // While both buses carry a refill, each takes half of the life-signs. A poll covers the loss of
-  // one.
-  const bool racing = context_.now - std::ranges::min(refill_) < context_.timing.life_sign &&
-                      !transmitter_.pending({Kind::life_sign});
-  send_life_sign({.buses = racing ? bus_bit(context_.self % kBusCount) : kBothBuses});
+  // A poll covers the loss of one that takes a single bus.
+  const bool thrifty = thrift_.on() && !transmitter_.pending({Kind::life_sign});
+  send_life_sign({.buses = thrifty ? Thrift::bus_for(context_.self) : kBothBuses});
   context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign);
 }
 

@@ -2,15 +2,14 @@
 #pragma once
 
 #include "protocol/core/codec/group_frames.hpp"
-#include "protocol/core/order/pool.hpp"
-#include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/policy/thrift.hpp"
 
 namespace kestrel::protocol::core {
 
 class Membership {
  public:
-  Membership(Context& context, const Tip& tip, Pool& pool, Transmitter& transmitter)
-      : context_(context), tip_(tip), pool_(pool), transmitter_(transmitter) {}
+  Membership(Context& context, const Tip& tip, Pool& pool, const Thrift& thrift, Transmitter& transmitter)
+      : context_(context), tip_(tip), pool_(pool), thrift_(thrift), transmitter_(transmitter) {}
 
   // Gives up the membership, or an earlier request: whatever admits that one is no longer about this node.
   void leave();
@@ -22,8 +21,6 @@ class Membership {
   // Some frame of its own has gone, and stands in for a life-sign.
   void on_heard(Nanos at, bool urgent);
   void on_life_sign_due();
-  // That bus is carrying a refill of entries that are short of copies.
-  void on_refill(const can::Event& event) { refill_[event.bus] = event.at; }
   // Somebody has missed it, or may have.
   void on_poll();
   void on_life_sign_sent(const can::Event& event) { signed_[event.bus] = event.at; }
@@ -42,13 +39,13 @@ class Membership {
   Context& context_;
   const Tip& tip_;
   Pool& pool_;
+  const Thrift& thrift_;
   Transmitter& transmitter_;
   Join request_;
   std::uint32_t draws_ = 0;
   Nanos outranked_{};         // when it last sent something more urgent than slow data
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
-  std::array<Nanos, kBusCount> refill_{kLongAgo, kLongAgo};
   bool member_ = false;
 };
 

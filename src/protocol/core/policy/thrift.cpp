@@ -1,0 +1,103 @@
+#include "protocol/core/policy/thrift.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// In round periods: a message may wait for a list, be objected to, cross to the other bus and wait again.
+constexpr int kLeastDeadline = 12;
+
+constexpr Tag kCall{Kind::thrift, 0};
+constexpr Tag kObjection{Kind::thrift, 1};
+
+struct Notice {
+  std::uint8_t count = 0;  // since a guardian stops a frame that keeps repeating
+  NodeId sender = 0;       // a frame that every node sends at once is acknowledged by none
+  bool call = false;       // an objection outranks it
+
+  void each(auto field) {
+    field(count, 2);
+    field(sender, kFieldBits - 2);
+    field(call, 1);
+  }
+};
+
+int first_thrifty_class(const Plan& plan) {
+  int index = plan.prompt_classes;
+  while (index < std::ssize(plan.classes) &&
+         plan.classes[index].deadline < kLeastDeadline * plan.timing.round_period)
+    ++index;
+  return index;
+}
+
+}  // namespace
+
+Thrift::Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitter& transmitter, Arena& arena)
+    : context_(context),
+      pool_(pool),
+      lines_(lines),
+      transmitter_(transmitter),
+      listed_(context.plan, pool, arena),
+      first_class_(first_thrifty_class(context.plan)) {}
+
+void Thrift::send(Tag tag) {
+  const Notice notice{++sent_, context_.self, tag == kCall};
+  transmitter_.want(
+      tag, make_frame(context_.plan, {Kind::thrift, 0, static_cast<std::uint32_t>(encode(notice)), true}),
+      {.expires = context_.now + validity()});
+}
+
+void Thrift::call() {
+  const bool due = context_.now >= called_ + rest() && !suspended();
+  if (due && has_both_buses() && !transmitter_.pending(kCall)) send(kCall);
+}
+
+void Thrift::call_again() {
+  if (on()) send(kCall);
+}
+
+void Thrift::object() {
+  context_.marks.hit(Mark::objection);
+  suspend();
+  send(kObjection);
+}
+
+// Frames that were queued for one bus are on both a round later.
+void Thrift::suspend() {
+  until_ = std::min(until_, context_.now);
+  excused_until_ = std::min(excused_until_, context_.now + 2 * context_.timing.round_period);
+  objected_ = context_.now;
+  transmitter_.cancel(kCall);
+}
+
+void Thrift::on_frame(const Header& header, const can::Event& event) {
+  // Whoever has heard another's objection on a bus need say nothing more there.
+  if (!decode<Notice>(header.fields).call) {
+    transmitter_.cancel(kObjection, bus_bit(event.bus));
+    return suspend();
+  }
+  if (suspended()) return;
+  context_.marks.hit(Mark::thrift);
+  called_ = event.at;
+  until_ = event.at + validity();
+  excused_until_ = until_ + 2 * rest();  // in case it misses the next call
+  if (lines_.usable() != kBothBuses) object();
+}
+
+void Thrift::check_buses() {
+  if (possible() && !suspended() && !has_both_buses()) object();
+}
+
+void Thrift::check_lists(NodeSet view) {
+  if (!possible()) return;
+  // Any after the newest have been dropped, or came before this node's snapshot.
+  int count = 0;
+  for (int ahead = 0; ahead < kListWindow; ++ahead) {
+    const Cell& list = pool_[pool_.cell_at(context_.plan.list, ahead)];
+    if (!list.waiting()) break;
+    if (context_.now - list.date() < context_.timing.round_period) count = ahead + 1;
+  }
+  listed_.read_lists(count, view);
+  if (listed_.missing_count() > 0) object();
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,66 @@
+// Makes room for a refill. While a computer calls for *thrift*, life-signs and the messages that have the
+// most time to spare take one bus each, and the refill gets what their second copies would have taken.
+//
+// No round may name a message that a member lacks, so the leader then names those messages only through
+// lists, which still take both buses. A member that lacks a listed message, or a bus, *objects*. That ends
+// the thrift: the leader drops its lists, and their messages cross to the other bus before a round names
+// them.
+#pragma once
+
+#include "protocol/core/order/batch.hpp"
+#include "protocol/core/policy/transmitter.hpp"
+
+namespace kestrel::protocol::core {
+
+class Thrift {
+ public:
+  Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitter& transmitter, Arena& arena);
+
+  // It lapses unless this is called once a sync period.
+  void call();
+  // For a node that has just started.
+  void call_again();
+  void object();
+  void on_frame(const Header& header, const can::Event& event);
+  // For a member that has just heard a list.
+  void check_lists(NodeSet view);
+  void check_buses();
+
+  [[nodiscard]] bool on() const { return context_.now < until_; }
+  // Whether a message of that class now takes one bus.
+  [[nodiscard]] bool applies(int class_index) const { return on() && class_index >= first_class_; }
+  // Whether one that came at that time may have taken one bus by choice.
+  [[nodiscard]] bool excuses(int class_index, Nanos at) const {
+    return at < excused_until_ && class_index >= first_class_;
+  }
+  [[nodiscard]] Nanos last_objection() const { return objected_; }
+  // Lists must be checked.
+  [[nodiscard]] bool possible() const { return context_.now < excused_until_; }
+  // Where to send the frames of the stream or node with that number.
+  [[nodiscard]] static BusSet bus_for(int number) { return bus_bit(static_cast<BusId>(number % kBusCount)); }
+
+ private:
+  // Between two calls.
+  [[nodiscard]] Nanos rest() const {
+    return std::max(context_.timing.sync_period / 2, 100 * context_.timing.frame);
+  }
+  [[nodiscard]] Nanos validity() const { return rest() + context_.timing.sync_period; }
+  [[nodiscard]] bool suspended() const { return context_.now < objected_ + 2 * rest(); }
+  [[nodiscard]] bool has_both_buses() const { return (lines_.usable() & lines_.trusted()) == kBothBuses; }
+  void suspend();
+  void send(Tag tag);
+
+  Context& context_;
+  const Pool& pool_;
+  const Lines& lines_;
+  Transmitter& transmitter_;
+  Batch listed_;
+  Nanos until_ = kLongAgo;
+  Nanos excused_until_ = kLongAgo;
+  Nanos objected_ = kLongAgo;
+  Nanos called_ = kLongAgo;
+  int first_class_;
+  std::uint8_t sent_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

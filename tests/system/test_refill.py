@@ -1,0 +1,26 @@
+"""Every disk of a loaded vehicle is replaced in turn, at the pace of two buses' spare capacity."""
+
+import tomllib
+
+import pytest
+
+FIRST_MS = 750
+AWAY_MS = 100
+# At 65% application load and a quarter more for the protocol, each bus has 18.75% to spare. A copy with its
+# position is a fifth longer than the first frame was.
+COPY_MS_PER_MS = 0.65 * 1.2 / (2 * 0.1875)
+
+
+@pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates"])
+def test_the_oldest_entries_are_copied_before_the_last_disk_goes(kestrel, root, tmp_path, name):
+    vehicle = root / f"vehicles/{name}.toml"
+    nodes = tomllib.loads(vehicle.read_text())["node"]
+    computers = [node["name"] for node in nodes if node.get("role") == "computer"]
+    last_ms = (FIRST_MS + AWAY_MS) * (1 + COPY_MS_PER_MS) + AWAY_MS
+    scenario = f"duration_s = {last_ms / 1000 + 0.3:.3f}\n"
+    for turn, node in enumerate(reversed(computers)):
+        at_ms = FIRST_MS + (last_ms - FIRST_MS) * turn / (len(computers) - 1)
+        scenario += f'[[fault]]\nkind = "crash"\nnode = "{node}"\nat_ms = {at_ms:.1f}\n'
+        scenario += f'restart_after_ms = {AWAY_MS}\ndisk = "empty"\n'
+    (tmp_path / "swaps.toml").write_text(scenario)
+    kestrel("run", vehicle, tmp_path / "swaps.toml", "--in-process", "--out", tmp_path / "run")
