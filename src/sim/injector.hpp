@@ -37,6 +37,7 @@ class Injector final : public Witness {
   void on_hit(const wire::Hit& hit) override;
   void on_news(const link::News& news) override;
   void on_resumed(NodeId node) override;
+  void on_shutdown();
 
  private:
   struct Node {

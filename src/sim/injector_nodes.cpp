@@ -15,6 +15,7 @@ disk::DiskFault Injector::Node::disk_fault() const {
 
 void Injector::kill(NodeId node) {
   engine_.kill(node);
+  nodes_[node].stopped_from_outside = false;
   std::erase_if(open_, [&](const Open& open) {
     return open.fault.node == node &&
            (open.fault.kind == FaultKind::pause || open.fault.kind == FaultKind::babble);
@@ -72,7 +73,6 @@ NodeSet Injector::start(NodeSet nodes) {
                      .node = id,
                      .disk = static_cast<record::Disk>(node.disk)});
     }
-    node.stopped_from_outside = false;
     node.told_disk_fault = node.disk_fault();
     node.told_surges.assign(vehicle_.classes.size(), 1);
     engine_.start(id, {.life = node.life,
@@ -151,6 +151,14 @@ void Injector::tell_conditions(NodeSet nodes) {
     engine_.order(id, {.flips = std::exchange(node.flips, 0),
                        .order = node::Order::disk_fault,
                        .disk_fault = node.told_disk_fault});
+  });
+}
+
+// A process that is stopped from outside cannot be told its outcomes, so the end of the run kills it.
+void Injector::on_shutdown() {
+  for_each_node(vehicle_.all_nodes(), [&](NodeId node) {
+    if (nodes_[node].stopped_from_outside)
+      recorder_.add({.at = engine_.now(), .kind = record::FaultKind::crash, .node = node});
   });
 }
 

@@ -112,6 +112,7 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   slot.entry = entry;
   slot.first_node = node;
   slot.first_at = at;
+  if (position > used_ && used_ != 0) unknowns_.on_group_restart(at);
   used_ = std::max(used_, position + 1);
   if (position < settled_) durability_.on_delivered(position, entry);
   ++(entry.is_view() ? context_.verdict.tally.views : context_.verdict.tally.delivered);
@@ -159,15 +160,24 @@ void AgreedOrder::on_accept(const record::Event& event, Message& message) {
   });
 }
 
+// Members that all leave the group without a fault of their own are no excuse.
+bool AgreedOrder::had_correct_member(Nanos at) const {
+  const Timeline& timeline = context_.situation.timeline();
+  bool found = false;
+  for_each_node(timeline.throughout(at, at).in_group, [&](NodeId node) {
+    const Nanos left = timeline.first(at, [&](const Standing& one) { return !contains(one.in_group, node); });
+    const Standing then = timeline.throughout(left, left);
+    found |= contains(then.correct & then.established, node);
+  });
+  return found;
+}
+
 void AgreedOrder::judge_early_accepts(Nanos before) {
   for (; !early_accepts_.empty() && early_accepts_.front().event.at < before; early_accepts_.pop_front()) {
     const record::Event& accept = early_accepts_.front().event;
     const Slot* slot = find(accept.position);
     const bool filled = slot != nullptr && slot->filled();
-    const Timeline& timeline = context_.situation.timeline();
-    if (!filled &&
-        timeline.throughout(early_accepts_.front().submitted, context_.situation.now()).members() == 0)
-      continue;
+    if (!filled && !had_correct_member(early_accepts_.front().submitted)) continue;
     context_.breach(Promise::durability, "accepted-undelivered", accept.at, [&]() -> Description {
       return {"no member delivered this message at its position", context_.line(accept)};
     });
@@ -226,51 +236,39 @@ void AgreedOrder::sweep() {
   const Nanos now = context_.situation.now();
   matching_.sweep(now - kRemembered / 2);
   unknowns_.sweep();
-  timeliness_.settle_refusals(now - context_.vehicle.bound.grace());
+  timeliness_.settle_refusals(now);
   judge_early_accepts(now - kEarlyAcceptWait);
   settle(now);
   forget_pages();
 }
 
-// A run that ends in an outage leaves no way to catch up.
-NodeSet AgreedOrder::behind(Position position, Nanos since) const {
-  const Situation& situation = context_.situation;
-  const Standing standing =
-      situation.timeline().throughout(std::max(since, situation.now() - kRejoinTime), situation.now());
-  NodeSet nodes = 0;
-  for_each_node(standing.no_outage ? standing.members() : 0, [&](NodeId node) {
-    if (next_[node] <= position) nodes |= only(node);
-  });
-  return nodes;
-}
-
-void AgreedOrder::judge_final_positions() {
-  const NodeSet lacking =
-      highest_accept_ ? behind(highest_accept_->position, highest_accept_->at - kAcceptTime) : 0;
-  if (lacking != 0) {
+// What a correct member lacks at the end, it will never deliver.
+void AgreedOrder::judge_final_position(NodeId node) {
+  if (highest_accept_ && next_[node] <= highest_accept_->position) {
     context_.breach(Promise::durability, "member-behind", highest_accept_->at, [&]() -> Description {
-      return {fmt::format("{} stayed a correct member, but never delivered this message",
-                          context_.names(lacking)),
+      return {context_.name(node) + " stayed a correct member, but never delivered this message",
               context_.line(*highest_accept_)};
     });
   }
-  const Slot* last = used_ == 0 ? nullptr : find(used_ - 1);
-  if (last == nullptr || last->first_at + kRejoinTime > context_.situation.now()) return;
-  const NodeSet stopped = behind(used_ - 1, last->first_at) & ~lacking;
-  if (stopped == 0) return;
-  context_.breach(Promise::agreement, "stopped-short", last->first_at, [&]() -> Description {
-    return {fmt::format("{} stayed a correct member, but never delivered this", context_.names(stopped)),
-            context_.line(last->first_at, last->first_node, used_ - 1, last->entry)};
+  // A position from the run's last moments may still be on its way.
+  const Slot* next = find(next_[node]);
+  if (next == nullptr || !next->filled()) return;
+  if (next->first_at + context_.vehicle.bound.grace() >= context_.situation.now()) return;
+  context_.breach(Promise::agreement, "stopped-short", next->first_at, [&]() -> Description {
+    return {context_.name(node) + " stayed a correct member, but never delivered this",
+            context_.line(next->first_at, next->first_node, next_[node], next->entry)};
   });
 }
 
 void AgreedOrder::finish(const Log& log) {
   matching_.sweep(kNever);
-  unknowns_.on_shutdown(context_.situation.now());
+  unknowns_.sweep();
   timeliness_.settle_refusals(kNever);
   judge_early_accepts(kNever);
   settle(kNever);
-  if (context_.verdict.finished) judge_final_positions();
+  const Nanos end = context_.situation.now();
+  const NodeSet stayed = context_.situation.timeline().throughout(end, end).bound_by_deadlines();
+  if (context_.verdict.finished) for_each_node(stayed, [&](NodeId node) { judge_final_position(node); });
   durability_.finish(log);
   limits_.finish();
 }

@@ -21,7 +21,6 @@ class AgreedOrder final : public Deliveries {
   void on_delivery(const record::Delivery& delivery) override;
   void on_outcome(const record::Event& event, Message& message) override;
   void on_fault(const record::Fault& fault) override { limits_.on_fault(fault, entries()); }
-  void on_end(Nanos at) override { unknowns_.on_shutdown(at); }
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
   void finish(const Log& log) override;
@@ -42,9 +41,8 @@ class AgreedOrder final : public Deliveries {
   void settle_hole(record::Position position, const Slot& slot);
   void forget_pages();
   void judge_early_accepts(Nanos before);
-  void judge_final_positions();
-  // The members that have long had the chance to deliver a position, and have not.
-  [[nodiscard]] NodeSet behind(record::Position position, Nanos since) const;
+  void judge_final_position(NodeId node);
+  [[nodiscard]] bool had_correct_member(Nanos at) const;
   [[nodiscard]] std::uint64_t entries() const {
     return context_.verdict.tally.delivered + context_.verdict.tally.views;
   }

@@ -1,6 +1,7 @@
 // One bus against the bound: it must join all correct nodes, with at most k omissions in any window.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "record/events.hpp"
@@ -10,18 +11,20 @@ namespace kestrel::verify {
 
 class BusWindow {
  public:
-  explicit BusWindow(const vehicle::Vehicle& vehicle) : bound_(vehicle.bound) {}
+  explicit BusWindow(const vehicle::Vehicle& vehicle);
 
   void set_joining(Nanos now, bool joining);
   void add_omission(Nanos at);
   void add_burst(Nanos at, int frames);
+  void add_aimed_error(Nanos at);
   void add_attempt(const record::Attempt& attempt);
 
   // Whether the window that ends now is good.
   [[nodiscard]] bool good(Nanos now, NodeSet correct);
   // The same, not counting one burst of up to 50 frames, which must never get a node removed.
   [[nodiscard]] bool good_but_for_a_burst(Nanos now, NodeSet correct) const;
-  [[nodiscard]] bool in_burst(Nanos now) const { return now < burst_until_; }
+  // In a burst, or with an error aimed at one frame after another.
+  [[nodiscard]] bool jammed(Nanos now) const { return now < std::max(burst_until_, aimed_until_); }
   // The first time after `now` at which one of those may change by itself.
   [[nodiscard]] Nanos next_change(Nanos now) const;
 
@@ -39,21 +42,25 @@ class BusWindow {
   };
 
   vehicle::Bound bound_;
+  Nanos longest_attempt_;
   Nanos joined_since_ = kLongAgo;  // kNever while it does not join
   Omissions all_;
   Omissions outside_bursts_;
   int burst_left_ = 0;
   int burst_total_ = 0;
   Nanos burst_until_ = kLongAgo;
+  Nanos last_in_burst_ = kLongAgo;
+  Nanos last_aimed_ = kLongAgo;
+  Nanos aimed_until_ = kLongAgo;
 
   // "One attempt in ten": CAN's transmit error counter, replayed from the attempts. These come ahead of the
   // history, so changes wait in a queue for their time.
+  Omissions failures_;
   std::array<int, kMaxNodes> transmit_errors_{};
   NodeSet counting_ = 0;
   NodeSet faulty_ahead_ = 0;
   std::deque<FaultySenders> coming_;
   NodeSet faulty_ = 0;
-  NodeSet faulty_by_burst_ = 0;
 };
 
 }  // namespace kestrel::verify

@@ -128,7 +128,6 @@ void Checker::on_attempts(std::span<const record::Attempt> attempts) {
 void Checker::on_progress(Nanos at) { state_->progress = at; }
 
 void Checker::on_end(const record::RunEnd& end) {
-  state_->deliveries->on_end(end.at);
   state_->context.verdict.end = end;
   std::ranges::copy(end.program_failures, std::back_inserter(state_->context.verdict.program_failures));
   state_->context.verdict.finished = true;

@@ -14,8 +14,6 @@ class Deliveries {
   virtual void on_delivery(const record::Delivery& delivery) = 0;
   virtual void on_outcome(const record::Event& /*event*/, Message& /*message*/) {}
   virtual void on_fault(const record::Fault& /*fault*/) {}
-  // The run has shut down, though it may be resumed.
-  virtual void on_end(Nanos /*at*/) {}
   // The node has started again or reported `excluded`.
   virtual void on_left(NodeId node) = 0;
   // Judges what has become old enough, and forgets it.

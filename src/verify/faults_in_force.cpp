@@ -87,15 +87,22 @@ BusSet FaultsInForce::noisy_buses() const {
   return noisy;
 }
 
+NodeSet FaultsInForce::unplugged(BusId bus) const {
+  NodeSet nodes = 0;
+  for (const Fault& fault : lasting_) {
+    const bool unplugs = fault.kind == FaultKind::link_down || fault.kind == FaultKind::bus_off;
+    if (unplugs && (fault.buses & bus_bit(bus)) != 0) nodes |= node_of(fault);
+  }
+  return nodes;
+}
+
 std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
   if ((buses_in_use_ >> bus & 1) == 0) return {};
-  std::vector<NodeSet> parts{able};
+  std::vector<NodeSet> parts{able & ~unplugged(bus)};
   for (const Fault& fault : lasting_) {
     if ((fault.buses >> bus & 1) == 0) continue;
     if (fault.kind == FaultKind::bus_down) return {};
-    if (fault.kind == FaultKind::link_down || fault.kind == FaultKind::bus_off) {
-      for (NodeSet& part : parts) part &= ~node_of(fault);
-    } else if (fault.kind == FaultKind::split) {
+    if (fault.kind == FaultKind::split) {
       for (const NodeSet part : std::exchange(parts, {}))
         parts.insert(parts.end(), {part & fault.side, part & ~fault.side});
       std::erase(parts, 0);
@@ -108,13 +115,14 @@ Health FaultsInForce::health_at(Nanos now) {
   std::erase_if(lasting_, [&](const Fault& fault) { return fault.until <= now; });
   Health health;
   health.crashed = crashed_;
+  health.broken = kBothBuses & ~buses_in_use_;
   for (const Fault& fault : lasting_) {
     if (fault.kind == FaultKind::pause) health.paused |= node_of(fault);
     if (fault.kind == FaultKind::babble) {
       health.babbling |= node_of(fault);
       health.babbled |= fault.buses;
     }
-    if (fault.kind == FaultKind::split) health.split |= fault.buses;
+    if (fault.kind == FaultKind::split || fault.kind == FaultKind::bus_down) health.broken |= fault.buses;
     if (fault.kind == FaultKind::surge && fault.factor > 1 && fault.class_index >= 0)
       health.surging |= std::uint64_t{1} << fault.class_index;
     if (fault.kind == FaultKind::disk_full || fault.kind == FaultKind::sync_fail)
@@ -128,8 +136,11 @@ Health FaultsInForce::health_at(Nanos now) {
   both.insert(both.end(), by_bus[1].begin(), by_bus[1].end());
   NodeSet reaching = 0;
   for_each_node(awake, [&](NodeId node) {
-    if (majority(neighbours(only(node), both) & ~health.babbling, computers_)) reaching |= only(node);
+    const NodeSet reached = neighbours(only(node), both) & ~health.babbling;
+    if (majority(reached, computers_)) reaching |= only(node);
+    if (majority(~reached | health.bad_disks, computers_)) health.short_of_disks |= only(node);
   });
+  health.disabled = (all_ & ~awake) | health.babbling | (unplugged(0) & unplugged(1));
   health.correct = reaching & ~health.babbling;
   health.hindered = all_ & ~crashed_ & ~reaching;
   health.failed = all_ & ~reaching;

@@ -11,17 +11,19 @@ namespace kestrel::verify {
 
 struct Health {
   NodeSet correct = 0;
-  NodeSet failed = 0;    // crashed, paused, cut off or bus-off on both buses: these must be removed
-  NodeSet hindered = 0;  // running, but paused or cut off
+  NodeSet failed = 0;          // crashed, paused, cut off or bus-off on both buses: these must be removed
+  NodeSet hindered = 0;        // running, but paused or cut off
+  NodeSet disabled = 0;        // not correct, whatever the others do
+  NodeSet short_of_disks = 0;  // these cannot reach or write most disks
   NodeSet crashed = 0;
   NodeSet babbling = 0;
   NodeSet paused = 0;
   NodeSet bad_disks = 0;      // full, or failing to sync
   std::uint64_t surging = 0;  // classes
   BusSet joining = 0;         // the buses that each join all correct nodes
-  BusSet split = 0;
-  BusSet noisy = 0;    // losing over half their frames
-  BusSet babbled = 0;  // with or without a guardian
+  BusSet broken = 0;          // down or cut
+  BusSet noisy = 0;           // losing over half their frames
+  BusSet babbled = 0;         // with or without a guardian
 };
 
 constexpr bool majority(NodeSet nodes, NodeSet computers) {
@@ -43,6 +45,7 @@ class FaultsInForce {
 
  private:
   [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet able) const;
+  [[nodiscard]] NodeSet unplugged(BusId bus) const;
   [[nodiscard]] BusSet noisy_buses() const;
 
   NodeSet all_;

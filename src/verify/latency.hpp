@@ -20,7 +20,7 @@ struct TimedMessage {
 class ClassLatency {
  public:
   void add(const TimedMessage& message);
-  // A message that was already added has reached another member.
+  // One delivery of a message, before or after it is added.
   void raise_worst(const TimedMessage& message);
   void raise_worst_anywhere(Nanos latency) { worst_anywhere = std::max(worst_anywhere, latency); }
   void raise_worst_within_bound(Nanos submitted, Nanos latency) {

@@ -13,7 +13,8 @@ constexpr std::size_t kSnapshots = 400;
 void LoadMeter::add(std::span<const record::Attempt> attempts) {
   for (const record::Attempt& attempt : attempts) {
     if (attempt.start >= recent_.back().at + kSnapshotEvery) {
-      recent_.push_back({attempt.start - attempt.start % kSnapshotEvery, busy_});
+      recent_.push_back(
+          {attempt.start - attempt.start % kSnapshotEvery, std::ranges::max(free_from_), busy_});
       if (recent_.size() > kSnapshots) recent_.pop_front();
     }
     // The segments of a cut cable carry frames at once; that time counts once.
@@ -26,13 +27,13 @@ void LoadMeter::add(std::span<const record::Attempt> attempts) {
 
 Load LoadMeter::until(Nanos end) const {
   const auto after = std::ranges::lower_bound(recent_, end, {}, &Snapshot::at);
-  const Snapshot taken =
-      after != recent_.end() ? *after : Snapshot{std::max({end, free_from_[0], free_from_[1]}), busy_};
+  const Snapshot taken = after != recent_.end() ? *after : Snapshot{end, std::ranges::max(free_from_), busy_};
+  const Nanos length = std::max(taken.at, taken.busy_until);
   Load load{};
-  if (taken.at <= Nanos{0}) return load;
+  if (length <= Nanos{0}) return load;
   for (std::size_t bus = 0; bus < kBusCount; ++bus) {
     for (std::size_t use = 0; use < kUseCount; ++use) {
-      load[bus][use] = Seconds(taken.busy[bus][use]) / taken.at;
+      load[bus][use] = Seconds(taken.busy[bus][use]) / length;
     }
   }
   return load;

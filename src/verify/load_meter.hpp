@@ -31,6 +31,7 @@ class LoadMeter {
  private:
   struct Snapshot {
     Nanos at{};
+    Nanos busy_until{};  // a frame that began before `at` may end after it
     ByBusAndUse<Nanos> busy{};
   };
 

@@ -49,18 +49,18 @@ bool Membership::expired(const Onset& onset, Nanos allowed) {
   return false;
 }
 
+// The loss of a quorum has paused the clock, so it earns no grace on top.
+NodeSet Membership::owing_views() const {
+  return context_.situation.timeline().now().members() & ~context_.situation.recovering_alone();
+}
+
 void Membership::judge_removal(NodeId node) {
   Failure& failure = failures_[node];
   const Nanos allowed = context_.vehicle.bound.removal;
   if (failure.reported || !expired(failure.onset, allowed)) return;
   const Situation& situation = context_.situation;
-  const Standing& standing = situation.timeline().now();
-  // The loss of a quorum has paused the clock, so it earns no grace on top. From then on the node must stay
-  // out of the view of every member that has had time to catch up.
-  const NodeSet owing = std::exchange(failure.overdue, true)
-                            ? standing.bound_by_deadlines()
-                            : standing.members() & ~situation.recovering_alone();
-  const NodeSet slow = owing & counted_by_[node];
+  if (!situation.clock_runs()) return;
+  const NodeSet slow = owing_views() & counted_by_[node];
   if (slow == 0) return;
   failure.reported = true;
   const Nanos now = situation.now();
@@ -87,8 +87,7 @@ void Membership::judge_return(NodeId node) {
 }
 
 void Membership::on_view(Nanos at, NodeSet nodes, NodeSet members) {
-  const Situation& situation = context_.situation;
-  const NodeSet owing = nodes & situation.timeline().now().members() & ~situation.recovering_alone();
+  const NodeSet owing = nodes & owing_views();
   for_each_node(failed_ & ~members, [&](NodeId removed) {
     if ((owing & counted_by_[removed]) == 0) return;
     context_.verdict.max_removal = std::max(context_.verdict.max_removal, at - failures_[removed].onset.at);
@@ -98,19 +97,17 @@ void Membership::on_view(Nanos at, NodeSet nodes, NodeSet members) {
   });
 }
 
-// A group that has lost its quorum starts again without its members, who need a moment to notice.
 NodeSet Membership::beyond_suspicion() const {
   const Timeline& timeline = context_.situation.timeline();
   const Nanos now = context_.situation.now();
   const Standing standing = timeline.throughout(now, now);
-  const Nanos lately = std::max(now - context_.vehicle.bound.grace(), 1ns);
-  if (!standing.calm || !timeline.throughout(lately, now).group_stands) return 0;
-  return timeline.now().members() & standing.established;
+  return standing.calm ? timeline.now().members() & standing.established : 0;
 }
 
 void Membership::on_new_view(Nanos at, NodeId node, record::Position position, const record::Entry& view) {
   const NodeSet wronged = beyond_suspicion() & ~view.members();
   if (wronged == 0) return;
+  context_.situation.on_wronged(wronged);
   context_.breach(Promise::membership, "correct-removed", at, [&]() -> Context::Description {
     return {fmt::format("a view removed {}, which was correct", context_.names(wronged)),
             context_.line(at, node, position, view)};
@@ -119,6 +116,7 @@ void Membership::on_new_view(Nanos at, NodeId node, record::Position position, c
 
 void Membership::on_excluded(const record::Event& event) {
   if (!contains(beyond_suspicion(), event.node)) return;
+  context_.situation.on_wronged(only(event.node));
   context_.breach(Promise::membership, "correct-excluded", event.at, [&]() -> Context::Description {
     return {fmt::format("{} stopped being a member although it was correct", context_.name(event.node)),
             context_.line(event)};

@@ -28,7 +28,6 @@ class Membership {
   struct Failure {
     Onset onset;
     record::Fault cause;
-    bool overdue = false;
     bool reported = false;
   };
 
@@ -37,6 +36,7 @@ class Membership {
   bool expired(const Onset& onset, Nanos allowed);
   void judge_removal(NodeId node);
   void judge_return(NodeId node);
+  [[nodiscard]] NodeSet owing_views() const;
   [[nodiscard]] NodeSet beyond_suspicion() const;
 
   Context& context_;

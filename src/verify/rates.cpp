@@ -5,13 +5,14 @@
 namespace kestrel::verify {
 namespace {
 
-// Releases follow each node's idea of vehicle time, which moves a little whenever it is corrected.
-constexpr Nanos kClockSlack = std::chrono::microseconds(50);
+// Releases follow each node's idea of vehicle time, which starts up to a frame late and is then corrected.
+constexpr int kClockSlackBits = 180;
+// In a surge, an early release is what it seems.
+constexpr Nanos kSurgeSlack = std::chrono::microseconds(1);
 
 }  // namespace
 
-// A leaky bucket that lets through what the stream declares: its burst, its jitter and clock drift. In a
-// surge a sporadic stream may keep its least gap, but it exceeds its mean rate.
+// A leaky bucket that lets through what the stream declares: its burst, its jitter and clock drift.
 void Rates::on_submit(const record::Event& submit, const Health& health) {
   const vehicle::Stream& stream = vehicle_.streams[submit.stream];
   Meter& meter = meters_[submit.stream];
@@ -20,9 +21,11 @@ void Rates::on_submit(const record::Event& submit, const Health& health) {
   const Nanos drift{
       static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_.hardware.clock_ppm * 1e-6)};
   const Nanos filled = std::max(meter.drained_at, submit.at) + share - drift;
-  const Nanos brim = submit.at + gap + stream.jitter + kClockSlack;
+  const bool surging = (health.surging >> stream.class_index & 1) != 0;
+  const Nanos brim =
+      submit.at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_.bit_time());
   meter.drained_at = std::min(filled, brim);
-  if (filled <= brim && (health.surging >> stream.class_index & 1) == 0) return;
+  if (filled <= brim) return;
 
   if (meter.lapses.empty() || meter.lapses.back().to < submit.at) meter.lapses.push_back({submit.at});
   meter.lapses.back().to = submit.at + kDeadlineRecovery;

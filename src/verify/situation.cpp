@@ -23,7 +23,9 @@ Situation::Situation(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
     : vehicle_(vehicle),
       computers_(vehicle.computers()),
       faults_(vehicle, buses_in_use),
-      buses_{BusWindow(vehicle), BusWindow(vehicle)} {
+      buses_{BusWindow(vehicle), BusWindow(vehicle)},
+      grace_(vehicle.bound.grace()),
+      own_grace_(vehicle.bound.grace()) {
   joined_at_.fill(kLongAgo);
   refresh();
 }
@@ -39,6 +41,8 @@ void Situation::on_fault(const record::Fault& fault) {
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if ((fault.buses >> bus & 1) == 0) continue;
     if (fault.kind == FaultKind::omission) buses_[bus].add_omission(fault.at);
+    if (fault.kind == FaultKind::flip || fault.kind == FaultKind::last_bit)
+      buses_[bus].add_aimed_error(fault.at);
     if (fault.kind == FaultKind::burst) buses_[bus].add_burst(fault.at, fault.frames);
   }
   refresh();
@@ -59,6 +63,7 @@ void Situation::on_joined(NodeSet nodes) {
   joined_ |= nodes;
   restarted_ &= ~nodes;
   blank_ &= ~nodes;
+  wronged_ &= ~nodes;
   refresh();
 }
 
@@ -73,11 +78,10 @@ void Situation::on_new_view(NodeSet members) {
 }
 
 void Situation::end_grace(NodeSet nodes, Nanos submitted) {
-  const NodeSet before = unsteady_;
-  for_each_node(nodes & unsteady_, [&](NodeId node) {
-    if (submitted >= recovered_at_[node]) unsteady_ &= ~only(node);
-  });
-  if (unsteady_ != before) refresh();
+  grace_.on_urgent_delivery(nodes, submitted);
+  own_grace_.on_urgent_delivery(nodes, submitted);
+  refresh();
+  next_change_ = now_;  // a view may now be overdue at one of them
 }
 
 std::string_view Situation::excess_other_than_omissions() const {
@@ -93,8 +97,8 @@ std::string_view Situation::excess_other_than_omissions() const {
 // A babbler that no guardian stops takes the place of all the other frames.
 bool Situation::in_outage() const {
   BusSet jammed = health_.noisy | (vehicle_.hardware.guardian ? 0 : health_.babbled);
-  for (BusId bus = 0; bus < kBusCount; ++bus) jammed |= buses_[bus].in_burst(now_) ? bus_bit(bus) : 0;
-  return jammed != 0 && (health_.joining & ~health_.split & ~jammed) == 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) jammed |= buses_[bus].jammed(now_) ? bus_bit(bus) : 0;
+  return jammed != 0 && (jammed | health_.broken) == kBothBuses;
 }
 
 bool Situation::has_quorum() const {
@@ -118,30 +122,17 @@ void Situation::account() {
   }
 }
 
-void Situation::follow_recoveries(NodeSet correct_before) {
-  const NodeSet recovered = health_.correct & ~correct_before;
-  for_each_node(recovered, [&](NodeId node) { recovered_at_[node] = now_; });
-  recovered_alone_ = quorum_lost_at_ ? recovered_alone_ & ~recovered : recovered_alone_ | recovered;
-  removable_ = (removable_ | recovered) & health_.correct;
-  for_each_node(removable_, [&](NodeId node) {
-    const Nanos ends = recovered_at_[node] + vehicle_.bound.grace();
-    if (ends <= now_) {
-      removable_ &= ~only(node);
-    } else {
-      next_change_ = std::min(next_change_, ends);
-    }
-  });
-  unsteady_ = (unsteady_ | recovered) & removable_;
-}
-
 void Situation::refresh() {
   account();
-  const NodeSet correct_before = std::exchange(health_, faults_.health_at(now_)).correct;
+  health_ = faults_.health_at(now_);
+  quorum_lost_at_ = has_quorum() ? std::nullopt : std::optional(quorum_lost_at_.value_or(now_));
+  wronged_ &= health_.correct;
 
   // Booting is no excess.
   const bool booting = now_ <= 0ns;
-  next_change_ = std::min(faults_.next_end(), booting ? 1ns : kNever);
-  follow_recoveries(now_ == kLongAgo ? health_.correct : correct_before);
+  const NodeSet faulty = vehicle_.all_nodes() & ~health_.correct;
+  next_change_ = std::min({faults_.next_end(), booting ? 1ns : kNever, grace_.follow(now_, faulty),
+                           own_grace_.follow(now_, quorum_lost_at_ ? health_.disabled : faulty)});
   bool good = false;
   bool good_but_for_a_burst = false;
   for (BusId bus = 0; BusWindow & window : buses_) {
@@ -159,14 +150,13 @@ void Situation::refresh() {
                           .unhindered = ~health_.hindered,
                           .alive = ~health_.crashed,
                           .unpaused = ~health_.paused,
-                          .established = ~removable_,
-                          .steady = ~unsteady_,
+                          .established = ~grace_.removable(),
+                          .steady = ~grace_.catching_up(),
+                          .reaching_disks = ~health_.short_of_disks,
                           .within_bound = excess_.empty(),
                           .calm = booting || (other.empty() && good_but_for_a_burst),
-                          .group_stands = majority(members, computers_),
-                          .no_outage = !in_outage(),
-                          .disks_writable = !majority(~members | health_.bad_disks, computers_)};
-  quorum_lost_at_ = has_quorum() ? std::nullopt : std::optional(quorum_lost_at_.value_or(now_));
+                          .group_stands = majority(members | wronged_, computers_),
+                          .no_outage = !in_outage()};
   clock_runs_ = standing.no_outage && !quorum_lost_at_;
   timeline_.set(now_, standing);
   timeline_.forget_before(now_ - kRemembered);

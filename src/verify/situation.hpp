@@ -5,6 +5,7 @@
 
 #include "verify/bus_window.hpp"
 #include "verify/faults_in_force.hpp"
+#include "verify/grace.hpp"
 #include "verify/timeline.hpp"
 #include "verify/verdict.hpp"
 
@@ -31,9 +32,11 @@ class Situation {
   void on_joined(NodeSet nodes);
   void on_excluded(NodeId node);
   void on_new_view(NodeSet members);
+  // These are about to leave the group by a breach, which cannot earn it a restart.
+  void on_wronged(NodeSet nodes) { wronged_ |= nodes; }
   // These nodes have delivered a message of the most urgent class on time.
   void on_urgent_delivery(NodeSet nodes, Nanos submitted) {
-    if ((nodes & unsteady_) != 0) [[unlikely]]
+    if ((nodes & grace_.catching_up()) != 0) [[unlikely]]
       end_grace(nodes, submitted);
   }
 
@@ -43,7 +46,7 @@ class Situation {
   [[nodiscard]] NodeSet view() const { return view_; }
   [[nodiscard]] Nanos joined_at(NodeId node) const { return joined_at_[node]; }
   // Those whose grace follows a fault of their own, and not the whole group's loss of its quorum.
-  [[nodiscard]] NodeSet recovering_alone() const { return unsteady_ & recovered_alone_; }
+  [[nodiscard]] NodeSet recovering_alone() const { return own_grace_.catching_up(); }
   // Whether the bound lets deadlines be promised over all of a stretch.
   [[nodiscard]] bool timely(Nanos from, Nanos to) const {
     return timeline_.last_beyond(to) + kDeadlineRecovery < from;
@@ -62,7 +65,6 @@ class Situation {
   [[nodiscard]] bool in_outage() const;
   [[nodiscard]] bool has_quorum() const;
   void account();
-  void follow_recoveries(NodeSet correct_before);
   void end_grace(NodeSet nodes, Nanos submitted);
 
   const vehicle::Vehicle& vehicle_;
@@ -75,10 +77,9 @@ class Situation {
   NodeSet joined_ = 0;
   NodeSet restarted_ = 0;  // and not yet rejoined: a view that names them means their earlier life
   NodeSet blank_ = 0;      // computers that lost their disks and have not rejoined
-  NodeSet removable_ = 0;  // correct, but for less than the grace
-  NodeSet unsteady_ = 0;   // of those, the ones that have no deadlines yet
-  NodeSet recovered_alone_ = 0;
-  std::array<Nanos, kMaxNodes> recovered_at_{};
+  NodeSet wronged_ = 0;
+  Grace grace_;
+  Grace own_grace_;
   std::array<Nanos, kMaxNodes> joined_at_{};
   Nanos now_ = kLongAgo;
   Nanos refreshed_ = kLongAgo;

@@ -12,8 +12,8 @@ struct Slot {
   NodeId first_node = kNoNode;
   bool matched = false;    // a message whose submit is known
   bool undecided = false;  // a message that several submits would explain
-  bool judged = false;     // settled, and held to its deadline
   bool flagged = false;
+  bool flagged_between_members = false;
   Nanos first_at{};
   Nanos last_at = kLongAgo;        // at a node that had been correct since the submit
   Nanos last_bound_at = kLongAgo;  // at one that had been bound by deadlines
@@ -21,7 +21,6 @@ struct Slot {
   Nanos deadline = kNever;
   Nanos accepted_at = kNever;
   NodeSet on_time = 0;
-  NodeSet flagged_by_bound = 0;  // these had been bound by deadlines when they flagged it
   std::uint32_t life = 0;
   std::uint32_t n = 0;
 

@@ -117,9 +117,7 @@ void Submits::sweep() {
 }
 
 void Submits::finish() {
-  for (StreamId id = 0; const Stream& stream : streams_) {
-    // Software that is stopped for good cannot be told anything; that is a crash in all but name.
-    if (contains(context_.situation.health().paused, context_.vehicle.streams[id++].sender)) continue;
+  for (const Stream& stream : streams_) {
     for (const Message& message : stream.messages) {
       if (message.ended != kNever) continue;
       context_.breach(

@@ -22,20 +22,17 @@ Standing Timeline::combine(Nanos from, Nanos to) const {
     held.unpaused &= step->standing.unpaused;
     held.established &= step->standing.established;
     held.steady &= step->standing.steady;
+    held.reaching_disks &= step->standing.reaching_disks;
     held.within_bound &= step->standing.within_bound;
     held.calm &= step->standing.calm;
     held.group_stands &= step->standing.group_stands;
     held.no_outage &= step->standing.no_outage;
-    held.disks_writable &= step->standing.disks_writable;
   }
   return held;
 }
 
 Nanos Timeline::last_beyond(Nanos at) const {
-  const Step& step =
-      steps_.back().since <= at
-          ? steps_.back()
-          : *(std::ranges::upper_bound(steps_.begin() + 1, steps_.end(), at, {}, &Step::since) - 1);
+  const Step& step = steps_.back().since <= at ? steps_.back() : *step_at(at);
   return step.standing.within_bound ? step.last_beyond : at;
 }
 

@@ -1,6 +1,7 @@
 // How things stood over the recent past, for the promises that speak of a stretch of time.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "can/units.hpp"
@@ -17,13 +18,13 @@ struct Standing {
   NodeSet unhindered = ~NodeSet{0};  // not paused or cut off, though perhaps crashed or babbling
   NodeSet alive = ~NodeSet{0};
   NodeSet unpaused = ~NodeSet{0};
-  NodeSet established = ~NodeSet{0};  // not in the grace after a fault, in which they may still be removed
-  NodeSet steady = ~NodeSet{0};       // not in the part of that grace which has no deadlines
+  NodeSet established = ~NodeSet{0};     // not in the grace after a fault, in which they may still be removed
+  NodeSet steady = ~NodeSet{0};          // not in the part of that grace which has no deadlines
+  NodeSet reaching_disks = ~NodeSet{0};  // all but those that cannot reach or write most disks
   bool within_bound = true;
   bool calm = true;          // within the bound, or beyond it only by a burst of up to 50 frames
-  bool group_stands = true;  // a majority of the computers are members
+  bool group_stands = true;  // a majority of the computers are members, or are outside only by a breach
   bool no_outage = true;
-  bool disks_writable = true;  // false while most disks are failing, or on computers that are not members
 
   [[nodiscard]] NodeSet members() const { return correct & in_group; }
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }
@@ -39,6 +40,12 @@ class Timeline {
   [[nodiscard]] Standing throughout(Nanos from, Nanos to) const {
     return steps_.back().since < from ? now() : combine(from, to);
   }
+  // The first instant from `from` on at which things stand so, or kNever.
+  template <class Predicate>
+  [[nodiscard]] Nanos first(Nanos from, Predicate holds) const {
+    const auto found = std::ranges::find_if(step_at(from), steps_.end(), holds, &Step::standing);
+    return found == steps_.end() ? kNever : std::max(from, found->since);
+  }
   // The last instant up to `at` at which the run was beyond the bound.
   [[nodiscard]] Nanos last_beyond(Nanos at) const;
   void forget_before(Nanos at);
@@ -50,6 +57,9 @@ class Timeline {
     Standing standing;
   };
 
+  [[nodiscard]] std::deque<Step>::const_iterator step_at(Nanos at) const {
+    return std::ranges::upper_bound(steps_.begin() + 1, steps_.end(), at, {}, &Step::since) - 1;
+  }
   [[nodiscard]] Standing combine(Nanos from, Nanos to) const;
 
   std::deque<Step> steps_;

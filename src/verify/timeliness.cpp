@@ -13,23 +13,25 @@ void Timeliness::report(const char* check, Nanos submitted, Nanos at, Describe d
     context_.breach(Promise::recovery, check, at, describe);
 }
 
+// A node that joined at the instant of the submit is a member from then.
+Standing Timeliness::since_submit(const Slot& slot, Nanos until) const {
+  return context_.situation.timeline().throughout(slot.submitted + Nanos{1}, until);
+}
+
 void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
                              Slot& slot) {
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
-  context_.verdict.latency[stream.class_index].raise_worst_anywhere(at - slot.submitted);
-  const Standing in_flight = context_.situation.timeline().throughout(slot.submitted, at);
+  const Standing in_flight = since_submit(slot, at);
   if ((nodes & in_flight.correct) != 0) slot.last_at = at;
   if ((nodes & in_flight.bound_by_deadlines()) != 0) slot.last_bound_at = at;
-  if (entry.late) {
-    if (!std::exchange(slot.flagged, true)) ++context_.verdict.tally.late;
-    slot.flagged_by_bound |= nodes & in_flight.bound_by_deadlines();
-  }
+  raise_worst_figures(at, nodes, slot);
+  if (entry.late) on_flagged(at, nodes & in_flight.bound_by_deadlines(), position, slot);
   if (at <= slot.deadline) {
     slot.on_time |= nodes;
     if (context_.vehicle.deadline(stream) == context_.vehicle.classes.front().deadline)
       context_.situation.on_urgent_delivery(nodes, slot.submitted);
-  } else {
-    on_past_deadline(at, nodes, position, entry, slot);
+  } else if (!entry.late && must_flag(stream.sender, slot.submitted, at)) {
+    report_missing_flag(at, nodes, position, entry, slot);
   }
   if (contains(nodes, stream.sender) && slot.life == context_.lives[stream.sender]) {
     if (Message* message = submits_.find(entry.stream, slot.life, slot.n))
@@ -46,25 +48,55 @@ bool Timeliness::sender_unhindered(const Slot& slot, Nanos until) const {
                   context_.vehicle.streams[slot.entry.stream].sender);
 }
 
-// The grace after a restart is no excuse for a message of the life before.
+// The grace after a restart is no excuse for a message of the life before, nor is a fault that began when
+// the message was already late.
 bool Timeliness::sender_in_grace(const Slot& slot) const {
   const Timeline& timeline = context_.situation.timeline();
   const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
-  const Standing in_flight = timeline.throughout(slot.submitted, slot.first_at);
+  const Standing until_due = timeline.throughout(slot.submitted, std::min(slot.first_at, slot.deadline));
+  const Standing in_flight =
+      contains(until_due.correct, sender) ? until_due : timeline.throughout(slot.submitted, slot.first_at);
   if (contains(in_flight.steady, sender)) return false;
   return contains(in_flight.alive, sender) ||
          !contains(timeline.throughout(slot.submitted, slot.submitted).steady, sender);
 }
 
-void Timeliness::on_past_deadline(Nanos at, NodeSet nodes, record::Position position,
-                                  const record::Entry& entry, const Slot& slot) {
+bool Timeliness::has_deadline(const Slot& slot, Nanos until) const {
+  return sender_unhindered(slot, until) && !sender_in_grace(slot) &&
+         context_.timely(slot.entry.stream, slot.submitted, until);
+}
+
+// Each delivery counts by itself, so that a fault before the next one cannot hide it.
+void Timeliness::raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot) {
+  ClassLatency& latencies = context_.verdict.latency[context_.vehicle.streams[slot.entry.stream].class_index];
+  const Nanos took = at - slot.submitted;
+  latencies.raise_worst_anywhere(took);
+  if (took <= latencies.worst_within_bound && at <= slot.deadline) return;
+  const Nanos until = std::min(at, slot.deadline);
+  const bool owed =
+      (nodes & since_submit(slot, until).bound_by_deadlines()) != 0 && has_deadline(slot, until);
+  if (owed) latencies.raise_worst_within_bound(slot.submitted, took);
+  if (owed || ((nodes & since_submit(slot, at).correct) != 0 && sender_unhindered(slot, at)))
+    latencies.raise_worst({slot.submitted, took, slot.n, slot.entry.stream});
+}
+
+// `members`: those that flagged it, and had been bound by deadlines since the submit.
+void Timeliness::on_flagged(Nanos at, NodeSet members, record::Position position, Slot& slot) {
+  if (!std::exchange(slot.flagged, true)) ++context_.verdict.tally.late;
+  const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
+  if (members == 0 || !contains(since_submit(slot, at).bound_by_deadlines(), sender)) return;
+  if (std::exchange(slot.flagged_between_members, true)) return;
+  ++context_.verdict.tally.late_between_correct;
+  if (at <= slot.deadline && context_.timely(slot.entry.stream, slot.submitted, at)) {
+    breach("flagged-late", at, position, slot,
+           fmt::format("went between correct members in {}, but {} flagged it late",
+                       millis(at - slot.submitted), context_.names(members)));
+  }
+}
+
+void Timeliness::report_missing_flag(Nanos at, NodeSet nodes, record::Position position,
+                                     const record::Entry& entry, const Slot& slot) {
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
-  ClassLatency& latencies = context_.verdict.latency[stream.class_index];
-  if (slot.last_at == at && (slot.judged || sender_unhindered(slot, at)))
-    latencies.raise_worst({slot.submitted, at - slot.submitted, slot.n, entry.stream});
-  if (slot.last_bound_at == at && slot.judged)
-    latencies.raise_worst_within_bound(slot.submitted, at - slot.submitted);
-  if (entry.late || !must_flag(stream.sender, slot.submitted, at)) return;
   context_.breach(Promise::no_silent_failure, "late-flag", at, [&]() -> Context::Description {
     return {fmt::format("{} #{} reached {} after {}, past its deadline of {}, without the late flag",
                         stream.name, slot.n, context_.names(nodes), millis(at - slot.submitted),
@@ -88,7 +120,7 @@ void Timeliness::on_outcome(const record::Event& event, Message& message) {
   if (event.kind == record::EventKind::accept) {
     compare_sender_flags(event.at, message, event.late);
   } else if (event.kind == record::EventKind::refuse) {
-    // Judged later, since the removal that explains it may be yet to come.
+    // Judged later, since the line that explains it may come in the same instant.
     refusals_.push_back({event, message.submitted});
   }
 }
@@ -98,14 +130,13 @@ void Timeliness::settle_refusals(Nanos before) {
   for (; !refusals_.empty() && refusals_.front().event.at < before; refusals_.pop_front()) {
     const record::Event& event = refusals_.front().event;
     const Nanos submitted = refusals_.front().submitted;
-    // What happens after the message was due explains nothing, unless its sender could still be removed.
+    // What happens after the message was due explains nothing, unless it had no deadline.
     const Nanos deadline = submitted + context_.vehicle.deadline(context_.vehicle.streams[event.stream]);
-    const Nanos until = contains(timeline.throughout(submitted, submitted).established, event.node)
-                            ? std::min(event.at, deadline)
-                            : std::max(event.at, submitted + context_.vehicle.bound.grace());
+    const bool was_due = contains(timeline.throughout(submitted, deadline).steady, event.node);
+    const Nanos until = was_due ? std::min(event.at, deadline) : event.at;
     if (!contains(timeline.throughout(submitted, until).members(), event.node)) continue;
     ++context_.verdict.tally.refused_from_correct;
-    if (!context_.timely(event.stream, submitted, std::min(event.at, until))) continue;
+    if (!context_.timely(event.stream, submitted, until)) continue;
     ++context_.verdict.tally.judged;
     report("refused", submitted, event.at, [&]() -> Context::Description {
       return {"a correct member's message was refused, within the bound", context_.line(event)};
@@ -127,29 +158,22 @@ void Timeliness::breach(const char* check, Nanos at, record::Position position, 
   });
 }
 
-void Timeliness::settle(record::Position position, Slot& slot) {
-  const NodeSet missed =
-      context_.situation.timeline().throughout(slot.submitted, slot.deadline).bound_by_deadlines() &
-      ~slot.on_time;
+void Timeliness::settle(record::Position position, const Slot& slot) {
+  const NodeSet missed = since_submit(slot, slot.deadline).bound_by_deadlines() & ~slot.on_time;
   const Nanos until = missed != 0 ? slot.deadline : std::min(slot.last_bound_at, slot.deadline);
-  slot.judged = until != kLongAgo && sender_unhindered(slot, until) && !sender_in_grace(slot) &&
-                context_.timely(slot.entry.stream, slot.submitted, until);
+  const bool judged = until != kLongAgo && has_deadline(slot, until);
   const Nanos took = slot.last_bound_at - slot.submitted;
-  if (slot.judged && missed != 0) {
+  if (judged && missed != 0) {
     breach("deadline", slot.deadline, position, slot,
            fmt::format("had not reached {} by its deadline of {}{}", context_.names(missed),
                        millis(slot.deadline - slot.submitted),
                        slot.last_bound_at > slot.deadline ? "; it took " + millis(took) : ""));
   }
   judge_accept(position, slot);
-  if (slot.flagged_by_bound != 0) judge_flags(position, slot, missed);
 
   ClassLatency& latencies = context_.verdict.latency[context_.vehicle.streams[slot.entry.stream].class_index];
-  if (slot.judged) {
-    ++context_.verdict.tally.judged;
-    latencies.raise_worst_within_bound(slot.submitted, took);
-  }
-  if (slot.last_at != kLongAgo && (slot.judged || sender_unhindered(slot, slot.last_at)))
+  if (judged) ++context_.verdict.tally.judged;
+  if (slot.last_at != kLongAgo && (judged || sender_unhindered(slot, slot.last_at)))
     latencies.add({slot.submitted, slot.last_at - slot.submitted, slot.n, slot.entry.stream});
 }
 
@@ -157,25 +181,13 @@ void Timeliness::settle(record::Position position, Slot& slot) {
 void Timeliness::judge_accept(record::Position position, const Slot& slot) {
   const Nanos due = slot.first_at + kAcceptTime;
   if (slot.accepted_at <= due) return;
-  const Standing standing = context_.situation.timeline().throughout(slot.submitted, due);
-  if (contains(standing.bound_by_deadlines(), context_.vehicle.streams[slot.entry.stream].sender) &&
-      standing.disks_writable && context_.timely(slot.entry.stream, slot.submitted, due)) {
+  const Standing standing = since_submit(slot, due);
+  if (contains(standing.bound_by_deadlines() & standing.reaching_disks,
+               context_.vehicle.streams[slot.entry.stream].sender) &&
+      context_.timely(slot.entry.stream, slot.submitted, due)) {
     breach("accept-time", due, position, slot,
            fmt::format("was delivered at {} and not accepted within {}", millis(slot.first_at),
                        millis(kAcceptTime)));
-  }
-}
-
-void Timeliness::judge_flags(record::Position position, const Slot& slot, NodeSet missed) {
-  const NodeSet bound =
-      context_.situation.timeline().throughout(slot.submitted, slot.last_bound_at).bound_by_deadlines();
-  const NodeSet flagged = slot.flagged_by_bound;
-  if (!contains(bound, context_.vehicle.streams[slot.entry.stream].sender)) return;
-  ++context_.verdict.tally.late_between_correct;
-  if ((flagged & ~missed) != 0 && context_.timely(slot.entry.stream, slot.submitted, slot.last_bound_at)) {
-    breach("flagged-late", slot.last_bound_at, position, slot,
-           fmt::format("went between correct members in {}, but {} flagged it late",
-                       millis(slot.last_bound_at - slot.submitted), context_.names(flagged)));
   }
 }
 

@@ -18,7 +18,7 @@ class Timeliness {
                    Slot& slot);
   void on_outcome(const record::Event& event, Message& message);
   // Call once the deadline and the time to accept have both passed, or the run has ended.
-  void settle(record::Position position, Slot& slot);
+  void settle(record::Position position, const Slot& slot);
   void settle_refusals(Nanos before);
   // Whether a delivery at `at`, if past its deadline, must say so.
   [[nodiscard]] bool must_flag(NodeId sender, Nanos submitted, Nanos at) const;
@@ -29,10 +29,14 @@ class Timeliness {
     Nanos submitted{};
   };
 
-  void on_past_deadline(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
-                        const Slot& slot);
+  void raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot);
+  void on_flagged(Nanos at, NodeSet members, record::Position position, Slot& slot);
+  void report_missing_flag(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
+                           const Slot& slot);
   void judge_accept(record::Position position, const Slot& slot);
-  void judge_flags(record::Position position, const Slot& slot, NodeSet missed);
+  // Whether the run, the stream and the sender gave no excuse until then.
+  [[nodiscard]] bool has_deadline(const Slot& slot, Nanos until) const;
+  [[nodiscard]] Standing since_submit(const Slot& slot, Nanos until) const;
   [[nodiscard]] bool sender_unhindered(const Slot& slot, Nanos until) const;
   [[nodiscard]] bool sender_in_grace(const Slot& slot) const;
   void compare_sender_flags(Nanos at, Message& message, bool late);

@@ -1,7 +1,7 @@
 // `unknown` is only for a sender that cannot find out what became of its message.
 #pragma once
 
-#include <deque>
+#include <vector>
 
 #include "verify/context.hpp"
 
@@ -12,9 +12,10 @@ class Unknowns {
   explicit Unknowns(Context& context) : context_(context) {}
 
   void add(const record::Event& event, Nanos submitted) { open_.push_back({event, submitted}); }
-  // Judges those that came too long ago to be part of a shutdown.
+  // Positions have jumped.
+  void on_group_restart(Nanos at) { restarts_.push_back(at); }
+  // Judges all but those whose senders are still outside.
   void sweep();
-  void on_shutdown(Nanos at);
 
  private:
   struct Unknown {
@@ -22,11 +23,13 @@ class Unknowns {
     Nanos submitted{};
   };
 
-  void judge(const Unknown& unknown, bool at_shutdown);
-  [[nodiscard]] bool cannot_find_out(const Unknown& unknown, bool at_shutdown) const;
+  // False if it is too early to say.
+  bool judge(const Unknown& unknown);
+  void report(const Unknown& unknown, const char* although);
 
   Context& context_;
-  std::deque<Unknown> open_;
+  std::vector<Unknown> open_;
+  std::vector<Nanos> restarts_;
 };
 
 }  // namespace kestrel::verify

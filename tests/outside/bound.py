@@ -3,6 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterator
+from math import prod
 
 from health import BUSES, Health, on
 from history import Line
@@ -34,6 +35,7 @@ class Bound:
         a, b = (unfit[bus] | self._lossy(bus, self._harmless_bursts(bus)) for bus in BUSES)
         self.beyond_but_for_bursts = (a & b) | otherwise
         self.unsettled = self.beyond.extended(RECOVERY_US)
+        self.recovering = self.unsettled.extended(RECOVERY_US)
         self.no_deadline = {
             name: self.unsettled | self._too_fast(stream).extended(RECOVERY_US)
             for name, stream in self.vehicle.streams.items()
@@ -48,16 +50,16 @@ class Bound:
         return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]
 
     def _burst_spans(self, bus: str) -> Iterator[tuple[int, int, int]]:
-        """The start, end and frames of each stretch of a burst. A burst rests while no frame is tried."""
+        """The start, end and frames of each stretch of a burst. It rests after a window without a frame."""
         times = [omission["t"] for omission in self._omissions[bus]]
         for burst in self._lines("burst", bus):
-            start, last, frames = burst["t"], burst["t"], 0
+            start, last, frames, left = burst["t"], burst["t"], 0, burst["frames"]
             for t in times[bisect_left(times, start) :][: burst["frames"]]:
                 if t - last > self.vehicle.window_us:
-                    yield start, last + 1, frames
+                    yield start, last + self.vehicle.window_us, frames
                     start, frames = t, 0
-                last, frames = t, frames + 1
-            yield start, last + 1, frames
+                last, frames, left = t, frames + 1, left - 1
+            yield start, last + (self.vehicle.window_us if left else 1), frames
 
     def _harmless_bursts(self, bus: str) -> Spans:
         """Those that may not cost a node its membership. Bursts that share a window count as one."""
@@ -133,11 +135,16 @@ class Bound:
     def _jammed(self, bus: str) -> Spans:
         """In a burst, or losing over half its frames to noise, aimed errors or an unguarded babbler."""
         noise = [f for f in self.health.faults if f["kind"] == "noise" and on(f, bus)]
-        jammed = Spans((f["t"], f["until"]) for f in noise if f["frame_error_rate"] > 0.5)
+        edges = sorted({f[key] for f in noise for key in ("t", "until")})
+        jammed = Spans(
+            (start, end)
+            for start, end in zip(edges, edges[1:])
+            if prod(1 - f["frame_error_rate"] for f in noise if f["t"] <= start < f["until"]) < 0.5
+        )
         jammed |= Spans((start, end) for start, end, _ in self._bursts[bus])
         aimed = sorted(fault["t"] for kind in ("flip", "last_bit") for fault in self._lines(kind, bus))
-        attempt_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
-        jammed |= Spans((first, last) for first, last in zip(aimed, aimed[1:]) if last - first <= attempt_us)
+        attempt_us = round(LONGEST_ATTEMPT_BITS * self.vehicle.bit_us)
+        jammed |= Spans((t, t + attempt_us) for last, t in zip(aimed, aimed[1:]) if t - last <= attempt_us)
         return jammed if self.vehicle.guardian else jammed | self.health.during("babble", bus)
 
     def _too_fast(self, stream: Line) -> Spans:

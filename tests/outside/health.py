@@ -1,7 +1,7 @@
 """Which nodes were correct and which were members at each instant, and when there was a quorum."""
 
 from bisect import bisect_left
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 
 from history import History, Line
@@ -27,7 +27,8 @@ def lasting_faults(history: History) -> list[Line]:
     for fault in history.faults:
         kind, t, node = fault["kind"], fault["t"], fault.get("node")
         if kind == "restart":
-            end(t, ["crash"], node)
+            # Faults during the boot are all written at time 0, and still earn their grace.
+            end(max(t, 1), ["crash"], node)
         elif kind == "resume" and node is None:
             end(t, LASTING, None)
         elif kind == "resume":
@@ -53,8 +54,12 @@ class Health:
         self.faults = lasting_faults(history)
         self._spans: dict[tuple[str, str], list[tuple[int, int]]] = defaultdict(list)
         edges = sorted({0, NEVER, *(fault[key] for fault in self.faults for key in ("t", "until"))})
+        coming, active = deque(self.faults), []
         for start, end in zip(edges, edges[1:]):
-            for state in self._states([f for f in self.faults if f["t"] <= start < f["until"]]):
+            while coming and coming[0]["t"] <= start:
+                active.append(coming.popleft())
+            active = [fault for fault in active if start < fault["until"]]
+            for state in self._states(active):
                 self._spans[state].append((start, end))
 
         self.incorrect = self._each("incorrect")
@@ -69,6 +74,7 @@ class Health:
             for node, stints in history.stints.items()
         }
         self.absent = {node: self.outside[node] | self.incorrect[node] for node in self.vehicle.nodes}
+        self.removable = {n: spans.extended(self.vehicle.grace_us + 1) for n, spans in self.incorrect.items()}
         self.no_quorum = self._no_quorum()
         self.catching_up = {node: self._catching_up(node, spans) for node, spans in self.incorrect.items()}
         # When the whole group loses its quorum, no node is at fault, and the removal clock only pauses.
@@ -141,6 +147,7 @@ class Health:
         unplugged = under("link_down", "bus_off", bus="a") & under("link_down", "bus_off", bus="b")
         cut_off = {node for node in nodes if len(reached[node]) < majority}
         unwritable = under("disk_full", "sync_fail")
+        half = len(self.vehicle.computers) / 2
         states = {
             "incorrect": stopped | cut_off,
             "failed": under("crash", "pause") | cut_off,
@@ -148,7 +155,7 @@ class Health:
             "paused": under("pause"),
             "babbling": under("babble"),
             "cut off": cut_off,
-            "short of disks": {node for node in nodes if len(reached[node] - unwritable) < majority},
+            "short of disks": {node for node in nodes if len(reached[node] - unwritable) < half},
         }
         yield from ((state, node) for state, group in states.items() for node in group)
         for bus in BUSES:

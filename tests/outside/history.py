@@ -132,10 +132,7 @@ class History:
             for pos in self.positions
             if self.agreed[pos].stream is None
         ]
-        self._crashes = {
-            node: [fault["t"] for fault in self.faults if node in self.killed_by(fault)] + [NEVER]
-            for node in vehicle.nodes
-        }
+        self._crashes = {node: self._crash_times(node) for node in vehicle.nodes}
         for stint in self.all_stints:
             stint.end = min(stint.end, self.next_crash(stint.node, stint.times[0]))
             later = (view for view in self.views if view.pos > stint.got[0].pos)
@@ -158,6 +155,16 @@ class History:
         jumps = (i for i in range(1, len(times)) if self.positions[i] != self.positions[i - 1] + 1)
         # A stalled node may wake after the jump, and be the first to deliver the positions before it.
         return [(max((t for t in times[:i] if t <= times[i]), default=0), times[i]) for i in jumps]
+
+    def _crash_times(self, node: str) -> list[int]:
+        """Faults during the boot are all written at time 0, and end no life that began by then."""
+        times = []
+        for fault in self.faults:
+            if node in self.killed_by(fault):
+                times.append(fault["t"])
+            elif (fault["kind"], fault.get("node"), fault["t"]) == ("restart", node, 0):
+                times.clear()
+        return [*times, NEVER]
 
     def _read(self, lines: Iterable[str]) -> None:
         # Nearly every line is a delivery, whose parts other lines repeat, so each part is parsed once.

@@ -76,11 +76,9 @@ def broken_by_summary(summary: Line) -> set[str]:
 
 def describe(findings: list[Finding]) -> list[str]:
     """One line for each check that failed, with its count and its first breach."""
-    counts = Counter(finding.check for finding in findings)
-    firsts = {finding.check: finding for finding in reversed(findings)}
-    return sorted(
-        f"{first.promise}/{check} x{counts[check]}: {first.text}" for check, first in firsts.items()
-    )
+    counts = Counter(finding[:2] for finding in findings)
+    firsts = {finding[:2]: finding for finding in reversed(findings)}
+    return sorted(f"{'/'.join(key)} x{counts[key]}: {first.text}" for key, first in firsts.items())
 
 
 def main() -> int:

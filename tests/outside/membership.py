@@ -1,16 +1,25 @@
 """Membership, and Recovery's time to rejoin."""
 
-from bisect import bisect_right
-
 from bound import Bound
 from history import History, Stint
 from spans import MS, NEVER, Spans
 
 REJOIN_US = 200 * MS
+Views = list[tuple[int, frozenset[str]]]
 
 
-def views_of(stint: Stint) -> list[tuple[int, frozenset[str]]]:
+def views_of(stint: Stint) -> Views:
     return [(t, frozenset(d.entry.data)) for t, d in zip(stint.times, stint.got) if d.entry.stream is None]
+
+
+def overdue_view(node: str, views: Views, excused: Spans, due: int, end: int) -> int | None:
+    """The first instant from `due` to `end` at which a witness with no excuse has the node in its view."""
+    for (installed, members), (replaced, _) in zip(views, [*views[1:], (NEVER, None)]):
+        asked = excused.first_outside(max(installed, due))
+        # A view that is replaced at once still counts, if it came too late.
+        if node in members and asked < end and (asked < replaced or due < asked == installed):
+            return asked
+    return None
 
 
 def check_removals(history: History, bound: Bound) -> None:
@@ -22,14 +31,11 @@ def check_removals(history: History, bound: Bound) -> None:
     for node, failures in health.failed.items():
         for start, end in failures.pairs:
             due = bound.stalled.after(start, history.vehicle.removal_us)
+            if due >= end:
+                continue
             for witness, views, excused in witnesses:
-                asked = excused.first_outside(due)
-                installed = bisect_right(views, asked, key=lambda view: view[0])
-                if asked < min(end, history.end) and installed and node in views[installed - 1][1]:
-                    out = next((t for t, members in views[installed:] if node not in members), "no time")
-                    text = (
-                        f"{node} fails at {start} and is due out at {asked}, but {witness} sees it at {out}"
-                    )
+                if seen := overdue_view(node, views, excused, due, min(end, history.end)):
+                    text = f"{node} fails at {start} and is due out at {due}, but {witness} has it at {seen}"
                     history.flag("Membership", "removal-time", text)
                     break
 
@@ -38,12 +44,11 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
     """Returns the stretches that each node spent outside because of a breach."""
     health, wrongly_outside = bound.health, {}
     for node, stints in history.stints.items():
-        removable = health.incorrect[node].extended(history.vehicle.grace_us + 1)
         wrongs = []
         for stint in stints:
             t = stint.left
             # Its own leaving may take the run beyond the bound, so the instant before decides.
-            if t == NEVER or t in removable or t - 1 in bound.beyond_but_for_bursts:
+            if t == NEVER or t in health.removable[node] or t - 1 in bound.beyond_but_for_bursts:
                 continue
             check = "correct-excluded" if t == stint.end else "correct-removed"
             history.flag("Membership", check, f"{node} at {t}")

@@ -9,19 +9,28 @@ from judge import Verdict
 from membership import slowest_crash_removal
 
 
+def slowest_deliveries(verdict: Verdict) -> tuple[dict[str, int], dict[str, int]]:
+    """By stream: of all deliveries, and of those to a correct node from a sender that was not held up."""
+    history, health = verdict.history, verdict.bound.health
+    anywhere: dict[str, int] = defaultdict(int)
+    between_correct: dict[str, int] = defaultdict(int)
+    for stint in history.all_stints:
+        for t, delivery in zip(stint.times, stint.got):
+            if (m := history.message_at.get(delivery.pos)) and t - m.t > between_correct[m.stream]:
+                anywhere[m.stream] = max(anywhere[m.stream], t - m.t)
+                hindrances = health.incorrect[stint.node], health.paused[m.node], health.cut_off[m.node]
+                if not any(spans.touches(m.t, t) for spans in hindrances):
+                    between_correct[m.stream] = t - m.t
+    return anywhere, between_correct
+
+
 def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
     history = verdict.history
 
     def wrong(text: str) -> None:
         history.flag("Interface", "summary", text)
 
-    late = set()
-    slowest: dict[str, int] = defaultdict(int)
-    for stint in history.all_stints:
-        late |= {delivery.pos for delivery in stint.got if delivery.late}
-        for t, delivery in zip(stint.times, stint.got):
-            if (message := history.message_at.get(delivery.pos)) and t - message.t > slowest[message.stream]:
-                slowest[message.stream] = t - message.t
+    late = {delivery.pos for stint in history.all_stints for delivery in stint.got if delivery.late}
     flagged = len(late & history.message_at.keys())
     outcomes = Counter(message.outcome for message in history.messages.values())
     expected = {"submitted": len(history.messages), "accepted": outcomes["accept"], "late": flagged}
@@ -37,19 +46,16 @@ def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
     least = min(0.5, unstuffed_bits * history.vehicle.bit_us / simulated_us)
     if not (least < max(loads) <= 1 and summary["wall_s"] > 0 and simulated_us >= history.end):
         wrong(f"bus_load {loads}, or a time, is implausible")
-    # Where some messages had no deadline, the two checkers may draw that line a little differently.
-    surged = any(fault["kind"] == "surge" for fault in history.faults)
-    all_judged = verdict.held_to_deadline() == len(history.messages) and not surged
-    if all_judged and summary["share_judged"] < 0.99:
+    if verdict.held_to_deadline() == len(history.messages) and summary["share_judged"] < 0.99:
         wrong(f"share_judged is {summary['share_judged']}, but every message had a deadline")
-    within_bound = verdict.slowest_us if all_judged else {}
-    if set(summary["max_latency_us"]) != {stream["class"] for stream in history.vehicle.streams.values()}:
+    if {stream["class"] for stream in history.vehicle.streams.values()} - set(summary["max_latency_us"]):
         wrong("max_latency_us lacks a class")
-    # max_latency_us leaves out paused and cut-off receivers, so only deliveries with a deadline bound it.
+    anywhere, between_correct = slowest_deliveries(verdict)
     for key, times in (
-        ("max_latency_anywhere_us", slowest),
-        ("max_latency_us", within_bound),
-        ("max_latency_within_bound_us", within_bound),
+        ("max_latency_anywhere_us", anywhere),
+        ("max_latency_us", between_correct),
+        ("max_latency_us", verdict.slowest_us),
+        ("max_latency_within_bound_us", verdict.slowest_us),
     ):
         for stream, took in times.items():
             if took > summary[key].get(history.vehicle.streams[stream]["class"], 0) + 1:

@@ -31,7 +31,7 @@ def check_holes(history: History, bound: Bound, wrongly_outside: dict[str, Spans
     """A group cannot earn itself a restart by excluding correct computers."""
     health = bound.health
     lacking = {node: health.absent[node] & ~wrongly_outside[node] for node in history.vehicle.computers}
-    quorum_lost = bound.stalled | health.too_few_computers(lacking)
+    quorum_lost = health.no_quorum | health.too_few_computers(lacking)
     for before, after in history.holes():
         if not quorum_lost.touches(before, after - 1):
             history.flag("Order", "hole", f"positions jump at {after} although the group kept its quorum")
@@ -41,12 +41,14 @@ def check_outcomes(history: History, bound: Bound) -> None:
     promise, health, holes = "No silent failure", bound.health, history.holes()
 
     def cannot_find_out(message: Message) -> bool:
-        """It lost its membership, and either never came back or came back to a restarted group."""
+        """It lost its membership, and never came back, or the log or the group no longer had the answer."""
         outside = health.outside[message.node]
         if not outside.touches(message.t, message.told):
             return False
         back = outside.first_outside(message.told)
         if back >= history.next_crash(message.node, message.t):
+            return True
+        if back - message.t > history.vehicle.retention_us:
             return True
         return any(message.t <= after <= back for _, after in holes)
 
@@ -97,9 +99,19 @@ def check_members_deliver(history: History, health: Health) -> None:
         unfit = health.incorrect[stint.node] | health.catching_up[stint.node]
         return stint.end == NEVER and history.end not in unfit
 
+    def had_correct_member(t: int) -> bool:
+        """Members that all leave the group without a fault of their own are no excuse."""
+        return any(
+            min(stint.left, history.end) not in health.removable[stint.node]
+            for stint in history.all_stints
+            if stint.times[0] <= t < stint.left
+        )
+
     accepted = {m.outcomes[0]["pos"]: m for m in history.messages.values() if m.outcome == "accept"}
     for pos, message in accepted.items():
-        if history.agreed.get(pos) != message.entry:
+        if history.agreed.get(pos) != message.entry and (
+            pos in history.agreed or had_correct_member(message.t)
+        ):
             history.flag("Durability", "accepted-undelivered", f"{message} at position {pos}")
     for stint in history.all_stints:
         first, last = stint.got[0].pos, stint.got[-1].pos

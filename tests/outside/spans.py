@@ -45,8 +45,11 @@ class Spans:
 
     def after(self, start: int, length: int) -> int:
         """The instant at which `length` has passed since `start`, not counting time in this set."""
-        for first, end in self.pairs:
-            if end > start and first < start + length:
+        for index in range(max(0, bisect_left(self.pairs, (start,)) - 1), len(self.pairs)):
+            first, end = self.pairs[index]
+            if first >= start + length:
+                break
+            if end > start:
                 start, length = end, length - max(0, first - start)
         return start + length
 

@@ -10,6 +10,12 @@ from spans import MS, NEVER
 ACCEPT_US = 50 * MS
 
 
+def flag(bound: Bound, message: Message, check: str, text: str) -> None:
+    """Soon after the time allowed for recovery, it is also a failure to recover."""
+    for promise in ["Timeliness"] + ["Recovery"] * (message.t in bound.recovering):
+        bound.history.flag(promise, check, f"{message} {text}")
+
+
 def check_outcome_times(history: History, bound: Bound) -> None:
     health = bound.health
 
@@ -18,14 +24,19 @@ def check_outcome_times(history: History, bound: Bound) -> None:
         return not any(spans.touches(message.t, until) for spans in excuses)
 
     for message in history.messages.values():
-        if message.outcome == "refuse" and promised(message, message.told):
-            history.flag("Timeliness", "refused", f"{message}: {message.outcomes[0]['reason']}")
+        catching_up = health.catching_up[message.node]
+        if message.outcome == "refuse":
+            # What happens after the message was due explains nothing, unless it had no deadline.
+            due = NEVER if catching_up.touches(message.t, message.deadline) else message.deadline
+            if promised(message, min(message.told, due)):
+                flag(bound, message, "refused", f"is refused as {message.outcomes[0]['reason']}")
         if message.pos in history.first_seen:
             due = history.first_seen[message.pos] + ACCEPT_US
             accepted = message.told if message.outcome == "accept" else history.end
             if accepted > due and promised(message, due):
-                if not health.catching_up[message.node].touches(message.t, due):
-                    history.flag("Timeliness", "accept-time", f"{message} is not accepted by {due}")
+                excuses = catching_up, health.short_of_disks[message.node]
+                if not any(spans.touches(message.t, due) for spans in excuses):
+                    flag(bound, message, "accept-time", f"is not accepted by {due}")
 
 
 def has_deadline(history: History, bound: Bound, message: Message, delivered: int) -> bool:
@@ -62,9 +73,9 @@ def check_deadlines(history: History, bound: Bound) -> dict[str, int]:
                 continue
             slowest[m.stream] = max(slowest[m.stream], t - m.t)
             if t > m.deadline:
-                history.flag("Timeliness", "deadline", f"{m} takes {t - m.t} us to {stint.node}")
+                flag(bound, m, "deadline", f"takes {t - m.t} us to {stint.node}")
             elif late and not health.absent[m.node].touches(m.t, t):
-                history.flag("Timeliness", "flagged-late", f"{m} after {t - m.t} us at {stint.node}")
+                flag(bound, m, "flagged-late", f"after {t - m.t} us at {stint.node}")
         for pos in history.positions[bisect_right(history.positions, stint.got[-1].pos) :]:
             if pos >= (stint.removal.pos if stint.removal else NEVER):
                 break
@@ -72,5 +83,5 @@ def check_deadlines(history: History, bound: Bound) -> dict[str, int]:
             if m is None or m.deadline >= min(stint.left, history.end):
                 continue
             if owed(m, stint.node, max(m.deadline, history.first_seen[pos])):
-                history.flag("Timeliness", "undelivered", f"{m} never reaches {stint.node}")
+                flag(bound, m, "undelivered", f"never reaches {stint.node}")
     return slowest

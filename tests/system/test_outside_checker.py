@@ -227,6 +227,15 @@ def test_only_the_retention_limit_takes_entries_from_the_log(story, retention_s,
     expect(story, broken, "lost")
 
 
+@edge("dead", "both", "a")
+def test_an_accepted_message_may_reach_nobody_only_if_no_member_was_correct(story, dead, broken):
+    story.fault("bus_down", 100.1, 101, bus=dead).omissions("b", 100.1, 100.2, 100.3)
+    story.restart_group(100.6, 150).write()
+    pos = story.outcome("urgent", 100)["pos"]
+    story.drop(lambda line: line["ev"] == "deliver" and line["pos"] == pos)
+    expect(story, broken, "accepted-undelivered")
+
+
 def test_a_loss_past_the_limits_is_still_reported(story):
     for node in "abc":
         story.crash(node, 102, restart=105, disk="empty").fault("disk_full", 50, 60, node=node)
@@ -274,6 +283,26 @@ def test_a_correct_member_is_never_refused(story, cut, broken):
 def test_more_than_k_omissions_on_the_only_bus_are_beyond_the_bound(story, third, broken):
     story.fault("bus_down", 0, bus="b").omissions("a", 590, 595, third)
     expect(late_at_600(story), broken, "deadline")
+
+
+@edge("cut", 602, 602.1)
+def test_a_refusal_is_not_excused_by_a_fault_after_the_deadline(story, cut, broken):
+    story.fault("link_down", cut, 606, node="u", bus="both").write()
+    expect(story.never_deliver("urgent", 600, "refuse", 605, reason="no_quorum"), broken, "refused")
+
+
+@edge("full", "ab", "a")
+def test_no_accept_is_due_while_most_disks_cannot_be_written(story, full, broken):
+    for node in full:
+        story.fault("disk_full", 600, 655, node=node)
+    story.write().outcome("urgent", 600).update(t=660_000)
+    expect(story, broken, "accept-time")
+
+
+@pytest.mark.parametrize("at, promises", [(50, {"Timeliness", "Recovery"}), (-450, {"Timeliness"})])
+def test_a_miss_soon_after_a_return_to_the_bound_is_a_failure_to_recover(story, at, promises):
+    story.omissions("both", at, at + 1, at + 2)
+    assert late_at_600(story).verdict().broken() == promises
 
 
 def test_the_other_bus_may_be_in_a_burst(story):
@@ -461,10 +490,23 @@ def test_an_unguarded_babbler_jams_the_buses(story, guardian, broken):
     expect(story.write(), broken, "removal-time")
 
 
-@edge("second", 115, 115.001)
-def test_a_burst_is_no_outage_while_no_frame_is_tried(story, second, broken):
-    story.fault("bus_down", 0, bus="b").fault("burst", 104, bus="a", frames=2).omissions("a", 105, second)
+@edge("at", 131, 131.001)
+def test_a_burst_jams_its_bus_for_a_window_after_a_frame(story, at, broken):
+    story.fault("bus_down", 0, bus="b").fault("burst", 104, bus="a", frames=2).omissions("a", 105, 140)
+    expect(story.crash("w", 100).view(at, without="w").write(), broken, "removal-time")
+
+
+@edge("rate", 0.3, 0.29)
+def test_two_sources_of_noise_add_up(story, rate, broken):
+    for _ in range(2):
+        story.fault("noise", 105, 110, bus="both", frame_error_rate=rate)
     expect(story.crash("w", 100).view(124, without="w").write(), broken, "removal-time")
+
+
+def test_a_failed_node_is_not_let_back_in(story):
+    story.crash("w", 100).view(110, without="w").view(150).view(150, without="w").write()
+    story.drop(lambda line: line.get("node") == "w" and line["ev"] == "view" and line["t"] > 0)
+    assert story.checks() == {"removal-time"}
 
 
 @edge("gap", 0.18, 0.19)
@@ -567,6 +609,14 @@ def test_a_doctored_summary_is_noticed(story, lie):
     verdict = story.crash("w", 100).view(110, without="w").write().verdict()
     check_summary(verdict, {key: values[key == lie] for key, values in SUMMARY.items()}, status=0)
     assert bool(verdict.findings) == bool(lie)
+
+
+def test_max_latency_counts_correct_nodes_beyond_the_bound_too(story):
+    late_at_600(story.crash("w", 700).view(710, without="w").omissions("both", 598, 599, 600))
+    truth = {key: values[0] for key, values in SUMMARY.items()} | {"late": 1}
+    verdict = story.verdict()
+    check_summary(verdict, truth | {"max_latency_anywhere_us": {"urgent": 2500, "slow": 1500}}, status=0)
+    assert {finding.text.split()[0] for finding in verdict.findings} == {"max_latency_us"}
 
 
 @edge("worst_us", 500, 499)

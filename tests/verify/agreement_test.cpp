@@ -286,20 +286,46 @@ TEST_F(Durability, CatchesAMemberThatFallsSilentEvenBeyondTheBound) {
   EXPECT_THAT(breaches(), ElementsAre("durability/member-behind"));
 }
 
-TEST_F(Durability, AMemberBehindIsExcusedOnlyIfTheRunEndsInAnOutage) {
+TEST_F(Durability, AMemberMayEndBehindOnlyIfItIsFaultyOrCatchingUp) {
   omissions(kBothBuses, 5);
   drop_delivery(kSun, send(kRate));
   fault(FaultKind::noise, kNoNode, kBothBuses).factor = 1;
-  wait(1s);
+  fault(FaultKind::babble, kSun, 1, 80ms);
+  wait(100ms);
   EXPECT_THAT(breaches(), IsEmpty());
-  faults.back().until = now - 201ms;
-  EXPECT_THAT(breaches(), ElementsAre("durability/member-behind"));
+  wait(1ns);
+  EXPECT_THAT(breaches(), UnorderedElementsAre("durability/member-behind", "agreement/stopped-short"));
+}
+
+TEST_F(Durability, MembersThatAllLeaveMustHaveBeenFaultyForAnAcceptedMessageToReachNobody) {
+  omissions(kBothBuses, 3, 0ns);
+  const record::Event message = submit(kRate);
+  const Position missed = next++;
+  log[missed] = {message.data, kRate, 2};
+  wait(5ms);
+  for_each_node(kAll, [&](NodeId node) { excluded(node); });
+  wait(50ms);
+  view(kAll);
+  outcome(message, EventKind::accept, missed);
+  wait(1s);
+  EXPECT_THAT(breaches(), ElementsAre("durability/accepted-undelivered"));
+  faults.push_back(
+      {.at = message.at + 1ms, .until = message.at + 2ms, .kind = FaultKind::bus_down, .buses = kBothBuses});
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Order, ComputersThatExcludeThemselvesWithinTheBoundEarnNoHole) {
+  for_each_node(kAll, [&](NodeId node) { excluded(node); });
+  wait(50ms);
+  next += 1000;
+  view(kAll);
+  EXPECT_THAT(breaches(), UnorderedElementsAre("membership/correct-excluded", "order/hole"));
 }
 
 TEST_F(Agreement, CatchesAMemberThatNeverDeliversTheLastPositionAlthoughNobodyAcceptedIt) {
   view(kAll);
   drop_delivery(kSun, next - 1);
-  wait(199ms);
+  wait(19ms);
   EXPECT_THAT(breaches(), IsEmpty());
   wait(1ms);
   EXPECT_THAT(breaches(), ElementsAre("agreement/stopped-short"));

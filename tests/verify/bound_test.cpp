@@ -103,6 +103,18 @@ TEST_F(Bound, ASenderThatCanCallsFaultySpoilsItsBus) {
   EXPECT_LT(judge().share_within_bound, 1);
 }
 
+TEST_F(Bound, ABurstThatLeavesASenderErrorPassiveEndsWithItsLastWindow) {
+  fault(FaultKind::bus_down, kNoNode, 2);
+  for (int failures = 1; failures <= 20; ++failures) {
+    attempts.push_back(
+        {.start = now, .end = now + 100us, .senders = only(kImu), .error = record::WireError::bit});
+    omissions(1, 1);
+  }
+  wait(1s);
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), testing::Contains("timeliness/deadline"));
+}
+
 TEST_F(Bound, DeadlinesMustHoldAgainAfterHalfASecond) {
   omissions(kBothBuses, 3, 0ns);
   traffic(510ms);
@@ -136,13 +148,19 @@ TEST_F(Bound, ANodeThatNeedsARelayToReachAMajorityIsCutOff) {
 }
 
 TEST_F(Rate, AStreamOverItsRateLosesItsOwnTimelinessAndNoOther) {
-  wait(-100us);
+  wait(-200us);
   send(kRate, 5ms, true);
   EXPECT_THAT(breaches(), IsEmpty());
   EXPECT_EQ(judge().share_within_bound, 1);
   EXPECT_DOUBLE_EQ(judge().share_judged(), 10.0 / 11);
   delivery(kFcA, send(kAngle)).entry.late = true;
   EXPECT_THAT(breaches(), ElementsAre("timeliness/flagged-late"));
+}
+
+TEST_F(Rate, AReleaseThatIsUnderAFrameEarlyIsPutDownToTheClock) {
+  wait(-180us);
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
 TEST_F(Rate, JitterAndBurstsThatAreDeclaredAreNoExcess) {
@@ -171,7 +189,16 @@ TEST_F(Rate, TimelinessIsBackHalfASecondAfterTheLastExcess) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
+TEST_F(Rate, AStreamThatKeepsItsRateInASurgeKeepsItsDeadline) {
+  record::Fault& surge = fault(FaultKind::surge);
+  surge.factor = 2;
+  surge.class_index = 0;
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+}
+
 TEST_F(Rate, ASurgeExcusesOnlyItsClassAndOnlyTimeliness) {
+  wait(-10us);
   record::Fault& surge = fault(FaultKind::surge);
   surge.factor = 1.01;
   surge.class_index = 0;

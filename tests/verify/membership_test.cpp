@@ -135,8 +135,54 @@ TEST_F(Membership, OneJammedBusIsAnOutageOnlyIfTheOtherIsJammedDownOrCut) {
     fault.factor = 0.6;
     fault.side = only(kImu);
     story.wait(50ms);
-    EXPECT_EQ(story.judge().violations(), other == FaultKind::flip ? 1 : 0) << static_cast<int>(other);
+    const bool outage = other != FaultKind::flip && other != FaultKind::link_down;
+    EXPECT_EQ(story.judge().violations(), outage ? 0 : 1) << static_cast<int>(other);
   }
+}
+
+TEST_F(Membership, ABurstJamsItsBusForAWindowAfterAFrameAndNoLonger) {
+  fault(FaultKind::bus_down, kNoNode, 2);
+  crash(kSun);
+  fault(FaultKind::burst, kNoNode, 1).frames = 2;
+  omissions(1, 1, 30ms);
+  view(members);
+  EXPECT_THAT(breaches(), IsEmpty());
+  delivery(kImu, next - 1).by.at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, ErrorsAimedAtEveryFrameJamABus) {
+  for (const auto& [gap, breaches] : {std::pair(180us, 0), {181us, 1}}) {
+    Story story;
+    story.fault(FaultKind::bus_down, kNoNode, 2);
+    story.crash(kSun);
+    for (; story.now < 24ms; story.wait(gap)) story.fault(FaultKind::flip, kNoNode, 1);
+    EXPECT_EQ(story.judge().violations(), breaches);
+  }
+}
+
+TEST_F(Membership, AComputerWhoseWakingRestoresTheQuorumHasItsOwnGrace) {
+  crash(kFcA);
+  wait(10ms);
+  fault(FaultKind::pause, kFcB, 0, 5ms);
+  wait(10ms);
+  view(members);
+  delivery(kFcB, next - 1).by.at += 14ms;
+  wait(50ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  delivery(kFcB, next - 1).by.at += 2ms;
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Membership, ALostQuorumIsNoExcuseForAViewThatHoldsANodeThatFailedLongBefore) {
+  crash(kSun);
+  view(members);
+  wait(50ms);
+  fault(FaultKind::bus_down, kNoNode, kBothBuses, 5ms);
+  wait(6ms);
+  deliver(members, next++, Entry::view(kAll));
+  wait(1ms);
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
 }
 
 TEST_F(Membership, ABabblerJamsItsBusesOnlyWithoutAGuardian) {
@@ -219,7 +265,7 @@ TEST_F(Membership, ABurstOnANodesOnlyBusIsNoExcuse) {
   EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
 }
 
-TEST_F(Membership, MembersOfAGroupThatRestartedHaveTheGraceToNotice) {
+TEST_F(Membership, ARestartOfTheGroupIsNoExcuseOnceTheRunIsWithinTheBound) {
   for (const NodeId node : {kFcA, kFcB}) {
     crash(node);
     wait(1ms);
@@ -229,11 +275,8 @@ TEST_F(Membership, MembersOfAGroupThatRestartedHaveTheGraceToNotice) {
   wait(30ms);
   members = kAll;
   view(kAll);
-  wait(19ms);
   excluded(kSun);
   wait(10ms);
-  EXPECT_THAT(breaches(), IsEmpty());
-  events.back().at += 2ms;
   EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
 }
 

@@ -117,13 +117,11 @@ TEST_F(NoSilentFailure, APauseThatEndedBeforeTheSubmitDoesNotExcuseAMissingFlag)
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/late-flag"));
 }
 
-TEST_F(NoSilentFailure, ASenderKilledWhileStillPausedHasCrashedButOneThatWokeHasNot) {
+TEST_F(NoSilentFailure, ASenderThatIsStillPausedAtTheEndIsOwedItsOutcomes) {
   submit(kRate);
   wait(1ms);
   fault(FaultKind::pause, kImu);
   wait(10ms);
-  EXPECT_THAT(breaches(), IsEmpty());
-  faults.back().until = now - 1ms;
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/no-outcome"));
 }
 
@@ -234,16 +232,42 @@ TEST_F(Grace, AfterARestartDoesNotCoverTheLifeBefore) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
-TEST_F(Grace, ExcusesARefusalOnlyIfTheSenderIsThenRemoved) {
+TEST_F(Grace, ExcusesARefusalOnlyOnceTheSenderIsRemoved) {
   fault(FaultKind::pause, kImu, 0, 1ms);
   wait(2ms);
-  outcome(submit(kRate), EventKind::refuse);
-  wait(30ms);
-  EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
-  wait(-20ms);
+  outcome(submit(kRate), EventKind::refuse, 0, 5ms);
+  wait(5ms);
   excluded(kImu);
   wait(20ms);
   EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
+}
+
+TEST_F(Grace, DoesNotCoverAMessageThatWasLateBeforeTheFault) {
+  fault(FaultKind::pause, kImu, 0, 4ms).at += 2ms;
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+}
+
+TEST_F(Timeliness, AFaultBetweenTwoDeliveriesHidesNeitherTheFirstOnesFlagNorItsTime) {
+  const Position position = send(kRate, 1500us);
+  delivery(kFcA, position).entry.late = true;
+  delivery(kSun, position).by.at += 400us;
+  wait(-8300us);
+  omissions(kBothBuses, 3, 0ns);
+  wait(10ms);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/flagged-late"));
+  EXPECT_EQ(judge().latency[0].worst_within_bound, 1500us);
+}
+
+TEST_F(Timeliness, ANodeThatJoinsAtTheInstantOfASubmitIsOwedTheMessage) {
+  Story story;
+  story.now = 0ns;
+  story.send(kRate, 5ms, true);
+  EXPECT_THAT(story.breaches(), ElementsAre("timeliness/deadline"));
 }
 
 TEST_F(Unknown, IsABreachForASenderThatStayedAMemberEvenAtShutdownAndBeyondTheBound) {
@@ -262,6 +286,24 @@ TEST_F(Unknown, IsAllowedWhileMostDisksCannotBeWritten) {
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
   crash(kFcB);
   EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Unknown, IsNotAllowedAtShutdownForWhatEndedJustBefore) {
+  const record::Event message = submit(kRate);
+  for (const NodeId node : {kFcA, kFcB}) fault(FaultKind::disk_full, node, 0, 1s);
+  wait(1s);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().until -= 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+}
+
+TEST_F(Unknown, IsNotAllowedForABabblerThatIsStillAMember) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::babble, kImu, 1);
+  wait(1s);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
 }
 
 TEST_F(Unknown, IsAllowedInAnOutage) {
@@ -303,6 +345,8 @@ TEST_F(Unknown, IsAllowedAfterARestartOfTheGroup) {
   outcome(message, EventKind::unknown);
   wait(1s);
   EXPECT_THAT(breaches(), IsEmpty());
+  for_each_node(kAll, [&](NodeId node) { delivery(node, next - 1).by.first -= 1000; });
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown")) << "the group went on where it was";
 }
 
 }  // namespace
