@@ -65,7 +65,7 @@ void Speaker::suspect() {
   const Ballot own = voter_.promised().ballot;
   const int others = std::popcount<SeatSet>(voter_.promisers(own) & ~seat_bit(voter_.owner(own)));
   const bool had_chance = own == 0 || proposed_in(own) || others >= context_.plan.majority() - 1;
-  needed_ = !had_chance && highest_ >= own;
+  needed_ = own > 0 && highest_ > 0;
   const Ballot spent = std::max(own, voter_.latest() ? voter_.latest()->ballot : 0);
   insists_ = !voter_.promise(highest_ > spent ? highest_ : had_chance ? ballot_after(spent) : own);
   said_[context_.seat].promise_on = 0;

@@ -36,7 +36,7 @@ class Speaker {
     return contested() &&
            std::popcount(voter_.promisers(highest_)) >= std::max(context_.plan.majority() - 1, 2);
   }
-  // Others have promised its ballot too, and that was not enough.
+  // It has sat out a silence after others had promised, so they are not enough without it.
   [[nodiscard]] bool needed() const { return needed_; }
   [[nodiscard]] Ballot ballot_after(Ballot ballot) const;
 
