@@ -65,7 +65,7 @@ void Computer::on_own_timer(Timer timer) {
       if (const auto founding = founder_.on_timer()) {
         context_.marks.hit(Mark::cold_start);
         install(*founding, std::nullopt);
-        snapshot_server_.announce(*founding);
+        snapshot_server_.announce();
       }
       return;
     default:
@@ -79,7 +79,8 @@ void Computer::on_own_timer(Timer timer) {
 // polls go on, so that the first batch can carry their verdicts.
 Nanos Computer::polls_not_before() const {
   const Timing& timing = context_.timing;
-  if (!in_touch() && !(voter_.votes() && detector_.hears_the_group())) return context_.now + timing.round;
+  const bool group_stalled = voter_.votes() && !left_behind() && detector_.hears_the_group();
+  if (!in_touch() && !group_stalled) return context_.now + timing.round;
   return leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period);
 }
 
@@ -187,10 +188,12 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         founder_.on_commit(event.at);
       break;
     case Kind::vote:
-      speaker_.on_vote(header.owner, tag_in(event.frame), event.bus);
+      if (speaker_.on_vote(header.owner, tag_in(event.frame), event.bus))
+        detector_.on_voter(header.owner, event);
       break;
     case Kind::promise:
       if (const auto promise = read_promise(tip().digest, header, event.frame)) {
+        detector_.on_voter(header.owner, event);
         speaker_.on_promise(header.owner, *promise, event.bus);
         if (promise->voted) asker_.on_vote(event.bus);
         if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
@@ -256,7 +259,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   // A voter that has only missed a commit can go on at once, and without a gap.
   if (ask.asker != 0 && turns_.suspicions() > 0)
     diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);
-  if (in_touch() || (voter_.votes() && ask.asker != 0 && ask.subject != Ask::kNoTip))
+  if (in_touch() || (voter_.votes() && !left_behind() && ask.asker != 0 && ask.subject != Ask::kNoTip))
     snapshot_server_.on_ask(ask, event.bus,
                             in_touch() ? context_.timing.retry / 2 : 2 * context_.timing.frame);
 }
@@ -335,6 +338,8 @@ void Computer::on_admissions(NodeSet newcomers) {
 
 void Computer::after_install(const Snapshot& snapshot) {
   if (snapshot.tip.id.round == 0) eras_.on_founded(snapshot.tip.id.era, snapshot.backings[context_.seat]);
+  snapshot_server_.on_install(snapshot);
+  if (snapshot.tip.id.round != 0) missed_round_ = context_.now;
   keeper_.on_skipped();
   diffuser_.forget();
   time_source_.on_install();

@@ -47,6 +47,7 @@ class Computer final : public Node {
   void on_turn_timer();
   void on_turn(Turn turn);
   void suspect();
+  [[nodiscard]] bool may_propose();
   void propose_if_ready();
   void propose();
   void consider_proposal() override;
@@ -86,6 +87,7 @@ class Computer final : public Node {
   std::array<Doubts, kBusCount> doubts_{};
   std::optional<Proposal> considered_;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
+  Nanos stood_back_ = kNever;   // when it first left the open round to a computer that is level
   Nanos missed_round_ = kLongAgo;
   std::array<RoundTag, kBusCount> last_commit_tag_{};
   BusSet repeat_on_ = 0;

@@ -15,6 +15,7 @@ void Computer::enter_round() {
   founder_.on_commit(last_commit_);
   transmitter_.cancel(Kind::open);
   considered_.reset();
+  stood_back_ = kNever;
   repeat_on_ = repeats_ = 0;
   asked_ = deferred_ = surprising_ = false;
   context_.timers.clear(Timer::round);
@@ -122,7 +123,8 @@ bool Computer::urgent_crossed() const {
 
 void Computer::on_turn(Turn turn) {
   if (!voter_.votes() || learner_.decided()) return turns_.end();
-  if (voter_.may_propose()) {
+  if (left_behind()) return;
+  if (may_propose()) {
     const auto recalling = [&](BusId bus) {
       return recalls(bus) && !context_.ports.controllers.activity(bus).busy;
     };
@@ -153,6 +155,15 @@ void Computer::suspect() {
   if (turns_.suspicions() > 2) asker_.ask_for_snapshot();
 }
 
+// The order must not outrun all its members, so an owner that has not delivered everything stands back for
+// one that has. The pause helps gaps to fill. It is kept short, since there may be no such computer.
+bool Computer::may_propose() {
+  if (!voter_.may_propose()) return false;
+  if (level() || voter_.bound() || tip().view == 0) return true;
+  stood_back_ = std::min(stood_back_, context_.now);
+  return context_.now - stood_back_ > 2 * context_.timing.retry;
+}
+
 // It need wait for no silence if it has all that can be due, or has sat one out already.
 void Computer::propose_if_ready() {
   if (!voter_.may_propose()) return;
@@ -160,7 +171,7 @@ void Computer::propose_if_ready() {
 }
 
 void Computer::propose() {
-  if (!voter_.may_propose() || learner_.decided() || context_.stale()) return;
+  if (!may_propose() || learner_.decided() || context_.stale()) return;
   // After a stall or a cut the others have given up on its ballot, and an accept would only be in their way.
   if (stalled() || speaker_.deposed()) return suspect();
   if (learner_.grasp() != Learner::Grasp::nothing && learner_.proposal().ballot > voter_.promised().ballot)

@@ -2,12 +2,6 @@
 #include "protocol/core/node.hpp"
 
 namespace kestrel::protocol::core {
-namespace {
-
-// For this long after a fault of its own, whatever a node lacks is put down to that fault.
-constexpr Nanos episode(const Timing& timing) { return timing.catch_up * 4 / 3; }
-
-}  // namespace
 
 Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
     : context_(plan, self, ports, marks_),
@@ -23,7 +17,8 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       outbox_(context_, pool_, replays_, thrift_, transmitter_, clock_, log_, arena),
       asker_(context_, learner_, pool_, transmitter_),
       membership_(context_, learner_.tip(), pool_, thrift_, transmitter_),
-      snapshots_(plan, arena) {}
+      snapshots_(plan, arena),
+      arrears_(context_, learner_, lines_) {}
 
 void Node::start(Nanos now) {
   context_.now = started_ = now;
@@ -121,9 +116,7 @@ void Node::follow() {
     consider_proposal();
   }
   asker_.review();
-  if (learner_.lag() == 0) return;
   if (asker_.hopeless()) asker_.ask_for_snapshot();
-  if (membership_.member()) review_standing();
 }
 
 // A round's names alone carry a node past it. A member then gets the entries from the log.
@@ -137,12 +130,11 @@ void Node::advance() {
   const bool whole = learner_.grasp() == Learner::Grasp::verified;
   const Position first = tip().position;
   const Nanos latest = clock_.sound() ? clock_.now() + context_.timing.clock_error : kNever;
-  if (!whole && context_.stale()) note_absence();
-  note_pace(learner_.lag());
   const std::span<const Entry> entries = learner_.advance(latest);
   if (!whole && membership_.member()) replays_.on_deaf(context_.now);
   last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
+  arrears_.on_round();
 
   asker_.on_advance();
   clock_.on_advance();
@@ -171,7 +163,7 @@ void Node::advance() {
   const bool in_step = learner_.lag() == 0 && !context_.stale();
   outbox_.on_advance(!whole ? Counters::guessed : in_step ? Counters::current : Counters::behind);
   after_advance(entries, whole);
-  if (toggled || !whole || !membership_.member()) review_standing();
+  if (toggled || !membership_.member()) review_standing();
 }
 
 void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from) {
@@ -182,10 +174,9 @@ void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from)
   const bool founding = snapshot.tip.id.round == 0;
   if (tip().known() && !founding) replays_.on_deaf(context_.now);
   pool_.begin_install(founding);
-  if (stays) note_pace(snapshot.tip.id.round - tip().id.round);
   if (counters_from) snapshots_.install(*counters_from, pool_);
   learner_.install(snapshot.tip);
-  note_absence();
+  arrears_.on_round();
   // An era's first round waits for everyone's request.
   last_commit_ = context_.now + (founding ? context_.timing.gather : Nanos{0});
   followed_whole_ = false;
@@ -206,42 +197,17 @@ void Node::exclude() {
   context_.ports.listener.on_excluded();
 }
 
-// When it stops expecting the group to go on. A burst is not yet a reason.
+// When it stops expecting the group to go on. A jam is no reason: the group may be intact behind it.
 Nanos Node::give_up_at() const {
-  const Nanos exclusion = context_.timing.exclusion;
-  return std::clamp(lines_.last_burst(), last_commit_, last_commit_ + 2 * exclusion) + exclusion;
+  return std::max({last_commit_, arrears_.heard(), lines_.last_jam()}) + context_.timing.exclusion;
 }
 
-// It may have been deaf since its last round. It then lacks something in each of the next few, which is one
-// episode.
-void Node::note_absence() {
-  const Nanos since = std::min(context_.now, last_commit_ + context_.timing.round_period);
-  if (since - absence_.began <= episode(context_.timing) || log_.gap_since() != kNever) return;
-  absence_ = {since, context_.now};
-}
-
-// A working group ends a round in every period, or a little later to keep clear of a tick. If it has ended
-// only so many since this node's last, it has stood still itself.
-void Node::note_pace(RoundNo rounds) {
-  const Nanos at = context_.now - context_.delay;
-  const Nanos expected = static_cast<std::int64_t>(rounds + 2) * context_.timing.round_period;
-  if (membership_.member() && at - last_commit_ > expected) excused_at_ = at;
-}
-
-// A member that was stalled or cut off must soon be on time again, or leave. Any other has done nothing
-// wrong, and may have to wait for the backlog of a burst or a standstill. Rounds missed in a standstill show
-// no fault of its own, but deafness does.
-Nanos Node::catch_up_by() const {
-  const Nanos since = std::min(asker_.behind_since(), log_.gap_since());
-  if (since == kNever || since == kLongAgo) return since;
-  const Timing& timing = context_.timing;
-  const bool burst = since - lines_.last_burst() < 2 * timing.exclusion;
-  const bool excused = since - excused_at_ < 2 * timing.exclusion;
-  if (burst || since - (excused ? back_at_ : absence_.noticed) > episode(timing))
-    return since + 4 * timing.exclusion;
-  // A single repair gets its time, unless the node has been out of step for long.
-  const Nanos from = excused ? back_at_ : std::min(since, absence_.began);
-  return std::max(from + timing.catch_up, since + 2 * timing.round);
+void Node::review_arrears() {
+  if (!membership_.member() || !arrears_.too_long(std::min({asker_.behind_since(), log_.gap_since(),
+                                                            last_commit_ + context_.timing.longest_lull()})))
+    return;
+  exclude();
+  review_standing();
 }
 
 // Messages wait up to a few rounds to be ordered, so a newcomer listens for that long first.
@@ -252,17 +218,9 @@ bool Node::ready_to_join() const {
 }
 
 void Node::review_standing() {
-  if (learner_.lag() > 0) {
-    if (!learner_.decided() || context_.stale()) note_absence();
-    note_pace(learner_.lag());
-  }
-  if (membership_.member() && context_.now >= std::min(give_up_at(), catch_up_by())) {
-    excused_at_ = context_.now;  // if it is behind again as soon as it is back, leaving is no cure
-    exclude();
-  }
-  if (membership_.member())
-    return context_.timers.set(Timer::standing, std::min(give_up_at(), catch_up_by()));
-  if (!tip().known() || context_.now >= give_up_at()) return;
+  if (context_.now >= give_up_at()) return exclude();
+  if (membership_.member()) return context_.timers.set(Timer::standing, give_up_at());
+  if (!tip().known()) return;
   membership_.request(ready_to_join(), recorded_era());
   after_request();
   context_.timers.set(Timer::standing, context_.now + context_.timing.retry / 4);
@@ -281,8 +239,7 @@ Interest Node::interest(bool callbacks) const {
   Interest interest{
       .at = std::min(
           {timers.next_except<Timer::expiry, Timer::hold, Timer::turn, Timer::poll, Timer::standing>(),
-           std::max(timers.at(Timer::standing), std::min(give_up_at(), catch_up_by())),
-           outbox_.soonest_resend()}),
+           std::max(timers.at(Timer::standing), give_up_at()), outbox_.soonest_resend()}),
       .topics = ~kRoutine,
       .at_if_loaded = timers.at(Timer::expiry),
       .topics_if_loaded =

@@ -6,6 +6,7 @@
 #include "protocol/core/order/learner.hpp"
 #include "protocol/core/order/outbox.hpp"
 #include "protocol/core/order/releases.hpp"
+#include "protocol/core/policy/arrears.hpp"
 #include "protocol/core/policy/asker.hpp"
 #include "protocol/core/policy/hold_back.hpp"
 #include "protocol/core/policy/thrift.hpp"
@@ -67,9 +68,15 @@ class Node : public Stack {
   [[nodiscard]] Nanos give_up_at() const;
   // It has followed a round lately, and knows of no later one.
   [[nodiscard]] bool in_touch() const {
-    return learner_.lag() == 0 &&
-           context_.now - last_commit_ < context_.timing.round_period + 4 * context_.timing.round;
+    return learner_.lag() == 0 && context_.now - last_commit_ < context_.timing.longest_lull();
   }
+  // The group is ending rounds that it cannot follow.
+  [[nodiscard]] bool left_behind() const {
+    const Nanos lull = context_.timing.longest_lull();
+    return context_.now - arrears_.heard() < lull && arrears_.heard() - last_commit_ > lull;
+  }
+  // It is a member, and its application has had every position up to its tip.
+  [[nodiscard]] bool level() const { return membership_.member() && log_.gap_since() == kNever; }
   [[nodiscard]] Outstanding outstanding() const;
   // Whether this frame of a message stands in for a life-sign of its sender.
   [[nodiscard]] bool vouches(CellNo number, const can::Event& event) const;
@@ -94,12 +101,6 @@ class Node : public Stack {
   Nanos last_commit_ = kLongAgo;  // that it followed
 
  private:
-  // Rounds went by without it.
-  struct Absence {
-    Nanos began = kLongAgo;
-    Nanos noticed = kLongAgo;
-  };
-
   // node_frames.cpp
   void on_frame(const can::Event& event);
   bool on_message(const IdUse& use, const can::Event& event);
@@ -122,17 +123,12 @@ class Node : public Stack {
   void advance();
   void exclude();
   void review_standing();
-  void note_absence();
-  void note_pace(RoundNo rounds);
-  [[nodiscard]] Nanos catch_up_by() const;
+  void review_arrears();
   [[nodiscard]] bool ready_to_join() const;
   void finish();
 
+  Arrears arrears_;
   Nanos started_{};
-  Absence absence_;
-  Nanos last_received_ = kLongAgo;
-  Nanos back_at_ = kLongAgo;     // from a stall or a spell of deafness
-  Nanos excused_at_ = kLongAgo;  // the last sign that missed rounds are no fault of its own
   bool followed_whole_ = false;  // the last round
 };
 

@@ -8,7 +8,7 @@ void Node::on_event(Nanos now, const can::Event& event) {
   context_.delay = now - event.at;
   switch (event.kind) {
     case can::EventKind::received:
-      if (now - std::exchange(last_received_, now) > 2 * context_.timing.round_period) back_at_ = now;
+      arrears_.on_frame();
       [[fallthrough]];
     case can::EventKind::sent:
       return on_frame(event);
@@ -245,15 +245,19 @@ void Node::on_accept(const Header& header, const can::Event& event) {
   const Learner::Page before = learner_.page(accept->round);
   const Learner::Place place = learner_.on_accept(*accept, bus_bit(event.bus));
   if (place == Learner::Place::open && before.accept != accept) asker_.on_proposal();
-  if (place == Learner::Place::future) note_absence();
   if (place == Learner::Place::future && !context_.is_computer()) asker_.forfeit(kBothBuses);
   const bool live = place != Learner::Place::past && !before.commit;
   hold_.extend(live ? kBothBuses : hold_.buses() & bus_bit(event.bus), event.at);
 }
 
 void Node::on_commit(const Header& header, const can::Event& event) {
-  learner_.on_commit(static_cast<int>(header.fields), tag_in(event.frame), bus_bit(event.bus));
+  const auto round = static_cast<int>(header.fields);
+  const RoundTag tag = tag_in(event.frame);
+  const bool news = learner_.page(round).commit != tag;
+  learner_.on_commit(round, tag, bus_bit(event.bus));
+  if (news) arrears_.on_round();
   follow();
+  review_arrears();
   clock_.on_commit(event);
   // So far behind, a round's number no longer tells.
   if (!in_touch() && learner_.lag() == 0 && !context_.stale()) asker_.ask_for_snapshot();

@@ -178,6 +178,9 @@ struct Timing {
   Nanos hello{};      // between a computer's, while there is no era
   Nanos sync_period{};
   Nanos disk_sync{};
+
+  // The most time between two commits of a working group.
+  [[nodiscard]] constexpr Nanos longest_lull() const { return round_period + 4 * round; }
 };
 
 struct Plan {

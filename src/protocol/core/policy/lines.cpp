@@ -29,9 +29,12 @@ void Lines::count_error(const can::Event& event) {
 
 void Lines::on_error(const can::Event& event) {
   count_error(event);
+  if (++lines_[event.bus].burst > 2) on_jammed(event);
+}
+
+void Lines::on_jammed(const can::Event& event) {
   const Line& other = lines_[other_bus(event.bus)];
-  const bool other_works = other.burst == 0 && event.at - other.heard < context_.timing.round_period;
-  if (++lines_[event.bus].burst > 2 && !other_works) last_burst_ = event.at;
+  if (other.burst > 0 || event.at - other.heard >= context_.timing.round_period) last_jam_ = event.at;
 }
 
 void Lines::on_send_failed(const can::Event& event) {

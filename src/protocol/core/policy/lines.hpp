@@ -22,7 +22,7 @@ class Lines {
     Line& line = lines_[event.bus];
     const Digest print = event.frame.id ^ std::bit_cast<Digest>(event.frame.data);
     line.repeats = std::exchange(line.last_frame, print) == print ? line.repeats + 1 : 0;
-    if (line.repeats > kMostRepeats) return;
+    if (line.repeats > kMostRepeats) return on_jammed(event);
     line.heard = event.at;
     line.missed = 0;
     ++line.good_run;
@@ -53,8 +53,8 @@ class Lines {
   [[nodiscard]] BusSet watched() const;
   // Watched, and keeping up with the other. Never empty.
   [[nodiscard]] BusSet trusted() const;
-  // The last time that it saw others' frames fail many times in a row, with no other bus working.
-  [[nodiscard]] Nanos last_burst() const { return last_burst_; }
+  // The last time that a burst or a babbler had one bus, with no other working.
+  [[nodiscard]] Nanos last_jam() const { return last_jam_; }
 
  private:
   static constexpr int kMostRepeats = 12;
@@ -81,13 +81,14 @@ class Lines {
     return line.errors[(line.oldest_error + line.errors.size() - 1) % line.errors.size()];
   }
   void count_error(const can::Event& event);
+  void on_jammed(const can::Event& event);
   void recover(BusId bus, bool own);
   void rest(BusId bus, Nanos until);
   void give_up(BusId bus);
 
   Context& context_;
   std::array<Line, kBusCount> lines_{};
-  Nanos last_burst_ = kLongAgo;
+  Nanos last_jam_ = kLongAgo;
   BusSet usable_ = kBothBuses;
 };
 

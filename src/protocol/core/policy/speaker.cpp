@@ -15,10 +15,11 @@ void Speaker::on_proposal() {
 }
 
 // The tag is kept, since a vote can come before the proposal is whole here.
-void Speaker::on_vote(Seat seat, RoundTag tag, BusId bus) {
+bool Speaker::on_vote(Seat seat, RoundTag tag, BusId bus) {
   Said& said = said_[seat];
   said.vote_on = (std::exchange(said.vote, tag) == tag ? said.vote_on : 0) | bus_bit(bus);
   count_vote(seat);
+  return said.counted;
 }
 
 void Speaker::count_vote(Seat seat) {

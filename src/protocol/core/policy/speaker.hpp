@@ -17,7 +17,8 @@ class Speaker {
   void on_advance();
   // The kernel has a new latest proposal.
   void on_proposal();
-  void on_vote(Seat seat, RoundTag tag, BusId bus);
+  // Returns whether it is for the latest proposal.
+  bool on_vote(Seat seat, RoundTag tag, BusId bus);
   void on_promise(Seat seat, Promise promise, BusId bus);
   // Call first for every frame.
   void on_frame(BusId bus) { last_promise_[bus] = kNoSeat; }

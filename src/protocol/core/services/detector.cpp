@@ -29,6 +29,12 @@ void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches
   on_heard(node, at);
 }
 
+void Detector::on_voter(Seat seat, const can::Event& event) {
+  const NodeId node = context_.plan.computers[seat];
+  members_[node].heard_on[event.bus] = event.at;
+  on_heard(node, event.at);
+}
+
 void Detector::start() {
   for (Member& member : members_) member.heard = context_.now;
 }

@@ -17,6 +17,8 @@ class Detector {
   void start();
   // `first_hand`: the bus, unless the frame may have been a relay. `vouches`: it stands in for a life-sign.
   void on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches);
+  // A vote or promise that belongs to the open round, and so is no replay of an old one.
+  void on_voter(Seat seat, const can::Event& event);
   void on_poll(NodeId node, const can::Event& event);
   void on_vouch(const Header& header, const can::Event& event);
   // These have just been admitted.

@@ -3,6 +3,8 @@
 namespace kestrel::protocol::core {
 namespace {
 
+constexpr int kRemovalBits = 8;
+
 // The layout, listed once for sizing, writing and reading. `field` takes a value and its width, and returns
 // it.
 template <class Field>
@@ -13,12 +15,17 @@ void each_field(const Plan& plan, Snapshot& snapshot, Field field) {
   Tip& tip = snapshot.tip;
   pass(tip.id.era, kEraBits);
   pass(tip.id.round, kRoundBits);
-  pass(tip.last_removal, kRoundBits);
+  // An older removal voids no request that would still be valid.
+  static_assert(Join::kRoundsValid < 1 << kRemovalBits);
+  tip.last_removal =
+      tip.id.round - field(std::min(tip.id.round - tip.last_removal, Join::kRoundsValid), kRemovalBits);
   pass(tip.view, plan.nodes);
   pass(tip.leader, 4);
   pass(tip.position, 64);
   pass(tip.digest, 64);
-  for (int seat = 0; seat < plan.seats(); ++seat) pass(snapshot.backings[seat], kBackingNonceBits);
+  // The counters follow. Before an era's first round they are all zero, and the backings take their place.
+  for (int seat = 0; tip.id.round == 0 && seat < plan.seats(); ++seat)
+    pass(snapshot.backings[seat], kBackingNonceBits);
 }
 
 int counter_bits(const ChannelPlan& channel) { return std::bit_width(2U * channel.window); }
@@ -55,10 +62,11 @@ constexpr Word mask(std::size_t index) { return mix(0x736E6170U, index); }
 
 std::size_t Snapshot::size(const Plan& plan) {
   std::size_t bits = 0;
-  Snapshot any;
-  each_field(plan, any, [&](Word value, int width) { return bits += width, value; });
-  for (const ChannelPlan& channel : plan.channels) bits += counter_bits(channel);
-  return (bits + 63) / 64 + 1;
+  Snapshot founding;
+  each_field(plan, founding, [&](Word value, int width) { return bits += width, value; });
+  std::size_t later_bits = bits - plan.seats() * kBackingNonceBits;
+  for (const ChannelPlan& channel : plan.channels) later_bits += counter_bits(channel);
+  return (std::max(bits, later_bits) + 63) / 64 + 1;
 }
 
 void Snapshot::write(const Plan& plan, const Pool& pool, std::span<Word> words) const {
@@ -66,7 +74,7 @@ void Snapshot::write(const Plan& plan, const Pool& pool, std::span<Word> words) 
   Bits bits(words);
   Snapshot copy = *this;
   each_field(plan, copy, [&](Word value, int width) { return bits.put(value, width); });
-  for (Rank rank = 0; rank < plan.channels.size(); ++rank)
+  for (Rank rank = 0; tip.id.round != 0 && rank < plan.channels.size(); ++rank)
     bits.put(pool.next(rank), counter_bits(plan.channels[rank]));
   words.back() = checksum(plan, words);
   for (std::size_t i = 0; i < words.size(); ++i) words[i] ^= mask(i);
@@ -94,10 +102,10 @@ std::optional<Snapshot> SnapshotReceiver::on_frame(const Header& header, const c
 }
 
 void SnapshotReceiver::install(BusId bus, Pool& pool) const {
-  Snapshot skipped;
+  Snapshot snapshot;
   Bits bits(buses_[bus].words);
-  each_field(plan_, skipped, [&](Word /*value*/, int width) { return bits.get(width); });
-  for (Rank rank = 0; rank < plan_.channels.size(); ++rank)
+  each_field(plan_, snapshot, [&](Word /*value*/, int width) { return bits.get(width); });
+  for (Rank rank = 0; snapshot.tip.id.round != 0 && rank < plan_.channels.size(); ++rank)
     pool.install(rank, static_cast<int>(bits.get(counter_bits(plan_.channels[rank]))));
 }
 

@@ -5,7 +5,7 @@ namespace kestrel::protocol::core {
 void SnapshotServer::on_ask(const Ask& ask, BusId bus, Nanos turn) {
   constexpr int kNearlyThere = 16;
   const int ahead = Ask::subject_of(ask.subject - (tip_.id.round + 1));
-  if (!tip_.known() || under_way() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
+  if (!tip_.known() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
   asked_on_ |= bus_bit(bus);
   const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
   context_.timers.set_by(Timer::snapshot, context_.now + place * turn);
@@ -20,21 +20,20 @@ void SnapshotServer::on_frame(const Header& header, const can::Event& event) {
     transmitter_.cancel({Kind::snapshot, index}, bus_bit(event.bus));
 }
 
-void SnapshotServer::announce(const Snapshot& founding) {
-  founding_ = founding;
+void SnapshotServer::announce() {
   announce_until_ = context_.now + context_.timing.gather;
   context_.timers.set(Timer::snapshot, context_.now);
 }
 
 void SnapshotServer::on_timer() {
   const Timing& timing = context_.timing;
-  const bool founding = founding_.tip.id == tip_.id && context_.now < announce_until_;
+  const bool founding = tip_.id.round == 0 && context_.now < announce_until_;
   if (!founding && asked_on_ == 0) return;
   if (under_way()) {
     context_.timers.set(Timer::snapshot, context_.now + timing.round);
     return;
   }
-  (founding ? founding_ : Snapshot{tip_}).write(context_.plan, pool_, words_);
+  Snapshot{tip_, backings_}.write(context_.plan, pool_, words_);
   const Terms terms{.expires = context_.now + timing.exclusion / 2,
                     .buses = founding ? kBothBuses : asked_on_};
   ++serial_;

@@ -20,12 +20,13 @@ class SnapshotServer {
   // `turn`: how long each computer before it gets to begin.
   void on_ask(const Ask& ask, BusId bus, Nanos turn);
   void on_frame(const Header& header, const can::Event& event);
+  void on_install(const Snapshot& snapshot) { backings_ = snapshot.backings; }
   // It has founded an era, and tells everyone until the first round.
-  void announce(const Snapshot& founding);
+  void announce();
   void on_timer();
 
  private:
-  // Those who ask meanwhile can use that one, or will ask again.
+  // Those who ask meanwhile can use that one, unless it gets no further.
   [[nodiscard]] bool under_way() const { return context_.now < busy_until_; }
 
   Context& context_;
@@ -33,7 +34,7 @@ class SnapshotServer {
   const Pool& pool_;
   Transmitter& transmitter_;
   std::span<Word> words_;
-  Snapshot founding_;
+  std::array<Nonce, kMaxSeats> backings_{};  // a backer that missed the founder gets its vote from these
   Nanos announce_until_ = kLongAgo;
   Nanos busy_until_ = kLongAgo;
   std::uint16_t serial_ = 0;

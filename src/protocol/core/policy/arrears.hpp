@@ -1,0 +1,55 @@
+// Whether a member that owes its application deliveries should give up. It can always fetch them from a log,
+// so as a rule it stays. But one that was stalled or cut off while the group went on has only a short grace
+// in which to be on time again, and must otherwise use it to leave.
+//
+// It decides only when it hears a commit. Rounds go on only under a leader that has delivered everything,
+// so whatever this member gives up, another has delivered.
+#pragma once
+
+#include <utility>
+
+#include "protocol/core/context.hpp"
+#include "protocol/core/order/learner.hpp"
+#include "protocol/core/policy/lines.hpp"
+
+namespace kestrel::protocol::core {
+
+class Arrears {
+ public:
+  Arrears(const Context& context, const Learner& learner, const Lines& lines)
+      : context_(context), learner_(learner), lines_(lines) {}
+
+  // Call for every frame of another node's.
+  void on_frame() {
+    const Nanos last = std::exchange(received_, context_.now);
+    if (context_.now - last > context_.timing.longest_lull()) note_lapse(last, true);
+  }
+  // Call when the learner has news of a round's end.
+  void on_round();
+  // When that last was, whether or not the node could follow.
+  [[nodiscard]] Nanos heard() const { return heard_; }
+  // It has owed something ever `since`.
+  [[nodiscard]] bool too_long(Nanos since) const;
+
+ private:
+  // A time in which it heard no round end.
+  struct Lapse {
+    Nanos from = kLongAgo;
+    Nanos until = kLongAgo;
+    RoundNo missed = 0;  // rounds that turn out to have ended meanwhile
+    bool deaf = false;   // it heard nothing else either
+  };
+
+  void note_lapse(Nanos from, bool deaf);
+  [[nodiscard]] bool grace_runs_out() const;
+
+  const Context& context_;
+  const Learner& learner_;
+  const Lines& lines_;
+  Lapse lapse_;
+  Nanos received_ = kLongAgo;
+  Nanos heard_ = kLongAgo;
+  RoundId latest_;  // that it knows to have ended
+};
+
+}  // namespace kestrel::protocol::core
