@@ -387,6 +387,23 @@ TEST(Fetch, ReplayReadsTheUnionOfTheDisksAcrossEras) {
   EXPECT_EQ(bench[kSensor].fetches_done, 1);
 }
 
+TEST(Fetch, ANodeIsWokenForEveryFrameUntilItsRequestIsAnswered) {
+  LogBench bench(3, 1);
+  const auto interest = [&] {
+    Interest wanted{.sent = bench[kSensor].transmitter.acts_when_sent()};
+    bench[kSensor].log.add_interest(wanted, false);
+    return std::pair(wanted.sent, BusSet{wanted.buses});
+  };
+  bench.run(10ms);
+  bench.full_of_data = true;
+  ASSERT_TRUE(bench[kSensor].log.replay({0, bench.tip.position}));
+  bench.run(1ms);
+  EXPECT_EQ(interest(), std::pair(true, kBothBuses));
+  bench.full_of_data = false;
+  bench.run(200ms);
+  EXPECT_EQ(interest(), std::pair(false, BusSet{0}));
+}
+
 TEST(Fetch, TheLatestEntriesDoNotComeFromADiskThatIsBeingRefilled) {
   LogBench bench(3, 1);
   bench.order(2);

@@ -16,7 +16,8 @@ def run(kestrel, out, *arguments):
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 def test_a_run_that_once_broke_a_promise(kestrel, tmp_path, case):
-    assert run(kestrel, tmp_path, case / "vehicle.toml", case / "scenario.toml")["violations"] == 0
+    summary = run(kestrel, tmp_path, case / "vehicle.toml", case / "scenario.toml")
+    assert (summary["violations"], summary["counters"]["late_wakes"]) == (0, 0)
 
 
 @pytest.mark.parametrize("scenario, seed", [("mission", 6), ("mission", 17), ("one-bus-edge", 2)])

@@ -61,9 +61,8 @@ void Log::on_timer(Timer timer) {
 }
 
 void Log::add_interest(Interest& interest, bool callbacks) const {
-  if (fetcher_.listening()) interest.topics |= topics_of(Kind::recent, Kind::fetched);
-  if (!receipts_.empty() &&
-      (callbacks || receipts_.crowded() || receipts_.any_ended() || fetcher_.listening()))
+  if (fetcher_.listening()) interest.buses = kBothBuses;
+  if (!receipts_.empty() && (callbacks || receipts_.crowded() || receipts_.any_ended()))
     interest.topics |= topics_of(Kind::disk);
 }
 

@@ -60,7 +60,12 @@ class Transmitter {
   [[nodiscard]] bool pending(Tag tag) const { return find(tag) != wants_.end(); }
   [[nodiscard]] bool empty() const { return wants_.empty(); }
   // More is waiting than fits, or a frame may still be on the wire from a mailbox that it has since left.
-  [[nodiscard]] bool acts_when_sent() const { return overflow_ || moved_; }
+  [[nodiscard]] bool acts_when_sent() const {
+    // Any service may follow up its own frame.
+    return overflow_ || moved_ || std::ranges::any_of(wants_, [](const Want& want) {
+             return want.tag.kind != Kind::data && want.tag.kind != Kind::life_sign;
+           });
+  }
   // Some frame of it makes way for a round.
   [[nodiscard]] bool yields() const { return std::ranges::any_of(wants_, &Want::held); }
   [[nodiscard]] bool holds_back() const;
