@@ -41,3 +41,30 @@ Timestamps are modelled as early and timers as late, each by up to the jitter. A
 an event's own timestamp, which may not be later than the call that reports it. Each error is a hash of the seed and the
 instant, so it does not depend on when the simulator wakes the node. An application's timer is woken half a reaction time
 early, so that a correction that a sleeping node takes can bring it forward.
+
+## A bound that was not one
+
+**Problem.** Clocks that claimed 30 µs were 70 µs apart while leaders stalled and links flickered. Any leader with a sound
+clock became the source and called its own time fresh. Two groups that missed each other's readings and took turns to lead
+each stayed sound, and drifted apart for ever. Even without loss, every change added a reading's error that nobody counted.
+The proof covered one change. On the fake wire, two such halves break the bound in 133 of 200 seeds.
+
+| option | why not |
+| --- | --- |
+| Take over only with the predecessor's time | A successor cannot tell a predecessor that sent nothing from one that it missed. Two crashes in a row would stop all clocks for 50 ms. |
+| Wait for every computer to acknowledge the new source | The dead one is in the view for up to 20 ms, which uses up the lease. |
+| Poll a majority, and take the freshest time | Two lines of descent can each be the freshest in alternate majorities. |
+| **Bid, then claim in a round** | The order already agrees on things. The claim is the lead moved right round, which needs no new frame. |
+
+It costs k+1 markers and readings and one early round, about 0.9 ms of bus, at most once in 21 ms and only after a change of
+leader. With stalled leaders and flickering links, over 12 seeds, the worst difference fell from 24 to 12 µs. Of 800 campaign
+runs 44 failed, against 47 before.
+
+Wrong guesses:
+
+- **The successor must be sound when it claims.** It need only have been sound when the old source last led. With the stricter
+  rule, a successor that had the time at second hand lapsed in 6 of 200 seeds.
+- **The claim can ride in the next round.** That is up to 4 ms later, and nodes that restarted meanwhile went unanswered.
+- **A commit shows that the source still leads.** It may be a late repeat. Only the time at which it composed the round is safe.
+- **A longer filter reaches 3 µs.** With 32 samples in place of 12 the worst is still 3.8 µs. Crystals at opposite ends of
+  their tolerance use all the room that the proof gives the filter.

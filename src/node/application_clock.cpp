@@ -41,7 +41,6 @@ void ApplicationClock::fire(Nanos now) {
   timer_ = due_ = earliest_ = kNever;
 }
 
-// A node whose clock is not yet proved is awake for whatever corrects it.
 void ApplicationClock::on_correction(Nanos now) {
   changes_ = stack_->clock_changes();
   const bool free = due_ - now > kNear || !proved_;

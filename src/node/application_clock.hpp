@@ -30,6 +30,8 @@ class ApplicationClock {
   [[nodiscard]] Nanos due() const { return due_; }
   // No correction that a sleeping node takes makes the timer due before this.
   [[nodiscard]] Nanos wake(Nanos now) const;
+  // The next correction may move the timer by any amount, so the node must not sleep.
+  [[nodiscard]] bool may_leap() const { return stack_ != nullptr && timer_ != kNever && !proved_; }
 
  private:
   [[nodiscard]] Nanos aim(Nanos now) const;

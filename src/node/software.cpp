@@ -275,6 +275,8 @@ protocol::Interest Software::interest(bool eager) const {
   // Until the first view, callbacks are urgent for everyone: that view fixes vehicle time 0.
   protocol::Interest wanted = eager ? protocol::Interest::everything(stack_->next_timer())
                                     : stack_->interest(reacts_ || zero_ == kNever);
+  if (application_clock_.may_leap())
+    wanted = protocol::Interest::everything(stack_->next_timer(), wanted.alarm);
   const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);
   for (Nanos* time : {&wanted.at, &wanted.at_if_loaded, &wanted.vigil.not_before}) {
     *time = clock_.bus(*time);

@@ -23,6 +23,7 @@ class Case(NamedTuple):
     vehicle: str  # "hot", a shape in cases.py, or a file in vehicles/
     script: str
     seed: int
+    bus_time: bool = False  # the recorder reads the synchronised clock, and not a pulse
 
     def __str__(self) -> str:
         return f"{self.vehicle}.{self.script}.{self.seed}"
@@ -44,7 +45,7 @@ def load_vehicle(case: Case, folder: Path) -> Line:
     if case.script == "unguarded_babblers":
         vehicle["hardware"] = vehicle.get("hardware", {}) | {"guardian": False}
     if case.script == "absences":
-        if case.seed % 2 == 0:  # then the diary's times must be the history's exactly
+        if not case.bus_time:  # then the diary's times must be the history's exactly
             vehicle["hardware"] = vehicle.get("hardware", {}) | {"time_source": "pulse"}
         program = [
             "/usr/bin/python3",

@@ -26,6 +26,7 @@ struct ClockPlan : Plan {
   ClockPlan() {
     nodes = kClockNodes;
     mailboxes = 3;
+    omissions = 2;
     timing.bit = timing.tick = 1us;
     timing.frame = 140us;
     timing.round = 400us;
@@ -76,12 +77,13 @@ struct ClockNode final : can::Controllers, Listener {
       if (source) source->on_frame(header, event);
       return;
     }
+    if (tip.id.era == agreed.id.era && tip.id.round + 1 < agreed.id.round) install(agreed, false);
     if (tip.id.era == agreed.id.era && std::exchange(tip, agreed).id != agreed.id) {
       clock.on_advance();
       if (source) source->on_advance();
     }
     clock.on_commit(event);
-    if (source) source->on_commit(event, true);
+    if (source) source->on_commit(event);
   }
   void tick() {
     while (const auto timer = context.timers.take(context.now)) {
@@ -191,13 +193,9 @@ class ClockBench {
     now += kSlot;
     each([&](ClockNode& node) { node.context.now = local(node.context.self, now); });
     look();
-    const bool commits = rounds && now >= next_round_;
-    if (commits) {
-      next_round_ = now + random.between(1ms, 4ms);
-      ++tip.id.round;
-      tip.view = only(kClockNodes) - 1;
-      while (!lives_[tip.leader]) tip.leader = (tip.leader + 1) % kClockSeats;
-    }
+    const bool hurried = lives_[tip.leader] && lives_[tip.leader]->source->claims();
+    const bool commits = rounds && (now >= next_round_ || hurried);
+    if (commits) decide_round();
     for (BusId bus = 0; bus < kBusCount; ++bus) {
       if (commits) {
         deliver(bus, {.id = ClockPlan::kCommitId}, nullptr);
@@ -206,6 +204,17 @@ class ClockBench {
       }
     }
     look();
+  }
+
+  // A leader that has missed rounds takes a snapshot before it proposes.
+  void decide_round() {
+    next_round_ = now + random.between(1ms, 4ms);
+    while (!lives_[tip.leader]) tip.leader = (tip.leader + 1) % kClockSeats;
+    ClockNode& leader = *lives_[tip.leader];
+    if (leader.tip.id != tip.id) leader.install(tip, false);
+    if (leader.source->on_compose()) ++tip.clock_term;
+    ++tip.id.round;
+    tip.view = only(kClockNodes) - 1;
   }
 
   void arbitrate(BusId bus) {

@@ -152,6 +152,39 @@ TEST_P(Clocks, ALeaderWithoutTheTimeWaitsUntilNobodyHasIt) {
   most_apart = bench.plan.timing.clock_error;
 }
 
+// Were each half to follow its own sources, the two would drift apart for ever.
+TEST_P(Clocks, KeepTheirBoundWhenTwoHalvesTakeTurnsAndHearNoneOfEachOthersReadings) {
+  bench.run(a_while());
+  bench.gets = [&](NodeId node, can::Frame& frame) {
+    return bench.kind_of(frame) != Kind::time || bench.plan.ids[frame.base_id()].owner % 2 == node % 2;
+  };
+  for (int turn = 1; turn <= 40; ++turn) {
+    bench.tip.leader = static_cast<Seat>(turn % 4);
+    bench.run(bench.random.between(5ms, 30ms));
+  }
+  most_apart = bench.plan.timing.clock_error;
+}
+
+TEST_P(Clocks, KeepTheirBoundWhoeverLeadsAndWhateverIsLost) {
+  std::array<double, kClockNodes> loss{};
+  bench.gets = [&](NodeId node, can::Frame& /*frame*/) { return !bench.random.chance(loss[node]); };
+  for (int turn = 0; turn < 100; ++turn) {
+    loss[bench.random.below(kClockNodes)] = bench.random.between(0, 2) / 2.0;
+    bench.tip.leader = static_cast<Seat>(bench.random.below(kClockSeats));
+    loss[bench.tip.leader] = 0;
+    bench.run(bench.random.between(1ms, 15ms));
+  }
+  most_apart = bench.plan.timing.clock_error;
+}
+
+TEST_P(Clocks, StaySoundWhileTheLeadKeepsChangingHands) {
+  for (int turn = 1; turn <= 50; ++turn) {
+    bench.tip.leader = static_cast<Seat>(turn % kClockSeats);
+    bench.run(bench.random.between(8ms, 12ms));
+  }
+  EXPECT_EQ(bench.longest_unsound(), 0ns);
+}
+
 TEST_P(Clocks, RecoverFromALongOutageWithOrWithoutTheirSource) {
   for (const bool source_dies : {false, true}) {
     bench.run(a_while());

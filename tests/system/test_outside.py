@@ -23,6 +23,10 @@ def test_with_a_pulse_the_history_has_the_very_times_that_a_program_saw(tmp_path
     assert not describe(run_case(Case("cubesat", "absences", 2), tmp_path / "run").findings)
 
 
+def test_without_one_a_program_sees_the_same_history_on_a_clock_that_drifts(tmp_path):
+    assert not describe(run_case(Case("cubesat", "absences", 1, bus_time=True), tmp_path / "run").findings)
+
+
 def test_the_commands_are_as_promised(tmp_path):
     assert not check_commands(tmp_path / "run")
 

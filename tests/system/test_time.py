@@ -41,3 +41,21 @@ def test_a_programs_time_never_steps_back_and_has_a_bound(
     assert sum(error == "None" for _, error in told) < len(told) / 10
     apart_us = json.loads((out / "summary.json").read_text())["max_clock_error_us"]
     assert 0 < apart_us < 10 if source == "bus" else apart_us == 0
+
+
+SOURCES_FAIL = """fault = [
+  {kind = "crash", node = "leader", every_ms = 203.13, restart_after_ms = 60},
+  {kind = "crash", node = "leader", at_ms = 30, every_ms = 406.26, restart_after_ms = 60},
+  {kind = "pause", node = "leader", at_ms = 100, every_ms = 67.1, for_ms = 0.9},
+  {kind = "crash", node = "imu-a", at_ms = 150, every_ms = 311, restart_after_ms = 40},
+  {kind = "bus_down", bus = "a", at_ms = 700},
+]"""
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_kestrel_9_keeps_within_ten_microseconds_while_sources_fail(kestrel, root, tmp_path, seed):
+    (tmp_path / "scenario.toml").write_text(SOURCES_FAIL)
+    files = (root / "vehicles/kestrel-9.toml", tmp_path / "scenario.toml")
+    out = tmp_path / "run"
+    kestrel("run", *files, "--duration", 1.5, "--seed", seed, "--in-process", "--out", out)
+    assert 0 < json.loads((out / "summary.json").read_text())["max_clock_error_us"] <= 10

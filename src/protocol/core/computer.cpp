@@ -180,7 +180,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       }
       break;
     case Kind::commit:
-      time_source_.on_commit(event, learner_.lag() == 0);
+      time_source_.on_commit(event);
       diffuser_.on_carried(event);
       // Some era is at work, unless this is a babbler's replay.
       if (std::exchange(last_commit_tag_[event.bus], tag_in(event.frame)) != tag_in(event.frame) &&
@@ -235,6 +235,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     case Kind::time:
     case Kind::time_ask:
       time_source_.on_frame(header, event);
+      if (time_source_.claims()) schedule_round(context_.now);
       break;
     case Kind::list:
     case Kind::thrift:

@@ -177,8 +177,10 @@ void Computer::propose() {
   if (learner_.grasp() != Learner::Grasp::nothing && learner_.proposal().ballot > voter_.promised().ballot)
     return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
-  const Proposal proposal = voter_.propose(
-      voter_.bound() ? Value{} : proposer_.compose(voter_.promised().ballot, slow_round_ || !in_touch()));
+  const Proposal proposal =
+      voter_.propose(voter_.bound() ? Value{}
+                                    : proposer_.compose(voter_.promised().ballot, slow_round_ || !in_touch(),
+                                                        time_source_.on_compose()));
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
   considered_ = proposal;
   diffuse(proposal);

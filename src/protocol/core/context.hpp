@@ -9,6 +9,9 @@
 
 namespace kestrel::protocol::core {
 
+inline constexpr int kClockTermBits = 24;
+constexpr std::uint32_t term_after(std::uint32_t term) { return (term + 1) % (1U << kClockTermBits); }
+
 // The agreed state after a round. Only the Learner changes it.
 struct Tip {
   RoundId id;             // era 0 until the node has had a snapshot
@@ -17,6 +20,7 @@ struct Tip {
   NodeSet view = 0;
   Seat leader = 0;  // owns the next round's first ballot
   RoundNo last_removal = 0;
+  std::uint32_t clock_term = 0;  // how often the shared clock has changed its source
 
   [[nodiscard]] bool known() const { return id.era != 0; }
 };

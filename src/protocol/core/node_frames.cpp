@@ -45,9 +45,9 @@ void Node::on_error(const can::Event& event) {
 }
 
 Outstanding Node::outstanding() const {
-  const VehicleTime time = clock_.vehicle_time(context_.now);
-  if (time.error == kNever) return Outstanding::possibly;
-  return core::outstanding(context_.plan, pool_, tip().view, clock_.now(), clock_.now() - time.now);
+  const std::optional<Nanos> zero = clock_.zero();
+  if (!zero || !clock_.sound()) return Outstanding::possibly;
+  return core::outstanding(context_.plan, pool_, tip().view, clock_.now(), *zero);
 }
 
 void Node::on_frame(const can::Event& event) {

@@ -15,6 +15,8 @@ struct ClockTiming {
   Nanos retry;  // of a request, and how long any of these frames may wait
 
   [[nodiscard]] constexpr Nanos period() const { return 2 * hop; }
+  // A source stands behind its clock for this long after it has composed a round that is then decided.
+  [[nodiscard]] constexpr Nanos overhang() const { return retry / 2; }
   [[nodiscard]] constexpr Nanos staleness_step() const { return hop / 4; }
   [[nodiscard]] constexpr Nanos zero_step() const { return 8 * step; }
 };
@@ -38,6 +40,7 @@ struct Marker {
 // What a Reading says in full. The frame has room for only part of it, and the seal covers the rest.
 struct Statement {
   Era era = 0;
+  std::uint32_t term = 0;  // a bid has the next one
   Seat seat = 0;
   Word marker = 0;  // 0 if it is about a commit
   std::int64_t steps = 0;
@@ -48,6 +51,7 @@ struct Statement {
 struct Reading {
   static constexpr int kSize = 4;
   static constexpr int kTimeBits = 16;
+  static constexpr int kMostStaleness = 15;
 
   std::uint64_t steps = 0;
   std::uint32_t staleness = 0;
@@ -56,7 +60,8 @@ struct Reading {
 
   static constexpr Word of(const Statement& s) {
     const Word sender = Word{s.era} << 40 | Word{s.zero} << 16 | s.staleness << 8 | s.seat;
-    return encode(Reading{static_cast<std::uint64_t>(s.steps), s.staleness, hash(sender, s.marker, s.steps)});
+    return encode(
+        Reading{static_cast<std::uint64_t>(s.steps), s.staleness, hash(sender, s.term, s.marker, s.steps)});
   }
 };
 

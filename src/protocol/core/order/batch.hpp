@@ -31,7 +31,9 @@ class Batch {
   [[nodiscard]] std::uint32_t contents() const;
   [[nodiscard]] Digest lists() const { return lists_; }
   [[nodiscard]] NodeSet toggles() const { return toggles_; }
-  [[nodiscard]] int lead() const { return lead_; }
+  [[nodiscard]] int lead() const { return lead_ % plan_.seats(); }
+  // The lead goes right round, by which the leader makes itself the source of the shared clock.
+  [[nodiscard]] bool claims_clock() const { return lead_ >= plan_.seats(); }
 
  private:
   void add(Names names, NodeSet view, bool from_list);

@@ -122,6 +122,7 @@ std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
   // Lists were written for the old view, or by the old leader.
   if (batch_.toggles() != 0 || batch_.lead() != 0) pool_.void_window(plan.list);
   tip_.leader = static_cast<Seat>((tip_.leader + batch_.lead()) % plan.seats());
+  if (batch_.claims_clock()) tip_.clock_term = term_after(tip_.clock_term);
   tip_.position += entries_.size();
   // With the lists in it, a node that skips a round on a wrong list can follow no further.
   tip_.digest = hash(tip_.digest, proposal_.value.names, proposal_.value.contents, batch_.lists());

@@ -129,7 +129,7 @@ void Proposer::heed_objection() {
   rests_until_ = context_.now + context_.timing.retry + context_.timing.round_period;
 }
 
-Value Proposer::compose(Ballot ballot, bool backlog) {
+Value Proposer::compose(Ballot ballot, bool backlog, bool claims_clock) {
   const Plan& plan = context_.plan;
   const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
   // A removal does not wait for a backlog, which follows in the next round.
@@ -139,6 +139,7 @@ Value Proposer::compose(Ballot ballot, bool backlog) {
   for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
+    draft.add(Plan::kLead, claims_clock ? plan.seats() : 0);
     add_streams(draft, Plan::kLead + 1, plan.list);
     draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());
     draft.add(plan.list, unopposed_lists());

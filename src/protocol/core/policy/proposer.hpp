@@ -13,7 +13,7 @@ class Proposer {
            const VehicleClock& clock, const Thrift& thrift, Transmitter& transmitter, Arena& arena);
 
   // `backlog`: rounds are slow, as when a voter has to ask for each message that a batch names.
-  Value compose(Ballot ballot, bool backlog);
+  Value compose(Ballot ballot, bool backlog, bool claims_clock);
   // `voided`: lists that the round did not name count no longer.
   void on_advance(int lists_named, bool voided);
   // Only the leader calls this.

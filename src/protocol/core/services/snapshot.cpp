@@ -21,7 +21,8 @@ void each_field(const Plan& plan, Snapshot& snapshot, Field field) {
       tip.id.round - field(std::min(tip.id.round - tip.last_removal, Join::kRoundsValid), kRemovalBits);
   pass(tip.view, plan.nodes);
   pass(tip.leader, 4);
-  pass(tip.position, 64);
+  tip.position = era_base(tip.id.era) + field(tip.position - era_base(tip.id.era), kEraShift);
+  pass(tip.clock_term, kClockTermBits);
   pass(tip.digest, 64);
   // The counters follow. Before an era's first round they are all zero, and the backings take their place.
   for (int seat = 0; tip.id.round == 0 && seat < plan.seats(); ++seat)

@@ -1,5 +1,9 @@
-// A computer's part in the shared clock. The leader is its source, and sends a Reading about a commit on each
-// bus once a period. Any computer that heard the source lately answers a request, with two Markers.
+// A computer's part in the shared clock. The source sends a Reading about a commit on each bus once a period,
+// for as long as it leads. Any computer that heard the source lately answers a request, with two Markers.
+//
+// Another leader succeeds it in two steps. It bids, by sending Readings of the next term, and then claims
+// that term in a round. So the order says who the source is, and whoever would be next knows whose time it
+// needs.
 #pragma once
 
 #include "protocol/core/services/vehicle_clock.hpp"
@@ -14,13 +18,18 @@ class TimeSource {
   // Each comes after the VehicleClock's call of the same name.
   void on_install();
   void on_advance();
-  // `current`: as far as the computer knows, it has followed every round.
-  void on_commit(const can::Event& event, bool current);
+  void on_commit(const can::Event& event);
   void on_frame(const Header& header, const can::Event& event);
   void on_send_failed(const can::Event& event);
   void on_timer();
+  // Whether its next batch is to claim the next term. That round should not wait.
+  [[nodiscard]] bool claims() const;
+  // This computer is composing a batch. Returns claims().
+  [[nodiscard]] bool on_compose();
 
  private:
+  static constexpr int kMostBids = 9;
+
   struct Bus {
     Nanos published = kLongAgo;  // the last Reading from a source
     Word regular = 0;            // its own latest about a commit
@@ -31,12 +40,20 @@ class TimeSource {
     Word marker = 0;  // on its way
     std::uint32_t markers = 0;
     int markers_left = 0;
+    int bids = 0;          // that it has carried
     bool spoiled = false;  // an attempt at it failed, so some node may have taken that copy
   };
 
-  void stand_behind_clock(Nanos at);
+  void begin_term();
+  void stand_behind_clock(Nanos composed_at);
+  void consider_bidding();
+  void publish(const can::Event& commit);
+  [[nodiscard]] bool may_succeed() const;
+  [[nodiscard]] bool leads() const { return tip_.leader == context_.seat; }
+  // One more than can be lost.
+  [[nodiscard]] int bids_needed() const { return std::min(context_.plan.omissions, kMostBids - 1) + 1; }
   void on_ask(std::uint32_t ask, BusId bus);
-  void answer(BusId bus);
+  void send_markers(BusId bus, int count);
   void send_marker(BusId bus);
   void on_marker_sent(const can::Event& event);
   void send_reading(const can::Event& landmark, Word marker, std::uint32_t zero, int index);
@@ -52,9 +69,13 @@ class TimeSource {
   Timescale& scale_;
   Transmitter& transmitter_;
   std::array<Bus, kBusCount> buses_{};
-  Nanos leading_since_ = kNever;
+  Nanos composed_at_ = kNever;      // its first batch for the open round
+  Nanos term_began_ = kLongAgo;     // at the latest
+  Nanos source_led_at_ = kLongAgo;  // likewise
+  Nanos bid_at_ = kLongAgo;         // of its latest
+  std::uint32_t term_ = 0;
+  Seat source_ = kNoSeat;  // of the present term, if it saw that begin
   std::uint32_t announced_zero_ = Marker::kNoZero;
-  bool advanced_ = false;  // since the last commit frame
 };
 
 }  // namespace kestrel::protocol::core

@@ -11,7 +11,7 @@ Timescale::Timescale(const Timing& plan_timing)
 
 void Timescale::restart(Nanos offset) {
   offset_ = offset;
-  fresh_at_ = trimmed_at_ = rated_at_ = kLongAgo;
+  fresh_at_ = expires_ = trimmed_at_ = rated_at_ = kLongAgo;
   trim_ = {};
   rate_ = samples_ = 0;
 }
@@ -24,6 +24,7 @@ void Timescale::sample(Nanos local, Nanos time, Seat source) {
     samples_ = 0;
     rated_at_ = kLongAgo;
   }
+  filter_units_ = kFilterUnits - (source == kNoSeat ? 1 : 0);
   const Nanos surprise = samples_ == 0 ? Nanos{0} : time - plain(local) - trim(local);
   const Nanos gap = local - rated_at_;
   const bool apart = gap >= timing.hop;

@@ -14,12 +14,13 @@ namespace kestrel::protocol::core {
 
 class Timescale {
  public:
-  static constexpr int kMostHops = 5;      // of staleness. What is left of these units, the filter may use,
-  static constexpr int kFilterUnits = 2;   // up to so many.
-  static constexpr int kRelayedUnits = 2;  // from the source to a node by way of one computer
-  // Between two sound clocks, at worst: a new source that was nearly stale, a node that has heard only the
-  // old source since, and one that has just heard the new.
-  static constexpr int kErrorUnits = 2 * kMostHops + kRelayedUnits + kFilterUnits;
+  static constexpr int kMostHops = 5;     // of staleness. What is left of these units, the filter may use,
+  static constexpr int kFilterUnits = 2;  // up to so many, and one fewer after a second-hand Reading.
+  // Between two sound clocks, at worst: one that has heard only an old source, a successor that was nearly
+  // stale, the Reading from that one to the next, and a node that has just heard the last.
+  static constexpr int kErrorUnits = kMostHops + kMostHops + 1 + (1 + kFilterUnits);
+  // No clock is sound for longer after its source last stood behind it.
+  static constexpr int kLeaseHops = kMostHops - 1;
 
   // Timing::clock_error for this hardware.
   static constexpr Nanos error_for(Nanos tick, Nanos jitter, double clock_ppm) {
@@ -33,20 +34,23 @@ class Timescale {
 
   // Forgets the filter, and is stale.
   void restart(Nanos offset);
-  void expire() { fresh_at_ = kLongAgo; }
+  void expire() { fresh_at_ = expires_ = kLongAgo; }
   // The clock read `time` at `local`. `source` is kNoSeat if that is second hand.
   void sample(Nanos local, Nanos time, Seat source);
-  void set_fresh_at(Nanos local) { fresh_at_ = local; }
+  void renew(Nanos fresh_at, bool source) {
+    fresh_at_ = fresh_at;
+    expires_ = fresh_at + (source ? kLeaseHops : kMostHops) * timing.hop;
+  }
 
   // All of these take a time on the node's own clock.
   [[nodiscard]] Nanos plain(Nanos local) const { return local + offset_; }
   [[nodiscard]] Nanos shown(Nanos local) const {
-    const Nanos left = std::clamp(expires() - local, Nanos{0}, kFilterUnits * timing.hop);
+    const Nanos left = std::clamp(expires_ - local, Nanos{0}, filter_units_ * timing.hop);
     const Nanos room = scaled(left, wear_);
     return plain(local) + std::clamp(trim(local), -room, room);
   }
   [[nodiscard]] Nanos fresh_at() const { return fresh_at_; }
-  [[nodiscard]] Nanos expires() const { return fresh_at_ + kMostHops * timing.hop; }
+  [[nodiscard]] Nanos expires() const { return expires_; }
 
   const ClockTiming timing;
   const Nanos unit;
@@ -65,12 +69,14 @@ class Timescale {
 
   Nanos offset_{};
   Nanos fresh_at_ = kLongAgo;
+  Nanos expires_ = kLongAgo;
   Nanos trim_{};  // the filter's estimate less the plain time
   Nanos trimmed_at_ = kLongAgo;
   Nanos rated_at_ = kLongAgo;
   std::int32_t rate_ = 0;  // of the trim
   std::int32_t wear_;      // one unit a hop
   int samples_ = 0;
+  int filter_units_ = kFilterUnits;
   Seat source_ = kNoSeat;
 };
 

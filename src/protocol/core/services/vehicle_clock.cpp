@@ -1,13 +1,6 @@
 #include "protocol/core/services/vehicle_clock.hpp"
 
 namespace kestrel::protocol::core {
-namespace {
-
-// A sound clock ignores a sample that is further off than this. At the default hardware that is under half of
-// the shortest frame, so a Reading is never matched with the wrong frame, or the wrong copy of one.
-constexpr int kGateUnits = 9;
-
-}  // namespace
 
 VehicleClock::VehicleClock(Context& context, const Tip& tip, Transmitter& transmitter)
     : context_(context),
@@ -26,14 +19,17 @@ void VehicleClock::on_install(bool founder) {
   group_seen_ = context_.now;
   if (std::exchange(era_, tip_.id.era) != tip_.id.era) {
     begin_change();
-    source_ = founder;
+    source_ = false;
     floor_ = held_until_ = kLongAgo;
     candidate_ = {};
     scale_.expire();
   }
+  bid_ = {};
+  if (std::exchange(term_, tip_.clock_term) != term_) source_ = false;
   if (founder) {
     scale_.restart(zero_ == Marker::kNoZero ? -context_.now : scale_.plain(Nanos{0}));
-    zero_agreed_ = first_hand_ = true;
+    source_ = zero_agreed_ = first_hand_ = true;
+    sample_term_ = term_;
     renew(context_.now);
   }
   context_.timers.set(Timer::time, std::max(lacking_from(), context_.now));
@@ -42,7 +38,16 @@ void VehicleClock::on_install(bool founder) {
 void VehicleClock::on_advance() {
   if (pulse_ != nullptr) return;
   group_seen_ = context_.now;
+  if (std::exchange(term_, tip_.clock_term) != term_) on_new_term();
   if (lacking()) context_.timers.set_by(Timer::time, context_.now + scale_.timing.retry);
+}
+
+// The leader has become the source, and its bid now counts. An older one may be from an attempt that failed.
+void VehicleClock::on_new_term() {
+  source_ = false;
+  const Sample bid = std::exchange(bid_, {});
+  if (bid.statement.seat == tip_.leader && context_.now - bid.at < scale_.timing.hop) on_sample(bid);
+  if (needs_term()) context_.timers.set(Timer::time, context_.now);
 }
 
 // Some computers know a round's outcome before its commit, so the commit is the instant that all share.
@@ -54,6 +59,7 @@ void VehicleClock::on_commit(const can::Event& event) {
   zero_ = static_cast<std::uint32_t>(
       std::clamp<std::int64_t>(at(event.at) / scale_.timing.zero_step(), 0, Marker::kNoZero - 1));
   zero_agreed_ = source_;
+  if (!zero_agreed_) context_.timers.set_by(Timer::time, context_.now + scale_.timing.retry);
 }
 
 void VehicleClock::on_frame(const Header& header, const can::Event& event) {
@@ -63,7 +69,7 @@ void VehicleClock::on_frame(const Header& header, const can::Event& event) {
     transmitter_.cancel({Kind::time_ask}, bus_bit(event.bus));
   } else if (event.frame.dlc == Marker::kSize) {
     remember(event, word_of(event.frame.data));
-  } else if (event.frame.dlc == Reading::kSize && !source_ && header.owner != context_.seat) {
+  } else if (event.frame.dlc == Reading::kSize && header.owner != context_.seat) {
     on_reading(header.owner, event);
   }
 }
@@ -73,18 +79,29 @@ void VehicleClock::on_reading(Seat seat, const can::Event& event) {
     if (event.at - landmark.at > 2 * scale_.timing.retry) continue;
     const std::optional<Sample> sample = match(landmark, seat, word_of(event.frame.data));
     if (!sample) continue;
-    const Nanos fresh_at =
-        sample->at - sample->statement.staleness * scale_.timing.staleness_step() - scale_.timing.hop;
-    if (sample->at <= scale_.expires()) {
-      if (std::chrono::abs(sample->offset - scale_.plain(Nanos{0})) > kGateUnits * scale_.unit) continue;
-      const bool new_zero = sample->statement.zero != zero_ && seat == tip_.leader;
-      if (fresh_at > scale_.fresh_at() || new_zero) adopt(*sample, fresh_at);
-    } else if (confirms_candidate(*sample)) {
-      adopt(*sample, fresh_at);
-    } else if (landmark.marker != 0) {
-      candidate_ = *sample;
+    const bool fits = std::chrono::abs(sample->offset - scale_.plain(Nanos{0})) <= kGateUnits * scale_.unit;
+    const bool lapsed = sample->at > scale_.expires();
+    if (!lapsed && !fits) continue;
+    if (sample->statement.term != term_) {
+      if (!lapsed) bid_ = *sample;
+    } else if (!source_ && !bidding_) {
+      on_sample(*sample);
     }
   }
+}
+
+void VehicleClock::on_sample(const Sample& sample) {
+  if (sample.at <= scale_.expires()) {
+    if (!zero_agreed_ || needs_term() || freshness(sample) > scale_.fresh_at()) adopt(sample);
+  } else if (confirms_candidate(sample)) {
+    adopt(sample);
+  } else if (sample.statement.marker != 0) {
+    candidate_ = sample;
+  }
+}
+
+Nanos VehicleClock::freshness(const Sample& sample) const {
+  return sample.at - sample.statement.staleness * scale_.timing.staleness_step() - scale_.timing.hop;
 }
 
 // The sample that a Reading gives if it is about this landmark.
@@ -96,12 +113,14 @@ std::optional<VehicleClock::Sample> VehicleClock::match(const Landmark& landmark
   constexpr std::int64_t kWrap = 1 << Reading::kTimeBits;
   const std::int64_t latest = landmark.marker != 0 ? (marker.coarse << Marker::kCoarseShift) + kWrap - 1
                                                    : scale_.plain(landmark.at) / step + kWrap / 2;
-  const Statement statement{era_,
-                            seat,
-                            landmark.marker,
-                            latest_with(latest, reading.steps, Reading::kTimeBits),
-                            landmark.marker != 0 ? marker.zero : zero_,
-                            reading.staleness};
+  Statement statement{era_,
+                      term_,
+                      seat,
+                      landmark.marker,
+                      latest_with(latest, reading.steps, Reading::kTimeBits),
+                      landmark.marker != 0 ? marker.zero : zero_,
+                      reading.staleness};
+  if (Reading::of(statement) != word) statement.term = term_after(term_);
   if (era_ == 0 || Reading::of(statement) != word) return std::nullopt;
   return Sample{landmark.at, statement.steps * step - landmark.at, statement};
 }
@@ -111,11 +130,11 @@ bool VehicleClock::confirms_candidate(const Sample& sample) const {
   const Statement& first = candidate_.statement;
   const Statement& second = sample.statement;
   return std::chrono::abs(sample.at - candidate_.at) < scale_.timing.hop && second.marker != 0 &&
-         second.steps != first.steps && second.zero == first.zero &&
+         second.steps != first.steps && second.zero == first.zero && second.term == first.term &&
          std::chrono::abs(sample.offset - candidate_.offset) <= 3 * scale_.unit;
 }
 
-void VehicleClock::adopt(const Sample& sample, Nanos fresh_at) {
+void VehicleClock::adopt(const Sample& sample) {
   // A Marker from before the first view may arrive after it.
   if (sample.statement.zero == Marker::kNoZero && tip_.view != 0) return;
   const bool lapsed = sample.at > scale_.expires();
@@ -128,7 +147,8 @@ void VehicleClock::adopt(const Sample& sample, Nanos fresh_at) {
   zero_agreed_ = true;
   first_hand_ = sample.statement.staleness * scale_.timing.staleness_step() < scale_.timing.hop;
   scale_.sample(sample.at, sample.at + sample.offset, first_hand_ ? sample.statement.seat : kNoSeat);
-  renew(fresh_at);
+  sample_term_ = term_;
+  renew(freshness(sample));
 }
 
 // The floor binds only a clock that has been of some use in this era.
@@ -139,7 +159,7 @@ void VehicleClock::begin_change() {
 }
 
 void VehicleClock::renew(Nanos fresh_at) {
-  scale_.set_fresh_at(fresh_at);
+  scale_.renew(fresh_at, source_);
   if (lacking()) return;
   transmitter_.cancel({Kind::time_ask});
   context_.timers.set(Timer::time, lacking_from());
@@ -165,13 +185,22 @@ void VehicleClock::add_interest(Interest& interest) const {
     interest.topics |= topics_of(Kind::commit, Kind::time, Kind::time_ask);
 }
 
+std::optional<Nanos> VehicleClock::zero() const {
+  if (pulse_ != nullptr) return Nanos{0};
+  if (zero_ == Marker::kNoZero || !zero_agreed_) return std::nullopt;
+  return zero_ * scale_.timing.zero_step();
+}
+
 VehicleTime VehicleClock::vehicle_time(Nanos local) const {
   if (pulse_ != nullptr) return {at(local), Nanos{0}, tip_.id.era};
   if (zero_ == Marker::kNoZero) return {.now = vehicle_floor_};
   const Nanos time = std::max(at(local), floor_) - zero_ * scale_.timing.zero_step();
-  // In a new era the clock may stand still for longer than the error allows.
-  const bool proved =
-      zero_agreed_ && sound_at(local) && time + Timescale::kFilterUnits * scale_.unit >= vehicle_floor_;
+  // A successor that had not heard when the first view was has chosen an origin of its own. It took over
+  // within one lease, and the old origin lasts for one more.
+  const bool one_origin = sample_term_ == 0 || time > (2 * Timescale::kLeaseHops + 1) * scale_.timing.hop;
+  // A new era or origin may hold the clock still for longer than the error allows.
+  const bool proved = zero_agreed_ && one_origin && sound_at(local) &&
+                      time + Timescale::kFilterUnits * scale_.unit >= vehicle_floor_;
   return {std::max(time, vehicle_floor_), proved ? context_.timing.clock_error : kNever, era_};
 }
 

@@ -30,6 +30,8 @@ class VehicleClock {
   [[nodiscard]] Nanos now() const { return std::max(at(context_.now), floor_); }
   // Whether it is within Timing::clock_error of every other clock of its era that is sound.
   [[nodiscard]] bool sound() const { return sound_at(context_.now); }
+  // What it read at the first view, once it has that from the source.
+  [[nodiscard]] std::optional<Nanos> zero() const;
   // `local` is no earlier than the last call into the stack.
   [[nodiscard]] VehicleTime vehicle_time(Nanos local) const;
   // Counts its corrections.
@@ -37,7 +39,8 @@ class VehicleClock {
 
  private:
   friend class TimeSource;
-  static constexpr int kAskAfterHops = 4;
+  // A sound clock ignores a sample that is further off than this.
+  static constexpr int kGateUnits = 9;
 
   // The end of a frame that a Reading may be about.
   struct Landmark {
@@ -47,7 +50,7 @@ class VehicleClock {
   struct Sample {
     Nanos at = kLongAgo;
     Nanos offset{};
-    Statement statement;
+    Statement statement{};
   };
   struct Bus {
     std::array<Landmark, 4> landmarks{};
@@ -59,15 +62,22 @@ class VehicleClock {
     return pulse_ != nullptr || (local <= scale_.expires() && local >= held_until_);
   }
   [[nodiscard]] bool lacking() const { return context_.now >= lacking_from(); }
-  [[nodiscard]] Nanos lacking_from() const { return scale_.fresh_at() + kAskAfterHops * scale_.timing.hop; }
+  [[nodiscard]] Nanos lacking_from() const {
+    return needs_term() ? kLongAgo : scale_.expires() - scale_.timing.hop;
+  }
+  // Only a computer that has the present term's time can be the next source.
+  [[nodiscard]] bool needs_term() const { return context_.is_computer() && sample_term_ != term_; }
   void remember(const can::Event& event, Word marker) {
     Bus& bus = buses_[event.bus];
     bus.landmarks[bus.oldest++ % bus.landmarks.size()] = {event.at, marker};
   }
   void on_reading(Seat seat, const can::Event& event);
+  void on_sample(const Sample& sample);
+  void on_new_term();
   [[nodiscard]] std::optional<Sample> match(const Landmark& landmark, Seat seat, Word word) const;
+  [[nodiscard]] Nanos freshness(const Sample& sample) const;
   [[nodiscard]] bool confirms_candidate(const Sample& sample) const;
-  void adopt(const Sample& sample, Nanos fresh_at);
+  void adopt(const Sample& sample);
   void begin_change();
   void renew(Nanos fresh_at);
 
@@ -78,17 +88,21 @@ class VehicleClock {
   Timescale scale_;
   std::array<Bus, kBusCount> buses_{};
   Sample candidate_;                // a node that has no time believes only two samples that agree
+  Sample bid_;                      // the latest that is of the next term
   Nanos floor_ = kLongAgo;          // the latest reading before a correction
   Nanos vehicle_floor_ = kLongAgo;  // and the same in vehicle time, which outlasts the era
   Nanos held_until_ = kLongAgo;     // it stands still, and is not sound, until then
   Nanos group_seen_ = kLongAgo;
   Era era_ = 0;
+  std::uint32_t term_ = 0;         // the tip's, when it last looked
+  std::uint32_t sample_term_ = 0;  // whose source its time comes from
   std::uint32_t zero_ = Marker::kNoZero;
   std::uint32_t asks_;
   std::uint32_t changes_ = 0;
   bool zero_agreed_ = false;  // and not just this node's own idea of when the first view came
   bool first_hand_ = false;   // its last sample came from the source
-  bool source_ = false;
+  bool source_ = false;       // of the present term
+  bool bidding_ = false;      // to be the next, so its clock must stay as it is
 };
 
 }  // namespace kestrel::protocol::core
