@@ -35,3 +35,33 @@ and a hole after all members had excluded themselves. I read the promises as all
   its joining view 2.2 s later, and only its earlier life's place had been kept. Its admitting view is now kept too.
 - Giving up the search through a junk-filled segment seemed safe, since the other disks cover it. But new blocks
   went behind the junk, where the next start would not find them. Such a segment is now sealed.
+
+## Two checkers, one text
+
+The checkers still differed on 25 of 511 runs. We judged some 900 runs of one build with both, and then judged 400 again
+against deadlines cut to 30% and half the removal time. That gave 200,000 untimely messages, whose number had to match.
+The second comparison found what the first could not, since an excuse shows only where there is a breach under it.
+
+| excuse in `kestrel check` | why it went |
+| --- | --- |
+| A grace for all after the group restarted | The group could earn it by excluding its own computers. |
+| An accepted message might reach nobody if all members left | Now only if none of them was correct. |
+| The last 200 ms counted as "now" for `unknown`, and a non-member's disk as unwritable | The text says "while". |
+| A refusal in the grace, if a removal followed | The sender was still a correct member. |
+| A grace that began after the deadline | The message was late already. |
+| A burst left its sender error-passive, and so the run beyond the bound | Failures past k now count only for their window. |
+| Overlapping bursts added up | They destroy the same frames, so the rest was taken from later omissions and made false outages. |
+| A `link_down` cut the bus | Only `split` cuts it. |
+| A whole class in a surge | Only a stream that is seen to be early. |
+| The rate's bucket stayed full after an excess | Declared jitter then overflowed it, long after. |
+| 50 µs of slack for releases | The first release waits for the first view, up to a frame, so the second looked early. |
+
+The outside checker missed a failed node that came back in a view, and refusals after the deadline. It raised false
+alarms for a crash during the boot, for an `accept` while most disks failed, and for a message that nobody delivered when
+no member was correct.
+
+Not taken: letting `unknown` follow a disk's repair by one sync, and leaving an unwritable disk out of the quorum. No
+protocol can do better in either case, but the promises do not say so.
+
+What still differs: "one attempt in ten", which the outside checker can only estimate, and equal payloads that never get
+an outcome, which each checker may match in another true way.

@@ -29,8 +29,9 @@ void BusWindow::set_joining(Nanos now, bool joining) {
 // A burst whose frames stop coming for a window, because senders back off, no longer jams the bus.
 void BusWindow::add_burst(Nanos at, int frames) {
   const bool continues = at < last_in_burst_ + bound_.window;
-  burst_total_ = (continues ? burst_total_ : 0) + frames;
-  burst_left_ += frames;
+  const int more = std::max(0, frames - burst_left_);  // bursts that overlap destroy the same frames
+  burst_total_ = continues ? burst_total_ + more : burst_left_ + more;
+  burst_left_ += more;
   last_in_burst_ = at;
   burst_until_ = at + bound_.window;
 }

@@ -4,6 +4,12 @@
 #include <ranges>
 
 namespace kestrel::verify {
+namespace {
+
+// A crashed sender's other messages may be delivered this much later, and narrow the choice.
+constexpr Nanos kLaterPositions = std::chrono::milliseconds(200);
+
+}  // namespace
 
 void Matching::add(record::Position position, Slot& slot, bool may_wait) {
   const StreamId stream = slot.entry.stream;
@@ -41,7 +47,10 @@ void Matching::decide(StreamId stream, Nanos stale) {
     Slot& slot = *doubt.slot;
     find_candidates(doubt.position, slot);
     const auto open = [](const Message* message) { return message->ended == kNever; };
-    if (candidates_.size() > 1 && slot.first_at >= stale && std::ranges::any_of(candidates_, open)) return;
+    const bool more_may_come =
+        slot.first_at + kLaterPositions > context_.situation.now() || std::ranges::any_of(candidates_, open);
+    if (candidates_.size() > 1 && slot.first_at >= stale && more_may_come) return;
+    while (candidates_.size() > 1 && !leaves_enough(*candidates_.back(), doubts)) candidates_.pop_back();
     attach(doubt.position, slot, candidates_.empty() ? explain(doubt.position, slot) : likeliest(doubt));
     for (const auto& [at, nodes, entry] : doubt.sightings)
       on_delivery(at, nodes, doubt.position, entry, slot);
@@ -67,6 +76,20 @@ void Matching::find_candidates(record::Position position, const Slot& slot) {
       break;
     }
   }
+}
+
+// Whether the later positions can still be explained if the first is taken for this message.
+bool Matching::leaves_enough(const Message& taken, const std::deque<Doubt>& doubts) const {
+  const std::vector<Message>& messages = submits_.of_stream(taken.stream);
+  auto last = messages.begin() + (&taken - messages.data());
+  for (auto doubt = doubts.begin() + 1; doubt != doubts.end(); ++doubt) {
+    last = std::find_if(last + 1, messages.end(), [&](const Message& message) {
+      return message.carries(doubt->slot->entry) && !message.refused() &&
+             (message.outcome != record::EventKind::accept || message.position == doubt->position);
+    });
+    if (last == messages.end() || last->submitted > doubt->slot->first_at) return false;
+  }
+  return true;
 }
 
 // No outcome will tell, so it is the oldest that explains the late flags. That leaves most for later

@@ -24,7 +24,8 @@ void Rates::on_submit(const record::Event& submit, const Health& health) {
   const bool surging = (health.surging >> stream.class_index & 1) != 0;
   const Nanos brim =
       submit.at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_.bit_time());
-  meter.drained_at = std::min(filled, brim);
+  // An excess starts the count afresh. A bucket left full would overflow at the stream's next jitter.
+  meter.drained_at = filled <= brim ? filled : submit.at + gap;
   if (filled <= brim) return;
 
   if (meter.lapses.empty() || meter.lapses.back().to < submit.at) meter.lapses.push_back({submit.at});

@@ -15,7 +15,7 @@ using protocol::core::Kind;
 using protocol::core::Plan;
 using verify::Promise;
 
-// Whether a wrong frame of this kind is harmless. The other kinds are believed as they stand.
+// Whether the kind's payload may be misread. Every kind's identifier is believed as it stands.
 bool is_guarded(Kind kind) {
   switch (kind) {
     case Kind::accept:  // its check must match a hash of the history and of the payloads named
@@ -43,9 +43,6 @@ void expect_nothing_wrong_or_lost(const verify::Verdict& verdict) {
   }
 }
 
-// Escapes are rare, so runs go on after this, with can::fragile to pick the frames worth trying.
-constexpr Nanos kExhaustedUntil = std::chrono::milliseconds(600);
-
 // Tries every pair of flips on every frame of the job, and plays out those that pass the CRC.
 class Exhaustion {
  public:
@@ -56,13 +53,13 @@ class Exhaustion {
       const can::Frame& sent = attempt.frame;
       const Kind kind = plan.ids[sent.base_id()].kind;
       kinds.insert(kind);
-      if (attempt.start > kExhaustedUntil && !can::fragile(sent)) continue;
       for (const auto& [flips, accepted] : wire::escapes(sent)) {
         SCOPED_TRACE(fmt::format("{} at {} ns: {} read as {}", job.vehicle.name, attempt.start.count(),
                                  wire::format_frame(sent), wire::format_frame(accepted)));
         EXPECT_TRUE(can::fragile(sent));
-        const protocol::core::IdUse& use = plan.ids[accepted.base_id()];
-        EXPECT_TRUE(!is_ours(use, accepted) || (is_guarded(kind) && is_guarded(use.kind)));
+        const bool same_identifier = accepted.arbitration_key() == sent.arbitration_key();
+        EXPECT_TRUE(!is_ours(plan.ids[accepted.base_id()], accepted) ||
+                    (same_identifier && is_guarded(kind)));
         expect_nothing_wrong_or_lost(misread(job, attempt, flips, seen_by));
         ++played;
       }

@@ -49,30 +49,31 @@ class Bound:
     def _lines(self, kind: str, bus: str) -> list[Line]:
         return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]
 
-    def _burst_spans(self, bus: str) -> Iterator[tuple[int, int, int]]:
-        """The start, end and frames of each stretch of a burst. It rests after a window without a frame."""
+    def _burst_spans(self, bus: str) -> Iterator[tuple[int, int]]:
+        """Each stretch of a burst. It rests after a window without a frame."""
         times = [omission["t"] for omission in self._omissions[bus]]
         for burst in self._lines("burst", bus):
-            start, last, frames, left = burst["t"], burst["t"], 0, burst["frames"]
-            for t in times[bisect_left(times, start) :][: burst["frames"]]:
+            start = last = burst["t"]
+            hits = times[bisect_left(times, start) :][: burst["frames"]]
+            for t in hits:
                 if t - last > self.vehicle.window_us:
-                    yield start, last + self.vehicle.window_us, frames
-                    start, frames = t, 0
-                last, frames, left = t, frames + 1, left - 1
-            yield start, last + (self.vehicle.window_us if left else 1), frames
+                    yield start, last + self.vehicle.window_us
+                    start = t
+                last = t
+            yield start, last + (self.vehicle.window_us if len(hits) < burst["frames"] else 1)
 
     def _harmless_bursts(self, bus: str) -> Spans:
         """Those that may not cost a node its membership. Bursts that share a window count as one."""
         bursts = self._bursts[bus]
-        clusters = Spans((start, end + self.vehicle.window_us) for start, end, _ in bursts).pairs
+        clusters = Spans((start, end + self.vehicle.window_us) for start, end in bursts).pairs
         harmless = []
         for first, last in clusters:
-            together = [burst for burst in bursts if first <= burst[0] < last]
-            frames = 0
-            for start, end, length in together:
-                frames += length
-                if frames <= LONGEST_HARMLESS_BURST:
-                    harmless.append((start, end))
+            together = []
+            for burst in sorted(burst for burst in bursts if first <= burst[0] < last):
+                together.append(burst)
+                spans = Spans(together)
+                if sum(omission["t"] in spans for omission in self._omissions[bus]) <= LONGEST_HARMLESS_BURST:
+                    harmless.append(burst)
         return Spans(harmless)
 
     def _lossy(self, bus: str, ignored: Spans) -> Spans:
@@ -141,7 +142,7 @@ class Bound:
             for start, end in zip(edges, edges[1:])
             if prod(1 - f["frame_error_rate"] for f in noise if f["t"] <= start < f["until"]) < 0.5
         )
-        jammed |= Spans((start, end) for start, end, _ in self._bursts[bus])
+        jammed |= Spans(self._bursts[bus])
         aimed = sorted(fault["t"] for kind in ("flip", "last_bit") for fault in self._lines(kind, bus))
         attempt_us = round(LONGEST_ATTEMPT_BITS * self.vehicle.bit_us)
         jammed |= Spans((t, t + attempt_us) for last, t in zip(aimed, aimed[1:]) if t - last <= attempt_us)

@@ -12,9 +12,10 @@ from typing import NamedTuple
 
 import cases
 from broad_scripts import BroadScript
-from history import Finding, Line, Vehicle
+from history import Finding, History, Line, Vehicle
 from judge import KESTREL, ROOT, broken_by_summary, judge_folder, kestrel
 from reports import check_analysis, check_diary, check_summary
+from script import frame_bits
 
 HERE = Path(__file__).resolve().parent
 
@@ -87,6 +88,17 @@ def send_signals(vehicle: Vehicle, out: Path, run: subprocess.Popen[bytes]) -> l
     return [("pause", leader), ("pause", unit), ("crash", status["leader"]), ("crash", unit)]
 
 
+def silenced_share(history: History, killed: list[str]) -> float:
+    """Of the run's declared traffic, what these nodes would have sent after their deaths."""
+    whole = silenced = 0.0
+    for stream in history.vehicle.streams.values():
+        rate = stream.get("burst", 1) * frame_bits(stream["bytes"]) / stream["period_ms"]
+        whole += rate * history.end
+        if stream["sender"] in killed:
+            silenced += rate * max(0, history.end - history.next_crash(stream["sender"], 0))
+    return silenced / whole
+
+
 def run_case(case: Case, folder: Path) -> Result:
     folder.mkdir(parents=True)
     document, out = load_vehicle(case, folder), folder / "out"
@@ -112,8 +124,9 @@ def run_case(case: Case, folder: Path) -> Result:
     verdict = judge_folder(out, folder / "vehicle.toml")
     history, summary = verdict.history, json.loads((out / "summary.json").read_text())
     check_summary(verdict, summary, status)
-    senders_return = cases.SCRIPTS[case.script] is BroadScript and not signalled
-    if senders_return and max(summary["bus_load"].values()) <= 0.5:
+    killed = [node for kind, node in sent if kind == "crash"]
+    full_load = 0.5 * (1 - silenced_share(history, killed))
+    if cases.SCRIPTS[case.script] is BroadScript and max(summary["bus_load"].values()) <= full_load:
         history.flag("Interface", "summary", f"bus_load {summary['bus_load']} is not a full load")
     check_analysis(verdict, json.loads(kestrel("analyze", folder / "vehicle.toml", "--json").stdout))
     if kestrel("check", out).returncode != status:

@@ -7,6 +7,7 @@ import subprocess
 import cases
 import pytest
 from commands import check_commands
+from compare import both_verdicts
 from history import Vehicle
 from judge import Verdict, describe
 from runner import Case, load_vehicle, run_case
@@ -17,6 +18,22 @@ def test_promises_hold_seen_from_outside(script, tmp_path):
     result = run_case(Case("cubesat", script, 1), tmp_path / "run")
     assert not describe(result.findings)
     assert result.counts["messages"] > 5000
+
+
+@pytest.mark.parametrize(
+    "script", ["mixture", "lost_quorums", "two_cuts", "short_cuts", "lone_surges", "removals_in_outages"]
+)
+def test_the_checkers_agree_on_a_run_that_promised_too_much(kestrel, script, tmp_path):
+    vehicle = cases.make_vehicle("cubesat")
+    # Equal payloads without an outcome can be matched in more than one way.
+    scenario = cases.make_scenario(vehicle, script, 1) | {"payload": "random"}
+    files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+    for file, document in zip(files, (vehicle, scenario)):
+        file.write_text(cases.to_toml(document))
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "out", status=None)
+    own, outside = both_verdicts(tmp_path / "out", vehicle)
+    assert own == outside
+    assert own["untimely"] > 0
 
 
 def test_with_a_pulse_the_history_has_the_very_times_that_a_program_saw(tmp_path):

@@ -547,6 +547,11 @@ def test_a_burst_of_50_frames_removes_nobody(story, only_bus, frames, broken):
     expect(story.absence("w", 108, back=150).write(), broken, "correct-excluded")
 
 
+def test_bursts_that_overlap_destroy_the_same_frames(story):
+    story.fault("bus_down", 0, bus="b").burst("a", 100, 50).fault("burst", 101, bus="a", frames=30)
+    assert story.absence("w", 108, back=150).write().checks() == {"correct-excluded"}
+
+
 def test_a_burst_that_rests_and_goes_on_removes_nobody(story):
     story.fault("bus_down", 0, bus="b").fault("burst", 80, bus="a", frames=5)
     story.omissions("a", 81, 100, 101, 102, 103)

@@ -378,6 +378,20 @@ TEST_F(EqualPayloads, AcceptsShowThatTwoWereSwapped) {
   EXPECT_THAT(breaches(), ElementsAre("order/stream-order"));
 }
 
+TEST_F(EqualPayloads, WithNoOutcomeALateMessageDoesNotPassForOneThatALaterPositionNeeds) {
+  omissions(kBothBuses, 3);
+  const record::Event first = submit(kAngle);
+  wait(40ms);
+  const record::Event second = submit(kAngle);
+  wait(1ms);
+  crash(kSun);
+  view(members);
+  order(first, 20ms);
+  order(second, 30ms);
+  wait(100ms);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/late-flag"));
+}
+
 TEST_F(EqualPayloads, WithNoOutcomeADeliveryIsLateOnlyIfItIsLateForEverySubmit) {
   omissions(kBothBuses, 3);
   submit(kAngle);

@@ -189,6 +189,15 @@ TEST_F(Rate, TimelinessIsBackHalfASecondAfterTheLastExcess) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
+TEST_F(Rate, DeclaredJitterAfterAnExcessIsNoFurtherExcess) {
+  vehicle().streams[kRate].jitter = 1ms;
+  wait(-2ms);
+  traffic(600ms);
+  wait(-500us);
+  send(kRate, 5ms, true);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+}
+
 TEST_F(Rate, AStreamThatKeepsItsRateInASurgeKeepsItsDeadline) {
   record::Fault& surge = fault(FaultKind::surge);
   surge.factor = 2;

@@ -151,6 +151,16 @@ TEST_F(Membership, ABurstJamsItsBusForAWindowAfterAFrameAndNoLonger) {
   EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
 }
 
+TEST_F(Membership, BurstsThatOverlapDestroyTheSameFrames) {
+  fault(FaultKind::bus_down, kNoNode, 2);
+  for (const int frames : {50, 30}) fault(FaultKind::burst, kNoNode, 1).frames = frames;
+  omissions(1, 50);
+  excluded(kImu);
+  crash(kSun);
+  wait(21ms);
+  EXPECT_THAT(breaches(), UnorderedElementsAre("membership/correct-excluded", "membership/removal-time"));
+}
+
 TEST_F(Membership, ErrorsAimedAtEveryFrameJamABus) {
   for (const auto& [gap, breaches] : {std::pair(180us, 0), {181us, 1}}) {
     Story story;

@@ -1,0 +1,215 @@
+// Rules of the ordering core that runs reach too seldom to guard them, each on the real parts of one
+// computer.
+#include <gmock/gmock.h>
+
+#include <filesystem>
+
+#include "../protocol/log_bench.hpp"
+#include "can/fragility.hpp"
+#include "deploy/core_layout.hpp"
+#include "protocol/core/order/outbox.hpp"
+#include "protocol/core/policy/proposer.hpp"
+#include "protocol/core/policy/speaker.hpp"
+#include "vehicle/vehicle_file.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+// The first computer of Kestrel-9, which leads.
+class OneComputer : public testing::Test {
+ protected:
+  OneComputer() { learner_.install({.id = {1, 0}, .view = vehicle_.all_nodes()}); }
+
+  vehicle::Vehicle vehicle_ =
+      vehicle::load_vehicle(std::filesystem::path(KESTREL_SOURCE_DIR) / "vehicles/kestrel-9.toml");
+  deploy::CoreLayout layout_{vehicle_};
+  const Plan& plan_ = layout_.plan();
+  LogBench bench_{3, 0};  // lends its ports
+  Marks marks_;
+  Context context_{plan_, plan_.computers[0], bench_[0].context.ports, marks_};
+  std::vector<std::byte> memory_ = std::vector<std::byte>(4 << 20);
+  Arena arena_{memory_};
+  Lines lines_{context_, arena_};
+  Transmitter transmitter_{context_, lines_, arena_};
+  Pool pool_{plan_, arena_};
+  Thrift thrift_{context_, pool_, lines_, transmitter_, arena_};
+  Learner learner_{context_, pool_, arena_};
+  const Tip& tip_ = learner_.tip();
+  VehicleClock clock_{context_, tip_, transmitter_};
+};
+
+class OwnMessage : public OneComputer {
+ protected:
+  OwnMessage() {
+    while (plan_.channels[rank_].role != Role::stream || plan_.channels[rank_].node != context_.self) ++rank_;
+    tag_ = {Kind::data, pool_.cell_at(rank_, 0)};
+    log_.on_admitted(0);
+    outbox_.open();
+    outbox_.submit(rank_, 0, 7);
+  }
+
+  ReplayFilter replays_{plan_, vehicle_.all_nodes(), arena_};
+  Log log_{context_, tip_, transmitter_, arena_};
+  Outbox outbox_{context_, pool_, replays_, thrift_, transmitter_, clock_, log_, arena_};
+  Rank rank_ = 0;
+  Tag tag_;
+};
+
+TEST_F(OwnMessage, OutlastsAQueueFullOfMoreUrgentFrames) {
+  constexpr std::uint16_t kFlood = 2000;
+  for (std::uint16_t index = 0; index < kFlood; ++index)
+    transmitter_.want({Kind::answer, index}, {.id = 1}, {});
+  ASSERT_FALSE(transmitter_.pending({Kind::answer, kFlood / 2})) << "the queue never overflowed";
+  EXPECT_TRUE(transmitter_.pending(tag_));
+}
+
+TEST_F(OwnMessage, ThatOnlyASkippedRoundNamedIsSentAgainOnceTheCountersAreRight) {
+  pool_.consume(rank_);
+  outbox_.on_advance(Outbox::Counters::guessed);
+  EXPECT_FALSE(transmitter_.pending(tag_));
+
+  pool_.install(rank_, 0);
+  outbox_.on_advance(Outbox::Counters::behind);
+  EXPECT_TRUE(transmitter_.pending(tag_));
+
+  pool_.consume(rank_);
+  outbox_.on_advance(Outbox::Counters::current);
+  EXPECT_TRUE(outbox_.empty());
+}
+
+// The leader has written a list of one bulk message, and both buses have carried it.
+class StaleList : public OneComputer {
+ protected:
+  StaleList() {
+    context_.now = plan_.class_of(last_).linger + 1ms;
+    hear(last_);
+    proposer_.write_lists();
+    pool_[list_].carried = kBothBuses;
+  }
+
+  Cell& hear(Rank rank) {
+    Cell& cell = pool_.put(pool_.cell_at(rank, 0), 7, clock_.now(), 0ms);
+    cell.credible = true;
+    cell.carried = kBothBuses;
+    return cell;
+  }
+  std::vector<CellNo> proposed() {
+    batch_.read(to_names(proposer_.compose(0, false, false).names), tip_.view);
+    return {batch_.cells().begin(), batch_.cells().end()};
+  }
+
+  HoldBack hold_{context_, transmitter_};
+  Diffuser diffuser_{context_, learner_, pool_, lines_, clock_, transmitter_, arena_};
+  Bridge bridge_{context_, pool_, lines_, hold_, thrift_, diffuser_, arena_};
+  Detector detector_{context_, tip_, lines_, clock_, transmitter_, arena_};
+  Proposer proposer_{context_, tip_, pool_, bridge_, detector_, clock_, thrift_, transmitter_, arena_};
+  Batch batch_{plan_, pool_, arena_};
+  const Rank last_ = static_cast<Rank>(plan_.channels.size() - 1);
+  const CellNo list_ = pool_.cell_at(plan_.list, 0);
+};
+
+TEST_F(StaleList, InPlaceOfTheLeadersOwnIsNotProposed) {
+  ASSERT_THAT(proposed(), Contains(list_));
+  const std::array other{static_cast<Rank>(last_ - 1)};
+  hear(other[0]).carried = 0;
+  pool_[list_].masked =
+      pack_in(plan_, other, sizeof(Word)).names.code ^ mask_of(list_, pool_.coming_lap(list_), sizeof(Word));
+  EXPECT_THAT(proposed(), testing::ElementsAre(pool_.cell_at(last_, 0)));
+}
+
+TEST_F(StaleList, ThatNamesAPayloadWhichIsNowInDoubtIsNotProposed) {
+  const CellNo named = pool_.cell_at(last_, 0);
+  ASSERT_THAT(proposed(), Contains(named));
+  pool_[named].credible = false;
+  EXPECT_THAT(proposed(), Not(Contains(named)));
+}
+
+using LongStamp = OneComputer;
+
+// A fragile prefix spoils a whole run of stamps, so every cell is tried with every value of the top bits.
+TEST_F(LongStamp, IsSoundAndWithinItsSlackWhateverItsTopBits) {
+  constexpr int kTopBits = 6;
+  for (CellNo cell = 0; cell < plan_.rank_of_cell.size(); ++cell) {
+    if (plan_.channel_of(cell).role != Role::stream) continue;
+    const ClassPlan& of_class = plan_.class_of(plan_.rank_of_cell[cell]);
+    for (std::int64_t top = 0; top < 2 << kTopBits; ++top) {
+      const Nanos date = of_class.fine_step * ((top << of_class.stamp_bits >> kTopBits) + kLongStampSlack);
+      const can::Frame frame = long_frame(plan_, {cell, top >> kTopBits != 0, 0, date}, Kind::data);
+      ASSERT_FALSE(can::fragile(frame)) << "cell " << cell << ", top bits " << top;
+      ASSERT_LT(date - date_of(plan_, plan_.ids[frame.base_id()], frame, cell, date),
+                kLongStampSlack * of_class.fine_step);
+    }
+  }
+}
+
+// Identifiers hold only the low bits of a round or ballot, and an old frame may come back at any time.
+class Wrap : public OneComputer {
+ protected:
+  // A round that orders nothing, and so is just like every other.
+  [[nodiscard]] Proposal empty_proposal(Ballot ballot) {
+    const Names names = pack(plan_, {}, kAcceptNameBytes).names;
+    Batch batch(plan_, pool_, arena_);
+    batch.read(names, tip_.view);
+    return {ballot, {to_word(names), batch.contents()}};
+  }
+  [[nodiscard]] Accept accept() { return Accept::of(learner_.open_round(), tip_.digest, empty_proposal(0)); }
+  [[nodiscard]] RoundTag commit() { return commit_tag(tip_.digest, empty_proposal(0).value); }
+  void play_until_the_round_number_repeats() {
+    for (int round = 0; round < kRoundsNamed; ++round) {
+      learner_.on_accept(accept(), kBothBuses);
+      learner_.on_commit(accept().round, commit(), kBothBuses);
+      ASSERT_TRUE(learner_.decided());
+      learner_.advance(kNever);
+    }
+  }
+  void propose(const Proposal& proposal) {
+    voter_.on_proposal(proposal);
+    speaker_.on_proposal();
+  }
+  void hear_vote(Seat seat, Seat signed_by, Digest history, const Proposal& proposal) {
+    for (BusId bus = 0; bus < kBusCount; ++bus)
+      speaker_.on_vote(seat, tag_in(vote_frame(plan_, history, signed_by, proposal)), bus);
+  }
+
+  Voter voter_{plan_.seats(), context_.seat};
+  Speaker speaker_{context_, tip_, voter_};
+};
+
+TEST_F(Wrap, AnAcceptOrCommitFromAWrapOfRoundsAgoDecidesNothing) {
+  const Accept old_accept = accept();
+  const RoundTag old_commit = commit();
+  play_until_the_round_number_repeats();
+  ASSERT_EQ(learner_.on_accept(old_accept, kBothBuses), Learner::Place::open);
+  EXPECT_NE(learner_.grasp(), Learner::Grasp::verified);
+  learner_.on_accept(accept(), kBothBuses);
+  ASSERT_EQ(learner_.on_commit(old_accept.round, old_commit, kBothBuses), Learner::Place::open);
+  EXPECT_FALSE(learner_.decided());
+}
+
+TEST_F(Wrap, OnlyAVoteOfThisRoundAndBallotCountsAndOnlyOnceForItsOwnSeat) {
+  const Digest old_history = tip_.digest;
+  play_until_the_round_number_repeats();
+  voter_.open({1, learner_.open_round()}, 0);
+  const Proposal proposal = empty_proposal(1 + plan_.seats() * kShortBallots);
+  ASSERT_EQ(voter_.owner(proposal.ballot), 1);
+  propose(proposal);
+  hear_vote(2, 2, tip_.digest, proposal);
+  ASSERT_FALSE(voter_.decision()) << "two of five, though one was heard on both buses";
+
+  hear_vote(1, 1, tip_.digest, proposal);
+  EXPECT_FALSE(voter_.decision()) << "the owner again";
+  hear_vote(3, 2, tip_.digest, proposal);
+  EXPECT_FALSE(voter_.decision()) << "another seat's vote";
+  hear_vote(3, 3, old_history, proposal);
+  EXPECT_FALSE(voter_.decision()) << "a wrap of rounds ago";
+  hear_vote(3, 3, tip_.digest, empty_proposal(1));
+  EXPECT_FALSE(voter_.decision()) << "a wrap of ballots ago";
+  hear_vote(3, 3, tip_.digest, proposal);
+  EXPECT_TRUE(voter_.decision());
+}
+
+}  // namespace
+}  // namespace kestrel::protocol::core
