@@ -404,6 +404,15 @@ TEST(Fetch, ANodeIsWokenForEveryFrameUntilItsRequestIsAnswered) {
   EXPECT_EQ(interest(), std::pair(false, BusSet{0}));
 }
 
+TEST(Transmitter, ANodeIsWokenForAMessageThatALifeSignMayHaveOverlapped) {
+  LogBench bench(3, 1);
+  Transmitter& transmitter = bench[kSensor].transmitter;
+  transmitter.want({Kind::data}, {.id = 2}, {});
+  EXPECT_FALSE(transmitter.acts_when_sent());
+  transmitter.want({Kind::life_sign}, {.id = 1}, {});
+  EXPECT_TRUE(transmitter.acts_when_sent());
+}
+
 TEST(Fetch, TheLatestEntriesDoNotComeFromADiskThatIsBeingRefilled) {
   LogBench bench(3, 1);
   bench.order(2);

@@ -61,9 +61,9 @@ class Transmitter {
   [[nodiscard]] bool empty() const { return wants_.empty(); }
   // More is waiting than fits, or a frame may still be on the wire from a mailbox that it has since left.
   [[nodiscard]] bool acts_when_sent() const {
-    // Any service may follow up its own frame.
-    return overflow_ || moved_ || std::ranges::any_of(wants_, [](const Want& want) {
-             return want.tag.kind != Kind::data && want.tag.kind != Kind::life_sign;
+    // Any service may follow up its own frame, and a message that began before a life-sign re-times the next.
+    return overflow_ || moved_ || std::ranges::any_of(wants_, [&](const Want& want) {
+             return want.tag.kind != Kind::data && (want.tag.kind != Kind::life_sign || wants_.size() > 1);
            });
   }
   // Some frame of it makes way for a round.
