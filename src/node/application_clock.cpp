@@ -30,6 +30,7 @@ Nanos ApplicationClock::shown(Nanos now) const {
 void ApplicationClock::set_timer(Nanos now, Nanos at) {
   floor_ = shown(now);
   timer_ = at;
+  anchored_ = proved_;
   due_ = aim(now);
   earliest_ = due_ == kNever || stack_ == nullptr ? due_ : due_ - leeway_;
 }
@@ -43,8 +44,9 @@ void ApplicationClock::fire(Nanos now) {
 
 void ApplicationClock::on_correction(Nanos now) {
   changes_ = stack_->clock_changes();
-  const bool free = due_ - now > kNear || !proved_;
+  const bool free = due_ - now > kNear || !anchored_;
   proved_ = read(now).error != kNever;
+  anchored_ |= proved_;
   const Nanos due = aim(now);
   if (free) earliest_ = due == kNever ? kNever : due - leeway_;
   due_ = std::max(due, earliest_);

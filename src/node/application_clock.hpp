@@ -31,7 +31,7 @@ class ApplicationClock {
   // No correction that a sleeping node takes makes the timer due before this.
   [[nodiscard]] Nanos wake(Nanos now) const;
   // The next correction may move the timer by any amount, so the node must not sleep.
-  [[nodiscard]] bool may_leap() const { return stack_ != nullptr && timer_ != kNever && !proved_; }
+  [[nodiscard]] bool may_leap() const { return stack_ != nullptr && timer_ != kNever && !anchored_; }
 
  private:
   [[nodiscard]] Nanos aim(Nanos now) const;
@@ -47,6 +47,8 @@ class ApplicationClock {
   Nanos fired_at_ = kNever;
   std::uint32_t changes_ = 0;
   bool proved_ = false;  // after the last correction
+  // It has been proved since the timer was set. That must last, or a node could lose the proof in its sleep.
+  bool anchored_ = false;
 };
 
 }  // namespace kestrel::node

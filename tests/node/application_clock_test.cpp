@@ -1,0 +1,49 @@
+#include "node/application_clock.hpp"
+
+#include <gtest/gtest.h>
+
+namespace kestrel::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct ClockOnly final : protocol::Stack {
+  void start(Nanos /*now*/) override {}
+  void on_event(Nanos /*now*/, const can::Event& /*event*/) override {}
+  void on_timer(Nanos /*now*/) override {}
+  void on_synced(Nanos /*now*/, bool /*ok*/) override {}
+  void submit(Nanos /*now*/, StreamId /*stream*/, protocol::Serial /*serial*/, ByteSpan /*data*/) override {}
+  void stop(Nanos /*now*/) override {}
+  [[nodiscard]] protocol::Interest interest(bool /*callbacks*/) const override { return {}; }
+  [[nodiscard]] protocol::Status status() const override { return {}; }
+  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override {
+    return {local + offset, error};
+  }
+
+  Nanos offset{};
+  Nanos error = 30us;
+};
+
+TEST(ApplicationClock, NoCorrectionBringsATimerBeforeTheWakeThatWasDeclared) {
+  const Clock clock(1, 0, 1, 0);
+  ClockOnly stack;
+  stack.offset = -clock.local(0ns);
+  ApplicationClock application(clock, 10us);
+  application.follow(stack);
+  application.on_correction(0ms);
+  application.set_timer(0ms, 10ms);
+  ASSERT_FALSE(application.may_leap());
+  const Nanos wake = application.wake(0ms);
+
+  stack.error = kNever;
+  for (const Nanos now : {1ms, 2ms}) {
+    stack.offset += 100us;
+    application.on_correction(now);
+    EXPECT_EQ(application.due(), wake);
+  }
+  application.set_timer(3ms, 20ms);
+  EXPECT_TRUE(application.may_leap());
+}
+
+}  // namespace
+}  // namespace kestrel::node
