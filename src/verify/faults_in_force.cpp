@@ -135,6 +135,7 @@ Health FaultsInForce::health_at(Nanos now) {
   std::vector<NodeSet> both = by_bus[0];
   both.insert(both.end(), by_bus[1].begin(), by_bus[1].end());
   NodeSet reaching = 0;
+  health.short_of_disks = health.paused;
   for_each_node(awake, [&](NodeId node) {
     const NodeSet reached = neighbours(only(node), both) & ~health.babbling;
     if (majority(reached, computers_)) reaching |= only(node);

@@ -155,7 +155,8 @@ class Health:
             "paused": under("pause"),
             "babbling": under("babble"),
             "cut off": cut_off,
-            "short of disks": {node for node in nodes if len(reached[node] - unwritable) < half},
+            "short of disks": under("pause")
+            | {node for node in nodes if len(reached[node] - unwritable) < half},
         }
         yield from ((state, node) for state, group in states.items() for node in group)
         for bus in BUSES:

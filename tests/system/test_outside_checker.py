@@ -197,6 +197,12 @@ def test_unknown_is_allowed_while_most_disks_cannot_be_written(story, full, brok
     expect(story.write().never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
 
 
+@edge("until", 1001.001, 1001)
+def test_unknown_is_allowed_for_a_sender_that_is_still_paused(story, until, broken):
+    story.fault("pause", 996, until, node="u").write()
+    expect(story.never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
+
+
 @edge("rate", 0.6, 0.4)
 def test_unknown_is_allowed_in_an_outage(story, rate, broken):
     story.fault("noise", 990, bus="both", frame_error_rate=rate).write()

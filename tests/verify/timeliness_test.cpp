@@ -306,6 +306,16 @@ TEST_F(Unknown, IsNotAllowedForABabblerThatIsStillAMember) {
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
 }
 
+TEST_F(Unknown, IsAllowedForASenderThatIsStillPaused) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::pause, kImu, 0, 10ms);
+  wait(10ms);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().until -= 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+}
+
 TEST_F(Unknown, IsAllowedInAnOutage) {
   const record::Event message = submit(kRate);
   fault(FaultKind::noise, kNoNode, kBothBuses).factor = 0.51;
