@@ -440,6 +440,29 @@ TEST(Fetch, ALoneComputerReadsItsOwnDisk) {
   expect_the_log(bench[0].fetched, log);
 }
 
+TEST(Probation, LastsUntilWhatTheComputerLostIsOnTwoDisksOrIsPastHope) {
+  for (const bool copied : {true, false}) {
+    LogBench bench(3, 0);
+    bench.run(100ms);
+    bench[2].follows = false;
+    bench.order(0);
+    bench.skip(2);
+    bench.crash(1);
+    bench.restart(1);
+    bench.fault = [&](NodeId, const can::Frame& frame) {
+      return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1;
+    };
+    bench.run(20ms);
+    EXPECT_TRUE(bench[1].keeper->on_probation());
+    if (copied) bench.fault = [](NodeId, const can::Frame&) { return 1; };
+    bench.restart(2);
+    bench.run(70ms);
+    EXPECT_EQ(bench[1].keeper->on_probation(), !copied);
+    bench.run(10ms);
+    EXPECT_FALSE(bench[1].keeper->on_probation());
+  }
+}
+
 TEST(Refill, FillsBothBusesAndServesTwoDisksAtOnce) {
   LogBench bench(5, 0);
   bench.run(1s, 125us);

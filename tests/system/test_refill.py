@@ -1,5 +1,6 @@
 """Every disk of a loaded vehicle is replaced in turn, at the pace of two buses' spare capacity."""
 
+import json
 import tomllib
 
 import pytest
@@ -24,3 +25,22 @@ def test_the_oldest_entries_are_copied_before_the_last_disk_goes(kestrel, root, 
         scenario += f'restart_after_ms = {AWAY_MS}\ndisk = "empty"\n'
     (tmp_path / "swaps.toml").write_text(scenario)
     kestrel("run", vehicle, tmp_path / "swaps.toml", "--in-process", "--out", tmp_path / "run")
+
+
+def test_a_crash_and_then_f_lost_disks_leave_no_member_without_its_outcome(kestrel, root, tmp_path):
+    """Only three computers have some entries. One crashes before its sync, and the others' disks go next."""
+    (tmp_path / "losses.toml").write_text(
+        """duration_s = 0.4
+        fault = [
+          {kind = "sync_fail", node = "dh-a", at_ms = 110, for_ms = 53},
+          {kind = "link_down", node = "fc-b", bus = "both", at_ms = 120, for_ms = 25},
+          {kind = "link_down", node = "fc-c", bus = "both", at_ms = 120, for_ms = 25},
+          {kind = "crash", node = "dh-a", at_ms = 163, restart_after_ms = 2},
+          {kind = "crash", node = "fc-a", at_ms = 187, restart_after_ms = 10, disk = "empty"},
+          {kind = "crash", node = "dh-b", at_ms = 187, restart_after_ms = 10, disk = "empty"},
+        ]"""
+    )
+    files = root / "vehicles/kestrel-9.toml", tmp_path / "losses.toml"
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
+    promises = json.loads((tmp_path / "run/summary.json").read_text())["promises"]
+    assert promises["no_silent_failure"]["verdict"] == "held"

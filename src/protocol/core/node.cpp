@@ -214,7 +214,7 @@ void Node::review_arrears() {
 bool Node::ready_to_join() const {
   const bool keeps_up =
       followed_whole_ && learner_.lag() == 0 && context_.now - started_ >= context_.timing.listen;
-  return clock_.sound() && (keeps_up || tip().view == 0);
+  return clock_.sound() && ((keeps_up && !on_probation()) || tip().view == 0);
 }
 
 void Node::review_standing() {

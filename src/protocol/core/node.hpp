@@ -61,6 +61,7 @@ class Node : public Stack {
   [[nodiscard]] virtual std::optional<can::Frame> next_offer(BusId bus) const { return asker_.offer(bus); }
   [[nodiscard]] virtual bool may_offer(BusId /*bus*/, bool /*patient*/) const { return true; }
   [[nodiscard]] virtual Era recorded_era() const { return 0; }
+  [[nodiscard]] virtual bool on_probation() const { return false; }
 
   void settle();
   void install(const Snapshot& snapshot, std::optional<BusId> counters_from);

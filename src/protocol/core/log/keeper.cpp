@@ -17,6 +17,7 @@ Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter
       tip_(tip),
       census_(context, tip, arena),
       journal_(context, tip, transmitter, census_),
+      probation_(context, tip, arena),
       reader_(context, census_),
       servers_{Server(context, lines, transmitter, census_, reader_, arena, 0),
                Server(context, lines, transmitter, census_, reader_, arena, 1)},
@@ -36,6 +37,11 @@ void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
   context_.timers.set_by(Timer::sync, context_.now);
 }
 
+void Keeper::on_skipped() {
+  if (tip_.known()) probation_.on_snapshot();
+  send_inventory_soon();
+}
+
 // Not too often, or answers and skipped rounds would add to whatever overload caused them.
 void Keeper::send_inventory_soon() {
   const Timing& timing = context_.timing;
@@ -51,6 +57,7 @@ void Keeper::on_frame(const Header& header, const can::Event& event) {
   // One that has waited in a receive queue does not show that its sender is still there.
   if (!announcement || context_.now - event.at > context_.timing.sync_period) return;
   census_.on_announcement(header.owner, event.bus, *announcement);
+  probation_.on_synced(header.owner, announcement->range);
   journal_.schedule();
 }
 

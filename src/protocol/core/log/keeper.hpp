@@ -3,6 +3,7 @@
 
 #include "protocol/core/log/journal.hpp"
 #include "protocol/core/log/log.hpp"
+#include "protocol/core/log/probation.hpp"
 #include "protocol/core/log/server.hpp"
 
 namespace kestrel::protocol::core {
@@ -15,7 +16,7 @@ class Keeper {
   void start();
   // These are as in Log, and go to both.
   void on_ordered(Position first, std::span<const Entry> entries);
-  void on_skipped() { send_inventory_soon(); }
+  void on_skipped();
   void on_frame(const Header& header, const can::Event& event);
   void on_timer(Timer timer);
 
@@ -29,6 +30,7 @@ class Keeper {
   [[nodiscard]] bool blank() const { return context_.ports.store->blank(); }
   // It is sending a refill that has outlasted a sync period.
   [[nodiscard]] bool wants_room() const;
+  [[nodiscard]] bool on_probation() const { return !probation_.over(); }
   [[nodiscard]] Shortfall shortfall() const { return census_.shortfall(); }
 
  private:
@@ -44,6 +46,7 @@ class Keeper {
   const Tip& tip_;
   Census census_;
   Journal journal_;
+  Probation probation_;
   Reader reader_;
   std::array<Server, kBusCount> servers_;
   std::span<ParcelReceiver> receivers_;  // by seat, bus, and whether ahead of slow data

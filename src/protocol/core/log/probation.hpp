@@ -1,0 +1,41 @@
+// Keeps a computer that has restarted out of the view until the entries that it may have lost are safe.
+//
+// A decided entry is with a majority, and a crash costs a computer its vote as well as what it had not
+// synced. So every majority has the entry, for as long as no vote comes back before the entry is on f+1
+// disks.
+#pragma once
+
+#include "protocol/core/log/frontier.hpp"
+
+namespace kestrel::protocol::core {
+
+class Probation {
+ public:
+  Probation(const Context& context, const Tip& tip, Arena& arena)
+      : context_(context), tip_(tip), frontier_(context.plan, arena) {}
+
+  void on_snapshot() {
+    if (ends_ != kNever) return;
+    ends_ = context_.now + 2 * context_.timing.exclusion;
+    began_ = tip_.position;
+    const Position logged = tip_.position - era_base(tip_.id.era);
+    frontier_.raise(tip_.position - std::min<Position>(logged, awaited_positions(context_.plan)));
+  }
+  void on_synced(Seat seat, Range range) {
+    if (!over()) frontier_.on_synced(seat, range);
+  }
+
+  // It also ends after a time, or with the era, since an entry may be lost already.
+  [[nodiscard]] bool over() const {
+    return frontier_.position() >= began_ || context_.now >= ends_ || era_base(tip_.id.era) >= began_;
+  }
+
+ private:
+  const Context& context_;
+  const Tip& tip_;
+  Frontier frontier_;
+  Position began_ = kEndOfLog;
+  Nanos ends_ = kNever;
+};
+
+}  // namespace kestrel::protocol::core
