@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "analysis/phasing.hpp"
+#include "can/frame.hpp"
 
 namespace kestrel::analysis {
 namespace {
@@ -91,7 +92,7 @@ Flow flow_of(const vehicle::Stream& stream, Nanos cost) {
           .period = stream.min_gap.value_or(stream.period),
           .jitter = stream.jitter,
           .offset = stream.min_gap ? std::nullopt : stream.offset,
-          .burst = stream.burst};
+          .burst = stream.burst * can::frames_for(stream.bytes)};
 }
 
 Response worst_response(const Contention& contention) {

@@ -23,7 +23,7 @@ struct Flow {
   [[nodiscard]] double load() const { return burst * static_cast<double>(cost.count()) / period.count(); }
 };
 
-// A stream at its declared worst, with frames of `cost`.
+// A stream at its declared worst, with frames of `cost`. A long message is a burst of them.
 Flow flow_of(const vehicle::Stream& stream, Nanos cost);
 
 struct Contention {

@@ -5,10 +5,12 @@
 
 #include "analysis/busy_period.hpp"
 #include "can/frame.hpp"
+#include "deploy/deployment.hpp"
 
 namespace kestrel::analysis {
 
 Analysis analyze_native(const vehicle::Vehicle& vehicle) {
+  deploy::require_single_frames(vehicle);
   const Nanos bit = vehicle.bit_time();
   const auto cost = [&](StreamId id) { return can::worst_bits(vehicle.streams[id].bytes) * bit; };
   std::vector<StreamId> order(vehicle.streams.size());

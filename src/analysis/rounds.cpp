@@ -53,7 +53,7 @@ Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
   std::vector<Rank> leading;
   std::vector<bool> followed;
   for (Rank rank = 1; rank < plan.list; ++rank) {
-    urgent.push_back(flow_of(stream(rank), long_frame(stream(rank).bytes)));
+    urgent.push_back(flow_of(stream(rank), long_frame(plan.channels[rank].size)));
     on_ticks &= plan.channels[rank].tick != core::kNoTick;
     const auto leader = std::ranges::find_if(
         leading, [&](Rank other) { return deploy::goes_with(vehicle, stream(rank), stream(other)); });
@@ -73,7 +73,8 @@ Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
   double bits = 0;  // of names in a round
   const auto round = static_cast<double>(deploy::mean_round_gap(vehicle, plan.timing).count());
   for (const Rank rank : plan.rank_of_stream)
-    bits += name_bits(plan, rank) * flow_of(stream(rank), Nanos{1}).load() * round;
+    bits +=
+        name_bits(plan, rank) * flow_of(stream(rank), Nanos{1}).load() / plan.channels[rank].parts * round;
   overflow = std::max(0.0, 1 - 8 * core::kAcceptNameBytes / std::max(bits, 1.0));
 }
 
@@ -88,8 +89,8 @@ Nanos Rounds::usual_length() const {
 }
 
 Nanos Rounds::name_cost(Rank rank) const {
-  return Nanos{
-      std::llround(overflow * name_bits(plan, rank) / 64 * static_cast<double>(usual_frame(8).count()))};
+  const double bits = name_bits(plan, rank) / plan.channels[rank].parts;
+  return Nanos{std::llround(overflow * bits / 64 * static_cast<double>(usual_frame(8).count()))};
 }
 
 Nanos Rounds::long_frame(int size) const {

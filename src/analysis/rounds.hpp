@@ -28,7 +28,7 @@ struct Rounds {
   // From the last urgent frame to the commit, on a bus that carries nothing else.
   [[nodiscard]] Nanos length() const;
   [[nodiscard]] Nanos usual_length() const;
-  // The share of a list that naming one message takes, on average.
+  // The share of a list that naming takes for each frame of the stream, on average.
   [[nodiscard]] Nanos name_cost(Rank rank) const;
 
   const vehicle::Vehicle& vehicle;

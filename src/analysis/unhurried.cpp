@@ -32,7 +32,8 @@ Unhurried::Unhurried(const Rounds& rounds, Faults faults)
 
   for (Rank rank = 1; rank < rounds.plan.list; ++rank) {
     higher_.push_back(rounds.urgent[rank - 1]);
-    higher_.back().cost = std::min(higher_.back().cost, rounds.usual_frame(rounds.stream(rank).bytes, true));
+    higher_.back().cost =
+        std::min(higher_.back().cost, rounds.usual_frame(rounds.plan.channels[rank].size, true));
     note_frames(rank, rounds.vehicle.deadline(rounds.stream(rank)));
   }
   add_rounds();
@@ -134,7 +135,7 @@ StreamBound Unhurried::next_stream(Rank rank) {
   const Nanos ordered = ordering(rank);
   const auto flow = [&](Nanos queued) {
     return flow_of(stream,
-                   rounds_.usual_frame(stream.bytes, !stays_short(rank, queued)) + rounds_.name_cost(rank));
+                   rounds_.usual_frame(channel.size, !stays_short(rank, queued)) + rounds_.name_cost(rank));
   };
   Contention contention = contention_for(flow(Nanos{0}), rounds_.vehicle.deadline(stream), ordered);
   Response response = backlogged_ ? Response{} : worst_response(contention);
@@ -147,10 +148,11 @@ StreamBound Unhurried::next_stream(Rank rank) {
   // A message waits for the commit of the one a window before it. More urgent traffic flows on meanwhile, so
   // the stream loses only what that leaves over.
   Nanos window_wait{0};
+  const int window = channel.window / channel.parts * channel.parts;
   if (response.total != kNever &&
-      stream.burst * ((response.total + ordered + stream.jitter) / own.period + 1) > channel.window) {
+      own.burst * ((response.total + ordered + stream.jitter) / own.period + 1) > window) {
     window_wait = ordered;
-    const Nanos turn = (rounds_.plan.class_of(rank).linger + cycle_) / channel.window;
+    const Nanos turn = (rounds_.plan.class_of(rank).linger + cycle_) / window;
     contention.own_gap =
         std::max(Nanos{0}, Nanos{std::llround(spare * static_cast<double>(turn.count()))} - own.cost);
     response = worst_response(contention);

@@ -133,7 +133,7 @@ Nanos refill_time(const vehicle::Vehicle& vehicle, Nanos age, double spare) {
   double bits = 0;
   for (const vehicle::Stream& stream : vehicle.streams) {
     const double releases = Seconds(age) / Seconds(stream.period) + 1;
-    bits += releases * stream.burst * can::mean_bits(stream.bytes, true);
+    bits += releases * stream.burst * can::mean_message_bits(stream.bytes, true);
   }
   return std::llround(bits / spare) * vehicle.bit_time();
 }

@@ -20,9 +20,10 @@ constexpr double kDisksInTurnShare = 0.15;
 constexpr double kCrcEscapeShare = 0.04;
 constexpr std::uint64_t kWantedBatches = 20'000;
 
-vehicle::Vehicle generated(std::string_view shape, std::uint64_t seed) {
+vehicle::Vehicle generated(std::string_view shape, std::uint64_t seed, std::string_view protocol) {
   vehicle::Random random(seed);
-  const Recipe recipe = recipe_of(shape, random);
+  Recipe recipe = recipe_of(shape, random);
+  if (protocol != deploy::kDefaultProtocol) recipe.long_share = 0;
   return generate_vehicle(recipe, std::string(shape), random);
 }
 
@@ -31,7 +32,7 @@ vehicle::Vehicle generated(std::string_view shape, std::uint64_t seed) {
 Suite::Suite(Plan plan) : plan_(std::move(plan)) {
   if (plan_.exhaustive) placements_.emplace(plan_.protocol, plan_.every_pair);
   if (!plan_.vehicle.empty()) vehicle_ = vehicle::parse_vehicle(plan_.vehicle);
-  deploy::deploy(vehicle_.value_or(generated("nodes-3", 1)), plan_.protocol);
+  deploy::deploy(vehicle_.value_or(generated("nodes-3", 1, plan_.protocol)), plan_.protocol);
   if (placements_) proved_ = is_proved(placements_->job(0));
   if (vehicle_) proved_ = is_proved({*vehicle_, {}, plan_.protocol});
 }
@@ -42,7 +43,7 @@ sim::Job Suite::job(std::uint64_t run) const {
   vehicle::Random random(seed, kFaultDraws);
   sim::Job job;
   job.protocol = plan_.protocol;
-  job.vehicle = vehicle_ ? *vehicle_ : generated("random", seed);
+  job.vehicle = vehicle_ ? *vehicle_ : generated("random", seed, plan_.protocol);
   const auto duration = plan_.duration_ns != 0 ? std::optional(Nanos{plan_.duration_ns}) : std::nullopt;
   if (random.chance(kNoGuardianShare) && !vehicle_) job.vehicle.hardware.guardian = false;
   const auto in_turn = random.chance(kDisksInTurnShare)

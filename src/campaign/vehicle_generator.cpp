@@ -27,6 +27,10 @@ struct SlowClass {
 };
 constexpr std::array<SlowClass, 3> kSlowClasses{{{1, 0.35, 0.15}, {2, 0.45, 0.35}, {3, 1.0, 0.5}}};
 
+constexpr std::uint64_t kLongDraw = 0x6C6F'6E67'00;
+constexpr double kMostLongStreams = 30;
+constexpr std::array kLongestOfClass{24, 64, kMaxMessageBytes, kMaxMessageBytes};  // bytes
+
 // The first of 1, 2, 5, 10, 20, 50 ... ms that is at least `time`.
 Nanos round_up(Nanos time) {
   for (Nanos decade = 1ms;; decade *= 10) {
@@ -71,6 +75,10 @@ class Builder {
     // Real message sets lean towards full frames.
     stream.bytes =
         random_.chance(0.4) ? recipe_.most_bytes : random_.between(recipe_.least_bytes, recipe_.most_bytes);
+    if (recipe_.long_share > 0 && random_.chance(recipe_.long_share)) {
+      const int most = kLongestOfClass[class_index];
+      stream.bytes = random_.chance(0.3) ? most : random_.between(9, random_.between(9, most));
+    }
     return stream;
   }
 
@@ -94,7 +102,7 @@ class Builder {
       Stream stream = draft(0, hot_ != 0 ? hot_ : vehicle_.all_nodes());
       stream.offset = offset;
       stream.period = offset || recipe_.round_periods ? period : random_.between(350, 1100) * 10us;
-      bits += can::worst_bits(stream.bytes);
+      bits += can::frames_for(stream.bytes) * can::worst_bits(std::min(stream.bytes, 8));
       const bool room = vehicle_.application_load() + vehicle_.load(stream) < recipe_.load / 3;
       if (bits > kUrgentGroupBits || (!room && !vehicle_.streams.empty())) return;
       add(stream);
@@ -131,7 +139,7 @@ class Builder {
         stream.burst = random_.between(2, 2 * slow.index);
       const double load = std::max(1e-5, load_left * weight / weight_left);
       const auto exact =
-          10us * static_cast<int>(std::ceil(stream.burst * can::mean_bits(stream.bytes) / load / 10));
+          10us * static_cast<int>(std::ceil(stream.burst * can::mean_message_bits(stream.bytes) / load / 10));
       const bool closes_the_sum = weight_left - weight < 10;
       stream.period = recipe_.round_periods && !closes_the_sum ? round_up(exact * 2 / 3) : exact;
       if (vehicle_.load(stream) > load_left / 2) stream.period = exact;
@@ -150,7 +158,7 @@ class Builder {
       for (const Stream& stream : vehicle_.streams) {
         const Nanos early = stream.jitter + stream.period - stream.min_gap.value_or(stream.period);
         bits += static_cast<double>((busy + early) / stream.period + 1) * stream.burst *
-                can::mean_bits(stream.bytes);
+                can::mean_message_bits(stream.bytes);
       }
       next = 1us * std::lround(bits / kBusShareLeftByProtocol) + 2ms;
     }
@@ -218,6 +226,10 @@ Recipe random_recipe(Random& random) {
   recipe.most_bytes = random.chance(0.85) ? 8 : random.between(2, 7);
   recipe.least_bytes = random.between(0, recipe.most_bytes);
   recipe.hot_senders = random.chance(0.2) ? random.between(1, 3) : 0;
+  // From a sequence of its own, so that a seed without long messages gives the vehicle that it always has.
+  recipe.long_share =
+      Random(Random(random).next(), kLongDraw, 0).pick(std::array{0.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.05, 0.3});
+  recipe.long_share = std::min(recipe.long_share, kMostLongStreams / recipe.streams);
   return recipe;
 }
 

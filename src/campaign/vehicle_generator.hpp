@@ -34,7 +34,8 @@ struct Recipe {
   double burst_share = 0.1;
   int least_bytes = 2;
   int most_bytes = 8;
-  int hot_senders = 0;  // if not zero, these send nearly everything
+  double long_share = 0;  // of the streams, those with messages of over eight bytes
+  int hot_senders = 0;    // if not zero, these send nearly everything
 };
 
 // Throws InputError for an unknown shape.

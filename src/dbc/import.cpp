@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "can/frame.hpp"
 #include "dbc/signals.hpp"
 #include "dbc/timing.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -148,12 +149,16 @@ class Importer {
     const int first_line = can_id ? lines_.emplace(*can_id, message.line).first->second : message.line;
     if (first_line != message.line)
       return leave_out(message, fmt::format("line {} has the same identifier", first_line));
-    if (message.bytes > 8) return leave_out(message, fmt::format("over 8 bytes ({})", message.bytes));
+    if (message.bytes > kMaxMessageBytes)
+      return leave_out(message, fmt::format("over {} bytes ({})", kMaxMessageBytes, message.bytes));
     const auto timing = timing_of(message, options_.default_period, remarks_);
     if (!timing) return;
     if (vehicle_.streams.size() == kMaxStreams)
       throw Mistake{message.line, fmt::format("more than {} streams", kMaxStreams)};
-    if (message.attributes.get(kFrameFormat).value.ends_with("_FD")) {
+    if (message.bytes > sizeof(can::Bytes)) {
+      remark(message.line, fmt::format("{} has {} bytes, and goes whole in {} classic frames", message.name,
+                                       message.bytes, can::frames_for(static_cast<int>(message.bytes))));
+    } else if (message.attributes.get(kFrameFormat).value.ends_with("_FD")) {
       remark(message.line,
              fmt::format("{} is marked CAN FD, but fits a classic frame and becomes one", message.name));
     }

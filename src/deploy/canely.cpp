@@ -36,6 +36,7 @@ class StreamTable {
  public:
   explicit StreamTable(const vehicle::Vehicle& vehicle)
       : streams_(vehicle.streams.size()), by_rank_(vehicle.streams.size()) {
+    require_single_frames(vehicle);
     std::iota(by_rank_.begin(), by_rank_.end(), 0);
     std::ranges::stable_sort(by_rank_, {},
                              [&](StreamId id) { return vehicle.deadline(vehicle.streams[id]); });

@@ -12,15 +12,16 @@ namespace core = protocol::core;
 
 // By core::Kind.
 constexpr auto kLabels = std::to_array<std::pair<Purpose, std::string_view>>({
-    {Purpose::repair, "ask"},        {Purpose::repair, "answer"},       {Purpose::repair, "recall"},
-    {Purpose::order, "accept"},      {Purpose::vote, "commit"},         {Purpose::vote, "vote"},
-    {Purpose::vote, "promise"},      {Purpose::order, "open"},          {Purpose::life_sign, "life_sign"},
-    {Purpose::life_sign, "vouch"},   {Purpose::life_sign, "poll"},      {Purpose::order, "list"},
-    {Purpose::repair, "slow_ask"},   {Purpose::membership, "hello"},    {Purpose::disk, "disk"},
-    {Purpose::membership, "time"},   {Purpose::membership, "time_ask"}, {Purpose::membership, "join"},
-    {Purpose::transfer, "snapshot"}, {Purpose::transfer, "catch_up"},   {Purpose::transfer, "thrift"},
-    {Purpose::transfer, "recent"},   {Purpose::transfer, "fetch"},      {Purpose::transfer, "fetched"},
-    {Purpose::transfer, "rescue"},   {Purpose::transfer, "refill"},     {Purpose::data, "data"},
+    {Purpose::repair, "ask"},       {Purpose::repair, "answer"},       {Purpose::repair, "recall"},
+    {Purpose::order, "accept"},     {Purpose::vote, "commit"},         {Purpose::vote, "vote"},
+    {Purpose::vote, "promise"},     {Purpose::order, "open"},          {Purpose::life_sign, "life_sign"},
+    {Purpose::life_sign, "vouch"},  {Purpose::life_sign, "poll"},      {Purpose::order, "list"},
+    {Purpose::repair, "slow_ask"},  {Purpose::membership, "hello"},    {Purpose::disk, "disk"},
+    {Purpose::membership, "time"},  {Purpose::membership, "time_ask"}, {Purpose::membership, "join"},
+    {Purpose::repair, "mend"},      {Purpose::transfer, "snapshot"},   {Purpose::transfer, "catch_up"},
+    {Purpose::transfer, "thrift"},  {Purpose::transfer, "recent"},     {Purpose::transfer, "fetch"},
+    {Purpose::transfer, "fetched"}, {Purpose::transfer, "rescue"},     {Purpose::transfer, "refill"},
+    {Purpose::data, "data"},
 });
 static_assert(kLabels.size() == core::kControlKinds + 1);
 
@@ -70,19 +71,27 @@ class CoreDeployment final : public Deployment {
   }
   [[nodiscard]] Nanos watchdog() const override { return plan().timing.watchdog; }
   [[nodiscard]] int topic(const can::Frame& frame) const override {
-    return plan().topic_of(plan().ids[frame.base_id()]);
+    const core::IdUse& use = plan().ids[frame.base_id()];
+    const bool may_be_part =
+        longest_mending_ > Nanos{0} && use.kind == core::Kind::data && use.extended == frame.extended;
+    const auto message = may_be_part ? core::read_message(plan(), use, frame) : std::nullopt;
+    return message && plan().mends(plan().rank_of_cell[message->cell]) ? core::kPartTopic
+                                                                       : plan().topic_of(use);
   }
   [[nodiscard]] bool alarms(const can::Frame& frame) const override {
     const core::Kind kind = plan().ids[frame.base_id()].kind;
-    return kind == core::Kind::ask || kind == core::Kind::slow_ask;
+    return kind == core::Kind::ask || kind == core::Kind::slow_ask || kind == core::Kind::mend;
   }
   // A frame that one node lost matters until a round has named it.
-  [[nodiscard]] Nanos loss_horizon() const override { return plan().timing.exclusion * 3 / 4; }
+  [[nodiscard]] Nanos loss_horizon() const override {
+    return plan().timing.exclusion * 3 / 4 + longest_mending_;
+  }
 
  private:
   [[nodiscard]] const core::Plan& plan() const { return layout_.plan(); }
 
   CoreLayout layout_;
+  Nanos longest_mending_ = longest_mending(layout_.plan());
 };
 
 }  // namespace

@@ -40,6 +40,7 @@ std::optional<Allowance> allowance_for(const Plan& plan, Kind kind, bool compute
       return Allowance{t.life_sign / 16, 2 * polls, 2, t.life_sign / 16};
     case Kind::ask:
     case Kind::slow_ask:
+    case Kind::mend:
       return Allowance{t.frame, 8, 1, t.round_period};
     case Kind::time_ask:
       return Allowance{ClockTiming(t.tick).retry / 2, 4, 1, t.retry};
@@ -83,7 +84,8 @@ std::vector<can::GuardianRule> core_guardian(const Plan& plan, NodeId node) {
   for (const ChannelPlan& channel : plan.channels) {
     if (channel.role != Role::stream || (channel.node != node && !computer)) continue;
     // Three times what the sender admits, so that it can resend and drain a backlog.
-    const Allowance allowance{channel.admit_period / 3, channel.admit_depth + 2 * channel.window + 2, 1,
+    const Allowance allowance{channel.admit_period / (3 * channel.parts),
+                              channel.admit_depth * channel.parts + 2 * channel.window + 2, 1,
                               2 * timing.round_period};
     const ClassPlan& of_class = plan.classes[channel.class_index];
     if (channel.first_id != 0)

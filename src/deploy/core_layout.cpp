@@ -47,14 +47,23 @@ Digest fingerprint(const Plan& plan) {
   for (const ClassPlan& c : plan.classes)
     digest = hash(digest, c.deadline.count(), c.coarse_step.count(), c.first_long_id);
   for (const ChannelPlan& c : plan.channels)
-    digest = hash(digest, c.stream, c.first_id, c.node, c.class_index, c.size, c.window);
+    digest = hash(digest, c.stream, c.first_id, c.node, c.class_index, c.bytes(), c.window);
   for (const Odds& odds : plan.odds) digest = hash(digest, std::bit_cast<std::uint64_t>(odds));
   return digest;
 }
 
 }  // namespace
 
+Nanos longest_mending(const Plan& plan) {
+  Nanos longest{0};
+  for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
+    if (plan.mends(rank)) longest = std::max(longest, plan.class_of(rank).mend_until());
+  }
+  return longest;
+}
+
 int id_count(const Plan& plan, Kind kind) {
+  if (kind == Kind::mend && longest_mending(plan) == Nanos{0}) return 0;
   if (kind == Kind::answer) {
     if (plan.urgent_classes == std::ssize(plan.classes)) return 0;
     return static_cast<int>(plan.classes.back().first_answer_id + long_ids_for(plan.classes.back()) -
@@ -120,9 +129,10 @@ void CoreLayout::add_channels(const Vehicle& vehicle) {
   }
   for (; next != order.end(); ++next) add_stream(vehicle, *next);
   if (rank_of_cell_.size() > kMaxCells) {
-    throw vehicle::InputError(fmt::format(
-        "{}: its streams need room for more than {} messages in flight; use fewer streams or smaller bursts",
-        vehicle.name, kMaxCells / 2));
+    throw vehicle::InputError(
+        fmt::format("{}: its streams need room for more than {} frames in flight; use fewer streams, shorter "
+                    "messages or smaller bursts",
+                    vehicle.name, kMaxCells / 2));
   }
   // Stamps wrap after 16 deadlines at the least, and after more where there are few cells.
   for (int index = 0; ClassPlan & of_class : classes_) {
@@ -147,11 +157,14 @@ void CoreLayout::add_stream(const Vehicle& vehicle, StreamId id) {
   };
   // A window covers the time from launch to commit, so that it does not limit the stream.
   const Nanos in_flight = std::min(of_class.deadline, of_class.linger + 3 * timing.round_period);
-  const auto window = std::bit_ceil<unsigned>(std::min<Nanos::rep>(messages_in(in_flight), kMaxWindow));
+  const int parts = can::frames_for(stream.bytes);
+  const int part_size = (stream.bytes + parts - 1) / parts;
+  const auto window = std::bit_ceil<unsigned>(
+      std::min<Nanos::rep>(parts * messages_in(in_flight), parts > 1 ? kMaxWindowOfParts : kMaxWindow));
   const Nanos longest_wait =
       std::max(std::min<Nanos>(of_class.deadline, std::chrono::seconds(2)), timing.no_quorum);
-  const auto at_most = [](Nanos::rep count) {
-    return static_cast<std::uint16_t>(std::min<Nanos::rep>(count, 0xFFFF));
+  const auto at_most = [&](Nanos::rep count) {
+    return static_cast<std::uint16_t>(std::min<Nanos::rep>(count, 0xFFFF / parts));
   };
   if (of_class.cells == 0) of_class.first_cell = static_cast<CellNo>(rank_of_cell_.size());
   of_class.cells += 2 * window;
@@ -160,18 +173,22 @@ void CoreLayout::add_stream(const Vehicle& vehicle, StreamId id) {
       std::ranges::find(ticks_, Tick{stream.offset.value_or(kNever), stream.period, stream.jitter});
   const bool on_tick = tick != ticks_.end() && !stream.min_gap && stream.burst == 1;
   // A stream may run a fiftieth fast, and one release early.
-  add_channel({.admit_period = std::max(least_gap(stream) * 50 / 51 / stream.burst, Nanos{1}),
-               .spacing = stream.burst > 1 ? Nanos{0} : std::max(least_gap(stream) - stream.jitter, Nanos{0}),
+  add_channel(
+      {.admit_period = std::max(least_gap(stream) * 50 / 51 / stream.burst, Nanos{1}),
+       .spacing = stream.burst > 1 ? Nanos{0}
+                                   : std::clamp<Nanos>(least_gap(stream) - stream.jitter, {}, Spacing::max()),
 
-               .stream = id,
-               .admit_depth = at_most(messages_in(Nanos{0}) + stream.burst),
-               .backlog = at_most(messages_in(longest_wait) + window),
-               .node = stream.sender,
-               .class_index = static_cast<std::uint8_t>(stream.class_index),
-               .size = static_cast<std::uint8_t>(stream.bytes),
-               .window = static_cast<std::uint8_t>(window),
-               .tick = static_cast<std::uint8_t>(
-                   on_tick ? std::min<std::ptrdiff_t>(tick - ticks_.begin(), kNoTick) : kNoTick)});
+       .stream = id,
+       .admit_depth = at_most(messages_in(Nanos{0}) + stream.burst),
+       .backlog = at_most(messages_in(longest_wait) + window / parts),
+       .node = stream.sender,
+       .class_index = static_cast<std::uint8_t>(stream.class_index),
+       .size = static_cast<std::uint8_t>(part_size),
+       .parts = static_cast<std::uint8_t>(parts),
+       .padding = static_cast<std::uint8_t>(parts * part_size - stream.bytes),
+       .window = static_cast<std::uint8_t>(window),
+       .tick = static_cast<std::uint8_t>(on_tick ? std::min<std::ptrdiff_t>(tick - ticks_.begin(), kNoTick)
+                                                 : kNoTick)});
 }
 
 void CoreLayout::add_channel(ChannelPlan channel) {
@@ -180,25 +197,9 @@ void CoreLayout::add_channel(ChannelPlan channel) {
   channels_.push_back(channel);
 }
 
-// Short identifiers go to the streams that save the most bits for each one they take.
+// Short identifiers go to the streams that save the most bits for each one they take. A long message gets
+// none: only with its lap and fine stamp can a stale part not pass for one of another message.
 void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
-  const auto set_stamps = [&](int prompt, int other) {
-    int needed = 0;
-    for (int index = plan_.urgent_classes; index < std::ssize(classes_); ++index) {
-      ClassPlan& of_class = classes_[index];
-      of_class.stamps = static_cast<std::uint8_t>(index < plan_.prompt_classes ? prompt : other);
-      // All but one of the steps span what a frame may wait, and one step is what its date may be too early
-      // by.
-      const int tenths = index < plan_.prompt_classes || other == 1 ? 6 : other == 2 ? 4 : 5;
-      of_class.coarse_step = of_class.deadline * tenths / 10 / std::max(of_class.stamps - 1, 1);
-      needed += of_class.cells * of_class.stamps;
-    }
-    return needed;
-  };
-  for (const auto [prompt, other] : {std::array{6, 3}, {6, 2}, {6, 1}, {4, 1}}) {
-    if (set_stamps(prompt, other) <= spare_ids) break;
-  }
-
   std::vector<ChannelPlan*> order;
   for (ChannelPlan& channel : channels_) {
     if (channel.role == Role::stream && channel.class_index >= plan_.urgent_classes)
@@ -207,9 +208,26 @@ void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
   const auto ids_for = [&](const ChannelPlan* channel) {
     return channel->cells() * classes_[channel->class_index].stamps;
   };
+  const auto set_stamps = [&](int prompt, int other) {
+    for (int index = plan_.urgent_classes; index < std::ssize(classes_); ++index) {
+      ClassPlan& of_class = classes_[index];
+      of_class.stamps = static_cast<std::uint8_t>(index < plan_.prompt_classes ? prompt : other);
+      // All but one of the steps span what a frame may wait, and one step is what its date may be too early
+      // by.
+      const int tenths = index < plan_.prompt_classes || other == 1 ? 6 : other == 2 ? 4 : 5;
+      of_class.coarse_step = of_class.deadline * tenths / 10 / std::max(of_class.stamps - 1, 1);
+    }
+    int needed = 0;
+    for (const ChannelPlan* channel : order) needed += channel->parts == 1 ? ids_for(channel) : 0;
+    return needed;
+  };
+  for (const auto [prompt, other] : {std::array{6, 3}, {6, 2}, {6, 1}, {4, 1}}) {
+    if (set_stamps(prompt, other) <= spare_ids) break;
+  }
+
   std::ranges::stable_sort(order, std::greater{}, [&](const ChannelPlan* channel) {
     const Stream& stream = vehicle.streams[channel->stream];
-    return stream.burst / Seconds(stream.period).count() / ids_for(channel);
+    return stream.burst * channel->parts / Seconds(stream.period).count() / ids_for(channel);
   });
   for (ChannelPlan* channel : order) {
     if (ids_for(channel) > spare_ids) continue;
@@ -295,8 +313,8 @@ void CoreLayout::estimate_odds(const Vehicle& vehicle) {
     const double releases = ratio(round, stream.period);
     // Under load a burst is spread over several rounds.
     const double chance = std::min(releases * (urgent ? 1 : std::sqrt(stream.burst)), 0.8);
-    const double repeat =
-        std::clamp(1 - chance / (releases * stream.burst), channel.window > 1 ? 0.03 : 0.0, 0.9);
+    const double repeat = std::clamp(1 - chance / (releases * stream.burst),
+                                     channel.window >= 2 * channel.parts ? 0.03 : 0.0, 0.9);
     const Stream* before = urgent && rank > 1 ? &vehicle.streams[channels_[rank - 1].stream] : nullptr;
     const bool follows = before != nullptr && goes_with(vehicle, *before, stream);
     const double alone = before != nullptr && goes_with(vehicle, stream, *before) ? 0.04 : chance;

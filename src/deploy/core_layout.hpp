@@ -11,6 +11,9 @@ namespace kestrel::deploy {
 // How many 11-bit identifiers a kind of control frame has.
 int id_count(const protocol::core::Plan& plan, protocol::core::Kind kind);
 
+// For how long after its submit a long message may be mended. 0 if the plan mends none.
+Nanos longest_mending(const protocol::core::Plan& plan);
+
 // A plan and the tables that it points into.
 class CoreLayout {
  public:

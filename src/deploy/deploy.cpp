@@ -8,6 +8,15 @@
 
 namespace kestrel::deploy {
 
+void require_single_frames(const vehicle::Vehicle& vehicle) {
+  for (const vehicle::Stream& stream : vehicle.streams) {
+    if (can::frames_for(stream.bytes) == 1) continue;
+    throw vehicle::InputError(fmt::format(
+        "stream {} has {} bytes, but plain CAN and the CANELy protocols carry at most 8; use --protocol {}",
+        stream.name, stream.bytes, kDefaultProtocol));
+  }
+}
+
 std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& vehicle, std::string_view protocol) {
   if (protocol == kDefaultProtocol) return make_core_deployment(vehicle);
   if (protocol == "native") return make_native_deployment(vehicle);

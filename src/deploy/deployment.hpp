@@ -43,6 +43,9 @@ class Deployment {
 
 inline constexpr std::string_view kDefaultProtocol = "kestrel";
 
+// For the protocols that put a message in one frame. Throws vehicle::InputError if some stream does not fit.
+void require_single_frames(const vehicle::Vehicle& vehicle);
+
 // Throws vehicle::InputError for an unknown protocol, or a vehicle past that protocol's limits.
 std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& vehicle, std::string_view protocol);
 

@@ -50,9 +50,9 @@ std::string literal(const core::ClassPlan& of_class) {
 }
 std::string literal(const core::ChannelPlan& channel) {
   const auto& [admit_period, spacing, stream, first_id, first_cell, admit_depth, backlog, role, node,
-               class_index, size, window, tick] = channel;
+               class_index, size, parts, padding, window, tick] = channel;
   return braced(admit_period, spacing, stream, first_id, first_cell, admit_depth, backlog, role, node,
-                class_index, size, window, tick);
+                class_index, size, parts, padding, window, tick);
 }
 
 class Source {

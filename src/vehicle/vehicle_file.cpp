@@ -104,7 +104,7 @@ Stream read_stream(const Vehicle& vehicle, const TomlTable& table) {
   Stream stream{.name = checked_name(table, "name", *table.text("name")),
                 .sender = node_named(vehicle, table, "sender", *table.text("sender")),
                 .class_index = class_named(vehicle, table),
-                .bytes = *table.integer("bytes", 0, 8),
+                .bytes = *table.integer("bytes", 0, kMaxMessageBytes),
                 .period = *table.time("period_ms", 1ms, 1us),
                 .offset = table.time("offset_ms", 1ms),
                 .jitter = table.time("jitter_ms", 1ms).value_or(0ns),

@@ -82,6 +82,9 @@ TEST(CrcEscape, NoFrameOfAnyKindCanBeMisreadToDoHarm) {
     job.scenario.duration = std::chrono::seconds(2);
     exhaustion.add(job, job.vehicle.all_nodes());
   }
+  sim::Job long_messages = job_of("long-messages", "campaign/every_frame.toml");
+  long_messages.scenario.duration = std::chrono::seconds(1);
+  exhaustion.add(long_messages, long_messages.vehicle.all_nodes());
   for (std::size_t kind = 0; kind <= protocol::core::kControlKinds; ++kind)
     EXPECT_TRUE(exhaustion.kinds.contains(static_cast<Kind>(kind))) << "no frame of kind " << kind;
   EXPECT_GT(exhaustion.played, 0);

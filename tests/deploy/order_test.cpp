@@ -48,7 +48,7 @@ class OwnMessage : public OneComputer {
     tag_ = {Kind::data, pool_.cell_at(rank_, 0)};
     log_.on_admitted(0);
     outbox_.open();
-    outbox_.submit(rank_, 0, 7);
+    outbox_.submit(rank_, 0, can::Bytes{7});
   }
 
   ReplayFilter replays_{plan_, vehicle_.all_nodes(), arena_};

@@ -62,7 +62,7 @@ TEST(VehicleFile, EveryFieldSurvivesWriting) {
 
 TEST(VehicleFile, ErrorsNameTheFileLineAndCause) {
   const std::vector<std::array<std::string_view, 3>> cases{
-      {"bytes = 8", "bytes = 9", "v:16: bytes is 9, but must be from 0 to 8"},
+      {"bytes = 8", "bytes = 257", "v:16: bytes is 257, but must be from 0 to 256"},
       {"bytes = 8", "bytes = 1.5", "v:16: bytes is 1.5, but must be a whole number"},
       {"bytes = 8", "bytes = \"8\"", "v:16: bytes must be a whole number"},
       {"bytes = 8", "size = 8", "v:16: unknown key \"size\" in a [[stream]]"},

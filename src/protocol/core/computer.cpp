@@ -237,6 +237,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       time_source_.on_frame(header, event);
       if (time_source_.claims()) schedule_round(context_.now);
       break;
+    case Kind::mend:
     case Kind::list:
     case Kind::thrift:
     case Kind::join:

@@ -28,7 +28,7 @@ void Computer::enter_round() {
   // died, a later leader would otherwise deliver it late.
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     Cell& cell = pool_[pool_.cell_at(rank, 0)];
-    if (!cell.waiting() || cell.carried == 0 || !contains(tip().view, plan.channels[rank].node)) continue;
+    if (!pool_.proposable(rank, 0) || !contains(tip().view, plan.channels[rank].node)) continue;
     if (!leads() && cell.arrived() < proposed_at) cell.credible = false;
     if (cell.credible) open_round();
   }

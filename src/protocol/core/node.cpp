@@ -16,6 +16,7 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       log_(context_, learner_.tip(), transmitter_, arena),
       outbox_(context_, pool_, replays_, thrift_, transmitter_, clock_, log_, arena),
       asker_(context_, learner_, pool_, transmitter_),
+      mender_(context_, pool_, clock_, outbox_, transmitter_),
       membership_(context_, learner_.tip(), pool_, thrift_, transmitter_),
       snapshots_(plan, arena),
       arrears_(context_, learner_, lines_) {}
@@ -65,7 +66,7 @@ void Node::submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) {
   if (!membership_.member()) return listener.on_refuse(stream, serial, Refusal::not_member);
   if (now - last_commit_ > context_.timing.no_quorum)
     return listener.on_refuse(stream, serial, Refusal::no_quorum);
-  outbox_.submit(context_.plan.rank_of_stream[stream], serial, word_of(can::first_eight(data)));
+  outbox_.submit(context_.plan.rank_of_stream[stream], serial, data);
   finish();
 }
 
@@ -228,9 +229,10 @@ void Node::review_standing() {
 
 // A frame of any other kind wakes every node, so only the handlers of these need say when they may act.
 constexpr TopicSet kRoutine =
-    kUrgentData | topics_of(Kind::data, Kind::answer, Kind::accept, Kind::vote, Kind::commit, Kind::open,
-                            Kind::list, Kind::life_sign, Kind::time, Kind::disk, Kind::catch_up, Kind::recent,
-                            Kind::fetch, Kind::fetched, Kind::rescue, Kind::refill);
+    kUrgentData | kPartData |
+    topics_of(Kind::data, Kind::answer, Kind::accept, Kind::vote, Kind::commit, Kind::open, Kind::list,
+              Kind::life_sign, Kind::time, Kind::disk, Kind::catch_up, Kind::recent, Kind::fetch,
+              Kind::fetched, Kind::rescue, Kind::refill);
 
 Interest Node::interest(bool callbacks) const {
   const Timers& timers = context_.timers;
@@ -244,7 +246,7 @@ Interest Node::interest(bool callbacks) const {
       .at_if_loaded = timers.at(Timer::expiry),
       .topics_if_loaded =
           transmitter_.yields() ? kUrgentData | topics_above(Kind::life_sign) : topics_of(Kind::commit),
-      .topics_after_loss = topics_of(Kind::accept, Kind::commit),
+      .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
       .sent = transmitter_.acts_when_sent(),
       .errors = true};
   // Any frame ends a bus's rest.

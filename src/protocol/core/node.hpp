@@ -9,6 +9,7 @@
 #include "protocol/core/policy/arrears.hpp"
 #include "protocol/core/policy/asker.hpp"
 #include "protocol/core/policy/hold_back.hpp"
+#include "protocol/core/policy/mender.hpp"
 #include "protocol/core/policy/thrift.hpp"
 #include "protocol/core/services/membership.hpp"
 #include "protocol/core/services/snapshot.hpp"
@@ -94,6 +95,7 @@ class Node : public Stack {
   Log log_;
   Outbox outbox_;
   Asker asker_;
+  Mender mender_;
   Membership membership_;
   SnapshotReceiver snapshots_;
   std::array<Nanos, kBusCount> last_event_{};

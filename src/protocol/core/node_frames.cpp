@@ -116,6 +116,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
       if (vouches(message->cell, event)) membership_.on_heard(event.started, plan.urgent(rank));
     }
   }
+  if (news && plan.mends(rank) && learner_.lag() == 0) mender_.on_part(message->cell);
   after_message(message->cell,
                 news         ? Novelty::news
                 : first_here ? Novelty::first_on_this_bus
@@ -222,6 +223,8 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::time:
     case Kind::time_ask:
       return clock_.on_frame(header, event);
+    case Kind::mend:
+      return mender_.on_mend(decode<Mend>(header.fields));
     case Kind::slow_ask:
     case Kind::vouch:
       return;

@@ -36,6 +36,7 @@ enum class Kind : std::uint8_t {
   time,
   time_ask,
   join,
+  mend,
   snapshot,
   catch_up,  // a request to fill a gap
   thrift,    // a call for it, or an objection
@@ -49,9 +50,11 @@ enum class Kind : std::uint8_t {
 };
 inline constexpr std::size_t kControlKinds = static_cast<std::size_t>(Kind::data);
 
-// For Interest, each kind is a topic, and urgent data is one of its own.
+// For Interest, each kind is a topic, and so are urgent data and the parts that may be mended.
 inline constexpr int kUrgentTopic = static_cast<int>(Kind::unused) + 1;
 inline constexpr TopicSet kUrgentData = TopicSet{1} << kUrgentTopic;
+inline constexpr int kPartTopic = kUrgentTopic + 1;
+inline constexpr TopicSet kPartData = TopicSet{1} << kPartTopic;
 template <class... Kinds>
 constexpr TopicSet topics_of(Kinds... kinds) {
   return ((TopicSet{1} << static_cast<int>(kinds)) | ...);
@@ -70,6 +73,7 @@ constexpr bool is_parcel_kind(Kind kind) {
 inline constexpr int kMaxBatch = 160;
 inline constexpr int kMaxCells = 8192;
 inline constexpr int kMaxWindow = 32;
+inline constexpr int kMaxWindowOfParts = 64;  // two of the longest messages
 inline constexpr int kListWindow = 4;
 inline constexpr int kRoundBits = 40;
 
@@ -101,6 +105,9 @@ struct ClassPlan {
   std::uint16_t first_answer_id = 0;
   std::uint8_t stamps = 0;      // values of a short frame's stamp
   std::uint8_t stamp_bits = 0;  // width of a long frame's
+
+  // The age past which a long message has no time left for its parts to go again.
+  [[nodiscard]] constexpr Nanos mend_until() const { return deadline; }
 };
 
 // Everything that a batch can name is a channel.
@@ -113,9 +120,11 @@ enum class Role : std::uint8_t {
 
 inline constexpr std::uint8_t kNoTick = 0xFF;
 
+using Spacing = std::chrono::duration<std::uint32_t, std::nano>;
+
 struct ChannelPlan {
   Nanos admit_period{};  // one submit a period, with `admit_depth` saved up
-  Nanos spacing{};       // the least time between two submits, as declared
+  Spacing spacing{};     // the least time between two submits, as declared, or less
 
   StreamId stream = 0;
   std::uint16_t first_id = 0;  // of its short frames; 0 if it has none
@@ -125,11 +134,14 @@ struct ChannelPlan {
   Role role = Role::stream;
   NodeId node = 0;  // the sender, or the member
   std::uint8_t class_index = 0;
-  std::uint8_t size = 0;
-  std::uint8_t window = 0;  // messages in flight: a power of two
+  std::uint8_t size = 0;     // of a part, in bytes
+  std::uint8_t parts = 1;    // a message fills this many cells in a row, and a round orders all or none
+  std::uint8_t padding = 0;  // bytes of the last part
+  std::uint8_t window = 0;   // cells in flight: a power of two
   std::uint8_t tick = kNoTick;
 
   [[nodiscard]] constexpr int cells() const { return role == Role::member ? 1 : 2 * window; }
+  [[nodiscard]] constexpr std::size_t bytes() const { return parts * size - padding; }
 };
 
 // Chances out of 65,536 that a batch names a channel.
@@ -210,6 +222,10 @@ struct Plan {
   [[nodiscard]] int majority() const { return majority_of(seats()); }
   [[nodiscard]] Rank member(NodeId node) const { return static_cast<Rank>(list + 1 + node); }
   [[nodiscard]] bool urgent(Rank rank) const { return rank > kLead && rank < list; }
+  // A long message of a more urgent class is sent too quickly to need it.
+  [[nodiscard]] bool mends(Rank rank) const {
+    return channels[rank].parts > 1 && channels[rank].class_index >= prompt_classes;
+  }
   [[nodiscard]] const ChannelPlan& stream(StreamId id) const { return channels[rank_of_stream[id]]; }
   [[nodiscard]] const ChannelPlan& channel_of(CellNo cell) const { return channels[rank_of_cell[cell]]; }
   [[nodiscard]] const ClassPlan& class_of(Rank rank) const { return classes[channels[rank].class_index]; }
@@ -218,6 +234,13 @@ struct Plan {
     return use.kind == Kind::data && use.owner < urgent_classes ? kUrgentTopic : static_cast<int>(use.kind);
   }
 };
+
+// The most cells that long messages can have in flight.
+constexpr std::size_t parts_in_flight(const Plan& plan) {
+  std::size_t count = 0;
+  for (const ChannelPlan& channel : plan.channels) count += channel.parts > 1 ? channel.window : 0;
+  return count;
+}
 
 constexpr NodeSet all_nodes(const Plan& plan) { return ~NodeSet{0} >> (kMaxNodes - plan.nodes); }
 

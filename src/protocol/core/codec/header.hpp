@@ -49,6 +49,8 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::seat, kRoundsOpened};
     case Kind::list:
       return {Owner::seat, 2 * kListWindow};
+    case Kind::mend:
+      return {Owner::shared, 0, 8};
     case Kind::vouch:
       return {Owner::shared, 0, 4};
     case Kind::time_ask:

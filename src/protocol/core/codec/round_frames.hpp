@@ -94,6 +94,18 @@ struct Ask {
   }
 };
 
+// "Send these parts of your long message again." Nodes that lack the same ones merge.
+struct Mend {
+  CellNo first = 0;
+  bool lap = false;
+  int more = 0;  // parts after the first
+  constexpr void each(auto field) { field(more, 5), field(lap, 1), field(first, 13); }
+
+  [[nodiscard]] can::Frame frame(const Plan& plan) const {
+    return make_frame(plan, {Kind::mend, 0, static_cast<std::uint32_t>(encode(*this)), true});
+  }
+};
+
 // "I saw errors on this bus at these times. If your frame ended then, send it again."
 struct Recall {
   static constexpr std::size_t kMostTimes = 4;

@@ -1,12 +1,28 @@
 #include "protocol/core/log/delivery.hpp"
 
 namespace kestrel::protocol::core {
+namespace {
+
+// What long messages bring in the time that the ring covers, and one more.
+std::size_t bytes_behind_a_gap(const Plan& plan) {
+  std::size_t usual = 0;
+  std::size_t longest = 0;
+  for (const ChannelPlan& channel : plan.channels) {
+    if (channel.parts == 1) continue;
+    usual += static_cast<std::size_t>(2 * plan.timing.exclusion * channel.bytes() / channel.admit_period);
+    longest = std::max(longest, channel.bytes());
+  }
+  return usual + longest;
+}
+
+}  // namespace
 
 Delivery::Delivery(Context& context, const Tip& tip, Receipts& receipts, Arena& arena)
     : context_(context),
       tip_(tip),
       receipts_(receipts),
-      ring_(arena.take<Slot>(gap_capacity(context.plan))) {}
+      ring_(arena.take<Slot>(gap_capacity(context.plan))),
+      bytes_(arena.take<std::uint8_t>(bytes_behind_a_gap(context.plan))) {}
 
 void Delivery::start(Position view) {
   stop();
@@ -24,6 +40,7 @@ void Delivery::note_gap(Position end) {
   if (state_ == State::level && end > next_) {
     state_ = State::behind;
     end_ = next_;
+    bytes_used_ = 0;
     gap_since_ = context_.now;
   }
   if (state_ != State::behind || end <= end_) return;
@@ -43,16 +60,31 @@ void Delivery::take(Position first, std::span<const Entry> entries, bool fetched
     state_ = State::lost;
     return;
   }
-  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position)
-    slot(position) = {entries[position - first].data, entries[position - first].stream};
+  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position) {
+    if (!slot(position).full())
+      slot(position) = {entries[position - first].data, entries[position - first].stream};
+  }
   drain();
+  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position)
+    keep_bytes(position, entries[position - first]);
+}
+
+// A long message that has to wait needs a copy. Without room for that, it is fetched when its turn comes.
+void Delivery::keep_bytes(Position position, const Entry& entry) {
+  if (!entry.is_long() || slot(position).data != entry.data) return;
+  slot(position) = {};
+  if (bytes_used_ + entry.size > bytes_.size()) return;
+  const auto copy = bytes_.subspan(bytes_used_, entry.size);
+  bytes_used_ += copy.size();
+  std::ranges::copy(entry.bytes(), copy.begin());
+  slot(position) = {Entry::message(entry.stream, copy).data, entry.stream};
 }
 
 void Delivery::drain() {
   while (state_ == State::behind && slot(next_).full()) {
     const auto [data, stream] = std::exchange(slot(next_), {});
-    const std::uint8_t size = stream == kViewStream ? sizeof(NodeSet) : context_.plan.stream(stream).size;
-    const Entry entry{data, stream, size, true};
+    const std::size_t size = stream == kViewStream ? sizeof(NodeSet) : context_.plan.stream(stream).bytes();
+    const Entry entry{data, stream, static_cast<std::uint16_t>(size), true};
     give_while_member({&entry, 1});
   }
   if (next_ >= newest_gap_) gap_since_ = newest_gap_since_;

@@ -45,12 +45,15 @@ class Delivery {
   }
   void give_while_member(std::span<const Entry> entries);
   void drain();
+  void keep_bytes(Position position, const Entry& entry);
   [[nodiscard]] Slot& slot(Position position) const { return ring_[position % ring_.size()]; }
 
   Context& context_;
   const Tip& tip_;
   Receipts& receipts_;
   std::span<Slot> ring_;
+  std::span<std::uint8_t> bytes_;  // of the long messages in it
+  std::size_t bytes_used_ = 0;     // since it was last level
   Position next_ = 0;
   Position end_ = 0;  // while it is behind: of what it knows to be ordered
   Position newest_gap_ = 0;

@@ -46,8 +46,11 @@ static_assert(Page::kMostRecent < 32, "a catch_up has identifiers for five bits 
 // A round's entries come in the order of their channels, so each is named by its step from the last one.
 class EntryCoder {
  public:
-  explicit EntryCoder(const Plan& plan)
-      : plan_(plan), rank_bits_(static_cast<int>(std::bit_width(plan.channels.size()))) {}
+  // A sender that asks for its outcomes has no use for a long message's bytes.
+  EntryCoder(const Plan& plan, Query query)
+      : plan_(plan),
+        rank_bits_(static_cast<int>(std::bit_width(plan.channels.size()))),
+        bare_(query == Query::outcomes) {}
 
   void put(BitWriter& to, const Entry& entry) {
     const std::size_t rank = entry.is_view() ? plan_.channels.size() : plan_.rank_of_stream[entry.stream];
@@ -59,7 +62,9 @@ class EntryCoder {
     } else {
       to.put(rank << 2 | 0b11U, 2 + rank_bits_);
     }
-    to.put(word_of(entry.data), entry.is_view() ? plan_.nodes : 8 * plan_.channels[rank].size);
+    if (entry.is_view()) return to.put(entry.members(), plan_.nodes);
+    if (plan_.channels[rank].parts == 1) return to.put(word_of(entry.data), 8 * plan_.channels[rank].size);
+    if (!bare_) to.put_bytes(entry.bytes());
   }
 
   Entry get(BitReader& from) {
@@ -70,7 +75,8 @@ class EntryCoder {
     }
     if (last_ >= plan_.channels.size()) return Entry::view(from.get(plan_.nodes));
     const ChannelPlan& channel = plan_.channels[last_];
-    return {bytes_of(from.get(8 * channel.size)), channel.stream, channel.size};
+    if (channel.parts == 1) return {bytes_of(from.get(8 * channel.size)), channel.stream, channel.size};
+    return Entry::message(channel.stream, bare_ ? ByteSpan{} : from.get_bytes(channel.bytes()));
   }
 
  private:
@@ -80,11 +86,12 @@ class EntryCoder {
 
   const Plan& plan_;
   int rank_bits_;
+  bool bare_;
   std::size_t last_ = 0;
 };
 
 constexpr std::size_t kNumberBits = 70;
-constexpr std::size_t kEntryBits = 2 + 12 + 64;
+constexpr std::size_t kEntryBits = 2 + 12 + 64;  // and no more for each part of a long message
 static_assert(8 + 2 * kNumberBits + Page::kMostEntries * kEntryBits <= 64 * kParcelWords);
 static_assert(14 + 4 * kNumberBits + Page::kMostScattered * (kNumberBits + kEntryBits) <= 64 * kParcelWords);
 static_assert(16 + (3 + 2 * Inventory::kMostRanges) * kNumberBits <= 64 * kParcelWords);
@@ -153,7 +160,7 @@ BitWriter Page::write(const Plan& plan) const {
     to.put_number(synced.first);
     to.put_number(synced.end - synced.first);
   }
-  EntryCoder coder(plan);
+  EntryCoder coder(plan, query);
   for (std::size_t i = 0; i < count; ++i) {
     if (query != Query::entries) to.put_number(positions[i] - from);
     coder.put(to, entries[i]);
@@ -174,10 +181,12 @@ std::optional<Page> Page::read(const Plan& plan, BitReader from) {
     page.synced.first = from.get_number();
     page.synced.end = page.synced.first + from.get_number();
   }
-  EntryCoder coder(plan);
+  EntryCoder coder(plan, page.query);
   for (std::size_t i = 0; i < page.count; ++i) {
     if (page.query != Query::entries) page.positions[i] = page.from + from.get_number();
-    page.entries[i] = coder.get(from);
+    const Entry entry = page.entries[i] = coder.get(from);
+    const bool cut_short = !entry.is_view() && entry.size != plan.stream(entry.stream).bytes();
+    if (cut_short && page.query != Query::outcomes) return std::nullopt;
   }
   return page;
 }

@@ -60,7 +60,8 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
-// An answer, or part of a refill.
+// An answer, or part of a refill. A long message takes the room of an entry for each of its parts, and its
+// bytes stay in the parcel or the store that the page was read from.
 struct Page {
   static constexpr std::size_t kMostEntries = 48;
   static constexpr std::size_t kMostRecent = 24;     // in one that holds up slow data

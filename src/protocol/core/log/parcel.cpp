@@ -51,6 +51,19 @@ void BitWriter::put_number(std::uint64_t value) {
   put(value, bits);
 }
 
+void BitWriter::put_bytes(ByteSpan bytes) {
+  bits_ = 8 * this->bytes();
+  for (const std::uint8_t byte : bytes) put(byte, 8);
+}
+
+ByteSpan BitReader::get_bytes(std::size_t size) {
+  static_assert(std::endian::native == std::endian::little);
+  const std::size_t first = (bit_ + 7) / 8;
+  bit_ = 8 * (first + size);
+  if (first + size > words_.size_bytes()) return {};
+  return {static_cast<const std::uint8_t*>(static_cast<const void*>(words_.data())) + first, size};
+}
+
 Word BitReader::get(int bits) {
   const std::size_t shift = bit_ % 64;
   Word value = word(bit_ / 64) >> shift;

@@ -17,6 +17,8 @@ class BitWriter {
   void put(Word value, int bits);
   // Short for small numbers.
   void put_number(std::uint64_t value);
+  // From the next whole byte, so that a reader can use them where they lie.
+  void put_bytes(ByteSpan bytes);
 
   [[nodiscard]] std::span<const Word> words() const { return std::span(words_).first((bits_ + 63) / 64); }
   [[nodiscard]] std::size_t bytes() const { return (bits_ + 7) / 8; }
@@ -32,6 +34,8 @@ class BitReader {
   explicit BitReader(std::span<const Word> words) : words_(words) {}
   Word get(int bits);
   std::uint64_t get_number();
+  // Empty past the end.
+  ByteSpan get_bytes(std::size_t size);
 
  private:
   [[nodiscard]] Word word(std::size_t index) const { return index < words_.size() ? words_[index] : 0; }

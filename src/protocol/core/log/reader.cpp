@@ -17,7 +17,11 @@ Page Reader::answer(const Request& request) {
 
 void Reader::read_entries(Page& page, std::size_t count) {
   Store& store = *context_.ports.store;
-  page.count = store.read(page.from, std::span(page.entries).first(count));
+  const std::size_t read = store.read(page.from, std::span(page.entries).first(count));
+  for (std::size_t room = 0; page.count < read; ++page.count) {
+    room += can::frames_for(page.entries[page.count].size);
+    if (room > Page::kMostEntries) break;
+  }
   page.next =
       page.count > 0 ? page.from + page.count : store.held_from(page.from).value_or(Range{kEndOfLog}).first;
 }
@@ -43,11 +47,15 @@ void Reader::find_latest(Page& page) {
   Store& store = *context_.ports.store;
   const Position sure_from =
       census_.fullest() ? 0 : store.held_below(kEndOfLog).value_or(Range{kEndOfLog}).first;
-  for (; page.next < context_.plan.rank_of_stream.size() && page.count < Page::kMostScattered; ++page.next) {
+  for (bool full = false; page.next < context_.plan.rank_of_stream.size() && !full; ++page.next) {
     const auto position = store.latest(static_cast<StreamId>(page.next));
     if (position.value_or(0) < sure_from) return;
     Entry entry;
-    if (position && store.read(*position, {&entry, 1}) == 1) page.add(*position, entry);
+    if (!position || store.read(*position, {&entry, 1}) == 0) continue;
+    if (page.count > 0 && page.count + can::frames_for(entry.size) > Page::kMostScattered) return;
+    page.add(*position, entry);
+    // A long message's bytes last only until the next read.
+    full = entry.is_long() || page.count == Page::kMostScattered;
   }
 }
 

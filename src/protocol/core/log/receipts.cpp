@@ -9,7 +9,8 @@ std::size_t most_receipts(const Context& context) {
   std::size_t count = 0;
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self)
-      count += channel.backlog + channel.window + channel.admit_depth + wait / channel.admit_period;
+      count += channel.backlog + channel.window / channel.parts + channel.admit_depth +
+               wait / channel.admit_period;
   }
   return count;
 }

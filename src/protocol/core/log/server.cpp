@@ -78,8 +78,13 @@ void Server::copy(const Stretch& stretch) {
   const Range range = stretch.range;
   const std::size_t most = stretch.awaited ? Page::kMostRecent : Page::kMostEntries;
   const auto count = static_cast<std::uint8_t>(std::min<Position>(range.end - range.first, most));
-  const Position from = bus_ == 0 ? range.end - count : range.first;
-  const Page page = reader_.answer({.from = from, .count = count});
+  Position from = bus_ == 0 ? range.end - count : range.first;
+  Page page = reader_.answer({.from = from, .count = count});
+  // Long messages fill a page sooner, and bus a must still begin with the newest.
+  while (bus_ == 0 && page.count > 0 && page.next < range.end) {
+    from = std::max<Position>(from + 1, range.end - page.count);
+    page = reader_.answer({.from = from, .count = static_cast<std::uint8_t>(range.end - from)});
+  }
   // Its own disk has turned out to be damaged there.
   if (page.count == 0) return census_.on_copied(bus_, {from, std::min(page.next, range.end)});
   const bool scarce = stretch.copies() <= context_.plan.crashes;

@@ -7,12 +7,12 @@ namespace kestrel::protocol::core {
 Batch::Batch(const Plan& plan, const Pool& pool, Arena& arena)
     : plan_(plan),
       pool_(pool),
-      cells_(arena, kMaxBatch),
+      cells_(arena, kMaxBatch + parts_in_flight(plan)),
       taken_(arena.take<std::uint8_t>(plan.channels.size())) {}
 
 void Batch::read(Names names, NodeSet view) {
   cells_.clear();
-  missing_count_ = payloads_ = lists_ = toggles_ = lead_ = 0;
+  named_ = missing_count_ = payloads_ = lists_ = toggles_ = lead_ = 0;
   readable_ = true;
   add(names, view, false);
   for (const CellNo cell : cells_) taken_[plan_.rank_of_cell[cell]] = 0;
@@ -53,14 +53,20 @@ void Batch::add(Names names, NodeSet view, bool from_list) {
 
 // Returns whether the message is here. No leader names more than fits, so what does not fit fails the hash.
 bool Batch::take(Rank rank) {
-  if (cells_.full() || taken_[rank] >= std::max<int>(plan_.channels[rank].window, 1)) return false;
-  const CellNo cell = pool_.cell_at(rank, taken_[rank]++);
-  cells_.push(cell);
-  payloads_ = hash(payloads_, pool_[cell].masked);
-  if (pool_[cell].waiting()) return true;
-  if (missing_count_ < kMissingKept) missing_[missing_count_] = cell;
-  ++missing_count_;
-  return false;
+  const ChannelPlan& channel = plan_.channels[rank];
+  const int end = taken_[rank] + channel.parts;
+  if (named_ == kMaxBatch || end > std::max<int>(channel.window, 1)) return false;
+  ++named_;
+  const std::size_t missing_before = missing_count_;
+  while (taken_[rank] < end) {
+    const CellNo cell = pool_.cell_at(rank, taken_[rank]++);
+    cells_.push(cell);
+    payloads_ = hash(payloads_, pool_[cell].masked);
+    if (pool_[cell].waiting()) continue;
+    if (missing_count_ < kMissingKept) missing_[missing_count_] = cell;
+    ++missing_count_;
+  }
+  return missing_count_ == missing_before;
 }
 
 }  // namespace kestrel::protocol::core

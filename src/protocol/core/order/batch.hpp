@@ -19,7 +19,7 @@ class Batch {
   // As if an accept named the next so many lists, and nothing else.
   void read_lists(int count, NodeSet view);
 
-  // Messages in the order of their delivery, with the lists and the requests to join among them.
+  // The parts of messages in the order of their delivery, with the lists and the requests to join among them.
   [[nodiscard]] std::span<const CellNo> cells() const { return {cells_.begin(), cells_.end()}; }
   // Whether it held every list, and so knows all that is named.
   [[nodiscard]] bool readable() const { return readable_; }
@@ -45,6 +45,7 @@ class Batch {
   std::span<std::uint8_t> taken_;  // by rank; zero between calls
   std::array<CellNo, kMissingKept> missing_{};
   std::size_t missing_count_ = 0;
+  std::size_t named_ = 0;
   Digest payloads_ = 0;
   Digest lists_ = 0;
   NodeSet toggles_ = 0;

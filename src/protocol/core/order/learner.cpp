@@ -3,7 +3,11 @@
 namespace kestrel::protocol::core {
 
 Learner::Learner(Context& context, Pool& pool, Arena& arena)
-    : context_(context), pool_(pool), batch_(context.plan, pool, arena), entries_(arena, kMaxBatch + 1) {}
+    : context_(context),
+      pool_(pool),
+      batch_(context.plan, pool, arena),
+      entries_(arena, kMaxBatch + 1),
+      joined_(arena.take<std::uint8_t>(parts_in_flight(context.plan) * sizeof(Word))) {}
 
 Learner::Place Learner::place_of(int round) const {
   const auto ahead = static_cast<int>((round - open_round()) % kRoundsNamed);
@@ -96,19 +100,37 @@ bool Learner::discard_payloads() {
   return !narrowed;
 }
 
+// Of the channel's next message, which begins in that cell. A long one is joined at the front of `room`.
+inline Entry Learner::entry_of(const ChannelPlan& channel, CellNo first, Nanos latest_vehicle_time,
+                               std::span<std::uint8_t>& room) const {
+  const Nanos due = latest_vehicle_time - context_.plan.classes[channel.class_index].deadline;
+  if (channel.parts == 1)
+    return {bytes_of(pool_.payload(first)), channel.stream, channel.size, pool_[first].date() < due};
+  const ByteSpan joined = room.first(channel.bytes());
+  bool late = true;  // every part bears the message's stamp, so any one can prove it on time
+  for (int part = 0; part < channel.parts; ++part) {
+    const CellNo cell = pool_.cell_at(context_.plan.rank_of_cell[first], part);
+    std::ranges::copy(bytes_of(pool_.payload(cell)), room.begin());
+    room = room.subspan(channel.size);
+    late &= pool_[cell].date() < due;
+  }
+  return Entry::message(channel.stream, joined, late);
+}
+
 std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
   const Plan& plan = context_.plan;
   const bool whole = grasp_ == Grasp::verified;
   entries_.clear();
+  std::span<std::uint8_t> room = joined_;
+  int parts_left = 0;
   for (const CellNo number : batch_.cells()) {
     const Rank rank = plan.rank_of_cell[number];
     const ChannelPlan& channel = plan.channels[rank];
-    Cell& cell = pool_[number];
-    cell.verified = whole;
-    if (channel.role == Role::stream) {
-      const bool late = latest_vehicle_time - cell.date() > plan.classes[channel.class_index].deadline;
-      entries_.push({bytes_of(pool_.payload(number)), channel.stream, channel.size, late});
+    if (parts_left-- == 0) {
+      parts_left = channel.parts - 1;
+      if (channel.role == Role::stream) entries_.push(entry_of(channel, number, latest_vehicle_time, room));
     }
+    pool_[number].verified = whole;
     pool_.consume(rank);
   }
 

@@ -70,6 +70,8 @@ class Learner {
  private:
   [[nodiscard]] Place place_of(int round) const;
   void inspect();
+  [[nodiscard]] Entry entry_of(const ChannelPlan& channel, CellNo first, Nanos latest_vehicle_time,
+                               std::span<std::uint8_t>& room) const;
   void check_decided();
 
   Context& context_;
@@ -80,6 +82,7 @@ class Learner {
   Proposal proposal_;
   std::optional<Accept> verified_;  // the last that was, in case a stale frame has taken its place
   List<Entry> entries_;
+  std::span<std::uint8_t> joined_;  // the bytes of the long messages among them
   Grasp grasp_ = Grasp::nothing;
   bool decided_ = false;
   int lag_ = 0;

@@ -12,7 +12,7 @@ bool sends(const Context& context, const ChannelPlan& channel) {
 std::size_t own_backlog(const Context& context) {
   std::size_t sum = 0;
   for (const ChannelPlan& channel : context.plan.channels)
-    sum += sends(context, channel) ? channel.backlog : 0;
+    sum += sends(context, channel) ? channel.backlog * channel.parts : 0;
   return sum;
 }
 
@@ -51,6 +51,15 @@ Outbox::Own* Outbox::in_cell(CellNo cell) const {
   return own == messages_.end() ? nullptr : own;
 }
 
+std::span<Outbox::Own> Outbox::parts_of(Own& own) const {
+  return {&own - own.part, context_.plan.channels[own.rank].parts};
+}
+
+bool Outbox::fits_window(Rank rank) const {
+  const ChannelPlan& channel = context_.plan.channels[rank];
+  return pool_.ahead(rank, lane(rank).next_sequence) + channel.parts <= channel.window;
+}
+
 void Outbox::open() {
   last_date_ = clock_.sound() ? clock_.now() : kLongAgo;
   for (Lane& own : lanes_) own.next_sequence = static_cast<std::uint8_t>(pool_.next(own.rank));
@@ -70,32 +79,42 @@ void Outbox::close() {
 }
 
 void Outbox::refuse(const Own& own, Refusal reason) {
-  context_.ports.listener.on_refuse(context_.plan.channels[own.rank].stream, own.serial, reason);
+  if (own.part == 0)
+    context_.ports.listener.on_refuse(context_.plan.channels[own.rank].stream, own.serial, reason);
 }
 
 // A stream is held to its declared rate here, so that its surge costs no other stream anything.
-void Outbox::submit(Rank rank, Serial serial, Word payload) {
+void Outbox::submit(Rank rank, Serial serial, ByteSpan data) {
   const ChannelPlan& channel = context_.plan.channels[rank];
   if (clock_.sound()) last_date_ = clock_.now();
-  const Own own{.payload = payload, .date = last_date_, .serial = serial, .rank = rank};
+  Own own{.date = last_date_, .serial = serial, .rank = rank};
   Lane& stream = lane(rank);
   if (stream.admit_at - context_.now > channel.admit_period * (channel.admit_depth - 1))
     return refuse(own, Refusal::over_rate);
-  if (stream.open == channel.backlog) return refuse(own, Refusal::queue_full);
+  if (stream.open == channel.backlog * channel.parts) return refuse(own, Refusal::queue_full);
   const bool first_in_line = stream.open == pool_.ahead(rank, stream.next_sequence);
   if (first_in_line && !log_.has_room(channel.stream)) return refuse(own, Refusal::queue_full);
   stream.admit_at = std::max(stream.admit_at, context_.now) + channel.admit_period;
-  messages_.push(own);
-  if (stream.open++ < channel.window && first_in_line) launch(*(messages_.end() - 1));
+  for (; own.part < channel.parts; ++own.part) {
+    own.payload =
+        low_bits(word_of(can::first_eight(data.subspan(own.part * channel.size))), 8 * channel.size);
+    messages_.push(own);
+  }
+  stream.open += channel.parts;
+  if (first_in_line && fits_window(rank)) launch(*(messages_.end() - channel.parts));
 }
 
-void Outbox::launch(Own& own) {
+void Outbox::launch(Own& first) {
+  log_.on_launched(context_.plan.channels[first.rank].stream, first.serial);
+  for (Own& own : parts_of(first)) launch_part(own);
+}
+
+void Outbox::launch_part(Own& own) {
   const ChannelPlan& channel = context_.plan.channels[own.rank];
   Lane& stream = lane(own.rank);
   own.launched = true;
   own.sequence = stream.next_sequence;
   stream.next_sequence = static_cast<std::uint8_t>((own.sequence + 1) % (2 * channel.cells()));
-  log_.on_launched(channel.stream, own.serial);
 
   const CellNo cell = cell_of(own);
   own.payload ^= mask_of(cell, pool_.coming_lap(cell), channel.size);
@@ -119,7 +138,7 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const CellNo cell = cell_of(own);
   const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
   own.resend_at = kNever;
-  own.parked = own.thrifty = false;
+  own.out = own.parked = own.thrifty = false;
   if (!pool_[cell].waiting()) put(own);  // a proposal that did not match has made it discard its own copy
   // One place for the whole stream keeps its frames in order, whatever their form.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
@@ -145,9 +164,14 @@ void Outbox::on_carried(CellNo cell, const can::Event& event) {
   if (own == nullptr) return;
   own->carried[event.bus] = event.at;
   own->thrifty = false;
-  if (own->resend_at != kNever) return;
-  own->resend_at = event.at + context_.plan.class_of(own->rank).resend;
-  context_.timers.set_by(Timer::resend, own->resend_at);
+  own->out = true;
+  // No round can order a message before its last part is out.
+  if (!std::ranges::all_of(parts_of(*own), &Own::out)) return;
+  for (Own& part : parts_of(*own)) {
+    if (part.resend_at != kNever) continue;
+    part.resend_at = event.at + context_.plan.class_of(part.rank).resend;
+    context_.timers.set_by(Timer::resend, part.resend_at);
+  }
 }
 
 // An urgent message that is late already must not make others late. It goes just after a commit, which shows
@@ -156,6 +180,7 @@ bool Outbox::park(Own& own) {
   own.parked =
       context_.plan.urgent(own.rank) && clock_.now() - own.date > context_.plan.class_of(own.rank).deadline;
   if (own.parked) own.resend_at = kNever;
+  own.out &= !own.parked;
   return own.parked;
 }
 
@@ -164,9 +189,19 @@ void Outbox::on_expired(CellNo cell) {
   if (own == nullptr || park(*own)) return;
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= own->carried[bus] == kLongAgo ? bus_bit(bus) : 0;
-  const Nanos resend_at = own->resend_at;
-  send(*own, false, resend_at == kNever || buses == 0 ? kBothBuses : buses);
-  own->resend_at = resend_at;
+  const Own before = *own;
+  send(*own, false, !before.out || buses == 0 ? kBothBuses : buses);
+  own->resend_at = before.resend_at;
+  own->out = before.out;
+}
+
+void Outbox::repeat(CellNo cell) {
+  Own* own = in_cell(cell);
+  if (own == nullptr || !own->out) return;
+  for (Own& part : parts_of(*own)) part.resend_at = kNever;
+  ++own->resends;
+  context_.marks.hit(Mark::resend);
+  send(*own, false);
 }
 
 void Outbox::on_recall(const can::Event& event) {
@@ -186,7 +221,7 @@ bool Outbox::is_ordered(Own& own, Counters counters) {
   if (passed) {
     transmitter_.cancel({Kind::data, cell_of(own)});
     own.presumed = true;
-    own.parked = false;
+    own.out = own.parked = false;
     own.resend_at = kNever;
     own.carried = {kLongAgo, kLongAgo};
   } else if (std::exchange(own.presumed, false)) {
@@ -223,8 +258,7 @@ void Outbox::on_advance(Counters counters) {
     }
     // Its bus may have failed. Once that has carried it, the computers see to the other.
     if (own.thrifty && !own.presumed && !thrift_.on()) send(own, false);
-    if (!own.launched && in_step && pool_.ahead(own.rank, lane(own.rank).next_sequence) < channel.window &&
-        log_.has_room(channel.stream))
+    if (!own.launched && own.part == 0 && in_step && fits_window(own.rank) && log_.has_room(channel.stream))
       launch(own);
   }
   arm();

@@ -19,13 +19,15 @@ class Outbox {
   void open();
   // It no longer is. What was launched is now the log's to settle, and the rest is refused.
   void close();
-  void submit(Rank rank, Serial serial, Word payload);
+  void submit(Rank rank, Serial serial, ByteSpan data);
   // A bus has carried the message in that cell, from here or from a relay.
   void on_carried(CellNo cell, const can::Event& event);
   // Some frame of this node's has shown it alive.
   void on_heard(Nanos at) { heard_ = at; }
 
   void on_expired(CellNo cell);
+  // Some node lacks that part of a long message.
+  void repeat(CellNo cell);
   void on_recall(const can::Event& event);
   // How far the pool's counters can be trusted.
   enum class Counters : std::uint8_t {
@@ -44,6 +46,7 @@ class Outbox {
   [[nodiscard]] Nanos soonest_resend() const;
 
  private:
+  // A message, or one part of a long one. Its parts are neighbours, and are launched and ordered together.
   struct Own {
     Word payload = 0;
     Nanos date{};
@@ -53,6 +56,8 @@ class Outbox {
     Rank rank = 0;
     std::uint8_t sequence = 0;
     std::uint8_t resends = 0;  // each has another salt, since a guardian stops a frame that keeps repeating
+    std::uint8_t part = 0;
+    bool out = false;  // a bus has carried it since it was last sent
     bool launched = false;
     bool presumed = false;  // ordered, by guessed counters: it is neither sent nor forgotten
     bool parked = false;    // until the next commit
@@ -61,14 +66,17 @@ class Outbox {
   struct Lane {
     Nanos admit_at = kLongAgo;  // the rate limit's virtual schedule
     Rank rank = 0;
-    std::uint16_t open = 0;
+    std::uint16_t open = 0;  // parts
     std::uint8_t next_sequence = 0;
   };
 
   [[nodiscard]] Lane& lane(Rank rank) const;
   [[nodiscard]] CellNo cell_of(const Own& own) const;
   [[nodiscard]] Own* in_cell(CellNo cell) const;
-  void launch(Own& own);
+  [[nodiscard]] std::span<Own> parts_of(Own& own) const;
+  [[nodiscard]] bool fits_window(Rank rank) const;
+  void launch(Own& first);
+  void launch_part(Own& own);
   void put(const Own& own);
   bool is_ordered(Own& own, Counters counters);
   void send(Own& own, bool may_be_short, BusSet buses = kBothBuses);

@@ -72,6 +72,16 @@ class Pool {
   [[nodiscard]] Word payload(CellNo cell) const {
     return cells_[cell].masked ^ mask_of(cell, coming_lap(cell), plan_.channel_of(cell).size);
   }
+  // Whether a bus has carried every part of the message that begins so far ahead, and each may be proposed.
+  [[nodiscard]] bool proposable(Rank rank, int ahead) const {
+    const ChannelPlan& channel = plan_.channels[rank];
+    if (ahead + channel.parts > channel.window) return false;
+    for (int part = channel.parts; part-- > 0;) {
+      const Cell& cell = cells_[cell_at(rank, ahead + part)];
+      if (!cell.waiting() || !cell.credible || cell.carried == 0) return false;
+    }
+    return true;
+  }
   // No message of the channel has an earlier date than the last that was ordered.
   [[nodiscard]] Nanos floor(Rank rank) const { return floor_[rank]; }
   // It has followed this era from its start, so an empty cell has never been used.

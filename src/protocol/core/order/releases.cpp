@@ -12,11 +12,8 @@ Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos 
     const Cell& ordered = pool[pool.cell_at(rank, -1)];
     Nanos date = ordered.state == Cell::State::ordered && ordered.verified ? ordered.date() : kLongAgo;
     int waiting = 0;
-    for (; waiting < channel.window; ++waiting) {
-      const Cell& cell = pool[pool.cell_at(rank, waiting)];
-      if (!cell.waiting() || !cell.credible || cell.carried == 0) break;
-      date = cell.date();
-    }
+    for (; pool.proposable(rank, waiting); waiting += channel.parts)
+      date = pool[pool.cell_at(rank, waiting)].date();
     if (channel.tick == kNoTick) {
       if (date + channel.spacing <= latest) most = Outstanding::possibly;
       continue;

@@ -34,10 +34,17 @@ void Proposer::Draft::add(Rank rank, int times) {
   for (; times > 0 && count < ranks.size(); --times) ranks[count++] = rank;
 }
 
+bool Proposer::ripe(Rank rank, int ahead, Draft& draft) const {
+  if (!pool_.proposable(rank, ahead)) return false;
+  for (int part = context_.plan.channels[rank].parts; part-- > 0;) {
+    if (!ripe(pool_.cell_at(rank, ahead + part), draft)) return false;
+  }
+  return true;
+}
+
 bool Proposer::ripe(CellNo number, Draft& draft) const {
   const Plan& plan = context_.plan;
   const Cell& cell = pool_[number];
-  if (!cell.waiting() || !cell.credible || cell.carried == 0) return false;
   const Rank rank = plan.rank_of_cell[number];
   if (plan.urgent(rank)) return true;
   const NodeId sender = plan.channels[rank].node;
@@ -46,6 +53,10 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   const bool too_late = clock_.now() - cell.date() > of_class.deadline - 2 * plan.timing.round;
   if (too_late && context_.now - detector_.heard(sender) > of_class.resend) return false;
   const Nanos waited = context_.now - cell.arrived();
+  // Whoever lacks a part gets time to say so.
+  if (plan.mends(rank) && waited < plan.timing.round_period &&
+      clock_.now() - cell.date() < of_class.last_call)
+    return false;
   draft.overdue |= waited > of_class.linger;
   if (thrift_.applies(plan.channels[rank].class_index)) return draft.list;
   // A name takes the stream's next message, which would be the one that is waiting in a list.
@@ -53,8 +64,10 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   const BusSet missing =
       cell.carried == kBothBuses ? 0 : bridge_.required_of(sender, bridge_.required()) & ~cell.carried;
   if (missing == 0 || waited > of_class.last_call) return true;
-  // A prompt message cannot wait for a relay, so its round carries it across. Not an urgent round, though.
-  const bool hurried = rank < first_patient_ && bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1);
+  // A prompt message cannot wait for a relay, so its round carries it across. Not an urgent round, though,
+  // and not a long message, which would hold up the next.
+  const bool hurried = rank < first_patient_ && plan.channels[rank].parts == 1 &&
+                       bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1);
   draft.put_off |= hurried && draft.urgent;
   return hurried && !draft.urgent;
 }
@@ -64,9 +77,9 @@ void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
     const ChannelPlan& channel = context_.plan.channels[rank];
     if (rank < first || rank >= end || draft.count == draft.ranks.size()) return;
     if (!contains(tip_.view & ~listed_toggles_, channel.node)) return;
-    int ahead = listed_[rank];
-    while (ahead < channel.window && ripe(pool_.cell_at(rank, ahead), draft)) ++ahead;
-    draft.add(rank, ahead - listed_[rank]);
+    int count = listed_[rank];
+    while (ripe(rank, count * channel.parts, draft)) ++count;
+    draft.add(rank, count - listed_[rank]);
   });
 }
 

@@ -45,6 +45,7 @@ class Proposer {
 
   void add_streams(Draft& draft, Rank first, Rank end) const;
   void add_toggles(Draft& draft) const;
+  [[nodiscard]] bool ripe(Rank rank, int ahead, Draft& draft) const;
   [[nodiscard]] bool ripe(CellNo cell, Draft& draft) const;
   [[nodiscard]] int ripe_lists() const;
   [[nodiscard]] int unopposed_lists() const;
