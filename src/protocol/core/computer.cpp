@@ -61,7 +61,7 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::marker:
       return time_source_.on_timer();
     case Timer::hello:
-      if (context_.now >= give_up_at()) voter_.retire();
+      if (deserted()) voter_.retire();
       if (const auto founding = founder_.on_timer()) {
         context_.marks.hit(Mark::cold_start);
         install(*founding, std::nullopt);
@@ -73,6 +73,13 @@ void Computer::on_own_timer(Timer timer) {
       if (timer >= Timer::sync) keeper_.on_timer(timer);
       if (timer == Timer::sync && keeper_.wants_room() && in_touch() && bridge_.lame() == 0) thrift_.call();
   }
+}
+
+// A computer that has left keeps its vote, which those that are still members may need. The era is over
+// only once it has listened for them in vain.
+bool Computer::deserted() const {
+  const Nanos listened = context_.now - std::max(arrears_.hearing_since(), detector_.heard_a_member());
+  return context_.now >= give_up_at() && listened > 2 * context_.timing.retry;
 }
 
 // A follower that has been out of touch has missed some life-signs. If it is the group that has stalled, the

@@ -35,6 +35,7 @@ class Computer final : public Node {
   void after_request() override { eras_.renew(membership_.nonce()); }
   [[nodiscard]] Era recorded_era() const override { return eras_.standing().era; }
   [[nodiscard]] bool on_probation() const override { return keeper_.on_probation(); }
+  [[nodiscard]] bool deserted() const;
   void on_ask(const Header& header, const can::Event& event);
   void on_recall(const can::Event& event);
   void disown(NodeId node, Nanos asked, Nanos date);

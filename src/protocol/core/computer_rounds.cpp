@@ -156,12 +156,16 @@ void Computer::suspect() {
 }
 
 // The order must not outrun all its members, so an owner that has not delivered everything stands back for
-// one that has. The pause helps gaps to fill. It is kept short, since there may be no such computer.
+// one that has. The pause helps gaps to fill. It is kept short, since there may be no such computer. But if
+// no member is left at all, the era is over.
 bool Computer::may_propose() {
   if (!voter_.may_propose()) return false;
-  if (level() || voter_.bound() || tip().view == 0) return true;
+  if (level() || tip().view == 0) return true;
+  const Timing& timing = context_.timing;
+  const bool member = membership_.member();
+  if (!member && context_.now - detector_.heard_a_member() > timing.life_sign + timing.overdue) return false;
   stood_back_ = std::min(stood_back_, context_.now);
-  return context_.now - stood_back_ > 2 * context_.timing.retry;
+  return voter_.bound() || context_.now - stood_back_ > (member ? 2 * timing.retry : timing.round_period);
 }
 
 // It need wait for no silence if it has all that can be due, or has sat one out already.

@@ -98,6 +98,7 @@ class Node : public Stack {
   Mender mender_;
   Membership membership_;
   SnapshotReceiver snapshots_;
+  Arrears arrears_;
   std::array<Nanos, kBusCount> last_event_{};
   Kind wanted_kind_ = Kind::unused;  // under which it was itself waiting to send the frame in hand
 
@@ -130,7 +131,6 @@ class Node : public Stack {
   [[nodiscard]] bool ready_to_join() const;
   void finish();
 
-  Arrears arrears_;
   Nanos started_{};
   bool followed_whole_ = false;  // the last round
 };

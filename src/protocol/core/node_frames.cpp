@@ -33,6 +33,7 @@ void Node::on_error(const can::Event& event) {
   const bool received = event.kind == can::EventKind::error;
   if (received) {
     lines_.on_error(event);
+    arrears_.on_error();
     if (has_bus(lines_.watched(), event.bus)) asker_.on_error(event.bus);
   } else {
     lines_.on_send_failed(event);
@@ -247,6 +248,7 @@ void Node::on_accept(const Header& header, const can::Event& event) {
   if (!accept) return;
   const Learner::Page before = learner_.page(accept->round);
   const Learner::Place place = learner_.on_accept(*accept, bus_bit(event.bus));
+  if (before.accept != accept) arrears_.on_proposal();
   if (place == Learner::Place::open && before.accept != accept) asker_.on_proposal();
   if (place == Learner::Place::future && !context_.is_computer()) asker_.forfeit(kBothBuses);
   const bool live = place != Learner::Place::past && !before.commit;

@@ -2,20 +2,34 @@
 
 namespace kestrel::protocol::core {
 
-// A jam on all its buses is no fault of its own, and suspends the deadlines.
+void Arrears::on_hearing_again(Nanos last) {
+  deaf_until_ = context_.now;
+  note_lapse(last, true);
+}
+
+// A node that sees errors is on the bus. If they cost it whole rounds, they are past the bound.
 void Arrears::note_lapse(Nanos from, bool deaf) {
-  if (lines_.last_jam() < from && lapse_.until <= from) lapse_ = {from, context_.now, 0, deaf};
+  const bool drowned = !deaf && errors_ > context_.plan.omissions + 1;
+  if (!drowned && lapse_.until <= from) lapse_ = {from, context_.now, 0, deaf};
+}
+
+void Arrears::on_proposal() {
+  const Nanos last = std::exchange(proposed_, context_.now);
+  if (context_.now - last > context_.timing.longest_lull()) note_lapse(last, false);
+  errors_ = 0;
 }
 
 void Arrears::on_round() {
-  const Nanos last = std::exchange(heard_, context_.now);
-  if (context_.now - last > context_.timing.longest_lull()) note_lapse(last, false);
+  on_proposal();
+  if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;
   const RoundId latest{learner_.tip().id.era, learner_.tip().id.round + learner_.lag()};
   if (latest > latest_) lapse_.missed += latest.round - std::exchange(latest_, latest).round - 1;
 }
 
 bool Arrears::grace_runs_out() const {
   const Timing& timing = context_.timing;
+  // A jam on all its buses suspends the deadlines.
+  if (lines_.last_jam() >= lapse_.from) return false;
   // A working group ends a round in every period, or a little later to keep clear of a tick. If it ended
   // fewer, the lapse was a standstill of the group's.
   const auto missed = static_cast<std::int64_t>(lapse_.missed);
@@ -26,10 +40,12 @@ bool Arrears::grace_runs_out() const {
          context_.now - lapse_.until <= timing.catch_up * 4 / 3;
 }
 
-// A single repair always gets its time. Without a fault of its own it gives up only on what is not coming.
+// A single repair always gets its time. Without a fault of its own it gives up only on what is not coming,
+// although the group is at work.
 bool Arrears::too_long(Nanos since) const {
-  return since <
-         context_.now - (grace_runs_out() ? 2 * context_.timing.round : 4 * context_.timing.exclusion);
+  if (since == kLongAgo) return true;
+  if (grace_runs_out()) return since < context_.now - 2 * context_.timing.round;
+  return std::max(since, resumed_) < context_.now - 4 * context_.timing.exclusion;
 }
 
 }  // namespace kestrel::protocol::core

@@ -19,20 +19,28 @@ class Arrears {
   Arrears(const Context& context, const Learner& learner, const Lines& lines)
       : context_(context), learner_(learner), lines_(lines) {}
 
-  // Call for every frame of another node's.
+  // Call for every frame of another node's, and every error in one.
   void on_frame() {
     const Nanos last = std::exchange(received_, context_.now);
-    if (context_.now - last > context_.timing.longest_lull()) note_lapse(last, true);
+    if (context_.now - last > context_.timing.longest_lull()) on_hearing_again(last);
   }
+  void on_error() { ++errors_; }
+  void on_admitted() { lapse_ = {}; }
+  // Some round has a new proposal.
+  void on_proposal();
   // Call when the learner has news of a round's end.
   void on_round();
   // When that last was, whether or not the node could follow.
   [[nodiscard]] Nanos heard() const { return heard_; }
-  // It has owed something ever `since`.
+  // Since when it has been hearing frames without a break.
+  [[nodiscard]] Nanos hearing_since() const {
+    return context_.now - received_ > context_.timing.longest_lull() ? context_.now : deaf_until_;
+  }
+  // It has owed something ever `since`, which is kLongAgo if it never can deliver it.
   [[nodiscard]] bool too_long(Nanos since) const;
 
  private:
-  // A time in which it heard no round end.
+  // A time in which it heard nothing of any round.
   struct Lapse {
     Nanos from = kLongAgo;
     Nanos until = kLongAgo;
@@ -40,6 +48,7 @@ class Arrears {
     bool deaf = false;   // it heard nothing else either
   };
 
+  void on_hearing_again(Nanos last);
   void note_lapse(Nanos from, bool deaf);
   [[nodiscard]] bool grace_runs_out() const;
 
@@ -48,8 +57,12 @@ class Arrears {
   const Lines& lines_;
   Lapse lapse_;
   Nanos received_ = kLongAgo;
+  Nanos deaf_until_ = kLongAgo;
+  Nanos proposed_ = kLongAgo;  // or ended
+  Nanos resumed_ = kLongAgo;   // after a long time without commits
   Nanos heard_ = kLongAgo;
   RoundId latest_;  // that it knows to have ended
+  int errors_ = 0;  // since then
 };
 
 }  // namespace kestrel::protocol::core

@@ -100,6 +100,12 @@ Nanos Detector::soonest_poll() const {
                   std::min(oldest + timing.life_sign + timing.overdue + wait(), kNever));
 }
 
+Nanos Detector::heard_a_member() const {
+  Nanos latest = kLongAgo;
+  for_each_node(tip_.view, [&](NodeId node) { latest = std::max(latest, members_[node].spoke); });
+  return latest;
+}
+
 bool Detector::hears_the_group() const {
   const Timing& timing = context_.timing;
   int overdue = 0;

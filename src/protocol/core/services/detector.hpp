@@ -30,6 +30,8 @@ class Detector {
   // Its latest frame of any kind.
   [[nodiscard]] Nanos heard(NodeId node) const { return members_[node].spoke; }
 
+  // The latest of those from any node in the view.
+  [[nodiscard]] Nanos heard_a_member() const;
   [[nodiscard]] NodeSet condemned() const { return condemned_ & tip_.view; }
   [[nodiscard]] bool polling() const { return polled_ != 0; }
   // Unless it is polling(), it polls nobody before this.
