@@ -52,14 +52,15 @@ void ForeignNode::feed(wire::Wire& wire, BusId bus, std::vector<Parcel>& expired
   Lane& lane = lanes_[bus];
   const Nanos too_old = lane.time_blocked - kPatienceBits * bit_time_;
   lane.queue.expire(too_old, expired);
-  if (lane.loaded && wire.holds(node_, bus, 0)) {
+  // The mailbox empties before the receivers' error frames end, and only then is it known who has the frame.
+  if (lane.loaded && !lane.witnessed && !lane.aborted) {
     if (lane.loaded->queued_at >= too_old) return;
     wire.abort(node_, bus, 0);
     lane.aborted = lane.lost = true;
   }
   // An attempt that has begun may still succeed.
   if (lane.aborted && wire.sending(node_)) return;
-  lane.aborted = false;
+  lane.aborted = lane.witnessed = false;
   if (std::exchange(lane.lost, false)) expired.push_back(*lane.loaded);
   lane.loaded = lane.queue.pop();
   if (!lane.loaded) return;
@@ -81,6 +82,7 @@ std::optional<ClientId> ForeignNode::witness(const record::Attempt& attempt) {
   Lane& lane = lanes_.at(attempt.bus);
   if (!lane.loaded || lane.loaded->frame != attempt.frame) return {};
   lane.blocked = !attempt.sent || !attempt.accepted;
+  lane.witnessed |= attempt.sent;
   if (attempt.sent) lane.lost = !attempt.accepted;  // noise can forge an acknowledgement
   return lane.loaded->client;
 }

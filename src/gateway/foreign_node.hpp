@@ -38,8 +38,9 @@ class ForeignNode {
     std::optional<Parcel> loaded;  // in the mailbox, or on the wire
     Nanos loaded_at{};
     bool aborted = false;
-    bool lost = false;     // it has left the mailbox, and no node has it
-    bool blocked = false;  // from a failed attempt or a long wait until a frame gets through
+    bool witnessed = false;  // the attempt that emptied the mailbox is over
+    bool lost = false;       // it has left the mailbox, and no node has it
+    bool blocked = false;    // from a failed attempt or a long wait until a frame gets through
     // The clock by which frames age. Waiting for a client's earlier frames does not count: it chose that
     // rate.
     Nanos time_blocked{};
