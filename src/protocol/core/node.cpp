@@ -252,7 +252,9 @@ Interest Node::interest(bool callbacks) const {
       .errors = true};
   // Any frame ends a bus's rest.
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
-  if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
+  // A frame that is held back is in no mailbox, and may go to another bus when it expires.
+  if (transmitter_.holds_back())
+    interest.at = std::min({interest.at, timers.at(Timer::hold), timers.at(Timer::expiry)});
   if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
     interest.topics |= topics_of(Kind::commit);
   if (thrift_.possible()) interest.topics |= topics_of(Kind::list, Kind::commit);
