@@ -118,10 +118,9 @@ class BusProcess {
     if (options_.on_rota) wait_for_core();
     if (interrupted()) simulation.wind_up();
     if (options_.realtime && simulation.under_way()) {
-      const Nanos lag = pacer_.keep_to(simulation.elapsed());
+      const bool away = processes_ != nullptr && processes_->away() != 0;
+      const Nanos lag = pacer_.keep_to(simulation.elapsed(), away ? kMostMadeUpWhileAway : kNever);
       if (options_.progress != nullptr) options_.progress->lag_ns = lag.count();
-      if (processes_ != nullptr && processes_->away() != 0)
-        pacer_.make_up_at_most(kMostMadeUpWhileAway, simulation.elapsed());
     }
     door_.attend({});
     if (processes_ != nullptr) processes_->look_around();

@@ -14,24 +14,20 @@ namespace kestrel::sim {
 class Pacer {
  public:
   // Returns once the wall clock has run as long as `elapsed`, counting from the first call. Returns how far
-  // it had run past that.
-  Nanos keep_to(Nanos elapsed) {
+  // it had run past that, of which no more than `most_made_up` will be made up.
+  Nanos keep_to(Nanos elapsed, Nanos most_made_up) {
     const link::WallClock::time_point now = link::WallClock::now();
     if (!origin_) origin_ = now - elapsed;
     const Nanos lag = now - *origin_ - elapsed;
     ++lags_[std::max<std::int64_t>(std::chrono::ceil<Step>(lag).count(), 0)];
     ++samples_;
+    if (lag > most_made_up) *origin_ += lag - most_made_up;
     if (lag < Nanos{0}) std::this_thread::sleep_for(-lag);
     return std::max(lag, Nanos{0});
   }
 
   // The time lost so far is not to be made up.
   void start_again() { origin_.reset(); }
-
-  // Likewise, but for the last `most` of it.
-  void make_up_at_most(Nanos most, Nanos elapsed) {
-    if (origin_) origin_ = std::max(*origin_, link::WallClock::now() - elapsed - most);
-  }
 
   void report(std::map<std::string, std::uint64_t>& counters) const {
     for (const auto& [name, percent] :

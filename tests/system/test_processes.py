@@ -78,7 +78,7 @@ def test_a_slow_host_changes_nothing(kestrel, binary, six, tmp_path):
     kestrel("run", six, "--duration", 2, "--in-process", "--out", tmp_path / "quick")
     arguments = ["run", six, "--duration", 2, "--realtime", "--out", tmp_path / "slow"]
     with Running(binary, arguments, tmp_path / "slow", tmp_path / "log") as run:
-        eventually((tmp_path / "slow/pids.json").exists, "a start")
+        eventually(run.status, "the first view, from which lag is counted")
         bus = run.pids()["bus"]
         for _ in range(3):
             os.kill(bus, signal.SIGSTOP)
