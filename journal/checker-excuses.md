@@ -38,7 +38,7 @@ and a hole after all members had excluded themselves. I read the promises as all
 
 ## Two checkers, one text
 
-The checkers still differed on 25 of 511 runs. We judged some 900 runs of one build with both, and then judged 400 again
+The checkers still differed on 25 of 511 runs. We judged some 1,500 runs of one build with both, and then judged 400 again
 against deadlines cut to 30% and half the removal time. That gave 200,000 untimely messages, whose number had to match.
 The second comparison found what the first could not, since an excuse shows only where there is a breach under it.
 
@@ -50,6 +50,7 @@ The second comparison found what the first could not, since an excuse shows only
 | A refusal in the grace, if a removal followed | The sender was still a correct member. |
 | A grace that began after the deadline | The message was late already. |
 | A burst left its sender error-passive, and so the run beyond the bound | Failures past k now count only for their window. |
+| So did frames that nobody acknowledged across a cut | The cut counts only while it lasts. |
 | Overlapping bursts added up | They destroy the same frames, so the rest was taken from later omissions and made false outages. |
 | A `link_down` cut the bus | Only `split` cuts it. |
 | A whole class in a surge | Only a stream that is seen to be early. |

@@ -51,6 +51,8 @@ void BusWindow::add_aimed_error(Nanos at) {
 }
 
 void BusWindow::add_attempt(const record::Attempt& attempt) {
+  // A sender that nobody hears is cut off from this bus, which counts only while the cut lasts.
+  if (attempt.error == record::WireError::acknowledgement) return;
   const bool failed = attempt.error != record::WireError::none;
   if (failed) {
     failures_.add(attempt.end, bound_);

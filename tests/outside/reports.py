@@ -40,7 +40,7 @@ def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
     if status != int(summary["violations"] > 0):
         history.flag("Interface", "exit-status", f"{status} with {summary['violations']} violations")
     loads = [summary["bus_load"][bus] for bus in "ab"]
-    simulated_us = summary["simulated_s"] * 1e6
+    simulated_us = round(summary["simulated_s"] * 1e6)
     # The busier bus is half full, unless crashes silenced so many senders that less than that was delivered.
     unstuffed_bits = sum(47 + 4 * len(message.data) for message in history.message_at.values())
     least = min(0.5, unstuffed_bits * history.vehicle.bit_us / simulated_us)

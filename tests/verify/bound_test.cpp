@@ -103,6 +103,17 @@ TEST_F(Bound, ASenderThatCanCallsFaultySpoilsItsBus) {
   EXPECT_LT(judge().share_within_bound, 1);
 }
 
+TEST_F(Bound, FramesThatNobodyHeardAcrossACutDoNotSpoilTheBusAfterIt) {
+  fault(FaultKind::bus_down, kNoNode, 2);
+  for (int failures = 1; failures <= 20; ++failures, wait(6ms)) {
+    attempts.push_back({.start = now,
+                        .end = now + 100us,
+                        .senders = only(kImu),
+                        .error = record::WireError::acknowledgement});
+  }
+  EXPECT_EQ(judge().share_within_bound, 1);
+}
+
 TEST_F(Bound, ABurstThatLeavesASenderErrorPassiveEndsWithItsLastWindow) {
   fault(FaultKind::bus_down, kNoNode, 2);
   for (int failures = 1; failures <= 20; ++failures) {
