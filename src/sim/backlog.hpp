@@ -21,7 +21,7 @@ class Backlog {
     const can::Event& event = report.event;
     Queue& queue = queues_[event.bus];
     if (report.edge != wire::Edge::none) {
-      queue.line = report;
+      queue.line = {event, only(node_), 0, report.edge};
       return;
     }
     if (event.kind == can::EventKind::received) {

@@ -103,7 +103,8 @@ class StaleList : public OneComputer {
 
   HoldBack hold_{context_, transmitter_};
   Diffuser diffuser_{context_, learner_, pool_, lines_, clock_, transmitter_, arena_};
-  Bridge bridge_{context_, pool_, lines_, hold_, thrift_, diffuser_, arena_};
+  Reach reach_{context_, tip_, arena_};
+  Bridge bridge_{context_, pool_, lines_, hold_, reach_, thrift_, diffuser_, arena_};
   Detector detector_{context_, tip_, lines_, clock_, transmitter_, arena_};
   Proposer proposer_{context_, tip_, pool_, bridge_, detector_, clock_, thrift_, transmitter_, arena_};
   Batch batch_{plan_, pool_, arena_};

@@ -8,11 +8,10 @@ using Haste = Diffuser::Haste;
 
 namespace {
 
-constexpr After after(Kind kind) {
-  if (kind == Kind::ask) return After::ask;
-  if (kind == Kind::recall) return After::recall;
+constexpr After after(Kind kind, const can::Frame& frame) {
+  if (kind == Kind::recall) return Recall::times_in(frame) > 0 ? After::recall : After::call;
   if (kind == Kind::accept || kind == Kind::vote || kind == Kind::promise) return After::step;
-  return kind < Kind::life_sign ? After::round_frame : After::slow_frame;
+  return kind < kFirstHeld ? After::repair : After::slow_frame;
 }
 
 }  // namespace
@@ -25,7 +24,8 @@ Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       turns_(context_, lines_),
       speaker_(context_, tip(), voter_),
       diffuser_(context_, learner_, pool_, lines_, clock_, transmitter_, arena),
-      bridge_(context_, pool_, lines_, hold_, thrift_, diffuser_, arena),
+      reach_(context_, tip(), arena),
+      bridge_(context_, pool_, lines_, hold_, reach_, thrift_, diffuser_, arena),
       detector_(context_, tip(), lines_, clock_, transmitter_, arena),
       proposer_(context_, tip(), pool_, bridge_, detector_, clock_, thrift_, transmitter_, arena),
       founder_(context_, voter_, eras_, keeper_, transmitter_),
@@ -91,10 +91,15 @@ Nanos Computer::polls_not_before() const {
   return leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period);
 }
 
-void Computer::on_stray(const can::Event& event) {
-  Node::on_stray(event);
-  turns_.on_event(event, After::slow_frame);
+// Whatever it meant to say into a silence is out of date once the round has moved.
+void Computer::on_turn_event(const can::Event& event, After after) {
+  turns_.on_event(event, after);
+  if (after == After::slow_frame || after == After::error) return;
+  repeat_on_ &= ~bus_bit(event.bus);
+  calls_on_ &= ~bus_bit(event.bus);
 }
+
+void Computer::on_stray(const can::Event& event) { on_turn_event(event, After::slow_frame); }
 
 void Computer::on_error(const can::Event& event) {
   Node::on_error(event);
@@ -103,15 +108,16 @@ void Computer::on_error(const can::Event& event) {
     detector_.on_send_failed(event);
   }
   const bool received = event.kind == can::EventKind::error;
-  turns_.on_event(event, After::error);
+  on_turn_event(event, After::error);
   // Those that got the commit hold back no longer, so its repeat has to queue.
   if (!turns_.open() && diffuser_.owes() && learner_.page(tip().id.round).commit)
     hold_.release(bus_bit(event.bus));
   // It may be cut off, and what it had to say would be stale by the time that it is back.
   if (lines_.unheard(0) && lines_.unheard(1) && voter_.promised().ballot == 0) diffuser_.forget(kBothBuses);
-  asked_ = false;
-  // From a proposal on, only a slow frame that slipped in can be missed unnoticed.
-  const bool covered = learner_.grasp() != Learner::Grasp::nothing && hold_.settled(event.bus);
+  asked_ &= ~bus_bit(event.bus);
+  // From a proposal on, only an urgent message or a slow frame that slipped in can be missed unnoticed.
+  const bool covered =
+      learner_.grasp() != Learner::Grasp::nothing && hold_.settled(event.bus) && !outstanding().any();
   if (received && !covered) doubts_[event.bus].add(event.at);
   if (lines_.noisy(event.bus) && !has_bus(lines_.watched(), event.bus)) doubts_[event.bus].clear();
 }
@@ -145,30 +151,25 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const BusSet own_buses = thrift_.applies(channel.class_index) ? kBothBuses : bus_bit(event.bus);
   if (shows_life)
     detector_.on_message(channel.node, event.at, relayed ? 0 : own_buses, vouches(number, event));
+  if (!answer && !relayed) reach_.on_frame(channel.node, event, channel.class_index < plan.prompt_classes);
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
   speaker_.on_frame(event.bus);
-  if (news) asked_ = false;
-  repeat_on_ &= ~bus_bit(event.bus);
+  if (news) asked_ = 0;
+
   const bool urgent = plan.urgent(rank) && cell.waiting();
   const bool opens = news && urgent && cell.credible;
-  if (urgent && doubts_[event.bus].recalled()) doubts_[event.bus].clear();
+
   if (opens) open_round();
-  if (opens && clock_.sound()) {
-    const Nanos age =
-        clock_.at(event.at) - cell.date() - plan.class_of(rank).fine_step - plan.timing.clock_error;
-    turns_.on_release(event.at - std::max(age, Nanos{0}));
-  }
-  const After first = urgent                        ? After::step
-                      : plan.urgent(rank) || answer ? After::round_frame
-                                                    : After::slow_frame;
-  turns_.on_event(event, first_here ? first : After::slow_frame);
+  // A repeat is no step, but it is not a slow frame either unless a babbler keeps it up.
+  const bool in_round =
+      plan.urgent(rank) ? first_here || event.at - cell.arrived() < plan.timing.longest_hold : answer;
+  on_turn_event(event, urgent && first_here ? After::step : in_round ? After::repair : After::slow_frame);
   if (opens) propose_if_ready();
 }
 
 void Computer::on_control(const Header& header, const can::Event& event) {
   const Plan& plan = context_.plan;
-  repeat_on_ &= ~bus_bit(event.bus);
   bridge_.on_frame(event, header.kind >= Kind::fetch ? static_cast<int>(plan.classes.size()) : 0);
   speaker_.on_frame(event.bus);
   Node::on_control(header, event);
@@ -178,7 +179,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       on_ask(header, event);
       break;
     case Kind::recall:
-      on_recall(event);
+      on_recall(header.owner, event);
       break;
     case Kind::accept:
       if (const auto accept = Accept::read(header, event.frame)) {
@@ -203,13 +204,16 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         detector_.on_voter(header.owner, event);
         speaker_.on_promise(header.owner, *promise, event.bus);
         if (promise->voted) asker_.on_vote(event.bus);
+        // The next owner is now bound to a proposal that it may never have heard.
+        if (promise->voted && event.kind == can::EventKind::sent &&
+            !has_bus(learner_.open_page().accept_on, event.bus))
+          diffuser_.owe_accept(Accept::of(learner_.open_round(), tip().digest, *voter_.latest()),
+                               bus_bit(event.bus), Haste::round);
         if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
         // Its sender found both buses silent, and this computer can confirm that of one.
-        const bool confirmed =
-            !voter_.latest() && turns_.follows_silence(event) && outstanding() == Outstanding::none;
-        if (turns_.suspicions() == 0 && (speaker_.deposed() || (speaker_.contested() && confirmed)))
-          suspect();
-
+        const bool confirmed = turns_.follows_silence(event, voter_.latest().has_value()) &&
+                               has_bus(reach_.uncut(lines_.alive()), event.bus);
+        if (!speaker_.standing() && (speaker_.deposed() || (speaker_.contested() && confirmed))) suspect();
         open_round();
       } else if (!in_touch() && voter_.votes()) {
         asker_.ask_for_snapshot();  // the others are in another round, and may need its vote
@@ -221,6 +225,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       open_round();
       break;
     case Kind::life_sign:
+      reach_.on_frame(header.owner, event, !event.frame.remote);
       detector_.on_message(header.owner, event.at, event.frame.remote ? kBothBuses : bus_bit(event.bus),
                            true);
       break;
@@ -252,21 +257,36 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     default:
       keeper_.on_frame(header, event);
   }
-  turns_.on_event(event, after(header.kind));
+  on_turn_event(event, after(header.kind, event.frame));
   if (header.kind == Kind::promise && voter_.promised().ballot > 0) propose_if_ready();
   if (header.kind == Kind::commit) turns_.look_soon();
+}
+
+// A node that is in step asks about the open round, or at once about the last. Any other has been away, and
+// may hold up a round only if that round cannot go on without it.
+bool Computer::is_current(const Ask& ask) const {
+  if (turns_.suspicions() > 1) return true;
+  const bool just_ended = context_.now - last_commit_ < context_.timing.hold + context_.timing.lag;
+  if (ask.what != Ask::For::cell) {
+    return ask.subject == Ask::subject_of(learner_.open_round()) ||
+           (just_ended && ask.subject == Ask::subject_of(tip().id.round));
+  }
+  const CellNo cell = ask.subject / 2;
+  return just_ended || (cell < context_.plan.rank_of_cell.size() && pool_[cell].waiting());
 }
 
 // A stalled group answers only computers, whose vote it may need. To others its state may be a dead end.
 void Computer::on_ask(const Header& header, const can::Event& event) {
   const auto ask = decode<Ask>(header.fields);
   if (event.kind == can::EventKind::sent) return;
-  if (ask.what != Ask::For::snapshot)
-    return diffuser_.on_ask(ask, event.bus, header.kind == Kind::ask ? Haste::round : Haste::slow,
+  if (ask.what != Ask::For::snapshot) {
+    const bool hasty = header.kind == Kind::ask && is_current(ask);
+    return diffuser_.on_ask(ask, event.bus, hasty ? Haste::round : Haste::slow,
                             voter_.votes() ? voter_.latest() : std::nullopt);
+  }
   if (keeper_.wants_room()) thrift_.call_again();
   // A voter that has only missed a commit can go on at once, and without a gap.
-  if (ask.asker != 0 && turns_.suspicions() > 0)
+  if (ask.asker != 0 && turns_.suspicions() > 1)
     diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);
   if (in_touch() || (voter_.votes() && !left_behind() && ask.asker != 0 && ask.subject != Ask::kNoTip))
     snapshot_server_.on_ask(ask, event.bus,
@@ -274,18 +294,20 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
 }
 
 // The sender may have died, so computers repeat its urgent message too.
-void Computer::on_recall(const can::Event& event) {
-  const bool insists = turns_.open() && outstanding() == Outstanding::probably;
-  doubts_[event.bus].on_recall(context_, clock_, event.frame, insists);
-  if (event.kind == can::EventKind::sent) return;
+void Computer::on_recall(Seat from, const can::Event& event) {
+  doubts_[event.bus].on_recall(context_, clock_, event.frame);
+  const Ballot ballot = voter_.promised().ballot;
+  if (event.kind == can::EventKind::sent || (ballot > 0 && voter_.owner(ballot) != from)) return;
   const Plan& plan = context_.plan;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     for (int ahead = 0; ahead < plan.channels[rank].window; ++ahead) {
       const CellNo number = pool_.cell_at(rank, ahead);
       const Cell& cell = pool_[number];
-      if (cell.waiting() && cell.credible &&
-          Recall::names(plan.timing, event.frame, clock_.at(cell.arrived())))
-        diffuser_.owe_message(number, bus_bit(event.bus), Haste::round);
+      const bool meant =
+          (ahead == 0 && plan.channels[rank].tick != kNoTick && Recall::knows_ticks(event.frame)) ||
+          Recall::names(plan.timing, event.frame, clock_.at(cell.arrived()));
+      if (cell.waiting() && cell.credible && cell.carried != 0 && Recall::lacks(event.frame, rank) && meant)
+        diffuser_.owe_message(number, bus_bit(event.bus), Haste::round, turns_.recalls(event.bus) % 2 != 0);
     }
   }
 }

@@ -36,8 +36,10 @@ class Computer final : public Node {
   [[nodiscard]] Era recorded_era() const override { return eras_.standing().era; }
   [[nodiscard]] bool on_probation() const override { return keeper_.on_probation(); }
   [[nodiscard]] bool deserted() const;
+  void on_turn_event(const can::Event& event, Turns::After after);
   void on_ask(const Header& header, const can::Event& event);
-  void on_recall(const can::Event& event);
+  [[nodiscard]] bool is_current(const Ask& ask) const;
+  void on_recall(Seat from, const can::Event& event);
   void disown(NodeId node, Nanos asked, Nanos date);
   void on_admissions(NodeSet newcomers);
 
@@ -47,20 +49,26 @@ class Computer final : public Node {
   void on_round_due();
   void open_round();
   void on_turn_timer();
-  void on_turn(Turn turn);
+  void on_owners_turn();
+  bool take_repair_turn(BusSet buses);
+  bool repeat_urgent(BusSet silent);
   void suspect();
   [[nodiscard]] bool may_propose();
+  [[nodiscard]] Outstanding awaited() const;
   void propose_if_ready();
   void propose();
   void consider_proposal() override;
+  void supply_owner();
   void diffuse(const Proposal& proposal);
   [[nodiscard]] bool objects_to(const Proposal& proposal) const;
   [[nodiscard]] bool would_go_unheard(bool commit) const;
-  // Both buses have carried the urgent messages that it has, so the owner has them too.
-  [[nodiscard]] bool urgent_crossed() const;
-  [[nodiscard]] bool recalls(BusId bus) const;
+
+  // The buses that have carried all the urgent messages that it has.
+  [[nodiscard]] BusSet urgent_carried() const;
+  [[nodiscard]] BusSet recalling() const;
+
   [[nodiscard]] std::optional<can::Frame> next_offer(BusId bus) const override;
-  [[nodiscard]] bool may_offer(BusId bus, bool patient) const override;
+  [[nodiscard]] Chance chance(BusId bus) const override;
   [[nodiscard]] Nanos clear_of_ticks() const;
   [[nodiscard]] Nanos polls_not_before() const;
   // It has missed its turn.
@@ -80,6 +88,7 @@ class Computer final : public Node {
   Turns turns_;
   Speaker speaker_;
   Diffuser diffuser_;
+  Reach reach_;
   Bridge bridge_;
   Detector detector_;
   Proposer proposer_;
@@ -90,13 +99,18 @@ class Computer final : public Node {
   std::optional<Proposal> considered_;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
   Nanos stood_back_ = kNever;   // when it first left the open round to a computer that is level
+  Nanos last_proposed_at_ = kLongAgo;
   Nanos missed_round_ = kLongAgo;
   std::array<RoundTag, kBusCount> last_commit_tag_{};
+  std::array<int, kBusCount> repeats_{};
   BusSet repeat_on_ = 0;
-  int repeats_ = 0;
-  bool asked_ = false;       // in vain, since the round last moved
+  BusSet calls_on_ = 0;
+  BusSet asked_ = 0;  // in vain, since the round last moved
+  BusSet repeated_urgent_ = 0;
+
   bool slow_round_ = false;  // the last one outlasted its hold-back
   bool deferred_ = false;    // this round has already waited for a tick
+
   bool surprising_ = false;
 };
 

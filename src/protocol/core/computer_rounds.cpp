@@ -8,6 +8,7 @@ using Haste = Diffuser::Haste;
 void Computer::enter_round() {
   const Plan& plan = context_.plan;
   const Nanos proposed_at = std::exchange(proposed_at_, kNever);
+  last_proposed_at_ = proposed_at == kNever ? kLongAgo : proposed_at;
   slow_round_ = context_.now - proposed_at > plan.timing.longest_hold;
   voter_.open({tip().id.era, learner_.open_round()}, tip().leader);
   speaker_.on_advance();
@@ -16,20 +17,24 @@ void Computer::enter_round() {
   transmitter_.cancel(Kind::open);
   considered_.reset();
   stood_back_ = kNever;
-  repeat_on_ = repeats_ = 0;
-  asked_ = deferred_ = surprising_ = false;
+  repeats_ = {};
+  repeat_on_ = calls_on_ = asked_ = repeated_urgent_ = 0;
+  deferred_ = surprising_ = false;
   context_.timers.clear(Timer::round);
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (doubts_[bus].recalled() || lines_.noisy(bus) || !has_bus(lines_.watched() & lines_.usable(), bus))
+    if (!leads() || !doubts_[bus].any() || lines_.noisy(bus) ||
+        !has_bus(lines_.watched() & lines_.usable(), bus))
       doubts_[bus].clear();
   }
 
-  // An urgent message that the leader left out is set aside until its sender repeats it. If the sender has
-  // died, a later leader would otherwise deliver it late.
+  // An urgent message that was left out gets a round at once. If it is too old for that, it is set aside
+  // until its sender repeats it: the sender may have died, and a later leader would then deliver it late.
+
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     Cell& cell = pool_[pool_.cell_at(rank, 0)];
     if (!pool_.proposable(rank, 0) || !contains(tip().view, plan.channels[rank].node)) continue;
-    if (!leads() && cell.arrived() < proposed_at) cell.credible = false;
+    const bool old = clock_.now() - cell.date() > plan.class_of(rank).deadline;
+    if (!leads() && old && cell.arrived() < proposed_at) cell.credible = false;
     if (cell.credible) open_round();
   }
   if (thrift_.on() && bridge_.lame() != 0) thrift_.object();
@@ -66,7 +71,7 @@ Nanos Computer::clear_of_ticks() const {
 }
 
 void Computer::on_round_due() {
-  if (!voter_.votes() || turns_.open()) return;
+  if (!voter_.votes() || turns_.open() || learner_.decided()) return;
   if (const Nanos clear = clear_of_ticks(); clear > context_.now && !deferred_) {
     schedule_round(clear);
     deferred_ = true;
@@ -85,7 +90,8 @@ void Computer::on_round_due() {
   if (tip().view == 0 && !proposer_.lists_ready())
     return context_.timers.set(Timer::round, context_.now + context_.timing.frame);
   open_round();
-  propose();
+  if (outstanding().due == 0) return propose();
+  calls_on_ = lines_.alive();
 }
 
 void Computer::open_round() {
@@ -94,63 +100,90 @@ void Computer::open_round() {
   transmitter_.cancel(Kind::open);
 }
 
-// A computer that lacks a message that is due may have been cut off. Those that have it then speak first.
 void Computer::on_turn_timer() {
   // Slow frames flow again after a commit, and one would slip in before the answer to an ask.
   const BusSet rejected = turns_.look();
   if (!turns_.open() && rejected != 0 && learner_.page(tip().id.round).commit)
     diffuser_.owe_commit(tip().id.round, rejected, Haste::round);
   if (!turns_.open()) return;
+  if (!voter_.votes() || learner_.decided()) return turns_.end();
   speaker_.on_rejected(rejected);
-  Turns::Patience patience;
-  if (learner_.grasp() == Learner::Grasp::nothing && turns_.suspicions() == 0 && !speaker_.contested()) {
-    const Outstanding lacks = outstanding();
-    patience = {.lacks = lacks != Outstanding::none,
-                .for_doubt = doubts_[0].any() || doubts_[1].any() || lines_.trusted() != kBothBuses,
-                .for_others = lacks == Outstanding::probably,
-                .for_owner = lines_.watched() == kBothBuses && !urgent_crossed()};
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(rejected & turns_.after_recall(), bus)) doubts_[bus].on_recall_rejected();
   }
-  if (const auto turn = turns_.take(patience)) on_turn(*turn);
+  turns_.review(reach_.uncut(lines_.alive()));
+  if (left_behind()) return;
+  if (may_propose()) return on_owners_turn();
+  speaker_.on_silence(turns_.reached(Turn::propose));
+  if (take_repair_turn(turns_.take(Turn::repair))) return;
+  // Before any proposal, recall or error, nobody can have a use for the repair turn.
+  const bool clean = learner_.grasp() == Learner::Grasp::nothing && !voter_.bound() &&
+                     !turns_.after_error() && turns_.recalled() == 0;
+  if (!turns_.all_reached(clean ? Turn::repair : Turn::suspect)) return;
+  suspect();
+  propose_if_ready();
 }
 
-bool Computer::urgent_crossed() const {
+// An owner that lacks what is due may have been cut off, so it first calls for that. It also calls while the
+// other bus may yet bring something, since some computers may not hear that bus.
+void Computer::on_owners_turn() {
+  const BusSet silent = turns_.reached(Turn::suspect) | (turns_.reached(Turn::propose) & ~recalling());
+  if (silent == 0) return;
+  const Outstanding lacks = awaited();
+  const bool has_all = !lacks.any() || (lacks.due == 0 && (urgent_carried() & silent) != 0);
+  if (has_all || turns_.drained()) return propose();
+  // A further call can wait a turn, by when the other bus has often caught up.
+  calls_on_ |= silent & ((turns_.take(Turn::propose) & ~turns_.recalled()) | turns_.take(Turn::repair));
+}
+
+BusSet Computer::urgent_carried() const {
+  BusSet buses = kBothBuses;
   for (Rank rank = Plan::kLead + 1; rank < context_.plan.list; ++rank) {
     const Cell& cell = pool_[pool_.cell_at(rank, 0)];
-    if (cell.waiting() && cell.credible && cell.carried != kBothBuses) return false;
+    if (pool_.proposable(rank, 0)) buses &= cell.carried;
   }
-  return true;
+  return buses;
 }
 
-void Computer::on_turn(Turn turn) {
-  if (!voter_.votes() || learner_.decided()) return turns_.end();
-  if (left_behind()) return;
-  if (may_propose()) {
-    const auto recalling = [&](BusId bus) {
-      return recalls(bus) && !context_.ports.controllers.activity(bus).busy;
-    };
-    if (turn != Turn::propose || !(recalling(0) || recalling(1))) propose();
-    return;
-  }
-  if (turn == Turn::propose) return;
-  if (turn == Turn::repair) {
-    const bool proposed = voter_.promised().voted == voter_.promised().ballot;
-    if (speaker_.owns_ballot() && proposed && repeats_++ < context_.plan.omissions) {
-      repeat_on_ = kBothBuses;
-      return;
+// Returns whether it has something to say on those buses.
+bool Computer::take_repair_turn(BusSet buses) {
+  if (buses == 0) return false;
+  if (speaker_.owns_ballot() && voter_.promised().voted == voter_.promised().ballot) {
+    // Another copy cannot win the vote of a computer that has left the ballot.
+    for (BusId bus = 0; bus < kBusCount && !speaker_.contested() && learner_.open_page().accept_on != 0;
+         ++bus) {
+      if (has_bus(buses, bus) && repeats_[bus]++ < context_.plan.omissions) repeat_on_ |= bus_bit(bus);
     }
-    if (!std::exchange(asked_, true) && asker_.on_stall()) return;
-    // Somebody else may have a reason to take this turn.
-    if (turns_.after_error() || proposed || learner_.grasp() == Learner::Grasp::incomplete) return;
+    return (repeat_on_ & buses) != 0;
   }
-  suspect();
-  if (voter_.promised().ballot > 0) propose();
+  if (!voter_.latest() && repeat_urgent(buses)) return true;
+  const BusSet unasked = buses & ~asked_;
+  asked_ |= buses;
+  return unasked != 0 && asker_.on_stall(unasked);
+}
+
+// A silent leader may only lack the messages that it left out of the last round. Returns whether there are
+// any.
+bool Computer::repeat_urgent(BusSet silent) {
+  silent &= ~repeated_urgent_;
+  repeated_urgent_ |= silent;
+  bool any = false;
+  for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && silent != 0; ++rank) {
+    const CellNo number = pool_.cell_at(rank, 0);
+    const Cell& cell = pool_[number];
+    if (!pool_.proposable(rank, 0) || cell.arrived() >= last_proposed_at_) continue;
+    diffuser_.owe_message(number, silent, Haste::round);
+    any = true;
+  }
+  return any;
 }
 
 void Computer::suspect() {
+  if (speaker_.owns_ballot()) diffuser_.withdraw_accept(learner_.open_round());
   speaker_.suspect();
   turns_.on_suspicion();
-  repeats_ = 0;
-  asked_ = false;
+  repeats_ = {};
+  calls_on_ = asked_ = 0;
   // It may be the one that is behind, in a round that the others have long ended.
   if (turns_.suspicions() > 2) asker_.ask_for_snapshot();
 }
@@ -168,10 +201,14 @@ bool Computer::may_propose() {
   return voter_.bound() || context_.now - stood_back_ > (member ? 2 * timing.retry : timing.round_period);
 }
 
-// It need wait for no silence if it has all that can be due, or has sat one out already.
+// An election has shown a silence, so a new owner waits only for what it recalls.
+Outstanding Computer::awaited() const {
+  const bool recalls = recalling() != 0 || turns_.recalled() != 0;
+  return voter_.bound() || (voter_.promised().ballot > 0 && !recalls) ? Outstanding{} : outstanding();
+}
+
 void Computer::propose_if_ready() {
-  if (!voter_.may_propose()) return;
-  if (voter_.bound() || turns_.suspicions() > 0 || outstanding() == Outstanding::none) propose();
+  if (voter_.may_propose() && !awaited().any()) propose();
 }
 
 void Computer::propose() {
@@ -187,6 +224,7 @@ void Computer::propose() {
                                                         time_source_.on_compose()));
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
   considered_ = proposal;
+  turns_.restart();
   diffuse(proposal);
 }
 
@@ -209,7 +247,10 @@ void Computer::consider_proposal() {
       // It withholds its vote by promising the next ballot, whose owner may yet be bound to this proposal.
       const bool objects = objects_to(*considered_);
       open_round();
-      if (objects && voter_.promised().ballot == 0) suspect();
+      if (objects && voter_.promised().ballot == 0) {
+        speaker_.object();
+        turns_.on_suspicion();
+      }
       voter_.on_proposal(*considered_);
       if (!objects) diffuse(*considered_);
     }
@@ -219,22 +260,44 @@ void Computer::consider_proposal() {
   learner_.decide(Accept::of(learner_.open_round(), tip().digest, decision));
 }
 
+// An owner waits for a message whose tick has come, so it lacks one that it has left out. It will want that
+// for the next round.
+void Computer::supply_owner() {
+  const Plan& plan = context_.plan;
+  for (Rank rank = Plan::kLead + 1; rank < plan.list && !speaker_.owns_ballot(); ++rank) {
+    const CellNo number = pool_.cell_at(rank, 0);
+    const Cell& cell = pool_[number];
+    const bool in_time = context_.now - cell.arrived() > plan.timing.frame + plan.timing.turn;
+    if (cell.waiting() && cell.credible && !cell.verified && in_time && plan.channels[rank].tick != kNoTick)
+      diffuser_.owe_message(number, cell.carried & bridge_.required(), Haste::round);
+  }
+}
+
 // Each bus that may be the one that joins everybody gets the payloads that it lacks, and then the accept.
 void Computer::diffuse(const Proposal& proposal) {
   const Plan& plan = context_.plan;
   const Accept accept = Accept::of(learner_.open_round(), tip().digest, proposal);
+  if (proposed_at_ == kNever) supply_owner();
   proposed_at_ = std::min(proposed_at_, context_.now);
-  asked_ = false;
+  calls_on_ = asked_ = 0;
   speaker_.on_proposal();
   if (would_go_unheard(false) && voter_.owner(proposal.ballot) != context_.seat) return;
   const Batch& batch = learner_.batch();
   const BusSet required = bridge_.required();
   surprising_ = batch.toggles() != 0;
+  // A bus that lacks more slow messages than omissions explain is cut. They must not keep it busy in the next
+  // round.
+  std::array<int, kBusCount> lacking{};
   for (const CellNo cell : batch.cells()) {
     surprising_ |= context_.now - pool_[cell].arrived() > plan.timing.exclusion / 2;
     if (pool_[cell].carried == kBothBuses || thrifty(cell)) continue;
-    diffuser_.owe_message(
-        cell, bridge_.required_of(plan.channel_of(cell).node, required) & ~pool_[cell].carried, Haste::round);
+    const BusSet missing = bridge_.required_of(plan.channel_of(cell).node, required) & ~pool_[cell].carried;
+    for (BusId bus = 0; bus < kBusCount; ++bus) {
+      if (!has_bus(missing, bus)) continue;
+      const bool hasty =
+          plan.urgent(plan.rank_of_cell[cell]) || ++lacking[bus] <= std::max(plan.omissions, 1);
+      diffuser_.owe_message(cell, bus_bit(bus), hasty ? Haste::round : Haste::slow);
+    }
   }
   const BusSet carried = learner_.open_page().accept == accept ? learner_.open_page().accept_on : 0;
   diffuser_.owe_accept(accept, kBothBuses & ~carried, Haste::round);
@@ -249,34 +312,41 @@ bool Computer::would_go_unheard(bool commit) const {
   return listeners == 0 && context_.plan.seats() > 1 && proposed == commit;
 }
 
-// A recall holds up a round, so there it is only for an urgent message that the proposal is waiting for.
-bool Computer::recalls(BusId bus) const {
-  if (!doubts_[bus].any() || !voter_.votes() || !has_bus(lines_.watched() & lines_.usable(), bus))
-    return false;
-  if (speaker_.contested() || voter_.promised().ballot > 0 ||
-      (lines_.noisy(bus) && !(speaker_.owns_ballot() && turns_.open())))
-    return false;
-  if (!turns_.open()) return !has_bus(hold_.buses(), bus) || outstanding() != Outstanding::none;
-  return learner_.grasp() == Learner::Grasp::nothing && outstanding() != Outstanding::none;
+// A recall holds up a round, so there it is only for an urgent message that the owner is waiting for.
+BusSet Computer::recalling() const {
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= doubts_[bus].any() ? bus_bit(bus) : 0;
+  if (buses == 0 || !voter_.votes() || learner_.lag() > 0) return 0;
+  buses &= lines_.watched() & lines_.usable();
+  if (turns_.open()) {
+    const bool free = voter_.may_propose() && !voter_.bound() && !speaker_.contested();
+    return free && outstanding().any() ? buses : 0;
+  }
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses &= lines_.noisy(bus) ? ~bus_bit(bus) : kBothBuses;
+  // Only the leader needs a slow message now.
+  return outstanding().any() ? buses : leads() ? buses & ~hold_.buses() : 0;
 }
 
 std::optional<can::Frame> Computer::next_offer(BusId bus) const {
   if (const auto frame = diffuser_.offer(bus)) return frame;
   if (const auto frame = asker_.offer(bus)) return frame;
-  if (recalls(bus)) return doubts_[bus].recall(context_, clock_);
+  if (has_bus(recalling(), bus)) return doubts_[bus].recall(context_, clock_, outstanding().streams);
+  if (has_bus(calls_on_, bus))
+    return Recall::call(context_.plan, context_.seat, outstanding().streams, turns_.recalls(bus));
   if (has_bus(repeat_on_, bus) && voter_.latest())
     return Accept::of(learner_.open_round(), tip().digest, *voter_.latest()).frame(context_.plan);
-  // Its promise would bind the next owner to a proposal that it made while nobody could hear it.
-  const bool unheard = voter_.latest() && voter_.owner(voter_.latest()->ballot) == context_.seat &&
-                       learner_.open_page().accept_on == 0;
-  return unheard && !speaker_.needed() ? std::nullopt : speaker_.offer(bus);
+  return speaker_.offer(bus);
 }
 
-// The end of the frame that is under way will bring another chance, and may make the offer needless.
-bool Computer::may_offer(BusId bus, bool patient) const {
-  if (patient && context_.now > last_event_[other_bus(bus)]) return true;
+// A node that does not hold back leaves no gap between its frames. The offer then waits for one arbitration.
+Node::Chance Computer::chance(BusId bus) const {
   const can::Activity line = context_.ports.controllers.activity(bus);
-  return !line.busy || line.since <= last_event_[bus];
+  const bool free = !line.busy || line.since <= last_event_[bus];
+  if (!has_bus(hold_.buses(), bus))
+    return free || context_.now > last_event_[other_bus(bus)] ? Chance::next : Chance::none;
+  const bool crowded = hold_.intruded(bus) && (!free || context_.now == last_event_[bus]);
+  if (crowded && !transmitter_.contended(bus)) return Chance::next;
+  return free ? Chance::now : Chance::none;
 }
 
 }  // namespace kestrel::protocol::core

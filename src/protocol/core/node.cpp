@@ -95,12 +95,19 @@ void Node::settle() {
   if (!context_.is_computer() && !asker_.active() && !transmitter_.offer_stands()) return finish();
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (!has_bus(lines_.usable(), bus) || context_.stale()) continue;
-    const bool patient = !hold_.clear(bus);
     const std::optional<can::Frame> frame = next_offer(bus);
-    const bool stands = frame && (transmitter_.offers(bus, *frame) || may_offer(bus, patient));
-    transmitter_.offer(bus, stands ? frame : std::nullopt, patient);
+    const Chance when = frame ? chance(bus) : Chance::none;
+    const bool stands = frame && transmitter_.stands(bus, *frame);
+    if (when != Chance::none || !stands)
+      transmitter_.offer(bus, when != Chance::none ? frame : std::nullopt, when == Chance::next);
   }
   finish();
+}
+
+// While slow frames are held back, the end of a frame leaves the bus idle.
+Node::Chance Node::chance(BusId bus) const {
+  if (!has_bus(hold_.buses(), bus) || hold_.intruded(bus)) return Chance::next;
+  return context_.now == last_event_[bus] ? Chance::now : Chance::none;
 }
 
 void Node::finish() {
@@ -246,7 +253,7 @@ Interest Node::interest(bool callbacks) const {
       .topics = ~kRoutine,
       .at_if_loaded = timers.at(Timer::expiry),
       .topics_if_loaded =
-          transmitter_.yields() ? kUrgentData | topics_above(Kind::life_sign) : topics_of(Kind::commit),
+          transmitter_.yields() ? kUrgentData | topics_above(kFirstHeld) : topics_of(Kind::commit),
       .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
       .sent = transmitter_.acts_when_sent(),
       .errors = true};

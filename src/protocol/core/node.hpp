@@ -46,11 +46,18 @@ class Node : public Stack {
     repeat,
   };
 
+  // When an offer could contend for a bus.
+  enum class Chance : std::uint8_t {
+    none,  // the end of the frame that is under way will bring one, and may make the offer needless
+    now,
+    next,  // the offer has to wait in its mailbox
+  };
+
   // A Computer extends these.
   virtual void on_control(const Header& header, const can::Event& event);
   virtual void on_error(const can::Event& event);
   // A frame that means nothing to the protocol. It has still taken up the bus.
-  virtual void on_stray(const can::Event& event) { hold_.on_slow_frame(event.bus); }
+  virtual void on_stray(const can::Event& /*event*/) {}
   virtual void on_own_timer(Timer timer);
 
   virtual void after_message(CellNo /*cell*/, Novelty /*novelty*/, const can::Event& /*event*/) {}
@@ -60,7 +67,7 @@ class Node : public Stack {
   // The learner may have verified the open round's proposal.
   virtual void consider_proposal() {}
   [[nodiscard]] virtual std::optional<can::Frame> next_offer(BusId bus) const { return asker_.offer(bus); }
-  [[nodiscard]] virtual bool may_offer(BusId /*bus*/, bool /*patient*/) const { return true; }
+  [[nodiscard]] virtual Chance chance(BusId bus) const;
   [[nodiscard]] virtual Era recorded_era() const { return 0; }
   [[nodiscard]] virtual bool on_probation() const { return false; }
 

@@ -41,13 +41,12 @@ void Node::on_error(const can::Event& event) {
   if (lines_.noisy(event.bus) && !context_.is_computer()) asker_.forfeit(bus_bit(event.bus));
   // The frame that failed may have been part of a round, or have begun one.
   const bool held = has_bus(hold_.buses(), event.bus);
-  if (!lines_.noisy(event.bus) && (held || (received && outstanding() != Outstanding::none)))
-    hold_.on_error(event);
+  if (!lines_.noisy(event.bus) && (held || (received && outstanding().any()))) hold_.on_error(event);
 }
 
 Outstanding Node::outstanding() const {
   const std::optional<Nanos> zero = clock_.zero();
-  if (!zero || !clock_.sound()) return Outstanding::possibly;
+  if (!zero || !clock_.sound()) return {.streams = Recall::kAllStreams};
   return core::outstanding(context_.plan, pool_, tip().view, clock_.now(), *zero);
 }
 
@@ -57,13 +56,13 @@ void Node::on_frame(const can::Event& event) {
                        (use.kind == Kind::data && thrift_.excuses(use.owner, event.at));
   lines_.on_frame(event, !one_bus);
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
+  hold_.on_frame(event.bus, use.kind >= kFirstHeld && context_.plan.topic_of(use) != kUrgentTopic);
   if (!is_ours(use, event.frame)) {
     on_stray(event);
   } else if (use.kind == Kind::data || use.kind == Kind::answer) {
     // The common case: a message that no round is waiting for.
     if (!on_message(use, event) && !context_.is_computer() && !asker_.active()) return finish();
   } else {
-    if (use.kind >= Kind::life_sign) hold_.on_slow_frame(event.bus);
     on_control(header_of(use, event.frame), event);
   }
   settle();
@@ -106,7 +105,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
 
   if (!plan.urgent(rank)) {
-    if (use.kind == Kind::data) hold_.on_slow_frame(event.bus);
+    if (use.kind == Kind::answer && round_under_way()) hold_.extend(hold_.buses(), event.at);
   } else if (first_here || (cell.waiting() && event.at - cell.arrived() < context_.timing.longest_hold)) {
     hold_.extend(last_lap ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
   }
@@ -183,12 +182,14 @@ void Node::on_control(const Header& header, const can::Event& event) {
   switch (header.kind) {
     case Kind::ask:
       asker_.on_ask(decode<Ask>(header.fields), event.bus);
+      if (!context_.is_computer() && learner_.grasp() != Learner::Grasp::nothing)
+        outbox_.on_ask(decode<Ask>(header.fields), event.bus);
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::recall:
       outbox_.on_recall(event);
       if (Recall::names(context_.timing, event.frame, clock_.at(membership_.last_life_sign(event.bus))))
         membership_.on_life_sign_due();
-      return hold_.extend(hold_.buses() & here, event.at);
+      return hold_.extend(Recall::times_in(event.frame) == 0 ? here : hold_.buses() & here, event.at);
     case Kind::accept:
       return on_accept(header, event);
     case Kind::commit:
@@ -198,7 +199,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
         asker_.on_vote(event.bus);
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::promise:
-      asker_.on_proposal();
+      asker_.on_promise();
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::open:
       return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);
@@ -249,8 +250,9 @@ void Node::on_accept(const Header& header, const can::Event& event) {
   const Learner::Page before = learner_.page(accept->round);
   const Learner::Place place = learner_.on_accept(*accept, bus_bit(event.bus));
   if (before.accept != accept) arrears_.on_proposal();
-  if (place == Learner::Place::open && before.accept != accept) asker_.on_proposal();
+  if (place == Learner::Place::open) asker_.on_accept(before.accept != accept);
   if (place == Learner::Place::future && !context_.is_computer()) asker_.forfeit(kBothBuses);
+
   const bool live = place != Learner::Place::past && !before.commit;
   hold_.extend(live ? kBothBuses : hold_.buses() & bus_bit(event.bus), event.at);
 }
@@ -266,6 +268,7 @@ void Node::on_commit(const Header& header, const can::Event& event) {
   clock_.on_commit(event);
   // So far behind, a round's number no longer tells.
   if (!in_touch() && learner_.lag() == 0 && !context_.stale()) asker_.ask_for_snapshot();
+  if (last_commit_ >= event.at) hold_.renew();
   if (!round_under_way()) hold_.release(bus_bit(event.bus));
 }
 
@@ -273,9 +276,8 @@ bool Node::round_under_way() const {
   if (learner_.lag() == 0 && learner_.grasp() == Learner::Grasp::verified) return true;
   for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && learner_.lag() == 0; ++rank) {
     const Cell& cell = pool_[pool_.cell_at(rank, 0)];
-    // One that a round has just left out is soon ordered, or its sender is dead.
-    const Nanos patience =
-        cell.arrived() > last_commit_ ? context_.timing.longest_hold : 2 * context_.timing.round;
+    // One that a round has left out is soon ordered, or set aside.
+    const Nanos patience = context_.plan.class_of(rank).deadline;
     if (cell.waiting() && cell.carried != 0 && context_.now - cell.arrived() < patience) return tip().known();
   }
   return false;

@@ -26,11 +26,11 @@ enum class Kind : std::uint8_t {
   vote,
   promise,
   open,
-  life_sign,  // from here down, frames are held back during a round
+  slow_ask,  // from here down, frames are held back during a round
+  life_sign,
   vouch,
   poll,
   list,
-  slow_ask,
   hello,
   disk,
   time,
@@ -48,6 +48,7 @@ enum class Kind : std::uint8_t {
   data,
   unused,
 };
+inline constexpr Kind kFirstHeld = Kind::slow_ask;
 inline constexpr std::size_t kControlKinds = static_cast<std::size_t>(Kind::data);
 
 // For Interest, each kind is a topic, and so are urgent data and the parts that may be mended.

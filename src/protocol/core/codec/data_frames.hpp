@@ -72,6 +72,8 @@ Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard);
 // be a whole wrap older, and replayed.
 Nanos short_frame_horizon(const Plan& plan, const Message& message);
 
+// For the next answer, since a guardian stops a frame that keeps repeating.
+inline constexpr std::uint8_t kOtherSalt = 2;
 // No two flipped bits turn it into another frame. `kind` is data or answer.
 can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::uint32_t first_salt = 0);
 // No fresh frame bears an older date: a sender moves it up, to one that is still past the deadline.

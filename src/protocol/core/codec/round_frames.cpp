@@ -95,9 +95,9 @@ std::optional<Promise> read_promise(Digest history, const Header& header, const 
 
 bool Recall::names(const Timing& timing, const can::Frame& recall, Nanos vehicle_time) {
   const std::int64_t tolerance = timing.clock_error / timing.bit + 4;
-  for (int i = 0; i < recall.size() / 2; ++i) {
+  for (int i = 0; i < times_in(recall); ++i) {
     const auto apart =
-        static_cast<std::int16_t>((word_of(recall.data) >> 16 * i) - stamp(timing, vehicle_time));
+        static_cast<std::int16_t>((word_of(recall.data) >> (8 + 16 * i)) - stamp(timing, vehicle_time));
     if (std::abs(apart) <= tolerance) return true;
   }
   return false;

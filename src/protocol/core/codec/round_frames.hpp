@@ -106,11 +106,25 @@ struct Mend {
   }
 };
 
-// "I saw errors on this bus at these times. If your frame ended then, send it again."
+// "I saw errors on this bus at these times. If your frame ended then, send it again." The first byte says
+// which urgent streams may be lacking. One without times is a call for those alone.
 struct Recall {
-  static constexpr std::size_t kMostTimes = 4;
+  using Streams = std::uint8_t;
+  static constexpr Streams kAllStreams = 0xFF;
+  static constexpr std::size_t kMostTimes = 3;
+  static constexpr Streams bit_of(Rank rank) { return static_cast<Streams>(1U << rank % 8); }
+  static constexpr bool lacks(const can::Frame& recall, Rank rank) {
+    return (recall.data[0] & bit_of(rank)) != 0;
+  }
   static constexpr std::uint16_t stamp(const Timing& timing, Nanos vehicle_time) {
     return static_cast<std::uint16_t>(vehicle_time / timing.bit);
+  }
+  // Without a clock its sender cannot tell what is due.
+  static constexpr bool knows_ticks(const can::Frame& recall) { return recall.data[0] != kAllStreams; }
+  static constexpr int times_in(const can::Frame& recall) { return (recall.size() - 1) / 2; }
+  // Each after the first is numbered, since a guardian stops a frame that keeps repeating.
+  static can::Frame call(const Plan& plan, Seat seat, Streams lacked, int number) {
+    return make_frame(plan, {Kind::recall, seat}, lacked | low_bits(number, 8) << 8, number == 0 ? 1 : 2);
   }
   static bool names(const Timing& timing, const can::Frame& recall, Nanos vehicle_time);
 };

@@ -168,7 +168,8 @@ void Outbox::on_carried(CellNo cell, const can::Event& event) {
   // No round can order a message before its last part is out.
   if (!std::ranges::all_of(parts_of(*own), &Own::out)) return;
   for (Own& part : parts_of(*own)) {
-    if (part.resend_at != kNever) continue;
+    part.rounds_passed = 0;
+    if (part.resend_at != kNever && !context_.plan.urgent(part.rank)) continue;
     part.resend_at = event.at + context_.plan.class_of(part.rank).resend;
     context_.timers.set_by(Timer::resend, part.resend_at);
   }
@@ -209,10 +210,20 @@ void Outbox::on_recall(const can::Event& event) {
     const Nanos carried = own.carried[event.bus];
     if (event.at - carried > context_.timing.round_period) continue;
     if (!Recall::names(context_.timing, event.frame, clock_.at(carried))) continue;
+    if (context_.plan.urgent(own.rank) && !Recall::lacks(event.frame, own.rank)) continue;
     context_.marks.hit(Mark::recall);
+    if (own.resend_at != kNever && std::exchange(own.recalled, true)) ++own.resends;
     // Another copy on the other bus would only hold that one up.
     send(own, false, transmitter_.pending({Kind::data, cell_of(own)}) ? kBothBuses : bus_bit(event.bus));
   }
+}
+
+// Every computer that has it answers with the same frame, but there may be none.
+void Outbox::on_ask(const Ask& ask, BusId bus) {
+  Own* own = ask.what == Ask::For::cell ? in_cell(ask.subject / 2) : nullptr;
+  if (own == nullptr || !context_.plan.urgent(own->rank) || own->carried[bus] == kLongAgo) return;
+  own->resends = ask.again ? kOtherSalt : 0;
+  send(*own, false, transmitter_.pending({Kind::data, cell_of(*own)}) ? kBothBuses : bus_bit(bus));
 }
 
 bool Outbox::is_ordered(Own& own, Counters counters) {
@@ -248,10 +259,9 @@ void Outbox::on_advance(Counters counters) {
   });
   for (Own& own : messages_) {
     const ChannelPlan& channel = plan.channels[own.rank];
-    // If the leader has it, the next round follows at once. If not, the computers have set it aside.
+    // If any computer has it, the next round follows at once.
     if (plan.urgent(own.rank) && own.resend_at != kNever) own.resend_at = context_.now + plan.timing.hold / 2;
-    const bool passed_over = plan.urgent(own.rank) && own.resend_at != kNever &&
-                             context_.now - std::ranges::max(own.carried) > 2 * plan.timing.round;
+    const bool passed_over = plan.urgent(own.rank) && own.resend_at != kNever && own.rounds_passed++ > 0;
     if ((own.parked || passed_over) && in_step) {
       ++own.resends;
       send(own, false);

@@ -29,6 +29,7 @@ class Outbox {
   // Some node lacks that part of a long message.
   void repeat(CellNo cell);
   void on_recall(const can::Event& event);
+  void on_ask(const Ask& ask, BusId bus);
   // How far the pool's counters can be trusted.
   enum class Counters : std::uint8_t {
     guessed,  // from a skipped round, whose lists no hash has confirmed
@@ -57,8 +58,10 @@ class Outbox {
     std::uint8_t sequence = 0;
     std::uint8_t resends = 0;  // each has another salt, since a guardian stops a frame that keeps repeating
     std::uint8_t part = 0;
-    bool out = false;  // a bus has carried it since it was last sent
+    bool out = false;                // a bus has carried it since it was last sent
+    std::uint8_t rounds_passed = 0;  // since a bus last carried it
     bool launched = false;
+    bool recalled = false;  // once: that copy is like the computers', and merges
     bool presumed = false;  // ordered, by guessed counters: it is neither sent nor forgotten
     bool parked = false;    // until the next commit
     bool thrifty = false;   // it is waiting for one bus alone

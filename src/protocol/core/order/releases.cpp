@@ -5,7 +5,7 @@ namespace kestrel::protocol::core {
 Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos now, Nanos zero) {
   // One that is released during the next frame would get the bus before an accept.
   const Nanos latest = now + plan.timing.clock_error + plan.timing.frame;
-  Outstanding most = Outstanding::none;
+  Outstanding found;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     const ChannelPlan& channel = plan.channels[rank];
     if (!contains(view, channel.node)) continue;
@@ -15,17 +15,20 @@ Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos 
     for (; pool.proposable(rank, waiting); waiting += channel.parts)
       date = pool[pool.cell_at(rank, waiting)].date();
     if (channel.tick == kNoTick) {
-      if (date + channel.spacing <= latest) most = Outstanding::possibly;
+      if (date + channel.spacing <= latest) found.streams |= Recall::bit_of(rank);
       continue;
     }
     const Tick& tick = plan.ticks[channel.tick];
     const Nanos release = latest - (latest - zero + tick.period - tick.offset % tick.period) % tick.period;
     const bool recent = latest - release < plan.class_of(rank).deadline;
-    if (recent && date < release - plan.timing.frame) return Outstanding::probably;
+    if (recent && waiting == 0 && date < release - plan.timing.frame) {
+      ++found.due;
+      found.streams |= Recall::bit_of(rank);
+    }
     // One application is not keeping to its tick, so others may not be.
-    if (waiting > 0 && date > release + tick.jitter + plan.timing.frame) most = Outstanding::possibly;
+    if (waiting > 0 && date > release + tick.jitter + plan.timing.frame) found.streams = Recall::kAllStreams;
   }
-  return most;
+  return found;
 }
 
 }  // namespace kestrel::protocol::core

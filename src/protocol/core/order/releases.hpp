@@ -2,14 +2,16 @@
 // so a node that has every such message needs no silence to know that none is missing.
 #pragma once
 
+#include "protocol/core/codec/round_frames.hpp"
 #include "protocol/core/order/pool.hpp"
 
 namespace kestrel::protocol::core {
 
-enum class Outstanding : std::uint8_t {
-  none,
-  possibly,  // one whose time is not known
-  probably,  // one whose tick has come
+struct Outstanding {
+  Recall::Streams streams = 0;  // of which a message may be lacking
+  int due = 0;                  // messages whose tick has come
+
+  [[nodiscard]] bool any() const { return streams != 0; }
 };
 
 // `now` is on the clock that dates messages, which read `zero` at the vehicle's time 0.

@@ -11,7 +11,10 @@ constexpr std::uint16_t kOwnAsk = 0xFFFF;  // apart from the frames of any snaps
 }  // namespace
 
 void Asker::on_error(BusId bus) {
+  // An error in an error frame belongs to the same omission.
+  if (context_.now - buses_[bus].last_error < 2 * context_.timing.error_frame) return;
   ++buses_[bus].errors;
+  buses_[bus].last_error = context_.now;
   buses_[bus].asked.reset();
   buses_[bus].credit = std::min(buses_[bus].credit + 1, context_.plan.omissions + 1);
 }
@@ -27,34 +30,50 @@ void Asker::on_vote(BusId bus) {
   buses_[bus].errors = 0;
 }
 
-void Asker::on_proposal() {
+void Asker::on_accept(bool news) {
+  if (!std::exchange(superseded_, false) && !news) return;
   for (Bus& bus : buses_) bus.votes = bus.errors = 0;
+}
+
+void Asker::on_promise() {
+  for (Bus& bus : buses_) bus.votes = bus.errors = 0;
+  superseded_ = true;
 }
 
 void Asker::on_ask(const Ask& heard, BusId bus) {
   const auto own = lack(bus);
   if (!own || !own->same_thing(heard)) return;
-  buses_[bus].credit = std::max(buses_[bus].credit - 1, 0);
+  if (!buses_[bus].asked || !buses_[bus].asked->same_thing(heard))
+    buses_[bus].credit = std::max(buses_[bus].credit - 1, 0);
   buses_[bus].asked = heard;
+  buses_[bus].stalled = false;
+  buses_[bus].again = !heard.again;
   context_.marks.hit(Mark::repair);
 }
 
-bool Asker::on_stall() {
+bool Asker::on_stall(BusSet buses) {
   if (learner_.grasp() == Grasp::mismatched && !discarded_) discarded_ = learner_.discard_payloads();
-  if (!lack(0) && !lack(1)) return false;
-  for (Bus& bus : buses_) {
+  bool asks = false;
+  for (BusId index = 0; index < kBusCount; ++index) {
+    if (!has_bus(buses, index) || !lack(index)) continue;
+    Bus& bus = buses_[index];
     bus.credit = std::max(bus.credit, 1);
     bus.asked.reset();
+    asks = bus.stalled = true;
   }
-  return true;
+  return asks;
 }
 
 void Asker::on_advance() {
-  // An error's credit lasts one round more, since the frame that it cost may be named only then.
-  for (Bus& bus : buses_) bus = {.credit = std::min(bus.credit, bus.errors)};
+  // An error's credit lasts until the frame that it may have cost has been named.
+  for (Bus& bus : buses_) {
+    const bool fresh = context_.now - bus.last_error < context_.timing.window;
+    bus = {.last_error = bus.last_error, .credit = fresh ? bus.credit : 0};
+  }
+
   stuck_since_ = kNever;
   if (learner_.lag() == 0) behind_since_ = kNever;
-  discarded_ = false;
+  discarded_ = superseded_ = false;
 }
 
 Ask Asker::ask(Ask::For what, std::uint16_t subject) const {
@@ -66,19 +85,21 @@ Ask Asker::ask_for(CellNo cell) const {
 }
 
 Ask Asker::ask_for_round() const {
-  const bool only_commit = learner_.grasp() == Grasp::verified && !learner_.open_page().commit;
+  const bool only_commit =
+      learner_.grasp() == Grasp::verified && !learner_.open_page().commit && !superseded_;
   return ask(only_commit ? Ask::For::commit : Ask::For::accept, Ask::subject_of(learner_.open_round()));
 }
 
 std::optional<Ask> Asker::lack(BusId bus) const {
   if (!learner_.tip().known()) return std::nullopt;
   const bool wrong_proposal = learner_.open_page().commit && !learner_.decided();
-  if (learner_.grasp() == Grasp::incomplete && !wrong_proposal && !learner_.batch().missing().empty())
+  const bool proposed = learner_.grasp() != Grasp::nothing && (!superseded_ || learner_.decided());
+  if (proposed && learner_.grasp() == Grasp::incomplete && !wrong_proposal &&
+      !learner_.batch().missing().empty())
     return ask_for(learner_.batch().missing().front());
   // A round is an accept, all but two of a majority's votes, and a commit. Any of them may have been an error
   // here.
   const Bus& seen = buses_[bus];
-  const bool proposed = learner_.grasp() != Grasp::nothing;
   const bool over =
       (proposed ? 1 : 0) + seen.votes + seen.errors >= context_.plan.majority() && seen.errors > 0;
   if (wrong_proposal || over || (!proposed && seen.votes > 0)) return ask_for_round();
@@ -86,8 +107,12 @@ std::optional<Ask> Asker::lack(BusId bus) const {
 }
 
 std::optional<can::Frame> Asker::offer(BusId bus) const {
-  const auto wanted = buses_[bus].credit > 0 ? lack(bus) : std::nullopt;
-  if (!wanted || (buses_[bus].asked && buses_[bus].asked->same_thing(*wanted))) return std::nullopt;
+  auto wanted = buses_[bus].credit > 0 ? lack(bus) : std::nullopt;
+  // If it lacks more than its errors explain, it has been away.
+  const bool away = learner_.grasp() == Grasp::incomplete && !buses_[bus].stalled &&
+                    std::cmp_greater(learner_.batch().missing_count(), buses_[0].credit + buses_[1].credit);
+  if (!wanted || away || (buses_[bus].asked && buses_[bus].asked->same_thing(*wanted))) return std::nullopt;
+  wanted->again = buses_[bus].again;
   return wanted->frame(context_.plan, Kind::ask);
 }
 

@@ -22,10 +22,11 @@ class Asker {
   // It has missed more there than the bound explains, so its asks must not hold up the others.
   void forfeit(BusSet buses);
   void on_vote(BusId bus);
-  void on_proposal();
+  void on_accept(bool news);
+  void on_promise();
   void on_ask(const Ask& ask, BusId bus);
-  // The round has stalled, so an ask delays nobody. Returns whether it has one.
-  bool on_stall();
+  // The round has stalled on those buses, so an ask there delays nobody. Returns whether it has one.
+  bool on_stall(BusSet buses);
   void on_advance();
   // Call when the learner's state has changed.
   void review();
@@ -43,8 +44,11 @@ class Asker {
 
  private:
   struct Bus {
+    Nanos last_error = kLongAgo;
     int credit = 0;
     std::optional<Ask> asked{};  // and no error has come since
+    bool again = false;
+    bool stalled = false;
     int votes = 0;
     int errors = 0;  // since the round's last frame
   };
@@ -64,6 +68,8 @@ class Asker {
   Nanos behind_since_ = kNever;
   Nanos stuck_since_ = kNever;  // behind, in this same round
   Nanos snapshot_asked_ = kLongAgo;
+
+  bool superseded_ = false;  // an election has begun since the last accept
   bool lacking_ = false;
   bool again_ = false;
   bool discarded_ = false;

@@ -3,8 +3,14 @@
 namespace kestrel::protocol::core {
 
 Bridge::Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold,
-               const Thrift& thrift, Diffuser& diffuser, Arena& arena)
-    : context_(context), pool_(pool), lines_(lines), hold_(hold), thrift_(thrift), diffuser_(diffuser) {
+               const Reach& reach, const Thrift& thrift, Diffuser& diffuser, Arena& arena)
+    : context_(context),
+      pool_(pool),
+      lines_(lines),
+      hold_(hold),
+      reach_(reach),
+      thrift_(thrift),
+      diffuser_(diffuser) {
   for (Bus& bus : buses_) {
     bus.drained = arena.take<Nanos>(context.plan.classes.size());
     bus.skipped = arena.take<Nanos>(context.plan.nodes);
@@ -57,11 +63,8 @@ void Bridge::review(CellNo number) {
   if (thrift_.excuses(channel.class_index, cell.arrived())) return;
   // A sender that has died between its two copies sends nothing after that is found out.
   Nanos& skipped = buses_[missing].skipped[channel.node];
-  if (skipped < cell.arrived() && context_.now - skipped < context_.timing.exclusion) {
-    Bus& bus = buses_[missing];
-    bus.lacks = (has_bus(lame(), missing) ? bus.lacks : 0) | only(channel.node);
-    bus.lame_until = context_.now + context_.timing.exclusion;
-  }
+  if (skipped < cell.arrived() && context_.now - skipped < context_.timing.exclusion)
+    buses_[missing].lame_until = context_.now + context_.timing.exclusion;
   skipped = context_.now;
 }
 
@@ -85,20 +88,10 @@ bool Bridge::misses(NodeId sender, BusId bus) const {
   return has_bus(lame(), bus) && context_.now - buses_[bus].skipped[sender] < context_.timing.exclusion;
 }
 
-// A bus that lacks a node or two may still be the only one of some other node. One that lacks more has been
-// cut.
-BusSet Bridge::required() const {
-  constexpr int kMostLacking = 2;
-  BusSet whole = lines_.trusted();
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (has_bus(lame(), bus) && std::popcount(buses_[bus].lacks) > kMostLacking) whole &= ~bus_bit(bus);
-  }
-  return whole != 0 ? whole : lines_.trusted();
-}
-
 BusSet Bridge::required_of(NodeId sender, BusSet required) const {
   for (BusId bus = 0; bus < kBusCount && required == kBothBuses; ++bus) {
-    if (misses(sender, bus) && !has_bus(lame(), other_bus(bus))) return bus_bit(other_bus(bus));
+    if (contains(reach_.absent_from(bus), sender) && reach_.absent_from(other_bus(bus)) == 0)
+      return bus_bit(other_bus(bus));
   }
   return required;
 }

@@ -8,14 +8,15 @@
 
 #include "protocol/core/policy/diffuser.hpp"
 #include "protocol/core/policy/hold_back.hpp"
+#include "protocol/core/policy/reach.hpp"
 #include "protocol/core/policy/thrift.hpp"
 
 namespace kestrel::protocol::core {
 
 class Bridge {
  public:
-  Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold, const Thrift& thrift,
-         Diffuser& diffuser, Arena& arena);
+  Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold, const Reach& reach,
+         const Thrift& thrift, Diffuser& diffuser, Arena& arena);
 
   // Call for every frame. `class_index` is past all classes for what ranks below data, and 0 for what ranks
   // above.
@@ -25,8 +26,9 @@ class Bridge {
   void review(CellNo cell);
   void review_waiting();
 
-  // The buses that a message should have crossed before it is named.
-  [[nodiscard]] BusSet required() const;
+  // The buses that a message should have crossed before it is named. Only proof leaves a bus out: a guess
+  // that wronged the good one would fill a round with payloads that most nodes lack.
+  [[nodiscard]] BusSet required() const { return reach_.uncut(lines_.watched()); }
   // Of those, the ones that this sender gets through on.
   [[nodiscard]] BusSet required_of(NodeId sender, BusSet required) const;
   // The sender has let that bus go idle, or carry something less urgent, without this message.
@@ -42,7 +44,6 @@ class Bridge {
     std::span<Nanos> skipped;  // by node: when a message of its was last found passed over
     Nanos last_end = kLongAgo;
     Nanos lame_until = kLongAgo;
-    NodeSet lacks = 0;  // the senders that have shown it to be lame
   };
 
   [[nodiscard]] bool misses(NodeId sender, BusId bus) const;
@@ -52,6 +53,7 @@ class Bridge {
   const Pool& pool_;
   const Lines& lines_;
   const HoldBack& hold_;
+  const Reach& reach_;
   const Thrift& thrift_;
   Diffuser& diffuser_;
   std::array<Bus, kBusCount> buses_;

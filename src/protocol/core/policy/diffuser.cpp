@@ -44,11 +44,11 @@ void Diffuser::owe_commit(RoundNo round, BusSet buses, Haste haste) {
   owe({Kind::commit, low}, commit_frame(context_.plan, low, *learner_.page(round).commit), buses, haste);
 }
 
-void Diffuser::owe_message(CellNo cell, BusSet buses, Haste haste) {
-  if (buses != 0) owe({Kind::answer, cell}, frame_of(cell, Kind::answer), buses, haste);
+void Diffuser::owe_message(CellNo cell, BusSet buses, Haste haste, bool again) {
+  if (buses != 0) owe({Kind::answer, cell}, frame_of(cell, Kind::answer, again), buses, haste);
 }
 
-can::Frame Diffuser::frame_of(CellNo cell, Kind kind) const {
+can::Frame Diffuser::frame_of(CellNo cell, Kind kind, bool again) const {
   const Plan& plan = context_.plan;
   const ChannelPlan& channel = plan.channel_of(cell);
   Message message = pool_.message(cell);
@@ -60,7 +60,7 @@ can::Frame Diffuser::frame_of(CellNo cell, Kind kind) const {
   // Only its sender may make a message look fresh. This computer may be laps behind, and not know it.
   const ClassPlan& of_class = plan.classes[channel.class_index];
   message.date = date_to_send(of_class, message.date, clock_.now() - shelf_life(of_class));
-  return long_frame(plan, message, kind);
+  return long_frame(plan, message, kind, again ? kOtherSalt : 0);
 }
 
 void Diffuser::relay(CellNo cell, BusId bus) {
@@ -92,11 +92,16 @@ void Diffuser::on_ask(const Ask& ask, BusId bus, Haste haste, const std::optiona
   const BusSet here = bus_bit(bus);
   if (ask.what == Ask::For::cell) {
     const CellNo cell = ask.subject / 2;
-    if (cell >= context_.plan.rank_of_cell.size() || !pool_[cell].verified) return;
+    if (cell >= context_.plan.rank_of_cell.size()) return;
+    // It may hold this one, and be unable to verify it for want of another.
+    const bool named =
+        learner_.grasp() == Learner::Grasp::incomplete && pool_[cell].waiting() && pool_[cell].credible;
+    if (!pool_[cell].verified && !named) return;
     // A copy that came before it had the time would be flagged late, so it offers that only for its own vote.
     if (pool_[cell].date() == kLongAgo && !voted) return;
     const bool lapped = context_.plan.channel_of(cell).role != Role::member;
-    if (!lapped || pool_.message(cell).lap == (ask.subject % 2 != 0)) owe_message(cell, here, haste);
+    if (!lapped || pool_.message(cell).lap == (ask.subject % 2 != 0))
+      owe_message(cell, here, haste, ask.again);
     return;
   }
   const RoundNo open = learner_.open_round();
@@ -117,6 +122,12 @@ void Diffuser::on_carried(Tag tag, BusId bus) {
 
 void Diffuser::on_carried(const can::Event& event) {
   debts_[event.bus].erase_if([&](const Debt& debt) { return debt.frame == event.frame; });
+}
+
+void Diffuser::withdraw_accept(RoundNo round) {
+  const Tag accept{Kind::accept, static_cast<std::uint16_t>(round % kRoundsNamed)};
+  for (List<Debt>& debts : debts_)
+    debts.erase_if([&](const Debt& debt) { return debt.tag == accept || debt.tag.kind == Kind::answer; });
 }
 
 void Diffuser::forget(BusSet buses) {

@@ -22,7 +22,8 @@ class Diffuser {
 
   void owe_accept(const Accept& accept, BusSet buses, Haste haste);
   void owe_commit(RoundNo round, BusSet buses, Haste haste);
-  void owe_message(CellNo cell, BusSet buses, Haste haste);
+  // `again`: in another form, since a guardian stops a frame that keeps repeating.
+  void owe_message(CellNo cell, BusSet buses, Haste haste, bool again = false);
   // In the message's own form and at its own priority, so that it merges with a copy that is still to come.
   void relay(CellNo cell, BusId bus);
   // The cell has a new message. A relay of the last one, if it waited one lap more, would pass for new.
@@ -32,6 +33,8 @@ class Diffuser {
   // That bus has carried it, whoever sent it.
   void on_carried(Tag tag, BusId bus);
   void on_carried(const can::Event& event);
+  // Its ballot is lost.
+  void withdraw_accept(RoundNo round);
   void forget();
   // Only what is owed within a round.
   void forget(BusSet buses);
@@ -54,7 +57,7 @@ class Diffuser {
   };
 
   void owe(Tag tag, const can::Frame& frame, BusSet buses, Haste haste);
-  [[nodiscard]] can::Frame frame_of(CellNo cell, Kind kind) const;
+  [[nodiscard]] can::Frame frame_of(CellNo cell, Kind kind, bool again = false) const;
 
   Context& context_;
   const Learner& learner_;

@@ -12,33 +12,31 @@ namespace kestrel::protocol::core {
 class Doubts {
  public:
   void add(Nanos at) {
+    if (std::exchange(recalled_, false)) count_ = 0;
     if (count_ < times_.size()) times_[count_++] = at;
   }
-  void clear() { count_ = recalls_ = 0; }
-  // The recall may be another computer's. If it `insists`, it has as many as the sender could have missed.
-  void on_recall(const Context& context, const VehicleClock& clock, const can::Frame& recall, bool insists) {
-    const auto named = [&](Nanos at) { return Recall::names(context.timing, recall, clock.at(at)); };
-    auto* const end = times_.begin() + count_;
-    if (std::none_of(times_.begin(), end, named) ||
-        (insists && ++recalls_ + count_ <= context.plan.omissions))
-      return;
-    count_ = static_cast<std::uint8_t>(std::remove_if(times_.begin(), end, named) - times_.begin());
-    recalls_ = 0;
+  void clear() { count_ = 0; }
+  // The recall may be another computer's.
+  void on_recall(const Context& context, const VehicleClock& clock, const can::Frame& recall) {
+    recalled_ |= std::all_of(times_.begin(), times_.begin() + count_,
+                             [&](Nanos at) { return Recall::names(context.timing, recall, clock.at(at)); });
   }
+  // Some node has missed that recall, and it may be the sender.
+  void on_recall_rejected() { recalled_ = false; }
 
-  [[nodiscard]] bool any() const { return count_ > 0; }
-  [[nodiscard]] bool recalled() const { return recalls_ > 0; }
-  [[nodiscard]] can::Frame recall(const Context& context, const VehicleClock& clock) const {
-    Word times = 0;
+  [[nodiscard]] bool any() const { return count_ > 0 && !recalled_; }
+  [[nodiscard]] can::Frame recall(const Context& context, const VehicleClock& clock,
+                                  Recall::Streams lacked) const {
+    Word word = lacked;
     for (int i = 0; i < count_; ++i)
-      times |= Word{Recall::stamp(context.timing, clock.at(times_[i]))} << 16 * i;
-    return make_frame(context.plan, {Kind::recall, context.seat}, times, 2 * count_);
+      word |= Word{Recall::stamp(context.timing, clock.at(times_[i]))} << (8 + 16 * i);
+    return make_frame(context.plan, {Kind::recall, context.seat}, word, 1 + 2 * count_);
   }
 
  private:
   std::array<Nanos, Recall::kMostTimes> times_{};
   std::uint8_t count_ = 0;
-  std::uint8_t recalls_ = 0;
+  bool recalled_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -18,15 +18,17 @@ class HoldBack {
   }
   void on_error(const can::Event& event) { extend(bus_bit(event.bus), event.at, context_.timing.hold); }
   void release(BusSet buses);
-  void on_timer();
-  // A frame that should have been held back was not, so somebody on that bus does not play along.
-  void on_slow_frame(BusId bus) { ++buses_[bus].intruders; }
-
-  [[nodiscard]] BusSet buses() const { return held_; }
-  // Whether a reply can expect to find the bus idle.
-  [[nodiscard]] bool clear(BusId bus) const {
-    return has_bus(held_, bus) && buses_[bus].intruders <= kStragglers;
+  // A round has ended, so no break is due.
+  void renew() {
+    for (Bus& bus : buses_) bus.since = std::max(bus.since, context_.now - context_.timing.hold);
   }
+  void on_timer();
+
+  void on_frame(BusId bus, bool slow) { buses_[bus].intruded = slow && settled(bus); }
+
+  // Its last frame should have been held back, so somebody there does not play along.
+  [[nodiscard]] bool intruded(BusId bus) const { return buses_[bus].intruded; }
+  [[nodiscard]] BusSet buses() const { return held_; }
   // Any frame that slipped in is over.
   [[nodiscard]] bool settled(BusId bus) const {
     const Timing& timing = context_.timing;
@@ -36,13 +38,10 @@ class HoldBack {
   [[nodiscard]] Nanos released(BusId bus) const { return has_bus(held_, bus) ? kNever : buses_[bus].until; }
 
  private:
-  // One frame slips in while the others react, and a stalled node may have two loaded.
-  static constexpr int kStragglers = 3;
-
   struct Bus {
     Nanos since = kLongAgo;
     Nanos until = kLongAgo;
-    int intruders = 0;
+    bool intruded = false;
   };
 
   void extend(BusSet buses, Nanos from, Nanos length);

@@ -108,7 +108,7 @@ void Lines::give_up(BusId bus) {
 
 bool Lines::noisy(BusId bus) const {
   const Line& line = lines_[bus];
-  return line.repeats > kMostRepeats || (line.good_run < kGoodRun && past_bound(bus));
+  return babbled(bus) || (line.good_run < kGoodRun && past_bound(bus));
 }
 
 bool Lines::past_bound(BusId bus) const {
@@ -124,7 +124,11 @@ bool Lines::bursting(BusId bus) const {
 BusSet Lines::watched() const {
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= noisy(bus) || lines_[bus].down ? 0 : bus_bit(bus);
-  if (buses != 0) return buses;
+  return buses != 0 ? buses : alive();
+}
+
+BusSet Lines::alive() const {
+  BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= lines_[bus].down ? 0 : bus_bit(bus);
   return buses != 0 ? buses : kBothBuses;
 }

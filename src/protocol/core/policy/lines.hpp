@@ -44,12 +44,16 @@ class Lines {
   [[nodiscard]] bool past_bound(BusId bus) const;
   // And it has not carried a good run of frames since; or a babbler has it.
   [[nodiscard]] bool noisy(BusId bus) const;
+  [[nodiscard]] bool babbled(BusId bus) const { return lines_[bus].repeats > kMostRepeats; }
   [[nodiscard]] bool keeps_up(BusId bus) const { return lines_[bus].missed < kMissedToDistrust; }
+
   // More than k of its own frames have failed there, one after another.
   [[nodiscard]] bool unheard(BusId bus) const { return lines_[bus].failures > context_.plan.omissions; }
   // Others' frames are failing there, one after another.
   [[nodiscard]] bool bursting(BusId bus) const;
-  // Where a silence shows that nobody has anything to say. Never empty.
+  // Not given up. Never empty.
+  [[nodiscard]] BusSet alive() const;
+  // Of those, the ones that are not noisy. Never empty.
   [[nodiscard]] BusSet watched() const;
   // Watched, and keeping up with the other. Never empty.
   [[nodiscard]] BusSet trusted() const;

@@ -7,10 +7,11 @@ namespace kestrel::protocol::core {
 void Speaker::on_advance() {
   said_ = {};
   highest_ = 0;
-  insists_ = needed_ = false;
+  insists_ = standing_ = false;
 }
 
 void Speaker::on_proposal() {
+  standing_ = false;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) count_vote(seat);
 }
 
@@ -38,10 +39,16 @@ void Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
   last_promise_[bus] = seat;
   voter_.on_promise(seat, promise);
   highest_ = std::max(highest_, promise.ballot);
-  const bool suspects_too = voter_.promised().ballot > 0 && !proposed_in(voter_.promised().ballot);
-  const bool carried = std::popcount(voter_.promisers(promise.ballot)) >= context_.plan.majority() - 1 &&
-                       voter_.owner(promise.ballot) == context_.seat;
-  if ((suspects_too || carried) && voter_.promise(promise.ballot)) insists_ = false;
+  const bool suspects_too =
+      standing_ || (voter_.promised().ballot > 0 && !proposed_in(voter_.promised().ballot));
+  const bool joins = voter_.owner(promise.ballot) == context_.seat ? carried(promise.ballot) : suspects_too;
+  if (joins && voter_.promise(promise.ballot)) insists_ = standing_ = false;
+}
+
+// With its own promise, that ballot would have a majority.
+bool Speaker::carried(Ballot ballot) const {
+  return std::popcount<SeatSet>(voter_.promisers(ballot) & ~seat_bit(context_.seat)) >=
+         context_.plan.majority() - 1;
 }
 
 void Speaker::on_rejected(BusSet buses) {
@@ -61,14 +68,25 @@ Ballot Speaker::ballot_after(Ballot ballot) const {
   return std::min(ballot, kMostBallots - 2);
 }
 
+void Speaker::object() {
+  voter_.promise(ballot_after(0));
+  context_.marks.hit(Mark::suspicion);
+}
+
 // It moves on only from a ballot that had its chance, so ballots do not climb while there is no quorum.
 void Speaker::suspect() {
   const Ballot own = voter_.promised().ballot;
   const int others = std::popcount<SeatSet>(voter_.promisers(own) & ~seat_bit(voter_.owner(own)));
   const bool had_chance = own == 0 || proposed_in(own) || others >= context_.plan.majority() - 1;
-  needed_ = own > 0 && highest_ > 0;
   const Ballot spent = std::max(own, voter_.latest() ? voter_.latest()->ballot : 0);
-  insists_ = !voter_.promise(highest_ > spent ? highest_ : had_chance ? ballot_after(spent) : own);
+  const Ballot next = highest_ > spent ? highest_ : had_chance ? ballot_after(spent) : own;
+  // An owner's promise goes without saying, so nobody would know that it had left a ballot that may yet
+  // succeed. It waits for the others' promises, or for one more silence.
+  if (next > own && voter_.owner(next) == context_.seat && !carried(next) && !std::exchange(standing_, true))
+    return context_.marks.hit(Mark::suspicion);
+  const bool unsupported =
+      std::exchange(standing_, false) && voter_.owner(next) == context_.seat && !carried(next);
+  insists_ = !voter_.promise(next) || unsupported;
   said_[context_.seat].promise_on = 0;
   if (!insists_) context_.marks.hit(Mark::suspicion);
 }
@@ -87,6 +105,10 @@ std::optional<can::Frame> Speaker::offer(BusId bus) const {
                   : std::nullopt;
   }
   if (promised.ballot == 0) return std::nullopt;
+  // It speaks last if that would bind the next owner to its own proposal, which it may have made while cut
+  // off.
+  const bool deposed = promised.voted && voter_.owner(*promised.voted) == context_.seat;
+  if (deposed && !has_bus(silent_, bus)) return std::nullopt;
   const auto promised_here = [&](const Said& said) {
     return said.promise == promised.ballot && has_bus(said.promise_on, bus);
   };

@@ -21,11 +21,18 @@ class Speaker {
   bool on_vote(Seat seat, RoundTag tag, BusId bus);
   void on_promise(Seat seat, Promise promise, BusId bus);
   // Call first for every frame.
-  void on_frame(BusId bus) { last_promise_[bus] = kNoSeat; }
+  void on_frame(BusId bus) {
+    last_promise_[bus] = kNoSeat;
+    silent_ &= ~bus_bit(bus);
+  }
+  // No other computer has replied to the last frame on those buses.
+  void on_silence(BusSet buses) { silent_ = buses; }
   // Some node, perhaps the owner, missed the last frame there. If that was a promise, it needs saying again.
   void on_rejected(BusSet buses);
   // The ballot that it has promised has gone quiet.
   void suspect();
+  // It will not vote for the leader's proposal.
+  void object();
 
   [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
   [[nodiscard]] bool owns_ballot() const {
@@ -37,8 +44,7 @@ class Speaker {
     return contested() &&
            std::popcount(voter_.promisers(highest_)) >= std::max(context_.plan.majority() - 1, 2);
   }
-  // It has sat out a silence after others had promised, so they are not enough without it.
-  [[nodiscard]] bool needed() const { return needed_; }
+  [[nodiscard]] bool standing() const { return standing_; }
   [[nodiscard]] Ballot ballot_after(Ballot ballot) const;
 
  private:
@@ -51,6 +57,7 @@ class Speaker {
   };
 
   void count_vote(Seat seat);
+  [[nodiscard]] bool carried(Ballot ballot) const;
   [[nodiscard]] bool proposed_in(Ballot ballot) const {
     return voter_.latest() && voter_.latest()->ballot >= ballot;
   }
@@ -60,9 +67,10 @@ class Speaker {
   Voter& voter_;
   std::array<Said, kMaxSeats> said_{};
   std::array<Seat, kBusCount> last_promise_{kNoSeat, kNoSeat};
-  Ballot highest_ = 0;  // that anyone has promised
+  Ballot highest_ = 0;     // that anyone has promised
+  bool standing_ = false;  // for the next ballot, which it owns and has not promised
   bool insists_ = false;
-  bool needed_ = false;
+  BusSet silent_ = 0;
 };
 
 }  // namespace kestrel::protocol::core

@@ -54,7 +54,7 @@ void Transmitter::cancel(Kind kind) {
 
 void Transmitter::offer(BusId bus, const std::optional<can::Frame>& frame, bool patient) {
   Offer& offer = offers_[bus];
-  if (frame ? offer.frame == frame : offer.until <= context_.now) return;
+  if (frame ? patient && offer.frame == frame : offer.until <= context_.now) return;
   can::Controllers& controllers = context_.ports.controllers;
   const int mailbox = context_.plan.mailboxes - 1;
   if (!frame) {

@@ -44,7 +44,10 @@ class Transmitter {
   // Call for every frame, whoever sent it: an identical one is as good as ours. Returns its tag if it was
   // wanted.
   std::optional<Tag> on_frame(const can::Event& event) {
-    if (offers_[event.bus].frame == event.frame) end_offer(event);
+    const Offer& offer = offers_[event.bus];
+    const bool waits = offer.until == kNever && offer.frame != event.frame;
+    contended_ = waits ? contended_ | bus_bit(event.bus) : contended_ & ~bus_bit(event.bus);
+    if (offer.frame == event.frame) end_offer(event);
     return wants_.empty() ? std::nullopt : tick_off(event);
   }
   void on_emptied(BusId bus);
@@ -75,8 +78,10 @@ class Transmitter {
       return want.tag.kind <= Kind::commit || want.tag.kind == Kind::vouch || want.tag.kind == Kind::open;
     });
   }
-  // Patiently.
-  [[nodiscard]] bool offers(BusId bus, const can::Frame& frame) const { return offers_[bus].frame == frame; }
+  // That frame is on offer, and has yet to contend.
+  [[nodiscard]] bool stands(BusId bus, const can::Frame& frame) const { return offers_[bus].frame == frame; }
+  // A patient offer was waiting when the last frame ended.
+  [[nodiscard]] bool contended(BusId bus) const { return has_bus(contended_, bus); }
   [[nodiscard]] bool offer_stands() const {
     return std::max(offers_[0].until, offers_[1].until) > context_.now;
   }
@@ -118,6 +123,7 @@ class Transmitter {
   Nanos withdrawn_ = kLongAgo;  // when a frame was last taken out of a mailbox
   std::uint32_t numbered_ = 0;
   BusSet held_ = 0;
+  BusSet contended_ = 0;
   BusSet usable_ = kBothBuses;
   bool dirty_ = false;
   bool overflow_ = false;

@@ -3,121 +3,169 @@
 namespace kestrel::protocol::core {
 namespace {
 
-constexpr int kLast = static_cast<int>(Turn::suspect);
+constexpr int kTurns = static_cast<int>(Turn::suspect) + 1;
 
 }  // namespace
 
 void Turns::begin() {
   if (std::exchange(open_, true)) return;
-  opened_ = event_ = progress_ = context_.now - context_.delay;
-  next_ = 0;
+  opened_ = restarted_ = context_.now - context_.delay;
+  for (Bus& bus : buses_) {
+    bus.progress = restarted_;
+    bus.taken = bus.recalls = bus.omissions = bus.detours = 0;
+    bus.errored = bus.drained = false;
+  }
   look_soon();
 }
 
 void Turns::end() {
-  open_ = waited_ = errored_ = false;
+  open_ = false;
   suspicions_ = 0;
   not_before_ = kLongAgo;
-  pace_.restart();
   context_.timers.clear(Timer::turn);
 }
 
 void Turns::look_soon() {
-  context_.timers.set(Timer::turn, context_.now - context_.delay + context_.timing.first_turn);
+  context_.timers.set_by(Timer::turn, context_.now - context_.delay + context_.timing.first_turn);
 }
 
 void Turns::on_event(const can::Event& event, After after) {
-  const bool heeded = has_bus(pace_.heeded(), event.bus);
-  if (after == After::error) {
-    pace_.on_error(event);
-  } else if (after == After::step && open_) {
-    pace_.on_step(event);
-  } else if (after == After::slow_frame) {
-    pace_.on_slow_frame(event);
-  } else {
-    pace_.on_other_frame(event);
-  }
-  if (open_ && (after == After::ask || after == After::recall)) pace_.on_repair(event.bus);
-  if (!heeded) return;
-  // Both buses often end a frame at one instant, and then the one that asks for more patience counts.
-  after_ = event.at - event_ < context_.timing.first_turn ? std::max(after_, after) : after;
-  event_ = event.at;
-  if (after != After::slow_frame) progress_ = event.at;
+  Bus& bus = buses_[event.bus];
+  const bool counted = bus.after == After::error || bus.rejected;
+  const bool same_omission = counted && event.at - bus.ended < 2 * context_.timing.error_frame;
+  bus.ended = event.at;
+  bus.after = after;
+  bus.rejected = false;
+  bus.drained &= after == After::call;
   if (!open_) return;
-  errored_ = after == After::error || (errored_ && after != After::step);
-  if (after != After::slow_frame || event.at - progress_ < context_.timing.hold) next_ = 0;
+  bus.omissions += after == After::error && !same_omission ? 1 : 0;
+  bus.detours += after == After::slow_frame || after == After::repair ? 1 : 0;
+  bus.recalls += invites(bus) ? 1 : 0;
+  bus.errored = after == After::error || (bus.errored && after != After::step);
+  if (after != After::slow_frame) bus.progress = event.at;
+  if (event.at - bus.progress < context_.timing.hold) bus.taken = 0;
   look_soon();
 }
 
-bool Turns::follows_silence(const can::Event& event) const {
-  const Timing& timing = context_.timing;
-  return open_ && event.started - std::max(pace_.ended(event.bus), opened_) >= timing.turn + timing.reaction;
-}
-
-// A line that is busy will bring an event, unless it is stuck or in an error or overload frame.
-Nanos Turns::due_on(BusId bus, Nanos offset) const {
-  const Timing& timing = context_.timing;
-  const can::Activity line = context_.ports.controllers.activity(bus);
-  if (!line.busy) return line.since + offset;
-  const Nanos stuck = pace_.stuck_at(bus, line);
-  if (context_.now >= stuck) return kLongAgo;
-  return context_.now - event_ < timing.error_frame ? context_.now + timing.first_turn : stuck;
-}
-
-// One bus is not waited for past `cap` if the other is silent.
-Nanos Turns::due(Nanos offset, Nanos cap) {
-  const BusSet heeded = pace_.heeded();
-  std::array<Nanos, kBusCount> due{};
-  for (BusId bus = 0; bus < kBusCount; ++bus)
-    due[bus] = has_bus(heeded, bus) ? due_on(bus, offset) : kLongAgo;
-  const BusId slower = due[1] > due[0] ? 1 : 0;
-  if (heeded == kBothBuses && due[slower] > context_.now &&
-      context_.ports.controllers.activity(slower).busy) {
-    const Nanos limit = std::max(pace_.limit(slower), due[other_bus(slower)]);
-    if (limit <= context_.now) pace_.drop(slower);
-    due[slower] = std::min(due[slower], limit);
+// A node that has accepted a frame gets no event for another's error flag, but its line shows it.
+BusSet Turns::look() {
+  BusSet rejected = 0;
+  for (BusId index = 0; index < kBusCount; ++index) {
+    Bus& bus = buses_[index];
+    if (bus.after == After::error || bus.rejected) continue;
+    const can::Activity line = context_.ports.controllers.activity(index);
+    if (!line.busy || line.since != bus.ended) continue;
+    bus.rejected = bus.errored = true;
+    ++bus.omissions;
+    rejected |= bus_bit(index);
   }
-  const Nanos silent = std::max(event_ + offset, due[slower]);
-  return heeded == kBothBuses ? std::min(silent, std::max(cap, due[other_bus(slower)])) : silent;
+  return rejected;
 }
 
-std::optional<Turn> Turns::take(Patience patience) {
+bool Turns::follows_silence(const can::Event& event, bool proposed) const {
+  const Timing& timing = context_.timing;
+  return open_ && event.started - std::max(buses_[event.bus].ended, opened_) >=
+                      timing.reaction + (proposed ? -timing.jitter : timing.turn);
+}
+
+// The good bus has at most k omissions. Each costs it a few frames of repair, and so does each failed node.
+// A glitch between frames looks like one more, so errors count against a bus only until its next good frame.
+bool Turns::faulty(BusId index) const {
+  const Plan& plan = context_.plan;
+  const Bus& bus = buses_[index];
+  const bool failing = bus.after == After::error || bus.rejected;
+  return (failing && (bus.omissions > plan.omissions || lines_.past_bound(index))) || lines_.babbled(index) ||
+         bus.detours > 3 * (plan.omissions + plan.crashes + 1);
+}
+
+// When a busy line has outlasted any frame, or any error frame.
+Nanos Turns::stuck_at(const Bus& bus, const can::Activity& line) const {
+  const Timing& timing = context_.timing;
+  const bool in_error = bus.after == After::error && line.since <= bus.ended;
+  return (in_error ? bus.ended : line.since + timing.frame + timing.error_frame) + timing.error_frame;
+}
+
+// Returns when to look again.
+Nanos Turns::count_turns(Bus& bus, const can::Activity& line) {
   const Timing& timing = context_.timing;
   const Nanos now = context_.now;
-  if (!open_) return std::nullopt;
-  // A recall invites replies, which take the first turn.
-  const int turns = next_ + (after_ == After::recall ? 1 : 0) + (patience.for_others ? 2 : 0);
-  // A node that does not hold back can leave no silence. The round's frames outrank its own, so they are
-  // overdue.
-  const Nanos overdue = progress_ + timing.hold + (1 + 2 * next_) * timing.frame;
-  const Nanos slowest = pace_.slowest() + (patience.lacks ? timing.frame : Nanos{0});
-  Nanos at = due(timing.first_turn + turns * timing.turn,
-                 next_ == 0 && patience.lacks && !patience.for_doubt ? slowest : kNever);
-  if (next_ > 0 && patience.for_owner && !waited_) at = std::max(at, slowest + 2 * timing.turn);
-  at = std::max(std::min(at, overdue), next_ > 0 ? not_before_ : kLongAgo);
-  if (now < at) {
-    context_.timers.set(Timer::turn, at);
-    return std::nullopt;
+  // Replies to a recall come one by one, and each takes the first turn.
+  const int first = bus.recalls > 0 ? 1 : 0;
+  const Nanos silent = std::max({line.since, bus.ended, restarted_}) + timing.first_turn;
+  for (bus.reached = 0; bus.reached < kTurns; ++bus.reached) {
+    // A node that does not hold back can leave no silence. The round's frames outrank its own, so they are
+    // overdue.
+    const Nanos overdue = bus.progress + timing.hold + (1 + 2 * bus.reached) * timing.frame;
+    const Nanos idle = line.busy ? kNever : silent + (first + bus.reached) * timing.turn;
+    const Nanos due = std::max(std::min(idle, overdue), bus.reached > 0 ? not_before_ : kLongAgo);
+    bus.drained |= due <= now && (bus.recalls > 0 || bus.reached == kTurns - 1);
+    if (due <= now) continue;
+    if (!line.busy) return due;
+    // A busy line will bring an event, unless it is stuck or in an error or overload frame.
+    return std::min(due, line.since <= bus.ended ? now + timing.first_turn : stuck_at(bus, line));
   }
-  waited_ |= next_ > 0;
-  if (waited_ || !patience.for_owner) pace_.on_silence();
-  const auto turn = static_cast<Turn>(next_);
-  if (next_++ == kLast) {
-    next_ = 1;
-    event_ = progress_ = now;
-    not_before_ = std::max(not_before_, now + timing.frame);
+  return kNever;
+}
+
+void Turns::review(BusSet unfaulted) {
+  std::array<can::Activity, kBusCount> lines;
+  BusSet sound = 0;
+  heeded_ = 0;
+  for (BusId index = 0; index < kBusCount; ++index) {
+    lines[index] = context_.ports.controllers.activity(index);
+    const bool stuck = lines[index].busy && context_.now >= stuck_at(buses_[index], lines[index]);
+    if (!has_bus(unfaulted, index) || stuck) continue;
+    heeded_ |= bus_bit(index);
+    sound |= faulty(index) ? 0 : bus_bit(index);
   }
-  context_.timers.set(Timer::turn, std::max(now + timing.turn - timing.jitter, not_before_));
-  return turn;
+  if (sound != 0) heeded_ = sound;
+  Nanos next = context_.now + context_.timing.hold;
+  for (BusId index = 0; index < kBusCount; ++index) {
+    if (has_bus(heeded_, index)) next = std::min(next, count_turns(buses_[index], lines[index]));
+  }
+  context_.timers.set(Timer::turn, next);
+}
+
+BusSet Turns::reached(Turn turn) const {
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus)
+    buses |= buses_[bus].reached > static_cast<int>(turn) ? bus_bit(bus) : 0;
+  return buses & heeded_;
+}
+
+bool Turns::drained() const {
+  return (buses_[0].drained || !has_bus(heeded_, 0)) && (buses_[1].drained || !has_bus(heeded_, 1));
+}
+
+BusSet Turns::take(Turn turn) {
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (!has_bus(reached(turn), bus) || buses_[bus].taken > static_cast<int>(turn)) continue;
+    buses_[bus].taken = static_cast<int>(turn) + 1;
+    buses |= bus_bit(bus);
+  }
+  return buses;
+}
+
+void Turns::restart() {
+  restarted_ = context_.now;
+  for (Bus& bus : buses_) {
+    bus.progress = context_.now;
+    bus.reached = bus.taken = 0;
+  }
+  look_soon();
 }
 
 // Once a round has had more trouble than the bound allows, it leaves the bus to others in between.
 void Turns::on_suspicion() {
+  const Timing& timing = context_.timing;
   const bool beyond = ++suspicions_ > context_.plan.crashes + context_.plan.omissions + 1;
-  not_before_ = beyond ? context_.now + 2 * context_.timing.hold : kLongAgo;
-  next_ = 1;
-  event_ = progress_ = context_.now;
-  context_.timers.set(Timer::turn, std::max(context_.now + context_.timing.frame, not_before_));
+  not_before_ = context_.now + (beyond ? 2 * timing.hold : timing.turn + timing.frame / 2);
+  for (Bus& bus : buses_) {
+    bus.recalls = 0;
+    bus.drained = false;
+  }
+  restart();
 }
 
 }  // namespace kestrel::protocol::core

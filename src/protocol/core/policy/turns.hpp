@@ -1,15 +1,19 @@
-// One rule for who speaks next. While a round is open, each silence on the heeded buses is cut into turns:
+// One rule for who speaks next. While a round is open, each silence on a bus is cut into turns:
 //
-//   0  No more urgent data is coming, so the ballot's owner proposes.
+//   0  No more urgent data is coming, so the ballot's owner speaks.
 //   1  The owner repeats itself, and a computer that lacks something asks for it.
 //   2  Nobody is going to speak, so the computers move to the next ballot.
 //
 // A turn is just long enough for its speaker's frame to start, and any frame starts the count again.
+//
+// Either bus may be the one that joins everybody. So turns 0 and 1 are taken on each bus by itself, and a
+// living owner never leaves one of them silent. Turn 2 must have come on both, unless one is proved faulty.
+// A suspicion is then always right, whatever the faulty bus shows to whom.
 #pragma once
 
-#include <optional>
+#include <array>
 
-#include "protocol/core/policy/pace.hpp"
+#include "protocol/core/policy/lines.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -18,55 +22,77 @@ enum class Turn : std::uint8_t { propose, repair, suspect };
 class Turns {
  public:
   // What a bus has just carried. A step is an urgent message, an accept, a vote or a promise.
-  enum class After : std::uint8_t { slow_frame, round_frame, step, ask, recall, error };
+  enum class After : std::uint8_t { slow_frame, repair, step, recall, call, error };
 
-  // Before the first proposal.
-  struct Patience {
-    bool lacks = false;       // this computer may lack an urgent message
-    bool for_doubt = false;   // an error or a lagging bus may explain that, so it waits for both
-    bool for_others = false;  // it probably does, so those that have it get two turns first
-    bool for_owner = false;  // the owner may, and be waiting for it on a bus that this computer does not hear
-  };
-
-  Turns(Context& context, const Lines& lines) : context_(context), pace_(context, lines) {}
+  Turns(Context& context, const Lines& lines) : context_(context), lines_(lines) {}
 
   void begin();
   void end();
-  // Before on_event(): it is the first copy of an urgent message, which was submitted by then.
-  void on_release(Nanos submitted) { pace_.on_release(submitted); }
   void on_event(const can::Event& event, After after);
   // Sets the timer for a look() outside a round.
   void look_soon();
   // The timer has fired. Returns the buses on which some node has rejected the last frame.
-  BusSet look() { return pace_.look(); }
-  // Then returns the turn that has come, if one has.
-  std::optional<Turn> take(Patience patience);
+  BusSet look();
+  // Then works out which turns have come on those buses.
+  void review(BusSet unfaulted);
+  // This computer is about to speak, which starts the count again.
+  void restart();
   void on_suspicion();
+
+  // The buses on which that turn has come.
+  [[nodiscard]] BusSet reached(Turn turn) const;
+  [[nodiscard]] bool all_reached(Turn turn) const { return heeded_ != 0 && reached(turn) == heeded_; }
+  // On every bus a recall has had all its replies, or none could be sent, and only calls have come since.
+  [[nodiscard]] bool drained() const;
+  // As reached(), but only once in each silence.
+  BusSet take(Turn turn);
 
   [[nodiscard]] bool open() const { return open_; }
   // An error since the last step may have hidden the next one.
-  [[nodiscard]] bool after_error() const { return after_ == After::error || errored_; }
-  // Before on_event(): its bus had been silent for as long as the owner had to speak.
-  [[nodiscard]] bool follows_silence(const can::Event& event) const;
-  [[nodiscard]] Nanos progress() const { return progress_; }
+  [[nodiscard]] bool after_error() const { return buses_[0].errored || buses_[1].errored; }
+  [[nodiscard]] BusSet after_recall() const {
+    return (invites(buses_[0]) ? bus_bit(0) : 0) | (invites(buses_[1]) ? bus_bit(1) : 0);
+  }
+  [[nodiscard]] BusSet recalled() const {
+    return (recalls(0) > 0 ? bus_bit(0) : 0) | (recalls(1) > 0 ? bus_bit(1) : 0);
+  }
+  [[nodiscard]] int recalls(BusId bus) const { return buses_[bus].recalls; }
+  // Before on_event(): whoever was to speak on its bus had had the time. Once something is `proposed`,
+  // replies wait for no turn.
+  [[nodiscard]] bool follows_silence(const can::Event& event, bool proposed) const;
+  [[nodiscard]] Nanos progress() const { return std::min(buses_[0].progress, buses_[1].progress); }
   [[nodiscard]] int suspicions() const { return suspicions_; }
 
  private:
-  [[nodiscard]] Nanos due_on(BusId bus, Nanos offset) const;
-  [[nodiscard]] Nanos due(Nanos offset, Nanos cap);
+  struct Bus {
+    Nanos ended = kLongAgo;  // its last event
+    Nanos progress{};        // the last that was not a slow frame
+    After after = After::slow_frame;
+    int reached = 0;  // turns, in this silence
+    int taken = 0;
+    int recalls = 0;    // in this ballot
+    int omissions = 0;  // in this round
+    int detours = 0;    // frames in this round that were no steps
+    bool drained = false;
+    bool rejected = false;
+    bool errored = false;
+  };
+
+  static bool invites(const Bus& bus) { return bus.after == After::recall || bus.after == After::call; }
+  [[nodiscard]] bool faulty(BusId index) const;
+  [[nodiscard]] Nanos stuck_at(const Bus& bus, const can::Activity& line) const;
+  Nanos count_turns(Bus& bus, const can::Activity& line);
 
   Context& context_;
-  Pace pace_;
+  const Lines& lines_;
+  std::array<Bus, kBusCount> buses_{};
+
   Nanos opened_{};
-  Nanos event_{};
-  Nanos progress_{};  // the last event that was not a slow frame
+  Nanos restarted_{};  // no silence counts from before this
   Nanos not_before_ = kLongAgo;
-  After after_ = After::round_frame;
-  int next_ = 0;
   int suspicions_ = 0;
+  BusSet heeded_ = 0;
   bool open_ = false;
-  bool errored_ = false;
-  bool waited_ = false;  // for the owner
 };
 
 }  // namespace kestrel::protocol::core

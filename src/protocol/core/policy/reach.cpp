@@ -1,0 +1,27 @@
+#include "protocol/core/policy/reach.hpp"
+
+namespace kestrel::protocol::core {
+
+void Reach::on_frame(NodeId node, const can::Event& event, bool prompt) {
+  const Nanos longest_wait = 3 * context_.timing.round_period;
+  const BusId other = other_bus(event.bus);
+  Member& member = members_[node];
+  member.heard[event.bus] = event.at;
+  member.missed[event.bus] = kNever;
+  absent_[event.bus] &= ~only(node);
+  if (prompt && event.at - member.heard[other] > longest_wait)
+    member.missed[other] = std::min(member.missed[other], event.at);
+  if (event.at - member.missed[other] > longest_wait) absent_[other] |= only(node);
+}
+
+// A bus that lacks a node or two may still be the only one of some other node. One that lacks more is cut.
+BusSet Reach::uncut(BusSet buses) const {
+  constexpr int kMostAbsent = 2;
+  BusSet whole = buses;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (std::popcount(absent_from(bus)) > kMostAbsent) whole &= ~bus_bit(bus);
+  }
+  return whole != 0 ? whole : buses;
+}
+
+}  // namespace kestrel::protocol::core

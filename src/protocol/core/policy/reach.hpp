@@ -1,0 +1,38 @@
+// Which members each bus reaches, as far as this computer can prove it. A prompt frame may queue, but only
+// for so long. If one bus carries it, and the other nothing of its sender's for that long before and after,
+// the other does not join everybody.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "protocol/core/policy/lines.hpp"
+
+namespace kestrel::protocol::core {
+
+class Reach {
+ public:
+  Reach(const Context& context, const Tip& tip, Arena& arena)
+      : context_(context), tip_(tip), members_(arena.take<Member>(context.plan.nodes)) {}
+
+  // A frame of that node's, and not a relay. `prompt`: it should be on both buses soon.
+  void on_frame(NodeId node, const can::Event& event, bool prompt);
+
+  // The members that speak only on the other bus.
+  [[nodiscard]] NodeSet absent_from(BusId bus) const { return absent_[bus] & tip_.view; }
+  // Of those buses, the ones that are not cut. Never empty.
+  [[nodiscard]] BusSet uncut(BusSet buses) const;
+
+ private:
+  struct Member {
+    std::array<Nanos, kBusCount> heard{kLongAgo, kLongAgo};
+    std::array<Nanos, kBusCount> missed{kNever, kNever};
+  };
+
+  const Context& context_;
+  const Tip& tip_;
+  std::span<Member> members_;
+  std::array<NodeSet, kBusCount> absent_{};
+};
+
+}  // namespace kestrel::protocol::core
