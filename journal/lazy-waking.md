@@ -82,8 +82,9 @@ still be declared. `compare_waking` remains the check: none of 1,000 relentless 
 One of the next 6,000 ordinary ones did: a listener's own fetch request, once sent, ended that fetch. A node now wakes for
 every frame while it fetches, and for any frame of its own but data and life-signs. Another had no fault near it: a
 life-sign fell due while the node's message was on the wire, and the end of that message moved the next one earlier.
-Two more came with changes to the core within the hour: a clock that lost its proof in its sleep, and a held frame that
-expired onto another bus. So listeners' timers are where declarations still go stale.
+Changes to the core brought four more, three of them in 7,000 seeds. In one a clock lost its proof in its sleep. In the others
+a frame expired while it was in no mailbox, and that timer counted only while one was full. Making it always count cost 12
+turns a second, so the condition is gone.
 
 **Not tried.** Ending a node's alertness when it gets the lost frame on a later attempt would save about 4% of turns, and
 would add a way to be wrong. Link-time optimisation made `--in-process` 11% faster, but every test program would pay for it

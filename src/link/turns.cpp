@@ -59,7 +59,7 @@ void put(std::byte*& into, std::span<const Item> items) {
 void check_standing(const node::Standing& standing, const node::Turn& turn) {
   const protocol::Interest& interest = standing.interest;
   const bool last_turn = turn.order == node::Order::lose_power || turn.order == node::Order::stop;
-  require(last_turn || std::min({interest.at, interest.at_if_loaded, interest.vigil.not_before}) > turn.until,
+  require(last_turn || std::min(interest.at, interest.vigil.not_before) > turn.until,
           "a wake-up in the past");
   for (const Nanos time : {interest.vigil.began, interest.vigil.silence, interest.vigil.patience})
     require(is_time(time), "a malformed vigil");

@@ -278,7 +278,7 @@ protocol::Interest Software::interest(bool eager) const {
   if (application_clock_.may_leap())
     wanted = protocol::Interest::everything(stack_->next_timer(), wanted.alarm);
   const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);
-  for (Nanos* time : {&wanted.at, &wanted.at_if_loaded, &wanted.vigil.not_before}) {
+  for (Nanos* time : {&wanted.at, &wanted.vigil.not_before}) {
     *time = clock_.bus(*time);
     if (*time > now_ && application_wake > now_) continue;
     // That time has passed since the stack was last called, so it may act on whatever comes next.

@@ -161,9 +161,8 @@ struct Vigil {
 // to a computer for a while after an error or a fault.
 struct Interest {
   Nanos at = kNever;
-  TopicSet topics = 0;          // any frame on these topics, received or sent
-  Nanos at_if_loaded = kNever;  // these two count only while one of the node's mailboxes holds a frame
-  TopicSet topics_if_loaded = 0;
+  TopicSet topics = 0;            // any frame on these topics, received or sent
+  TopicSet topics_if_loaded = 0;  // counts only while one of the node's mailboxes holds a frame
   // Counts from when some node gets a frame that this one does not, until its Status::holdings are again
   // those of every computer.
   TopicSet topics_after_loss = 0;

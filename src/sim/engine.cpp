@@ -58,7 +58,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
     NodeSet due = take_reports(holders);
     apply_commands();
     if (!offer_ends_.empty()) end_offers();
-    due |= wakes_.due(now_, holders | loaded());
+    due |= wakes_.due(now_);
     if (due != 0) {
       due_ |= due;
       // Until the first view there is no putting off, since it has to be timed exactly.
@@ -201,7 +201,7 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
   }
   for (const node::Command& command : reply.commands) schedule(command);
   alarmed_ |= reply.standing->interest.alarm;
-  wakes_.set(node, reply.standing->interest, contains(loaded(), node));
+  wakes_.set(node, reply.standing->interest);
   recorder_.add(reply);
   if (reply.deliveries.empty()) return;
   viewed_ = true;

@@ -14,7 +14,7 @@ WakeIndex::WakeIndex(int nodes, Nanos loss_horizon) : nodes_(nodes), loss_horizo
   times_.fill(kNever);
 }
 
-void WakeIndex::set(NodeId node, const protocol::Interest& interest, bool loaded) {
+void WakeIndex::set(NodeId node, const protocol::Interest& interest) {
   protocol::Interest& old = interests_[node];
   const auto toggle = [&](protocol::TopicSet changed, NodeSet Keen::*field) {
     for (; changed != 0; changed &= changed - 1) topics_[std::countr_zero(changed)].*field ^= only(node);
@@ -28,7 +28,7 @@ void WakeIndex::set(NodeId node, const protocol::Interest& interest, bool loaded
   assign(sent_, node, interest.sent);
   assign(errors_, node, interest.errors);
   old = interest;
-  timers_[node] = {interest.at, loaded ? interest.at_if_loaded : kNever};
+  timers_[node] = {interest.at};
   if (contains(vigilant_, node)) retime_vigil(node);
   retime(node);
 }
@@ -103,7 +103,7 @@ Nanos WakeIndex::next_time() {
   return earliest_;
 }
 
-NodeSet WakeIndex::due(Nanos now, NodeSet loaded) {
+NodeSet WakeIndex::due(Nanos now) {
   if (earliest_ > now) return 0;
   NodeSet reached = 0;
   Nanos earliest = kNever;
@@ -116,18 +116,12 @@ NodeSet WakeIndex::due(Nanos now, NodeSet loaded) {
   }
   earliest_ = earliest;
   earliest_stale_ = false;
-  NodeSet nodes = 0;
   for_each_node(reached, [&](NodeId node) {
-    Timers& timers = timers_[node];
-    if (!contains(loaded, node)) timers.if_loaded = kNever;
-    if (timers.earliest() <= now) {
-      nodes |= only(node);
-      timers = {};
-      assign(vigilant_, node, false);
-    }
+    timers_[node] = {};
+    assign(vigilant_, node, false);
     retime(node);
   });
-  return nodes;
+  return reached;
 }
 
 }  // namespace kestrel::sim

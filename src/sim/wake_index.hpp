@@ -13,9 +13,8 @@ class WakeIndex {
  public:
   WakeIndex(int nodes, Nanos loss_horizon);
 
-  // `loaded`: the node holds a frame, or is about to. It cannot come to hold one without another turn.
-  void set(NodeId node, const protocol::Interest& interest, bool loaded);
-  void clear(NodeId node) { set(node, {}, false); }
+  void set(NodeId node, const protocol::Interest& interest);
+  void clear(NodeId node) { set(node, {}); }
   void note_loss(NodeSet nodes, Nanos now);
   // Those that are alert for a loss, and have had none for the horizon.
   [[nodiscard]] NodeSet long_since_lossy(Nanos now) const;
@@ -26,7 +25,7 @@ class WakeIndex {
   NodeSet woken_by(const wire::Report& report, int topic, NodeSet loaded);
   [[nodiscard]] Nanos next_time();
   // Each node is named once, and then not until it is set again.
-  NodeSet due(Nanos now, NodeSet loaded);
+  NodeSet due(Nanos now);
 
  private:
   struct Keen {
@@ -37,10 +36,9 @@ class WakeIndex {
   };
   struct Timers {
     Nanos at = kNever;
-    Nanos if_loaded = kNever;
     Nanos vigil = kNever;
 
-    [[nodiscard]] Nanos earliest() const { return std::min({at, if_loaded, vigil}); }
+    [[nodiscard]] Nanos earliest() const { return std::min(at, vigil); }
   };
 
   void retime_vigil(NodeId node);

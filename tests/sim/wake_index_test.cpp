@@ -12,7 +12,7 @@ class Vigil : public testing::Test {
   static constexpr int kTopic = 3;
 
   Vigil() {
-    index_.set(0, {.vigil = {.topics = 1U << kTopic, .silence = 30us, .patience = 500us, .buses = 1}}, false);
+    index_.set(0, {.vigil = {.topics = 1U << kTopic, .silence = 30us, .patience = 500us, .buses = 1}});
   }
   void start(Nanos at) {
     index_.on_edge({.event = {.at = at, .started = at}, .receivers = 1, .edge = wire::Edge::busy});
@@ -30,8 +30,8 @@ TEST_F(Vigil, OnlyItsTopicsBeginIt) {
   EXPECT_EQ(index_.next_time(), kNever);
   start(103us);
   end(200us, kTopic);
-  EXPECT_EQ(index_.due(229us, 0), 0U);
-  EXPECT_EQ(index_.due(230us, 0), 1U);
+  EXPECT_EQ(index_.due(229us), 0U);
+  EXPECT_EQ(index_.due(230us), 1U);
 }
 
 TEST_F(Vigil, AnyFramePutsItOffUntilPatienceRunsOut) {

@@ -247,11 +247,9 @@ Interest Node::interest(bool callbacks) const {
   if (!membership_.member() || asker_.active() || transmitter_.offering() || log_.gap_since() != kNever)
     return Interest::everything(timers.next());
   Interest interest{
-      .at = std::min(
-          {timers.next_except<Timer::expiry, Timer::hold, Timer::turn, Timer::poll, Timer::standing>(),
-           std::max(timers.at(Timer::standing), give_up_at()), outbox_.soonest_resend()}),
+      .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing>(),
+                      std::max(timers.at(Timer::standing), give_up_at()), outbox_.soonest_resend()}),
       .topics = ~kRoutine,
-      .at_if_loaded = timers.at(Timer::expiry),
       .topics_if_loaded =
           transmitter_.yields() ? kUrgentData | topics_above(kFirstHeld) : topics_of(Kind::commit),
       .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
@@ -259,9 +257,7 @@ Interest Node::interest(bool callbacks) const {
       .errors = true};
   // Any frame ends a bus's rest.
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
-  // A frame that is held back is in no mailbox, and may go to another bus when it expires.
-  if (transmitter_.holds_back())
-    interest.at = std::min({interest.at, timers.at(Timer::hold), timers.at(Timer::expiry)});
+  if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
   if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
     interest.topics |= topics_of(Kind::commit);
   if (thrift_.possible()) interest.topics |= topics_of(Kind::list, Kind::commit);
