@@ -86,6 +86,9 @@ Changes to the core brought four more, three of them in 7,000 seeds. In one a cl
 a frame expired while it was in no mailbox, and that timer counted only while one was full. Making it always count cost 12
 turns a second, so the condition is gone.
 
+One relentless run in 700 differed with no late wake, and the fault was not in waking. A stalled node's last line edge went
+back into the log still addressed to every computer, and the others read it as news, each when it next had a turn.
+
 **Not tried.** Ending a node's alertness when it gets the lost frame on a later attempt would save about 4% of turns, and
 would add a way to be wrong. Link-time optimisation made `--in-process` 11% faster, but every test program would pay for it
 when it links.
