@@ -31,8 +31,7 @@ Analysis analyze_kestrel(const vehicle::Vehicle& vehicle, Buses buses) {
       "A babbler, or a node whose link comes back while it is sending, counts as an omission too.",
       "Urgent classes: worst-case stuffing, and streams keep to their declared offsets and jitter.",
       "Other classes and removal: stuffing and the length of names are statistical, and no node is catching "
-      "up "
-      "from the log."};
+      "up from the log, or on a long message that began while it was away."};
   return analysis;
 }
 

@@ -88,8 +88,8 @@ Contention Unhurried::contention_for(const Flow& own, Nanos deadline, Nanos afte
   contention.errors = {omission_, timing_.window, afterwards, {}, faults_.omissions};
   // A failure costs a recovery at first, and polls and a round some time later.
   const Nanos polls = (faults_.omissions + 2) * rounds_.worst_frame(0) + rounds_.length();
-  contention.blocking = timing_.frame + rounds_.stuffing_margin(2 * deadline) +
-                        faults_.crashes * (failed_node_ + polls) +
+  contention.blocking = faults_.omissions / 2 * resent_ + timing_.frame +
+                        rounds_.stuffing_margin(2 * deadline) + faults_.crashes * (failed_node_ + polls) +
                         (faults_.crashes > 0 ? other_bus_ : Nanos{0});
   return contention;
 }
@@ -105,6 +105,7 @@ Nanos Unhurried::ordering(Rank rank) const {
   } else if (faults_.buses == Buses::any || rounds_.overflow > 0) {
     wait += timing_.frame + rounds_.length();  // a round follows at once for what an accept left out
   }
+  if (rounds_.plan.mends(rank)) wait += timing_.round_period;  // for whoever lacks a part to ask
   // The computers miss it unseen by its sender, and the sender misses the recall.
   return wait + faults_.omissions / 2 * of_class.resend;
 }
@@ -132,6 +133,8 @@ StreamBound Unhurried::next_stream(Rank rank) {
   const vehicle::Stream& stream = rounds_.stream(rank);
   const core::ChannelPlan& channel = rounds_.plan.channels[rank];
 
+  // A sender that resends a long message sends every part again, ahead of whatever is less urgent.
+  resent_ = std::max(resent_, (channel.parts - 1) * rounds_.usual_frame(channel.size, true));
   const Nanos ordered = ordering(rank);
   const auto flow = [&](Nanos queued) {
     return flow_of(stream,

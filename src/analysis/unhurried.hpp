@@ -32,6 +32,7 @@ class Unhurried {
   Nanos urgent_round_{};  // the longest that an urgent message takes, if no fault strikes the good bus
   Nanos omission_{};
   Nanos failed_node_{};
+  Nanos resent_{};  // the further parts of the longest message so far
   Nanos other_bus_{};
   Nanos cycle_{};             // from an arrival at the leader to the commit of the next accept
   std::vector<Flow> higher_;  // all but the life-signs

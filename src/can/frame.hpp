@@ -46,6 +46,8 @@ constexpr double mean_bits(int size, bool extended = false) { return (extended ?
 
 // How many frames a message of that size fills.
 constexpr int frames_for(int size) { return size <= 8 ? 1 : (size + 7) / 8; }
+// The size of each, if it is spread evenly over them.
+constexpr int part_size(int size) { return (size + frames_for(size) - 1) / frames_for(size); }
 // As mean_bits, of all those frames.
 constexpr double mean_message_bits(int size, bool extended = false) {
   const int full = frames_for(size) - 1;

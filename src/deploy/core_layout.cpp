@@ -158,13 +158,13 @@ void CoreLayout::add_stream(const Vehicle& vehicle, StreamId id) {
   // A window covers the time from launch to commit, so that it does not limit the stream.
   const Nanos in_flight = std::min(of_class.deadline, of_class.linger + 3 * timing.round_period);
   const int parts = can::frames_for(stream.bytes);
-  const int part_size = (stream.bytes + parts - 1) / parts;
+  const int part_size = can::part_size(stream.bytes);
   const auto window = std::bit_ceil<unsigned>(
       std::min<Nanos::rep>(parts * messages_in(in_flight), parts > 1 ? kMaxWindowOfParts : kMaxWindow));
   const Nanos longest_wait =
       std::max(std::min<Nanos>(of_class.deadline, std::chrono::seconds(2)), timing.no_quorum);
-  const auto at_most = [&](Nanos::rep count) {
-    return static_cast<std::uint16_t>(std::min<Nanos::rep>(count, 0xFFFF / parts));
+  const auto at_most = [](Nanos::rep count) {
+    return static_cast<std::uint16_t>(std::min<Nanos::rep>(count, 0xFFFF));
   };
   if (of_class.cells == 0) of_class.first_cell = static_cast<CellNo>(rank_of_cell_.size());
   of_class.cells += 2 * window;

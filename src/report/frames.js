@@ -90,11 +90,13 @@ function explain(detail, moment, frames) {
   const delivered = message.submitted + message.latency;
   const since = Math.max(message.submitted, moment.from);
   const own = frames.filter(frame => isOwn(message, frame)).sort((one, other) => one.end - other.end);
-  const sent = own.find(frame => !frame.error) ?? own.find(frame => frame.error.partly);
+  const through = passes => own.filter(passes).find((frame, _, all) =>
+    all.filter(other => other.bus === frame.bus && other.end <= frame.end).length === message.parts);
+  const sent = through(frame => !frame.error) ?? through(frame => !frame.error || frame.error.partly);
   const lines = [`${detail.streams[message.stream]} #${message.n} took ${ms(message.latency)}. Its deadline is ${message.deadline / 1000} ms.`];
   if (sent) {
     lines.push(
-      `It waited ${ms(sent.start - message.submitted)} until its stream (outlined) got through on bus ${"ab"[sent.bus]}${sent.error ? ", to some nodes only" : ""}. Ahead of it: ${whatFilled(frames, sent.bus, since, sent.start)}.`,
+      `It waited ${ms(sent.start - message.submitted)} until ${message.parts > 1 ? `the last of its ${message.parts} frames` : "its stream"} (outlined) got through on bus ${"ab"[sent.bus]}${sent.error ? ", to some nodes only" : ""}. Ahead of it: ${whatFilled(frames, sent.bus, since, sent.start)}.`,
       `From then it took ${ms(delivered - sent.end)} to be delivered everywhere. On that bus meanwhile: ${whatFilled(frames, sent.bus, sent.end, delivered)}.`);
   } else {
     lines.push(...[0, 1].map(bus => `On bus ${"ab"[bus]} meanwhile: ${whatFilled(frames, bus, since, delivered)}.`));

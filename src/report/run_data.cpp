@@ -164,6 +164,7 @@ Json detail_of(const CheckedRun& run, std::size_t most_moments) {
     if (const auto& message = moment.message) {
       entry["message"] = {{"stream", message->stream},
                           {"n", message->n},
+                          {"parts", can::frames_for(info.vehicle.streams[message->stream].bytes)},
                           {"submitted", micros(message->submitted)},
                           {"latency", micros(message->latency)},
                           {"deadline", micros(info.vehicle.deadline(info.vehicle.streams[message->stream]))}};

@@ -66,7 +66,8 @@ Messages find_messages(const record::Reader& run, const Window& window,
     Message* unseen = messages.contains(id) ? nullptr : note({.id = id, .dlc = 8});
     if (unseen == nullptr || unseen->label.purpose != deploy::Purpose::data || !unseen->label.stream)
       continue;
-    unseen->frame.dlc = static_cast<std::uint8_t>(run.info().vehicle.streams[*unseen->label.stream].bytes);
+    unseen->frame.dlc =
+        static_cast<std::uint8_t>(can::part_size(run.info().vehicle.streams[*unseen->label.stream].bytes));
   }
   return messages;
 }

@@ -7,14 +7,18 @@ import sys
 import pytest
 
 
-@pytest.fixture(scope="module")
-def costs(root, binary):
-    command = [root / "port/measure.py", root / "vehicles/kestrel-9.toml", "imu-a", "fc-a"]
+def measure(root, binary, vehicle, *nodes):
+    command = [root / "port/measure.py", root / f"vehicles/{vehicle}.toml", *nodes]
     result = subprocess.run(
         [sys.executable, *command, "--build", binary.parent], capture_output=True, text=True, timeout=300
     )
     assert result.returncode == 0, result.stderr
     return json.loads(result.stdout)
+
+
+@pytest.fixture(scope="module")
+def costs(root, binary):
+    return measure(root, binary, "kestrel-9", "imu-a", "fc-a")
 
 
 def test_kestrel_9_cross_compiles_and_acts_as_in_the_simulator(costs):
@@ -23,6 +27,12 @@ def test_kestrel_9_cross_compiles_and_acts_as_in_the_simulator(costs):
             assert cost["instructions_without_faults"][step]["calls"] > 20
         assert {"error", "promise", "snapshot"} <= cost["instructions"].keys()
     assert 0 < costs["imu-a"]["processor_share"] < 1
+
+
+def test_long_messages_need_no_heap_and_act_as_in_the_simulator(root, binary):
+    measured = measure(root, binary, "long-messages", "imu", "radio", "fc-b")
+    assert measured["imu"]["ram_bytes"] < 32 * 1024
+    assert all(cost["instructions"]["other submit"]["calls"] > 5 for cost in measured.values())
 
 
 def test_a_sensor_fits_its_ram(costs):

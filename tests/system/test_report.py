@@ -63,6 +63,14 @@ def test_a_run_shows_its_verdict_and_why_a_message_was_slow(kestrel, examples, t
     assert "error at bit" in part("tip").text and "from tank" in part("tip").text
 
 
+def test_a_long_message_waits_for_its_last_frame(kestrel, root, tmp_path, show):
+    kestrel("run", root / "vehicles/long-messages.toml", "--duration", 0.2, "--out", tmp_path / "run")
+    part = show(tmp_path / "run")
+    moments = Select(part("moment"))
+    moments.select_by_index(next(i for i, one in enumerate(moments.options) if "bulk" in one.text))
+    assert "radio.table" in part("why").text and "the last of its 32 frames" in part("why").text
+
+
 def test_a_broken_promise_shows_its_first_event(kestrel, examples, tmp_path, show):
     files = [examples / "vehicle.toml", examples / "two-flips.toml"]
     kestrel("run", *files, "--protocol", "relcan", "--out", tmp_path / "run", status=1)

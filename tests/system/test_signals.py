@@ -103,6 +103,28 @@ def test_one_nodes_log_has_only_what_it_got(kestrel, folder):
     assert len(frames) < len(delivered(kestrel, folder / "run"))
 
 
+def test_can_fd_messages_go_whole_from_the_file_to_the_delivered_log(kestrel, tmp_path):
+    sizes = 12, 16, 20, 24, 32, 48, 64, 256
+    dbc = tmp_path / "fd.dbc"
+    dbc.write_text(
+        "BU_: Pump\n"
+        + "".join(
+            f'BO_ {size} M{size}: {size} Pump\n SG_ tail : {8 * size - 20}|20@1- (0.5,1) [0|0] "" Pump\n'
+            for size in (*sizes, 257)
+        )
+    )
+    imported = kestrel("import", dbc, "--default-period", 50)
+    assert [stream["bytes"] for stream in tomllib.loads(imported.stdout)["stream"]] == list(sizes)
+    assert "M257" in imported.stderr and "over 256 bytes" in imported.stderr
+    (tmp_path / "fd.toml").write_text(imported.stdout)
+    run = tmp_path / "run"
+    kestrel("run", tmp_path / "fd.toml", "--duration", 1, "--in-process", "--out", run)
+    history = lines(kestrel("history", run, "--event", "deliver", "--node", "Pump", "--signal", "tail"))
+    fitting = [line for line in history if line["stream"] != "M256"]
+    assert_canmatrix_agrees(dbc, delivered(kestrel, run), fitting)
+    assert f"{len(history) - len(fitting)} " in kestrel("export", run, "--delivered").stderr
+
+
 def test_a_stream_without_a_can_id_goes_by_its_place_in_the_file(kestrel, six, tmp_path):
     kestrel("run", six, "--duration", 0.2, "--protocol", "totcan", "--in-process", "--out", tmp_path)
     assert "give --node" in kestrel("export", tmp_path, "--delivered", status=2).stderr

@@ -253,7 +253,7 @@ Interest Node::interest(bool callbacks) const {
       .topics_if_loaded =
           transmitter_.yields() ? kUrgentData | topics_above(kFirstHeld) : topics_of(Kind::commit),
       .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
-      .sent = transmitter_.acts_when_sent(),
+      .sent = transmitter_.acts_when_sent() || outbox_.acts_when_sent(),
       .errors = true};
   // Any frame ends a bus's rest.
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();

@@ -104,7 +104,9 @@ void Player::submit(const Command& command) {
   const StreamId id = stream(command.word(1));
   const NodeId sender = job_.vehicle.streams[id].sender;
   for (int i = 0; i < command.times(); ++i) {
-    submitted_[id] = std::bit_cast<can::Bytes>(random_.next());
+    submitted_[id].clear();
+    while (std::ssize(submitted_[id]) < job_.vehicle.streams[id].bytes)
+      std::ranges::copy(std::bit_cast<can::Bytes>(random_.next()), std::back_inserter(submitted_[id]));
     strings_[sender].to_submit.emplace_back(id, submitted_[id]);
   }
   engine().order(sender, {.order = node::Order::surge});

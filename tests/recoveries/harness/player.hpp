@@ -43,7 +43,7 @@ class Player {
   bool lists_outcomes_ = false;
   sim::Simulation* simulation_ = nullptr;
   std::array<Strings, kMaxNodes> strings_;
-  std::map<StreamId, can::Bytes> submitted_;  // the latest
+  std::map<StreamId, std::vector<std::uint8_t>> submitted_;  // the latest
   std::vector<record::Attempt> attempts_;
   std::optional<can::Frame> saved_;
   Nanos first_replay_ = kNever;

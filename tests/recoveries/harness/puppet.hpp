@@ -10,9 +10,9 @@ namespace kestrel::recoveries {
 
 // What one life of a node has to do, and has seen.
 struct Strings {
-  std::vector<std::pair<StreamId, can::Bytes>> to_submit;
-  std::map<StreamId, can::Bytes> latest;  // delivered
-  NodeSet view = 0;                       // empty unless it is a member
+  std::vector<std::pair<StreamId, std::vector<std::uint8_t>>> to_submit;
+  std::map<StreamId, std::vector<std::uint8_t>> latest;  // delivered
+  NodeSet view = 0;                                      // empty unless it is a member
   int awaiting_outcome = 0;
 };
 
@@ -30,7 +30,7 @@ class Puppet final : public node::Application {
     }
   }
   void on_deliver(node::Position position, const node::Entry& message) override {
-    strings_.latest[message.stream] = message.data;
+    strings_.latest[message.stream].assign(message.bytes().begin(), message.bytes().end());
     listing_.add_delivery(host_->self(), position, name(message.stream), message.late);
   }
   void on_view(node::Position position, NodeSet members) override {

@@ -22,6 +22,15 @@ std::vector<std::string> script_names() {
   return names;
 }
 
+vehicle::Vehicle vehicle_for(std::string_view script) {
+  vehicle::Vehicle vehicle = vehicle::load_vehicle(fs::path(KESTREL_SCRIPTS) / "vehicle.toml");
+  if (!script.starts_with("long_")) return vehicle;
+  vehicle.streams.front().bytes = 16;
+  vehicle.streams.back().bytes = 48;
+  vehicle.streams.back().burst = 1;
+  return vehicle;
+}
+
 class Script : public testing::TestWithParam<std::string> {
  protected:
   // Returns the script with the listings of this run.
@@ -33,7 +42,7 @@ class Script : public testing::TestWithParam<std::string> {
     return to_text(played);
   }
 
-  vehicle::Vehicle vehicle_ = vehicle::load_vehicle(fs::path(KESTREL_SCRIPTS) / "vehicle.toml");
+  vehicle::Vehicle vehicle_ = vehicle_for(GetParam());
   fs::path file_ = fs::path(KESTREL_SCRIPTS) / (GetParam() + ".script");
   std::vector<Block> written_ = read_script(file_);
 };

@@ -12,7 +12,14 @@ bool sends(const Context& context, const ChannelPlan& channel) {
 std::size_t own_backlog(const Context& context) {
   std::size_t sum = 0;
   for (const ChannelPlan& channel : context.plan.channels)
-    sum += sends(context, channel) ? channel.backlog * channel.parts : 0;
+    sum += sends(context, channel) ? channel.backlog + (channel.parts > 1 ? channel.window : 0) : 0;
+  return sum;
+}
+
+std::size_t own_unlaunched_parts(const Context& context) {
+  std::size_t sum = 0;
+  for (const ChannelPlan& channel : context.plan.channels)
+    sum += sends(context, channel) && channel.parts > 1 ? channel.backlog * channel.parts : 0;
   return sum;
 }
 
@@ -28,6 +35,7 @@ Outbox::Outbox(Context& context, Pool& pool, const ReplayFilter& replays, const 
       clock_(clock),
       log_(log),
       messages_(arena, own_backlog(context)),
+      unlaunched_(arena, own_unlaunched_parts(context)),
       lanes_(arena.take<Lane>(std::ranges::count_if(
           context.plan.channels, [&](const ChannelPlan& channel) { return sends(context, channel); }))) {
   auto next = lanes_.begin();
@@ -74,39 +82,59 @@ void Outbox::close() {
     }
   }
   messages_.clear();
+  unlaunched_.clear();
   for (Lane& own : lanes_) own.open = 0;
   arm();
 }
 
 void Outbox::refuse(const Own& own, Refusal reason) {
-  if (own.part == 0)
-    context_.ports.listener.on_refuse(context_.plan.channels[own.rank].stream, own.serial, reason);
+  context_.ports.listener.on_refuse(context_.plan.channels[own.rank].stream, own.serial, reason);
 }
 
 // A stream is held to its declared rate here, so that its surge costs no other stream anything.
 void Outbox::submit(Rank rank, Serial serial, ByteSpan data) {
   const ChannelPlan& channel = context_.plan.channels[rank];
   if (clock_.sound()) last_date_ = clock_.now();
-  Own own{.date = last_date_, .serial = serial, .rank = rank};
+  const auto part = [&](int index) {
+    return low_bits(word_of(can::first_eight(data.subspan(index * channel.size))), 8 * channel.size);
+  };
+  const Own own{.payload = part(0), .date = last_date_, .serial = serial, .rank = rank};
   Lane& stream = lane(rank);
   if (stream.admit_at - context_.now > channel.admit_period * (channel.admit_depth - 1))
     return refuse(own, Refusal::over_rate);
-  if (stream.open == channel.backlog * channel.parts) return refuse(own, Refusal::queue_full);
-  const bool first_in_line = stream.open == pool_.ahead(rank, stream.next_sequence);
+  if (stream.open == channel.backlog) return refuse(own, Refusal::queue_full);
+  const bool first_in_line = stream.open * channel.parts == pool_.ahead(rank, stream.next_sequence);
   if (first_in_line && !log_.has_room(channel.stream)) return refuse(own, Refusal::queue_full);
   stream.admit_at = std::max(stream.admit_at, context_.now) + channel.admit_period;
-  for (; own.part < channel.parts; ++own.part) {
-    own.payload =
-        low_bits(word_of(can::first_eight(data.subspan(own.part * channel.size))), 8 * channel.size);
-    messages_.push(own);
-  }
-  stream.open += channel.parts;
-  if (first_in_line && fits_window(rank)) launch(*(messages_.end() - channel.parts));
+  messages_.push(own);
+  for (int index = 1; index < channel.parts; ++index) unlaunched_.push({bytes_of(part(index)), rank});
+  ++stream.open;
+  if (first_in_line && fits_window(rank)) launch(*(messages_.end() - 1));
+}
+
+// Removes and visits the further parts of the stream's oldest message that is not launched.
+void Outbox::take_unlaunched(Rank rank, auto visit) {
+  int index = 0;
+  const int parts = context_.plan.channels[rank].parts;
+  if (parts == 1) return;
+  unlaunched_.erase_if([&](const Part& part) {
+    if (part.rank != rank || index + 1 == parts) return false;
+    visit(++index, word_of(part.payload));
+    return true;
+  });
 }
 
 void Outbox::launch(Own& first) {
-  log_.on_launched(context_.plan.channels[first.rank].stream, first.serial);
+  const ChannelPlan& channel = context_.plan.channels[first.rank];
+  log_.on_launched(channel.stream, first.serial);
+  take_unlaunched(first.rank, [&](int index, Word payload) {
+    Own own = first;
+    own.payload = payload;
+    own.part = static_cast<std::uint8_t>(index);
+    messages_.insert(&first + index, own);
+  });
   for (Own& own : parts_of(first)) launch_part(own);
+  if (channel.parts > 1) feed(first.rank);
 }
 
 void Outbox::launch_part(Own& own) {
@@ -123,9 +151,37 @@ void Outbox::launch_part(Own& own) {
   const bool differs =
       last.state == Cell::State::empty ? pool_.complete() : last.verified && last.masked != own.payload;
   put(own);
-  const bool thrifty = thrift_.applies(channel.class_index);
-  send(own, differs && channel.first_id != 0, thrifty ? Thrift::bus_for(own.rank) : kBothBuses);
+  own.progress = differs && channel.first_id != 0 ? Progress::queued : Progress::queued_long;
+  if (channel.parts == 1) send_queued(own);
+}
+
+void Outbox::send_queued(Own& own) {
+  const bool thrifty = own.resends == 0 && thrift_.applies(context_.plan.channels[own.rank].class_index);
+  send(own, own.progress == Progress::queued, thrifty ? Thrift::bus_for(own.rank) : kBothBuses);
   own.thrifty = thrifty;
+}
+
+// Choosing a frame's form takes long, so a long message's frames are made one by one, just ahead of the bus.
+void Outbox::feed(Rank rank) {
+  int room = std::max(context_.plan.mailboxes, 2);
+  for (const Own& own : messages_) {
+    const bool ahead = own.launched && own.progress == Progress::waiting && !own.presumed && !own.parked;
+    if (own.rank == rank && ahead) --room;
+  }
+  for (Own* own = messages_.begin(); own != messages_.end() && room > 0; ++own) {
+    if (own->rank != rank || !own->queued()) continue;
+    send_queued(*own);
+    --room;
+  }
+}
+
+void Outbox::resend(Own& own) {
+  ++own.resends;
+  context_.marks.hit(Mark::resend);
+  if (context_.plan.channels[own.rank].parts == 1) return send(own, false);
+  own.resend_at = kNever;
+  own.progress = Progress::queued_long;
+  feed(own.rank);
 }
 
 // The leader may name it although every attempt has failed at this end.
@@ -138,7 +194,8 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const CellNo cell = cell_of(own);
   const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
   own.resend_at = kNever;
-  own.out = own.parked = own.thrifty = false;
+  own.progress = Progress::waiting;
+  own.parked = own.thrifty = false;
   if (!pool_[cell].waiting()) put(own);  // a proposal that did not match has made it discard its own copy
   // One place for the whole stream keeps its frames in order, whatever their form.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
@@ -164,7 +221,8 @@ void Outbox::on_carried(CellNo cell, const can::Event& event) {
   if (own == nullptr) return;
   own->carried[event.bus] = event.at;
   own->thrifty = false;
-  own->out = true;
+  if (!own->queued()) own->progress = Progress::out;
+  if (context_.plan.channels[own->rank].parts > 1) feed(own->rank);
   // No round can order a message before its last part is out.
   if (!std::ranges::all_of(parts_of(*own), &Own::out)) return;
   for (Own& part : parts_of(*own)) {
@@ -181,7 +239,7 @@ bool Outbox::park(Own& own) {
   own.parked =
       context_.plan.urgent(own.rank) && clock_.now() - own.date > context_.plan.class_of(own.rank).deadline;
   if (own.parked) own.resend_at = kNever;
-  own.out &= !own.parked;
+  if (own.parked) own.progress = Progress::waiting;
   return own.parked;
 }
 
@@ -191,18 +249,16 @@ void Outbox::on_expired(CellNo cell) {
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= own->carried[bus] == kLongAgo ? bus_bit(bus) : 0;
   const Own before = *own;
-  send(*own, false, !before.out || buses == 0 ? kBothBuses : buses);
+  send(*own, false, !before.out() || buses == 0 ? kBothBuses : buses);
   own->resend_at = before.resend_at;
-  own->out = before.out;
+  if (before.out()) own->progress = Progress::out;
 }
 
 void Outbox::repeat(CellNo cell) {
   Own* own = in_cell(cell);
-  if (own == nullptr || !own->out) return;
+  if (own == nullptr || !own->out()) return;
   for (Own& part : parts_of(*own)) part.resend_at = kNever;
-  ++own->resends;
-  context_.marks.hit(Mark::resend);
-  send(*own, false);
+  resend(*own);
 }
 
 void Outbox::on_recall(const can::Event& event) {
@@ -232,7 +288,8 @@ bool Outbox::is_ordered(Own& own, Counters counters) {
   if (passed) {
     transmitter_.cancel({Kind::data, cell_of(own)});
     own.presumed = true;
-    own.out = own.parked = false;
+    own.progress = Progress::waiting;
+    own.parked = false;
     own.resend_at = kNever;
     own.carried = {kLongAgo, kLongAgo};
   } else if (std::exchange(own.presumed, false)) {
@@ -254,10 +311,13 @@ void Outbox::on_advance(Counters counters) {
     const bool stale = !own.launched && now - own.date > plan.class_of(own.rank).deadline;
 
     if (stale) refuse(own, Refusal::queue_full);
-    lane(own.rank).open -= ordered || stale ? 1 : 0;
+    if (stale) take_unlaunched(own.rank, [](int /*index*/, Word /*payload*/) {});
+    if ((ordered || stale) && own.part == 0) --lane(own.rank).open;
     return ordered || stale;
   });
-  for (Own& own : messages_) {
+  // A launch adds to the list.
+  for (Own* next = messages_.begin(); next != messages_.end(); ++next) {
+    Own& own = *next;
     const ChannelPlan& channel = plan.channels[own.rank];
     // If any computer has it, the next round follows at once.
     if (plan.urgent(own.rank) && own.resend_at != kNever) own.resend_at = context_.now + plan.timing.hold / 2;
@@ -268,8 +328,7 @@ void Outbox::on_advance(Counters counters) {
     }
     // Its bus may have failed. Once that has carried it, the computers see to the other.
     if (own.thrifty && !own.presumed && !thrift_.on()) send(own, false);
-    if (!own.launched && own.part == 0 && in_step && fits_window(own.rank) && log_.has_room(channel.stream))
-      launch(own);
+    if (!own.launched && in_step && fits_window(own.rank) && log_.has_room(channel.stream)) launch(own);
   }
   arm();
 }
@@ -284,9 +343,7 @@ void Outbox::on_timer(Nanos round_ends) {
                (!context_.plan.urgent(own.rank) || own.resends > context_.plan.omissions)) {
       own.resend_at = context_.now + patience;  // another copy does not help while nothing is ordered
     } else {
-      ++own.resends;
-      context_.marks.hit(Mark::resend);
-      send(own, false);
+      resend(own);
     }
   }
   arm();
@@ -303,6 +360,8 @@ bool Outbox::awaits_commit() const {
     return !own.launched || own.presumed || own.thrifty || context_.plan.urgent(own.rank);
   });
 }
+
+bool Outbox::acts_when_sent() const { return std::ranges::any_of(messages_, &Own::queued); }
 
 Nanos Outbox::soonest_resend() const {
   Nanos at = kNever;

@@ -43,11 +43,20 @@ class Outbox {
   [[nodiscard]] bool empty() const { return messages_.empty(); }
   // It will act on the next commit.
   [[nodiscard]] bool awaits_commit() const;
+  [[nodiscard]] bool acts_when_sent() const;
   // The soonest that a frame still to go could set the resend timer for.
   [[nodiscard]] Nanos soonest_resend() const;
 
  private:
-  // A message, or one part of a long one. Its parts are neighbours, and are launched and ordered together.
+  // Of its latest frame.
+  enum class Progress : std::uint8_t {
+    queued,       // it is yet to be made
+    queued_long,  // and must not be short
+    waiting,
+    out,  // a bus has carried it
+  };
+  // A message, or one part of a long one. A long one gets its further parts as it is launched.
+  // They are neighbours, and are ordered together.
   struct Own {
     Word payload = 0;
     Nanos date{};
@@ -58,18 +67,25 @@ class Outbox {
     std::uint8_t sequence = 0;
     std::uint8_t resends = 0;  // each has another salt, since a guardian stops a frame that keeps repeating
     std::uint8_t part = 0;
-    bool out = false;                // a bus has carried it since it was last sent
     std::uint8_t rounds_passed = 0;  // since a bus last carried it
+    Progress progress = Progress::waiting;
     bool launched = false;
     bool recalled = false;  // once: that copy is like the computers', and merges
     bool presumed = false;  // ordered, by guessed counters: it is neither sent nor forgotten
     bool parked = false;    // until the next commit
     bool thrifty = false;   // it is waiting for one bus alone
+
+    [[nodiscard]] bool queued() const { return progress < Progress::waiting; }
+    [[nodiscard]] bool out() const { return progress == Progress::out; }
+  };
+  struct Part {
+    can::Bytes payload{};
+    Rank rank = 0;
   };
   struct Lane {
     Nanos admit_at = kLongAgo;  // the rate limit's virtual schedule
     Rank rank = 0;
-    std::uint16_t open = 0;  // parts
+    std::uint16_t open = 0;
     std::uint8_t next_sequence = 0;
   };
 
@@ -80,6 +96,10 @@ class Outbox {
   [[nodiscard]] bool fits_window(Rank rank) const;
   void launch(Own& first);
   void launch_part(Own& own);
+  void take_unlaunched(Rank rank, auto visit);
+  void send_queued(Own& own);
+  void feed(Rank rank);
+  void resend(Own& own);
   void put(const Own& own);
   bool is_ordered(Own& own, Counters counters);
   void send(Own& own, bool may_be_short, BusSet buses = kBothBuses);
@@ -94,7 +114,8 @@ class Outbox {
   Transmitter& transmitter_;
   const VehicleClock& clock_;
   Log& log_;
-  List<Own> messages_;  // in submit order
+  List<Own> messages_;     // in submit order
+  List<Part> unlaunched_;  // the further parts of those that are not yet launched
   std::span<Lane> lanes_;
   Nanos heard_ = kLongAgo;
   // Stands in while the clock is not sound. Nobody would believe a date before that of an ordered message.
