@@ -33,6 +33,8 @@ Accepted messages lost in that case, as each change went in:
 Worked out and not built: 29-bit identifiers that carry 14 bits of data (3% more), leaving one of five announcements off
 each bus (3%), and a better code for streams (1%).
 
+That was not enough for other vehicles: see [Room for a refill](thrift.md).
+
 ## Accept within 50 ms
 
 Syncing every 16 ms would cover a missed announcement, for 2.8% of the bus in place of 1.4%. So computers do that only
@@ -45,7 +47,8 @@ while f+1 or fewer are announcing. Asking for a missed announcement would need a
 | f+1 copies of the message itself are enough. | One campaign run in 5,000 left a hole below an accepted message. | A message waits for earlier positions. |
 | It can wait two periods for them. | Accepts were late behind a long hole. | It waits until 42 ms after its delivery. |
 
-The last leaves a gap: an entry that stays on f disks for 42 ms, and then loses them, is a hole below accepted messages.
+The last leaves a gap: an entry that stays on f disks for 42 ms, and then loses them, is a hole below accepted messages. See
+[Probation](probation.md).
 
 ## Traffic that fed on itself
 

@@ -491,7 +491,7 @@ TEST(Refill, CopiesWhatHasFewestCopiesFirst) {
   bench[1].buses = kBothBuses;
   bench.run(50ms);
   EXPECT_GT(bench[2].keeper->shortfall().short_of_copies, 0);
-  bench.run(100ms);
+  for (int ms = 0; ms < 100 && bench[2].keeper->shortfall().short_of_copies > 0; ++ms) bench.run(1ms);
   EXPECT_EQ(bench[2].keeper->shortfall().short_of_copies, 0);
   EXPECT_GT(bench[2].keeper->shortfall().to_refill, 2500);
   EXPECT_GE(bench[0].store->held_from(first)->end, end);

@@ -71,7 +71,7 @@ void Computer::on_own_timer(Timer timer) {
     default:
       Node::on_own_timer(timer);
       if (timer >= Timer::sync) keeper_.on_timer(timer);
-      if (timer == Timer::sync && keeper_.wants_room() && in_touch() && bridge_.lame() == 0) thrift_.call();
+      if (timer == Timer::sync && keeper_.wants_room() && in_touch()) thrift_.call();
   }
 }
 

@@ -37,7 +37,7 @@ void Computer::enter_round() {
     if (!leads() && old && cell.arrived() < proposed_at) cell.credible = false;
     if (cell.credible) open_round();
   }
-  if (thrift_.on() && bridge_.lame() != 0) thrift_.object();
+  if (bridge_.lame() != 0) thrift_.on_trouble();
   if (learner_.lag() == 0) bridge_.review_waiting();
   if (leads() && !context_.stale()) proposer_.write_lists();
   const bool founding = tip().id.round == 0;

@@ -146,7 +146,7 @@ void Node::advance() {
 
   asker_.on_advance();
   clock_.on_advance();
-  if (!context_.stale()) thrift_.check_buses();
+  thrift_.check_buses();
 
   // A view comes last in its round. A node's deliveries begin with the one that admits it, and end before the
   // one that removes it.
@@ -223,7 +223,7 @@ void Node::review_arrears() {
 bool Node::ready_to_join() const {
   const bool keeps_up =
       followed_whole_ && learner_.lag() == 0 && context_.now - started_ >= context_.timing.listen;
-  return clock_.sound() && ((keeps_up && !on_probation()) || tip().view == 0);
+  return clock_.sound() && ((keeps_up && !on_probation() && !thrift_.lacks_listed()) || tip().view == 0);
 }
 
 void Node::review_standing() {

@@ -213,8 +213,8 @@ void Node::on_control(const Header& header, const can::Event& event) {
       return;
     case Kind::list:
       on_list_or_join(static_cast<CellNo>(plan.channels[plan.list].first_cell + header.fields), event);
-      if (membership_.member()) thrift_.check_lists(tip().view);
-      return;
+      return thrift_.check_lists(tip().view,
+                                 !membership_.member() && event.at - started_ < plan.timing.exclusion);
     case Kind::thrift:
       return thrift_.on_frame(header, event);
     case Kind::join:

@@ -75,9 +75,10 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::shared, 0, 4};
     case Kind::recent:
     case Kind::fetched:
+      return {Owner::seat, kParcelIds};
     case Kind::rescue:
     case Kind::refill:
-      return {Owner::seat, kParcelIds};
+      return {Owner::seat, 0, kParcelIds};
     default:
       return {};
   }

@@ -23,6 +23,7 @@ Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter
                Server(context, lines, transmitter, census_, reader_, arena, 1)},
       receivers_(arena.take<ParcelReceiver>(context.plan.computers.size() * kBusCount * 2)),
       gap_capacity_(gap_capacity(context.plan)) {
+  asked_by_.fill(kLongAgo);
   log.use(reader_);
 }
 
@@ -89,6 +90,8 @@ void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
 void Keeper::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
   census_.on_inventory(seat, bus, inventory);
   if ((inventory.asks & seat_bit(context_.seat)) == 0 || seat == context_.seat) return;
+  // The other bus's copy of the question needs no second answer.
+  if (context_.now - std::exchange(asked_by_[seat], context_.now) < context_.timing.sync_period / 2) return;
   send_inventory_soon();
   // That computer has restarted. Once it is back another may crash, so what it has lost is made safe now.
   if (inventory.asks == Inventory::kEverySeat) journal_.sync_soon();
@@ -99,6 +102,7 @@ void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
   Store& store = *context_.ports.store;
   const Range range{page.from, page.from + page.count};
   census_.on_copied(bus, range);
+  refill_.copied += page.count;
   const auto held = store.held_from(range.first);
   if (held && held->first == range.first && held->end >= range.end) return;
   store.write(range.first, page.held());
@@ -112,12 +116,15 @@ void Keeper::on_timer(Timer timer) {
   if (timer != Timer::sync && timer != Timer::refill) return;
   take_stock();
   serve();
-  if (!census_.owes() || census_.shortfall().to_refill == 0) last_whole_ = context_.now;
+  if (!census_.owes() || census_.shortfall().to_refill == 0) refill_ = {.began = context_.now};
 }
 
 bool Keeper::wants_room() const {
-  return context_.now - last_whole_ > context_.timing.sync_period * 3 / 2 &&
-         (census_.duty(0) || census_.duty(1));
+  if (!census_.duty(0) && !census_.duty(1)) return false;
+  const Nanos lasted = std::min(context_.now - refill_.began, 64 * context_.timing.sync_period);
+  const bool slow = lasted > context_.timing.sync_period * 3 / 2 &&
+                    2 * refill_.copied < positions_in(context_.plan, lasted);
+  return slow || census_.shortfall().to_refill > 2 * gap_capacity_;
 }
 
 void Keeper::take_stock() {

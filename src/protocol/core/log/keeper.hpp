@@ -28,12 +28,18 @@ class Keeper {
   [[nodiscard]] bool failing() const { return journal_.failing(); }
   // The disk was found with nothing on it, and no era has been recorded since.
   [[nodiscard]] bool blank() const { return context_.ports.store->blank(); }
-  // It is sending a refill that has outlasted a sync period.
+  // It is sending a refill that is long, or that goes at under half the pace of the streams.
   [[nodiscard]] bool wants_room() const;
   [[nodiscard]] bool on_probation() const { return !probation_.over(); }
   [[nodiscard]] Shortfall shortfall() const { return census_.shortfall(); }
 
  private:
+  // Since no disk lacked anything of this one.
+  struct Refill {
+    Nanos began{};
+    std::uint64_t copied = 0;
+  };
+
   void on_request(const Header& header, const can::Event& event);
   void on_parcel_frame(const Header& header, const can::Event& event);
   void on_inventory(Seat seat, BusId bus, const Inventory& inventory);
@@ -51,13 +57,14 @@ class Keeper {
   std::array<Server, kBusCount> servers_;
   std::span<ParcelReceiver> receivers_;  // by seat, bus, and whether ahead of slow data
   Position gap_capacity_;
+  std::array<Nanos, kMaxSeats> asked_by_{};  // for its inventory
   NodeSet view_ = 0;
   std::uint64_t declared_missing_ = 0;
   Nanos inventory_due_ = kNever;
   Nanos last_inventory_ = kLongAgo;
   Nanos last_page_ = kLongAgo;  // that it lacked
-  Nanos last_whole_{};          // that no disk lacked anything of its own
-  bool repeats_ = false;        // news of a loss goes twice
+  Refill refill_;
+  bool repeats_ = false;  // news of a loss goes twice
 };
 
 }  // namespace kestrel::protocol::core

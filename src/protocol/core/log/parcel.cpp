@@ -1,9 +1,10 @@
 #include "protocol/core/log/parcel.hpp"
 
+#include <cstring>
+
 namespace kestrel::protocol::core {
 namespace {
 
-constexpr std::size_t kInFlight = 2;
 static_assert(kParcelIds == 2 * kInFlight, "a receiver must tell an early frame from a repeated one");
 
 struct Head {
@@ -31,6 +32,21 @@ struct Head {
 
 // Masks keep stuffing low whatever the payloads are, and make each frame differ from the last.
 Word mask_of(Word head, std::size_t index) { return hash(head, index); }
+
+// What one frame carries: its payload, and then what a 29-bit identifier has room for.
+using Slice = std::array<Word, 2>;
+constexpr std::size_t slice_bytes(bool extended) { return sizeof(Word) + (extended ? kFieldBits / 8 : 0); }
+constexpr std::size_t last_frame(std::size_t words, bool extended) {
+  return (words * sizeof(Word) + slice_bytes(extended) - 1) / slice_bytes(extended);
+}
+constexpr bool is_extended(Kind kind) { return share_of(kind).extended > 0; }
+
+// The part of `content` that the frame with that index carries.
+template <class Byte>
+std::span<Byte> part_of(std::span<Byte> content, std::size_t index, bool extended) {
+  const auto rest = content.subspan((index - 1) * slice_bytes(extended));
+  return rest.first(std::min(rest.size(), slice_bytes(extended)));
+}
 
 constexpr std::uint64_t frame_bit(std::size_t index) { return std::uint64_t{1} << index; }
 
@@ -86,8 +102,14 @@ void ParcelSender::send(Kind kind, const BitWriter& content) {
   sent_ = 0;
   moved_ = context_.now;
   // The head goes alone: nothing may overtake it.
-  queued_ = 1;
-  transmitter_.want(tag_at(0), frame_at(0), {.buses = bus_bit(bus_)});
+  queued_ = 0;
+  queue_next();
+}
+
+void ParcelSender::queue_next() {
+  waiting_[queued_ % kInFlight] = frame_at(queued_);
+  transmitter_.want(tag_at(queued_), waiting_[queued_ % kInFlight], {.buses = bus_bit(bus_)});
+  ++queued_;
 }
 
 void ParcelSender::abandon() {
@@ -99,22 +121,28 @@ void ParcelSender::abandon() {
 void ParcelSender::on_sent(const can::Frame& frame) {
   if (!busy()) return;
   for (auto index = static_cast<std::size_t>(std::countr_one(sent_)); index < queued_; ++index) {
-    if (frame != frame_at(index)) continue;
+    if (frame != waiting_[index % kInFlight]) continue;
     sent_ |= frame_bit(index);
     moved_ = context_.now;
   }
   const auto done = static_cast<std::size_t>(std::countr_one(sent_));
-  const std::size_t frames = 1 + content_.words().size();
+  const std::size_t frames = 1 + last_frame(content_.words().size(), is_extended(kind_));
   if (done == frames) return abandon();
-  for (; done > 0 && queued_ < std::min(done + kInFlight, frames); ++queued_)
-    transmitter_.want(tag_at(queued_), frame_at(queued_), {.buses = bus_bit(bus_)});
+  while (done > 0 && queued_ < std::min(done + kInFlight, frames)) queue_next();
 }
 
 can::Frame ParcelSender::frame_at(std::size_t index) const {
-  const Header header{kind_, context_.seat, static_cast<std::uint32_t>(index % kParcelIds)};
+  const bool extended = is_extended(kind_);
+  Header header{kind_, context_.seat, static_cast<std::uint32_t>(index % kParcelIds), extended};
   if (index == 0) return make_frame(context_.plan, header, head_, 8);
-  const auto size = static_cast<int>(std::min<std::size_t>(content_.bytes() - 8 * (index - 1), 8));
-  return make_frame(context_.plan, header, content_.words()[index - 1] ^ mask_of(head_, index), size);
+  const auto part = part_of(std::as_bytes(content_.words()), index, extended);
+  Slice slice{};
+  std::memcpy(slice.data(), part.data(), part.size());
+  const Word mask = mask_of(head_, index);
+  if (extended) header.fields = header.fields << kFieldBits | low_bits(slice[1] ^ mask, kFieldBits);
+  const std::size_t before = std::min((index - 1) * slice_bytes(extended), content_.bytes());
+  const auto size = static_cast<int>(std::min(content_.bytes() - before, sizeof(Word)));
+  return make_frame(context_.plan, header, slice[0] ^ mask, size);
 }
 
 Tag ParcelSender::tag_at(std::size_t index) const {
@@ -131,22 +159,27 @@ bool ParcelReceiver::add(const Plan& plan, const Header& header, const can::Fram
   if (begins_parcel(plan, header, frame)) {
     if (word == head_) return false;
     head_ = word;
+    extended_ = header.extended;
     received_ = frame_bit(0);
     return true;
   }
-  if (received_ == 0) return false;
+  if (received_ == 0 || header.extended != extended_) return false;
   const auto next = static_cast<std::size_t>(std::countr_one(received_));
-  const std::size_t index = next + (header.fields - next) % kParcelIds;
-  if (index >= next + kInFlight || index > decode<Head>(head_).words || (received_ & frame_bit(index)) != 0)
-    return false;
-  words_[index - 1] = low_bits(word ^ mask_of(head_, index), 8 * frame.size());
+  const std::size_t index = next + ((header.fields >> (extended_ ? kFieldBits : 0)) - next) % kParcelIds;
+  const std::size_t last = last_frame(decode<Head>(head_).words, extended_);
+  if (index >= next + kInFlight || index > last || (received_ & frame_bit(index)) != 0) return false;
+  const Word mask = mask_of(head_, index);
+  const Slice slice{low_bits(word ^ mask, 8 * frame.size()), header.fields ^ mask};
+  const auto part = part_of(std::as_writable_bytes(std::span<Word>(words_)), index, extended_);
+  std::memcpy(part.data(), slice.data(), part.size());
   received_ |= frame_bit(index);
   return true;
 }
 
 std::optional<BitReader> ParcelReceiver::take(const Plan& plan, Seat seat) {
   const auto head = decode<Head>(head_);
-  if (static_cast<std::size_t>(std::countr_one(received_)) <= head.words) return std::nullopt;
+  if (static_cast<std::size_t>(std::countr_one(received_)) <= last_frame(head.words, extended_))
+    return std::nullopt;
   received_ = 0;
   const std::span<const Word> content = std::span(words_).first(head.words);
   if (head.checksum != head.right_checksum(plan, seat, content)) return std::nullopt;

@@ -1,5 +1,6 @@
 // Messages longer than a frame. A parcel is a head frame, with a length and a 32-bit checksum, and then its
 // bit fields, all from one computer on one bus. One that arrives damaged is dropped.
+// A refill's frames have 29-bit identifiers, which carry two more bytes each.
 #pragma once
 
 #include <array>
@@ -11,6 +12,7 @@
 namespace kestrel::protocol::core {
 
 inline constexpr std::size_t kParcelWords = 61;
+inline constexpr std::size_t kInFlight = 2;  // frames of a parcel
 
 class BitWriter {
  public:
@@ -62,12 +64,14 @@ class ParcelSender {
 
  private:
   [[nodiscard]] can::Frame frame_at(std::size_t index) const;
+  void queue_next();
   [[nodiscard]] Tag tag_at(std::size_t index) const;
 
   Context& context_;
   Transmitter& transmitter_;
   BitWriter content_;
   Word head_ = 0;
+  std::array<can::Frame, kInFlight> waiting_{};
   std::uint64_t sent_ = 0;  // bit i is frame i
   std::size_t queued_ = 0;
   Nanos moved_{};
@@ -92,6 +96,7 @@ class ParcelReceiver {
   std::array<Word, kParcelWords> words_{};
   Word head_ = 0;
   std::uint64_t received_ = 0;  // bit i is frame i
+  bool extended_ = false;
 };
 
 }  // namespace kestrel::protocol::core

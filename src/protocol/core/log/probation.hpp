@@ -19,7 +19,8 @@ class Probation {
     ends_ = context_.now + 2 * context_.timing.exclusion;
     began_ = tip_.position;
     const Position logged = tip_.position - era_base(tip_.id.era);
-    frontier_.raise(tip_.position - std::min<Position>(logged, awaited_positions(context_.plan)));
+    // The announcements that it waits for reach back only so far, and the tip moves on meanwhile.
+    frontier_.raise(tip_.position - std::min<Position>(logged, awaited_positions(context_.plan) * 3 / 4));
   }
   void on_synced(Seat seat, Range range) {
     if (!over()) frontier_.on_synced(seat, range);

@@ -47,12 +47,17 @@ void Thrift::send(Tag tag) {
 }
 
 void Thrift::call() {
-  const bool due = context_.now >= called_ + rest() && !suspended();
+  const bool due = context_.now >= called_ + rest() && context_.now >= troubled_ + 6 * rest() && !suspended();
   if (due && has_both_buses() && !transmitter_.pending(kCall)) send(kCall);
 }
 
 void Thrift::call_again() {
   if (on()) send(kCall);
+}
+
+void Thrift::on_trouble() {
+  troubled_ = context_.now;
+  if (possible() && !suspended()) object();
 }
 
 void Thrift::object() {
@@ -84,10 +89,10 @@ void Thrift::on_frame(const Header& header, const can::Event& event) {
 }
 
 void Thrift::check_buses() {
-  if (possible() && !suspended() && !has_both_buses()) object();
+  if (!has_both_buses() && !context_.stale()) on_trouble();
 }
 
-void Thrift::check_lists(NodeSet view) {
+void Thrift::check_lists(NodeSet view, bool newcomer) {
   if (!possible()) return;
   // Any after the newest have been dropped, or came before this node's snapshot.
   int count = 0;
@@ -97,7 +102,9 @@ void Thrift::check_lists(NodeSet view) {
     if (context_.now - list.date() < context_.timing.round_period) count = ahead + 1;
   }
   listed_.read_lists(count, view);
-  if (listed_.missing_count() > 0) object();
+  if (listed_.missing_count() == 0) return;
+  lacked_ = context_.now;
+  if (!newcomer) object();
 }
 
 }  // namespace kestrel::protocol::core

@@ -20,10 +20,11 @@ class Thrift {
   void call();
   // For a node that has just started.
   void call_again();
-  void object();
+  // A bus has failed some node. This one objects to any thrift, and calls for none until that is well past.
+  void on_trouble();
   void on_frame(const Header& header, const can::Event& event);
-  // For a member that has just heard a list.
-  void check_lists(NodeSet view);
+  // After a list. A newcomer is bound to lack what came before it started, and does not object to that.
+  void check_lists(NodeSet view, bool newcomer);
   void check_buses();
 
   [[nodiscard]] bool on() const { return context_.now < until_; }
@@ -34,6 +35,10 @@ class Thrift {
     return at < excused_until_ && class_index >= first_class_;
   }
   [[nodiscard]] Nanos last_objection() const { return objected_; }
+  // The leader may yet name a message that this node lacks.
+  [[nodiscard]] bool lacks_listed() const {
+    return context_.now - lacked_ < 4 * context_.timing.round_period;
+  }
   // Lists must be checked.
   [[nodiscard]] bool possible() const { return context_.now < excused_until_; }
   // Where to send the frames of the stream or node with that number.
@@ -47,6 +52,7 @@ class Thrift {
   [[nodiscard]] Nanos validity() const { return rest() + context_.timing.sync_period; }
   [[nodiscard]] bool suspended() const { return context_.now < objected_ + 2 * rest(); }
   [[nodiscard]] bool has_both_buses() const { return (lines_.usable() & lines_.trusted()) == kBothBuses; }
+  void object();
   void suspend();
   void send(Tag tag);
 
@@ -58,6 +64,8 @@ class Thrift {
   Nanos until_ = kLongAgo;
   Nanos excused_until_ = kLongAgo;
   Nanos objected_ = kLongAgo;
+  Nanos lacked_ = kLongAgo;
+  Nanos troubled_ = kLongAgo;
   Nanos called_ = kLongAgo;
   int first_class_;
   std::uint8_t sent_ = 0;
