@@ -24,7 +24,7 @@ drain at the end of the run. `station` is a shape of `tests/outside`.
 | the yardstick of `tests/outside` | 2,950 | 3,020 | 3,170 | 3,150 |
 | before | 2,540 | 1,380 | 650 | 800 |
 | **slow messages take one bus** | 4,710 | 4,460 | 4,520 | 2,490 |
-| and two bytes in each identifier, an earlier call, one answer to a request for inventories | 5,170 | | | 2,860 |
+| and two bytes in each identifier, an earlier call, one answer to a request for inventories | 5,170 | 4,980 | 4,990 | 3,090 |
 
 | worked out and not built | gain | |
 | --- | --- | --- |
@@ -53,5 +53,6 @@ also serves as the question "does anyone lack these?". It costs about 2% of each
 
 ## Left
 
-`station` has 42% of each bus in control messages, which cannot wait for a list. It loses entries when all seven disks go
-at over about 70% of the yardstick's pace. It still beats its measured idle time 2.5 times over.
+`station` has 42% of each bus in control messages, which cannot wait for a list. It beats its measured idle time 2.8 times
+over, and only draws level with the yardstick, since the protocol adds 46% to its load and not a quarter. Each rejoin also
+stops its refill for about 50 ms. So it still loses up to 600 entries in 6 of 8 seeds of `disk_swaps`.
