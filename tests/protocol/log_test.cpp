@@ -282,18 +282,26 @@ TEST(Outcome, IsUnknownIfAnEraEndedBeforeAnyDiskHadTheDelivery) {
   }
 }
 
-TEST(Outcome, TheOldestMakeRoomForNewMessagesWhileMostDisksAreOutOfReach) {
+TEST(Outcome, WaitsForFailingDisksWithoutRunningOutOfRoom) {
   LogBench bench(3, 1);
   LogNode& sensor = bench[kSensor];
-  for (const NodeId node : {0, 1}) bench.crash(node);
-  for (Serial serial = 0; serial < 300; ++serial) {
+  bench.crash(0);
+  bench[1].store->inject(disk::DiskFault::failing_sync);
+  std::map<Serial, Position> positions;
+  for (Serial serial = 0; serial < 1000; serial += serial % 100 == 0 ? 2 : 1) {
     ASSERT_TRUE(sensor.log.has_room(kSensor));
     sensor.log.on_launched(kSensor, serial);
-    bench.order(kSensor);
+    positions[serial] = bench.order(kSensor);
     bench.run(1ms);
   }
-  EXPECT_EQ(outcome(sensor, 0).word, Outcome::unknown);
-  EXPECT_FALSE(sensor.outcomes.contains(250));
+  EXPECT_TRUE(sensor.outcomes.empty());
+  bench[1].store->inject(disk::DiskFault::none);
+  bench.run(1s);
+  EXPECT_EQ(sensor.outcomes.size(), positions.size());
+  for (const auto& [serial, position] : positions) {
+    EXPECT_EQ(outcome(sensor, serial).word, Outcome::accepted);
+    EXPECT_EQ(outcome(sensor, serial).position, position);
+  }
 }
 
 TEST(Outcome, OfALaterOrphanIsNotTakenFromOneThatMadeRoom) {
@@ -331,7 +339,8 @@ TEST(Era, BeginsAboveALongOneThatOutgrewItsOwnPositions) {
     LogNode& node = bench[0];
     Voter voter(3, 0);
     Eras eras(3, 0, voter);
-    Founder(node.context, voter, eras, *node.keeper, node.transmitter).spend_up_to(reached);
+    Founder(node.context, node.tip, voter, eras, *node.keeper, node.lines, node.transmitter)
+        .spend_up_to(reached);
   }
   EXPECT_EQ(next_era_begins(bench, 0), era_base(5));
 }

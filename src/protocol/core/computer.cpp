@@ -28,7 +28,7 @@ Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       bridge_(context_, pool_, lines_, hold_, reach_, thrift_, diffuser_, arena),
       detector_(context_, tip(), lines_, clock_, transmitter_, arena),
       proposer_(context_, tip(), pool_, bridge_, detector_, clock_, thrift_, transmitter_, arena),
-      founder_(context_, voter_, eras_, keeper_, transmitter_),
+      founder_(context_, tip(), voter_, eras_, keeper_, lines_, transmitter_),
       snapshot_server_(context_, tip(), pool_, transmitter_, arena),
       time_source_(context_, tip(), clock_, transmitter_) {}
 
@@ -67,6 +67,7 @@ void Computer::on_own_timer(Timer timer) {
         install(*founding, std::nullopt);
         snapshot_server_.announce();
       }
+      if (founder_.resigned()) exclude();
       return;
     default:
       Node::on_own_timer(timer);
@@ -132,6 +133,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const bool relayed = wanted_kind_ == Kind::answer || diffuser_.relaying(number, event.bus);
   diffuser_.on_carried({Kind::answer, number}, event.bus);
   if (channel.role != Role::stream) {
+    if (channel.role == Role::member) detector_.on_request(channel.node, event.at);
     const bool gathered = tip().view != 0 || proposer_.toggles() == all_nodes(plan);
     if (gathered && leads()) proposer_.write_lists();
     if (gathered && proposer_.in_a_hurry()) schedule_round(context_.now);
@@ -150,7 +152,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
                           cell.arrived() + plan.timing.round > event.at;
   const BusSet own_buses = thrift_.applies(channel.class_index) ? kBothBuses : bus_bit(event.bus);
   if (shows_life)
-    detector_.on_message(channel.node, event.at, relayed ? 0 : own_buses, vouches(number, event));
+    detector_.on_message(channel.node, event.at, relayed ? 0 : own_buses, shown_alive(number, event));
   if (!answer && !relayed) reach_.on_frame(channel.node, event, channel.class_index < plan.prompt_classes);
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
@@ -200,6 +202,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         detector_.on_voter(header.owner, event);
       break;
     case Kind::promise:
+      founder_.on_promise(header.owner, event.at);
       if (const auto promise = read_promise(tip().digest, header, event.frame)) {
         detector_.on_voter(header.owner, event);
         speaker_.on_promise(header.owner, *promise, event.bus);
@@ -225,9 +228,8 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       open_round();
       break;
     case Kind::life_sign:
-      reach_.on_frame(header.owner, event, !event.frame.remote);
-      detector_.on_message(header.owner, event.at, event.frame.remote ? kBothBuses : bus_bit(event.bus),
-                           true);
+      reach_.on_frame(header.owner, event, !LifeSign::read(event.frame).one_bus);
+      detector_.on_life_sign(header.owner, event);
       break;
     case Kind::poll:
       detector_.on_poll(header.owner, event);
@@ -239,6 +241,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       break;
     case Kind::hello:
       founder_.on_hello(header, event);
+      if (founder_.resigned()) exclude();
       break;
     case Kind::snapshot:
       snapshot_server_.on_frame(header, event);
@@ -332,7 +335,8 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   }
   if (batch.lead() != 0) context_.marks.hit(Mark::leader_change);
   if ((batch.toggles() & ~tip().view) != 0) context_.marks.hit(Mark::removal);
-  if (batch.toggles() != 0 || batch.lead() != 0) detector_.on_view(batch.toggles() & tip().view);
+  if (batch.toggles() != 0 || batch.lead() != 0)
+    detector_.on_view(batch.toggles() & tip().view, batch.lead());
   if (whole) {
     on_admissions(batch.toggles() & tip().view);
   } else {
@@ -375,7 +379,7 @@ void Computer::after_install(const Snapshot& snapshot) {
   diffuser_.forget();
   time_source_.on_install();
   proposer_.on_advance(0, true);
-  detector_.on_view(0);
+  detector_.on_view(0, 0);
   enter_round();
 }
 

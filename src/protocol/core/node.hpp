@@ -72,6 +72,7 @@ class Node : public Stack {
   [[nodiscard]] virtual bool on_probation() const { return false; }
 
   void settle();
+  void exclude();
   void install(const Snapshot& snapshot, std::optional<BusId> counters_from);
   [[nodiscard]] const Tip& tip() const { return learner_.tip(); }
   [[nodiscard]] Nanos give_up_at() const;
@@ -87,8 +88,8 @@ class Node : public Stack {
   // It is a member, and its application has had every position up to its tip.
   [[nodiscard]] bool level() const { return membership_.member() && log_.gap_since() == kNever; }
   [[nodiscard]] Outstanding outstanding() const;
-  // Whether this frame of a message stands in for a life-sign of its sender.
-  [[nodiscard]] bool vouches(CellNo number, const can::Event& event) const;
+  // This frame of a message stands in for a life-sign that its sender sent then.
+  [[nodiscard]] Nanos shown_alive(CellNo number, const can::Event& event) const;
 
   Context context_;
   Lines lines_;
@@ -132,7 +133,6 @@ class Node : public Stack {
   }
   [[nodiscard]] bool may_skip() const;
   void advance();
-  void exclude();
   void review_standing();
   void review_arrears();
   [[nodiscard]] bool ready_to_join() const;

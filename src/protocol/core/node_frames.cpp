@@ -52,7 +52,8 @@ Outstanding Node::outstanding() const {
 
 void Node::on_frame(const can::Event& event) {
   const IdUse& use = context_.plan.ids[event.frame.base_id()];
-  const bool one_bus = is_parcel_kind(use.kind) || (use.kind == Kind::life_sign && event.frame.remote) ||
+  const bool one_bus = is_parcel_kind(use.kind) ||
+                       (use.kind == Kind::life_sign && LifeSign::read(event.frame).one_bus) ||
                        (use.kind == Kind::data && thrift_.excuses(use.owner, event.at));
   lines_.on_frame(event, !one_bus);
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
@@ -68,11 +69,18 @@ void Node::on_frame(const can::Event& event) {
   settle();
 }
 
-// An old message in the long form may be a relay from the other bus, made long after its sender died.
-bool Node::vouches(CellNo number, const can::Event& event) const {
-  const bool old = event.frame.extended && clock_.sound() && !lines_.down(other_bus(event.bus)) &&
-                   clock_.at(event.at) - pool_[number].date() >= context_.timing.round_period;
-  return context_.plan.channel_of(number).class_index < context_.plan.vouching_classes && !old;
+// A frame in the long form may be a computer's repeat, made after its sender died. It shows life only at
+// about the time of its stamp.
+Nanos Node::shown_alive(CellNo number, const can::Event& event) const {
+  const Plan& plan = context_.plan;
+  const Rank rank = plan.rank_of_cell[number];
+  if (plan.channels[rank].class_index >= plan.vouching_classes) return kLongAgo;
+  const bool may_be_repeat = plan.urgent(rank) || !lines_.down(other_bus(event.bus));
+  if (!event.frame.extended || !may_be_repeat) return event.at;
+  if (!clock_.sound()) return kLongAgo;
+  const Nanos allowance =
+      std::min(plan.class_of(rank).fine_step, plan.timing.round_period) + plan.timing.round;
+  return event.at - std::max(clock_.at(event.at) - pool_[number].date() - allowance, Nanos{0});
 }
 
 // Returns whether the learner was waiting for messages.
@@ -113,7 +121,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
     outbox_.on_carried(message->cell, event);
     if (event.kind == can::EventKind::sent && news) {
       outbox_.on_heard(event.at);
-      if (vouches(message->cell, event)) membership_.on_heard(event.started, plan.urgent(rank));
+      membership_.on_heard(std::min(event.started, shown_alive(message->cell, event)), plan.urgent(rank));
     }
   }
   if (news && plan.mends(rank) && learner_.lag() == 0) mender_.on_part(message->cell);
@@ -237,11 +245,11 @@ void Node::on_control(const Header& header, const can::Event& event) {
   }
 }
 
-// A stalled era is over once a computer has given up its vote for a new one.
+// A stalled era is over once a computer has resigned from it, however long the next takes to found.
 void Node::on_hello(const Header& header, const can::Event& event) {
   const auto hello = Hello::read(context_.plan, header, event.frame);
-  const bool stalled = event.at - last_commit_ > 2 * context_.timing.round_period;
-  if (hello && !hello->votes && hello->standing.era > tip().id.era && stalled) exclude();
+  const bool stalled = event.at - last_commit_ > context_.timing.longest_lull();
+  if (hello && hello->resigned && hello->standing.era >= tip().id.era && stalled) exclude();
 }
 
 void Node::on_accept(const Header& header, const can::Event& event) {

@@ -192,8 +192,8 @@ struct Timing {
   Nanos sync_period{};
   Nanos disk_sync{};
 
-  // The most time between two commits of a working group.
-  [[nodiscard]] constexpr Nanos longest_lull() const { return round_period + 4 * round; }
+  // The most time between two commits of a working group, even if a round keeps clear of a tick.
+  [[nodiscard]] constexpr Nanos longest_lull() const { return round_period + 2 * round + 6 * frame; }
 };
 
 struct Plan {

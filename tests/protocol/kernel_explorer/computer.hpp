@@ -44,8 +44,9 @@ struct ComputerHash {
     const Proposal latest = computer.voter.latest().value_or(Proposal{});
     return hash_of({computer.open.era, computer.open.round, computer.disk.era, computer.life,
                     computer.requests, computer.forgotten, standing.era, standing.backs, standing.blank,
-                    promise.ballot, promise.voted.value_or(~0U), latest.ballot, latest.value.names,
-                    latest.value.contents, computer.voter.votes(), computer.voter.owner(0), computer.seat});
+                    standing.unfit, promise.ballot, promise.voted.value_or(~0U), latest.ballot,
+                    latest.value.names, latest.value.contents, computer.voter.votes(),
+                    computer.voter.owner(0), computer.seat});
   }
 };
 

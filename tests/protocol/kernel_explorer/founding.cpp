@@ -27,6 +27,12 @@ void World::take_part_in_founding(Seat seat) {
     bench_.eras.on_recorded(self.disk.era);
     end();
   }
+  // A failure at any other moment only holds a call back.
+  if (seat < bounds_.failing && self.eras.needs_disk() && !self.eras.standing().backs) {
+    begin(seat, "finds its disk failing");
+    bench_.eras.on_disk_failed();
+    end();
+  }
   if (!bounds_.stepwise) return;
   for (const Fact* fact : standings) {
     if (fact->seat == seat) continue;
@@ -80,7 +86,7 @@ void World::found(Seat seat, const Facts& standings) {
 // A harmed disk counts as whole again at the earliest moment that could be claimed.
 void World::sync() {
   const Standing& standing = bench_.eras.standing();
-  if (!standing.blank || bench_.eras.awaits_disk()) bench_.disk = {standing.era, false};
+  if (!standing.blank || bench_.eras.needs_disk()) bench_.disk = {standing.era, false};
   if (!standing.blank && (standing.era >= bench_.forgotten || bench_.voter.votes())) {
     bench_.forgotten = 0;
     bench_.emptied = false;

@@ -72,6 +72,7 @@ int main(int argc, char** argv) {
   app.add_option("--requests", bounds.requests, "Requests to join");
   app.add_option("--restarts", bounds.restarts, "Restarts");
   app.add_option("--disks", bounds.disks, "Restarts that may find an old or empty disk");
+  app.add_option("--failing", bounds.failing, "How many computers' slow disks may fail a sync");
   app.add_flag("--new-disks", bounds.new_disks, "Start with blank disks, and not in era 1");
   app.add_flag("--slow-disks", bounds.slow_disks, "Make each sync a step of its own");
   app.add_flag("--stepwise", bounds.stepwise, "Make hearing each message a step of its own");

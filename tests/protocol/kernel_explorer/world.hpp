@@ -17,6 +17,7 @@ struct Bounds {
   int requests = 0;           // to join
   int restarts = 0;
   int disks = 0;            // of those restarts, how many find an old or empty disk
+  int failing = 0;          // with slow_disks, so many of them, from seat 0, have syncs that may fail
   bool new_disks = false;   // it starts with blank disks, and not in era 1
   bool slow_disks = false;  // a sync is a step of its own
   bool stepwise = false;    // so is hearing a promise, vote or standing; else they are heard just before use

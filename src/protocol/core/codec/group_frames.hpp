@@ -47,14 +47,17 @@ struct Join {
 
 struct Hello {
   Standing standing;
-  bool votes = false;  // in the era that it last followed
-  bool unfit = false;  // its disk fails
-  int count = 0;       // so that no two in a row are the same
+  bool votes = false;     // in the era that it last followed
+  bool resigned = false;  // from that era, having found that it cannot go on
+  int count = 0;          // so that no two in a row are the same
   std::uint32_t seal = 0;
   constexpr void each(auto field) {
     field(standing.era, kEraBits), field(standing.nonce, kBackingNonceBits), field(standing.backs, 1),
-        field(standing.blank, 1), field(votes, 1), field(unfit, 1), field(count, 2), field(seal, 18);
+        field(standing.blank, 1), field(votes, 1), field(standing.unfit, 1), field(resigned, 1),
+        field(count, 2), field(seal, 17);
   }
+
+  bool operator==(const Hello&) const = default;
 
   // The identifier holds `standing.call`.
   [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat) const {
@@ -67,6 +70,25 @@ struct Hello {
     auto hello = decode<Hello>(word_of(frame.data));
     hello.standing.call = header.fields;
     return hello.frame(plan, header.owner) == frame ? std::optional(hello) : std::nullopt;
+  }
+};
+
+// A remote frame, whose length code says the rest. The codes in use need no stuff bit.
+struct LifeSign {
+  static constexpr int kCounts = 3;
+  static constexpr int kFirstCode = 2;
+
+  int count = 0;         // differs from its sender's last, so that a babbler's repeats show no life
+  bool one_bus = false;  // by choice
+
+  [[nodiscard]] can::Frame frame(const Plan& plan, NodeId node) const {
+    can::Frame frame = make_frame(plan, {Kind::life_sign, node});
+    frame.remote = true;
+    frame.dlc = static_cast<std::uint8_t>(kFirstCode + 2 * count + (one_bus ? 1 : 0));
+    return frame;
+  }
+  static constexpr LifeSign read(const can::Frame& frame) {
+    return {(frame.dlc - kFirstCode) / 2, frame.dlc % 2 != 0};
   }
 };
 

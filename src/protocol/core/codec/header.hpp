@@ -94,7 +94,8 @@ struct Header {
 
 // Whether any node sends such a frame. Two flipped bits can make a length code of 8 a higher one.
 constexpr bool is_ours(const IdUse& use, const can::Frame& frame) {
-  return use.kind != Kind::unused && use.extended == frame.extended && frame.dlc <= (frame.remote ? 0 : 8);
+  const int longest = frame.remote && use.kind != Kind::life_sign ? 0 : 8;
+  return use.kind != Kind::unused && use.extended == frame.extended && frame.dlc <= longest;
 }
 
 Header header_of(const IdUse& use, const can::Frame& frame);

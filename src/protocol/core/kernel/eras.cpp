@@ -32,16 +32,27 @@ void Eras::fence(Era era) {
   backing_ = own.backs = false;
 }
 
-bool Eras::enough(SeatSet seats) const {
-  int written = 0;
-  for (Seat seat = 0; seat < seats_; ++seat)
-    written += (seats & seat_bit(seat)) != 0 && !standings_[seat].blank;
+SeatSet Eras::those(bool Standing::*flag) const {
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < seats_; ++seat) seats |= standings_[seat].*flag ? seat_bit(seat) : 0;
+  return seats;
+}
+
+bool Eras::quorum(SeatSet seats) const {
+  const int written = std::popcount<SeatSet>(seats & ~those(&Standing::blank));
   return written >= majority_of(seats_) || std::popcount(seats) == seats_;
+}
+
+// Every later quorum must have a disk that knows of the era, or knows that it is blank.
+bool Eras::enough(SeatSet seats) const {
+  const SeatSet unfit = those(&Standing::unfit);
+  return quorum(seats & ~unfit) ||
+         (std::popcount(seats) == seats_ && std::popcount(unfit) < majority_of(seats_));
 }
 
 // Even with all present, since one standing may be a stale copy. Disks that are all blank hide nothing.
 bool Eras::in_doubt() const {
-  const auto blank = std::ranges::count(standings_, true, &Standing::blank);
+  const auto blank = std::popcount(those(&Standing::blank));
   return blank > 0 && blank < seats_;
 }
 
@@ -61,15 +72,26 @@ bool Eras::back(Era era, Nonce nonce) {
   if (era <= own.era) return false;
   voter_->retire();
   joining_nonce_.reset();
-  own = {era, nonce, false, own.blank};
+  own = {era, nonce, false, own.blank, own.unfit};
   own.call = standings_[founder(era)].nonce;
   backing_ = true;
   // With an era on it, the disk would pass for a whole one after the next restart.
-  own.backs = own.blank && in_doubt();
+  records_ = !(own.blank && in_doubt());
+  own.backs = own.unfit || !records_;
   return true;
 }
 
-void Eras::on_recorded(Era era) { standings_[self_].backs |= backing_ && era >= standing().era; }
+void Eras::on_recorded(Era era) {
+  Standing& own = standings_[self_];
+  if (era < own.era && needs_disk()) return;
+  own.backs |= backing_;
+  own.unfit = false;
+}
+
+void Eras::on_disk_failed() {
+  standings_[self_].unfit = true;
+  standings_[self_].backs |= backing_;
+}
 
 SeatSet Eras::backers() const {
   if (!standing().backs || founder(standing().era) != self_ || (in_doubt() && !skipped_)) return 0;

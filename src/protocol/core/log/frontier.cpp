@@ -19,6 +19,13 @@ void Frontier::raise(Position position) {
   advance();
 }
 
+bool Frontier::safe(Position position) const {
+  const auto holds = [&](const Claims& claims) {
+    return std::ranges::any_of(claims, [&](Range claim) { return covers(claim, position); });
+  };
+  return std::ranges::count_if(claims_, holds) > crashes_;
+}
+
 void Frontier::advance() {
   for (Position next = reach(); next > position_; next = reach()) position_ = next;
 }

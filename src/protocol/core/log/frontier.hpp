@@ -17,6 +17,8 @@ class Frontier {
   void raise(Position position);
 
   [[nodiscard]] Position position() const { return position_; }
+  // It is on f+1 disks, whatever holes lie below.
+  [[nodiscard]] bool safe(Position position) const;
 
  private:
   using Claims = std::array<Range, Announcement::kMostAtOnce>;

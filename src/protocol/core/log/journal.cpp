@@ -79,16 +79,19 @@ void Journal::on_synced(bool ok) {
   schedule();
 }
 
-// Senders settle what an era left open by where the disks' logs of it end.
+// Senders settle what an era left open by where the disks' logs of it end. That is said twice, and no more,
+// since the bus is busy with rejoining.
 void Journal::announce_ended_era(bool soon) {
   const Timing& timing = context_.timing;
-  if (std::exchange(announced_era_, tip_.id.era) != tip_.id.era) era_seen_at_ = context_.now;
-  if (context_.now - era_seen_at_ > inquest_time(timing)) return;
-  if (const auto range = context_.ports.store->synced_below(era_base(tip_.id.era))) {
-    transmitter_.want({Kind::disk, Announcement::kMostAtOnce},
-                      Announcement{*range, soon}.frame(context_.plan, context_.seat, tip_),
-                      {.expires = context_.now + timing.sync_period});
-  }
+  if (last_words_.era != tip_.id.era) last_words_ = {tip_.id.era, context_.now + inquest_time(timing)};
+  if (context_.now > last_words_.until) return;
+  const auto range = context_.ports.store->synced_below(era_base(tip_.id.era));
+  if (!range) return;
+  if (std::exchange(last_words_.end, range->end) != range->end) last_words_.times = 0;
+  if (++last_words_.times > 2) return;
+  transmitter_.want({Kind::disk, Announcement::kMostAtOnce},
+                    Announcement{*range, soon}.frame(context_.plan, context_.seat, tip_),
+                    {.expires = last_words_.until});
 }
 
 // Senders may still be waiting for entries below a recent hole, so those ranges are announced too.

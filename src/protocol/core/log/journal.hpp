@@ -25,6 +25,14 @@ class Journal {
   [[nodiscard]] bool failing() const { return failing_; }
 
  private:
+  // What it has announced of the era before `era`.
+  struct LastWords {
+    Era era = 0;
+    Nanos until = kLongAgo;
+    Position end = 0;
+    int times = 0;
+  };
+
   [[nodiscard]] bool hurried() const { return context_.now < hurried_until_; }
   void hurry();
   void begin_sync();
@@ -38,8 +46,7 @@ class Journal {
   Nanos last_sync_ = kLongAgo;
   Nanos sync_before_last_ = kLongAgo;
   Nanos hurried_until_ = kLongAgo;
-  Nanos era_seen_at_ = kLongAgo;
-  Era announced_era_ = 0;
+  LastWords last_words_;
   Era written_era_ = 0;
   Era syncing_era_ = 0;
   Era synced_era_ = 0;

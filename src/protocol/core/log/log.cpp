@@ -51,18 +51,18 @@ void Log::on_frame(const Header& header, const can::Event& event) {
   } else if (receipts_.any_ended()) {
     receipts_.on_last_words(header.owner, event.frame);
   }
-  if (receipts_.waiting_since() != waiting_since) fetcher_.review();
+  if (receipts_.waiting_since() != waiting_since || receipts_.may_search()) fetcher_.review();
 }
 
 void Log::on_timer(Timer timer) {
   if (timer == Timer::accept) receipts_.on_timer();
-  if (timer == Timer::accept && receipts_.any_ended()) fetcher_.review();
+  if (timer == Timer::accept && receipts_.may_search()) fetcher_.review();
   if (timer == Timer::fetch) fetcher_.on_timer();
 }
 
 void Log::add_interest(Interest& interest, bool callbacks) const {
   if (fetcher_.listening()) interest.buses = kBothBuses;
-  if (!receipts_.empty() && (callbacks || receipts_.crowded() || receipts_.any_ended()))
+  if (!receipts_.empty() && (callbacks || receipts_.crowded() || receipts_.may_search()))
     interest.topics |= topics_of(Kind::disk);
 }
 

@@ -18,31 +18,41 @@ std::size_t most_receipts(const Context& context) {
 }  // namespace
 
 Receipts::Receipts(Context& context, Arena& arena)
-    : context_(context),
-      frontier_(context.plan, arena),
-      announced_(arena.take<Nanos>(context.plan.computers.size())),
-      receipts_(arena, most_receipts(context)) {
-  std::ranges::fill(announced_, kLongAgo);
+    : context_(context), frontier_(context.plan, arena), receipts_(arena, most_receipts(context)) {
   static_assert(kMaxStreams < 2048);
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
   }
 }
 
-bool Receipts::has_room(StreamId stream) const {
-  const bool spare = context_.plan.stream(stream).class_index == 0 ? !receipts_.full() : !crowded();
-  return spare || expendable() != receipts_.end();
+bool Receipts::has_spare_room(StreamId stream) const {
+  return context_.plan.stream(stream).class_index == 0 ? !receipts_.full() : !crowded();
 }
 
-// New messages matter more than the outcome of one whose era has ended, or that waits for disks that are
-// failing or out of reach.
-Receipts::Receipt* Receipts::expendable() const {
-  const Nanos two_syncs = 2 * (context_.timing.sync_period + context_.timing.disk_sync);
-  const auto writing =
-      std::ranges::count_if(announced_, [&](Nanos at) { return context_.now - at < two_syncs; });
-  return std::ranges::find_if(receipts_, [&](const Receipt& receipt) {
-    return ended(receipt) || (receipt.stage == Stage::placed && writing <= context_.plan.crashes);
-  });
+// New messages matter more than the outcome of one whose era has ended.
+bool Receipts::has_room(StreamId stream) const {
+  return has_spare_room(stream) || any_ended() || foldable().has_value();
+}
+
+// Nothing past the frontier has been accepted, so there a stream's receipts match its entries one to one.
+std::optional<Receipts::Fold> Receipts::foldable() const {
+  for (Receipt& first : receipts_) {
+    if (!first.delivered() || first.position < frontier_.position() || first.count == UINT16_MAX) continue;
+    Receipt* next = std::ranges::find(&first + 1, receipts_.end(), first.stream, &Receipt::stream);
+    if (next != receipts_.end() && next->stage == Stage::placed && next->late == first.late &&
+        next->serial == first.serial + first.count)
+      return Fold{&first, next};
+  }
+  return std::nullopt;
+}
+
+void Receipts::make_room() {
+  if (any_ended()) return give_up_at(receipts_.begin()->stage, receipts_.begin()->position);
+  const auto fold = foldable();
+  if (!fold) return;
+  fold->first->stage = Stage::run;
+  ++fold->first->count;
+  receipts_.erase(fold->next);
 }
 
 // `outcome` gives a receipt its outcome, or returns false.
@@ -59,7 +69,8 @@ template <class Predicate>
 void Receipts::give_up_if(Predicate hopeless) {
   settle([&](const Receipt& receipt) {
     if (!hopeless(receipt)) return false;
-    context_.ports.listener.on_unknown(receipt.stream, receipt.serial);
+    for (Serial i = 0; i < receipt.count; ++i)
+      context_.ports.listener.on_unknown(receipt.stream, receipt.serial + i);
     return true;
   });
 }
@@ -70,8 +81,7 @@ void Receipts::give_up_at(Stage stage, Position position) {
 }
 
 void Receipts::add(StreamId stream, Serial serial) {
-  if (const Receipt* oldest = crowded() ? expendable() : receipts_.end(); oldest != receipts_.end())
-    give_up_at(oldest->stage, oldest->position);
+  if (!has_spare_room(stream)) make_room();
   if (receipts_.empty()) waiting_since_ = context_.now;
   receipts_.push({.serial = serial, .stream = stream});
   ++launched_;
@@ -132,13 +142,28 @@ void Receipts::on_outcomes(Seat server, const Page& page) {
   for (std::size_t i = 0; i < page.count; ++i) examine(page.from, page.positions[i], page.entries[i]);
   advance(page.from, page.next);
   on_synced(server, page.synced);
+  settle([&](Receipt& receipt) { return receipt.stage == Stage::run && unfold(receipt, page); });
+}
+
+// Accepts as much of the run as the page shows and the disks hold. Returns whether that was all.
+bool Receipts::unfold(Receipt& run, const Page& page) {
+  if (!covers({page.from, page.next}, run.position)) return false;
+  for (std::size_t i = 0; i < page.count; ++i) {
+    if (page.entries[i].stream != run.stream || page.positions[i] < run.position) continue;
+    run.position = page.positions[i];
+    if (!frontier_.safe(run.position)) return false;
+    frontier_.raise(run.position + 1);
+    context_.ports.listener.on_accept(run.stream, run.serial++, run.position, run.late);
+    if (--run.count == 0) return true;
+  }
+  run.position = page.next;
+  return false;
 }
 
 void Receipts::on_synced(Seat seat, Range range) {
-  announced_[seat] = context_.now;
   frontier_.on_synced(seat, range);
   for (Receipt& receipt : receipts_) {
-    if (receipt.stage != Stage::placed) continue;
+    if (!receipt.delivered()) continue;
     if (receipt.position < range.first) receipt.beyond |= seat_bit(seat);
     if (covers(range, receipt.position)) receipt.holders |= seat_bit(seat);
   }
@@ -151,7 +176,7 @@ void Receipts::accept() {
   const Timing& timing = context_.timing;
   const Nanos longest = timing.sync_period * 9 / 8 + timing.disk_sync;
   const auto safe = [&](const Receipt& receipt) {
-    return std::popcount(receipt.holders) > context_.plan.crashes;
+    return receipt.stage == Stage::placed && std::popcount(receipt.holders) > context_.plan.crashes;
   };
   const auto patience = [&](const Receipt& receipt) {
     return longest - (ticks() - receipt.placed_at) * kTick;
@@ -198,7 +223,9 @@ void Receipts::on_last_words(Seat seat, const can::Frame& frame) {
 }
 
 void Receipts::give_up_orphans() {
-  if (const auto from = search_from()) give_up_at(Stage::orphan, *from);
+  give_up_if([this, from = search_from()](const Receipt& receipt) {
+    return receipt.position == from && (receipt.stage == Stage::orphan || ended(receipt));
+  });
 }
 
 void Receipts::give_up_doubt() {
@@ -212,18 +239,28 @@ void Receipts::give_up() {
   launched_ = 0;
 }
 
-// The inquest spares the bus a search by every sender for what no disk has.
+// The inquest spares the bus a search by every sender for what no disk has. One search from the lowest run
+// serves them all.
 std::optional<Position> Receipts::search_from() const {
-  const Receipt* orphan = std::ranges::find_if(receipts_, [&](const Receipt& receipt) {
-    return receipt.stage == Stage::orphan && (!ended(receipt) || context_.now >= inquest_.closes);
-  });
-  return orphan == receipts_.end() ? std::nullopt : std::optional(orphan->position);
+  std::optional<Position> lowest;
+  for (const Receipt& receipt : receipts_) {
+    if (ended(receipt) && context_.now < inquest_.closes) continue;
+    if (receipt.stage == Stage::orphan) return receipt.position;
+    const bool written = std::popcount<SeatSet>(receipt.holders | receipt.beyond) > context_.plan.crashes;
+    if (receipt.stage == Stage::run && written)
+      lowest = std::min(lowest.value_or(kEndOfLog), receipt.position);
+  }
+  return lowest;
+}
+
+bool Receipts::may_search() const {
+  return any_ended() || std::ranges::find(receipts_, Stage::run, &Receipt::stage) != receipts_.end();
 }
 
 std::optional<Receipts::Doubt> Receipts::doubt() const {
   for (const Receipt& receipt : receipts_) {
     const auto seats = static_cast<SeatSet>(receipt.beyond & ~receipt.holders);
-    if (seats != 0) return Doubt{receipt.position, seats};
+    if (receipt.stage == Stage::placed && seats != 0) return Doubt{receipt.position, seats};
   }
   return std::nullopt;
 }

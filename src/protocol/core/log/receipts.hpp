@@ -42,8 +42,10 @@ class Receipts {
   void give_up_doubt();
   void give_up();
 
-  // Where the oldest orphans may be in the log.
+  // Where the oldest orphans, or else the runs, may be in the log.
   [[nodiscard]] std::optional<Position> search_from() const;
+  // An announcement, or the end of the inquest, may begin a search.
+  [[nodiscard]] bool may_search() const;
   // A position that announcements have passed by, and the computers that may hold it all the same.
   struct Doubt {
     Position position = 0;
@@ -55,20 +57,30 @@ class Receipts {
   [[nodiscard]] Nanos waiting_since() const { return waiting_since_; }
 
  private:
-  enum class Stage : std::uint8_t { launched, orphan, placed };
+  // While the disks fail, room runs out. A stream's delivered messages are then folded into a `run`, which
+  // keeps only their count, and later finds their positions in the log again.
+  enum class Stage : std::uint8_t { launched, orphan, placed, run };
   static constexpr Nanos kTick{1024};
   using Ticks = std::uint32_t;  // they wrap
   struct Receipt {
-    Position position = 0;  // an orphan's is a lower bound, shared by all from one spell of membership
+    Position position = 0;  // a lower bound for a run, and for the orphans of one spell of membership
     Serial serial = 0;
     Ticks placed_at = 0;
+    std::uint16_t count = 1;  // of serials
     StreamId stream = 0;
     SeatSet holders = 0;
     SeatSet beyond = 0;  // have announced a range that starts above it
     Stage stage = Stage::launched;
     bool late = true;
+
+    [[nodiscard]] bool delivered() const { return stage == Stage::placed || stage == Stage::run; }
   };
 
+  // Two receipts that could be one.
+  struct Fold {
+    Receipt* first;
+    Receipt* next;
+  };
   // What the disks say of the era that has ended.
   struct Inquest {
     Nanos closes = kLongAgo;
@@ -79,7 +91,10 @@ class Receipts {
   [[nodiscard]] bool ended(const Receipt& receipt) const {
     return receipt.stage != Stage::launched && receipt.position < era_base_;
   }
-  [[nodiscard]] Receipt* expendable() const;
+  [[nodiscard]] bool has_spare_room(StreamId stream) const;
+  [[nodiscard]] std::optional<Fold> foldable() const;
+  void make_room();
+  bool unfold(Receipt& run, const Page& page);
   template <class Predicate>
   void give_up_if(Predicate hopeless);
   void give_up_at(Stage stage, Position position);
@@ -95,9 +110,8 @@ class Receipts {
 
   Context& context_;
   Frontier frontier_;
-  std::span<Nanos> announced_;  // by seat: when it last heard of a sync
-  List<Receipt> receipts_;      // in the order of their launches
-  std::bitset<2048> own_;       // by stream; a view falls on the last
+  List<Receipt> receipts_;  // in the order of their launches
+  std::bitset<2048> own_;   // by stream; a view falls on the last
   std::size_t launched_ = 0;
   Nanos waiting_since_{};
   Position era_base_ = 0;

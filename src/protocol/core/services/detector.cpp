@@ -20,13 +20,27 @@ Detector::Detector(Context& context, const Tip& tip, const Lines& lines, const V
       transmitter_(transmitter),
       members_(arena.take<Member>(context.plan.nodes)) {}
 
-void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches) {
-  members_[node].spoke = at;
-  if (!vouches) return;
+void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, Nanos alive) {
+  Member& member = members_[node];
+  member.spoke = at;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (has_bus(first_hand, bus)) members_[node].heard_on[bus] = at;
+    if (has_bus(first_hand, bus)) member.heard_on[bus] = std::max(member.heard_on[bus], alive);
   }
-  on_heard(node, at);
+  on_heard(node, alive);
+}
+
+void Detector::on_life_sign(NodeId node, const can::Event& event) {
+  const LifeSign sign = LifeSign::read(event.frame);
+  if (std::exchange(members_[node].count[event.bus], static_cast<std::int8_t>(sign.count)) != sign.count)
+    on_message(node, event.at, sign.one_bus ? kBothBuses : bus_bit(event.bus), event.at);
+}
+
+// A leader that has lost the lead has probably failed. Polling it early costs two frames, and leaves time for
+// whatever else goes wrong.
+Nanos Detector::expiry(const Member& member, Nanos heard) const {
+  const Timing& timing = context_.timing;
+  const bool suspect = heard < member.deposed + timing.round_period;
+  return std::min(heard + timing.life_sign, suspect ? member.deposed + timing.life_sign * 3 / 5 : kNever);
 }
 
 void Detector::on_voter(Seat seat, const can::Event& event) {
@@ -42,7 +56,7 @@ void Detector::start() {
 void Detector::on_heard(NodeId node, Nanos at) {
   Member& member = members_[node];
   member.heard = std::max(member.heard, at);
-  if (contains(polled_, node) && context_.now - member.heard < context_.timing.life_sign) acquit(node);
+  if (contains(polled_, node) && context_.now < expiry(member, member.heard)) acquit(node);
 }
 
 void Detector::acquit(NodeId node) {
@@ -60,12 +74,17 @@ void Detector::review_verdict(NodeId node) {
   if (member.polled == member.condemned) member.polls = {};
 }
 
-void Detector::on_view(NodeSet newcomers) {
+// A newcomer may have failed since its request.
+void Detector::on_view(NodeSet newcomers, int lead) {
+  const Plan& plan = context_.plan;
   for_each_node(polled_ & ~tip_.view, [&](NodeId node) { acquit(node); });
   for_each_node(newcomers, [&](NodeId node) {
-    members_[node].heard_on.fill(context_.now);
-    on_heard(node, context_.now);
+    Member& member = members_[node];
+    const Nanos heard = std::max(member.requested, context_.now - plan.timing.life_sign);
+    member = {.heard = heard, .spoke = member.spoke, .heard_on = {heard, heard}};
   });
+  for (int back = 1; back <= std::min(lead, plan.seats() - 1); ++back)
+    members_[plan.computers[(tip_.leader + plan.seats() - back) % plan.seats()]].deposed = context_.now;
   context_.timers.set(Timer::poll, context_.now);
 }
 
@@ -88,16 +107,15 @@ Nanos Detector::poll_at(NodeId node) const {
   if (follows && context_.now - member.heard > 2 * timing.life_sign) return kNever;
   // A verdict must be renewed, since the node may have been beyond a cut that has healed.
   if (contains(condemned_, node)) return member.condemned + 2 * timing.round_period;
-  return std::max(member.heard + timing.life_sign + timing.overdue, member.polled + timing.hold) + wait();
+  return std::max(expiry(member, member.heard) + timing.overdue, member.polled + timing.hold) + wait();
 }
 
 Nanos Detector::soonest_poll() const {
-  Nanos oldest = kNever;
+  Nanos first = kNever;
   for_each_node(tip_.view & ~only(context_.self),
-                [&](NodeId node) { oldest = std::min(oldest, members_[node].heard); });
-  const Timing& timing = context_.timing;
+                [&](NodeId node) { first = std::min(first, expiry(members_[node], members_[node].heard)); });
   return std::max(context_.timers.at(Timer::poll),
-                  std::min(oldest + timing.life_sign + timing.overdue + wait(), kNever));
+                  std::min(first + context_.timing.overdue + wait(), kNever));
 }
 
 Nanos Detector::heard_a_member() const {
@@ -172,10 +190,10 @@ void Detector::on_poll(NodeId node, const can::Event& event) {
   const Timing& timing = context_.timing;
   Member& member = members_[node];
   if (node == context_.self || !contains(tip_.view, node) || context_.stale()) return;
-  if (event.at - member.heard < timing.life_sign) {
+  if (event.at < expiry(member, member.heard)) {
     // The poller has missed a frame of it. If the node is alive and has this bus, its reply goes first.
     const Nanos heard = std::ranges::max(member.heard_on);
-    if (event.at - heard >= timing.life_sign) return;
+    if (event.at >= expiry(member, heard) || !clock_.sound()) return;
     const Vouch vouch{static_cast<std::uint32_t>(clock_.at(heard) / Vouch::step(timing)), node};
     context_.marks.hit(Mark::vouch);
     return transmitter_.want(
@@ -216,7 +234,7 @@ NodeSet Detector::alive(NodeSet nodes) const {
   for_each_node(nodes, [&](NodeId node) {
     const Member& member = members_[node];
     const Nanos heard = std::max(member.heard_on[0], member.heard_on[1]);
-    if (context_.now - heard < context_.timing.life_sign) found |= only(node);
+    if (context_.now < expiry(member, heard)) found |= only(node);
   });
   return found;
 }

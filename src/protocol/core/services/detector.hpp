@@ -15,14 +15,16 @@ class Detector {
            Transmitter& transmitter, Arena& arena);
 
   void start();
-  // `first_hand`: the bus, unless the frame may have been a relay. `vouches`: it stands in for a life-sign.
-  void on_message(NodeId node, Nanos at, BusSet first_hand, bool vouches);
+  // `first_hand`: the bus, unless the frame may have been a relay. It shows that the node was `alive` then.
+  void on_message(NodeId node, Nanos at, BusSet first_hand, Nanos alive);
+  void on_life_sign(NodeId node, const can::Event& event);
+  void on_request(NodeId node, Nanos at) { members_[node].requested = at; }
   // A vote or promise that belongs to the open round, and so is no replay of an old one.
   void on_voter(Seat seat, const can::Event& event);
   void on_poll(NodeId node, const can::Event& event);
   void on_vouch(const Header& header, const can::Event& event);
-  // These have just been admitted.
-  void on_view(NodeSet newcomers);
+  // These have just been admitted, and the lead has moved on by so many seats.
+  void on_view(NodeSet newcomers, int lead);
   // It polls nobody before `not_before`. Life-signs have been held back until `held_until`.
   void on_timer(Nanos not_before, Nanos held_until);
   void on_send_failed(const can::Event& event);
@@ -45,12 +47,17 @@ class Detector {
   struct Member {
     Nanos heard = kLongAgo;
     Nanos spoke = kLongAgo;
+    Nanos requested = kLongAgo;  // to join
+    Nanos deposed = kLongAgo;
     Nanos polled = kLongAgo;
     Nanos condemned = kLongAgo;
     std::array<Nanos, kBusCount> heard_on{kLongAgo, kLongAgo};
     std::array<std::uint8_t, kBusCount> polls{};
+    std::array<std::int8_t, kBusCount> count{-1, -1};  // in its last life-sign
   };
 
+  // Until when a sign of life at that time holds good.
+  [[nodiscard]] Nanos expiry(const Member& member, Nanos heard) const;
   [[nodiscard]] int place() const;
   [[nodiscard]] Nanos wait() const;
   [[nodiscard]] Nanos poll_at(NodeId node) const;

@@ -4,7 +4,7 @@ namespace kestrel::protocol::core {
 
 void Founder::start() {
   eras_.start(keeper_.synced_era(), keeper_.blank(), draw());
-  on_commit(context_.now);
+  on_commit(kLongAgo);
 }
 
 // Half a block is hours of traffic, and a disk that has not been written for so long is an old one.
@@ -17,43 +17,65 @@ Nonce Founder::draw() {
   return static_cast<Nonce>(low_bits(hash(context_.ports.entropy, Kind::hello, ++count_), kBackingNonceBits));
 }
 
-Nanos Founder::stranded_from() const {
-  return working_until_ + context_.timing.round_period + 3 * context_.timing.round;
-}
-
 void Founder::on_commit(Nanos until) {
   working_until_ = std::max(working_until_, until);
   if (said_at_ != kLongAgo) transmitter_.cancel(Kind::hello);
-  enough_since_ = kNever;
+  needed_since_ = kNever;
   said_at_ = kLongAgo;
+  resigned_ = false;
   // A voter leaves it to the round's own recovery, until it hears from a computer that has lost its vote.
-  context_.timers.set(Timer::hello,
-                      voter_.votes() ? working_until_ + context_.timing.retry * 4 : stranded_from());
+  context_.timers.set(Timer::hello, voter_.votes() ? working_until_ + context_.timing.retry * 4
+                                                   : std::max(context_.now, stranded_from()));
 }
 
 void Founder::on_hello(const Header& header, const can::Event& event) {
   const Seat seat = header.owner;
   const auto read = Hello::read(context_.plan, header, event.frame);
-  if (seat == context_.seat || !read) return;
+  if (!read) return;
   const Hello& hello = *read;
-  heard_[seat] = {hello.unfit ? kLongAgo : event.at, hello.votes};
+  if (heard_[seat].at <= working_until_) last_news_ = event.at;
+  heard_[seat] = {event.at, hello.votes ? event.at + 2 * context_.timing.hello : kLongAgo};
+  if (seat == context_.seat) return;
   eras_.on_standing(seat, hello.standing);
-  context_.timers.set_by(Timer::hello, std::max(context_.now, stranded_from()));
+  // A voter that finds the group stalled must learn who else can vote, even if they have got further.
+  context_.timers.set_by(Timer::hello, hello.votes ? context_.now : std::max(context_.now, stranded_from()));
+  if (context_.now < stranded_from()) return;
+  if (hello.resigned && hello.standing.era >= tip_.id.era) resign();
   const bool calls = hello.standing.backs && eras_.founder(hello.standing.era) == seat;
-  if (!calls || context_.now < stranded_from() || !eras_.back(hello.standing.era, draw())) return;
+  if (calls && eras_.back(hello.standing.era, draw())) on_backed();
+}
+
+// In a stalled round promises outrank hellos, and may be all that gets through.
+void Founder::on_promise(Seat seat, Nanos at) {
+  heard_[seat].votes_until = std::max(heard_[seat].votes_until, at + context_.timing.retry / 2);
+}
+
+void Founder::resign() {
+  voter_.retire();
+  resigned_ = true;
+}
+
+void Founder::on_backed() {
+  resigned_ = true;
   backed_at_ = context_.now;
-  if (eras_.awaits_disk()) keeper_.record_era(hello.standing.era);
+  if (eras_.needs_disk()) keeper_.record_era(eras_.standing().era);
 }
 
 void Founder::on_synced() {
-  eras_.on_recorded(keeper_.synced_era());
+  if (keeper_.failing()) {
+    eras_.on_disk_failed();
+  } else {
+    eras_.on_recorded(keeper_.synced_era());
+  }
   if (said_at_ != kLongAgo) context_.timers.set(Timer::hello, context_.now);
 }
 
+// What was said before the last commit tells nothing of this standstill.
 SeatSet Founder::present() const {
-  SeatSet seats = keeper_.failing() ? 0 : seat_bit(context_.seat);
+  const Nanos since = std::max(working_until_, context_.now - 2 * context_.timing.hello);
+  SeatSet seats = seat_bit(context_.seat);
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-    seats |= context_.now - heard_[seat].at < 3 * context_.timing.hello ? seat_bit(seat) : 0;
+    seats |= heard_[seat].at > since ? seat_bit(seat) : 0;
   return seats;
 }
 
@@ -64,32 +86,49 @@ std::optional<Snapshot> Founder::on_timer() {
   return found();
 }
 
+// A quorum is there, but too few of the computers can vote.
+bool Founder::era_is_over() const {
+  const Plan& plan = context_.plan;
+  const SeatSet seats = present();
+  int voters = 0;
+  int unheard = 0;
+  for (Seat seat = 0; seat < plan.seats(); ++seat) {
+    const bool votes = seat == context_.seat ? voter_.votes() : context_.now < heard_[seat].votes_until;
+    voters += votes;
+    unheard += !votes && (seats & seat_bit(seat)) == 0;
+  }
+  if (context_.now < stranded_from() || voters >= plan.majority() || !eras_.quorum(seats)) return false;
+  // The others may have the vote that is missing. They get time to answer its hello, on a bus that works.
+  const bool asked = heard_[context_.seat].at > working_until_;
+  const Nanos listened = context_.now - std::max(last_news_, lines_.last_jam());
+  return voters + unheard < plan.majority() || (asked && listened >= plan.timing.retry / 4);
+}
+
 // The lowest seat calls first. The others follow in turn, in case it cannot reach a majority.
 void Founder::consider_calling() {
+  if (!era_is_over()) {
+    needed_since_ = kNever;
+    return;
+  }
+  resign();
+  needed_since_ = std::min(needed_since_, context_.now);
   const Timing& timing = context_.timing;
   const SeatSet seats = present();
-  int voters = voter_.votes() ? 1 : 0;
-  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-    voters += (seats & seat_bit(seat)) != 0 && heard_[seat].votes;
-  const bool needed = voters < context_.plan.majority() && eras_.enough(seats) && !keeper_.failing();
-  enough_since_ = needed ? std::min(enough_since_, context_.now) : kNever;
-  // A computer that has not been heard yet may have the vote that is missing, or know of a later era.
-  const Nanos patience = std::popcount(seats) == context_.plan.seats() ? Nanos{0}
-                         : voters > 0                                  ? timing.retry / 4
-                                                                       : timing.hello + timing.retry;
+  // At power-on a computer that has not been heard yet may know of a later era.
+  const bool hurries = std::popcount(seats) == context_.plan.seats() || tip_.known();
+  const Nanos patience = hurries ? Nanos{0} : timing.hello + timing.retry;
   const Nanos attempt = 3 * timing.disk_sync + 2 * timing.hello + timing.retry;
   const int place = std::popcount<SeatSet>(seats & (seat_bit(context_.seat) - 1));
-  if (context_.now < std::max(enough_since_ + patience, backed_at_ + attempt) + place * attempt) return;
-  if (!eras_.call(seats, draw())) return;
-  backed_at_ = context_.now;
-  if (eras_.awaits_disk()) keeper_.record_era(eras_.standing().era);
+  if (context_.now < std::max(needed_since_ + patience, backed_at_ + attempt) + place * attempt) return;
+  if (eras_.call(seats, draw())) on_backed();
 }
 
 void Founder::say_hello() {
-  if (eras_.standing() == said_ && context_.now - said_at_ < context_.timing.hello) return;
-  said_ = eras_.standing();
+  Hello hello{eras_.standing(), voter_.votes(), resigned_};
+  if (hello == said_ && context_.now - said_at_ < context_.timing.hello) return;
+  said_ = hello;
   said_at_ = context_.now;
-  const Hello hello{said_, voter_.votes(), keeper_.failing(), ++count_};
+  hello.count = ++count_;
   transmitter_.want({Kind::hello}, hello.frame(context_.plan, context_.seat),
                     {.expires = context_.now + context_.timing.hello});
 }

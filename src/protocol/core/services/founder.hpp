@@ -12,8 +12,15 @@ namespace kestrel::protocol::core {
 
 class Founder {
  public:
-  Founder(Context& context, const Voter& voter, Eras& eras, Keeper& keeper, Transmitter& transmitter)
-      : context_(context), voter_(voter), eras_(eras), keeper_(keeper), transmitter_(transmitter) {}
+  Founder(Context& context, const Tip& tip, Voter& voter, Eras& eras, Keeper& keeper, const Lines& lines,
+          Transmitter& transmitter)
+      : context_(context),
+        tip_(tip),
+        voter_(voter),
+        eras_(eras),
+        keeper_(keeper),
+        lines_(lines),
+        transmitter_(transmitter) {}
 
   void start();
   // A member's era has come this far, so no later one may be called at these positions or those just ahead.
@@ -21,35 +28,46 @@ class Founder {
   // Some era is working, at least until then.
   void on_commit(Nanos until);
   void on_hello(const Header& header, const can::Event& event);
+  void on_promise(Seat seat, Nanos at);
   void on_synced();
   // Returns the first state of the era that it has now founded.
   std::optional<Snapshot> on_timer();
 
+  // It has given up its vote, because the era cannot go on.
+  [[nodiscard]] bool resigned() const { return resigned_; }
+
  private:
   struct Heard {
     Nanos at = kLongAgo;
-    bool votes = false;
+    Nanos votes_until = kLongAgo;
   };
 
-  [[nodiscard]] Nanos stranded_from() const;
+  [[nodiscard]] Nanos stranded_from() const { return working_until_ + context_.timing.longest_lull(); }
   [[nodiscard]] SeatSet present() const;
   [[nodiscard]] Nonce draw();
+  [[nodiscard]] bool era_is_over() const;
+  void resign();
+  void on_backed();
   void consider_calling();
   void say_hello();
   [[nodiscard]] std::optional<Snapshot> found() const;
 
   Context& context_;
-  const Voter& voter_;
+  const Tip& tip_;
+  Voter& voter_;
   Eras& eras_;
   Keeper& keeper_;
+  const Lines& lines_;
   Transmitter& transmitter_;
   std::array<Heard, kMaxSeats> heard_{};
-  Nanos working_until_{};
-  Nanos enough_since_ = kNever;
+  Nanos working_until_ = kLongAgo;
+  Nanos last_news_ = kLongAgo;  // when the latest computer joined in the hellos
+  Nanos needed_since_ = kNever;
   Nanos backed_at_ = kLongAgo;
   Nanos said_at_ = kLongAgo;
-  Standing said_;
+  Hello said_;
   int count_ = 0;
+  bool resigned_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -41,38 +41,48 @@ bool Membership::on_admitted() {
   if (!member_) return false;
   outranked_ = context_.now;
   transmitter_.cancel({Kind::join, cell()});
-  // Nodes that join together must not send their life-signs together.
-  context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign * (context_.self + 1) /
-                                                           (context_.plan.nodes + 1));
+  // Nodes that join together must not send their life-signs together. But the request was its last sign of
+  // life, so one more may have to come before its place in the period.
+  const Nanos period = context_.timing.life_sign;
+  heard_ = context_.now;
+  phase_ = context_.now + period * (context_.self + 1) / (context_.plan.nodes + 1);
+  context_.timers.set(Timer::life_sign, phase_ <= requested_ + period
+                                            ? phase_
+                                            : std::max(context_.now, phase_ - (context_.now - requested_)));
   return true;
 }
 
 // Even a busy node sends a life-sign now and then, so that a ReplayFilter has only a short time to remember.
 void Membership::on_heard(Nanos at, bool urgent) {
   const Timing& timing = context_.timing;
+  if (!member_ || at <= heard_) return;
+  heard_ = at;
   if (urgent) outranked_ = at;
-  if (member_)
-    context_.timers.set(Timer::life_sign, std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion));
+  context_.timers.set(Timer::life_sign, std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion));
 }
 
 // The next is timed from now, and not from when this one goes, or delays would bunch them.
 void Membership::on_life_sign_due() {
-  outranked_ = context_.now;
+  heard_ = outranked_ = context_.now;
   // A poll covers the loss of one that takes a single bus.
   const bool thrifty = thrift_.on() && !transmitter_.pending({Kind::life_sign});
   send_life_sign({.buses = thrifty ? Thrift::bus_for(context_.self) : kBothBuses});
-  context_.timers.set(Timer::life_sign, context_.now + context_.timing.life_sign);
+  context_.timers.set(Timer::life_sign,
+                      phase_ > context_.now ? phase_ : context_.now + context_.timing.life_sign);
 }
 
 void Membership::on_poll() {
   if (member_) send_life_sign({.held = false});
 }
 
-// The remote bit says that it went on one bus by choice.
+void Membership::on_life_sign_sent(const can::Event& event) {
+  signed_[event.bus] = event.at;
+  if (LifeSign::read(event.frame).count == count_) count_ = (count_ + 1) % LifeSign::kCounts;
+}
+
 void Membership::send_life_sign(Terms terms) {
-  can::Frame frame = make_frame(context_.plan, {Kind::life_sign, context_.self});
-  frame.remote = terms.buses != kBothBuses;
-  transmitter_.want({Kind::life_sign}, frame, terms);
+  const LifeSign sign{count_, terms.buses != kBothBuses};
+  transmitter_.want({Kind::life_sign}, sign.frame(context_.plan, context_.self), terms);
 }
 
 }  // namespace kestrel::protocol::core

@@ -23,7 +23,7 @@ class Membership {
   void on_life_sign_due();
   // Somebody has missed it, or may have.
   void on_poll();
-  void on_life_sign_sent(const can::Event& event) { signed_[event.bus] = event.at; }
+  void on_life_sign_sent(const can::Event& event);
 
   [[nodiscard]] bool member() const { return member_; }
   [[nodiscard]] Nonce nonce() const { return request_.nonce; }
@@ -43,6 +43,9 @@ class Membership {
   Transmitter& transmitter_;
   Join request_;
   std::uint32_t draws_ = 0;
+  int count_ = 0;             // of its next life-sign
+  Nanos heard_ = kLongAgo;    // its last sign of life
+  Nanos phase_ = kLongAgo;    // its place in the first period after its admission
   Nanos outranked_{};         // when it last sent something more urgent than slow data
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};

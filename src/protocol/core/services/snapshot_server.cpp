@@ -3,7 +3,8 @@
 namespace kestrel::protocol::core {
 
 void SnapshotServer::on_ask(const Ask& ask, BusId bus, Nanos turn) {
-  constexpr int kNearlyThere = 16;
+  // An asker that seems further ahead than this may be counting the rounds of an earlier era.
+  constexpr int kNearlyThere = 2;
   const int ahead = Ask::subject_of(ask.subject - (tip_.id.round + 1));
   if (!tip_.known() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
   asked_on_ |= bus_bit(bus);
