@@ -105,7 +105,8 @@ Nanos Unhurried::ordering(Rank rank) const {
   } else if (faults_.buses == Buses::any || rounds_.overflow > 0) {
     wait += timing_.frame + rounds_.length();  // a round follows at once for what an accept left out
   }
-  if (rounds_.plan.mends(rank)) wait += timing_.round_period;  // for whoever lacks a part to ask
+  // A slower frame gets in before the last part, and whoever then lacks one has time to ask.
+  if (rounds_.plan.mends(rank)) wait += timing_.frame + timing_.round_period;
   // The computers miss it unseen by its sender, and the sender misses the recall.
   return wait + faults_.omissions / 2 * of_class.resend;
 }

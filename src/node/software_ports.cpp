@@ -93,15 +93,17 @@ void Software::on_deliver(Position first, std::span<const protocol::Entry> entri
   deliveries_.push_back({{true_time(), first, life_, node_},
                          static_cast<std::uint32_t>(entries.size()),
                          static_cast<std::uint32_t>(events_.size())});
-  given_.clear();
-  for (const protocol::Entry& entry : entries) {
-    const Entry& given = given_.emplace_back(Entry::from(entry));
-    entries_.push_back({given.data, given.stream, given.size, given.late});
-    if (!entry.is_long()) continue;
-    record::set_payload(entries_.back(), entry.bytes());
-    record::pack_body(bodies_, entry.bytes());
+  if (given_.size() < entries.size()) given_.resize(entries.size());
+  entries_.resize(entries_.size() + entries.size());
+  const std::span<record::Entry> recorded = std::span(entries_).last(entries.size());
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    const Entry given = given_[i] = Entry::from(entries[i]);
+    recorded[i] = {given.data, given.stream, given.size, given.late};
+    if (given.long_bytes.empty()) continue;
+    record::set_payload(recorded[i], given.long_bytes);
+    record::pack_body(bodies_, given.long_bytes);
   }
-  application().on_entries(first, given_);
+  application().on_entries(first, std::span(given_).first(entries.size()));
 }
 
 void Software::on_accept(StreamId stream, Serial serial, Position position, bool late) {

@@ -140,6 +140,13 @@ def test_both_checkers_find_every_promise_held_under_faults(kestrel, example, tm
     assert json.loads((run / "summary.json").read_text())["accepted"] > 900
 
 
+def test_nothing_is_repaired_without_faults(kestrel, example, tmp_path):
+    kestrel("run", example, "--duration", 3, "--in-process", "--out", tmp_path)
+    kestrel("export", tmp_path, "--out", tmp_path / "frames.dbc")
+    assert "mend" not in (tmp_path / "frames.dbc").read_text()
+    assert json.loads((tmp_path / "summary.json").read_text())["marks"]["resend"] == 0
+
+
 def test_a_refilled_disk_alone_holds_the_whole_log(kestrel, example, tmp_path):
     crash = {"kind": "crash", "node": "fc-a", "disk": "empty", "at_ms": 500, "restart_after_ms": 30}
     run = tmp_path / "run"
@@ -240,3 +247,12 @@ def test_257_bytes_are_refused(kestrel, tmp_path):
 def test_the_published_protocols_say_why_they_cannot(kestrel, example, tmp_path, protocol):
     refusal = kestrel("run", example, "--protocol", protocol, "--out", tmp_path / "run", status=2)
     assert "imu.rates has 12 bytes" in refusal.stderr and "at most 8" in refusal.stderr
+
+
+def test_what_a_dead_sender_left_half_sent_holds_up_no_round(kestrel, example, tmp_path):
+    crash = {"kind": "crash", "node": "imu", "at_ms": 50.25}
+    scenario = write(tmp_path / "scenario.toml", {"duration_s": 0.1, "fault": [crash]})
+    traced = kestrel("run", example, scenario, "--in-process", "--trace", "--out", tmp_path / "run")
+    frames = [line.split() for line in (traced.stdout + traced.stderr).splitlines() if " imu.rates" in line]
+    # The two parts, and one reply to the recall that the error draws.
+    assert len([frame for frame in frames if frame[2] == "a" and float(frame[0]) > 50_000]) in (2, 3)

@@ -303,12 +303,14 @@ void Computer::on_recall(Seat from, const can::Event& event) {
   if (event.kind == can::EventKind::sent || (ballot > 0 && voter_.owner(ballot) != from)) return;
   const Plan& plan = context_.plan;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
+    // What a dead sender left half sent is of no use to anybody.
+    const int due_parts =
+        plan.channels[rank].tick != kNoTick && pool_.proposable(rank, 0) ? plan.channels[rank].parts : 0;
     for (int ahead = 0; ahead < plan.channels[rank].window; ++ahead) {
       const CellNo number = pool_.cell_at(rank, ahead);
       const Cell& cell = pool_[number];
-      const bool meant =
-          (ahead == 0 && plan.channels[rank].tick != kNoTick && Recall::knows_ticks(event.frame)) ||
-          Recall::names(plan.timing, event.frame, clock_.at(cell.arrived()));
+      const bool meant = (ahead < due_parts && Recall::knows_ticks(event.frame)) ||
+                         Recall::names(plan.timing, event.frame, clock_.at(cell.arrived()));
       if (cell.waiting() && cell.credible && cell.carried != 0 && Recall::lacks(event.frame, rank) && meant)
         diffuser_.owe_message(number, bus_bit(event.bus), Haste::round, turns_.recalls(event.bus) % 2 != 0);
     }

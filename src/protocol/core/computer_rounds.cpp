@@ -169,10 +169,9 @@ bool Computer::repeat_urgent(BusSet silent) {
   repeated_urgent_ |= silent;
   bool any = false;
   for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && silent != 0; ++rank) {
-    const CellNo number = pool_.cell_at(rank, 0);
-    const Cell& cell = pool_[number];
+    const Cell& cell = pool_[pool_.cell_at(rank, 0)];
     if (!pool_.proposable(rank, 0) || cell.arrived() >= last_proposed_at_) continue;
-    diffuser_.owe_message(number, silent, Haste::round);
+    diffuser_.owe_next(rank, silent);
     any = true;
   }
   return any;
@@ -265,11 +264,10 @@ void Computer::consider_proposal() {
 void Computer::supply_owner() {
   const Plan& plan = context_.plan;
   for (Rank rank = Plan::kLead + 1; rank < plan.list && !speaker_.owns_ballot(); ++rank) {
-    const CellNo number = pool_.cell_at(rank, 0);
-    const Cell& cell = pool_[number];
+    const Cell& cell = pool_[pool_.cell_at(rank, plan.channels[rank].parts - 1)];
     const bool in_time = context_.now - cell.arrived() > plan.timing.frame + plan.timing.turn;
-    if (cell.waiting() && cell.credible && !cell.verified && in_time && plan.channels[rank].tick != kNoTick)
-      diffuser_.owe_message(number, cell.carried & bridge_.required(), Haste::round);
+    if (pool_.proposable(rank, 0) && !cell.verified && in_time && plan.channels[rank].tick != kNoTick)
+      diffuser_.owe_next(rank, cell.carried & bridge_.required());
   }
 }
 

@@ -170,6 +170,12 @@ void Outbox::feed(Rank rank) {
   }
   for (Own* own = messages_.begin(); own != messages_.end() && room > 0; ++own) {
     if (own->rank != rank || !own->queued()) continue;
+    // Mailboxes can swap two frames, and whoever gets the last part asks for any that it lacks.
+    const std::span<Own> parts = parts_of(*own);
+    const auto uncarried = [](const Own& part) { return std::ranges::max(part.carried) == kLongAgo; };
+    if (own == &parts.back() && context_.plan.mends(rank) &&
+        std::any_of(parts.begin(), parts.end() - 1, uncarried))
+      continue;
     send_queued(*own);
     --room;
   }

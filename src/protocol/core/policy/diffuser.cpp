@@ -48,6 +48,11 @@ void Diffuser::owe_message(CellNo cell, BusSet buses, Haste haste, bool again) {
   if (buses != 0) owe({Kind::answer, cell}, frame_of(cell, Kind::answer, again), buses, haste);
 }
 
+void Diffuser::owe_next(Rank rank, BusSet buses) {
+  for (int part = 0; part < context_.plan.channels[rank].parts; ++part)
+    owe_message(pool_.cell_at(rank, part), buses, Haste::round);
+}
+
 can::Frame Diffuser::frame_of(CellNo cell, Kind kind, bool again) const {
   const Plan& plan = context_.plan;
   const ChannelPlan& channel = plan.channel_of(cell);

@@ -20,6 +20,8 @@ class Diffuser {
   Diffuser(Context& context, const Learner& learner, const Pool& pool, const Lines& lines,
            const VehicleClock& clock, Transmitter& transmitter, Arena& arena);
 
+  // Every part of the channel's next message, within the round.
+  void owe_next(Rank rank, BusSet buses);
   void owe_accept(const Accept& accept, BusSet buses, Haste haste);
   void owe_commit(RoundNo round, BusSet buses, Haste haste);
   // `again`: in another form, since a guardian stops a frame that keeps repeating.
