@@ -257,6 +257,7 @@ Interest Node::interest(bool callbacks) const {
       .errors = true};
   // Any frame ends a bus's rest.
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
+  if (outbox_.has_parts()) interest.buses = kBothBuses;
   if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
   if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
     interest.topics |= topics_of(Kind::commit);

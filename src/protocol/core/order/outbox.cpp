@@ -361,6 +361,10 @@ void Outbox::arm() {
   context_.timers.set(Timer::resend, at);
 }
 
+bool Outbox::has_parts() const {
+  return std::ranges::any_of(messages_, [](const Own& own) { return own.part > 0; });
+}
+
 bool Outbox::awaits_commit() const {
   return std::ranges::any_of(messages_, [&](const Own& own) {
     return !own.launched || own.presumed || own.thrifty || context_.plan.urgent(own.rank);

@@ -43,6 +43,8 @@ class Outbox {
   [[nodiscard]] bool empty() const { return messages_.empty(); }
   // It will act on the next commit.
   [[nodiscard]] bool awaits_commit() const;
+  // Any copy of a part, even a relay, may let the next one go.
+  [[nodiscard]] bool has_parts() const;
   [[nodiscard]] bool acts_when_sent() const;
   // The soonest that a frame still to go could set the resend timer for.
   [[nodiscard]] Nanos soonest_resend() const;
