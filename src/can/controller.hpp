@@ -30,6 +30,7 @@ struct Event {
   EventKind kind = EventKind::received;
   BusId bus = 0;
   ErrorState state = ErrorState::active;  // send_failed, state
+  bool unacknowledged = false;            // send_failed: it was an ACK error
   std::uint16_t transmit_errors = 0;      // send_failed, state
 };
 

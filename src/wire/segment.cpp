@@ -306,6 +306,7 @@ void Segment::report_each(NodeSet nodes, can::EventKind kind) {
         .kind = kind,
         .bus = taps_.bus,
         .state = controller.state(),
+        .unacknowledged = kind == can::EventKind::send_failed && controller.last_error() == Error::ack,
         .transmit_errors = static_cast<std::uint16_t>(controller.transmit_errors())};
     context_.output.reports.push_back({event, 0, only(node)});
   });

@@ -88,7 +88,7 @@ bool Computer::deserted() const {
 Nanos Computer::polls_not_before() const {
   const Timing& timing = context_.timing;
   const bool group_stalled = voter_.votes() && !left_behind() && detector_.hears_the_group();
-  if (!in_touch() && !group_stalled) return context_.now + timing.round;
+  if ((!in_touch() && !group_stalled) || lines_.away(timing.round_period)) return context_.now + timing.round;
   return leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period);
 }
 
@@ -115,6 +115,11 @@ void Computer::on_error(const can::Event& event) {
     hold_.release(bus_bit(event.bus));
   // It may be cut off, and what it had to say would be stale by the time that it is back.
   if (lines_.unheard(0) && lines_.unheard(1) && voter_.promised().ballot == 0) diffuser_.forget(kBothBuses);
+  if (lines_.away()) {
+    transmitter_.cancel(Kind::poll);
+    diffuser_.withdraw_accept(learner_.open_round());
+    repeat_on_ = calls_on_ = 0;
+  }
   asked_ &= ~bus_bit(event.bus);
   // From a proposal on, only an urgent message or a slow frame that slipped in can be missed unnoticed.
   const bool covered =
@@ -134,6 +139,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   diffuser_.on_carried({Kind::answer, number}, event.bus);
   if (channel.role != Role::stream) {
     if (channel.role == Role::member) detector_.on_request(channel.node, event.at);
+    if (news && channel.role == Role::list) diffuser_.withdraw_relays(number);
     const bool gathered = tip().view != 0 || proposer_.toggles() == all_nodes(plan);
     if (gathered && leads()) proposer_.write_lists();
     if (gathered && proposer_.in_a_hurry()) schedule_round(context_.now);
@@ -205,8 +211,11 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       founder_.on_promise(header.owner, event.at);
       if (const auto promise = read_promise(tip().digest, header, event.frame)) {
         detector_.on_voter(header.owner, event);
+        const bool was_away = lines_.away();
+        lines_.on_in_step();
         speaker_.on_promise(header.owner, *promise, event.bus);
-        if (promise->voted) asker_.on_vote(event.bus);
+        if (promise->voted && (!voter_.latest() || voter_.latest()->ballot < *promise->voted))
+          asker_.on_vote(event.bus);
         // The next owner is now bound to a proposal that it may never have heard.
         if (promise->voted && event.kind == can::EventKind::sent &&
             !has_bus(learner_.open_page().accept_on, event.bus))
@@ -214,7 +223,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
                                bus_bit(event.bus), Haste::round);
         if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
         // Its sender found both buses silent, and this computer can confirm that of one.
-        const bool confirmed = turns_.follows_silence(event, voter_.latest().has_value()) &&
+        const bool confirmed = (was_away || turns_.follows_silence(event, voter_.latest().has_value())) &&
                                has_bus(reach_.uncut(lines_.alive()), event.bus);
         if (!speaker_.standing() && (speaker_.deposed() || (speaker_.contested() && confirmed))) suspect();
         open_round();
@@ -300,7 +309,9 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
 void Computer::on_recall(Seat from, const can::Event& event) {
   doubts_[event.bus].on_recall(context_, clock_, event.frame);
   const Ballot ballot = voter_.promised().ballot;
-  if (event.kind == can::EventKind::sent || (ballot > 0 && voter_.owner(ballot) != from)) return;
+  if (event.kind == can::EventKind::sent || speaker_.standing() ||
+      (ballot > 0 && voter_.owner(ballot) != from))
+    return;
   const Plan& plan = context_.plan;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     // What a dead sender left half sent is of no use to anybody.

@@ -112,7 +112,7 @@ void Computer::on_turn_timer() {
     if (has_bus(rejected & turns_.after_recall(), bus)) doubts_[bus].on_recall_rejected();
   }
   turns_.review(reach_.uncut(lines_.alive()));
-  if (left_behind()) return;
+  if (left_behind() || lines_.away()) return;
   if (may_propose()) return on_owners_turn();
   speaker_.on_silence(turns_.reached(Turn::propose));
   if (take_repair_turn(turns_.take(Turn::repair))) return;
@@ -211,7 +211,7 @@ void Computer::propose_if_ready() {
 }
 
 void Computer::propose() {
-  if (!may_propose() || learner_.decided() || context_.stale()) return;
+  if (!may_propose() || learner_.decided() || context_.stale() || lines_.away()) return;
   // After a stall or a cut the others have given up on its ballot, and an accept would only be in their way.
   if (stalled() || speaker_.deposed()) return suspect();
   if (learner_.grasp() != Learner::Grasp::nothing && learner_.proposal().ballot > voter_.promised().ballot)
@@ -327,6 +327,9 @@ BusSet Computer::recalling() const {
 
 std::optional<can::Frame> Computer::next_offer(BusId bus) const {
   if (const auto frame = diffuser_.offer(bus)) return frame;
+  // Back from a cut, it leaves the round to the others unless it can vote in it.
+  if (lines_.away())
+    return voter_.promised().voted == voter_.promised().ballot ? speaker_.offer(bus) : std::nullopt;
   if (const auto frame = asker_.offer(bus)) return frame;
   if (has_bus(recalling(), bus)) return doubts_[bus].recall(context_, clock_, outstanding().streams);
   if (has_bus(calls_on_, bus))

@@ -66,7 +66,9 @@ class Node : public Stack {
   virtual void after_request() {}
   // The learner may have verified the open round's proposal.
   virtual void consider_proposal() {}
-  [[nodiscard]] virtual std::optional<can::Frame> next_offer(BusId bus) const { return asker_.offer(bus); }
+  [[nodiscard]] virtual std::optional<can::Frame> next_offer(BusId bus) const {
+    return lines_.away() ? std::nullopt : asker_.offer(bus);
+  }
   [[nodiscard]] virtual Chance chance(BusId bus) const;
   [[nodiscard]] virtual Era recorded_era() const { return 0; }
   [[nodiscard]] virtual bool on_probation() const { return false; }
@@ -117,6 +119,7 @@ class Node : public Stack {
   void on_frame(const can::Event& event);
   bool on_message(const IdUse& use, const can::Event& event);
   void on_new_message(const Message& message, const IdUse& use, const can::Event& event, bool replayed);
+  void on_list(const Header& header, const can::Event& event);
   void on_list_or_join(CellNo cell, const can::Event& event);
   void on_accept(const Header& header, const can::Event& event);
   void on_commit(const Header& header, const can::Event& event);

@@ -113,9 +113,12 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
 
   if (!plan.urgent(rank)) {
-    if (use.kind == Kind::answer && round_under_way()) hold_.extend(hold_.buses(), event.at);
+    if (use.kind == Kind::answer && learner_.grasp() != Learner::Grasp::nothing)
+      hold_.extend(hold_.buses() & bus_bit(event.bus), event.at);
   } else if (first_here || (cell.waiting() && event.at - cell.arrived() < context_.timing.longest_hold)) {
-    hold_.extend(last_lap ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
+    const bool replay =
+        last_lap || (!cell.credible && tip().known() && clock_.sound() && sender != context_.self);
+    hold_.extend(replay ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
   }
   if (sender == context_.self && !last_lap) {
     outbox_.on_carried(message->cell, event);
@@ -163,6 +166,17 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
     cell.was_long = use.extended;
   }
   cell.disputed = disputed;
+}
+
+// A leader may write a list afresh, and a relay of the one before may then still be on its way.
+void Node::on_list(const Header& header, const can::Event& event) {
+  const auto number =
+      static_cast<CellNo>(context_.plan.channels[context_.plan.list].first_cell + header.fields);
+  const Cell& cell = pool_[number];
+  const bool overtaken =
+      header.owner != tip().leader && cell.waiting() && cell.masked != word_of(event.frame.data) &&
+      event.at - cell.arrived() < context_.timing.retry && learner_.grasp() == Learner::Grasp::nothing;
+  if (!overtaken) on_list_or_join(number, event);
 }
 
 void Node::on_list_or_join(CellNo number, const can::Event& event) {
@@ -220,7 +234,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
       if (header.owner == context_.self) membership_.on_poll();
       return;
     case Kind::list:
-      on_list_or_join(static_cast<CellNo>(plan.channels[plan.list].first_cell + header.fields), event);
+      on_list(header, event);
       return thrift_.check_lists(tip().view,
                                  !membership_.member() && event.at - started_ < plan.timing.exclusion);
     case Kind::thrift:
@@ -276,7 +290,7 @@ void Node::on_commit(const Header& header, const can::Event& event) {
   clock_.on_commit(event);
   // So far behind, a round's number no longer tells.
   if (!in_touch() && learner_.lag() == 0 && !context_.stale()) asker_.ask_for_snapshot();
-  if (last_commit_ >= event.at) hold_.renew();
+  if (last_commit_ >= event.at) hold_.on_commit();
   if (!round_under_way()) hold_.release(bus_bit(event.bus));
 }
 

@@ -10,7 +10,9 @@ void HoldBack::extend(BusSet buses, Nanos from, Nanos length) {
     // A round that never ends must not starve life-signs and joining, so a long hold is followed by a break.
     const bool resting =
         bus.until - bus.since >= timing.longest_hold && from - bus.until < timing.longest_hold;
-    if (bus.until < from && !resting) bus = {.since = from};
+    const bool stalled = from - committed_ > timing.round_period + timing.longest_hold / 2;
+    if (bus.until < from && !(resting && stalled)) bus = {.since = from};
+    bus.since = std::max(bus.since, committed_ - timing.hold);
     bus.until = std::clamp(from + length, bus.until, bus.since + timing.longest_hold);
   }
   update();

@@ -14,14 +14,12 @@ class HoldBack {
 
   // After a frame of a round. The next may have to wait for the other bus.
   void extend(BusSet buses, Nanos from) {
-    extend(buses, from, context_.timing.hold + context_.timing.lag + context_.timing.frame);
+    extend(buses, from, context_.timing.hold + context_.timing.lag + 4 * context_.timing.frame);
   }
   void on_error(const can::Event& event) { extend(bus_bit(event.bus), event.at, context_.timing.hold); }
   void release(BusSet buses);
   // A round has ended, so no break is due.
-  void renew() {
-    for (Bus& bus : buses_) bus.since = std::max(bus.since, context_.now - context_.timing.hold);
-  }
+  void on_commit() { committed_ = context_.now; }
   void on_timer();
 
   void on_frame(BusId bus, bool slow) { buses_[bus].intruded = slow && settled(bus); }
@@ -50,6 +48,7 @@ class HoldBack {
   Context& context_;
   Transmitter& transmitter_;
   std::array<Bus, kBusCount> buses_{};
+  Nanos committed_ = kLongAgo;
   BusSet held_ = 0;
 };
 

@@ -40,6 +40,9 @@ void Lines::on_jammed(const can::Event& event) {
 void Lines::on_send_failed(const can::Event& event) {
   count_error(event);
   Line& line = lines_[event.bus];
+  line.unacknowledged += event.unacknowledged ? 1 : 0;
+  const auto lonely = [](const Line& one) { return one.unacknowledged > 1 || one.down; };
+  if (event.unacknowledged && std::ranges::all_of(lines_, lonely)) away_until_ = kNever;
   const int excess = ++line.failures - context_.plan.omissions - 1;
   if (excess <= 0 && event.transmit_errors < kNearBusOff) return;
   const Line& other = lines_[other_bus(event.bus)];
@@ -61,7 +64,8 @@ void Lines::on_state(const can::Event& event) {
 
 void Lines::recover(BusId bus, bool own) {
   Line& line = lines_[bus];
-  line.burst = 0;
+  line.burst = line.unacknowledged = 0;
+  if (away_until_ == kNever) away_until_ = context_.now + context_.timing.hold + context_.timing.frame;
   if (own) line.failures = line.strikes = 0;
   // A node whose own frames alone fail must not wreck the bus again after every frame of the others.
   if (line.strikes < kMostStrikes) {
@@ -111,6 +115,12 @@ bool Lines::noisy(BusId bus) const {
   return babbled(bus) || (line.good_run < kGoodRun && past_bound(bus));
 }
 
+bool Lines::stuck(BusId bus) const {
+  if (keeps_up(bus) || !context_.is_computer()) return false;
+  const can::Activity line = context_.ports.controllers.activity(bus);
+  return line.busy && context_.now - line.since > 2 * context_.timing.frame;
+}
+
 bool Lines::past_bound(BusId bus) const {
   return context_.now - lines_[bus].errors[lines_[bus].oldest_error] < context_.timing.window;
 }
@@ -123,7 +133,8 @@ bool Lines::bursting(BusId bus) const {
 
 BusSet Lines::watched() const {
   BusSet buses = 0;
-  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= noisy(bus) || lines_[bus].down ? 0 : bus_bit(bus);
+  for (BusId bus = 0; bus < kBusCount; ++bus)
+    buses |= noisy(bus) || lines_[bus].down || stuck(bus) ? 0 : bus_bit(bus);
   return buses != 0 ? buses : alive();
 }
 

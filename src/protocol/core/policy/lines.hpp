@@ -45,15 +45,25 @@ class Lines {
   // And it has not carried a good run of frames since; or a babbler has it.
   [[nodiscard]] bool noisy(BusId bus) const;
   [[nodiscard]] bool babbled(BusId bus) const { return lines_[bus].repeats > kMostRepeats; }
+  // Its line has been busy for longer than any frame. Only a computer can tell.
+  [[nodiscard]] bool stuck(BusId bus) const;
   [[nodiscard]] bool keeps_up(BusId bus) const { return lines_[bus].missed < kMissedToDistrust; }
 
+  // It is cut off from everybody, or was a moment ago. What it knows of the round is then out of date.
+  [[nodiscard]] bool away(Nanos longer = {}) const { return context_.now - longer < away_until_; }
+  // It has heard a frame of its own round, so it has missed nothing that matters.
+  void on_in_step() { away_until_ = std::min(away_until_, context_.now); }
+  // So many frames have failed there in a row that omissions cannot explain it.
+  [[nodiscard]] bool jammed(BusId bus) const {
+    return lines_[bus].burst + lines_[bus].failures > context_.plan.omissions + 1;
+  }
   // More than k of its own frames have failed there, one after another.
   [[nodiscard]] bool unheard(BusId bus) const { return lines_[bus].failures > context_.plan.omissions; }
   // Others' frames are failing there, one after another.
   [[nodiscard]] bool bursting(BusId bus) const;
   // Not given up. Never empty.
   [[nodiscard]] BusSet alive() const;
-  // Of those, the ones that are not noisy. Never empty.
+  // Of those, the ones that are neither noisy nor stuck. Never empty.
   [[nodiscard]] BusSet watched() const;
   // Watched, and keeping up with the other. Never empty.
   [[nodiscard]] BusSet trusted() const;
@@ -71,12 +81,14 @@ class Lines {
     Nanos rests_until = kNever;
     Digest last_frame = 0;
     int repeats = 0;
-    unsigned missed = 0;    // frames on the other bus since this one carried any
-    unsigned good_run = 0;  // frames since the last error
-    int burst = 0;          // others' frames that have failed since then
-    int failures = 0;       // of its own, since its last success
-    int strikes = 0;        // times that it resumed because others got through, since its last success
-    bool down = false;      // as the application was told
+    unsigned missed = 0;     // frames on the other bus since this one carried any
+    unsigned good_run = 0;   // frames since the last error
+    int burst = 0;           // others' frames that have failed since then
+    int failures = 0;        // of its own, since its last success
+    int unacknowledged = 0;  // of those, since it last heard a frame
+    int strikes = 0;         // times that it resumed because others got through, since its last success
+    bool down = false;       // as the application was told
+
     bool off = false;
     bool troubled = false;
   };
@@ -93,6 +105,7 @@ class Lines {
   Context& context_;
   std::array<Line, kBusCount> lines_{};
   Nanos last_jam_ = kLongAgo;
+  Nanos away_until_ = kLongAgo;
   BusSet usable_ = kBothBuses;
 };
 

@@ -12,7 +12,8 @@ void Turns::begin() {
   opened_ = restarted_ = context_.now - context_.delay;
   for (Bus& bus : buses_) {
     bus.progress = restarted_;
-    bus.taken = bus.recalls = bus.omissions = bus.detours = 0;
+    bus.taken = bus.recalls = bus.detours = 0;
+    bus.lost = {};
     bus.errored = bus.drained = false;
   }
   look_soon();
@@ -31,17 +32,20 @@ void Turns::look_soon() {
 
 void Turns::on_event(const can::Event& event, After after) {
   Bus& bus = buses_[event.bus];
-  const bool counted = bus.after == After::error || bus.rejected;
-  const bool same_omission = counted && event.at - bus.ended < 2 * context_.timing.error_frame;
+  const bool error = after == After::error;
+  const Nanos began = error ? context_.ports.controllers.activity(event.bus).since : event.started;
+  bus.length = std::clamp(event.at - std::max(began, bus.ended), Nanos{0}, context_.timing.frame) +
+               context_.timing.error_frame;
   bus.ended = event.at;
   bus.after = after;
   bus.rejected = false;
   bus.drained &= after == After::call;
   if (!open_) return;
-  bus.omissions += after == After::error && !same_omission ? 1 : 0;
+  bus.lost += error ? bus.length : Nanos{0};
   bus.detours += after == After::slow_frame || after == After::repair ? 1 : 0;
   bus.recalls += invites(bus) ? 1 : 0;
   bus.errored = after == After::error || (bus.errored && after != After::step);
+  bus.slow_frames = after == After::slow_frame ? bus.slow_frames + 1 : 0;
   if (after != After::slow_frame) bus.progress = event.at;
   if (event.at - bus.progress < context_.timing.hold) bus.taken = 0;
   look_soon();
@@ -56,7 +60,7 @@ BusSet Turns::look() {
     const can::Activity line = context_.ports.controllers.activity(index);
     if (!line.busy || line.since != bus.ended) continue;
     bus.rejected = bus.errored = true;
-    ++bus.omissions;
+    bus.lost += bus.length;
     rejected |= bus_bit(index);
   }
   return rejected;
@@ -64,17 +68,22 @@ BusSet Turns::look() {
 
 bool Turns::follows_silence(const can::Event& event, bool proposed) const {
   const Timing& timing = context_.timing;
-  return open_ && event.started - std::max(buses_[event.bus].ended, opened_) >=
+  const Bus& bus = buses_[event.bus];
+  const Nanos busy = bus.after == After::error || bus.rejected ? timing.error_frame : Nanos{0};
+  return open_ && event.started - busy - std::max(bus.ended, opened_) >=
                       timing.reaction + (proposed ? -timing.jitter : timing.turn);
 }
 
-// The good bus has at most k omissions. Each costs it a few frames of repair, and so does each failed node.
-// A glitch between frames looks like one more, so errors count against a bus only until its next good frame.
+// The good bus has at most k omissions. Each costs it a frame and a few more of repair, and so does each
+// failed node. A glitch between frames looks like one more omission, so it is the time that counts, and only
+// until the next good frame.
 bool Turns::faulty(BusId index) const {
   const Plan& plan = context_.plan;
+  const Timing& timing = context_.timing;
   const Bus& bus = buses_[index];
   const bool failing = bus.after == After::error || bus.rejected;
-  return (failing && (bus.omissions > plan.omissions || lines_.past_bound(index))) || lines_.babbled(index) ||
+  const Nanos allowed = plan.omissions * (timing.frame + timing.error_frame) + timing.frame / 2;
+  return (failing && (bus.lost > allowed || lines_.jammed(index))) || lines_.babbled(index) ||
          bus.detours > 3 * (plan.omissions + plan.crashes + 1);
 }
 
@@ -95,7 +104,8 @@ Nanos Turns::count_turns(Bus& bus, const can::Activity& line) {
   for (bus.reached = 0; bus.reached < kTurns; ++bus.reached) {
     // A node that does not hold back can leave no silence. The round's frames outrank its own, so they are
     // overdue.
-    const Nanos overdue = bus.progress + timing.hold + (1 + 2 * bus.reached) * timing.frame;
+    const bool passed = suspicions_ > 0 && bus.slow_frames > 2 * bus.reached + 1;
+    const Nanos overdue = passed ? now : bus.progress + timing.hold + (1 + 2 * bus.reached) * timing.frame;
     const Nanos idle = line.busy ? kNever : silent + (first + bus.reached) * timing.turn;
     const Nanos due = std::max(std::min(idle, overdue), bus.reached > 0 ? not_before_ : kLongAgo);
     bus.drained |= due <= now && (bus.recalls > 0 || bus.reached == kTurns - 1);
@@ -151,7 +161,7 @@ void Turns::restart() {
   restarted_ = context_.now;
   for (Bus& bus : buses_) {
     bus.progress = context_.now;
-    bus.reached = bus.taken = 0;
+    bus.reached = bus.taken = bus.slow_frames = 0;
   }
   look_soon();
 }

@@ -67,12 +67,15 @@ class Turns {
   struct Bus {
     Nanos ended = kLongAgo;  // its last event
     Nanos progress{};        // the last that was not a slow frame
+    Nanos length{};          // of its last attempt, with an error frame
+    Nanos lost{};            // to errors, in this round
     After after = After::slow_frame;
     int reached = 0;  // turns, in this silence
     int taken = 0;
-    int recalls = 0;    // in this ballot
-    int omissions = 0;  // in this round
-    int detours = 0;    // frames in this round that were no steps
+    int slow_frames = 0;  // in a row
+    int recalls = 0;      // in this ballot
+
+    int detours = 0;  // frames in this round that were no steps
     bool drained = false;
     bool rejected = false;
     bool errored = false;
