@@ -7,6 +7,7 @@
 #include "../protocol/log_bench.hpp"
 #include "can/fragility.hpp"
 #include "deploy/core_guardian.hpp"
+#include "protocol/core/codec/group_frames.hpp"
 #include "protocol/core/codec/round_frames.hpp"
 #include "protocol/core/order/learner.hpp"
 #include "vehicle/random.hpp"
@@ -44,6 +45,16 @@ class LayoutOf : public testing::TestWithParam<const char*> {
   CoreLayout layout_{vehicle_};
   const core::Plan& plan_ = layout_.plan();
 };
+
+// A relay of the old one may meet the new one on a bus, where only identifiers arbitrate.
+TEST_P(LayoutOf, TwoRequestsToJoinHaveTwoIdentifiers) {
+  for (NodeId node = 0; node < plan_.nodes; ++node) {
+    const auto id = [&](core::Nonce nonce) {
+      return core::Join::frame(plan_, node, core::encode(core::Join{true, nonce})).id;
+    };
+    EXPECT_NE(id(1), id(2));
+  }
+}
 
 TEST_P(LayoutOf, AMessageThatCameEarlyIsVisitedOnceTheWindowReachesIt) {
   std::vector<std::byte> memory(1 << 20);

@@ -87,8 +87,9 @@ bool Computer::deserted() const {
 // polls go on, so that the first batch can carry their verdicts.
 Nanos Computer::polls_not_before() const {
   const Timing& timing = context_.timing;
-  const bool group_stalled = voter_.votes() && !left_behind() && detector_.hears_the_group();
-  if ((!in_touch() && !group_stalled) || lines_.away(timing.round_period)) return context_.now + timing.round;
+  const bool stalled = !in_touch() || turns_.suspicions() > context_.plan.crashes;
+  const bool apart = stalled && (!voter_.votes() || left_behind() || !detector_.hears_the_group());
+  if (apart || lines_.away(timing.round_period)) return context_.now + timing.round;
   return leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period);
 }
 
@@ -143,7 +144,10 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
     const bool gathered = tip().view != 0 || proposer_.toggles() == all_nodes(plan);
     if (gathered && leads()) proposer_.write_lists();
     if (gathered && proposer_.in_a_hurry()) schedule_round(context_.now);
-    if (news && channel.role == Role::member && cell.credible) bridge_.review(number);
+    if (news && channel.role == Role::member) {
+      diffuser_.withdraw_relays(number);
+      bridge_.review(number);
+    }
     return;
   }
 
@@ -204,11 +208,13 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         founder_.on_commit(event.at);
       break;
     case Kind::vote:
+      detector_.on_computer(header.owner);
       if (speaker_.on_vote(header.owner, tag_in(event.frame), event.bus))
         detector_.on_voter(header.owner, event);
       break;
     case Kind::promise:
       founder_.on_promise(header.owner, event.at);
+      detector_.on_computer(header.owner);
       if (const auto promise = read_promise(tip().digest, header, event.frame)) {
         detector_.on_voter(header.owner, event);
         const bool was_away = lines_.away();
@@ -227,7 +233,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
                                has_bus(reach_.uncut(lines_.alive()), event.bus);
         if (!speaker_.standing() && (speaker_.deposed() || (speaker_.contested() && confirmed))) suspect();
         open_round();
-      } else if (!in_touch() && voter_.votes()) {
+      } else if (!in_touch() && (voter_.votes() || eras_.standing().backs)) {
         asker_.ask_for_snapshot();  // the others are in another round, and may need its vote
       }
       break;
@@ -291,6 +297,7 @@ bool Computer::is_current(const Ask& ask) const {
 void Computer::on_ask(const Header& header, const can::Event& event) {
   const auto ask = decode<Ask>(header.fields);
   if (event.kind == can::EventKind::sent) return;
+  if (ask.asker != 0 && ask.asker <= context_.plan.seats()) detector_.on_computer(ask.asker - 1);
   if (ask.what != Ask::For::snapshot) {
     const bool hasty = header.kind == Kind::ask && is_current(ask);
     return diffuser_.on_ask(ask, event.bus, hasty ? Haste::round : Haste::slow,
@@ -300,7 +307,8 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   // A voter that has only missed a commit can go on at once, and without a gap.
   if (ask.asker != 0 && turns_.suspicions() > 1)
     diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);
-  if (in_touch() || (voter_.votes() && !left_behind() && ask.asker != 0 && ask.subject != Ask::kNoTip))
+  const bool may_vote = ask.asker != 0 && (ask.subject != Ask::kNoTip || tip().id.round == 0);
+  if (in_touch() || (voter_.votes() && !left_behind() && may_vote))
     snapshot_server_.on_ask(ask, event.bus,
                             in_touch() ? context_.timing.retry / 2 : 2 * context_.timing.frame);
 }
@@ -328,11 +336,19 @@ void Computer::on_recall(Seat from, const can::Event& event) {
   }
 }
 
+// The log must hold nothing that nobody delivers. So a round that this computer has not delivered waits for
+// the next proposal, which shows that its owner has. If the era ends first, the round is forgotten.
+void Computer::log_last_round() {
+  const auto round = std::exchange(unlogged_, std::nullopt);
+  if (round && round->era == tip().id.era) keeper_.on_ordered(round->first, round->entries);
+}
+
 void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   const Plan& plan = context_.plan;
   const Batch& batch = learner_.batch();
   if (whole) {
-    keeper_.on_ordered(tip().position - entries.size(), entries);
+    unlogged_ = {tip().id.era, tip().position - entries.size(), entries};
+    if (level()) log_last_round();
   } else {
     missed_round_ = context_.now;
     keeper_.on_skipped();
@@ -386,6 +402,7 @@ void Computer::on_admissions(NodeSet newcomers) {
 
 void Computer::after_install(const Snapshot& snapshot) {
   if (snapshot.tip.id.round == 0) eras_.on_founded(snapshot.tip.id.era, snapshot.backings[context_.seat]);
+  log_last_round();
   snapshot_server_.on_install(snapshot);
   if (snapshot.tip.id.round != 0) missed_round_ = context_.now;
   keeper_.on_skipped();

@@ -24,6 +24,12 @@ class Computer final : public Node {
   [[nodiscard]] Status status() const override;
 
  private:
+  struct Round {
+    Era era = 0;
+    Position first = 0;
+    std::span<const Entry> entries;  // the learner's, until it advances again
+  };
+
   // computer.cpp: which part hears of what.
   void on_control(const Header& header, const can::Event& event) override;
   void on_error(const can::Event& event) override;
@@ -40,6 +46,7 @@ class Computer final : public Node {
   void on_ask(const Header& header, const can::Event& event);
   [[nodiscard]] bool is_current(const Ask& ask) const;
   void on_recall(Seat from, const can::Event& event);
+  void log_last_round();
   void disown(NodeId node, Nanos asked, Nanos date);
   void on_admissions(NodeSet newcomers);
 
@@ -96,6 +103,7 @@ class Computer final : public Node {
   SnapshotServer snapshot_server_;
   TimeSource time_source_;
   std::array<Doubts, kBusCount> doubts_{};
+  std::optional<Round> unlogged_;
   std::optional<Proposal> considered_;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
   Nanos stood_back_ = kNever;   // when it first left the open round to a computer that is level

@@ -237,6 +237,7 @@ bool Computer::objects_to(const Proposal& proposal) const {
 }
 
 void Computer::consider_proposal() {
+  if (learner_.open_page().accept) log_last_round();
   if (stalled() && speaker_.owns_ballot()) diffuser_.forget(kBothBuses);
   if (learner_.grasp() == Learner::Grasp::verified && !learner_.decided() &&
       considered_ != learner_.proposal()) {

@@ -25,6 +25,11 @@ struct Join {
     constexpr int kPlainBits = 1 + kNonceBits;
     return low_bits(word ^ hash(0, low_bits(word, kPlainBits)) << kPlainBits, 8 * size(computer));
   }
+  // Computers relay it. An old one and a new one can so meet on a bus, and must not share an identifier.
+  static can::Frame frame(const Plan& plan, NodeId node, Word word) {
+    const auto fields = static_cast<std::uint32_t>(low_bits(hash(0, word), kFieldBits));
+    return make_frame(plan, {Kind::join, node, fields, true}, word, plan.channels[plan.member(node)].size);
+  }
   static constexpr Join read(Word word, int size) {
     return decode<Join>(whiten(word, size == Join::size(true)));
   }

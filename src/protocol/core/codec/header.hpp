@@ -61,8 +61,9 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::seat, 0, 4};
     case Kind::life_sign:
     case Kind::poll:
-    case Kind::join:
       return {Owner::node, 1};
+    case Kind::join:
+      return {Owner::node, 0, 1};
     case Kind::recall:
     case Kind::vote:
     case Kind::disk:

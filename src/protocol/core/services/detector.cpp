@@ -130,7 +130,12 @@ bool Detector::hears_the_group() const {
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
     overdue += context_.now - members_[node].heard >= timing.life_sign + timing.overdue;
   });
-  return overdue <= std::max(context_.plan.crashes, context_.plan.majority());
+  // In a stalled round every voter speaks this often.
+  int active = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
+    active += seat == context_.seat || context_.now - active_[seat] < 4 * timing.hold;
+  return overdue <= std::max(context_.plan.crashes, context_.plan.majority()) &&
+         active >= context_.plan.majority();
 }
 
 void Detector::on_timer(Nanos not_before, Nanos held_until) {

@@ -23,6 +23,8 @@ class Detector {
   void on_voter(Seat seat, const can::Event& event);
   void on_poll(NodeId node, const can::Event& event);
   void on_vouch(const Header& header, const can::Event& event);
+  // That computer has spoken up in some round, or asked for one.
+  void on_computer(Seat seat) { active_[seat] = context_.now; }
   // These have just been admitted, and the lead has moved on by so many seats.
   void on_view(NodeSet newcomers, int lead);
   // It polls nobody before `not_before`. Life-signs have been held back until `held_until`.
@@ -38,7 +40,7 @@ class Detector {
   [[nodiscard]] bool polling() const { return polled_ != 0; }
   // Unless it is polling(), it polls nobody before this.
   [[nodiscard]] Nanos soonest_poll() const;
-  // So few members are overdue that it cannot have been deaf itself.
+  // In a stall: it has not been deaf, since few members are overdue, and is not on the small side of a cut.
   [[nodiscard]] bool hears_the_group() const;
   // Of those, the ones that it has heard too lately for anyone to have missed them.
   [[nodiscard]] NodeSet alive(NodeSet nodes) const;
@@ -74,6 +76,7 @@ class Detector {
   const VehicleClock& clock_;
   Transmitter& transmitter_;
   std::span<Member> members_;
+  std::array<Nanos, kMaxSeats> active_{};
   Nanos listens_until_ = kLongAgo;
   NodeSet polled_ = 0;
   NodeSet condemned_ = 0;

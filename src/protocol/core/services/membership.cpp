@@ -13,8 +13,7 @@ void Membership::leave() {
 }
 
 can::Frame Membership::frame(const Join& join) const {
-  return make_frame(context_.plan, {Kind::join, context_.self},
-                    Join::whiten(encode(join), context_.is_computer()), Join::size(context_.is_computer()));
+  return Join::frame(context_.plan, context_.self, Join::whiten(encode(join), context_.is_computer()));
 }
 
 void Membership::request(bool ready, Era era) {
