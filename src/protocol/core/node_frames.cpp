@@ -183,7 +183,10 @@ void Node::on_list_or_join(CellNo number, const can::Event& event) {
   Cell& cell = pool_[number];
   const Word word = word_of(event.frame.data);
   const bool same = cell.state != Cell::State::empty && cell.masked == word;
-  const bool news = same ? cell.waiting() && !cell.credible : !(cell.waiting() && cell.verified);
+  // What a proposal has confirmed stays only until its round ends. A request that lost would shut out the
+  // next.
+  const bool locked = cell.waiting() && cell.verified && learner_.open_page().accept;
+  const bool news = same ? cell.waiting() && !cell.credible : !locked;
   if (news) {
     const bool verified = same && cell.waiting() && cell.verified;
     pool_.put(number, word, {}, event.at);

@@ -45,7 +45,7 @@ bool Arrears::grace_runs_out() const {
 bool Arrears::too_long(Nanos since) const {
   if (since == kLongAgo) return true;
   if (grace_runs_out()) return since < context_.now - 2 * context_.timing.round;
-  return std::max(since, resumed_) < context_.now - 4 * context_.timing.exclusion;
+  return std::max({since, resumed_, lines_.last_jam()}) < context_.now - 4 * context_.timing.exclusion;
 }
 
 }  // namespace kestrel::protocol::core

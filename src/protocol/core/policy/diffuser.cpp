@@ -2,8 +2,6 @@
 
 #include "protocol/core/codec/group_frames.hpp"
 
-#include "protocol/core/codec/group_frames.hpp"
-
 namespace kestrel::protocol::core {
 namespace {
 
@@ -62,8 +60,7 @@ can::Frame Diffuser::frame_of(CellNo cell, Kind kind, bool again) const {
   if (channel.role == Role::list)
     return make_frame(plan, {Kind::list, context_.seat, std::uint32_t{cell} - channel.first_cell},
                       message.masked, channel.size);
-  if (channel.role == Role::member)
-    return Join::frame(plan, channel.node, message.masked);
+  if (channel.role == Role::member) return Join::frame(plan, channel.node, message.masked);
   // Only its sender may make a message look fresh. This computer may be laps behind, and not know it.
   const ClassPlan& of_class = plan.classes[channel.class_index];
   message.date = date_to_send(of_class, message.date, clock_.now() - shelf_life(of_class));
