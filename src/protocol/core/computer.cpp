@@ -184,6 +184,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
   const Plan& plan = context_.plan;
   bridge_.on_frame(event, header.kind >= Kind::fetch ? static_cast<int>(plan.classes.size()) : 0);
   speaker_.on_frame(event.bus);
+  if (share_of(header.kind).owner == Owner::seat) detector_.on_computer(header.owner);
   Node::on_control(header, event);
   switch (header.kind) {
     case Kind::ask:
@@ -197,6 +198,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       if (const auto accept = Accept::read(header, event.frame)) {
         diffuser_.on_carried(event);
         if (learner_.open_page().accept == accept) open_round();
+        outrun_ |= learner_.place_of(accept->round) == Learner::Place::future;
       }
       break;
     case Kind::commit:
@@ -208,13 +210,13 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         founder_.on_commit(event.at);
       break;
     case Kind::vote:
-      detector_.on_computer(header.owner);
+      // A vote names no round, and one short tag in 65,536 from a later round would pass for this one's.
+      if ((outrun_ || left_behind()) && event.frame.size() < kWideTagBytes) break;
       if (speaker_.on_vote(header.owner, tag_in(event.frame), event.bus))
         detector_.on_voter(header.owner, event);
       break;
     case Kind::promise:
       founder_.on_promise(header.owner, event.at);
-      detector_.on_computer(header.owner);
       if (const auto promise = read_promise(tip().digest, header, event.frame)) {
         detector_.on_voter(header.owner, event);
         const bool was_away = lines_.away();

@@ -50,6 +50,7 @@ class Learner {
   // After either of those: looks at what has already come of the next round.
   void turn_page();
 
+  [[nodiscard]] Place place_of(int round) const;
   [[nodiscard]] const Tip& tip() const { return tip_; }
   [[nodiscard]] RoundNo open_round() const { return tip_.id.round + 1; }
   [[nodiscard]] const Page& page(RoundNo round) const { return pages_[round % kRoundsNamed]; }
@@ -68,7 +69,6 @@ class Learner {
   [[nodiscard]] int lag() const { return lag_; }
 
  private:
-  [[nodiscard]] Place place_of(int round) const;
   void inspect();
   [[nodiscard]] Entry entry_of(const ChannelPlan& channel, CellNo first, Nanos latest_vehicle_time,
                                std::span<std::uint8_t>& room) const;

@@ -23,7 +23,7 @@ class Detector {
   void on_voter(Seat seat, const can::Event& event);
   void on_poll(NodeId node, const can::Event& event);
   void on_vouch(const Header& header, const can::Event& event);
-  // That computer has spoken up in some round, or asked for one.
+  // Any frame that bears that seat.
   void on_computer(Seat seat) { active_[seat] = context_.now; }
   // These have just been admitted, and the lead has moved on by so many seats.
   void on_view(NodeSet newcomers, int lead);

@@ -90,8 +90,7 @@ std::optional<Snapshot> SnapshotReceiver::on_frame(const Header& header, const c
   Bus& bus = buses_[event.bus];
   const auto id = decode<Snapshot::Id>(header.fields);
   if (id.index >= bus.words.size()) return std::nullopt;
-  const std::uint32_t source = id.serial << 8 | header.owner;
-  if (std::exchange(bus.source, source) != source) std::ranges::fill(bus.have, false);
+  if (std::exchange(bus.serial, id.serial) != id.serial) std::ranges::fill(bus.have, false);
   bus.words[id.index] = word_of(event.frame.data) ^ mask(id.index);
   bus.have[id.index] = true;
   if (std::ranges::count(bus.have, false) > 0 || bus.words.back() != checksum(plan_, bus.words))

@@ -17,7 +17,7 @@ struct Snapshot {
 
   struct Id {
     std::uint16_t index = 0;
-    std::uint16_t serial = 0;
+    std::uint16_t serial = 0;  // of the state, so that copies from any computer fill in for each other
     constexpr void each(auto field) { field(index, 9), field(serial, 9); }
   };
 
@@ -40,7 +40,7 @@ class SnapshotReceiver {
   struct Bus {
     std::span<Word> words;
     std::span<bool> have;
-    std::uint32_t source = 0;
+    std::uint16_t serial = 0;
   };
 
   const Plan& plan_;

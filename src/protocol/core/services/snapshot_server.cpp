@@ -37,9 +37,9 @@ void SnapshotServer::on_timer() {
   Snapshot{tip_, backings_}.write(context_.plan, pool_, words_);
   const Terms terms{.expires = context_.now + timing.exclusion / 2,
                     .buses = founding ? kBothBuses : asked_on_};
-  ++serial_;
+  const auto serial = static_cast<std::uint16_t>(tip_.digest);
   for (std::uint16_t index = 0; index < words_.size(); ++index) {
-    const auto fields = static_cast<std::uint32_t>(encode(Snapshot::Id{index, serial_}));
+    const auto fields = static_cast<std::uint32_t>(encode(Snapshot::Id{index, serial}));
     transmitter_.want(
         {Kind::snapshot, index},
         make_frame(context_.plan, {Kind::snapshot, context_.seat, fields, true}, words_[index], sizeof(Word)),

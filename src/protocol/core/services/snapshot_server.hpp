@@ -37,7 +37,6 @@ class SnapshotServer {
   std::array<Nonce, kMaxSeats> backings_{};  // a backer that missed the founder gets its vote from these
   Nanos announce_until_ = kLongAgo;
   Nanos busy_until_ = kLongAgo;
-  std::uint16_t serial_ = 0;
   BusSet asked_on_ = 0;
 };
 
