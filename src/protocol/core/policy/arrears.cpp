@@ -31,10 +31,10 @@ bool Arrears::grace_runs_out() const {
   // A jam on all its buses suspends the deadlines.
   if (lines_.last_jam() >= lapse_.from) return false;
   // A working group ends a round in every period, or a little later to keep clear of a tick. If it ended
-  // fewer, the lapse was a standstill of the group's.
+  // fewer, the lapse was a standstill of the group's. A single round is soon made up for.
   const auto missed = static_cast<std::int64_t>(lapse_.missed);
   const bool own_fault =
-      lapse_.deaf || (missed > 0 && (missed + 2) * timing.round_period >= lapse_.until - lapse_.from);
+      lapse_.deaf || (missed > 1 && (missed + 2) * timing.round_period >= lapse_.until - lapse_.from);
   // The longer the lapse, the less hope of making up for it. Once the grace may be over, it must stay.
   return own_fault && context_.now - lapse_.from >= timing.catch_up &&
          context_.now - lapse_.until <= timing.catch_up * 4 / 3;

@@ -136,8 +136,13 @@ void Asker::review() {
 void Asker::ask_slowly() {
   std::array<std::optional<Ask>, Batch::kMissingKept> wanted{};
   if (learner_.decided()) {
-    std::ranges::transform(learner_.batch().missing(), wanted.begin(),
-                           [&](CellNo cell) { return ask_for(cell); });
+    // Lists come first. Once it has them it may turn out to need no payloads, or too many.
+    const auto missing = learner_.batch().missing();
+    const auto is_list = [&](CellNo cell) { return context_.plan.rank_of_cell[cell] == context_.plan.list; };
+    const bool only_lists = std::ranges::any_of(missing, is_list);
+    std::ranges::transform(missing, wanted.begin(), [&](CellNo cell) {
+      return is_list(cell) || !only_lists ? std::optional(ask_for(cell)) : std::nullopt;
+    });
   } else if (learner_.lag() > 0) {
     wanted[0] = ask_for_round();
   }
