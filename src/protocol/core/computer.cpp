@@ -198,7 +198,9 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       if (const auto accept = Accept::read(header, event.frame)) {
         diffuser_.on_carried(event);
         if (learner_.open_page().accept == accept) open_round();
-        outrun_ |= learner_.place_of(accept->round) == Learner::Place::future;
+        // It may be a replay, which must not upset a round that is going well.
+        if (learner_.place_of(accept->round) == Learner::Place::future && voter_.promised().ballot > 0)
+          speaker_.on_outrun();
       }
       break;
     case Kind::commit:
@@ -210,8 +212,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         founder_.on_commit(event.at);
       break;
     case Kind::vote:
-      // A vote names no round, and one short tag in 65,536 from a later round would pass for this one's.
-      if ((outrun_ || left_behind()) && event.frame.size() < kWideTagBytes) break;
+      if (left_behind() || learner_.lag() > 1) speaker_.on_outrun();
       if (speaker_.on_vote(header.owner, tag_in(event.frame), event.bus))
         detector_.on_voter(header.owner, event);
       break;

@@ -117,7 +117,6 @@ class Computer final : public Node {
   BusSet repeated_urgent_ = 0;
 
   bool slow_round_ = false;  // the last one outlasted its hold-back
-  bool outrun_ = false;      // it has heard of a later round
   bool deferred_ = false;    // this round has already waited for a tick
 
   bool surprising_ = false;

@@ -17,7 +17,6 @@ void Computer::enter_round() {
   transmitter_.cancel(Kind::open);
   considered_.reset();
   stood_back_ = kNever;
-  outrun_ = learner_.lag() > 0 || learner_.page(learner_.open_round() + 1).accept;
   repeats_ = {};
   repeat_on_ = calls_on_ = asked_ = repeated_urgent_ = 0;
   deferred_ = surprising_ = false;

@@ -17,6 +17,8 @@ class Speaker {
   void on_advance();
   // The kernel has a new latest proposal.
   void on_proposal();
+  // Later rounds seem to be under way.
+  void on_outrun() { outrun_ = true; }
   // Returns whether it is for the latest proposal.
   bool on_vote(Seat seat, RoundTag tag, BusId bus);
   void on_promise(Seat seat, Promise promise, BusId bus);
@@ -69,6 +71,7 @@ class Speaker {
   std::array<Seat, kBusCount> last_promise_{kNoSeat, kNoSeat};
   Ballot highest_ = 0;     // that anyone has promised
   bool standing_ = false;  // for the next ballot, which it owns and has not promised
+  bool outrun_ = false;
   bool insists_ = false;
   BusSet silent_ = 0;
 };
