@@ -88,7 +88,11 @@ bool Computer::deserted() const {
 Nanos Computer::polls_not_before() const {
   const Timing& timing = context_.timing;
   const bool stalled = !in_touch() || turns_.suspicions() > context_.plan.crashes;
-  const bool apart = stalled && (!voter_.votes() || left_behind() || !detector_.hears_the_group());
+  // On the small side of a cut it would condemn correct members, and might lead once that heals. After a long
+  // stall, either the others have gone on without it or nobody had a majority.
+  const bool cut_off =
+      context_.now - last_commit_ < 2 * timing.longest_lull() && !detector_.hears_a_majority();
+  const bool apart = stalled && (!voter_.votes() || left_behind() || cut_off || !detector_.hears_the_group());
   if (apart || lines_.away(timing.round_period)) return context_.now + timing.round;
   return leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period);
 }

@@ -130,12 +130,15 @@ bool Detector::hears_the_group() const {
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
     overdue += context_.now - members_[node].heard >= timing.life_sign + timing.overdue;
   });
-  // In a stalled round every voter speaks this often.
+  return overdue <= std::max(context_.plan.crashes, context_.plan.majority());
+}
+
+// In a stalled round every voter speaks this often.
+bool Detector::hears_a_majority() const {
   int active = 0;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-    active += seat == context_.seat || context_.now - active_[seat] < 4 * timing.hold;
-  return overdue <= std::max(context_.plan.crashes, context_.plan.majority()) &&
-         active >= context_.plan.majority();
+    active += seat == context_.seat || context_.now - active_[seat] < 4 * context_.timing.hold;
+  return active >= context_.plan.majority();
 }
 
 void Detector::on_timer(Nanos not_before, Nanos held_until) {

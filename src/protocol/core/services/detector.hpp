@@ -40,8 +40,10 @@ class Detector {
   [[nodiscard]] bool polling() const { return polled_ != 0; }
   // Unless it is polling(), it polls nobody before this.
   [[nodiscard]] Nanos soonest_poll() const;
-  // In a stall: it has not been deaf, since few members are overdue, and is not on the small side of a cut.
+  // So few members are overdue that it cannot have been deaf itself.
   [[nodiscard]] bool hears_the_group() const;
+  // Of the computers, in a stall.
+  [[nodiscard]] bool hears_a_majority() const;
   // Of those, the ones that it has heard too lately for anyone to have missed them.
   [[nodiscard]] NodeSet alive(NodeSet nodes) const;
 
