@@ -129,8 +129,10 @@ void Founder::say_hello() {
   said_ = hello;
   said_at_ = context_.now;
   hello.count = ++count_;
+  // A round that has stalled must not hold it back. One that has just started cannot tell, and takes care.
+  const bool held = working_until_ == kLongAgo || context_.now < stranded_from();
   transmitter_.want({Kind::hello}, hello.frame(context_.plan, context_.seat),
-                    {.expires = context_.now + context_.timing.hello});
+                    {.expires = context_.now + context_.timing.hello, .held = held});
 }
 
 // Only the backers that it counts can vote in the first round, so it waits a little for the slower ones.
