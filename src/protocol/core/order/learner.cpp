@@ -92,6 +92,9 @@ bool Learner::discard_payloads() {
   const bool narrowed = std::ranges::any_of(batch_.cells(), disputed);
   for (const CellNo cell : batch_.cells()) {
     if (narrowed && !disputed(cell)) continue;
+    // A member knows its own messages, and would take no other node's word for them.
+    const ChannelPlan& channel = context_.plan.channel_of(cell);
+    if (channel.role == Role::stream && contains(tip_.view & only(context_.self), channel.node)) continue;
     // A payload that an earlier ballot confirmed may yet be proposed again.
     if (decided_ || !pool_[cell].verified) pool_[cell] = {};
   }

@@ -202,7 +202,6 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   own.resend_at = kNever;
   own.progress = Progress::waiting;
   own.parked = own.thrifty = false;
-  if (!pool_[cell].waiting()) put(own);  // a proposal that did not match has made it discard its own copy
   // One place for the whole stream keeps its frames in order, whatever their form.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
   terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;
