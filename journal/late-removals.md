@@ -20,5 +20,46 @@ the rules took it to 25.
 **Wrong guess.** At first no old long frame counted as a sign of life. With one bus lost and a backlog, the extra
 life-signs made the 1,000-stream vehicle late. There is nothing to relay from a bus that is down, so the rule now rests then.
 
-**What is left** is mostly not the detector's: the verdict is ready, but a new era cannot be founded while disks fail, a
-returning voter is slow to catch up, or one lagging member installs the view late.
+## The bound, by hand
+
+At 1 Mbit/s with k = 2, from the failure:
+
+| step | ms |
+| --- | --- |
+| A stalled node's last frame leaves its mailbox | 0.34 |
+| The life-sign period | 15.58 |
+| Until the leader finds it overdue | 0.60 |
+| A round holds the life-sign and the poll back | 0.60 |
+| The leader has failed too, and the next seat polls | 0.44 |
+| k+2 polls, each behind a slower frame | 0.78 |
+| **The verdict** | **18.34** |
+
+That leaves 1.66 ms for the round. It holds if nothing that outranks a poll is waiting; `analyze` adds what may be. A
+repeat of the node's last slow message can pass for first hand and add up to a round period, which the bound leaves out.
+
+## The second pass
+
+20,000 seeds had 290 late removals. These causes recurred.
+
+| cause | rule now |
+| --- | --- |
+| The group had to restart, and members waited for the disks to found the next era. | They leave as soon as the computers [resign](eras.md). |
+| A node died between its request and its admission, which counted as a sign of life. | A newcomer is timed from its request. |
+| A computer's repeat of a dead node's urgent message counted from its arrival. | A long frame counts from its stamp. |
+| A computer that had just restarted vouched without a clock. | It does not. |
+| A dead leader's removal met a second fault. | A deposed leader is overdue after three fifths of the period. |
+| A round took so long that those who counted its majority no longer said commit. A voter that was needed stayed behind for 5 ms. | A decision that nobody has announced is always announced. |
+| A babbler repeated its life-sign. | Each has a count, in the length code of a remote frame. |
+
+Those length codes need no stuff bit, which took Kestrel-9's life-signs from 8.72% of a bus to 8.46%. Each quiet node must
+send one frame of 47 bits in every period, so little more can be had. Fixed phases would cost more: a message could then
+stand in for a life-sign only if it came at the node's phase.
+
+| tried and dropped | late removals | |
+| --- | --- | --- |
+| Half the period while no bus is within the bound | 23 against 25, of 3,000 seeds | It removed a correct node, and doubled the late rejoins with flickering links. |
+| A period of 11 ms on vehicles of up to 16 nodes | 37 of 4,874 seeds, against 37 of 5,000 | We had expected the margin to be the lever. It is not: most of the rest are stalls. |
+| Waiting out one bus's burst after a burst on both | 26 against 17 of 3,000, with two other changes | A node going bus-off makes such a burst. |
+
+**What is left:** noise that takes a fifth or a half of all frames, a node going bus-off while it is polled, a returning
+member that is slow to install the view, and a node that reaches only a minority of the computers, which vouch for it.

@@ -307,6 +307,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   if (ask.asker != 0 && ask.asker <= context_.plan.seats()) detector_.on_computer(ask.asker - 1);
   if (ask.what != Ask::For::snapshot) {
     const bool hasty = header.kind == Kind::ask && is_current(ask);
+    if (hasty && ask.what == Ask::For::cell && ask.asker != 0) proposer_.on_voter_ask(event.bus);
     return diffuser_.on_ask(ask, event.bus, hasty ? Haste::round : Haste::slow,
                             voter_.votes() ? voter_.latest() : std::nullopt);
   }
@@ -361,8 +362,10 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
     keeper_.on_skipped();
   }
   const Learner::Page& page = learner_.page(tip().id.round);
-  if (whole && context_.now - proposed_at_ < plan.timing.longest_hold &&
-      (learner_.lag() == 0 || page.commit_on == 0)) {
+  // However long the round took, a decision that it has just counted is news to the others.
+  const bool counted = page.commit_on == 0 && learner_.lag() == 0 && !context_.stale();
+  const bool prompt = context_.now - proposed_at_ < plan.timing.longest_hold;
+  if (whole && (counted || (prompt && (learner_.lag() == 0 || page.commit_on == 0)))) {
     if (!would_go_unheard(true))
       diffuser_.owe_commit(tip().id.round, kBothBuses & ~page.commit_on, Haste::round);
     for (const CellNo cell : batch.cells()) {

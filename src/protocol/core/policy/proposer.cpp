@@ -148,7 +148,7 @@ Value Proposer::compose(Ballot ballot, bool backlog, bool claims_clock) {
   // A removal does not wait for a backlog, which follows in the next round.
   const bool lean = backlog && detector_.condemned() != 0;
   heed_objection();
-  if (lean || !lists_intact()) forget_lists();
+  if (lean || voter_lags_ || !lists_intact()) forget_lists();
   for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
@@ -157,7 +157,11 @@ Value Proposer::compose(Ballot ballot, bool backlog, bool claims_clock) {
     draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());
     draft.add(plan.list, unopposed_lists());
     add_toggles(draft);
+    // While a voter must ask for each payload, batches are short, so that a removal waits for little.
+    const std::size_t most = voter_lags_ ? draft.count + plan.omissions + 4 : draft.ranks.size();
     if (!lean) add_streams(draft, first_slow, static_cast<Rank>(plan.channels.size()));
+    draft.put_off |= draft.count > most;
+    draft.count = std::min(draft.count, most);
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
     crowded_ =
         lean || draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
@@ -193,6 +197,7 @@ void Proposer::forget_lists() {
 }
 
 void Proposer::on_advance(int lists_named, bool voided) {
+  voter_lags_ = std::ranges::max(std::exchange(voter_asks_, {})) > context_.plan.omissions;
   if (lists_ == 0) return;
   if (voided || lists_named >= lists_) return forget_lists();
   lists_ -= lists_named;
@@ -211,7 +216,7 @@ void Proposer::on_advance(int lists_named, bool voided) {
 void Proposer::write_lists() {
   const Plan& plan = context_.plan;
   heed_objection();
-  while (lists_ < kListWindow && context_.now >= rests_until_) {
+  while (!voter_lags_ && lists_ < kListWindow && context_.now >= rests_until_) {
     Draft draft{.list = true};
     const bool many_toggles =
         thrifty_lists_ == 0 && std::popcount(toggles() & ~listed_toggles_) > kMostTogglesInAccept;

@@ -16,6 +16,8 @@ class Proposer {
   Value compose(Ballot ballot, bool backlog, bool claims_clock);
   // `voided`: lists that the round did not name count no longer.
   void on_advance(int lists_named, bool voided);
+  // A computer has held up the open round to ask for a payload.
+  void on_voter_ask(BusId bus) { ++voter_asks_[bus]; }
   // Only the leader calls this.
   void write_lists();
 
@@ -72,7 +74,9 @@ class Proposer {
   unsigned thrifty_lists_ = 0;    // bit i: the list i ahead may name messages that only one bus has carried
   Nanos rests_until_ = kLongAgo;  // from writing lists
   Nanos objection_ = kLongAgo;    // the last that it has heeded
-  bool crowded_ = false;          // its last accept left out a prompt message
+  std::array<int, kBusCount> voter_asks_{};  // in the open round
+  bool voter_lags_ = false;                  // it asked for more in the last round than omissions explain
+  bool crowded_ = false;                     // its last accept left out a prompt message
 };
 
 }  // namespace kestrel::protocol::core
