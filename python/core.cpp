@@ -78,6 +78,9 @@ class Forwarder final : public node::Application {
     }
   }
   void on_excluded() override { call("on_excluded"); }
+  void on_leaving() override { call("on_leaving"); }
+  void on_left() override { call("on_left"); }
+  void on_wrong_plan() override { call("on_wrong_plan"); }
   void on_accept(StreamId stream, node::Serial n, node::Position position, bool late) override {
     call("on_accept", streams_[stream], n, position, late);
   }
@@ -166,6 +169,7 @@ void define(py::module_& module) {
              const auto [short_of_copies, to_refill] = n.host().shortfall();
              return std::pair(short_of_copies, to_refill);
            })
+      .def("leave", [](const Node& n) { return n.host().leave(); })
       .def("fetch_latest", [](const Node& n) { return n.host().fetch_latest(); });
   module.def("run", [](py::object application) {
     Forwarder forwarder(std::move(application));

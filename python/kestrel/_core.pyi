@@ -34,6 +34,8 @@ class Node:
         """Fetches the positions from first up to end. False if a fetch is under way or there is no log."""
     def fetch_latest(self) -> bool:
         """Fetches the last logged message of every stream."""
+    def leave(self) -> bool:
+        """Leaves the group once every message has its outcome. False for a computer that a majority needs."""
     @property
     def clock_error_ns(self) -> int | None: ...
     def shortfall(self) -> tuple[int, int]:

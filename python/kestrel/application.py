@@ -48,6 +48,15 @@ class Application:
     def on_excluded(self) -> None:
         """This node is no longer a member, and misses every position up to its next view."""
 
+    def on_leaving(self) -> None:
+        """It has begun to leave, at its own wish or the scenario's. Submits are refused from now on."""
+
+    def on_left(self) -> None:
+        """Every message has its outcome and the node is out of the view. It is about to be switched off."""
+
+    def on_wrong_plan(self) -> None:
+        """It cannot join, since the group that it hears was built from another vehicle file."""
+
     def on_accept(self, stream: str, n: int, position: int, late: bool) -> None:
         """The message is ordered and will never be lost."""
 

@@ -71,6 +71,8 @@ bool FaultDraw::allows(FaultKind kind) const {
     case bus_off:
     case babble:
     case split:
+    case leave:
+    case wrong_plan:
       return licence_.exposed != 0;
     case restart:
     case repair:
@@ -147,9 +149,11 @@ Fault FaultDraw::fault(FaultKind kind, BusChoice bus) {
   Fault fault;
   fault.kind = kind;
   const auto is = [kind](auto... kinds) { return ((kind == kinds) || ...); };
-  if (!is(crash, pause, surge, power_cycle, disk_full, sync_fail, disk_corrupt)) fault.bus = bus;
-  if (!is(crash, flip, last_bit, burst, disk_corrupt)) fault.length = outage();
-  if (is(pause, link_down, bus_off, babble)) fault.node = victim();
+  if (!is(crash, pause, surge, power_cycle, disk_full, sync_fail, disk_corrupt, leave, wrong_plan))
+    fault.bus = bus;
+  if (!is(crash, flip, last_bit, burst, disk_corrupt, leave)) fault.length = outage();
+  if (is(pause, link_down, bus_off, babble, leave, wrong_plan)) fault.node = victim();
+  if (is(leave)) fill_restart(fault);
   if (is(disk_full, sync_fail)) fault.node = random_.pick_node(licence_.exposed & vehicle_.computers());
   if (is(disk_corrupt)) fault.node = random_.pick_node(licence_.frail);
   if (is(crash)) fill_crash(fault);
@@ -173,8 +177,9 @@ std::vector<Fault> FaultDraw::episode_within_bound(BusChoice spare_bus) {
   if (allows(trouble) && random_.chance(0.5)) faults.push_back(fault(trouble, spare_bus));
   int omissions = vehicle_.bound.omissions;
   for (int failed = 0; failed < vehicle_.bound.crashes && random_.chance(0.8); ++failed) {
-    const FaultKind kind = random_.pick(std::array{crash, crash, crash, pause, pause, link_down, bus_off,
-                                                   babble, anyone_may_fail() ? last_bit : crash});
+    const FaultKind kind =
+        random_.pick(std::array{crash, crash, crash, pause, pause, link_down, bus_off, babble, leave,
+                                wrong_plan, anyone_may_fail() ? last_bit : crash});
     Fault& failure = faults.emplace_back(fault(kind, BusChoice::both));
     failure.crash_sender = kind == last_bit;
     if (failure.crash_sender) failure.restart_after = outage();

@@ -51,7 +51,7 @@ class CoreDeployment final : public Deployment {
 
   [[nodiscard]] FrameLabel label(const can::Frame& frame) const override {
     const core::IdUse& use = plan().ids[frame.base_id()];
-    if (use.kind == core::Kind::unused || use.extended != frame.extended) return {};
+    if (!core::is_ours(use, frame)) return {};
     const auto [purpose, name] = kLabels[static_cast<std::size_t>(use.kind)];
     FrameLabel label{purpose, name, std::nullopt, kNoNode};
     if (use.kind == core::Kind::data || use.kind == core::Kind::answer) {
@@ -70,6 +70,7 @@ class CoreDeployment final : public Deployment {
     return core_guardian(plan(), node);
   }
   [[nodiscard]] Nanos watchdog() const override { return plan().timing.watchdog; }
+  [[nodiscard]] bool checks_plan() const override { return true; }
   [[nodiscard]] int topic(const can::Frame& frame) const override {
     const core::IdUse& use = plan().ids[frame.base_id()];
     const bool may_be_part =

@@ -1,6 +1,7 @@
 #include "deploy/core_layout.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cmath>
@@ -8,9 +9,11 @@
 
 #include "can/fragility.hpp"
 #include "deploy/core_timing.hpp"
+#include "deploy/plan_source.hpp"
 #include "protocol/core/codec/data_frames.hpp"
 #include "protocol/core/codec/group_frames.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::deploy {
 namespace {
@@ -40,16 +43,11 @@ bool every_cell_is_sturdy(const Plan& plan, const ClassPlan& of_class, Kind kind
   return true;
 }
 
-// Everything that gives a frame its meaning.
-Digest fingerprint(const Plan& plan) {
-  Digest digest = hash(0, plan.nodes, plan.omissions, plan.crashes, plan.timing.life_sign.count());
-  for (const NodeId computer : plan.computers) digest = hash(digest, computer);
-  for (const ClassPlan& c : plan.classes)
-    digest = hash(digest, c.deadline.count(), c.coarse_step.count(), c.first_long_id);
-  for (const ChannelPlan& c : plan.channels)
-    digest = hash(digest, c.stream, c.first_id, c.node, c.class_index, c.bytes(), c.window);
-  for (const Odds& odds : plan.odds) digest = hash(digest, std::bit_cast<std::uint64_t>(odds));
-  return digest;
+// Everything that gives a frame its meaning: the layout, and the names and signals that it stands for.
+Digest fingerprint(const Plan& plan, Vehicle vehicle) {
+  for (vehicle::Node& node : vehicle.nodes) node.program.clear();
+  const std::string text = vehicle::to_toml(vehicle) + to_source(plan);
+  return XXH3_64bits(text.data(), text.size());
 }
 
 }  // namespace
@@ -103,7 +101,7 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
   plan_.ids = ids_;
   plan_.odds = odds_;
   plan_.block_odds = block_odds_;
-  plan_.fingerprint = fingerprint(plan_);
+  plan_.fingerprint = fingerprint(plan_, vehicle);
 }
 
 // Streams go by class, then fastest first. Urgent ones that are released together are neighbours.

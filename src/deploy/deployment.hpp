@@ -33,6 +33,8 @@ class Deployment {
   [[nodiscard]] virtual std::vector<can::GuardianRule> guardian_rules(NodeId /*node*/) const { return {}; }
   // The watchdog empties the mailboxes of a node whose software has been stalled this long.
   [[nodiscard]] virtual Nanos watchdog() const { return kNever; }
+  // Whether nodes that were laid out for different vehicles keep apart.
+  [[nodiscard]] virtual bool checks_plan() const { return false; }
   // Its bit in a protocol::TopicSet.
   [[nodiscard]] virtual int topic(const can::Frame& /*frame*/) const { return 0; }
   // A node that loads such a frame may have found what every node will, so all are woken with it.

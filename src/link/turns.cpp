@@ -140,7 +140,8 @@ void encode(const node::Turn& turn, node::EventRing log, NodeId node, std::vecto
 node::Turn decode_turn(Message message, std::vector<wire::Report>& ring) {
   node::Turn turn = take<node::Turn>(message, 1)[0];
   const auto reports = take<wire::Report>(message, message.size() / sizeof(wire::Report));
-  require(message.empty() && turn.order <= node::Order::stop && is_bool(turn.survey) && is_bool(turn.eager),
+  require(message.empty() && turn.order <= node::Order::stop && is_bool(turn.survey) && is_bool(turn.eager) &&
+              is_bool(turn.wrong_plan),
           "a malformed turn");
   ring.resize(std::max(ring.size(), std::bit_ceil(reports.size())));
   std::ranges::copy(reports, ring.begin());
@@ -186,7 +187,10 @@ node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const
   const ReplyHead& head = take<ReplyHead>(message, 1)[0];
   const auto claims = take<node::Claim>(message, head.claims);
   for (const node::Claim& claim : claims)
-    require(claim.node == asked.node && claim.kind <= node::Claim::Kind::clock &&
+    require(claim.node == asked.node && claim.kind <= node::Claim::Kind::plan_refused &&
+                (claim.kind < node::Claim::Kind::leave ||
+                 (claim.at >= asked.earliest &&
+                  claim.at <= std::max(asked.turn.until - asked.turn.zero, Nanos{0}))) &&
                 (claim.kind != node::Claim::Kind::clock || is_time(claim.clock.now)),
             "a malformed claim");
   const node::Reply reply{&head.standing,

@@ -73,6 +73,9 @@ class Host {
   // come as on_fetched calls and one on_fetch_done. False if a fetch is under way or the protocol has no log.
   virtual bool replay(Range range) = 0;
   virtual bool fetch_latest() = 0;
+  // Leaves the group on purpose. Later submits are refused, earlier ones get their outcomes, and on_left
+  // follows. False for a computer without which no majority of computers would be members.
+  virtual bool leave() { return false; }
   // On a computer: how many of its disk's entries other disks still lack.
   [[nodiscard]] virtual protocol::Shortfall shortfall() const { return {}; }
 
@@ -118,6 +121,12 @@ class Application {
   virtual void on_view(Position /*position*/, NodeSet /*members*/) {}
   // This node is no longer a member, and misses every position up to its next view.
   virtual void on_excluded() {}
+  // It has begun to leave, at its own wish or the scenario's.
+  virtual void on_leaving() {}
+  // Every message has its outcome and the node is out of the view. It is about to be switched off.
+  virtual void on_left() {}
+  // It cannot join, since the group that it hears was built from another vehicle file.
+  virtual void on_wrong_plan() {}
 
   // The message is ordered and will never be lost.
   virtual void on_accept(StreamId /*stream*/, Serial /*n*/, Position /*position*/, bool /*late*/) {}

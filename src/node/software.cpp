@@ -29,6 +29,17 @@ disk::LogOptions log_options(const vehicle::Vehicle& vehicle) {
   return options;
 }
 
+// The vehicle as another revision of its file has it. One more urgent stream moves every later identifier.
+vehicle::Vehicle revised(vehicle::Vehicle vehicle, NodeId node) {
+  vehicle.streams.push_back({.name = "revision",
+                             .sender = node,
+                             .bytes = 8,
+                             .period = std::chrono::seconds(1),
+                             .offset = {},
+                             .min_gap = {}});
+  return vehicle;
+}
+
 }  // namespace
 
 Software::Software(const Setup& setup, const deploy::Deployment& deployment, NodeId node,
@@ -78,6 +89,10 @@ Reply Software::take(const Turn& turn, EventRing log) {
       flips_due_ += turn.flips;
       flip_disk_bytes();
       break;
+    case Order::leave:
+      leave();
+      follow_up();
+      break;
     case Order::lose_power:
       if (disk_) disk_->lose_power(vehicle::Random(setup_.seed, kPowerLossDraw + node_, life_).next());
       break;
@@ -118,7 +133,8 @@ void Software::start(const Turn& turn) {
   protocol::Ports ports{*this, *this, disk_.get(), pulsed ? this : nullptr, entropy};
   if (turn.battery.set_at != kNever)
     ports.battery_offset = turn.battery.time - clock_.local(turn.battery.set_at);
-  stack_ = deployment_.make_stack(node_, ports);
+  if (turn.wrong_plan) wrong_deployment_ = deploy::deploy(revised(vehicle(), node_), setup_.protocol);
+  stack_ = (wrong_deployment_ ? *wrong_deployment_ : deployment_).make_stack(node_, ports);
   if (!pulsed && stack_->has_clock()) {
     application_clock_.follow(*stack_);
     look_at_clock();
@@ -258,6 +274,11 @@ void Software::carry_out(const Request& request) {
     record::pack_body(bodies_, data);
     stack_->submit(local, request.stream, request.n, data);
     return;
+  }
+  if (request.kind == Request::Kind::leave) {
+    tell(Claim::Kind::leave);
+    application().on_leaving();
+    return stack_->leave(local);
   }
   const bool begun = request.kind == Request::Kind::replay ? stack_->replay(local, request.range)
                                                            : stack_->fetch_latest(local);

@@ -43,7 +43,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
  private:
   // What the application asked for in a callback.
   struct Request {
-    enum class Kind : std::uint8_t { submit, replay, fetch_latest } kind;
+    enum class Kind : std::uint8_t { submit, replay, fetch_latest, leave } kind;
     StreamId stream = 0;
     Serial n = 0;
     std::size_t data_at = 0;  // in request_bytes_
@@ -70,6 +70,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   [[nodiscard]] Nanos true_time() const { return std::max(now_ - zero_, Nanos{0}); }
   void look_at_clock();
   record::Event& note(record::EventKind kind, StreamId stream = 0, Serial n = 0);
+  void tell(Claim::Kind news);
   Claim& claim(Claim::Kind kind, std::string_view text);
   Application& application() {
     if (before_callback) before_callback(now(), life_);
@@ -85,6 +86,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void set_timer(Nanos at) override;
   bool replay(Range range) override;
   bool fetch_latest() override;
+  bool leave() override;
   [[nodiscard]] protocol::Shortfall shortfall() const override { return stack_->status().shortfall; }
   bool fetch(const Request& request);
   void check(bool condition, std::string_view what) override;
@@ -105,6 +107,8 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void on_bus_health(BusId bus, bool working) override;
   void on_fetched(Position position, const protocol::Entry& entry) override;
   void on_fetch_done() override;
+  void on_left() override;
+  void on_wrong_plan() override;
 
   const Setup& setup_;
   const deploy::Deployment& deployment_;
@@ -129,6 +133,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
 
   std::shared_ptr<disk::Medium> medium_;
   std::unique_ptr<disk::DiskLog> disk_;
+  std::unique_ptr<deploy::Deployment> wrong_deployment_;
   std::shared_ptr<protocol::Stack> stack_;
   Application& application_;
   std::vector<Request> requests_;

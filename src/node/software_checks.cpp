@@ -13,6 +13,8 @@ Claim& Software::claim(Claim::Kind kind, std::string_view text) {
   return made;
 }
 
+void Software::tell(Claim::Kind news) { claim(news, {}).at = true_time(); }
+
 // Every node looks at the same instants, so that the bus can compare them.
 void Software::look_at_clock() {
   constexpr Nanos kPeriod = std::chrono::microseconds(7001);

@@ -41,6 +41,12 @@ bool Software::replay(Range range) { return fetch({.kind = Request::Kind::replay
 
 bool Software::fetch_latest() { return fetch({.kind = Request::Kind::fetch_latest}); }
 
+bool Software::leave() {
+  if (standing_.leaving || !stack_->may_leave()) return standing_.leaving;
+  requests_.push_back({.kind = Request::Kind::leave});
+  return standing_.leaving = true;
+}
+
 bool Software::fetch(const Request& request) {
   if (fetching_ || setup_.protocol != deploy::kDefaultProtocol) return false;
   fetching_ = true;
@@ -137,6 +143,16 @@ void Software::on_fetched(Position position, const protocol::Entry& entry) {
 void Software::on_fetch_done() {
   fetching_ = false;
   application().on_fetch_done();
+}
+
+void Software::on_left() {
+  tell(Claim::Kind::left);
+  application().on_left();
+}
+
+void Software::on_wrong_plan() {
+  tell(Claim::Kind::plan_refused);
+  application().on_wrong_plan();
 }
 
 }  // namespace kestrel::node

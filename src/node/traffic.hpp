@@ -27,6 +27,7 @@ class Traffic final : public Application {
   void on_timer() override;
   // Whatever a node is given first is the view that it joins in.
   void on_entries(Position /*first*/, std::span<const Entry> /*entries*/) override { joined_ = true; }
+  void on_leaving() override { sources_.clear(); }
   void on_surge(int class_index, double factor) override;
 
  private:

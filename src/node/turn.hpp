@@ -24,6 +24,7 @@ enum class Order : std::uint8_t {
   resume,      // the events were queued during a stall: take them all at `until`
   surge,       // class_index, factor
   disk_fault,  // disk_fault, flips
+  leave,       // on purpose
   lose_power,  // a kill follows
   stop,        // the run is over
 };
@@ -48,6 +49,7 @@ struct Turn {
   Order order = Order::run;
   bool survey = false;                               // fill in Reply::status and Reply::marks
   bool eager = false;                                // ask for the next turn at any event or timer
+  bool wrong_plan = false;                           // start
   vehicle::DiskFate disk = vehicle::DiskFate::kept;  // start
   disk::DiskFault disk_fault = disk::DiskFault::none;
 };
@@ -68,10 +70,10 @@ struct Delivered {
   std::uint32_t events_before = 0;  // how many of Reply::events came first
 };
 
-// From Host::check or Host::check_state, or a look at the node's synchronised clock.
+// From Host::check or Host::check_state, a look at the node's synchronised clock, or news for the record.
 struct Claim {
-  enum class Kind : std::uint8_t { failed_check, state, clock };
-  Nanos at{};  // vehicle time: the true one for a clock, and otherwise the application's
+  enum class Kind : std::uint8_t { failed_check, state, clock, leave, left, plan_refused };
+  Nanos at{};  // vehicle time: the application's for its checks, and otherwise the true one
   protocol::Position position = 0;
   std::uint64_t digest = 0;
   protocol::VehicleTime clock{};
@@ -85,6 +87,7 @@ struct Claim {
 struct Standing {
   protocol::Interest interest;  // in bus time, the application's and the disk's wishes included
   std::uint32_t syncs = 0;      // begun in this turn
+  bool leaving = false;
   Battery battery;
   protocol::Status status;
   protocol::Marks marks;

@@ -73,6 +73,10 @@ class Listener {
   // Answers to Stack::replay (rising positions) and Stack::fetch_latest (one entry a stream).
   virtual void on_fetched(Position position, const Entry& entry) = 0;
   virtual void on_fetch_done() = 0;
+  // The end of Stack::leave. The node may be switched off.
+  virtual void on_left() {}
+  // The node cannot join, since the group that it hears has another plan.
+  virtual void on_wrong_plan() {}
 
  protected:
   ~Listener() = default;
@@ -209,6 +213,11 @@ class Stack {
   // Fetch logged entries in the background. False if a fetch is under way or the protocol keeps no log.
   virtual bool replay(Nanos /*now*/, Range /*range*/) { return false; }
   virtual bool fetch_latest(Nanos /*now*/) { return false; }
+  // Refuses further submits, waits for the outcomes of the others, and then has the node taken out of the
+  // view.
+  virtual void leave(Nanos /*now*/) {}
+  // False for a computer that a majority needs, or if the protocol cannot. leave() waits until it is true.
+  [[nodiscard]] virtual bool may_leave() const { return false; }
   // The node is being switched off in good order: every open submit gets its outcome now.
   virtual void stop(Nanos now) = 0;
 

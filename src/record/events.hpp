@@ -89,13 +89,18 @@ enum class FaultKind : std::uint8_t {
   disk_full,
   sync_fail,
   disk_corrupt,
-  repair,  // ends every fault of the kind `ends` that has no `until`, and has this node, buses, side and
-           // class
+  repair,      // ends every fault of the kind `ends` that has no `until`, and has this node, buses, side and
+               // class
+  leave,       // the node begins to leave on purpose
+  left,        // it is out, and a crash follows when it is switched off
+  wrong_plan,  // it has just started with the plan of another vehicle file
+  plan_refused,  // it has found that out
 };
 inline constexpr auto kFaultNames = std::to_array<std::string_view>(
-    {"crash",    "restart",  "pause",     "link_down", "bus_off",      "bus_down", "split",
-     "flip",     "last_bit", "noise",     "burst",     "babble",       "surge",    "power_cycle",
-     "omission", "resume",   "disk_full", "sync_fail", "disk_corrupt", "repair"});
+    {"crash",        "restart",     "pause",    "link_down", "bus_off",    "bus_down",
+     "split",        "flip",        "last_bit", "noise",     "burst",      "babble",
+     "surge",        "power_cycle", "omission", "resume",    "disk_full",  "sync_fail",
+     "disk_corrupt", "repair",      "leave",    "left",      "wrong_plan", "plan_refused"});
 
 using Disk = vehicle::DiskFate;
 

@@ -203,6 +203,11 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
   alarmed_ |= reply.standing->interest.alarm;
   wakes_.set(node, reply.standing->interest);
   recorder_.add(reply);
+  seat.leaving = reply.standing->leaving;
+  for (const node::Claim& claim : reply.claims) {
+    if (claim.kind == node::Claim::Kind::left && on_left)
+      on_left(node, std::min(recorder_.zero() + claim.at, now_));
+  }
   if (reply.deliveries.empty()) return;
   viewed_ = true;
   seat.next_position = reply.deliveries.back().batch.first + reply.deliveries.back().entries;

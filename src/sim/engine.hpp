@@ -71,6 +71,9 @@ class Engine {
   // Catches up stragglers, and lets the record pass on what is complete.
   void tidy();
 
+  // If set, it is told that a node has left on purpose, and at what bus time.
+  std::function<void(NodeId, Nanos)> on_left;
+
   // The nodes must have been launched.
   void start(NodeId node, node::Turn turn);
   // Catch it up first.
@@ -88,6 +91,7 @@ class Engine {
   [[nodiscard]] NodeSet alive() const { return alive_; }
   [[nodiscard]] NodeSet running() const { return alive_ & ~stalled_; }
   [[nodiscard]] bool paused(NodeId node) const { return contains(stalled_, node) && !seats_[node].babble; }
+  [[nodiscard]] bool leaving(NodeId node) const { return seats_[node].leaving; }
   [[nodiscard]] bool viewed() const { return viewed_; }
   // Up to when the node's history is whole.
   [[nodiscard]] Nanos whole_until(NodeId node) const {
@@ -110,6 +114,7 @@ class Engine {
     protocol::Position next_position = 0;
     protocol::Status status;
     protocol::Marks marks;
+    bool leaving = false;
     int stalls = 0;
     std::uint64_t stall_number = 0;
     std::optional<Backlog> backlog;

@@ -33,6 +33,7 @@ Injector::Injector(const node::Setup& setup, const deploy::Deployment& deploymen
       engine_(engine),
       recorder_(recorder) {
   for (int node = 0; node < kMaxNodes; ++node) nodes_[node].life = lives[node];
+  engine.on_left = std::bind_front(&Injector::on_left, this);
 }
 
 void Injector::boot(const std::vector<Fault>& faults) {
@@ -97,6 +98,8 @@ Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
       engine_.wire().faults_waiting() >= kMostWaiting)
     return "too many faults are still waiting for their frames";
   if (fault.kind == FaultKind::pause || fault.kind == FaultKind::babble) return stall(fault);
+  if (fault.kind == FaultKind::leave) return leave(fault);
+  if (fault.kind == FaultKind::wrong_plan) return load_wrong_plan(fault);
   if (fault.kind == FaultKind::crash) {
     if (!contains(engine_.alive(), fault.node)) return crash_the_dead(fault);
     if (fault.mid_frame) {

@@ -50,6 +50,8 @@ class Injector final : public Witness {
     std::uint16_t flips = 0;                           // not yet passed on
     int disk_full = 0;                                 // how many such faults are in force
     int sync_fail = 0;
+    int wrong_plan = 0;
+    std::optional<Nanos> back_after;  // it has left
     disk::DiskFault told_disk_fault = disk::DiskFault::none;
     std::vector<double> told_surges;  // by class
 
@@ -78,6 +80,10 @@ class Injector final : public Witness {
   void restart_after(NodeSet nodes, std::optional<Nanos> delay);
   NodeSet start(NodeSet nodes);
   Miss stall(const vehicle::Fault& fault);
+  Miss leave(const vehicle::Fault& fault);
+  void on_left(NodeId id, Nanos at);
+  Miss load_wrong_plan(const vehicle::Fault& fault);
+  void reboot(NodeId node);
   void surge(const vehicle::Fault& fault);
   void strike_disk(const vehicle::Fault& fault);
   void tell_conditions(NodeSet nodes);

@@ -73,10 +73,14 @@ NodeSet Injector::start(NodeSet nodes) {
                      .node = id,
                      .disk = static_cast<record::Disk>(node.disk)});
     }
+    if (node.wrong_plan > 0)
+      recorder_.add({.at = engine_.now(), .kind = record::FaultKind::wrong_plan, .node = id});
+    node.back_after.reset();
     node.told_disk_fault = node.disk_fault();
     node.told_surges.assign(vehicle_.classes.size(), 1);
     engine_.start(id, {.life = node.life,
                        .flips = std::exchange(node.flips, 0),
+                       .wrong_plan = node.wrong_plan > 0,
                        .disk = std::exchange(node.disk, vehicle::DiskFate::kept),
                        .disk_fault = node.told_disk_fault});
   });

@@ -41,11 +41,25 @@ void Recorder::add(const node::Reply& reply) {
   for (; events < reply.events.size(); ++events) sink_.add(reply.events[events]);
   for (ByteSpan rest = reply.bodies; const auto body = record::unpack_body(rest);) sink_.add_body(*body);
   for (const node::Claim& claim : reply.claims) {
-    if (claim.kind == node::Claim::Kind::clock) {
-      clocks_.add(claim);
-    } else {
-      checks_.add(claim);
-    }
+    add(claim);
+  }
+}
+
+void Recorder::add(const node::Claim& claim) {
+  const auto note = [&](record::FaultKind kind) {
+    add(record::Fault{.at = zero_ == kNever ? Nanos{0} : zero_ + claim.at, .kind = kind, .node = claim.node});
+  };
+  switch (claim.kind) {
+    case node::Claim::Kind::clock:
+      return clocks_.add(claim);
+    case node::Claim::Kind::leave:
+      return note(record::FaultKind::leave);
+    case node::Claim::Kind::left:
+      return note(record::FaultKind::left);
+    case node::Claim::Kind::plan_refused:
+      return note(record::FaultKind::plan_refused);
+    default:
+      return checks_.add(claim);
   }
 }
 

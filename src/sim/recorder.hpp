@@ -33,6 +33,7 @@ class Recorder {
   [[nodiscard]] const ClockWatch& clocks() const { return clocks_; }
 
  private:
+  void add(const node::Claim& claim);
   void print(const wire::Attempt& attempt, const deploy::FrameLabel& label) const;
   [[nodiscard]] double trace_us(Nanos bus_time) const;
   [[nodiscard]] std::string names(NodeSet nodes) const;

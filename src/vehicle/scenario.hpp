@@ -31,10 +31,13 @@ enum class FaultKind : std::uint8_t {
   disk_corrupt,  // one stored byte of the node's disk, drawn from the seed, is inverted
   restart,       // starts a dead node, or all of them
   repair,        // ends faults that have no length
+  leave,         // the node leaves on purpose, and is then switched off
+  wrong_plan,    // the node restarts with software that was built from another revision of the vehicle file
 };
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
-    {"crash", "pause", "link_down", "bus_off", "bus_down", "split", "flip", "last_bit", "noise", "burst",
-     "babble", "surge", "power_cycle", "disk_full", "sync_fail", "disk_corrupt", "restart", "repair"});
+    {"crash",     "pause",        "link_down", "bus_off", "bus_down", "split",       "flip",
+     "last_bit",  "noise",        "burst",     "babble",  "surge",    "power_cycle", "disk_full",
+     "sync_fail", "disk_corrupt", "restart",   "repair",  "leave",    "wrong_plan"});
 constexpr std::string_view name_of(FaultKind kind) { return kFaultKindNames[static_cast<std::size_t>(kind)]; }
 
 constexpr bool is_on_bus(FaultKind kind) { return kind >= FaultKind::link_down && kind <= FaultKind::babble; }
@@ -43,7 +46,7 @@ constexpr bool is_on_bus(FaultKind kind) { return kind >= FaultKind::link_down &
 constexpr bool lasts(FaultKind kind) {
   using enum FaultKind;
   return (kind >= pause && kind <= split) || kind == noise || kind == babble || kind == surge ||
-         kind == disk_full || kind == sync_fail;
+         kind == disk_full || kind == sync_fail || kind == wrong_plan;
 }
 
 enum class BusChoice : std::uint8_t { a, b, both, any };
@@ -81,7 +84,7 @@ struct Fault {
   std::optional<int> class_index;  // flip, last_bit, burst, surge
   int skip = 0;                    // flip, last_bit, burst: let this many matching frames pass first
 
-  std::optional<Nanos> restart_after;  // crash, last_bit
+  std::optional<Nanos> restart_after;  // crash, last_bit, leave
   bool mid_frame = false;              // crash
   DiskFate disk = DiskFate::kept;      // crash, power_cycle, restart
   std::optional<FaultKind> ends;       // repair: only this kind

@@ -30,6 +30,9 @@ Grammar grammar_of(FaultKind kind) {
   switch (kind) {
     case FaultKind::crash:
       return {{"node"}, {"mid_frame", "restart_after_ms", "disk"}};
+    case FaultKind::leave:
+      return {{"node"}, {"restart_after_ms"}};
+    case FaultKind::wrong_plan:
     case FaultKind::pause:
     case FaultKind::disk_full:
     case FaultKind::sync_fail:

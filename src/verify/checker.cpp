@@ -62,11 +62,27 @@ struct Checker::State {
     }
   }
 
+  void on_own_fault(const record::Fault& fault) {
+    using record::FaultKind;
+    if (fault.kind == FaultKind::plan_refused) context.verdict.plans_refused |= only(fault.node);
+    if (fault.kind == FaultKind::left) left |= only(fault.node);
+    if (fault.kind == FaultKind::restart) left &= ~only(fault.node);
+    if (fault.kind != FaultKind::crash) return;
+    if (contains(left, fault.node) && submits.any_open(fault.node)) {
+      context.breach(Promise::no_silent_failure, "left-early", fault.at, [&]() -> Context::Description {
+        return {fmt::format("{} left before all its messages had their outcomes", context.name(fault.node)),
+                context.line(fault)};
+      });
+    }
+    submits.on_crash(only(fault.node));
+  }
+
   Context context;
   Submits submits{context};
   Membership membership{context};
   std::unique_ptr<Deliveries> deliveries;
   LoadMeter load;
+  NodeSet left = 0;  // on purpose, so switching them off excuses nothing
   Nanos next_sweep = kSweepEvery;
   Nanos progress{};
 };
@@ -92,7 +108,9 @@ void Checker::on_event(const record::Event& event) {
     state_->context.rates.on_submit(event, situation.health());
     state_->submits.on_submit(event);
   } else if (event.kind == record::EventKind::excluded) {
-    state_->membership.on_excluded(event);
+    const bool by_choice =
+        contains(situation.health().leaving, event.node) && !state_->submits.any_open(event.node);
+    if (!by_choice) state_->membership.on_excluded(event);
     state_->deliveries->on_left(event.node);
     situation.on_excluded(event.node);
     state_->membership.update();
@@ -111,7 +129,7 @@ void Checker::on_fault(const record::Fault& fault) {
   state_->advance(fault.at);
   Context& context = state_->context;
   if (fault.kind == FaultKind::omission) ++context.verdict.tally.omissions;
-  if (fault.kind == FaultKind::crash && fault.node != kNoNode) state_->submits.on_crash(only(fault.node));
+  if (fault.node != kNoNode) state_->on_own_fault(fault);
   if (fault.kind == FaultKind::power_cycle) state_->submits.on_crash(context.vehicle.all_nodes());
 
   context.verdict.finished = false;  // a run that goes on after its end has been resumed

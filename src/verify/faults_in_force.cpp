@@ -38,12 +38,20 @@ void FaultsInForce::add(const Fault& fault) {
     case FaultKind::power_cycle: {
       const NodeSet killed = fault.kind == FaultKind::crash ? node_of(fault) : all_;
       crashed_ |= killed;
+      leaving_ &= ~killed;
+      wrong_plan_ &= ~killed;
       end(FaultKind::pause, killed);
       end(FaultKind::babble, killed);
       break;
     }
     case FaultKind::restart:
       crashed_ &= ~(fault.node == kNoNode ? all_ : node_of(fault));
+      break;
+    case FaultKind::leave:
+      leaving_ |= node_of(fault);
+      break;
+    case FaultKind::wrong_plan:
+      wrong_plan_ |= node_of(fault);
       break;
     case FaultKind::repair:
       std::erase_if(lasting_, [&](const Fault& one) { return fault.repairs(one); });
@@ -114,7 +122,8 @@ std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
 Health FaultsInForce::health_at(Nanos now) {
   std::erase_if(lasting_, [&](const Fault& fault) { return fault.until <= now; });
   Health health;
-  health.crashed = crashed_;
+  health.crashed = crashed_ | wrong_plan_;
+  health.leaving = leaving_;
   health.broken = kBothBuses & ~buses_in_use_;
   for (const Fault& fault : lasting_) {
     if (fault.kind == FaultKind::pause) health.paused |= node_of(fault);
@@ -130,7 +139,7 @@ Health FaultsInForce::health_at(Nanos now) {
   }
   health.noisy = noisy_buses();
 
-  const NodeSet awake = all_ & ~crashed_ & ~health.paused;
+  const NodeSet awake = all_ & ~health.crashed & ~health.paused;
   const std::array by_bus{segments(0, awake), segments(1, awake)};
   std::vector<NodeSet> both = by_bus[0];
   both.insert(both.end(), by_bus[1].begin(), by_bus[1].end());
@@ -143,7 +152,7 @@ Health FaultsInForce::health_at(Nanos now) {
   });
   health.disabled = (all_ & ~awake) | health.babbling | (unplugged(0) & unplugged(1));
   health.correct = reaching & ~health.babbling;
-  health.hindered = all_ & ~crashed_ & ~reaching;
+  health.hindered = all_ & ~health.crashed & ~reaching;
   health.failed = all_ & ~reaching;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (std::ranges::any_of(by_bus[bus], [&](NodeSet part) { return (health.correct & ~part) == 0; })) {

@@ -16,6 +16,7 @@ struct Health {
   NodeSet disabled = 0;        // not correct, whatever the others do
   NodeSet short_of_disks = 0;  // these cannot reach or write most disks
   NodeSet crashed = 0;
+  NodeSet leaving = 0;  // on purpose
   NodeSet babbling = 0;
   NodeSet paused = 0;
   NodeSet bad_disks = 0;      // full, or failing to sync
@@ -52,6 +53,8 @@ class FaultsInForce {
   NodeSet computers_;
   BusSet buses_in_use_;
   NodeSet crashed_ = 0;
+  NodeSet leaving_ = 0;
+  NodeSet wrong_plan_ = 0;  // to the group, these are as good as crashed
   std::vector<record::Fault> lasting_;
 };
 

@@ -30,7 +30,8 @@ void Membership::update() {
   failed_ = situation.health().failed;
 
   const Standing& standing = situation.timeline().now();
-  const NodeSet waiting = situation.quorum_lost_at() ? 0 : standing.correct & ~standing.in_group;
+  const NodeSet waiting =
+      situation.quorum_lost_at() ? 0 : standing.correct & ~standing.in_group & ~situation.health().leaving;
   for_each_node(waiting & ~waiting_, [&](NodeId node) { waits_[node] = onset(); });
   waiting_ = waiting;
   late_back_ &= waiting;

@@ -98,6 +98,14 @@ void Submits::end_lives(NodeSet nodes, Nanos crashed_at) {
   }
 }
 
+bool Submits::any_open(NodeId node) const {
+  const auto open = [&](const Message& message) {
+    return message.ended == kNever && context_.vehicle.streams[message.stream].sender == node;
+  };
+  return std::ranges::any_of(
+      streams_, [&](const Stream& stream) { return std::ranges::any_of(stream.messages, open); });
+}
+
 void Submits::sweep() {
   const Nanos horizon = context_.situation.now() - kKept;
   // A stalled node may still deliver what nobody else did.

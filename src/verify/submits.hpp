@@ -40,6 +40,8 @@ class Submits {
   void sweep();
   void finish();
 
+  // Whether a message of the node's present life has no outcome yet.
+  [[nodiscard]] bool any_open(NodeId node) const;
   // In submit order.
   std::vector<Message>& of_stream(StreamId stream) { return streams_[stream].messages; }
   Message* find(StreamId stream, std::uint32_t life, std::uint32_t n);

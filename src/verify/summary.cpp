@@ -186,6 +186,9 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
     }
   }
   summary["promises"] = promises_json(verdict);
+  summary["plans_refused"] = Json::array();
+  for_each_node(verdict.plans_refused,
+                [&](NodeId node) { summary["plans_refused"].push_back(info.vehicle.nodes[node].name); });
   summary["program_failures"] = Json::array();
   for (const record::ProgramFailure& one : verdict.program_failures) {
     summary["program_failures"].push_back({{"t", micros(one.at)},
@@ -214,6 +217,10 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
     breached |= finding.breaches != 0;
   }
   text += '\n';
+  for_each_node(verdict.plans_refused, [&](NodeId node) {
+    text += fmt::format("REFUSED: {} could not join, since it was built from another vehicle file\n",
+                        info.vehicle.nodes[node].name);
+  });
   for (const record::ProgramFailure& failure : verdict.program_failures) {
     text += fmt::format("PROGRAM FAILED: {}\n", failure.text());
     breached = true;

@@ -120,6 +120,7 @@ void Timeliness::on_outcome(const record::Event& event, Message& message) {
   if (event.kind == record::EventKind::accept) {
     compare_sender_flags(event.at, message, event.late);
   } else if (event.kind == record::EventKind::refuse) {
+    if (event.at == message.submitted && contains(context_.situation.health().leaving, event.node)) return;
     // Judged later, since the line that explains it may come in the same instant.
     refusals_.push_back({event, message.submitted});
   }

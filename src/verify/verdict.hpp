@@ -77,6 +77,7 @@ struct Verdict {
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good
   std::optional<PassedLimit> passed_limit;
+  NodeSet plans_refused = 0;  // nodes that found that the group has another plan
   Load load{};
   bool finished = false;  // the run ended in good order, and was not killed
   record::RunEnd end;

@@ -62,6 +62,7 @@ void Computer::on_own_timer(Timer timer) {
       return time_source_.on_timer();
     case Timer::hello:
       if (deserted()) voter_.retire();
+      if (!plan_check_.may_found()) asker_.ask_for_snapshot();
       if (const auto founding = founder_.on_timer()) {
         context_.marks.hit(Mark::cold_start);
         install(*founding, std::nullopt);
@@ -302,8 +303,13 @@ bool Computer::is_current(const Ask& ask) const {
 
 // A stalled group answers only computers, whose vote it may need. To others its state may be a dead end.
 void Computer::on_ask(const Header& header, const can::Event& event) {
-  const auto ask = decode<Ask>(header.fields);
-  if (event.kind == can::EventKind::sent) return;
+  const std::optional<Ask> read = Ask::read(context_.plan, header, event.frame);
+  if (event.kind == can::EventKind::sent || !read) return;
+  const Ask& ask = *read;
+  if (event.frame.remote && ask.asker != 0) {
+    plan_check_.on_greeting(ask.asker - 1);
+    founder_.on_greeting();
+  }
   if (ask.asker != 0 && ask.asker <= context_.plan.seats()) detector_.on_computer(ask.asker - 1);
   if (ask.what != Ask::For::snapshot) {
     const bool hasty = header.kind == Kind::ask && is_current(ask);

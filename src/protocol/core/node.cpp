@@ -19,7 +19,8 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       mender_(context_, pool_, clock_, outbox_, transmitter_),
       membership_(context_, learner_.tip(), pool_, thrift_, transmitter_),
       snapshots_(plan, arena),
-      arrears_(context_, learner_, lines_) {}
+      arrears_(context_, learner_, lines_),
+      plan_check_(context_, transmitter_) {}
 
 void Node::start(Nanos now) {
   context_.now = started_ = now;
@@ -63,7 +64,8 @@ void Node::on_own_timer(Timer timer) {
 void Node::submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) {
   context_.now = now;
   Listener& listener = context_.ports.listener;
-  if (!membership_.member()) return listener.on_refuse(stream, serial, Refusal::not_member);
+  if (!membership_.member() || intent_ != Intent::stay)
+    return listener.on_refuse(stream, serial, Refusal::not_member);
   if (now - last_commit_ > context_.timing.no_quorum)
     return listener.on_refuse(stream, serial, Refusal::no_quorum);
   outbox_.submit(context_.plan.rank_of_stream[stream], serial, data);
@@ -84,6 +86,39 @@ bool Node::fetch_latest(Nanos now) {
   return started;
 }
 
+bool Node::may_leave() const {
+  const Plan& plan = context_.plan;
+  const auto stays = [&](NodeId node) { return node != context_.self && contains(tip().view, node); };
+  return !context_.is_computer() || std::ranges::count_if(plan.computers, stays) >= plan.majority();
+}
+
+void Node::leave(Nanos now) {
+  context_.now = now;
+  intent_ = std::max(intent_, Intent::leave);
+  review_leaving();
+  finish();
+}
+
+// Until then it goes on as any node, and even joins again to learn its outcomes.
+bool Node::free_to_go() const {
+  if (intent_ != Intent::leave) return intent_ == Intent::gone;
+  const bool joining = membership_.joining() && context_.now < give_up_at();
+  return outbox_.empty() && log_.settled() && may_leave() && !joining;
+}
+
+// A node that is in the view without being a member asks to be removed.
+void Node::review_leaving() {
+  if (intent_ == Intent::gone || !free_to_go()) return;
+  if (membership_.member()) {
+    exclude();
+    review_standing();
+  }
+  if (contains(tip().view, context_.self) && context_.now < give_up_at()) return;
+  intent_ = Intent::gone;
+  membership_.leave();
+  context_.ports.listener.on_left();
+}
+
 void Node::stop(Nanos now) {
   context_.now = now;
   outbox_.close();
@@ -92,6 +127,7 @@ void Node::stop(Nanos now) {
 
 void Node::settle() {
   follow();
+  if (intent_ == Intent::leave) review_leaving();
   if (!context_.is_computer() && !asker_.active() && !transmitter_.offer_stands()) return finish();
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (!has_bus(lines_.usable(), bus) || context_.stale()) continue;
@@ -177,6 +213,7 @@ void Node::advance() {
 
 void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from) {
   context_.marks.hit(Mark::snapshot);
+  plan_check_.on_snapshot();
   const bool stays = snapshot.tip.id.era == tip().id.era && contains(snapshot.tip.view, context_.self);
   if (!stays) exclude();
   if (!membership_.member()) membership_.leave();
@@ -223,7 +260,8 @@ void Node::review_arrears() {
 bool Node::ready_to_join() const {
   const bool keeps_up =
       followed_whole_ && learner_.lag() == 0 && context_.now - started_ >= context_.timing.listen;
-  return clock_.sound() && ((keeps_up && !on_probation() && !thrift_.lacks_listed()) || tip().view == 0);
+  return clock_.sound() && !free_to_go() &&
+         ((keeps_up && !on_probation() && !thrift_.lacks_listed()) || tip().view == 0);
 }
 
 void Node::review_standing() {
@@ -244,7 +282,8 @@ constexpr TopicSet kRoutine =
 
 Interest Node::interest(bool callbacks) const {
   const Timers& timers = context_.timers;
-  if (!membership_.member() || asker_.active() || transmitter_.offering() || log_.gap_since() != kNever)
+  if (!membership_.member() || intent_ != Intent::stay || asker_.active() || transmitter_.offering() ||
+      log_.gap_since() != kNever)
     return Interest::everything(timers.next());
   Interest interest{
       .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing>(),

@@ -12,6 +12,7 @@
 #include "protocol/core/policy/mender.hpp"
 #include "protocol/core/policy/thrift.hpp"
 #include "protocol/core/services/membership.hpp"
+#include "protocol/core/services/plan_check.hpp"
 #include "protocol/core/services/snapshot.hpp"
 #include "protocol/core/services/vehicle_clock.hpp"
 
@@ -33,6 +34,8 @@ class Node : public Stack {
   void submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) final;
   bool replay(Nanos now, Range range) final;
   bool fetch_latest(Nanos now) final;
+  void leave(Nanos now) final;
+  [[nodiscard]] bool may_leave() const final;
   void stop(Nanos now) final;
   [[nodiscard]] Interest interest(bool callbacks) const override;
   [[nodiscard]] Status status() const override;
@@ -109,12 +112,15 @@ class Node : public Stack {
   Membership membership_;
   SnapshotReceiver snapshots_;
   Arrears arrears_;
+  PlanCheck plan_check_;
   std::array<Nanos, kBusCount> last_event_{};
   Kind wanted_kind_ = Kind::unused;  // under which it was itself waiting to send the frame in hand
 
   Nanos last_commit_ = kLongAgo;  // that it followed
 
  private:
+  enum class Intent : std::uint8_t { stay, leave, gone };
+
   // node_frames.cpp
   void on_frame(const can::Event& event);
   bool on_message(const IdUse& use, const can::Event& event);
@@ -138,9 +144,12 @@ class Node : public Stack {
   void advance();
   void review_standing();
   void review_arrears();
+  void review_leaving();
+  [[nodiscard]] bool free_to_go() const;
   [[nodiscard]] bool ready_to_join() const;
   void finish();
 
+  Intent intent_ = Intent::stay;
   Nanos started_{};
   bool followed_whole_ = false;  // the last round
 };

@@ -34,6 +34,7 @@ void Node::on_error(const can::Event& event) {
   if (received) {
     lines_.on_error(event);
     arrears_.on_error();
+    plan_check_.on_error();
     if (has_bus(lines_.watched(), event.bus)) asker_.on_error(event.bus);
   } else {
     lines_.on_send_failed(event);
@@ -58,6 +59,7 @@ void Node::on_frame(const can::Event& event) {
   lines_.on_frame(event, !one_bus);
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
   hold_.on_frame(event.bus, use.kind >= kFirstHeld && context_.plan.topic_of(use) != kUrgentTopic);
+  plan_check_.on_frame(use, event);
   if (!is_ours(use, event.frame)) {
     on_stray(event);
   } else if (use.kind == Kind::data || use.kind == Kind::answer) {
@@ -265,6 +267,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
 // A stalled era is over once a computer has resigned from it, however long the next takes to found.
 void Node::on_hello(const Header& header, const can::Event& event) {
   const auto hello = Hello::read(context_.plan, header, event.frame);
+  if (hello) plan_check_.on_hello();
   const bool stalled = event.at - last_commit_ > context_.timing.longest_lull();
   if (hello && hello->resigned && hello->standing.era >= tip().id.era && stalled) exclude();
 }

@@ -25,7 +25,7 @@ can::Frame make_frame(const Plan& plan, Header header, Word data, int size) {
   const IdShare share = share_of(header.kind);
   const std::uint32_t first = plan.id_of(header.kind) + header.owner * share.each();
   const auto frame = [&](std::uint32_t id, Word payload) {
-    return can::Frame{id, header.extended, false, static_cast<std::uint8_t>(size),
+    return can::Frame{id, header.extended, header.remote, static_cast<std::uint8_t>(size),
                       bytes_of(low_bits(payload, 8 * size))};
   };
   if (!header.extended) return frame(first + header.fields, data);

@@ -91,10 +91,15 @@ struct Header {
   std::uint8_t owner = 0;
   std::uint32_t fields = 0;
   bool extended = false;
+  bool remote = false;
 };
+
+// A node that may have another plan asks for a snapshot with a greeting. No other frame has that shape.
+constexpr bool is_greeting(const can::Frame& frame) { return frame.remote && frame.extended; }
 
 // Whether any node sends such a frame. Two flipped bits can make a length code of 8 a higher one.
 constexpr bool is_ours(const IdUse& use, const can::Frame& frame) {
+  if (is_greeting(frame)) return use.kind == Kind::slow_ask && use.extended;
   const int longest = frame.remote && use.kind != Kind::life_sign ? 0 : 8;
   return use.kind != Kind::unused && use.extended == frame.extended && frame.dlc <= longest;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "protocol/core/codec/header.hpp"
 #include "protocol/core/codec/names.hpp"
@@ -86,8 +87,18 @@ struct Ask {
   }
 
   static constexpr std::uint16_t subject_of(RoundNo round) { return round % (kNoTip / 2 + 1); }
+  // Without a tip it is a greeting, and part of the plan's fingerprint takes the subject's place.
   [[nodiscard]] can::Frame frame(const Plan& plan, Kind kind) const {
-    return make_frame(plan, {kind, 0, static_cast<std::uint32_t>(encode(*this)), true});
+    Ask sent = *this;
+    const bool greets = what == For::snapshot && subject == kNoTip;
+    if (greets) sent.subject = static_cast<std::uint16_t>(plan.fingerprint & kNoTip);
+    return make_frame(plan, {kind, 0, static_cast<std::uint32_t>(encode(sent)), true, greets});
+  }
+  static std::optional<Ask> read(const Plan& plan, const Header& header, const can::Frame& frame) {
+    auto ask = decode<Ask>(header.fields);
+    if (!frame.remote) return ask;
+    const bool same_plan = std::exchange(ask.subject, kNoTip) == (plan.fingerprint & kNoTip);
+    return same_plan && ask.what == For::snapshot ? std::optional(ask) : std::nullopt;
   }
   [[nodiscard]] bool same_thing(const Ask& other) const {
     return what == other.what && subject == other.subject;

@@ -54,6 +54,7 @@ void Transmitter::cancel(Kind kind) {
 
 void Transmitter::offer(BusId bus, const std::optional<can::Frame>& frame, bool patient) {
   Offer& offer = offers_[bus];
+  if (scope_ != Scope::all) return;
   if (frame ? patient && offer.frame == frame : offer.until <= context_.now) return;
   can::Controllers& controllers = context_.ports.controllers;
   const int mailbox = context_.plan.mailboxes - 1;
@@ -149,6 +150,11 @@ void Transmitter::refill() {
   note_expiry();
 }
 
+bool Transmitter::in_scope(const Want& want) const {
+  if (want.tag.kind == Kind::hello) return scope_ == Scope::hellos;
+  return is_greeting(want.frame) && context_.now >= hushed_until_;
+}
+
 void Transmitter::refill(BusId bus) {
   if (!has_bus(usable_, bus)) offer(bus, std::nullopt, false);
   const bool lent = context_.plan.mailboxes == 1 && offers_[bus].until > context_.now;
@@ -164,6 +170,7 @@ void Transmitter::refill(BusId bus) {
   unsigned kept = 0;
   for (Want& want : wants_) {
     if (!has_bus(want.buses & usable_, bus) || (want.held && has_bus(held_, bus))) continue;
+    if (scope_ != Scope::all && !in_scope(want)) continue;
     want.displaced |= chosen >= mailboxes.size();
     overflow_ |= want.displaced;
     if (chosen++ >= mailboxes.size()) continue;

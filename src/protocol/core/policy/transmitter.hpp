@@ -29,6 +29,9 @@ struct Terms {
   std::uint32_t place = 0;  // in the queue, as an arbitration key. By default the frame's own.
 };
 
+// What a node may send. Each includes the one before it.
+enum class Scope : std::uint8_t { greetings, hellos, all };
+
 class Transmitter {
  public:
   Transmitter(Context& context, Lines& lines, Arena& arena);
@@ -39,6 +42,11 @@ class Transmitter {
   void cancel(Kind kind);
   // A `patient` offer stays until it is sent or another call replaces it. No frame withdraws the last.
   void offer(BusId bus, const std::optional<can::Frame>& frame, bool patient);
+  // Frames beyond the scope wait.
+  void confine(Scope scope) { dirty_ |= std::exchange(scope_, scope) != scope; }
+  [[nodiscard]] Scope scope() const { return scope_; }
+  // Greetings wait too. Nothing marks that time, so they go with the first call after it.
+  void hush_until(Nanos until) { hushed_until_ = until; }
   void hold(BusSet buses) { dirty_ |= std::exchange(held_, buses) != buses && !wants_.empty(); }
 
   // Call for every frame, whoever sent it: an identical one is as good as ours. Returns its tag if it was
@@ -113,6 +121,7 @@ class Transmitter {
   void end_offer(const can::Event& event);
   void refill();
   void refill(BusId bus);
+  [[nodiscard]] bool in_scope(const Want& want) const;
   void note_expiry();
 
   Context& context_;
@@ -125,6 +134,8 @@ class Transmitter {
   BusSet held_ = 0;
   BusSet contended_ = 0;
   BusSet usable_ = kBothBuses;
+  Nanos hushed_until_ = kLongAgo;
+  Scope scope_ = Scope::all;
   bool dirty_ = false;
   bool overflow_ = false;
   bool moved_ = false;

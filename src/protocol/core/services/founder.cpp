@@ -28,6 +28,8 @@ void Founder::on_commit(Nanos until) {
                                                    : std::max(context_.now, stranded_from()));
 }
 
+void Founder::on_greeting() { context_.timers.set_by(Timer::hello, std::max(context_.now, stranded_from())); }
+
 void Founder::on_hello(const Header& header, const can::Event& event) {
   const Seat seat = header.owner;
   const auto read = Hello::read(context_.plan, header, event.frame);

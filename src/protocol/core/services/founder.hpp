@@ -27,6 +27,8 @@ class Founder {
   void spend_up_to(Position position);
   // Some era is working, at least until then.
   void on_commit(Nanos until);
+  // Another computer may be looking for an era.
+  void on_greeting();
   void on_hello(const Header& header, const can::Event& event);
   void on_promise(Seat seat, Nanos at);
   void on_synced();

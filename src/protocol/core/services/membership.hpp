@@ -26,6 +26,8 @@ class Membership {
   void on_life_sign_sent(const can::Event& event);
 
   [[nodiscard]] bool member() const { return member_; }
+  // A round may yet admit it.
+  [[nodiscard]] bool joining() const { return !member_ && requested_ != kNever && request_.ready; }
   [[nodiscard]] Nonce nonce() const { return request_.nonce; }
   [[nodiscard]] Nanos last_life_sign(BusId bus) const { return signed_[bus]; }
 

@@ -1,0 +1,117 @@
+"""A vehicle changes over its life: nodes leave on purpose, and nodes come with the wrong plan."""
+
+import json
+
+import pytest
+
+
+@pytest.fixture
+def fly(kestrel, root, tmp_path):
+    """Runs Kestrel-9, or another vehicle, and returns the summary and a way to read the history."""
+
+    def run(faults, *options, vehicle=root / "vehicles/kestrel-9.toml", out="run", **more):
+        (tmp_path / "scenario.toml").write_text(f"duration_s = 1\nfault = [{faults}]")
+        result = kestrel(
+            "run", vehicle, tmp_path / "scenario.toml", "--out", tmp_path / out, *options, **more
+        )
+        lines = kestrel(
+            "history", tmp_path / out, "--event", "submit,accept,refuse,unknown,view,fault"
+        ).stdout
+        history = [json.loads(line) for line in lines.splitlines()]
+        return json.loads((tmp_path / out / "summary.json").read_text()), history, result
+
+    return run
+
+
+def kinds(history, node):
+    faults = (line for line in history if line["ev"] == "fault" and line.get("node") == node)
+    return [line["kind"] for line in faults if line["kind"] != "omission"]
+
+
+def views(history, node, life):
+    return [line for line in history if line["ev"] == "view" and (line["node"], line["life"]) == (node, life)]
+
+
+@pytest.mark.parametrize("node", ["imu-a", "payload-1", "fc-a", "fc-b"])
+def test_a_node_leaves_a_loaded_vehicle_at_no_cost_and_comes_back(fly, node):
+    summary, history, _ = fly(f'{{kind = "leave", node = "{node}", at_ms = 200, restart_after_ms = 300}}')
+    assert kinds(history, node) == ["leave", "left", "crash", "restart"]
+    assert summary["accepted"] == summary["submitted"] > 5000
+    assert summary["late"] == 0 and summary["share_judged"] > 0.999
+    left = next(line["t"] for line in history if line.get("kind") == "left")
+    seen = views(history, "dh-a", 1)
+    assert [node in view["members"] for view in seen] == [True, False, True]
+    assert seen[1]["t"] < left + 200 and left < 450_000
+
+
+def test_leaving_gives_the_same_history_however_nodes_are_woken(fly):
+    faults = '{kind = "leave", node = "leader", at_ms = 50, every_ms = 170, restart_after_ms = 20}'
+    options = ("--duration", 0.5, "--in-process")
+    assert fly(faults, *options)[1] == fly(faults, *options, "--eager", out="eager")[1]
+
+
+def test_a_computer_that_a_majority_needs_stays(fly, six):
+    faults = '{kind = "leave", node = "fc-a", at_ms = 50}, {kind = "leave", node = "fc-b", at_ms = 300}'
+    summary, history, result = fly(faults, vehicle=six)
+    assert "fc-b cannot be spared" in result.stderr
+    assert kinds(history, "fc-b") == [] and summary["accepted"] == summary["submitted"]
+
+
+def test_of_two_computers_that_leave_together_one_stays_for_the_majority(fly, six):
+    faults = '{kind = "leave", node = "fc-a", at_ms = 50}, {kind = "leave", node = "fc-b", at_ms = 50}'
+    _, history, _ = fly(faults, vehicle=six)
+    assert sorted([kinds(history, "fc-a"), kinds(history, "fc-b")]) == [["leave"], ["leave", "left", "crash"]]
+    assert [line for line in history if line["ev"] == "accept"][-1]["t"] > 900_000
+
+
+def test_a_program_leaves_and_is_powered_on_later(fly, heater, environment, tmp_path):
+    vehicle = heater(
+        """
+        def on_view(self, view):
+            if self.node.life == 1 and view.position == 0:
+                self.node.submit("heater.state", b"1")
+                print("may leave", self.node.leave())
+        def on_leaving(self):
+            self.node.submit("heater.state", b"2")
+        def on_refuse(self, stream, n, reason):
+            print("refused", n, reason)
+        def on_accept(self, stream, n, position, late):
+            print("accepted", n)
+        def on_left(self):
+            print("left")
+        """
+    )
+    _, history, _ = fly('{kind = "restart", node = "heater", at_ms = 500}', vehicle=vehicle, env=environment)
+    told = [
+        line.partition("out: ")[2] for line in (tmp_path / "run/logs/heater.log").read_text().splitlines()
+    ]
+    assert told == ["may leave True", "refused 1 not_member", "accepted 0", "left"]
+    assert views(history, "heater", 2)
+
+
+@pytest.mark.parametrize("node", ["imu-a", "fc-a"])
+@pytest.mark.parametrize("guardian", ["true", "false"])
+def test_a_node_with_another_plan_is_refused_and_harms_nobody(fly, root, tmp_path, node, guardian):
+    vehicle = tmp_path / "vehicle.toml"
+    vehicle.write_text(
+        (root / "vehicles/kestrel-9.toml").read_text() + f"\n[hardware]\nguardian = {guardian}\n"
+    )
+    faults = f'{{kind = "wrong_plan", node = "{node}", at_ms = 100, for_ms = 600}}'
+    summary, history, result = fly(faults, vehicle=vehicle)
+    assert kinds(history, node) == ["crash", "restart", "wrong_plan", "plan_refused", "crash", "restart"]
+    assert summary["plans_refused"] == [node] and f"REFUSED: {node}" in result.stdout
+    assert not views(history, node, 2) and views(history, node, 3)
+    assert summary["late_between_correct"] == 0
+
+
+def test_the_group_starts_without_a_computer_that_has_another_plan(fly, six):
+    summary, history, _ = fly('{kind = "wrong_plan", node = "fc-a", at_power_on = true}', vehicle=six)
+    assert summary["plans_refused"] == ["fc-a"] and summary["accepted"] == summary["submitted"] > 0
+    assert all("fc-a" not in line["members"] for line in history if line["ev"] == "view")
+
+
+@pytest.mark.parametrize("old, new", [('"imu.', '"gyro.'), ("period_ms = 10\n", "period_ms = 10.001\n")])
+def test_any_change_of_meaning_changes_the_fingerprint(kestrel, six, tmp_path, old, new):
+    (tmp_path / "other.toml").write_text(six.read_text().replace(old, new))
+    plans = [kestrel("plan", file).stdout for file in (six, tmp_path / "other.toml")]
+    assert len({plan.partition("kPlan{")[2].split(",")[0] for plan in plans}) == 2
