@@ -172,7 +172,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
   speaker_.on_frame(event.bus);
-  if (news) asked_ = 0;
+  if (news && (answer || plan.urgent(rank))) asked_ &= ~bus_bit(event.bus);
 
   const bool urgent = plan.urgent(rank) && cell.waiting();
   const bool opens = news && urgent && cell.credible;

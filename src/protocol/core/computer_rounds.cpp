@@ -200,10 +200,12 @@ bool Computer::may_propose() {
   return voter_.bound() || context_.now - stood_back_ > (member ? 2 * timing.retry : timing.round_period);
 }
 
-// An election has shown a silence, so a new owner waits only for what it recalls.
+// An election has shown a silence. So a new owner waits only for what it recalls, or if it lacks more than
+// its predecessor's own message.
 Outstanding Computer::awaited() const {
   const bool recalls = recalling() != 0 || turns_.recalled() != 0;
-  return voter_.bound() || (voter_.promised().ballot > 0 && !recalls) ? Outstanding{} : outstanding();
+  const Outstanding lacks = voter_.bound() ? Outstanding{} : outstanding();
+  return voter_.promised().ballot > 0 && !recalls && lacks.due <= 1 ? Outstanding{} : lacks;
 }
 
 void Computer::propose_if_ready() {
@@ -328,9 +330,8 @@ BusSet Computer::recalling() const {
 
 std::optional<can::Frame> Computer::next_offer(BusId bus) const {
   if (const auto frame = diffuser_.offer(bus)) return frame;
-  // Back from a cut, it leaves the round to the others unless it can vote in it.
-  if (lines_.away())
-    return voter_.promised().voted == voter_.promised().ballot ? speaker_.offer(bus) : std::nullopt;
+  // Back from a cut, it leaves the round to the others until it hears that it is still in the same one.
+  if (lines_.away()) return std::nullopt;
   if (const auto frame = asker_.offer(bus)) return frame;
   if (has_bus(recalling(), bus)) return doubts_[bus].recall(context_, clock_, outstanding().streams);
   if (has_bus(calls_on_, bus))

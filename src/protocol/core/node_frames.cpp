@@ -278,6 +278,7 @@ void Node::on_accept(const Header& header, const can::Event& event) {
   const Learner::Page before = learner_.page(accept->round);
   const Learner::Place place = learner_.on_accept(*accept, bus_bit(event.bus));
   if (before.accept != accept) arrears_.on_proposal();
+  if (place == Learner::Place::open && learner_.grasp() == Learner::Grasp::verified) lines_.on_in_step();
   if (place == Learner::Place::open) asker_.on_accept(before.accept != accept);
   if (place == Learner::Place::future && !context_.is_computer()) asker_.forfeit(kBothBuses);
 
@@ -289,14 +290,14 @@ void Node::on_commit(const Header& header, const can::Event& event) {
   const auto round = static_cast<int>(header.fields);
   const RoundTag tag = tag_in(event.frame);
   const bool news = learner_.page(round).commit != tag;
-  learner_.on_commit(round, tag, bus_bit(event.bus));
+  const Learner::Place place = learner_.on_commit(round, tag, bus_bit(event.bus));
   if (news) arrears_.on_round();
   follow();
   review_arrears();
   clock_.on_commit(event);
   // So far behind, a round's number no longer tells.
   if (!in_touch() && learner_.lag() == 0 && !context_.stale()) asker_.ask_for_snapshot();
-  if (last_commit_ >= event.at) hold_.on_commit();
+  if (last_commit_ >= event.at || place != Learner::Place::past) hold_.on_commit();
   if (!round_under_way()) hold_.release(bus_bit(event.bus));
 }
 

@@ -65,7 +65,7 @@ void Lines::on_state(const can::Event& event) {
 void Lines::recover(BusId bus, bool own) {
   Line& line = lines_[bus];
   line.burst = line.unacknowledged = 0;
-  if (away_until_ == kNever) away_until_ = context_.now + context_.timing.hold + context_.timing.frame;
+  if (away_until_ == kNever) away_until_ = context_.now + context_.timing.longest_hold / 2;
   if (own) line.failures = line.strikes = 0;
   // A node whose own frames alone fail must not wreck the bus again after every frame of the others.
   if (line.strikes < kMostStrikes) {

@@ -14,7 +14,7 @@ void Turns::begin() {
     bus.progress = restarted_;
     bus.taken = bus.recalls = bus.detours = 0;
     bus.lost = {};
-    bus.errored = bus.drained = false;
+    bus.errored = bus.drained = bus.was_stuck = false;
   }
   look_soon();
 }
@@ -46,8 +46,8 @@ void Turns::on_event(const can::Event& event, After after) {
   bus.recalls += invites(bus) ? 1 : 0;
   bus.errored = after == After::error || (bus.errored && after != After::step);
   bus.slow_frames = after == After::slow_frame ? bus.slow_frames + 1 : 0;
-  if (after != After::slow_frame) bus.progress = event.at;
-  if (event.at - bus.progress < context_.timing.hold) bus.taken = 0;
+  if (after != After::slow_frame && after != After::repair) bus.progress = event.at;
+  if (after != After::slow_frame || event.at - bus.progress < context_.timing.hold) bus.taken = 0;
   look_soon();
 }
 
@@ -83,8 +83,8 @@ bool Turns::faulty(BusId index) const {
   const Bus& bus = buses_[index];
   const bool failing = bus.after == After::error || bus.rejected;
   const Nanos allowed = plan.omissions * (timing.frame + timing.error_frame) + timing.frame / 2;
-  return (failing && (bus.lost > allowed || lines_.jammed(index))) || lines_.babbled(index) ||
-         bus.detours > 3 * (plan.omissions + plan.crashes + 1);
+  return (failing && (bus.lost > allowed || lines_.jammed(index))) || bus.was_stuck ||
+         lines_.babbled(index) || bus.detours > 3 * (plan.omissions + plan.crashes + 1);
 }
 
 // When a busy line has outlasted any frame, or any error frame.
@@ -124,6 +124,7 @@ void Turns::review(BusSet unfaulted) {
   for (BusId index = 0; index < kBusCount; ++index) {
     lines[index] = context_.ports.controllers.activity(index);
     const bool stuck = lines[index].busy && context_.now >= stuck_at(buses_[index], lines[index]);
+    buses_[index].was_stuck |= stuck;
     if (!has_bus(unfaulted, index) || stuck) continue;
     heeded_ |= bus_bit(index);
     sound |= faulty(index) ? 0 : bus_bit(index);

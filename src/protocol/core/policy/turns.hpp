@@ -66,7 +66,7 @@ class Turns {
  private:
   struct Bus {
     Nanos ended = kLongAgo;  // its last event
-    Nanos progress{};        // the last that was not a slow frame
+    Nanos progress{};        // the last that was no detour
     Nanos length{};          // of its last attempt, with an error frame
     Nanos lost{};            // to errors, in this round
     After after = After::slow_frame;
@@ -75,7 +75,8 @@ class Turns {
     int slow_frames = 0;  // in a row
     int recalls = 0;      // in this ballot
 
-    int detours = 0;  // frames in this round that were no steps
+    int detours = 0;         // frames in this round that were no steps
+    bool was_stuck = false;  // in this round
     bool drained = false;
     bool rejected = false;
     bool errored = false;
