@@ -285,7 +285,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
   }
   on_turn_event(event, after(header.kind, event.frame));
   if (header.kind == Kind::promise && voter_.promised().ballot > 0) propose_if_ready();
-  if (header.kind == Kind::commit) turns_.look_soon();
+  if (header.kind == Kind::commit || header.kind == Kind::recall) turns_.look_soon();
 }
 
 // A node that is in step asks about the open round, or at once about the last. Any other has been away, and
@@ -331,9 +331,9 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
 void Computer::on_recall(Seat from, const can::Event& event) {
   doubts_[event.bus].on_recall(context_, clock_, event.frame);
   const Ballot ballot = voter_.promised().ballot;
-  if (event.kind == can::EventKind::sent || speaker_.standing() ||
-      (ballot > 0 && voter_.owner(ballot) != from))
-    return;
+  const bool deposed = speaker_.standing() || (ballot > 0 && voter_.owner(ballot) != from);
+  if (deposed && Recall::times_in(event.frame) == 0) speaker_.on_unaware(event.bus);
+  if (deposed || event.kind == can::EventKind::sent) return;
   const Plan& plan = context_.plan;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     // What a dead sender left half sent is of no use to anybody.

@@ -104,13 +104,13 @@ void Computer::on_turn_timer() {
   // Slow frames flow again after a commit, and one would slip in before the answer to an ask.
   const BusSet rejected = turns_.look();
   if (!turns_.open() && rejected != 0 && learner_.page(tip().id.round).commit)
-    diffuser_.owe_commit(tip().id.round, rejected, Haste::round);
-  if (!turns_.open()) return;
-  if (!voter_.votes() || learner_.decided()) return turns_.end();
-  speaker_.on_rejected(rejected);
+    diffuser_.owe_commit(tip().id.round, rejected & ~turns_.after_recall(), Haste::round);
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (has_bus(rejected & turns_.after_recall(), bus)) doubts_[bus].on_recall_rejected();
   }
+  if (!turns_.open()) return;
+  if (!voter_.votes() || learner_.decided()) return turns_.end();
+  speaker_.on_rejected(rejected);
   turns_.review(reach_.uncut(lines_.alive()));
   if (left_behind() || lines_.away()) return;
   if (may_propose()) return on_owners_turn();
@@ -278,7 +278,8 @@ void Computer::supply_owner() {
 void Computer::diffuse(const Proposal& proposal) {
   const Plan& plan = context_.plan;
   const Accept accept = Accept::of(learner_.open_round(), tip().digest, proposal);
-  if (proposed_at_ == kNever) supply_owner();
+  if (proposed_at_ == kNever && proposal.ballot >= voter_.promised().ballot && learner_.lag() == 0)
+    supply_owner();
   proposed_at_ = std::min(proposed_at_, context_.now);
   calls_on_ = asked_ = 0;
   speaker_.on_proposal();

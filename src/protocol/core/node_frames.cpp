@@ -40,6 +40,7 @@ void Node::on_error(const can::Event& event) {
     lines_.on_send_failed(event);
   }
   if (lines_.noisy(event.bus) && !context_.is_computer()) asker_.forfeit(bus_bit(event.bus));
+  if (lines_.away(context_.timing.hold) || context_.stale()) asker_.forfeit(kBothBuses);
   // The frame that failed may have been part of a round, or have begun one.
   const bool held = has_bus(hold_.buses(), event.bus);
   if (!lines_.noisy(event.bus) && (held || (received && outstanding().any()))) hold_.on_error(event);

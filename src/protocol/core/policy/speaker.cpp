@@ -60,6 +60,10 @@ void Speaker::on_rejected(BusSet buses) {
   }
 }
 
+void Speaker::on_unaware(BusId bus) {
+  for (Said& said : said_) said.promise_on &= ~bus_bit(bus);
+}
+
 // Computers outside the view are passed over at first, as they are probably dead.
 Ballot Speaker::ballot_after(Ballot ballot) const {
   const Plan& plan = context_.plan;

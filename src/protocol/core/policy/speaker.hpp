@@ -31,6 +31,8 @@ class Speaker {
   void on_silence(BusSet buses) { silent_ = buses; }
   // Some node, perhaps the owner, missed the last frame there. If that was a promise, it needs saying again.
   void on_rejected(BusSet buses);
+  // An earlier owner is still speaking there, so it has heard none of the promises.
+  void on_unaware(BusId bus);
   // The ballot that it has promised has gone quiet.
   void suspect();
   // It will not vote for the leader's proposal.
