@@ -240,7 +240,7 @@ int CoreLayout::assign_ids() {
   assign_long_ids(0, plan_.urgent_classes, Kind::data);
   for (std::size_t index = 0; index < kControlKinds; ++index) {
     const auto kind = static_cast<Kind>(index);
-    if (kind == Kind::snapshot) assign_data_ids(plan_.urgent_classes, plan_.prompt_classes);
+    if (kind == Kind::disk) assign_data_ids(plan_.urgent_classes, plan_.prompt_classes);
     if (kind == Kind::fetch) assign_data_ids(plan_.prompt_classes, static_cast<int>(classes_.size()));
     assign_control_ids(kind);
   }

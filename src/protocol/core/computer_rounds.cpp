@@ -224,6 +224,7 @@ void Computer::propose() {
                                     : proposer_.compose(voter_.promised().ballot, slow_round_ || !in_touch(),
                                                         time_source_.on_compose()));
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
+  asker_.on_accept(true);
   considered_ = proposal;
   turns_.restart();
   diffuse(proposal);

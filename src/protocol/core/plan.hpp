@@ -16,7 +16,7 @@ using CellNo = std::uint16_t;  // a channel and the low bits of a sequence numbe
 using Digest = std::uint64_t;
 
 // Frames, highest priority first. `data` stands for three places: urgent data comes before all of these,
-// prompt data before `snapshot`, and the rest before `fetch`.
+// prompt data before `disk`, and the rest before `fetch`.
 enum class Kind : std::uint8_t {
   ask,
   answer,
@@ -32,11 +32,11 @@ enum class Kind : std::uint8_t {
   poll,
   list,
   hello,
-  disk,
   time,
   time_ask,
   join,
   mend,
+  disk,
   snapshot,
   catch_up,  // a request to fill a gap
   thrift,    // a call for it, or an objection
@@ -227,6 +227,8 @@ struct Plan {
   [[nodiscard]] bool mends(Rank rank) const {
     return channels[rank].parts > 1 && channels[rank].class_index >= prompt_classes;
   }
+  // How long a prompt message waits for its second copy. The good bus is not that far behind the other.
+  [[nodiscard]] Nanos wait_for_copy(Rank rank) const { return class_of(rank).linger + timing.lag; }
   [[nodiscard]] const ChannelPlan& stream(StreamId id) const { return channels[rank_of_stream[id]]; }
   [[nodiscard]] const ChannelPlan& channel_of(CellNo cell) const { return channels[rank_of_cell[cell]]; }
   [[nodiscard]] const ClassPlan& class_of(Rank rank) const { return classes[channels[rank].class_index]; }

@@ -18,7 +18,7 @@ struct LongPromise {
   Ballot voted = 0;  // plus one
   std::uint32_t tag = 0;
   static constexpr int kTagBits = 24;
-  static constexpr int kSize = 7;
+  static constexpr int kSize = kLongPromiseBytes;
   constexpr void each(auto field) { field(ballot, 16), field(voted, 16), field(tag, kTagBits); }
 };
 

@@ -18,6 +18,7 @@ inline constexpr int kContentsBits = 24;
 inline constexpr std::uint32_t kRival = 1U << (kContentsBits - 1);
 inline constexpr int kTagBytes = 2;
 inline constexpr int kWideTagBytes = 4;
+inline constexpr int kLongPromiseBytes = 7;
 inline constexpr Ballot kMostBallots = 1U << kFieldBits;
 
 // A marker bit above the code keeps its size.

@@ -66,8 +66,9 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   if (missing == 0 || waited > of_class.last_call) return true;
   // A prompt message cannot wait for a relay, so its round carries it across. Not an urgent round, though,
   // and not a long message, which would hold up the next.
-  const bool hurried = rank < first_patient_ && plan.channels[rank].parts == 1 &&
-                       bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1);
+  const bool hurried =
+      rank < first_patient_ && plan.channels[rank].parts == 1 &&
+      (waited > plan.wait_for_copy(rank) || bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1));
   draft.put_off |= hurried && draft.urgent;
   return hurried && !draft.urgent;
 }

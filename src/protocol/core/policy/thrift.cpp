@@ -21,6 +21,8 @@ struct Notice {
   }
 };
 
+}  // namespace
+
 int first_thrifty_class(const Plan& plan) {
   int index = plan.prompt_classes;
   while (index < std::ssize(plan.classes) &&
@@ -28,8 +30,6 @@ int first_thrifty_class(const Plan& plan) {
     ++index;
   return index;
 }
-
-}  // namespace
 
 Thrift::Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitter& transmitter, Arena& arena)
     : context_(context),

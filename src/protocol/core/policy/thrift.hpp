@@ -12,6 +12,9 @@
 
 namespace kestrel::protocol::core {
 
+// This class and all less urgent ones have the time to spare.
+int first_thrifty_class(const Plan& plan);
+
 class Thrift {
  public:
   Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitter& transmitter, Arena& arena);

@@ -73,14 +73,6 @@ void Transmitter::offer(BusId bus, const std::optional<can::Frame>& frame, bool 
   dirty_ = true;
 }
 
-void Transmitter::end_offer(const can::Event& event) {
-  if (event.kind == can::EventKind::sent) {
-    offers_[event.bus] = {};
-  } else {
-    offer(event.bus, std::nullopt, false);
-  }
-}
-
 std::optional<Tag> Transmitter::tick_off(const can::Event& event) {
   Want* want = std::ranges::find_if(wants_, [&](const Want& candidate) {
     return candidate.frame.id == event.frame.id && candidate.frame == event.frame &&

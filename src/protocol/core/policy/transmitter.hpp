@@ -55,7 +55,8 @@ class Transmitter {
     const Offer& offer = offers_[event.bus];
     const bool waits = offer.until == kNever && offer.frame != event.frame;
     contended_ = waits ? contended_ | bus_bit(event.bus) : contended_ & ~bus_bit(event.bus);
-    if (offer.frame == event.frame) end_offer(event);
+    // Even its own frame may have left from an earlier offer, with this one still in the mailbox.
+    if (offer.frame == event.frame) this->offer(event.bus, std::nullopt, false);
     return wants_.empty() ? std::nullopt : tick_off(event);
   }
   void on_emptied(BusId bus);
@@ -118,7 +119,6 @@ class Transmitter {
 
   [[nodiscard]] Want* find(Tag tag) const { return std::ranges::find(wants_, tag, &Want::tag); }
   std::optional<Tag> tick_off(const can::Event& event);
-  void end_offer(const can::Event& event);
   void refill();
   void refill(BusId bus);
   [[nodiscard]] bool in_scope(const Want& want) const;

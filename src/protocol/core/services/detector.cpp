@@ -171,7 +171,8 @@ void Detector::on_send_failed(const can::Event& event) {
 void Detector::poll(NodeId node, BusId bus) {
   const Tag tag = tag_of(Kind::poll, node, bus);
   if (lines_.down(bus) || transmitter_.pending(tag)) return;
-  if (members_[node].polls[bus] >= polls_needed(bus) &&
+  // While it waits for a bus that seems to work, further polls here show whether that one does.
+  if (members_[node].polls[bus] >= polls_needed(bus) && !lines_.keeps_up(other_bus(bus)) &&
       has_bus(buses_to_poll(members_[node]), other_bus(bus)))
     return;
   transmitter_.want(tag, make_frame(context_.plan, {Kind::poll, node}),
