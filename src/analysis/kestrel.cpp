@@ -1,5 +1,6 @@
 #include "analysis/kestrel.hpp"
 
+#include "analysis/removal.hpp"
 #include "analysis/unhurried.hpp"
 #include "analysis/urgent.hpp"
 #include "deploy/core_layout.hpp"
@@ -21,11 +22,11 @@ Analysis analyze_kestrel(const vehicle::Vehicle& vehicle, Buses buses) {
   }
 
   Unhurried unhurried(rounds, faults);
-  analysis.removal = unhurried.removal();
   for (auto rank = static_cast<Rank>(plan.list + 1 + plan.nodes); rank < plan.channels.size(); ++rank)
     analysis.streams[plan.channels[rank].stream] = unhurried.next_stream(rank);
-  analysis.load = unhurried.load();
-  analysis.frames_per_second = unhurried.frames_per_second();
+  analysis.removal = removal_bound(rounds, faults);
+  analysis.load = unhurried.contenders().load();
+  analysis.frames_per_second = unhurried.contenders().frames_per_second();
   analysis.assumptions = {
       "At most f nodes fail or come back while one message or removal is under way, each of them once.",
       "A babbler, or a node whose link comes back while it is sending, counts as an omission too.",

@@ -1,4 +1,5 @@
 // The most that each fault adds to a round: the longest of the protocol's recoveries from it.
+// journal/analysis.md derives each of these from the round policy.
 #pragma once
 
 #include "analysis/analysis.hpp"
@@ -18,15 +19,16 @@ class Recovery {
   Recovery(const Rounds& rounds, Faults faults, Nanos frames);
 
   [[nodiscard]] Nanos omission() const;
-  // What omissions cost together, beyond what each does alone.
-  [[nodiscard]] Nanos missed_recall() const;
   // Crashed, paused or cut off, for good or for a moment. A babbler costs an omission as well.
   [[nodiscard]] Nanos failed_node() const;
   [[nodiscard]] Nanos other_bus() const;
+  // For what the faults make a round leave out.
+  [[nodiscard]] Nanos second_round() const;
+  // What a node that has been away asks for between rounds.
+  [[nodiscard]] Nanos catching_up() const;
 
  private:
-  [[nodiscard]] Nanos lost_ballot() const;
-  [[nodiscard]] Nanos second_round() const;
+  [[nodiscard]] Nanos ask_and_answer() const;
 
   const Rounds& rounds_;
   const protocol::core::Timing& timing_;

@@ -1,6 +1,7 @@
 #include "analysis/rounds.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "analysis/phasing.hpp"
@@ -18,22 +19,56 @@ constexpr std::size_t kMostTicks = 1000;
 // How much more than usual a run of whitened frames can take: five standard deviations of 1.4 bits a frame.
 constexpr double kStuffingMarginBits = 5 * 1.4;
 
-Nanos lull_between(std::vector<Flow> triggers, const vehicle::Vehicle& vehicle, const Plan& plan) {
-  Nanos lull = kNever;
-  for (Rank rank = 1; rank < plan.list; ++rank) {
-    const vehicle::Stream& stream = vehicle.streams[plan.channels[rank].stream];
-    if (!stream.min_gap) lull = std::min(lull, stream.period + stream.jitter);
-  }
-  const std::vector<Nanos> ticks = critical_instants(triggers, kMostTicks);
-  Nanos between_ticks{0};
-  for (const Nanos tick : ticks) {
-    Nanos next = kNever;
-    for (const Flow& flow : triggers) {
-      if (flow.offset) next = std::min(next, first_release(flow, tick + Nanos{1}) + 2 * flow.jitter);
+// From the earliest release of either to the latest, if one goes with the other.
+Nanos spread_of(const vehicle::Stream& stream, const vehicle::Stream& first) {
+  const Nanos after = ((*stream.offset - *first.offset) % first.period + first.period) % first.period;
+  const Nanos apart = after > first.period / 2 ? after - first.period : after;
+  return std::max(apart + stream.jitter, first.jitter - apart);
+}
+
+std::vector<Trigger> find_triggers(const Rounds& rounds) {
+  std::vector<Trigger> triggers;
+  std::vector<Rank> firsts;
+  for (Rank rank = 1; rank < rounds.plan.list; ++rank) {
+    const vehicle::Stream& stream = rounds.stream(rank);
+    const auto index = static_cast<std::size_t>(
+        std::ranges::find_if(
+            firsts,
+            [&](Rank first) { return deploy::goes_with(rounds.vehicle, stream, rounds.stream(first)); }) -
+        firsts.begin());
+    if (index == firsts.size()) {
+      firsts.push_back(rank);
+      triggers.push_back({.releases = flow_of(stream, Nanos{0}), .sporadic = stream.min_gap.has_value()});
+      triggers.back().releases.burst = 1;
+    } else {
+      triggers[index].spread =
+          std::max(triggers[index].spread, spread_of(stream, rounds.stream(firsts[index])));
     }
-    between_ticks = std::max(between_ticks, next);
+    if (stream.period != rounds.stream(firsts[index]).period) continue;
+    triggers[index].least_frames +=
+        rounds.urgent[rank - 1].burst * rounds.usual_frame(rounds.plan.channels[rank].size, true);
+    triggers[index].senders |= only(stream.sender);
   }
-  return std::min(lull, between_ticks);
+  return triggers;
+}
+
+// Patient streams come after these in a batch, and so take no room from them.
+int accepts_for_prompt_streams(const Rounds& rounds) {
+  const Plan& plan = rounds.plan;
+  std::vector<Rank> ranks;
+  for (Rank rank = 1; rank < plan.channels.size(); ++rank) {
+    const core::ChannelPlan& channel = plan.channels[rank];
+    if (channel.role != core::Role::stream || channel.class_index >= plan.prompt_classes) continue;
+    const Flow flow = flow_of(rounds.stream(rank), Nanos{0});
+    const auto frames = flow.burst * releases(flow, -flow.jitter, plan.timing.round_period);
+    ranks.insert(ranks.end(), std::min<std::int64_t>(frames, channel.window) / channel.parts, rank);
+  }
+  int accepts = 0;
+  for (std::span<const Rank> left = ranks; !left.empty(); ++accepts) {
+    const auto some = left.first(std::min(left.size(), core::kMaxNames));
+    left = left.subspan(std::max<std::size_t>(core::pack(plan, some, core::kAcceptNameBytes).count, 1));
+  }
+  return accepts;
 }
 
 // The entropy of a stream's answers in one round, for each message that they name.
@@ -50,25 +85,16 @@ Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
     : vehicle(of_vehicle),
       plan(of_plan),
       gap(std::max(Nanos{0}, plan.timing.reaction - 3 * plan.timing.bit)) {
-  std::vector<Rank> leading;
-  std::vector<bool> followed;
+  Nanos shortest = kNever;
   for (Rank rank = 1; rank < plan.list; ++rank) {
-    urgent.push_back(flow_of(stream(rank), long_frame(plan.channels[rank].size)));
+    const int size = plan.channels[rank].size;
+    urgent.push_back(flow_of(stream(rank), long_frame(size)));
     on_ticks &= plan.channels[rank].tick != core::kNoTick;
-    const auto leader = std::ranges::find_if(
-        leading, [&](Rank other) { return deploy::goes_with(vehicle, stream(rank), stream(other)); });
-    if (leader != leading.end()) {
-      if (stream(rank).period == stream(*leader).period && stream(rank).jitter < urgent.front().cost)
-        followed[leader - leading.begin()] = true;
-      continue;
-    }
-    leading.push_back(rank);
-    followed.push_back(false);
-    triggers.push_back(flow_of(stream(rank), Nanos{0}));
-    triggers.back().burst = 1;
+    shortest = std::min(shortest, can::unstuffed_bits(size, true) * plan.timing.bit);
   }
-  alone = std::ranges::count(followed, false) > 0;
-  longest_lull = lull_between(triggers, vehicle, plan);
+  triggers = find_triggers(*this);
+  for (const Trigger& trigger : triggers) punctual &= trigger.spread + plan.timing.clock_error <= shortest;
+  further_accepts = std::max(accepts_for_prompt_streams(*this) - 1, 0);
 
   double bits = 0;  // of names in a round
   const auto round = static_cast<double>(deploy::mean_round_gap(vehicle, plan.timing).count());
@@ -78,19 +104,50 @@ Rounds::Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan)
   overflow = std::max(0.0, 1 - 8 * core::kAcceptNameBytes / std::max(bits, 1.0));
 }
 
+Nanos Rounds::call() const { return plan.timing.first_turn + reply(1) + 2 * plan.timing.turn; }
+
+// Without ticks the owner waits for a silence. With them, it may find a message due that is yet to come.
 Nanos Rounds::length() const {
   const Nanos silence = on_ticks ? Nanos{0} : plan.timing.first_turn + plan.timing.jitter;
-  return silence + reply(8) + (plan.majority() - 1) * reply(core::kWideTagBytes);
+  const Nanos waiting = plan.ticks.empty() || (on_ticks && punctual) ? silence : call();
+  return waiting + reply(8) + (plan.majority() - 1) * reply(core::kTagBytes);
 }
 
 Nanos Rounds::usual_length() const {
   return length() - worst_frame(8) + usual_frame(8) -
-         (plan.majority() - 1) * (worst_frame(core::kWideTagBytes) - usual_frame(core::kTagBytes)) + gap;
+         (plan.majority() - 1) * (worst_frame(core::kTagBytes) - usual_frame(core::kTagBytes)) + gap;
+}
+
+Nanos Rounds::longest_lull(int failed) const {
+  std::vector<Flow> flows;
+  Nanos lull = kNever;
+  for (const Trigger& trigger : triggers) {
+    if (std::popcount(trigger.senders) <= failed || trigger.sporadic) continue;
+    flows.push_back(trigger.releases);
+    lull = std::min(lull, trigger.releases.period + trigger.releases.jitter);
+  }
+  Nanos between_ticks{0};
+  for (const Nanos tick : critical_instants(flows, kMostTicks)) {
+    Nanos next = kNever;
+    for (const Flow& flow : flows) {
+      if (flow.offset) next = std::min(next, first_release(flow, tick + Nanos{1}) + 2 * flow.jitter);
+    }
+    between_ticks = std::max(between_ticks, next);
+  }
+  return std::min(lull, between_ticks);
+}
+
+Nanos Rounds::deferral() const {
+  return plan.ticks.empty() ? Nanos{0} : plan.timing.round + 2 * plan.timing.frame;
 }
 
 Nanos Rounds::name_cost(Rank rank) const {
   const double bits = name_bits(plan, rank) / plan.channels[rank].parts;
-  return Nanos{std::llround(overflow * bits / 64 * static_cast<double>(usual_frame(8).count()))};
+  const bool listed = plan.channels[rank].class_index >= plan.prompt_classes;
+  const double share = listed                ? overflow * bits / 64
+                       : further_accepts > 0 ? overflow * bits / (8 * core::kAcceptNameBytes)
+                                             : 0;
+  return Nanos{std::llround(share * static_cast<double>((listed ? usual_frame(8) : usual_length()).count()))};
 }
 
 Nanos Rounds::long_frame(int size) const {

@@ -9,6 +9,15 @@ namespace kestrel::analysis {
 using protocol::core::Plan;
 using protocol::core::Rank;
 
+// Urgent streams that are released together, and so share a round.
+struct Trigger {
+  Flow releases;  // its cost is not set
+  bool sporadic = false;
+  Nanos least_frames{};  // the bus time of those that come every time
+  NodeSet senders = 0;   // of those
+  Nanos spread{};        // from the first release to the last
+};
+
 struct Rounds {
   Rounds(const vehicle::Vehicle& of_vehicle, const Plan& of_plan);
 
@@ -25,21 +34,28 @@ struct Rounds {
   [[nodiscard]] Nanos reply(int size, bool extended = false) const {
     return gap + worst_frame(size, extended);
   }
+  // An owner calls for a message that is due, and allows two turns for a reply.
+  [[nodiscard]] Nanos call() const;
   // From the last urgent frame to the commit, on a bus that carries nothing else.
   [[nodiscard]] Nanos length() const;
+  // Until slow frames flow again.
   [[nodiscard]] Nanos usual_length() const;
-  // The share of a list that naming takes for each frame of the stream, on average.
+  // The longest from one trigger to the next if so many senders fail, or kNever.
+  [[nodiscard]] Nanos longest_lull(int failed) const;
+  // A round that is due this soon before a tick waits for it.
+  [[nodiscard]] Nanos deferral() const;
+  // The share of a list, or of a further round, that naming takes for each frame of the stream on average.
   [[nodiscard]] Nanos name_cost(Rank rank) const;
 
   const vehicle::Vehicle& vehicle;
   const Plan& plan;
-  Nanos gap{};                 // idle time between a frame and software's reply to it
-  std::vector<Flow> urgent;    // the urgent streams' frames, from rank 1
-  std::vector<Flow> triggers;  // the releases that start a round; their cost is not set
-  Nanos longest_lull{};        // between two triggers
-  bool on_ticks = true;        // every node knows when each urgent message is due
-  bool alone = false;          // some urgent message has no other with it
-  double overflow = 0;         // the share of names that do not fit in accepts
+  Nanos gap{};               // idle time between a frame and software's reply to it
+  std::vector<Flow> urgent;  // the urgent streams' frames, from rank 1
+  std::vector<Trigger> triggers;
+  bool on_ticks = true;     // every node knows when each urgent message is due
+  bool punctual = true;     // and each tick's frames follow one another at once
+  int further_accepts = 0;  // that it takes to name every prompt message that can be waiting
+  double overflow = 0;      // the share of names that do not fit in accepts
 };
 
 }  // namespace kestrel::analysis

@@ -1,7 +1,7 @@
-// Everything that is held back for urgent rounds: the slower classes, and the polls that remove a node.
+// The classes that are held back for urgent rounds. A message waits for the bus, and then for a round.
 #pragma once
 
-#include "analysis/recovery.hpp"
+#include "analysis/contenders.hpp"
 
 namespace kestrel::analysis {
 
@@ -11,35 +11,29 @@ class Unhurried {
 
   // Call for each rank in turn, from the first stream that is not urgent.
   StreamBound next_stream(Rank rank);
-  [[nodiscard]] const StreamBound& removal() const { return removal_; }
-  // Of the protocol, the omissions and the streams so far.
-  [[nodiscard]] double load() const;
-  [[nodiscard]] double frames_per_second() const;
+  // The protocol, the omissions and the streams so far.
+  [[nodiscard]] const Contenders& contenders() const { return contenders_; }
 
  private:
-  [[nodiscard]] Contention contention_for(const Flow& own, Nanos deadline, Nanos afterwards) const;
+  [[nodiscard]] Flow frames_of(Rank rank, Nanos queued) const;
   [[nodiscard]] Nanos ordering(Rank rank) const;
-  [[nodiscard]] bool stays_short(Rank rank, Nanos queued) const;
-  [[nodiscard]] Nanos flag_margin(Rank rank, Nanos worst, Nanos ordering) const;
-  [[nodiscard]] StreamBound find_removal() const;
-  void add_rounds();
-  void add_services();
-  void note_frames(Rank rank, Nanos latest);
+  [[nodiscard]] Nanos wait_for_other_bus(Rank rank) const;
+  [[nodiscard]] Setbacks setbacks(Rank rank) const;
+  [[nodiscard]] Nanos flag_margin(Rank rank, Nanos queued, Setbacks lost) const;
+  [[nodiscard]] bool fills_window(Rank rank, Nanos latency) const;
+  [[nodiscard]] Response queueing(Rank rank, const Flow& own, bool windowed, Setbacks lost) const;
+  [[nodiscard]] StreamBound bound(Rank rank, const Response& queued, bool windowed, Setbacks lost) const;
 
   const Rounds& rounds_;
+  const Plan& plan_;
   const protocol::core::Timing& timing_;
   Faults faults_;
-  Nanos urgent_round_{};  // the longest that an urgent message takes, if no fault strikes the good bus
-  Nanos omission_{};
-  Nanos failed_node_{};
-  Nanos resent_{};  // the further parts of the longest message so far
-  Nanos other_bus_{};
-  Nanos cycle_{};             // from an arrival at the leader to the commit of the next accept
-  std::vector<Flow> higher_;  // all but the life-signs
-  double rounds_per_second_ = 0;
-  StreamBound removal_;
-  bool backlogged_ = false;                 // a stream has no bound, so neither has what it outranks
-  std::array<Nanos, kMaxNodes> silence_{};  // the longest gap in each node's frames, by the streams so far
+  Contenders contenders_;
+  Nanos period_{};   // from one commit to the next
+  Nanos cycle_{};    // from an arrival at the leader to the commit of the next accept
+  Nanos listing_{};  // from the commit at which a list is written to the one that orders it
+  Nanos resent_{};   // the further parts of the longest message so far
+  bool backlogged_;  // a stream has no bound, so neither has what it outranks
 };
 
 }  // namespace kestrel::analysis

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "analysis/phasing.hpp"
+#include "can/bits.hpp"
 
 namespace kestrel::analysis {
 namespace {
@@ -29,7 +30,7 @@ class UrgentAnalysis {
     std::vector<StreamBound> bounds(flows_.size(), {Nanos{0}, {}});
     for (const Nanos start : instants_) {
       const std::vector<Term> terms = busy_period(start);
-      if (total(terms) > limit()) return {flows_.size(), {kNever, terms}};
+      if (outlasts_hold_back(terms)) return {flows_.size(), {kNever, terms}};
       for (std::size_t rank = 0; rank < flows_.size(); ++rank) {
         const Nanos head_start = std::max(Nanos{0}, first_release(flows_[rank], start));
         if (total(terms) - head_start <= bounds[rank].worst) continue;
@@ -45,18 +46,29 @@ class UrgentAnalysis {
   [[nodiscard]] bool overlaps(Nanos start) const {
     const Nanos length = total(busy_period(start));
     std::int64_t count = 0;
-    for (const Flow& trigger : rounds_.triggers)
-      count += releases(trigger, first_release(trigger, start), length);
+    for (const Trigger& trigger : rounds_.triggers)
+      count += releases(trigger.releases, first_release(trigger.releases, start), length);
     return count > 1;
   }
 
   // The leader keeps its other rounds clear of the ticks.
   [[nodiscard]] Nanos earlier_round() const {
-    return overlapping_ || !rounds_.on_ticks ? timing_.frame + rounds_.length() : Nanos{0};
+    const bool apart = rounds_.on_ticks && rounds_.punctual && !overlapping_;
+    return apart ? Nanos{0} : timing_.frame + rounds_.length();
   }
 
   // Hold-back begins one reaction after the first urgent frame, too late if no other follows it.
-  [[nodiscard]] Nanos slip() const { return rounds_.alone ? timing_.frame : Nanos{0}; }
+  [[nodiscard]] Nanos slip(Nanos start) const {
+    int together = 0;
+    for (const Flow& flow : flows_)
+      together += flow.offset && first_release(flow, start) < timing_.frame ? flow.burst : 0;
+    return together > 1 && rounds_.punctual ? Nanos{0} : timing_.frame;
+  }
+
+  // These are not held back, and a poll can come just before the round without any fault.
+  [[nodiscard]] Nanos replies_to_poll() const {
+    return rounds_.worst_frame(0) + rounds_.worst_frame(0, true);
+  }
 
   [[nodiscard]] std::vector<Term> terms_within(Nanos start, Nanos length) const {
     Nanos frames{0};
@@ -69,23 +81,27 @@ class UrgentAnalysis {
     const Recovery recovery(rounds_, faults_, first_frames);
     const auto windows = static_cast<int>((length - Nanos{1}) / timing_.window + 1);
     return {{"reaction to the submit", timing_.reaction},
-            {"a slower frame on the bus", timing_.frame + slip()},
+            {"a slower frame on the bus", timing_.frame + slip(start)},
+            {"a life-sign and a vouch that answer a poll", replies_to_poll()},
             {"urgent frames", frames},
             {"an earlier round", earlier_round()},
-            {"accept, votes and commit", rounds_.length()},
-            {"omissions", windows * (faults_.omissions * recovery.omission() + recovery.missed_recall())},
+            {"accept, votes and commit", rounds_.length() - can::kIntermissionBits * timing_.bit},
+            {"omissions", windows * faults_.omissions * recovery.omission()},
             {"failed nodes", faults_.crashes * recovery.failed_node()},
-            {"the other bus", recovery.other_bus()}};
+            {"the other bus", recovery.other_bus()},
+            {"a second round", recovery.second_round()}};
   }
 
   // The costs of recoveries hold only while slow frames are held back, and hold-back has a limit. Past it,
-  // the terms are only a first estimate.
-  [[nodiscard]] Nanos limit() const { return timing_.reaction + 2 * timing_.frame + timing_.longest_hold; }
+  // the terms are only a first estimate. It starts afresh for the second round, which is the last term.
+  [[nodiscard]] bool outlasts_hold_back(const std::vector<Term>& terms) const {
+    return total(terms) - terms.back().time > timing_.reaction + 2 * timing_.frame + timing_.longest_hold;
+  }
 
   [[nodiscard]] std::vector<Term> busy_period(Nanos start) const {
     for (Nanos length = timing_.bit;;) {
       std::vector<Term> terms = terms_within(start, length);
-      if (total(terms) <= length || total(terms) > limit()) return terms;
+      if (total(terms) <= length || outlasts_hold_back(terms)) return terms;
       length = total(terms);
     }
   }

@@ -30,7 +30,7 @@ TEST(Kestrel, ProvesEveryTimeOfSixNodesWithoutFaults) {
 }
 
 TEST(Kestrel, ProvesKestrel9sAttitudeUnderTwoOmissionsOnOneBus) {
-  EXPECT_LE(attitude_bound(load("kestrel-9", 0, 0)), 1100us);
+  EXPECT_LE(attitude_bound(load("kestrel-9", 0, 0)), 1150us);
   EXPECT_LE(attitude_bound(load("kestrel-9", 2, 0)), 2ms);
 }
 
@@ -39,7 +39,7 @@ TEST(Kestrel, EveryFaultAndEverySlowerPartRaisesTheBound) {
   const Nanos bound = attitude_bound(vehicle);
   EXPECT_GT(attitude_bound(load("kestrel-9", 1, 0)), bound);
   EXPECT_GT(attitude_bound(load("kestrel-9", 0, 1)), bound);
-  EXPECT_GT(attitude_bound(vehicle, Buses::any), bound);
+  EXPECT_GT(attitude_bound(load("kestrel-9", 1, 0), Buses::any), attitude_bound(load("kestrel-9", 1, 0)));
   for (Nanos vehicle::Hardware::*part : {&vehicle::Hardware::reaction, &vehicle::Hardware::jitter}) {
     auto sluggish = vehicle;
     sluggish.hardware.*part *= 5;
@@ -55,6 +55,43 @@ TEST(Kestrel, TermsAddUpToTheBoundAndIncludeTheLateFlag) {
     EXPECT_EQ(total(bound.terms), bound.worst);
     EXPECT_GE(bound.flag_margin, 60us);
   }
+}
+
+// Without faults, a long run of Kestrel-9 takes up to 914 us, when a poll is answered in mid-round.
+TEST(Kestrel, AllowsForRepliesToAPoll) {
+  const StreamBound bound = analyze_kestrel(load("kestrel-9", 0, 0)).streams.front();
+  EXPECT_THAT(bound.terms, testing::Contains(testing::Field(&Term::cause, testing::HasSubstr("poll"))));
+  EXPECT_GT(bound.worst - bound.flag_margin, 1ms);
+}
+
+TEST(Kestrel, OnlyThriftAndFailedNodesMakeAMessageWaitForItsSendersTimer) {
+  const auto waits = [](int crashes, Buses buses, int class_index) {
+    auto vehicle = load("six-nodes", 2, crashes);
+    for (vehicle::Stream& stream : vehicle.streams) stream.class_index = std::max(stream.class_index, 1);
+    const auto stream = std::ranges::find(vehicle.streams, class_index, &vehicle::Stream::class_index);
+    const auto terms = analyze_kestrel(vehicle, buses).streams[stream - vehicle.streams.begin()].terms;
+    return std::ranges::any_of(
+        terms, [](const Term& term) { return term.cause == "waiting to be sent again" && term.time > 0ns; });
+  };
+  EXPECT_FALSE(waits(0, Buses::any, 1));
+  EXPECT_FALSE(waits(0, Buses::one_out, 2));
+  EXPECT_TRUE(waits(0, Buses::any, 2));
+  EXPECT_TRUE(waits(1, Buses::one_out, 1));
+}
+
+TEST(Kestrel, EveryQuietNodeCanDelayARemovalByALifeSign) {
+  auto vehicle = load("six-nodes", 0, 0);
+  const Nanos before = analyze_kestrel(vehicle).removal->worst;
+  for (int added = 0; added < 20; ++added)
+    vehicle.nodes.push_back({.name = "quiet-" + std::to_string(added), .role = "sensor"});
+  EXPECT_GE(analyze_kestrel(vehicle).removal->worst - before, 20 * 47us);
+}
+
+TEST(Kestrel, ALongMessageTakesAllItsFrames) {
+  auto vehicle = load("six-nodes", 0, 0);
+  const Nanos before = attitude_bound(vehicle);
+  vehicle.streams[1].bytes = 24;
+  EXPECT_GE(attitude_bound(vehicle) - before, 2 * 131us);
 }
 
 TEST(Kestrel, ARoundThatMayOutlastHoldBackHasNoBoundAndNorHasAnythingElse) {

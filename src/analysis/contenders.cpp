@@ -1,0 +1,125 @@
+#include "analysis/contenders.hpp"
+
+#include <algorithm>
+
+#include "analysis/urgent.hpp"
+#include "protocol/core/codec/time_frames.hpp"
+
+namespace kestrel::analysis {
+
+namespace core = protocol::core;
+
+Contenders::Contenders(const Rounds& rounds, Faults faults)
+    : rounds_(rounds),
+      timing_(rounds.plan.timing),
+      faults_(faults),
+      urgent_round_(timing_.frame + rounds.length()) {
+  const Plan& plan = rounds.plan;
+  silence_.fill(kNever);
+  for (const StreamBound& bound : urgent_bounds(rounds, {}))
+    urgent_round_ = std::max(urgent_round_, total(bound.terms));
+  for (const StreamBound& bound : urgent_bounds(rounds, faults)) bounded_ &= bound.worst != kNever;
+
+  const Recovery recovery(rounds, faults, urgent_round_ - timing_.frame - rounds.length());
+  // While an urgent message may be due, an error also starts hold-back.
+  omission_ = std::max(recovery.omission(),
+                       rounds.on_ticks ? Nanos{0} : timing_.frame + timing_.error_frame + timing_.hold);
+  // A failure costs a recovery at first. Then come polls and a round, or what it asks for when it is back.
+  const Nanos polls = (faults.omissions + 2) * rounds.worst_frame(0) + rounds.length();
+  failures_ = faults.crashes * (recovery.failed_node() + std::max(polls, recovery.catching_up())) +
+              recovery.other_bus() + recovery.second_round();
+
+  for (Rank rank = 1; rank < plan.list; ++rank) {
+    const vehicle::Stream& stream = rounds.stream(rank);
+    Flow flow = rounds.urgent[rank - 1];
+    flow.cost = std::min(flow.cost, rounds.usual_frame(plan.channels[rank].size, true));
+    add_stream(rank, flow, rounds.vehicle.deadline(stream));
+    if (silence_[stream.sender] < timing_.life_sign) signless_ |= only(stream.sender);
+  }
+  add_rounds();
+  list_services();
+}
+
+void Contenders::add_rounds() {
+  const std::size_t first = higher_.size();
+  for (const Trigger& trigger : rounds_.triggers) {
+    higher_.push_back(trigger.releases);
+    higher_.back().cost = rounds_.usual_length() + trigger.spread * (rounds_.punctual ? 0 : 1);
+  }
+  if (rounds_.longest_lull(0) > timing_.round_period + timing_.round) {
+    higher_.push_back({.cost = rounds_.usual_length(),
+                       .period = timing_.round_period + rounds_.usual_length(),
+                       .offset = {}});
+  }
+  for (std::size_t i = first; i < higher_.size(); ++i)
+    rounds_per_second_ += 1 / Seconds(higher_[i].period).count();
+}
+
+void Contenders::list_services() {
+  const Plan& plan = rounds_.plan;
+  const auto add = [&](core::Kind kind, int size, Nanos period, int burst) {
+    services_.push_back(
+        {plan.id_of(kind),
+         {.cost = rounds_.usual_frame(size), .period = period, .offset = {}, .burst = burst}});
+  };
+  // A list goes before it is full when a message has lingered long enough. Full ones are in name_cost().
+  if (plan.prompt_classes < std::ssize(plan.classes))
+    add(core::Kind::list, 8, plan.classes[plan.prompt_classes].linger + timing_.round_period, 1);
+  add(core::Kind::disk, 5, timing_.sync_period, plan.seats());
+  add(core::Kind::time, core::Marker::kSize, core::ClockTiming(timing_.tick).period(), 1);
+}
+
+void Contenders::add_services_above(std::uint32_t id) {
+  for (const Service& service : services_) {
+    if (service.id < id) higher_.push_back(service.flow);
+  }
+  std::erase_if(services_, [&](const Service& service) { return service.id < id; });
+}
+
+void Contenders::add_stream(Rank rank, const Flow& flow, Nanos latest) {
+  higher_.push_back(flow);
+  const vehicle::Stream& stream = rounds_.stream(rank);
+  if (!stream.min_gap && stream.class_index < rounds_.plan.vouching_classes)
+    silence_[stream.sender] = std::min(silence_[stream.sender], stream.period + stream.jitter + latest);
+}
+
+// Nothing keeps them from falling due together. A busy node sends one now and then.
+void Contenders::add_life_signs(std::vector<Flow>& flows) const {
+  Flow quiet{.cost = rounds_.usual_frame(0), .period = timing_.life_sign, .offset = {}, .burst = 0};
+  Flow busy = quiet;
+  busy.period = 2 * timing_.exclusion;
+  for_each_node(core::all_nodes(rounds_.plan) & ~signless_,
+                [&](NodeId node) { ++(silence_[node] < timing_.life_sign ? busy : quiet).burst; });
+  flows.insert(flows.end(), {quiet, busy});
+}
+
+Contention Contenders::against(const Flow& own, Nanos span, Nanos afterwards, Setbacks setbacks) const {
+  Contention contention{.own = own, .higher = higher_, .errors = {}, .bit = timing_.bit};
+  add_life_signs(contention.higher);
+  contention.errors = {omission_, timing_.window, afterwards, {}, faults_.omissions};
+  // A flow can strike once more in each of several waits than in one as long as they all, if there is time.
+  const auto stretch = [&](Flow& flow) {
+    flow.jitter += std::min(setbacks.waiting, setbacks.count * flow.period);
+  };
+  std::ranges::for_each(contention.higher, stretch);
+  stretch(contention.errors);
+  contention.blocking = timing_.frame + setbacks.count * (timing_.frame + own.burst * own.cost) +
+                        rounds_.stuffing_margin(span) + failures_;
+  return contention;
+}
+
+double Contenders::load() const {
+  const Contention all = against({}, Nanos{0}, Nanos{0});
+  double load = all.errors.load();
+  for (const Flow& flow : all.higher) load += flow.load();
+  return load;
+}
+
+double Contenders::frames_per_second() const {
+  double frames = (rounds_.plan.majority() - 1) * rounds_per_second_;
+  for (const Flow& flow : against({}, Nanos{0}, Nanos{0}).higher)
+    frames += flow.burst / Seconds(flow.period).count();
+  return frames;
+}
+
+}  // namespace kestrel::analysis
