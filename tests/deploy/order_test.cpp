@@ -18,13 +18,16 @@ namespace {
 using testing::Contains;
 using testing::Not;
 
+vehicle::Vehicle kestrel_9() {
+  return vehicle::load_vehicle(std::filesystem::path(KESTREL_SOURCE_DIR) / "vehicles/kestrel-9.toml");
+}
+
 // The first computer of Kestrel-9, which leads.
 class OneComputer : public testing::Test {
  protected:
-  OneComputer() { learner_.install({.id = {1, 0}, .view = vehicle_.all_nodes()}); }
+  explicit OneComputer(vehicle::Vehicle vehicle = kestrel_9()) : vehicle_(std::move(vehicle)) { learner_.install({.id = {1, 0}, .view = vehicle_.all_nodes()}); }
 
-  vehicle::Vehicle vehicle_ =
-      vehicle::load_vehicle(std::filesystem::path(KESTREL_SOURCE_DIR) / "vehicles/kestrel-9.toml");
+  vehicle::Vehicle vehicle_;
   deploy::CoreLayout layout_{vehicle_};
   const Plan& plan_ = layout_.plan();
   LogBench bench_{3, 0};  // lends its ports
@@ -78,6 +81,41 @@ TEST_F(OwnMessage, ThatOnlyASkippedRoundNamedIsSentAgainOnceTheCountersAreRight)
   pool_.consume(rank_);
   outbox_.on_advance(Outbox::Counters::current);
   EXPECT_TRUE(outbox_.empty());
+}
+
+class OwnLongMessages : public OneComputer {
+ protected:
+  static vehicle::Vehicle with_uploads() {
+    vehicle::Vehicle vehicle = kestrel_9();
+    vehicle::Stream& upload = vehicle.streams.back();
+    upload.sender = static_cast<NodeId>(std::countr_zero(vehicle.computers()));
+    upload.bytes = 64;
+    upload.burst = 2;
+    upload.period = 1s;
+    return vehicle;
+  }
+  OwnLongMessages() : OneComputer(with_uploads()) {
+    log_.on_admitted(0);
+    outbox_.open();
+  }
+
+  ReplayFilter replays_{plan_, vehicle_.all_nodes(), arena_};
+  Log log_{context_, tip_, transmitter_, arena_};
+  Outbox outbox_{context_, pool_, replays_, thrift_, transmitter_, clock_, log_, arena_};
+  Rank rank_ = plan_.rank_of_stream.back();
+};
+
+TEST_F(OwnLongMessages, TheNextGoesOutWhenTheOneThatItQueuedBehindIsOrdered) {
+  const std::array<std::uint8_t, 64> data{};
+  outbox_.submit(rank_, 0, data);
+  outbox_.submit(rank_, 1, data);
+  const int parts = plan_.channels[rank_].parts;
+  const Tag second{Kind::data, pool_.cell_at(rank_, parts)};
+  ASSERT_FALSE(transmitter_.pending(second));
+
+  for (int part = 0; part < parts; ++part) pool_.consume(rank_);
+  outbox_.on_advance(Outbox::Counters::current);
+  EXPECT_TRUE(transmitter_.pending(second));
 }
 
 // The leader has written a list of one bulk message, and both buses have carried it.

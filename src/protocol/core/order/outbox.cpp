@@ -324,6 +324,8 @@ void Outbox::on_advance(Counters counters) {
   for (Own* next = messages_.begin(); next != messages_.end(); ++next) {
     Own& own = *next;
     const ChannelPlan& channel = plan.channels[own.rank];
+    // The parts that it queued behind may have been ordered before they went out again.
+    if (own.launched && own.queued()) feed(own.rank);
     // If any computer has it, the next round follows at once.
     if (plan.urgent(own.rank) && own.resend_at != kNever) own.resend_at = context_.now + plan.timing.hold / 2;
     const bool passed_over = plan.urgent(own.rank) && own.resend_at != kNever && own.rounds_passed++ > 0;
