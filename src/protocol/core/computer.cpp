@@ -102,8 +102,8 @@ Nanos Computer::polls_not_before() const {
 void Computer::on_turn_event(const can::Event& event, After after) {
   turns_.on_event(event, after);
   if (after == After::slow_frame || after == After::error) return;
-  repeat_on_ &= ~bus_bit(event.bus);
-  calls_on_ &= ~bus_bit(event.bus);
+  cues_.repeat_accept &= ~bus_bit(event.bus);
+  cues_.call &= ~bus_bit(event.bus);
 }
 
 void Computer::on_stray(const can::Event& event) { on_turn_event(event, After::slow_frame); }
@@ -124,9 +124,9 @@ void Computer::on_error(const can::Event& event) {
   if (lines_.away()) {
     transmitter_.cancel(Kind::poll);
     diffuser_.withdraw_accept(learner_.open_round());
-    repeat_on_ = calls_on_ = 0;
+    cues_.repeat_accept = cues_.call = 0;
   }
-  asked_ &= ~bus_bit(event.bus);
+  cues_.asked &= ~bus_bit(event.bus);
   // From a proposal on, only an urgent message or a slow frame that slipped in can be missed unnoticed.
   const bool covered =
       learner_.grasp() != Learner::Grasp::nothing && hold_.settled(event.bus) && !outstanding().any();
@@ -172,7 +172,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   bridge_.on_message(number, news, event);
   speaker_.on_frame(event.bus);
-  if (news && (answer || plan.urgent(rank))) asked_ &= ~bus_bit(event.bus);
+  if (news && (answer || plan.urgent(rank))) cues_.asked &= ~bus_bit(event.bus);
 
   const bool urgent = plan.urgent(rank) && cell.waiting();
   const bool opens = news && urgent && cell.credible;

@@ -30,6 +30,14 @@ class Computer final : public Node {
     std::span<const Entry> entries;  // the learner's, until it advances again
   };
 
+  // What its turns have given it to say in the present ballot, and where.
+  struct Cues {
+    std::array<int, kBusCount> repeats{};
+    BusSet repeat_accept = 0;
+    BusSet call = 0;
+    BusSet asked = 0;  // in vain, since the round last moved
+  };
+
   // computer.cpp: which part hears of what.
   void on_control(const Header& header, const can::Event& event) override;
   void on_error(const can::Event& event) override;
@@ -55,13 +63,7 @@ class Computer final : public Node {
   void schedule_round(Nanos at);
   void on_round_due();
   void open_round();
-  void on_turn_timer();
-  void on_owners_turn();
-  bool take_repair_turn(BusSet buses);
-  bool repeat_urgent(BusSet silent);
-  void suspect();
   [[nodiscard]] bool may_propose();
-  [[nodiscard]] Outstanding awaited() const;
   void propose_if_ready();
   void propose();
   void consider_proposal() override;
@@ -69,15 +71,22 @@ class Computer final : public Node {
   void diffuse(const Proposal& proposal);
   [[nodiscard]] bool objects_to(const Proposal& proposal) const;
   [[nodiscard]] bool would_go_unheard(bool commit) const;
+  [[nodiscard]] Nanos clear_of_ticks() const;
+  [[nodiscard]] Nanos polls_not_before() const;
 
+  // computer_turns.cpp: what it says into a silence.
+  void on_turn_timer();
+  void on_owners_turn();
+  bool take_repair_turn(BusSet buses);
+  bool repeat_urgent(BusSet silent);
+  void suspect();
+  [[nodiscard]] Outstanding awaited() const;
   // The buses that have carried all the urgent messages that it has.
   [[nodiscard]] BusSet urgent_carried() const;
   [[nodiscard]] BusSet recalling() const;
-
   [[nodiscard]] std::optional<can::Frame> next_offer(BusId bus) const override;
   [[nodiscard]] Chance chance(BusId bus) const override;
-  [[nodiscard]] Nanos clear_of_ticks() const;
-  [[nodiscard]] Nanos polls_not_before() const;
+
   // It has missed its turn.
   [[nodiscard]] bool stalled() const {
     return context_.delay > context_.timing.first_turn && context_.plan.seats() > 1;
@@ -110,15 +119,10 @@ class Computer final : public Node {
   Nanos last_proposed_at_ = kLongAgo;
   Nanos missed_round_ = kLongAgo;
   std::array<RoundTag, kBusCount> last_commit_tag_{};
-  std::array<int, kBusCount> repeats_{};
-  BusSet repeat_on_ = 0;
-  BusSet calls_on_ = 0;
-  BusSet asked_ = 0;  // in vain, since the round last moved
+  Cues cues_;
   BusSet repeated_urgent_ = 0;
-
   bool slow_round_ = false;  // the last one outlasted its hold-back
   bool deferred_ = false;    // this round has already waited for a tick
-
   bool surprising_ = false;
 };
 

@@ -8,7 +8,7 @@ Pool::Pool(const Plan& plan, Arena& arena)
     : plan_(plan),
       cells_(arena.take<Cell>(plan.rank_of_cell.size())),
       next_(arena.take<std::uint8_t>(plan.channels.size())),
-      floor_(arena.take<Nanos>(plan.channels.size())),
+      floor_(arena.take<Nanos>(plan.rank_of_stream.size())),
       busy_(arena.take<std::uint64_t>((plan.channels.size() + 63) / 64)) {}
 
 bool Pool::any_waiting(Rank rank) const {
@@ -42,7 +42,7 @@ void Pool::void_window(Rank rank) {
 }
 
 void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
-  floor_[rank] = date;
+  floor_[plan_.channels[rank].stream] = date;
   for (Cell& cell : cells_.subspan(plan_.channels[rank].first_cell, plan_.channels[rank].cells()))
     cell.credible &= cell.arrived() > arrived;
 }

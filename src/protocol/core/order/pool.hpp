@@ -83,7 +83,7 @@ class Pool {
     return true;
   }
   // No message of the channel has an earlier date than the last that was ordered.
-  [[nodiscard]] Nanos floor(Rank rank) const { return floor_[rank]; }
+  [[nodiscard]] Nanos floor(Rank rank) const { return floor_[plan_.channels[rank].stream]; }
   // It has followed this era from its start, so an empty cell has never been used.
   [[nodiscard]] bool complete() const { return complete_; }
 
@@ -104,7 +104,8 @@ class Pool {
   // The channel's next message has been ordered.
   void consume(Rank rank) {
     Cell& cell = cells_[cell_at(rank, 0)];
-    if (cell.waiting() && cell.verified) floor_[rank] = cell.date();
+    const ChannelPlan& channel = plan_.channels[rank];
+    if (cell.waiting() && cell.verified && channel.role == Role::stream) floor_[channel.stream] = cell.date();
     cell.state = cell.waiting() ? Cell::State::ordered : Cell::State::empty;
     next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * plan_.channels[rank].cells() - 1));
     stir(rank);
@@ -143,7 +144,7 @@ class Pool {
   const Plan& plan_;
   std::span<Cell> cells_;
   std::span<std::uint8_t> next_;
-  std::span<Nanos> floor_;
+  std::span<Nanos> floor_;  // by stream
   std::span<std::uint64_t> busy_;
   bool complete_ = false;
 };

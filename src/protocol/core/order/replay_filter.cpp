@@ -4,7 +4,8 @@ namespace kestrel::protocol::core {
 
 ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
     : plan_(plan),
-      outranked_(arena.take<Nanos>(plan.nodes)),
+      senders_(senders),
+      outranked_(arena.take<Nanos>(std::popcount(senders))),
       first_(arena.take<std::uint16_t>(plan.channels.size())) {
   std::size_t count = 0;
   for (Rank rank = plan.list; rank < plan.channels.size(); ++rank) {
@@ -32,7 +33,7 @@ void ReplayFilter::remember_short_form(Message message, Nanos at) {
 
 bool ReplayFilter::seen(CellNo cell, const can::Frame& frame) const {
   const Sighting& last = sighting(cell, frame);
-  const Nanos outranked = outranked_[plan_.channel_of(cell).node];
+  const Nanos outranked = outranked_at(plan_.channel_of(cell).node);
   if (!frame.extended && deaf_until_ > outranked) return true;
   return last.print == print_of(frame) && last.at > outranked;
 }

@@ -18,7 +18,8 @@ class ReplayFilter {
 
   // A life-sign or urgent message. The second bus's copy comes later, and must not count again.
   void on_outranked(NodeId node, Nanos at) {
-    if (at - outranked_[node] > plan_.timing.longest_hold) outranked_[node] = at;
+    if (contains(senders_, node) && at - outranked_at(node) > plan_.timing.longest_hold)
+      outranked_at(node) = at;
   }
   // It may have missed frames until now, so it doubts each sender's short frames until that one's next
   // life-sign.
@@ -41,9 +42,13 @@ class ReplayFilter {
   static std::uint32_t print_of(const can::Frame& frame) {
     return static_cast<std::uint32_t>(mix(frame.arbitration_key(), word_of(frame.data)));
   }
+  [[nodiscard]] Nanos& outranked_at(NodeId sender) const {
+    return outranked_[std::popcount(senders_ & (only(sender) - 1))];
+  }
   [[nodiscard]] Sighting& sighting(CellNo cell, const can::Frame& frame) const;
 
   const Plan& plan_;
+  NodeSet senders_;
   Nanos deaf_until_ = kLongAgo;
   std::span<Nanos> outranked_;
   std::span<std::uint16_t> first_;  // by rank

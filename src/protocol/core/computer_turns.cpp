@@ -1,0 +1,142 @@
+// What a computer says when its turn in a silence has come. policy/turns.hpp has the rule.
+#include "protocol/core/computer.hpp"
+
+namespace kestrel::protocol::core {
+
+using Haste = Diffuser::Haste;
+
+void Computer::on_turn_timer() {
+  // Slow frames flow again after a commit, and one would slip in before the answer to an ask.
+  const BusSet rejected = turns_.look();
+  if (!turns_.open() && rejected != 0 && learner_.page(tip().id.round).commit)
+    diffuser_.owe_commit(tip().id.round, rejected & ~turns_.after_recall(), Haste::round);
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (has_bus(rejected & turns_.after_recall(), bus)) doubts_[bus].on_recall_rejected();
+  }
+  if (!turns_.open()) return;
+  if (!voter_.votes() || learner_.decided()) return turns_.end();
+  speaker_.on_rejected(rejected);
+  turns_.review(reach_.uncut(lines_.alive()));
+  if (left_behind() || lines_.away()) return;
+  if (may_propose()) return on_owners_turn();
+  speaker_.on_silence(turns_.reached(Turn::propose));
+  if (take_repair_turn(turns_.take(Turn::repair))) return;
+  // Before any proposal, recall or error, nobody can have a use for the repair turn.
+  const bool clean = learner_.grasp() == Learner::Grasp::nothing && !voter_.bound() &&
+                     !turns_.after_error() && turns_.recalled() == 0;
+  if (!turns_.all_reached(clean ? Turn::repair : Turn::suspect)) return;
+  suspect();
+  propose_if_ready();
+}
+
+// An owner that lacks what is due may have been cut off, so it first calls for that. It also calls while the
+// other bus may yet bring something, since some computers may not hear that bus.
+void Computer::on_owners_turn() {
+  const BusSet silent = turns_.reached(Turn::suspect) | (turns_.reached(Turn::propose) & ~recalling());
+  if (silent == 0) return;
+  const Outstanding lacks = awaited();
+  const bool has_all = !lacks.any() || (lacks.due == 0 && (urgent_carried() & silent) != 0);
+  if (has_all || turns_.drained()) return propose();
+  // A further call can wait a turn, by when the other bus has often caught up.
+  cues_.call |= silent & ((turns_.take(Turn::propose) & ~turns_.recalled()) | turns_.take(Turn::repair));
+}
+
+BusSet Computer::urgent_carried() const {
+  BusSet buses = kBothBuses;
+  for (Rank rank = Plan::kLead + 1; rank < context_.plan.list; ++rank) {
+    const Cell& cell = pool_[pool_.cell_at(rank, 0)];
+    if (pool_.proposable(rank, 0)) buses &= cell.carried;
+  }
+  return buses;
+}
+
+// Returns whether it has something to say on those buses.
+bool Computer::take_repair_turn(BusSet buses) {
+  if (buses == 0) return false;
+  if (speaker_.owns_ballot() && voter_.promised().voted == voter_.promised().ballot) {
+    // Another copy cannot win the vote of a computer that has left the ballot.
+    for (BusId bus = 0; bus < kBusCount && !speaker_.contested() && learner_.open_page().accept_on != 0;
+         ++bus) {
+      if (has_bus(buses, bus) && cues_.repeats[bus]++ < context_.plan.omissions)
+        cues_.repeat_accept |= bus_bit(bus);
+    }
+    return (cues_.repeat_accept & buses) != 0;
+  }
+  if (!voter_.latest() && repeat_urgent(buses)) return true;
+  const BusSet unasked = buses & ~cues_.asked;
+  cues_.asked |= buses;
+  return unasked != 0 && asker_.on_stall(unasked);
+}
+
+// A silent leader may only lack the messages that it left out of the last round. Returns whether there are
+// any.
+bool Computer::repeat_urgent(BusSet silent) {
+  silent &= ~repeated_urgent_;
+  repeated_urgent_ |= silent;
+  bool any = false;
+  for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && silent != 0; ++rank) {
+    const Cell& cell = pool_[pool_.cell_at(rank, 0)];
+    if (!pool_.proposable(rank, 0) || cell.arrived() >= last_proposed_at_) continue;
+    diffuser_.owe_next(rank, silent);
+    any = true;
+  }
+  return any;
+}
+
+void Computer::suspect() {
+  if (speaker_.owns_ballot()) diffuser_.withdraw_accept(learner_.open_round());
+  speaker_.suspect();
+  turns_.on_suspicion();
+  cues_ = {};
+  // It may be the one that is behind, in a round that the others have long ended.
+  if (turns_.suspicions() > 2) asker_.ask_for_snapshot();
+}
+
+// An election has shown a silence. So a new owner waits only for what it recalls, or if it lacks more than
+// its predecessor's own message.
+Outstanding Computer::awaited() const {
+  const bool recalls = recalling() != 0 || turns_.recalled() != 0;
+  const Outstanding lacks = voter_.bound() ? Outstanding{} : outstanding();
+  return voter_.promised().ballot > 0 && !recalls && lacks.due <= 1 ? Outstanding{} : lacks;
+}
+
+// A recall holds up a round, so there it is only for an urgent message that the owner is waiting for.
+BusSet Computer::recalling() const {
+  BusSet buses = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= doubts_[bus].any() ? bus_bit(bus) : 0;
+  if (buses == 0 || !voter_.votes() || learner_.lag() > 0) return 0;
+  buses &= lines_.watched() & lines_.usable();
+  if (turns_.open()) {
+    const bool free = voter_.may_propose() && !voter_.bound() && !speaker_.contested();
+    return free && outstanding().any() ? buses : 0;
+  }
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses &= lines_.noisy(bus) ? ~bus_bit(bus) : kBothBuses;
+  // Only the leader needs a slow message now.
+  return outstanding().any() ? buses : leads() ? buses & ~hold_.buses() : 0;
+}
+
+std::optional<can::Frame> Computer::next_offer(BusId bus) const {
+  if (const auto frame = diffuser_.offer(bus)) return frame;
+  // Back from a cut, it leaves the round to the others until it hears that it is still in the same one.
+  if (lines_.away()) return std::nullopt;
+  if (const auto frame = asker_.offer(bus)) return frame;
+  if (has_bus(recalling(), bus)) return doubts_[bus].recall(context_, clock_, outstanding().streams);
+  if (has_bus(cues_.call, bus))
+    return Recall::call(context_.plan, context_.seat, outstanding().streams, turns_.recalls(bus));
+  if (has_bus(cues_.repeat_accept, bus) && voter_.latest())
+    return Accept::of(learner_.open_round(), tip().digest, *voter_.latest()).frame(context_.plan);
+  return speaker_.offer(bus);
+}
+
+// A node that does not hold back leaves no gap between its frames. The offer then waits for one arbitration.
+Node::Chance Computer::chance(BusId bus) const {
+  const can::Activity line = context_.ports.controllers.activity(bus);
+  const bool free = !line.busy || line.since <= last_event_[bus];
+  if (!has_bus(hold_.buses(), bus))
+    return free || context_.now > last_event_[other_bus(bus)] ? Chance::next : Chance::none;
+  const bool crowded = hold_.intruded(bus) && (!free || context_.now == last_event_[bus]);
+  if (crowded && !transmitter_.contended(bus)) return Chance::next;
+  return free ? Chance::now : Chance::none;
+}
+
+}  // namespace kestrel::protocol::core
