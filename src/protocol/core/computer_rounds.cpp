@@ -107,7 +107,10 @@ bool Computer::may_propose() {
   if (level() || tip().view == 0) return true;
   const Timing& timing = context_.timing;
   const bool member = membership_.member();
-  if (!member && context_.now - detector_.heard_a_member() > timing.life_sign + timing.overdue) return false;
+  // Members that have waited as long as it has are about to give up too.
+  const Nanos lately = std::max(context_.now - timing.life_sign - timing.overdue,
+                                context_.now >= give_up_at() ? give_up_at() + timing.retry : kLongAgo);
+  if (!member && detector_.heard_a_member() < lately) return false;
   stood_back_ = std::min(stood_back_, context_.now);
   return voter_.bound() || context_.now - stood_back_ > (member ? 2 * timing.retry : timing.round_period);
 }

@@ -110,11 +110,14 @@ void Proposer::add_toggles(Draft& draft) const {
   for_each_node(toggles() & ~listed_toggles_, [&](NodeId node) { draft.add(context_.plan.member(node), 1); });
 }
 
+// A list does not wait long for its second bus, which may be dead although nothing has proved it.
 int Proposer::ripe_lists() const {
+  const auto crossed = [&](const Cell& cell) {
+    return (bridge_.required() & ~cell.carried) == 0 ||
+           (cell.carried != 0 && context_.now - cell.arrived() > 2 * context_.timing.round_period);
+  };
   int count = 0;
-  while (count < lists_ &&
-         (bridge_.required() & ~pool_[pool_.cell_at(context_.plan.list, count)].carried) == 0)
-    ++count;
+  while (count < lists_ && crossed(pool_[pool_.cell_at(context_.plan.list, count)])) ++count;
   return count;
 }
 
