@@ -49,6 +49,7 @@ repeat of the node's last slow message can pass for first hand and add up to a r
 | A computer that had just restarted vouched without a clock. | It does not. |
 | A dead leader's removal met a second fault. | A deposed leader is overdue after three fifths of the period. |
 | A round took so long that those who counted its majority no longer said commit. A voter that was needed stayed behind for 5 ms. | A decision that nobody has announced is always announced. |
+| A voter that was needed asked for a whole backlog, message by message. | While one asks for more than k payloads, a batch names k+4 slow messages. |
 | A babbler repeated its life-sign. | Each has a count, in the length code of a remote frame. |
 
 Those length codes need no stuff bit, which took Kestrel-9's life-signs from 8.72% of a bus to 8.46%. Each quiet node must
@@ -60,6 +61,8 @@ stand in for a life-sign only if it came at the node's phase.
 | Half the period while no bus is within the bound | 23 against 25, of 3,000 seeds | It removed a correct node, and doubled the late rejoins with flickering links. |
 | A period of 11 ms on vehicles of up to 16 nodes | 37 of 4,874 seeds, against 37 of 5,000 | We had expected the margin to be the lever. It is not: most of the rest are stalls. |
 | Waiting out one bus's burst after a burst on both | 26 against 17 of 3,000, with two other changes | A node going bus-off makes such a burst. |
+
+**Numbers.** Late removals fell from 1.45% of seeds to 0.8% (41 of 5,000 fresh ones), with other changes to the core.
 
 **What is left:** noise that takes a fifth or a half of all frames, a node going bus-off while it is polled, a returning
 member that is slow to install the view, and a node that reaches only a minority of the computers, which vouch for it.
