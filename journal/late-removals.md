@@ -50,10 +50,11 @@ repeat of the node's last slow message can pass for first hand and add up to a r
 | A dead leader's removal met a second fault. | A deposed leader is overdue after three fifths of the period. |
 | A round took so long that those who counted its majority no longer said commit. A voter that was needed stayed behind for 5 ms. | A decision that nobody has announced is always announced. |
 | A voter that was needed asked for a whole backlog, message by message. | While one asks for more than k payloads, a batch names k+4 slow messages. |
-| A babbler repeated its life-sign. | Each has a count, in the length code of a remote frame. |
+| A babbler repeated its life-sign. | Data and remote frames alternate. After an error, which may have hidden one, either form counts. |
 
-Those length codes need no stuff bit, which took Kestrel-9's life-signs from 8.72% of a bus to 8.46%. Each quiet node must
-send one frame of 47 bits in every period, so little more can be had. Fixed phases would cost more: a message could then
+We first put a count in a remote frame's length code. That saved a stuff bit, and took Kestrel-9's life-signs from 8.72% of
+a bus to 8.46%, but sigrok's decoder loses its place in such frames. Each quiet node must
+send one frame of 47 bits in every period, so little can be saved. Fixed phases would cost more: a message could then
 stand in for a life-sign only if it came at the node's phase.
 
 | tried and dropped | late removals | |

@@ -110,6 +110,7 @@ void Computer::on_stray(const can::Event& event) { on_turn_event(event, After::s
 
 void Computer::on_error(const can::Event& event) {
   Node::on_error(event);
+  detector_.on_error(event.bus);
   if (event.kind == can::EventKind::send_failed) {
     time_source_.on_send_failed(event);
     detector_.on_send_failed(event);
@@ -251,8 +252,8 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       open_round();
       break;
     case Kind::life_sign:
-      reach_.on_frame(header.owner, event, !LifeSign::read(event.frame).one_bus);
-      detector_.on_life_sign(header.owner, event);
+      reach_.on_frame(header.owner, event, !thrift_.excuses_life_sign(event.at));
+      detector_.on_life_sign(header.owner, event, thrift_.excuses_life_sign(event.at));
       break;
     case Kind::poll:
       detector_.on_poll(header.owner, event);

@@ -55,7 +55,7 @@ Outstanding Node::outstanding() const {
 void Node::on_frame(const can::Event& event) {
   const IdUse& use = context_.plan.ids[event.frame.base_id()];
   const bool one_bus = is_parcel_kind(use.kind) ||
-                       (use.kind == Kind::life_sign && LifeSign::read(event.frame).one_bus) ||
+                       (use.kind == Kind::life_sign && thrift_.excuses_life_sign(event.at)) ||
                        (use.kind == Kind::data && thrift_.excuses(use.owner, event.at));
   lines_.on_frame(event, !one_bus);
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;

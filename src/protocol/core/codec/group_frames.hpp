@@ -78,25 +78,6 @@ struct Hello {
   }
 };
 
-// A remote frame, whose length code says the rest. The codes in use need no stuff bit.
-struct LifeSign {
-  static constexpr int kCounts = 3;
-  static constexpr int kFirstCode = 2;
-
-  int count = 0;         // differs from its sender's last, so that a babbler's repeats show no life
-  bool one_bus = false;  // by choice
-
-  [[nodiscard]] can::Frame frame(const Plan& plan, NodeId node) const {
-    can::Frame frame = make_frame(plan, {Kind::life_sign, node});
-    frame.remote = true;
-    frame.dlc = static_cast<std::uint8_t>(kFirstCode + 2 * count + (one_bus ? 1 : 0));
-    return frame;
-  }
-  static constexpr LifeSign read(const can::Frame& frame) {
-    return {(frame.dlc - kFirstCode) / 2, frame.dlc % 2 != 0};
-  }
-};
-
 // "I heard this node at this time", for a computer that shares no bus with it.
 struct Vouch {
   static constexpr int kStampBits = 12;

@@ -100,8 +100,7 @@ constexpr bool is_greeting(const can::Frame& frame) { return frame.remote && fra
 // Whether any node sends such a frame. Two flipped bits can make a length code of 8 a higher one.
 constexpr bool is_ours(const IdUse& use, const can::Frame& frame) {
   if (is_greeting(frame)) return use.kind == Kind::slow_ask && use.extended;
-  const int longest = frame.remote && use.kind != Kind::life_sign ? 0 : 8;
-  return use.kind != Kind::unused && use.extended == frame.extended && frame.dlc <= longest;
+  return use.kind != Kind::unused && use.extended == frame.extended && frame.dlc <= (frame.remote ? 0 : 8);
 }
 
 Header header_of(const IdUse& use, const can::Frame& frame);

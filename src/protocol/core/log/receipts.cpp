@@ -83,7 +83,7 @@ void Receipts::give_up_at(Stage stage, Position position) {
 void Receipts::add(StreamId stream, Serial serial) {
   if (!has_spare_room(stream)) make_room();
   if (receipts_.empty()) waiting_since_ = context_.now;
-  receipts_.push({.serial = serial, .stream = stream});
+  receipts_.push(Receipt{.serial = serial, .stream = stream});
   ++launched_;
 }
 
@@ -254,7 +254,8 @@ std::optional<Position> Receipts::search_from() const {
 }
 
 bool Receipts::may_search() const {
-  return any_ended() || std::ranges::find(receipts_, Stage::run, &Receipt::stage) != receipts_.end();
+  return any_ended() ||
+         std::ranges::any_of(receipts_, [](const Receipt& receipt) { return receipt.stage == Stage::run; });
 }
 
 std::optional<Receipts::Doubt> Receipts::doubt() const {

@@ -69,12 +69,13 @@ class Receipts {
     std::uint16_t count = 1;  // of serials
     StreamId stream = 0;
     SeatSet holders = 0;
-    SeatSet beyond = 0;  // have announced a range that starts above it
-    Stage stage = Stage::launched;
-    bool late = true;
+    SeatSet beyond : kMaxSeats = 0;  // have announced a range that starts above it
+    Stage stage : 2 = Stage::launched;
+    bool late : 1 = true;
 
     [[nodiscard]] bool delivered() const { return stage == Stage::placed || stage == Stage::run; }
   };
+  static_assert(sizeof(Receipt) == 24, "receipts are a large part of a sensor's memory");
 
   // Two receipts that could be one.
   struct Fold {

@@ -37,6 +37,7 @@ class Thrift {
   [[nodiscard]] bool excuses(int class_index, Nanos at) const {
     return at < excused_until_ && class_index >= first_class_;
   }
+  [[nodiscard]] bool excuses_life_sign(Nanos at) const { return at < excused_until_; }
   [[nodiscard]] Nanos last_objection() const { return objected_; }
   // The leader may yet name a message that this node lacks.
   [[nodiscard]] bool lacks_listed() const {

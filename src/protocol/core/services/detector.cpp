@@ -29,10 +29,14 @@ void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, Nanos alive)
   on_heard(node, alive);
 }
 
-void Detector::on_life_sign(NodeId node, const can::Event& event) {
-  const LifeSign sign = LifeSign::read(event.frame);
-  if (std::exchange(members_[node].count[event.bus], static_cast<std::int8_t>(sign.count)) != sign.count)
-    on_message(node, event.at, sign.one_bus ? kBothBuses : bus_bit(event.bus), event.at);
+// One in the same form as the last is a repeat, unless the one between may have gone unheard on this bus.
+void Detector::on_life_sign(NodeId node, const can::Event& event, bool one_bus) {
+  auto& seen = signs_[event.bus];
+  if (contains(seen[event.frame.remote], node)) return;
+  seen[event.frame.remote] |= only(node);
+  seen[!event.frame.remote] &= ~only(node);
+  for (NodeSet& nodes : signs_[other_bus(event.bus)]) nodes &= one_bus ? ~only(node) : ~NodeSet{0};
+  on_message(node, event.at, one_bus ? kBothBuses : bus_bit(event.bus), event.at);
 }
 
 // A leader that has lost the lead has probably failed. Polling it early costs two frames, and leaves time for
@@ -79,6 +83,7 @@ void Detector::on_view(NodeSet newcomers, int lead) {
   const Plan& plan = context_.plan;
   for_each_node(polled_ & ~tip_.view, [&](NodeId node) { acquit(node); });
   for_each_node(newcomers, [&](NodeId node) {
+    for (auto& seen : signs_) seen = {seen[0] & ~only(node), seen[1] & ~only(node)};
     Member& member = members_[node];
     const Nanos heard = std::max(member.requested, context_.now - plan.timing.life_sign);
     member = {.heard = heard, .spoke = member.spoke, .heard_on = {heard, heard}};

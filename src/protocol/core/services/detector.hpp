@@ -17,7 +17,9 @@ class Detector {
   void start();
   // `first_hand`: the bus, unless the frame may have been a relay. It shows that the node was `alive` then.
   void on_message(NodeId node, Nanos at, BusSet first_hand, Nanos alive);
-  void on_life_sign(NodeId node, const can::Event& event);
+  // `one_bus`: it may have taken only this bus by choice.
+  void on_life_sign(NodeId node, const can::Event& event, bool one_bus);
+  void on_error(BusId bus) { signs_[bus] = {}; }
   void on_request(NodeId node, Nanos at) { members_[node].requested = at; }
   // A vote or promise that belongs to the open round, and so is no replay of an old one.
   void on_voter(Seat seat, const can::Event& event);
@@ -57,7 +59,6 @@ class Detector {
     Nanos condemned = kLongAgo;
     std::array<Nanos, kBusCount> heard_on{kLongAgo, kLongAgo};
     std::array<std::uint8_t, kBusCount> polls{};
-    std::array<std::int8_t, kBusCount> count{-1, -1};  // in its last life-sign
   };
 
   // Until when a sign of life at that time holds good.
@@ -79,6 +80,7 @@ class Detector {
   Transmitter& transmitter_;
   std::span<Member> members_;
   std::array<Nanos, kMaxSeats> active_{};
+  std::array<std::array<NodeSet, 2>, kBusCount> signs_{};  // by whether their last life-sign was remote
   Nanos listens_until_ = kLongAgo;
   NodeSet polled_ = 0;
   NodeSet condemned_ = 0;

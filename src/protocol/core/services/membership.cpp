@@ -76,12 +76,14 @@ void Membership::on_poll() {
 
 void Membership::on_life_sign_sent(const can::Event& event) {
   signed_[event.bus] = event.at;
-  if (LifeSign::read(event.frame).count == count_) count_ = (count_ + 1) % LifeSign::kCounts;
+  remote_ = !event.frame.remote;
 }
 
+// Data and remote frames alternate, so that a babbler's repeats show no life.
 void Membership::send_life_sign(Terms terms) {
-  const LifeSign sign{count_, terms.buses != kBothBuses};
-  transmitter_.want({Kind::life_sign}, sign.frame(context_.plan, context_.self), terms);
+  can::Frame frame = make_frame(context_.plan, {Kind::life_sign, context_.self});
+  frame.remote = remote_;
+  transmitter_.want({Kind::life_sign}, frame, terms);
 }
 
 }  // namespace kestrel::protocol::core

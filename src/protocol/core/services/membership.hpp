@@ -45,13 +45,13 @@ class Membership {
   Transmitter& transmitter_;
   Join request_;
   std::uint32_t draws_ = 0;
-  int count_ = 0;             // of its next life-sign
   Nanos heard_ = kLongAgo;    // its last sign of life
   Nanos phase_ = kLongAgo;    // its place in the first period after its admission
   Nanos outranked_{};         // when it last sent something more urgent than slow data
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
   bool member_ = false;
+  bool remote_ = false;  // the form of its next life-sign
 };
 
 }  // namespace kestrel::protocol::core
