@@ -24,3 +24,12 @@ lead to be its own, and a take-over costs no deadline.
 Wrong guess: that a node is gone once it is out of the view. Two of three computers left together, saw that no majority
 remained and asked to join again. One was then free to go while its request was still pending, was admitted after it had gone,
 and the other counted on it. A node now waits for its own request.
+
+## Resuming
+
+The log holds indices. Rewriting the disks would need every machine's at once, and a way back from a crash half way. A table of
+names for each era would need a new disk format, and a translation in every fetch and refill. Keeping each index for good needs
+neither, so 0.1.0's disks resume as they are. The price is that retired names use up the 64 nodes and 2,000 streams.
+
+One checker judges the whole record with the latest vehicle. That is why a stream's timing cannot change under its old name:
+the earlier part would be held to the wrong rate.

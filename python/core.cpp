@@ -27,7 +27,7 @@ class Node {
   [[nodiscard]] std::vector<std::string> own_streams() const {
     std::vector<std::string> names;
     for (const vehicle::Stream& stream : host().vehicle().streams) {
-      if (stream.sender == host().self()) names.push_back(stream.name);
+      if (stream.sender == host().self() && !stream.retired) names.push_back(stream.name);
     }
     return names;
   }

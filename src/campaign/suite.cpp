@@ -9,6 +9,7 @@
 #include "campaign/fault_mix.hpp"
 #include "campaign/program_trial.hpp"
 #include "campaign/vehicle_generator.hpp"
+#include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::campaign {
@@ -25,6 +26,23 @@ vehicle::Vehicle generated(std::string_view shape, std::uint64_t seed, std::stri
   Recipe recipe = recipe_of(shape, random);
   if (protocol != deploy::kDefaultProtocol) recipe.long_share = 0;
   return generate_vehicle(recipe, std::string(shape), random);
+}
+
+constexpr std::uint64_t kLifeDraws = 0x6C69'6665;
+
+// Some vehicles have a pulse line, and some have been resumed after a stream or a node was removed.
+void vary_over_its_life(vehicle::Vehicle& vehicle, vehicle::Random random) {
+  if (random.chance(0.1)) vehicle.hardware.time_source = vehicle::TimeSource::pulse;
+  if (vehicle.streams.empty() || !random.chance(0.1)) return;
+  vehicle::Vehicle earlier = vehicle;
+  vehicle::Stream gone = random.pick(vehicle.streams);
+  gone.name = "gone.stream";
+  if (earlier.nodes.size() < kMaxNodes && random.chance(0.5)) {
+    gone.sender = static_cast<NodeId>(earlier.nodes.size());
+    earlier.nodes.push_back({"gone", "sensor", {}});
+  }
+  earlier.streams.insert(earlier.streams.begin(), gone);
+  vehicle = vehicle::carry_over(earlier, vehicle);
 }
 
 }  // namespace
@@ -46,6 +64,7 @@ sim::Job Suite::job(std::uint64_t run) const {
   job.vehicle = vehicle_ ? *vehicle_ : generated("random", seed, plan_.protocol);
   const auto duration = plan_.duration_ns != 0 ? std::optional(Nanos{plan_.duration_ns}) : std::nullopt;
   if (random.chance(kNoGuardianShare) && !vehicle_) job.vehicle.hardware.guardian = false;
+  if (!vehicle_) vary_over_its_life(job.vehicle, vehicle::Random(seed, kLifeDraws));
   const auto in_turn = random.chance(kDisksInTurnShare)
                            ? disks_in_turn(job.vehicle, spare_capacity(job), duration, random)
                            : std::nullopt;

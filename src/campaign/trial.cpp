@@ -7,6 +7,7 @@
 #include "campaign/program_trial.hpp"
 #include "sim/in_memory.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/revision.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -77,7 +78,7 @@ std::chrono::seconds patience(const sim::Job& job) {
 
 bool is_proved(const sim::Job& job) {
   const auto prove = [&] {
-    return Json(analysis::schedulable(job.vehicle, analysis::analyze(job.vehicle, job.protocol)));
+    return Json(analysis::schedulable(job.vehicle, analysis::analyze(vehicle::without_retired_load(job.vehicle), job.protocol)));
   };
   return analysis::can_analyze(job.protocol) && isolate(prove, patience(job)).result.value_or(false);
 }

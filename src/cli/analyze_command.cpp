@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "deploy/deployment.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
@@ -20,7 +21,7 @@ class Analyze final : public Command {
   }
 
   int run() override {
-    const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_file_);
+    const vehicle::Vehicle vehicle = vehicle::without_retired_load(vehicle::load_vehicle(vehicle_file_));
     if (const double rate = extras_.error_rate.value_or(0); !(rate >= 0 && rate <= 1))
       throw vehicle::InputError("--error-rate must be from 0 to 1");
     const analysis::Analysis result = analysis::analyze(vehicle, protocol_);

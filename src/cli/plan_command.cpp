@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "deploy/core_guardian.hpp"
 #include "deploy/plan_source.hpp"
+#include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::cli {
@@ -35,7 +36,7 @@ class PlanCommand final : public Command {
   }
 
   int run() override {
-    const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_file_);
+    const vehicle::Vehicle vehicle = vehicle::without_retired_load(vehicle::load_vehicle(vehicle_file_));
     const deploy::CoreLayout layout(vehicle);
     if (guardians_ && !vehicle.hardware.guardian)
       throw vehicle::InputError(fmt::format("{} has no guardians: it says guardian = false", vehicle.name));

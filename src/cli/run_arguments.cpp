@@ -7,7 +7,10 @@
 #include "analysis/presentation.hpp"
 #include "gateway/gateway.hpp"
 #include "junit/junit.hpp"
+#include "record/chunk_file.hpp"
+#include "record/reader.hpp"
 #include "sim/run_folder.hpp"
+#include "vehicle/revision.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/text_file.hpp"
@@ -46,6 +49,18 @@ std::function<sim::Attendant()> socketcand_guest(const RunArguments& given, cons
   return std::bind_front(gateway::serve, job,
                          gateway::Options{static_cast<std::uint16_t>(*given.socketcand_port),
                                           given.socketcand_errors, given.socketcand_empty});
+}
+
+vehicle::Vehicle carried_over(const vehicle::Vehicle& next, std::string_view protocol, const std::filesystem::path& folder) {
+  // A fleet's folder has no record of its own.
+  if (!exists(folder / record::kRecordFile)) return next;
+  const record::Reader reader(folder);
+  try {
+    if (reader.info().protocol != protocol) throw vehicle::InputError("it holds a run of another protocol");
+    return vehicle::carry_over(reader.info().vehicle, next);
+  } catch (const vehicle::InputError& error) {
+    throw vehicle::InputError(fmt::format("{}: cannot resume: {}. Nothing was changed.", folder.string(), error.what()));
+  }
 }
 
 }  // namespace
@@ -88,7 +103,8 @@ void RunArguments::add_single_vehicle_arguments(std::vector<Argument>& to) {
 }
 
 sim::Job RunArguments::job() const {
-  sim::Job made{.vehicle = vehicle::load_vehicle(vehicle),
+  const vehicle::Vehicle declared = vehicle::load_vehicle(vehicle);
+  sim::Job made{.vehicle = resume ? carried_over(declared, protocol, out) : declared,
                 .scenario = {},
                 .protocol = protocol,
                 .eager = eager,
@@ -142,7 +158,7 @@ int run_vehicle(const sim::Job& job, const sim::RunOptions& options, const std::
 }
 
 void warn_if_infeasible(const sim::Job& job) {
-  if (const auto warning = analysis::warning(job.vehicle, job.protocol)) {
+  if (const auto warning = analysis::warning(vehicle::without_retired_load(job.vehicle), job.protocol)) {
     fmt::print(stderr, "kestrel: {}\n", *warning);
   }
 }

@@ -5,6 +5,7 @@
 #include "deploy/deployment.hpp"
 
 #include "vehicle/input_error.hpp"
+#include "vehicle/revision.hpp"
 
 namespace kestrel::deploy {
 
@@ -17,7 +18,8 @@ void require_single_frames(const vehicle::Vehicle& vehicle) {
   }
 }
 
-std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& vehicle, std::string_view protocol) {
+std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& declared, std::string_view protocol) {
+  const vehicle::Vehicle vehicle = vehicle::without_retired_load(declared);
   if (protocol == kDefaultProtocol) return make_core_deployment(vehicle);
   if (protocol == "native") return make_native_deployment(vehicle);
   if (protocol == "edcan") return make_edcan_deployment(vehicle);

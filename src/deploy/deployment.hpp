@@ -49,6 +49,6 @@ inline constexpr std::string_view kDefaultProtocol = "kestrel";
 void require_single_frames(const vehicle::Vehicle& vehicle);
 
 // Throws vehicle::InputError for an unknown protocol, or a vehicle past that protocol's limits.
-std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& vehicle, std::string_view protocol);
+std::unique_ptr<Deployment> deploy(const vehicle::Vehicle& declared, std::string_view protocol);
 
 }  // namespace kestrel::deploy

@@ -11,7 +11,7 @@ namespace kestrel::node {
 
 Serial Software::submit(StreamId stream, std::span<const std::uint8_t> data) {
   const auto& streams = vehicle().streams;
-  if (stream >= streams.size() || streams[stream].sender != node_) {
+  if (stream >= streams.size() || streams[stream].sender != node_ || streams[stream].retired) {
     throw std::invalid_argument(
         fmt::format("{} does not send stream {}", vehicle().nodes[node_].name,
                     stream < streams.size() ? streams[stream].name : std::to_string(stream)));

@@ -190,7 +190,7 @@ void HistoryCodec::put(ColumnWriter& out, const Delivery& delivery) {
   for (Position position = delivery.first; Entry & entry : entries) code_entry(out, position++, entry);
 }
 
-void HistoryCodec::get_all(ColumnReader& in, Observer& observer) {
+void HistoryCodec::get_all(ColumnReader& in, Observer& observer, std::span<const int> classes) {
   const auto pass_on = [&](ByteSpan body) { observer.on_body(body); };
   while (!in.empty()) {
     Tag tag{};
@@ -211,7 +211,9 @@ void HistoryCodec::get_all(ColumnReader& in, Observer& observer) {
     } else if (tag == Tag::fault) {
       Fault fault;
       code_fault(in, fault);
-      observer.on_fault(fault);
+      if (fault.class_index >= 0 && fault.class_index < std::ssize(classes))
+ fault.class_index = static_cast<std::int16_t>(classes[fault.class_index]);
+ observer.on_fault(fault);
     } else {
       Delivery delivery;
       std::size_t count = 0;

@@ -18,7 +18,8 @@ class HistoryCodec {
   void put(ColumnWriter& out, Event event);
   void put(ColumnWriter& out, const Delivery& delivery);
   void put(ColumnWriter& out, Fault fault);
-  void get_all(ColumnReader& in, Observer& observer);
+  // `classes` renumbers the classes that faults name.
+  void get_all(ColumnReader& in, Observer& observer, std::span<const int> classes = {});
 
  private:
   static constexpr unsigned kRecentPayloads = 8;

@@ -4,6 +4,7 @@
 #include "record/chunk_file.hpp"
 #include "record/history_codec.hpp"
 #include "record/run_json.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::record {
 namespace {
@@ -15,7 +16,9 @@ std::string_view text_of(ChunkReader& chunks) {
 
 class LifeCounter final : public Observer {
  public:
-  LifeCounter() { lives.fill(1); }
+  explicit LifeCounter(NodeSet first_nodes) {
+    for_each_node(first_nodes, [&](NodeId node) { lives[node] = 1; });
+  }
   void on_life(Nanos /*at*/, NodeId node, std::uint32_t life) override {
     lives[node] = std::max(lives[node], life);
   }
@@ -34,6 +37,15 @@ Reader::Reader(const std::filesystem::path& directory) : file_(directory / kReco
   const auto header = chunks.next();
   if (!header || header->kind != ChunkKind::info) throw_damaged("it does not begin with its vehicle");
   info_ = parse_run_info(text_of(chunks));
+  const NodeSet first_nodes = info_.vehicle.all_nodes();
+  try {
+    while (const auto later = chunks.next()) {
+      if (later->kind == ChunkKind::info) info_ = parse_run_info(text_of(chunks));
+    }
+  } catch (const vehicle::InputError&) {
+    // The names still serve to read the disks. Reading the history finds the same damage, and reports it.
+  }
+  info_.first_nodes = first_nodes;
 }
 
 Extent Reader::extent() const {
@@ -50,7 +62,14 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
   const std::uintmax_t whole = extent().bytes;
   ChunkReader chunks(file_);
   std::vector<Attempt> attempts;
+  const vehicle::Vehicle& latest = selection.as_of != nullptr ? *selection.as_of : info_.vehicle;
+  std::vector<int> classes;  // of the part in hand, as `latest` numbers them
   for (auto header = chunks.next(); header && chunks.offset() <= whole; header = chunks.next()) {
+    if (header->kind == ChunkKind::info) {
+      classes.clear();
+      for (const vehicle::MessageClass& each : parse_run_info(text_of(chunks)).vehicle.classes)
+        classes.push_back(latest.find_class(each.name).value_or(-1));
+    }
     if (header->to < selection.from) continue;
     // A frame that starts just before a chunk's end is stored in the next chunk.
     if (header->from > selection.to + std::chrono::milliseconds(5)) break;
@@ -62,7 +81,7 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
     } else if (header->kind == ChunkKind::history) {
       if (selection.history) {
         ColumnReader columns(chunks.columns());
-        HistoryCodec(info_.vehicle).get_all(columns, observer);
+        HistoryCodec(info_.vehicle).get_all(columns, observer, classes);
       }
       observer.on_progress(header->to);
     } else if (header->kind == ChunkKind::end) {
@@ -72,7 +91,7 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
 }
 
 ResumePoint Reader::resume_point() const {
-  LifeCounter counter;
+  LifeCounter counter(info_.first_nodes);
   replay(counter, {.attempts = false});
   return {std::max(extent().to, Nanos{0}), counter.lives};
 }

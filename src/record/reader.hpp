@@ -14,6 +14,8 @@ struct Selection {
   // The record is read in whole chunks, so the observer also gets some of what lies just outside these.
   Nanos from = kLongAgo;
   Nanos to = kNever;
+  // Classes are numbered as in this vehicle. By default, the record's latest.
+  const vehicle::Vehicle* as_of = nullptr;
 };
 
 // Where a resumed run carries on: it adds a power_cycle fault at `at`, then a restart for each node.

@@ -56,10 +56,13 @@ Writer::Writer(const std::filesystem::path& directory, const RunInfo& info)
   vehicle::sync_to_disk(directory);
 }
 
-Writer::Writer(const std::filesystem::path& directory) {
+Writer::Writer(const std::filesystem::path& directory, const std::optional<vehicle::Vehicle>& vehicle) {
   const Reader reader(directory);
   const Extent extent = reader.extent();
-  state_ = std::make_unique<State>(directory, reader.info(), extent.bytes, extent.to);
+  RunInfo info = reader.info();
+  info.vehicle = vehicle.value_or(info.vehicle);
+  state_ = std::make_unique<State>(directory, info, extent.bytes, extent.to);
+  if (info.vehicle != reader.info().vehicle) state_->write_text(ChunkKind::info, extent.to, to_json(info));
 }
 
 Writer::~Writer() = default;

@@ -26,6 +26,12 @@ constexpr Nanos kSurveysWhenDebugging = 1ms;
 // A machine comes back by the wall clock, and must not find that the bus has raced to the end meanwhile.
 constexpr Nanos kMostMadeUpWhileAway = 20ms;
 
+record::RunInfo info_of(const Job& job, const RunOptions& options) {
+  record::RunInfo info = job.info(options.replay_command);
+  if (options.resume) info.first_nodes = record::Reader(options.folder).info().first_nodes;
+  return info;
+}
+
 class BusProcess {
  public:
   BusProcess(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
@@ -35,7 +41,7 @@ class BusProcess {
         deployment_(deployment),
         options_(options),
         door_(door),
-        info_(job.info(options.replay_command)),
+        info_(info_of(job, options)),
         checker_(info_),
         guest_(options.make_guest ? options.make_guest() : Attendant{}) {}
   BusProcess(const BusProcess&) = delete;
@@ -66,10 +72,10 @@ class BusProcess {
     std::optional<record::ResumePoint> resume;
     if (options_.resume) {
       const record::Reader reader(options_.folder);
-      reader.replay(checker_);
+      reader.replay(checker_, {.as_of = &info_.vehicle});
       resume = reader.resume_point();
     }
-    const auto writer = resume ? std::make_unique<record::Writer>(options_.folder)
+    const auto writer = resume ? std::make_unique<record::Writer>(options_.folder, info_.vehicle)
                                : std::make_unique<record::Writer>(options_.folder, info_);
     record::Sequencer sink({writer.get(), &checker_});
     const std::unique_ptr<link::Crew> crew =
@@ -106,7 +112,7 @@ class BusProcess {
             options_.debugged, std::bind_front(&BusProcess::on_held, this)});
     processes_ = crew.get();
     crew->muster(options_.muster);
-    const NodeSet absent = crew->away();
+    const NodeSet absent = crew->away() & ~setup_.vehicle.retired_nodes();
     if (absent != 0 && !interrupted()) {
       fmt::print(stderr, "kestrel: starting without {} of the nodes, {} among them\n", std::popcount(absent),
                  setup_.vehicle.nodes[std::countr_zero(absent)].name);

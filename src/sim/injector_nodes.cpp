@@ -64,10 +64,10 @@ void Injector::restart_after(NodeSet nodes, std::optional<Nanos> delay) {
 }
 
 NodeSet Injector::start(NodeSet nodes) {
-  const NodeSet launched = crew_.launch(nodes);
+  const NodeSet launched = crew_.launch(nodes & ~vehicle_.retired_nodes());
   for_each_node(launched, [&](NodeId id) {
     Node& node = nodes_[id];
-    if (++node.life > 1 || engine_.now() > Nanos{0}) {
+    if (++node.life > 1 || engine_.now() > Nanos{0} || recorder_.zero() < Nanos{0}) {
       recorder_.add({.at = engine_.now(),
                      .kind = record::FaultKind::restart,
                      .node = id,

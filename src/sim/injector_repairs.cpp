@@ -62,7 +62,7 @@ Injector::Miss Injector::repair(const Fault& fault) {
 }
 
 Injector::Miss Injector::restart(const Fault& fault, vehicle::Random& random) {
-  NodeSet nodes = vehicle_.all_nodes() & ~engine_.alive();
+  NodeSet nodes = vehicle_.all_nodes() & ~vehicle_.retired_nodes() & ~engine_.alive();
   if (fault.node == vehicle::kAnyNode) {
     nodes = random.pick_nodes(nodes, 1);
   } else if (fault.node != kNoNode) {

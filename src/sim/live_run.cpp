@@ -11,6 +11,7 @@
 #include "sim/interrupt.hpp"
 #include "sim/run_folder.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/revision.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -23,9 +24,9 @@ void refuse_programs(const vehicle::Vehicle& vehicle) {
   }
 }
 
-void require_same_run(const Job& job, const std::filesystem::path& folder) {
+void require_carried_over(const Job& job, const std::filesystem::path& folder) {
   const record::Reader reader(folder);
-  if (reader.info().vehicle == job.vehicle && reader.info().protocol == job.protocol) return;
+  if (reader.info().protocol == job.protocol && vehicle::carry_over(reader.info().vehicle, job.vehicle) == job.vehicle) return;
   throw vehicle::InputError(
       fmt::format("{}: it holds a run of another vehicle or protocol", folder.string()));
 }
@@ -58,7 +59,7 @@ int run(const Job& job, const RunOptions& options) {
   if (options.nodes == Nodes::in_process) refuse_programs(job.vehicle);
   const node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deploy::deploy(setup.vehicle, setup.protocol);
-  if (options.resume) require_same_run(job, options.folder);
+  if (options.resume) require_carried_over(job, options.folder);
   claim_folder(options.folder, "run");
   std::optional<link::Door> door(options.folder);
   if (!options.resume) clear_run(options.folder);

@@ -16,6 +16,12 @@ NodeSet Vehicle::computers() const {
   return found;
 }
 
+NodeSet Vehicle::retired_nodes() const {
+  NodeSet found = 0;
+  for_each_node(all_nodes(), [&](NodeId node) { found |= nodes[node].retired ? only(node) : 0; });
+  return found;
+}
+
 std::optional<NodeId> Vehicle::find_node(std::string_view node_name) const {
   const auto found = std::ranges::find(nodes, node_name, &Node::name);
   if (found == nodes.end()) return std::nullopt;
@@ -34,7 +40,7 @@ double Vehicle::load(const Stream& stream) const {
 
 double Vehicle::application_load() const {
   double total = 0;
-  for (const Stream& stream : streams) total += load(stream);
+  for (const Stream& stream : streams) total += stream.retired ? 0 : load(stream);
   return total;
 }
 

@@ -55,6 +55,7 @@ struct Node {
   std::string name;
   std::string role;
   std::vector<std::string> program;  // the user's own program and its arguments; empty for generated traffic
+  bool retired = false;  // it never starts, and only keeps its place in old views
 
   [[nodiscard]] bool is_computer() const { return role == "computer"; }
   bool operator==(const Node&) const = default;
@@ -83,6 +84,7 @@ struct Stream {
   int burst = 1;
   std::optional<CanId> can_id{};
   std::vector<Signal> signals{};
+  bool retired = false;  // nothing is sent on it, and old entries keep their meaning
 
   bool operator==(const Stream&) const = default;
 };
@@ -100,6 +102,7 @@ struct Vehicle {
   [[nodiscard]] Nanos deadline(const Stream& stream) const { return classes[stream.class_index].deadline; }
   [[nodiscard]] NodeSet all_nodes() const;
   [[nodiscard]] NodeSet computers() const;
+  [[nodiscard]] NodeSet retired_nodes() const;
   [[nodiscard]] std::optional<NodeId> find_node(std::string_view node_name) const;
   [[nodiscard]] std::optional<int> find_class(std::string_view class_name) const;
   // The share of one bus that streams take as plain 11-bit frames with random payloads.

@@ -69,11 +69,12 @@ std::vector<MessageClass> read_classes(const TomlTable& root) {
 }
 
 void add_node(Vehicle& vehicle, const TomlTable& table) {
-  table.allow_only({"name", "role", "program"});
+  table.allow_only({"name", "role", "program", "retired"});
   table.require({"name"});
   if (vehicle.nodes.size() == kMaxNodes) table.fail("name", fmt::format("more than {} nodes", kMaxNodes));
   Node node{checked_name(table, "name", *table.text("name")), table.text("role").value_or(""),
-            table.texts("program")};
+            table.texts("program"), table.flag("retired").value_or(false)};
+  if (node.retired && node.is_computer()) table.fail("retired", "a computer cannot be retired");
   if (const auto flaw = node_name_flaw(node.name)) table.fail("name", *flaw);
   if (vehicle.find_node(node.name)) table.fail("name", "a second node is named " + toml_string(node.name));
   if (table.find("program") != nullptr && (node.program.empty() || node.program[0].empty())) {
@@ -99,7 +100,7 @@ std::optional<CanId> read_can_id(const Vehicle& vehicle, const TomlTable& table)
 
 Stream read_stream(const Vehicle& vehicle, const TomlTable& table) {
   table.allow_only({"name", "sender", "class", "bytes", "period_ms", "offset_ms", "jitter_ms", "min_gap_ms",
-                    "burst", "can_id", "extended_id", "signals"});
+                    "burst", "can_id", "extended_id", "signals", "retired"});
   table.require({"name", "sender", "class", "bytes", "period_ms"});
   Stream stream{.name = checked_name(table, "name", *table.text("name")),
                 .sender = node_named(vehicle, table, "sender", *table.text("sender")),
@@ -111,6 +112,7 @@ Stream read_stream(const Vehicle& vehicle, const TomlTable& table) {
                 .min_gap = table.time("min_gap_ms", 1ms, 1us),
                 .burst = table.integer("burst", 1, 1000).value_or(1),
                 .can_id = read_can_id(vehicle, table)};
+  stream.retired = table.flag("retired").value_or(false) || vehicle.nodes[stream.sender].retired;
   stream.signals = read_signals(table, stream.bytes);
   if (stream.min_gap > stream.period) {
     table.fail("min_gap_ms", "min_gap_ms is longer than period_ms, which is the mean gap");
@@ -183,6 +185,7 @@ std::string to_toml(const Stream& stream, const Vehicle& vehicle) {
   if (stream.burst != 1) out += fmt::format("burst = {}\n", stream.burst);
   if (stream.can_id) out += fmt::format("can_id = 0x{:03X}\n", stream.can_id->value);
   if (stream.can_id && stream.can_id->extended) out += "extended_id = true\n";
+  if (stream.retired) out += "retired = true\n";
   return out + to_toml(stream.signals);
 }
 
@@ -250,6 +253,7 @@ std::string to_toml(const Vehicle& vehicle) {
     out += fmt::format("\n[[node]]\nname = {}\n", toml_string(node.name));
     if (!node.role.empty()) out += fmt::format("role = {}\n", toml_string(node.role));
     if (!node.program.empty()) out += fmt::format("program = {}\n", toml_list(node.program));
+    if (node.retired) out += "retired = true\n";
   }
   for (const Stream& stream : vehicle.streams) out += to_toml(stream, vehicle);
   return out;

@@ -1,0 +1,101 @@
+#include "vehicle/revision.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::vehicle {
+namespace {
+
+template <class... Values>
+void require(bool condition, fmt::format_string<Values...> reason, Values&&... values) {
+  if (!condition) throw InputError(fmt::format(reason, std::forward<Values>(values)...));
+}
+
+// Replaces the item of that name, or adds this one. Returns the one that was there.
+template <class Item>
+std::optional<Item> put(std::vector<Item>& items, const Item& item) {
+  const auto found = std::ranges::find(items, item.name, &Item::name);
+  if (found != items.end()) return std::exchange(*found, item);
+  items.push_back(item);
+  return std::nullopt;
+}
+
+void carry_classes(Vehicle& merged, const Vehicle& earlier, const Vehicle& next) {
+  for (const MessageClass& each : next.classes) {
+    require(put(merged.classes, each).value_or(each) == each,
+            "the deadline of class {:?} has changed; give the class a new name", each.name);
+  }
+  std::ranges::stable_sort(merged.classes, {}, &MessageClass::deadline);
+  for (Stream& stream : merged.streams)
+    stream.class_index = merged.find_class(earlier.classes[stream.class_index].name).value();
+}
+
+// Majorities and copies are counted among the computers, so another set could forget what this one promised.
+void carry_nodes(Vehicle& merged, const Vehicle& next) {
+  constexpr std::string_view kSame = "the computers hold the log and must stay the same";
+  for (Node& node : merged.nodes) {
+    require(!node.is_computer() || next.find_node(node.name), "computer {:?} is gone, but {}", node.name, kSame);
+    node = {.name = node.name, .role = node.role, .program = {}, .retired = true};
+  }
+  for (const Node& node : next.nodes) {
+    const bool was_computer = put(merged.nodes, node).value_or(Node{}).is_computer();
+    require(node.is_computer() == was_computer, "{:?} is {} a computer, but {}", node.name,
+            was_computer ? "no longer" : "now", kSame);
+  }
+  require(merged.nodes.size() <= kMaxNodes, "it would have over {} nodes, counting the retired", kMaxNodes);
+}
+
+void carry_streams(Vehicle& merged, const Vehicle& next) {
+  for (Stream& stream : merged.streams) stream.retired = true;
+  for (Stream stream : next.streams) {
+    stream.sender = merged.find_node(next.nodes[stream.sender].name).value();
+    stream.class_index = merged.find_class(next.classes[stream.class_index].name).value();
+    Stream was = put(merged.streams, stream).value_or(stream);
+    const auto keeps = [&](bool same, std::string_view what) {
+      require(same, "the {} of stream {:?} has changed; give the stream a new name", what, stream.name);
+    };
+    keeps(was.sender == stream.sender, "sender");
+    keeps(was.bytes == stream.bytes, "size");
+    keeps(was.signals == stream.signals, "layout of the signals");
+    was.retired = stream.retired;
+    was.can_id = stream.can_id;
+    keeps(was == stream, "class or timing");
+  }
+  for (Stream& stream : merged.streams) {
+    const auto has_its_id = [&](const Stream& other) { return &other != &stream && other.can_id == stream.can_id; };
+    if (stream.retired && std::ranges::any_of(merged.streams, has_its_id)) stream.can_id.reset();
+  }
+  require(merged.streams.size() <= kMaxStreams, "it would have over {} streams, counting the retired", kMaxStreams);
+}
+
+}  // namespace
+
+Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
+  require(next.name == earlier.name, "it holds a run of another vehicle, {:?}", earlier.name);
+  require(next.bitrate == earlier.bitrate, "the bitrate has changed");
+  require(next.bound == earlier.bound, "[bound] has changed");
+  require(next.hardware == earlier.hardware, "[hardware] has changed");
+  Vehicle merged = earlier;
+  carry_classes(merged, earlier, next);
+  carry_nodes(merged, next);
+  carry_streams(merged, next);
+  return merged;
+}
+
+Vehicle without_retired_load(Vehicle vehicle) {
+  for (Stream& stream : vehicle.streams) {
+    if (!stream.retired) continue;
+    stream.class_index = static_cast<int>(vehicle.classes.size()) - 1;
+    stream.min_gap = stream.period = std::chrono::hours(1);
+    stream.offset.reset();
+    stream.jitter = {};
+    stream.burst = 1;
+  }
+  return vehicle;
+}
+
+}  // namespace kestrel::vehicle
