@@ -25,3 +25,12 @@ dependencies, and would have frozen a protocol version into each program.
 emulator and must load the same frames and deliver the same entries. That also checks the generated tables, and
 gives instruction counts for real inputs. Leaving the computers' code out took a sensor from 67 to 51 KB of flash
 when I first tried it; the protocol has grown since.
+
+## In firmware
+
+`Host::vehicle()` gave strings and vectors, and firmware had only the stack's `Listener`. A second set of heap-free queries would
+have left existing programs unbuildable there. So one macro swaps the vehicle's text and list types for views of constant tables,
+and expressions such as `vehicle().nodes[n].role == "imu"` compile either way. The example had to stop joining strings.
+
+The firmware's `Runner` shares no code with the simulator's `Software`, which keeps bus time, jitter and the record. The emulated
+comparison is what holds the two together. It does not cover the application's timer, which only a unit test does.

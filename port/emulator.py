@@ -20,7 +20,7 @@ def output(*command: str | Path) -> str:
 
 
 class Processor:
-    def __init__(self, firmware: Path) -> None:
+    def __init__(self, firmware: Path, counts: bool = True) -> None:
         lines = (line.split() for line in output("arm-none-eabi-nm", "--extern-only", firmware).splitlines())
         self.symbols = {name: int(address, 16) for address, _, name in lines}
         self.core = unicorn.Uc(unicorn.UC_ARCH_ARM, unicorn.UC_MODE_THUMB | unicorn.UC_MODE_MCLASS)
@@ -30,7 +30,8 @@ class Processor:
         self.core.mem_write(STACK - STACK_BYTES, PAINT * STACK_BYTES)
         self.blocks: list[tuple[int, int]] = []  # that the last call ran: address and size
         self.addresses_in = cache(self._addresses_in)
-        self.core.hook_add(unicorn.UC_HOOK_BLOCK, lambda _, at, size, __: self.blocks.append((at, size)))
+        if counts:
+            self.core.hook_add(unicorn.UC_HOOK_BLOCK, lambda _, at, size, __: self.blocks.append((at, size)))
 
     def _addresses_in(self, block: tuple[int, int]) -> list[int]:
         start, size = block

@@ -27,13 +27,14 @@ ROOT = PORT.parent
 COMPILE = [
     *"arm-none-eabi-g++ -std=c++20 -mcpu=cortex-m4 -mthumb -Os -flto -fno-exceptions -fno-rtti".split(),
     "--param=max-inline-insns-size=8",  # or every comparison of two times is a call
-    *"-g1 -Wno-psabi".split(),
+    *"-DKESTREL_FIRMWARE -g1 -Wno-psabi".split(),
+    f"-I{ROOT / 'src/api'}",
 ]
-LINK = [
+PLACE = [
     *"--specs=nano.specs -nostartfiles -flto-partition=one".split(),
-    "-Wl,--gc-sections,-e,power_on,-u,play_call",
     f"-Wl,-Ttext={FLASH:#x},-Tdata={RAM:#x}",
 ]
+LINK = [*PLACE, "-Wl,--gc-sections,-e,power_on,-u,play_call"]
 FOLDERS = ("src/can", "src/protocol/core")
 HEAP_OR_EXCEPTIONS = "malloc|sbrk|_Zn[wa]|__cxa_throw"
 VOTING = "Computer|Voter|Eras|Speaker|Proposer"

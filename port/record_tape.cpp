@@ -1,14 +1,18 @@
 // record_tape VEHICLE SCENARIO NODE: runs the scenario, and prints a line for every call into one node's
-// stack: what kind of step it is, its time in nanoseconds, and its bytes on the tape in hex.
+// stack: what kind of step it is, its time in nanoseconds, and its bytes on the tape in hex. The closed-loop
+// example's programs run in this process, and the calls that the node's makes are printed too.
 #include <fmt/format.h>
 
 #include <cstring>
 
+#include "../examples/closed_loop/computer.hpp"
+#include "../examples/closed_loop/hardware.hpp"
 #include "deploy/core_timing.hpp"
 #include "sim/in_memory.hpp"
 #include "tape.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
+#include "witness.hpp"
 
 namespace kestrel::port {
 namespace {
@@ -213,13 +217,28 @@ class RecordingDeployment final : public deploy::Deployment {
   NodeId node_;
 };
 
+class WitnessedComputer final : public Witnessed<closed_loop::Computer> {
+  void note(std::span<const std::byte> heading, std::span<const std::byte> bytes) override {
+    fmt::print("call\t0\t{:02x}{:02x}\n", fmt::join(heading, ""), fmt::join(bytes, ""));
+  }
+};
+
+std::unique_ptr<node::Application> application_of(const vehicle::Node& node, bool witnessed) {
+  if (node.program.empty() || node.program.front() != "closed-loop") return nullptr;
+  if (node.program.back() == "imu") return std::make_unique<closed_loop::Imu>();
+  if (node.program.back() == "thruster") return std::make_unique<closed_loop::Thruster>();
+  if (node.program.back() == "rig") return std::make_unique<closed_loop::Rig>();
+  return witnessed ? std::make_unique<WitnessedComputer>() : std::make_unique<closed_loop::Computer>();
+}
+
 void record(const char* vehicle_file, const char* scenario_file, const char* name) {
   sim::Job job{.vehicle = vehicle::load_vehicle(vehicle_file), .scenario = {}, .eager = true};
   job.scenario = vehicle::load_scenario(scenario_file, job.vehicle);
   const auto node = job.vehicle.find_node(name);
   if (!node) throw vehicle::InputError(fmt::format("{} has no node \"{}\"", vehicle_file, name));
   const RecordingDeployment deployment(job.vehicle, *node);
-  sim::run_in_memory(job, {{}, {}, &deployment});
+  const auto make = [&](NodeId id) { return application_of(job.vehicle.nodes[id], id == *node); };
+  sim::run_in_memory(job, {{}, make, &deployment});
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ class Computer : public Program {
   }
 
   void on_deliver(Position position, const Entry& entry) override {
-    const std::string& stream = stream_of(entry).name;
+    const std::string_view stream = stream_of(entry).name;
     if (stream.ends_with(".rate")) estimate(read<Rate>(entry));
     if (stream.ends_with(".cycle")) step(position, read<Cycle>(entry));
     if (stream.ends_with(".ask")) handover_cycles_ = 0;

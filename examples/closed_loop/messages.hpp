@@ -59,7 +59,7 @@ class Program : public kestrel::node::Application {
 
   [[nodiscard]] Host& host() const { return *host_; }
   [[nodiscard]] kestrel::NodeSet members() const { return members_; }
-  [[nodiscard]] const std::string& name() const { return host_->vehicle().nodes[host_->self()].name; }
+  [[nodiscard]] std::string_view name() const { return host_->vehicle().nodes[host_->self()].name; }
   [[nodiscard]] const kestrel::vehicle::Stream& stream_of(const Entry& entry) const {
     return host_->vehicle().streams[entry.stream];
   }
@@ -67,7 +67,11 @@ class Program : public kestrel::node::Application {
   template <class Message>
   void send(std::string_view last_name, const Message& message) {
     const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof message>>(message);
-    host_->submit(host_->stream(name() + std::string(last_name)), bytes);
+    const auto& streams = host_->vehicle().streams;
+    const auto own = std::ranges::find_if(streams, [&](const kestrel::vehicle::Stream& stream) {
+      return stream.sender == host_->self() && stream.name.ends_with(last_name);
+    });
+    host_->submit(static_cast<kestrel::StreamId>(own - streams.begin()), bytes);
   }
 
  private:

@@ -78,7 +78,8 @@ std::chrono::seconds patience(const sim::Job& job) {
 
 bool is_proved(const sim::Job& job) {
   const auto prove = [&] {
-    return Json(analysis::schedulable(job.vehicle, analysis::analyze(vehicle::without_retired_load(job.vehicle), job.protocol)));
+    return Json(analysis::schedulable(
+        job.vehicle, analysis::analyze(vehicle::without_retired_load(job.vehicle), job.protocol)));
   };
   return analysis::can_analyze(job.protocol) && isolate(prove, patience(job)).result.value_or(false);
 }

@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "deploy/core_guardian.hpp"
 #include "deploy/plan_source.hpp"
+#include "deploy/vehicle_source.hpp"
 #include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -32,11 +33,19 @@ class PlanCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
     return {{"VEHICLE", &vehicle_file_, "Vehicle file", kRequired},
-            {"--guardians", &guardians_, "Print each node's bus guardian table instead, as JSON"}};
+            {"--guardians", &guardians_, "Print each node's bus guardian table instead, as JSON"},
+            {"--vehicle", &tables_,
+             "Print the vehicle's names and streams instead, for an application in firmware"}};
   }
 
   int run() override {
-    const vehicle::Vehicle vehicle = vehicle::without_retired_load(vehicle::load_vehicle(vehicle_file_));
+    if (tables_ && guardians_) throw vehicle::InputError("give either --vehicle or --guardians");
+    const vehicle::Vehicle declared = vehicle::load_vehicle(vehicle_file_);
+    if (tables_) {
+      fmt::print("{}", deploy::to_source(declared));
+      return kExitOk;
+    }
+    const vehicle::Vehicle vehicle = vehicle::without_retired_load(declared);
     const deploy::CoreLayout layout(vehicle);
     if (guardians_ && !vehicle.hardware.guardian)
       throw vehicle::InputError(fmt::format("{} has no guardians: it says guardian = false", vehicle.name));
@@ -48,6 +57,7 @@ class PlanCommand final : public Command {
  private:
   std::filesystem::path vehicle_file_;
   bool guardians_ = false;
+  bool tables_ = false;
 };
 
 const bool kListed = list<PlanCommand>("plan", "Print the protocol's constant tables as C++, for firmware",

@@ -51,7 +51,8 @@ std::function<sim::Attendant()> socketcand_guest(const RunArguments& given, cons
                                           given.socketcand_errors, given.socketcand_empty});
 }
 
-vehicle::Vehicle carried_over(const vehicle::Vehicle& next, std::string_view protocol, const std::filesystem::path& folder) {
+vehicle::Vehicle carried_over(const vehicle::Vehicle& next, std::string_view protocol,
+                              const std::filesystem::path& folder) {
   // A fleet's folder has no record of its own.
   if (!exists(folder / record::kRecordFile)) return next;
   const record::Reader reader(folder);
@@ -59,7 +60,8 @@ vehicle::Vehicle carried_over(const vehicle::Vehicle& next, std::string_view pro
     if (reader.info().protocol != protocol) throw vehicle::InputError("it holds a run of another protocol");
     return vehicle::carry_over(reader.info().vehicle, next);
   } catch (const vehicle::InputError& error) {
-    throw vehicle::InputError(fmt::format("{}: cannot resume: {}. Nothing was changed.", folder.string(), error.what()));
+    throw vehicle::InputError(
+        fmt::format("{}: cannot resume: {}. Nothing was changed.", folder.string(), error.what()));
   }
 }
 

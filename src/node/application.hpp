@@ -1,7 +1,8 @@
 // The application API: what a node's own software implements, and what it may ask of the node.
 //
 // Everything runs on one thread, in vehicle time, and a callback takes no time. An application that reads
-// nothing but its callbacks therefore gives the same run for the same seed.
+// nothing but its callbacks therefore gives the same run for the same seed. In firmware, a call that would
+// throw traps.
 #pragma once
 
 #include <algorithm>
@@ -51,7 +52,11 @@ class Host {
   [[nodiscard]] StreamId stream(std::string_view name) const {
     const auto& streams = vehicle().streams;
     const auto found = std::ranges::find(streams, name, &vehicle::Stream::name);
+#ifdef KESTREL_FIRMWARE
+    if (found == streams.end()) __builtin_trap();
+#else
     if (found == streams.end()) throw std::invalid_argument("no stream is named " + std::string(name));
+#endif
     return static_cast<StreamId>(found - streams.begin());
   }
   // This node's starts, counted from 1.

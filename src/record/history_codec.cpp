@@ -212,8 +212,8 @@ void HistoryCodec::get_all(ColumnReader& in, Observer& observer, std::span<const
       Fault fault;
       code_fault(in, fault);
       if (fault.class_index >= 0 && fault.class_index < std::ssize(classes))
- fault.class_index = static_cast<std::int16_t>(classes[fault.class_index]);
- observer.on_fault(fault);
+        fault.class_index = static_cast<std::int16_t>(classes[fault.class_index]);
+      observer.on_fault(fault);
     } else {
       Delivery delivery;
       std::size_t count = 0;

@@ -12,10 +12,10 @@ namespace kestrel::record {
 
 struct RunInfo {
   vehicle::Vehicle vehicle;  // the latest, which has every node and stream of the earlier ones in its place
-  std::string scenario;  // the scenario file's text, or empty
+  std::string scenario;      // the scenario file's text, or empty
   std::string protocol;
   std::uint64_t seed = 0;
-  std::string replay_command;  // quoted for a shell
+  std::string replay_command;         // quoted for a shell
   NodeSet first_nodes = ~NodeSet{0};  // the others were added when the run was resumed
 };
 

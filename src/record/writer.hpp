@@ -14,7 +14,8 @@ class Writer final : public Observer {
   Writer(const std::filesystem::path& directory, const RunInfo& info);
   // Appends to the folder's record, dropping a torn tail. See Reader::resume_point.
   // From there on it is of this vehicle, if one is given, which comes from vehicle::carry_over.
-  explicit Writer(const std::filesystem::path& directory, const std::optional<vehicle::Vehicle>& vehicle = {});
+  explicit Writer(const std::filesystem::path& directory,
+                  const std::optional<vehicle::Vehicle>& vehicle = {});
   ~Writer() override;
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;

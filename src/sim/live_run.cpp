@@ -26,7 +26,9 @@ void refuse_programs(const vehicle::Vehicle& vehicle) {
 
 void require_carried_over(const Job& job, const std::filesystem::path& folder) {
   const record::Reader reader(folder);
-  if (reader.info().protocol == job.protocol && vehicle::carry_over(reader.info().vehicle, job.vehicle) == job.vehicle) return;
+  if (reader.info().protocol == job.protocol &&
+      vehicle::carry_over(reader.info().vehicle, job.vehicle) == job.vehicle)
+    return;
   throw vehicle::InputError(
       fmt::format("{}: it holds a run of another vehicle or protocol", folder.string()));
 }

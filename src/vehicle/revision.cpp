@@ -38,7 +38,8 @@ void carry_classes(Vehicle& merged, const Vehicle& earlier, const Vehicle& next)
 void carry_nodes(Vehicle& merged, const Vehicle& next) {
   constexpr std::string_view kSame = "the computers hold the log and must stay the same";
   for (Node& node : merged.nodes) {
-    require(!node.is_computer() || next.find_node(node.name), "computer {:?} is gone, but {}", node.name, kSame);
+    require(!node.is_computer() || next.find_node(node.name), "computer {:?} is gone, but {}", node.name,
+            kSame);
     node = {.name = node.name, .role = node.role, .program = {}, .retired = true};
   }
   for (const Node& node : next.nodes) {
@@ -66,10 +67,13 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
     keeps(was == stream, "class or timing");
   }
   for (Stream& stream : merged.streams) {
-    const auto has_its_id = [&](const Stream& other) { return &other != &stream && other.can_id == stream.can_id; };
+    const auto has_its_id = [&](const Stream& other) {
+      return &other != &stream && other.can_id == stream.can_id;
+    };
     if (stream.retired && std::ranges::any_of(merged.streams, has_its_id)) stream.can_id.reset();
   }
-  require(merged.streams.size() <= kMaxStreams, "it would have over {} streams, counting the retired", kMaxStreams);
+  require(merged.streams.size() <= kMaxStreams, "it would have over {} streams, counting the retired",
+          kMaxStreams);
 }
 
 }  // namespace

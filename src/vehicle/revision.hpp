@@ -5,9 +5,9 @@
 
 namespace kestrel::vehicle {
 
-// `next`, numbered so that every entry that `earlier` logged keeps its meaning. Nodes and streams are matched by
-// name and keep their places, those that are gone are retired, and new ones come last.
-// Throws InputError, with the reason, for a change that cannot be carried over.
+// `next`, numbered so that every entry that `earlier` logged keeps its meaning. Nodes and streams are matched
+// by name and keep their places, those that are gone are retired, and new ones come last. Throws InputError,
+// with the reason, for a change that cannot be carried over.
 Vehicle carry_over(const Vehicle& earlier, const Vehicle& next);
 
 // As it is laid out on the bus. A retired stream keeps its name and size, for the log, and next to no load.

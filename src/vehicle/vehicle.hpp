@@ -3,14 +3,29 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "can/units.hpp"
+#ifndef KESTREL_FIRMWARE
 #include "vehicle/signal.hpp"
+#endif
 
 namespace kestrel::vehicle {
+
+// Firmware has no heap, and keeps its vehicle in constant tables.
+#ifdef KESTREL_FIRMWARE
+struct Signal {};  // it has none
+using Text = std::string_view;
+template <class Item>
+using List = std::span<const Item>;
+#else
+using Text = std::string;
+template <class Item>
+using List = std::vector<Item>;
+#endif
 
 inline constexpr int kMinBitrate = 125'000;
 inline constexpr int kMaxBitrate = 1'000'000;
@@ -45,16 +60,16 @@ struct Hardware {
 };
 
 struct MessageClass {
-  std::string name;
+  Text name;
   Nanos deadline{};
 
   bool operator==(const MessageClass&) const = default;
 };
 
 struct Node {
-  std::string name;
-  std::string role;
-  std::vector<std::string> program;  // the user's own program and its arguments; empty for generated traffic
+  Text name;
+  Text role;
+  List<Text> program;    // the user's own program and its arguments; empty for generated traffic
   bool retired = false;  // it never starts, and only keeps its place in old views
 
   [[nodiscard]] bool is_computer() const { return role == "computer"; }
@@ -73,7 +88,7 @@ struct CanId {
 };
 
 struct Stream {
-  std::string name;
+  Text name;
   NodeId sender = 0;
   int class_index = 0;
   int bytes = 0;
@@ -83,20 +98,20 @@ struct Stream {
   std::optional<Nanos> min_gap;
   int burst = 1;
   std::optional<CanId> can_id{};
-  std::vector<Signal> signals{};
+  List<Signal> signals{};
   bool retired = false;  // nothing is sent on it, and old entries keep their meaning
 
   bool operator==(const Stream&) const = default;
 };
 
 struct Vehicle {
-  std::string name;
+  Text name;
   int bitrate = 1'000'000;
   Bound bound;
   Hardware hardware;
-  std::vector<MessageClass> classes;  // most urgent first
-  std::vector<Node> nodes;
-  std::vector<Stream> streams;
+  List<MessageClass> classes;  // most urgent first
+  List<Node> nodes;
+  List<Stream> streams;
 
   [[nodiscard]] Nanos bit_time() const { return Nanos{(1'000'000'000 + bitrate / 2) / bitrate}; }
   [[nodiscard]] Nanos deadline(const Stream& stream) const { return classes[stream.class_index].deadline; }

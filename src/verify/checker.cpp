@@ -89,8 +89,9 @@ struct Checker::State {
 
 Checker::Checker(const record::RunInfo& info)
     : state_(std::make_unique<State>(info.vehicle, published(info.protocol))) {
-  for_each_node(info.vehicle.all_nodes() & ~info.first_nodes,
-                [&](NodeId node) { on_fault({.at = kLongAgo, .kind = record::FaultKind::crash, .node = node}); });
+  for_each_node(info.vehicle.all_nodes() & ~info.first_nodes, [&](NodeId node) {
+    on_fault({.at = kLongAgo, .kind = record::FaultKind::crash, .node = node});
+  });
 }
 
 Checker::~Checker() = default;

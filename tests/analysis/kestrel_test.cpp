@@ -83,7 +83,7 @@ TEST(Kestrel, EveryQuietNodeCanDelayARemovalByALifeSign) {
   auto vehicle = load("six-nodes", 0, 0);
   const Nanos before = analyze_kestrel(vehicle).removal->worst;
   for (int added = 0; added < 20; ++added)
-    vehicle.nodes.push_back({.name = "quiet-" + std::to_string(added), .role = "sensor"});
+    vehicle.nodes.push_back({.name = "quiet-" + std::to_string(added), .role = "sensor", .program = {}});
   EXPECT_GE(analyze_kestrel(vehicle).removal->worst - before, 20 * 47us);
 }
 

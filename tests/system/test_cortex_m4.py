@@ -39,6 +39,25 @@ def test_a_sensor_fits_its_ram(costs):
     assert costs["imu-a"]["ram_bytes"] < 32 * 1024
 
 
+def test_the_closed_loop_computer_makes_the_same_calls_on_arm(root, binary):
+    command = [sys.executable, root / "port/closed_loop.py", "--build", binary.parent]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    assert result.returncode == 0, result.stderr
+    assert json.loads(result.stdout)["calls"] > 100
+
+
+def test_the_manuals_application_compiles_for_firmware(root, tmp_path):
+    source = tmp_path / "echo.cpp"
+    source.write_text((root / "docs/api.md").read_text().partition("```cpp\n")[2].partition("```")[0])
+    flags = "-std=c++20 -mcpu=cortex-m4 -mthumb -Os -fno-exceptions -fno-rtti -DKESTREL_FIRMWARE -c".split()
+    command = ["arm-none-eabi-g++", *flags, "-I", root / "src", "-I", root / "src/api", source]
+    subprocess.run(command, check=True, cwd=tmp_path)
+    needs = subprocess.run(
+        ["arm-none-eabi-nm", "-uC", tmp_path / "echo.o"], capture_output=True, text=True
+    ).stdout
+    assert "kestrel::run" in needs and "operator new" not in needs and "throw" not in needs
+
+
 def test_plan_prints_a_guardian_table_for_every_node(kestrel, six):
     printed = json.loads(kestrel("plan", six, "--guardians").stdout)
     assert printed["watchdog_ns"] > 0 and len(printed["nodes"]) == 6

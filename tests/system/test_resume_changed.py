@@ -55,11 +55,20 @@ def test_old_entries_keep_their_meaning_as_nodes_and_streams_come_and_go(fly, ke
         assert log.startswith(before) and history.startswith(earlier)
         added = [json.loads(line) for line in log[len(before) :].splitlines()]
         often = {one["name"] for one in vehicle["stream"] if one["period_ms"] <= 100}
-        assert often <= {line.get("stream") for line in added} <= {one["name"] for one in vehicle["stream"]} | {None}
+        assert (
+            often
+            <= {line.get("stream") for line in added}
+            <= {one["name"] for one in vehicle["stream"]} | {None}
+        )
         members = {name for line in added for name in line.get("members", [])}
         assert members == {node["name"] for node in vehicle["node"]}
         kestrel("check", run)
-    assert json.loads(kestrel("history", run, "--node", "gyro", "--event", "view").stdout.splitlines()[0])["life"] == 1
+    assert (
+        json.loads(kestrel("history", run, "--node", "gyro", "--event", "view").stdout.splitlines()[0])[
+            "life"
+        ]
+        == 1
+    )
     kestrel("report", run)
 
 
@@ -92,7 +101,9 @@ def test_a_change_that_cannot_be_carried_over_touches_nothing(fly, six, tmp_path
 def test_the_disks_of_0_1_0_resume_with_a_node_added(kestrel, root, tmp_path):
     released, run = root / "tests/released/0.1.0", tmp_path / "run"
     shutil.copytree(released / "run", run)
-    (tmp_path / "vehicle.toml").write_text(to_toml(with_gyro(tomllib.loads((released / "vehicle.toml").read_text()))))
+    (tmp_path / "vehicle.toml").write_text(
+        to_toml(with_gyro(tomllib.loads((released / "vehicle.toml").read_text())))
+    )
     kestrel("run", tmp_path / "vehicle.toml", "--duration", 0.2, "--out", run, "--resume")
     log = kestrel("log", run).stdout
     assert log.startswith((released / "log.jsonl").read_text()) and "gyro.rate" in log

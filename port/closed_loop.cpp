@@ -1,0 +1,81 @@
+// The closed-loop example's computer on a bare Cortex-M4. Its board plays a tape, where a real one has
+// drivers.
+#include "../examples/closed_loop/computer.hpp"
+#include "firmware/runner.hpp"
+#include "plan.hpp"
+#include "protocol/core/computer.hpp"
+#include "tape_ports.hpp"
+#include "vehicle_tables.hpp"
+#include "witness.hpp"
+
+// Nothing is deleted, but a virtual destructor refers to this.
+void operator delete(void* /*memory*/, std::size_t /*size*/) noexcept { __builtin_trap(); }
+
+namespace kestrel::port {
+namespace {
+
+constinit Call* next_call = nullptr;  // the tape ends with another power_on
+constinit std::byte* notes = nullptr;
+constinit NodeId node_id = 0;
+alignas(8) constinit std::array<std::byte, 48 * 1024> memory{};
+
+const Call& take_call() {
+  Call* call = next_call;
+  Answer* end = answers = static_cast<Answer*>(static_cast<void*>(call + 1));
+  while (end->question != Question::none) ++end;
+  next_call = static_cast<Call*>(static_cast<void*>(end + 1));
+  return *call;
+}
+
+class TapeBoard final : public firmware::Board {
+ public:
+  can::Controllers& controllers() override { return devices_; }
+  firmware::Input wait(Nanos /*until*/) override {
+    using Input = firmware::Input::Kind;
+    const Call& call = take_call();
+    const Input kind = call.kind == Call::Kind::event         ? Input::event
+                       : call.kind == Call::Kind::timer       ? Input::timer
+                       : call.kind == Call::Kind::synced      ? Input::synced
+                       : call.kind == Call::Kind::sync_failed ? Input::sync_failed
+                                                              : Input::switch_off;
+    return {call.now, call.event, kind};
+  }
+
+ private:
+  Devices devices_;
+};
+
+class Computer final : public Witnessed<closed_loop::Computer> {
+  void note(std::span<const std::byte> heading, std::span<const std::byte> bytes) override {
+    notes = std::ranges::copy(bytes, std::ranges::copy(heading, notes).out).out;
+  }
+};
+
+}  // namespace
+
+// Returns how many bytes of notes it has written.
+extern "C" std::size_t play_tape(void* /*unused*/, Call* tape, std::byte* into, NodeId self) {
+  next_call = tape;
+  notes = into;
+  node_id = self;
+  kestrel::run<Computer>();
+  return notes - into;
+}
+
+}  // namespace kestrel::port
+
+// Each port defines this, so that an application's own source stays as it is.
+int kestrel::run(node::Application& application) {
+  port::TapeBoard board;
+  port::Disk disk;
+  const port::Call& power_on = port::take_call();
+  const firmware::Boot boot{.now = port::take_call().now,
+                            .entropy = power_on.entropy(),
+                            .battery_offset = power_on.battery_offset(),
+                            .store = &disk,
+                            .self = port::node_id};
+  return firmware::fly<protocol::core::Computer>(board, boot, application, plan::kPlan, plan::kVehicle,
+                                                 port::memory)
+             ? 0
+             : 1;
+}

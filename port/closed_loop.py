@@ -1,0 +1,76 @@
+#!/usr/bin/python3
+"""Builds the closed-loop example's computer for a Cortex-M4, and plays it a simulated computer's inputs.
+
+It fails unless the application makes the same calls, at the same times and with the same bytes.
+"""
+
+import argparse
+import json
+import re
+import tempfile
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from emulator import Processor, output
+from measure import COMPILE, FOLDERS, HEAP_OR_EXCEPTIONS, PLACE, PORT, ROOT, compile_one
+
+VEHICLE, NODE = ROOT / "examples/closed_loop/vehicle.toml", "fc-b"
+TAPE, NOTES, END = 0x1000000, 0x3000000, 0x4000000
+CALL_BYTES, ANSWER_BYTES = 64, 40
+
+
+def build(kestrel: Path, scratch: Path) -> Path:
+    (scratch / "plan.hpp").write_text(output(kestrel, "plan", VEHICLE))
+    (scratch / "vehicle_tables.hpp").write_text(output(kestrel, "plan", VEHICLE, "--vehicle"))
+    sources = [source for folder in (*FOLDERS, "src/firmware") for source in (ROOT / folder).rglob("*.cpp")]
+    with ThreadPoolExecutor(4) as pool:
+        objects = list(pool.map(partial(compile_one, scratch), [PORT / "closed_loop.cpp", *sources]))
+    firmware = scratch / "computer.elf"
+    output(*COMPILE, *PLACE, "-Wl,--gc-sections,-e,play_tape", *objects, "-o", firmware)
+    output("arm-none-eabi-objcopy", "-O", "binary", firmware, firmware.with_suffix(".bin"))
+    if banned := re.findall(HEAP_OR_EXCEPTIONS, output("arm-none-eabi-nm", "--defined-only", firmware)):
+        raise SystemExit(f"the firmware needs a heap or exceptions: {banned}")
+    return firmware
+
+
+def record(recorder: Path) -> tuple[bytes, list[bytes]]:
+    """The board's inputs, and the application's calls. Submits are not inputs, but their answers are."""
+    inputs: list[bytes] = []
+    calls = []
+    for line in output(recorder, VEHICLE, PORT / "closed_loop.toml", NODE).splitlines():
+        step, _, data = line.split("\t")
+        if step == "call":
+            calls.append(bytes.fromhex(data))
+        elif step.endswith("submit"):
+            inputs[-1] = inputs[-1][:-ANSWER_BYTES] + bytes.fromhex(data)[CALL_BYTES:]
+        else:
+            inputs.append(bytes.fromhex(data))
+    return b"".join(inputs), calls
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default=ROOT / "build/release", help="where kestrel was built")
+    built = parser.parse_args().build
+    tape, calls = record(built / "record_tape")
+    with tempfile.TemporaryDirectory() as scratch:
+        firmware = build(built / "kestrel", Path(scratch))
+        text, data, _ = map(int, output("arm-none-eabi-size", firmware).split()[6:9])
+        processor = Processor(firmware, counts=False)
+    processor.core.mem_map(TAPE, END - TAPE)
+    processor.core.mem_write(TAPE, tape)
+    node = [table["name"] for table in tomllib.loads(VEHICLE.read_text())["node"]].index(NODE)
+    notes = bytes(processor.core.mem_read(NOTES, processor.call("play_tape", b"", TAPE, NOTES, node)))
+    for index, call in enumerate(calls):
+        if not notes.startswith(call):
+            raise SystemExit(f"call {index} is {notes[: len(call)].hex()} on Arm, and {call.hex()} simulated")
+        notes = notes[len(call) :]
+    if notes:
+        raise SystemExit("the application makes more calls on Arm")
+    print(json.dumps({"calls": len(calls), "tape_bytes": len(tape), "flash_bytes": text + data}))
+
+
+if __name__ == "__main__":
+    main()

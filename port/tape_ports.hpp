@@ -1,0 +1,62 @@
+// A controller, pulse line and disk that answer from the tape.
+#pragma once
+
+#include "tape.hpp"
+
+namespace kestrel::port {
+
+using protocol::Entry;
+using protocol::Position;
+using protocol::Range;
+
+inline constinit Answer* answers = nullptr;  // those not yet used
+
+template <class Value>
+Value answer(Question question, std::uint64_t argument = 0) {
+  Answer* found = answers;
+  for (; found->question != question || found->argument != argument; ++found) {
+    if (found->question == Question::none) __builtin_trap();
+  }
+  if (found != answers) std::swap(*found, *answers);
+  Value value;
+  __builtin_memcpy(static_cast<void*>(&value), answers++->value.data(), sizeof value);
+  return value;
+}
+
+class Devices final : public Outputs, public protocol::Pulse {
+ public:
+  can::Activity activity(BusId bus) const override { return answer<can::Activity>(Question::activity, bus); }
+  Nanos vehicle_time(Nanos local) const override {
+    return answer<Nanos>(Question::vehicle_time, local.count());
+  }
+};
+
+class Disk final : public protocol::Store {
+ public:
+  using Found = std::optional<Range>;
+
+  void write(Position /*first*/, std::span<const Entry> /*entries*/) override {}
+  void write_era(std::uint32_t /*era*/) override {}
+  void sync() override {}
+  std::uint32_t era() const override { return answer<std::uint32_t>(Question::era); }
+  Found held_below(Position limit) const override { return answer<Found>(Question::held_below, limit); }
+  Found held_from(Position from) const override { return answer<Found>(Question::held_from, from); }
+  Found synced_below(Position limit) const override { return answer<Found>(Question::synced_below, limit); }
+  bool blank() const override { return answer<bool>(Question::blank); }
+  std::size_t read(Position first, std::span<Entry> into) override {
+    const auto count = answer<std::uint32_t>(Question::read, first);
+    for (Entry& entry : into.first(count)) {
+      entry = answer<Entry>(Question::entry, first++);
+      if (!entry.is_long()) continue;
+      const auto offset = static_cast<std::size_t>(std::bit_cast<std::uint64_t>(entry.data));
+      entry = Entry::message(entry.stream, {bytes_after(answers) + offset, entry.size});
+    }
+    return count;
+  }
+  std::optional<Position> latest(StreamId stream) const override {
+    return answer<std::optional<Position>>(Question::latest, stream);
+  }
+  Position retained_from() const override { return answer<Position>(Question::retained_from); }
+};
+
+}  // namespace kestrel::port

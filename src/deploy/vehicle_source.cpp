@@ -1,0 +1,63 @@
+#include "deploy/vehicle_source.hpp"
+
+#include <fmt/format.h>
+
+namespace kestrel::deploy {
+namespace {
+
+std::string literal(Nanos time) { return fmt::format("Nanos{{{}}}", time.count()); }
+std::string literal(const std::optional<Nanos>& time) { return time ? literal(*time) : "{}"; }
+
+// An octal escape has a fixed length, so no text can run into the code.
+std::string literal(std::string_view text) {
+  std::string out;
+  for (const unsigned char letter : text) {
+    const bool plain = std::isalnum(letter) != 0 || letter == '.' || letter == '-' || letter == '_';
+    out += plain ? std::string(1, static_cast<char>(letter)) : fmt::format("\\{:03o}", letter);
+  }
+  return fmt::format("{{\"{}\", {}}}", out, text.size());
+}
+
+std::string row(const vehicle::MessageClass& each) {
+  return fmt::format("{}, {}", literal(each.name), literal(each.deadline));
+}
+std::string row(const vehicle::Node& node) {
+  return fmt::format("{}, {}, {{}}, {}", literal(node.name), literal(node.role), node.retired);
+}
+std::string row(const vehicle::Stream& s) {
+  const std::string id =
+      s.can_id ? fmt::format("vehicle::CanId{{{}U, {}}}", s.can_id->value, s.can_id->extended) : "{}";
+  return fmt::format("{}, {}, {}, {}, {}, {}, {}, {}, {}, {}, {{}}, {}", literal(s.name), s.sender,
+                     s.class_index, s.bytes, literal(s.period), literal(s.offset), literal(s.jitter),
+                     literal(s.min_gap), s.burst, id, s.retired);
+}
+
+template <class Row>
+std::string table(std::string_view type, std::string_view name, const std::vector<Row>& rows) {
+  std::string out =
+      fmt::format("inline constexpr std::array<vehicle::{}, {}> {}{{{{\n", type, rows.size(), name);
+  for (const Row& each : rows) out += fmt::format("    {{{}}},\n", row(each));
+  return out + "}};\n";
+}
+
+}  // namespace
+
+std::string to_source(const vehicle::Vehicle& vehicle) {
+  // Structured bindings stop compiling when a struct gains a field.
+  const auto& [omissions, window, crashes, removal] = vehicle.bound;
+  const auto& [reaction, mailboxes, queue, ppm, sync, guardian, retention, jitter, empties, source] =
+      vehicle.hardware;
+  return fmt::format(
+      "// Made by `kestrel plan --vehicle`. It needs KESTREL_FIRMWARE.\n#pragma once\n\n#include <array>\n\n"
+      "#include \"vehicle/vehicle.hpp\"\n\nnamespace kestrel::plan {{\n\n{}{}{}\n"
+      "inline constexpr vehicle::Vehicle kVehicle{{\n    {}, {},\n    {{{}, {}, {}, {}}},\n"
+      "    {{{}, {}, {}, {}, {}, {}, {}, {}, {}, vehicle::TimeSource{{{}}}}},\n    kClasses, kNodes, "
+      "kStreams}};\n\n"
+      "}}  // namespace kestrel::plan\n",
+      table("MessageClass", "kClasses", vehicle.classes), table("Node", "kNodes", vehicle.nodes),
+      table("Stream", "kStreams", vehicle.streams), literal(vehicle.name), vehicle.bitrate, omissions,
+      literal(window), crashes, literal(removal), literal(reaction), mailboxes, queue, ppm, literal(sync),
+      guardian, literal(retention), literal(jitter), empties, static_cast<int>(source));
+}
+
+}  // namespace kestrel::deploy

@@ -1,0 +1,1 @@
+kestrel_folder(firmware kestrel_protocol kestrel_vehicle)

@@ -1,0 +1,169 @@
+#include "firmware/runner.hpp"
+
+#include <cstring>
+#include <utility>
+
+namespace kestrel::firmware {
+
+Runner::Runner(const Boot& boot, const vehicle::Vehicle& vehicle, node::Application& application,
+               protocol::core::Arena& arena)
+    : boot_(boot),
+      vehicle_(vehicle),
+      application_(application),
+      counts_(arena.take<Counts>(vehicle.streams.size())),
+      queue_(arena.take<std::uint8_t>(kQueueBytes)),
+      now_(boot.now) {}
+
+void Runner::run(Board& board, protocol::Stack& stack) {
+  stack_ = &stack;
+  application_.on_start(*this);
+  stack.start(now_);
+  for (follow_up(); !over_; follow_up()) take(board.wait(std::min(stack.next_timer(), timer_due())));
+}
+
+void Runner::take(const Input& input) {
+  now_ = input.now;
+  switch (input.kind) {
+    case Input::Kind::timer:
+      if (stack_->next_timer() <= now_) stack_->on_timer(now_);
+      follow_up();
+      if (timer_due() <= now_) fire_timer();
+      return;
+    case Input::Kind::event:
+      return stack_->on_event(now_, input.event);
+    case Input::Kind::synced:
+    case Input::Kind::sync_failed:
+      return stack_->on_synced(now_, input.kind == Input::Kind::synced);
+    case Input::Kind::switch_off:
+      over_ = true;
+      return stack_->stop(now_);
+  }
+}
+
+// Carries out what the callbacks asked for, which can lead to more of them.
+void Runner::follow_up() {
+  while (!over_) {
+    if (leave_after_ == queue_first_) {
+      leave_after_.reset();
+      application_.on_leaving();
+      stack_->leave(now_);
+    } else if (pass_on_submit() || refuse_overflow()) {
+      continue;
+    } else if (const std::optional<node::Range> range = std::exchange(replay_, std::nullopt)) {
+      if (!stack_->replay(now_, *range)) on_fetch_done();
+    } else if (std::exchange(wants_latest_, false)) {
+      if (!stack_->fetch_latest(now_)) on_fetch_done();
+    } else {
+      queue_first_ = queue_end_ = 0;
+      return;
+    }
+  }
+}
+
+bool Runner::pass_on_submit() {
+  if (queue_first_ == queue_end_) return false;
+  StreamId stream = 0;
+  std::memcpy(&stream, &queue_[queue_first_], sizeof stream);
+  const ByteSpan data = queue_.subspan(queue_first_ + sizeof stream, vehicle_.streams[stream].bytes);
+  queue_first_ += sizeof stream + data.size();
+  --counts_[stream].queued;
+  stack_->submit(now_, stream, counts_[stream].passed_on++, data);
+  return true;
+}
+
+// The queue is empty, so whatever has not been passed on found no room.
+bool Runner::refuse_overflow() {
+  if (!overflowed_) return false;
+  const auto waits =
+      std::ranges::find_if(counts_, [](const Counts& c) { return c.passed_on != c.submitted; });
+  overflowed_ = waits != counts_.end();
+  if (!overflowed_) return false;
+  on_refuse(static_cast<StreamId>(waits - counts_.begin()), waits->passed_on++, node::Refusal::queue_full);
+  return true;
+}
+
+node::Serial Runner::submit(StreamId stream, ByteSpan data) {
+  if (stream >= vehicle_.streams.size()) __builtin_trap();
+  const vehicle::Stream& declared = vehicle_.streams[stream];
+  if (declared.sender != boot_.self || declared.retired || std::ssize(data) != declared.bytes)
+    __builtin_trap();
+  Counts& counts = counts_[stream];
+  const bool in_turn = counts.passed_on + counts.queued == counts.submitted;
+  if (in_turn && queue_end_ + sizeof stream + data.size() <= queue_.size()) {
+    std::memcpy(&queue_[queue_end_], &stream, sizeof stream);
+    std::ranges::copy(data, queue_.subspan(queue_end_ + sizeof stream).begin());
+    queue_end_ += sizeof stream + data.size();
+    ++counts.queued;
+  } else {
+    overflowed_ = true;
+  }
+  return counts.submitted++;
+}
+
+// It waits at a timer's time until that timer has fired.
+Nanos Runner::now() const { return firing_ ? floor_ : std::max(std::min(vehicle_time(), timer_), floor_); }
+
+std::optional<Nanos> Runner::clock_error() const {
+  const Nanos error = stack_->vehicle_time(now_).error;
+  return error == kNever ? std::nullopt : std::optional(error);
+}
+
+void Runner::set_timer(Nanos at) {
+  floor_ = now();
+  timer_ = std::clamp(at, Nanos{0}, kNever);
+}
+
+// The two clocks run at almost the same rate, and a timer that comes early is asked for again.
+Nanos Runner::timer_due() const {
+  if (timer_ == kNever || stack_->vehicle_time(now_).now == kLongAgo) return kNever;
+  return now_ + std::max(timer_ - vehicle_time(), Nanos{0});
+}
+
+// A timer that a stall or a leap of the clock made late does not hide that.
+void Runner::fire_timer() {
+  const Nanos asked = std::exchange(timer_, kNever);
+  floor_ = std::max(vehicle_time() - asked <= vehicle_.hardware.reaction ? asked : vehicle_time(), floor_);
+  firing_ = true;
+  application_.on_timer();
+  firing_ = false;
+}
+
+bool Runner::replay(node::Range range) {
+  if (std::exchange(fetching_, true)) return false;
+  replay_ = range;
+  return true;
+}
+
+bool Runner::fetch_latest() {
+  if (std::exchange(fetching_, true)) return false;
+  return wants_latest_ = true;
+}
+
+bool Runner::leave() {
+  if (leaving_ || !stack_->may_leave()) return leaving_;
+  leave_after_ = queue_end_;
+  return leaving_ = true;
+}
+
+void Runner::on_deliver(node::Position first, std::span<const protocol::Entry> entries) {
+  std::array<node::Entry, 8> given;
+  while (!entries.empty()) {
+    const std::size_t count = std::min(entries.size(), given.size());
+    std::ranges::transform(entries.first(count), given.begin(), node::Entry::from);
+    application_.on_entries(first, std::span(given).first(count));
+    first += count;
+    entries = entries.subspan(count);
+  }
+}
+
+void Runner::on_fetch_done() {
+  fetching_ = false;
+  application_.on_fetch_done();
+}
+
+void Runner::on_left() {
+  over_ = true;
+  application_.on_left();
+}
+
+}  // namespace kestrel::firmware
