@@ -1,4 +1,5 @@
-// Which of a computer's parts hears of what. A round's own steps are in computer_rounds.cpp.
+// Which of a computer's parts hears of what. A round's own steps are in computer_rounds.cpp and
+// computer_turns.cpp.
 #include "protocol/core/computer.hpp"
 
 namespace kestrel::protocol::core {

@@ -118,10 +118,11 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   if (!plan.urgent(rank)) {
     if (use.kind == Kind::answer && learner_.grasp() != Learner::Grasp::nothing)
       hold_.extend(hold_.buses() & bus_bit(event.bus), event.at);
+  } else if (!in_touch() || !clock_.sound()) {
+    hold_.extend(kBothBuses, event.at);  // it cannot tell a new message from an old one
   } else if (first_here || (cell.waiting() && event.at - cell.arrived() < context_.timing.longest_hold)) {
-    const bool replay =
-        last_lap || (!cell.credible && tip().known() && clock_.sound() && sender != context_.self);
-    hold_.extend(replay ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
+    const bool old = !cell.credible && clock_.at(event.at) - cell.date() > plan.class_of(rank).deadline;
+    hold_.extend(last_lap || old ? hold_.buses() & bus_bit(event.bus) : kBothBuses, event.at);
   }
   if (sender == context_.self && !last_lap) {
     outbox_.on_carried(message->cell, event);

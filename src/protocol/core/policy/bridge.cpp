@@ -57,7 +57,12 @@ void Bridge::review(CellNo number) {
   const ChannelPlan& channel = context_.plan.channel_of(number);
   if (channel.role == Role::stream && thrift_.applies(channel.class_index)) return;
   if (lines_.down(missing) || lines_.noisy(missing) || !passed_over(number, missing)) return;
-  diffuser_.relay(number, missing);
+  // The leader would take a relay for a sign that the sender lives, and order a dead one's message late.
+  const ClassPlan& of_class = context_.plan.classes[channel.class_index];
+  const bool orphaned = channel.role == Role::stream && cell.waiting() && channel.node != context_.self &&
+                        context_.now - cell.arrived() > of_class.deadline / 2 &&
+                        context_.now - reach_.heard(channel.node) > of_class.deadline / 2;
+  if (!orphaned) diffuser_.relay(number, missing);
   // Senders rest during a burst, which is no sign that they have lost the bus.
   if (channel.role != Role::stream || lines_.past_bound(missing)) return;
   if (thrift_.excuses(channel.class_index, cell.arrived())) return;

@@ -18,6 +18,7 @@ class Reach {
   // A frame of that node's, and not a relay. `prompt`: it should be on both buses soon.
   void on_frame(NodeId node, const can::Event& event, bool prompt);
 
+  [[nodiscard]] Nanos heard(NodeId node) const { return std::ranges::max(members_[node].heard); }
   // The members that speak only on the other bus.
   [[nodiscard]] NodeSet absent_from(BusId bus) const { return absent_[bus] & tip_.view; }
   // Of those buses, the ones that are not cut. Never empty.
