@@ -151,6 +151,27 @@ TEST_F(Membership, ABurstJamsItsBusForAWindowAfterAFrameAndNoLonger) {
   EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
 }
 
+TEST_F(Membership, ANodeThatLeavesMayGoOnlyOnceItsMessagesHaveTheirOutcomes) {
+  for (const bool waits : {true, false}) {
+    Story story;
+    story.wait(30ms);
+    const record::Event message = story.submit(kRate);
+    const Position position = story.order(message);
+    story.wait(2ms);
+    story.fault(FaultKind::leave, kImu);
+    if (waits) story.outcome(message, EventKind::accept, position);
+    story.wait(1ms);
+    story.excluded(kImu);
+    story.view(story.members);
+    story.fault(FaultKind::left, kImu);
+    story.wait(1ms);
+    story.crash(kImu);
+    story.wait(300ms);
+    EXPECT_EQ(story.judge()[Promise::membership].breaches != 0, !waits);
+    EXPECT_EQ(story.judge()[Promise::no_silent_failure].breaches != 0, !waits);
+  }
+}
+
 TEST_F(Membership, BurstsThatOverlapDestroyTheSameFrames) {
   fault(FaultKind::bus_down, kNoNode, 2);
   for (const int frames : {50, 30}) fault(FaultKind::burst, kNoNode, 1).frames = frames;
