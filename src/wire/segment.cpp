@@ -126,7 +126,7 @@ int Segment::begin_attempt(NodeSet contenders, NodeSet listening) {
   const can::Frame& frame = taps_.mailboxes[first_node(senders)].attempt();
   attempt_ = {.start = cursor_, .frame = frame, .senders = senders, .bus = taps_.bus};
   const Target target{cursor_, frame, can::wire_length(frame), taps_.bus, senders, listening & ~senders};
-  if (cable_ == Cable::working && target.receivers != 0) context_.injector.aim(target, misreads_);
+  if (cable_ == Cable::working && target.receivers != 0) context_.disturber.aim(target, misreads_);
   return target.length;
 }
 

@@ -8,7 +8,7 @@
 #include <optional>
 #include <vector>
 
-#include "wire/injector.hpp"
+#include "wire/disturber.hpp"
 
 namespace kestrel::wire {
 
@@ -19,7 +19,7 @@ class Segment {
   struct Context {
     const Config& config;
     Taps& taps;
-    Injector& injector;
+    Disturber& disturber;
     Output& output;
   };
 

@@ -9,14 +9,14 @@ namespace kestrel::wire {
 struct Wire::State {
   explicit State(const Config& settings)
       : config(settings),
-        injector(config, taps, output),
-        buses{Bus({config, taps[0], injector, output}), Bus({config, taps[1], injector, output})} {}
+        disturber(config, taps, output),
+        buses{Bus({config, taps[0], disturber, output}), Bus({config, taps[1], disturber, output})} {}
 
   Config config;
   Nanos now{};
   Output output;
   std::array<Taps, kBusCount> taps{Taps{.bus = 0}, Taps{.bus = 1}};
-  Injector injector;
+  Disturber disturber;
   std::array<Bus, kBusCount> buses;
 };
 
@@ -36,8 +36,8 @@ Nanos Wire::advance(Nanos until) {
     for (Bus& bus : state.buses) {
       if (bus.next() <= at) bus.run(at);
     }
-    for (const Kill* kill = state.injector.next_kill(); kill != nullptr && kill->at <= at;
-         kill = state.injector.next_kill()) {
+    for (const Kill* kill = state.disturber.next_kill(); kill != nullptr && kill->at <= at;
+         kill = state.disturber.next_kill()) {
       state.output.kills.push_back(*kill);
       power_off(kill->node);
     }
@@ -50,7 +50,7 @@ Nanos Wire::advance(Nanos until) {
 Nanos Wire::now() const { return state_->now; }
 
 Nanos Wire::next_event_time() const {
-  const Kill* kill = state_->injector.next_kill();
+  const Kill* kill = state_->disturber.next_kill();
   const Nanos next =
       std::min({state_->buses[0].next(), state_->buses[1].next(), kill != nullptr ? kill->at : kNever});
   return std::max(next, state_->now);
@@ -67,7 +67,7 @@ void Wire::power_on(NodeId node) {
 }
 
 void Wire::power_off(NodeId node) {
-  state_->injector.forget(node);
+  state_->disturber.forget(node);
   for (Bus& bus : state_->buses) bus.power_off(node, now());
 }
 
@@ -100,18 +100,18 @@ void Wire::inject(BusSet buses, Fault fault, FaultTag tag) {
       damage(std::get_if<Split>(&fault))) {
     return;
   }
-  state_->injector.arm(buses, std::move(fault), tag);
+  state_->disturber.arm(buses, std::move(fault), tag);
 }
 
 void Wire::lift(BusSet buses, const Fault& fault) {
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (!contains(buses, bus)) continue;
     state_->buses[bus].mend(fault, now());
-    state_->injector.disarm(bus, fault);
+    state_->disturber.disarm(bus, fault);
   }
 }
 
-std::size_t Wire::faults_waiting() const { return state_->injector.waiting(); }
+std::size_t Wire::faults_waiting() const { return state_->disturber.waiting(); }
 
 NodeSet Wire::powered() const { return state_->buses[0].powered(); }
 

@@ -1,4 +1,4 @@
-#include "wire/injector.hpp"
+#include "wire/disturber.hpp"
 
 #include <algorithm>
 
@@ -13,7 +13,7 @@ bool passes(const FrameFilter& filter, const can::Frame& frame) { return !filter
 
 }  // namespace
 
-Injector::Injector(const Config& config, std::array<Taps, kBusCount>& taps, Output& output)
+Disturber::Disturber(const Config& config, std::array<Taps, kBusCount>& taps, Output& output)
     : bit_time_(config.bit_time),
       drawable_(config.nodes < kMaxNodes ? only(static_cast<NodeId>(config.nodes)) - 1 : kEveryNode),
       taps_(taps),
@@ -21,7 +21,7 @@ Injector::Injector(const Config& config, std::array<Taps, kBusCount>& taps, Outp
       random_{vehicle::Random(config.seed, kRandomPurpose, 0),
               vehicle::Random(config.seed, kRandomPurpose, 1)} {}
 
-void Injector::arm(BusSet buses, Fault fault, FaultTag tag) {
+void Disturber::arm(BusSet buses, Fault fault, FaultTag tag) {
   if (const auto* last_bit = std::get_if<LastBit>(&fault)) {
     armed_.push_back({.fault = fault, .tag = tag, .buses = buses, .bus_b_filter = last_bit->filter});
     return;
@@ -35,7 +35,7 @@ void Injector::arm(BusSet buses, Fault fault, FaultTag tag) {
   }
 }
 
-void Injector::disarm(BusId bus, const Fault& fault) {
+void Disturber::disarm(BusId bus, const Fault& fault) {
   const auto same = []<class One, class Other>(const One& one, const Other& other) {
     if constexpr (std::equality_comparable_with<One, Other>) return one == other;
     return false;
@@ -46,13 +46,13 @@ void Injector::disarm(BusId bus, const Fault& fault) {
   if (found != armed_.end()) armed_.erase(found);
 }
 
-std::size_t Injector::waiting() const {
+std::size_t Disturber::waiting() const {
   return std::ranges::count_if(armed_, [](const Armed& armed) {
     return !std::holds_alternative<Noise>(armed.fault) && !std::holds_alternative<BusOff>(armed.fault);
   });
 }
 
-void Injector::aim(const Target& target, std::vector<Misread>& misreads) {
+void Disturber::aim(const Target& target, std::vector<Misread>& misreads) {
   bool spent = false;
   for (Armed& armed : armed_) {
     if (!contains(armed.buses, target.bus)) continue;
@@ -65,7 +65,7 @@ void Injector::aim(const Target& target, std::vector<Misread>& misreads) {
   recent.frames[recent.last] = target.frame;
 }
 
-void Injector::forget(NodeId node) {
+void Disturber::forget(NodeId node) {
   std::erase_if(kills_, [&](const Kill& kill) { return kill.node == node; });
   std::erase_if(armed_, [&](const Armed& armed) {
     const auto* crash = std::get_if<CrashMidFrame>(&armed.fault);
@@ -73,7 +73,7 @@ void Injector::forget(NodeId node) {
   });
 }
 
-void Injector::fire(const BusOff& fault, Shot shot) {
+void Disturber::fire(const BusOff& fault, Shot shot) {
   if (shot.target.at >= fault.until) {
     shot.armed.buses = 0;
   } else if (contains(shot.target.senders, fault.node)) {
@@ -81,7 +81,7 @@ void Injector::fire(const BusOff& fault, Shot shot) {
   }
 }
 
-void Injector::fire(const Noise& fault, Shot shot) {
+void Disturber::fire(const Noise& fault, Shot shot) {
   if (shot.target.at >= fault.until) {
     shot.armed.buses = 0;
     return;
@@ -97,7 +97,7 @@ void Injector::fire(const Noise& fault, Shot shot) {
   misread(shot, shot.target.length - 2, random.pick_nodes(receivers, random.between(1, most)));
 }
 
-void Injector::fire(const Flip& fault, Shot shot) {
+void Disturber::fire(const Flip& fault, Shot shot) {
   const Target& target = shot.target;
   const int bit = fault.bit < 0 ? target.length + fault.bit : fault.bit;
   const bool within = bit >= 0 && bit < target.length + can::kIntermissionBits;
@@ -108,7 +108,7 @@ void Injector::fire(const Flip& fault, Shot shot) {
   shot.armed.buses = 0;
 }
 
-void Injector::fire(LastBit& fault, Shot shot) {
+void Disturber::fire(LastBit& fault, Shot shot) {
   if (shot.armed.begun) {
     hit_twin(fault, shot);
     return;
@@ -146,7 +146,7 @@ void Injector::fire(LastBit& fault, Shot shot) {
   schedule_kill(shot, sender, target.length + (twin_waits ? kTwinPatienceBits : 0));
 }
 
-void Injector::hit_twin(const LastBit& fault, Shot shot) {
+void Disturber::hit_twin(const LastBit& fault, Shot shot) {
   const Target& target = shot.target;
   const NodeId sender = shot.armed.twin_sender;
   if (target.frame != shot.armed.twin) {
@@ -161,7 +161,7 @@ void Injector::hit_twin(const LastBit& fault, Shot shot) {
   schedule_kill(shot, sender, target.length);
 }
 
-void Injector::fire(Burst& fault, Shot shot) {
+void Disturber::fire(Burst& fault, Shot shot) {
   if (!shot.armed.begun) {
     if (!passes(fault.filter, shot.target.frame)) return;
     report_hit(shot, shot.target.senders | shot.target.receivers);
@@ -171,7 +171,7 @@ void Injector::fire(Burst& fault, Shot shot) {
   if (--fault.frames <= 0) shot.armed.buses = 0;
 }
 
-void Injector::fire(const CrashMidFrame& fault, Shot shot) {
+void Disturber::fire(const CrashMidFrame& fault, Shot shot) {
   const Target& target = shot.target;
   if (!contains(target.senders, fault.node)) return;
   const int earliest = can::bit_after_arbitration(target.frame.extended);
@@ -179,21 +179,21 @@ void Injector::fire(const CrashMidFrame& fault, Shot shot) {
   shot.armed.buses = 0;
 }
 
-void Injector::misread(Shot shot, int bit, NodeSet seen_by) const {
+void Disturber::misread(Shot shot, int bit, NodeSet seen_by) const {
   shot.misreads.push_back({shot.target.at + bit * bit_time_, seen_by});
 }
 
 // Any bit but the last, which receivers ignore.
-void Injector::corrupt(Shot shot) {
+void Disturber::corrupt(Shot shot) {
   misread(shot, random_[shot.target.bus].between(0, shot.target.length - 2), kEveryNode);
 }
 
-void Injector::report_hit(Shot shot, NodeSet seen_by) {
+void Disturber::report_hit(Shot shot, NodeSet seen_by) {
   output_.hits.push_back(
       {shot.target.at, shot.armed.tag, shot.target.bus, shot.target.senders, seen_by & drawable_});
 }
 
-void Injector::schedule_kill(Shot shot, NodeId node, int bit) {
+void Disturber::schedule_kill(Shot shot, NodeId node, int bit) {
   const Kill kill{shot.target.at + bit * bit_time_, shot.armed.tag, node};
   kills_.insert(std::ranges::upper_bound(kills_, kill.at, {}, &Kill::at), kill);
 }

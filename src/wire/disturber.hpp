@@ -26,9 +26,9 @@ struct Target {
   NodeSet receivers = 0;
 };
 
-class Injector {
+class Disturber {
  public:
-  Injector(const Config& config, std::array<Taps, kBusCount>& taps, Output& output);
+  Disturber(const Config& config, std::array<Taps, kBusCount>& taps, Output& output);
 
   // Any fault but those of the cable.
   void arm(BusSet buses, Fault fault, FaultTag tag);
