@@ -7,9 +7,9 @@
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 #include "vehicle/input_error.hpp"
+#include "verify/block_digests.hpp"
 #include "verify/checker.hpp"
 #include "verify/disk_log.hpp"
-#include "verify/ledger.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -30,7 +30,7 @@ class Accepted final : public record::Observer {
     if (event.kind == record::EventKind::accept) positions.add(event.position, {});
   }
 
-  verify::Ledger positions;
+  verify::BlockDigests positions;
 };
 
 class LogCommand final : public Command {
@@ -73,7 +73,7 @@ class LogCommand final : public Command {
   }
 
   // False if two disks differ.
-  bool print(disk::AgreedLog& log, const vehicle::Vehicle& vehicle, verify::Ledger& accepted) {
+  bool print(disk::AgreedLog& log, const vehicle::Vehicle& vehicle, verify::BlockDigests& accepted) {
     record::LineFormat format(vehicle);
     std::string text;
     bool agreed = true;

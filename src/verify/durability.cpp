@@ -9,7 +9,7 @@ void Durability::on_accept(const record::Event& accept, const record::Entry& con
   });
 }
 
-void Durability::report(Promise promise, const char* check, const Ledger::Discrepancy& found,
+void Durability::report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,
                         const char* what) {
   if (found.count == 0) return;
   context_.breach(promise, check, context_.situation.now(), [&]() -> Context::Description {
@@ -21,8 +21,8 @@ void Durability::report(Promise promise, const char* check, const Ledger::Discre
 void Durability::finish(const Log& log) {
   context_.verdict[Promise::durability].checked = static_cast<bool>(log.scan);
   if (!log.scan) return;
-  Ledger::Discrepancy conflicts;
-  Ledger::Discrepancy holes;
+  BlockDigests::Discrepancy conflicts;
+  BlockDigests::Discrepancy holes;
   const record::Position promised_from = context_.vehicle.hardware.disk_retention ? log.retained_from : 0;
   std::optional<record::Position> previous;
   log.scan([&](record::Position position, const record::Entry& entry) {

@@ -1,8 +1,8 @@
 // Every accepted message is on the disks at its position, and the disks hold nothing else there.
 #pragma once
 
+#include "verify/block_digests.hpp"
 #include "verify/context.hpp"
-#include "verify/ledger.hpp"
 #include "verify/log.hpp"
 
 namespace kestrel::verify {
@@ -18,11 +18,11 @@ class Durability {
   void finish(const Log& log);
 
  private:
-  void report(Promise promise, const char* check, const Ledger::Discrepancy& found, const char* what);
+  void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found, const char* what);
 
   Context& context_;
-  Ledger accepted_;
-  Ledger delivered_;
+  BlockDigests accepted_;
+  BlockDigests delivered_;
 };
 
 }  // namespace kestrel::verify

@@ -7,7 +7,7 @@
 
 namespace kestrel::verify {
 
-class Ledger {
+class BlockDigests {
  public:
   struct Discrepancy {
     std::uint64_t count = 0;

@@ -1,4 +1,4 @@
-#include "verify/ledger.hpp"
+#include "verify/block_digests.hpp"
 
 #include "vehicle/random.hpp"
 
@@ -11,7 +11,7 @@ constexpr Position kBlock = 4096;
 
 }  // namespace
 
-void Ledger::Digest::add(Position position, const record::Entry& entry, int sign) {
+void BlockDigests::Digest::add(Position position, const record::Entry& entry, int sign) {
   const std::uint64_t label = std::uint64_t{entry.stream} << 8 | entry.size;
   const std::uint64_t hash =
       vehicle::Random(entry.members(), label, position).next() * static_cast<std::uint64_t>(sign);
@@ -20,7 +20,7 @@ void Ledger::Digest::add(Position position, const record::Entry& entry, int sign
   count += sign;
 }
 
-bool Ledger::insert(Runs& runs, Position position) {
+bool BlockDigests::insert(Runs& runs, Position position) {
   if (!runs.empty() && runs.rbegin()->second == position) {
     ++runs.rbegin()->second;
     return true;
@@ -37,24 +37,24 @@ bool Ledger::insert(Runs& runs, Position position) {
   return true;
 }
 
-Ledger::Digest& Ledger::digest_of(Position position) {
+BlockDigests::Digest& BlockDigests::digest_of(Position position) {
   if (!digests_.empty() && digests_.rbegin()->first == position / kBlock) return digests_.rbegin()->second;
   return digests_[position / kBlock];
 }
 
-bool Ledger::add(Position position, const record::Entry& entry) {
+bool BlockDigests::add(Position position, const record::Entry& entry) {
   if (!insert(held_, position)) return false;
   digest_of(position).add(position, entry, 1);
   return true;
 }
 
-void Ledger::compare(Position position, const record::Entry& entry) {
+void BlockDigests::compare(Position position, const record::Entry& entry) {
   const auto next = held_.upper_bound(position);
   if (next == held_.begin() || position >= std::prev(next)->second) return;
   if (insert(found_, position)) digest_of(position).add(position, entry, -1);
 }
 
-Ledger::Discrepancy Ledger::missing(Position from) const {
+BlockDigests::Discrepancy BlockDigests::missing(Position from) const {
   Discrepancy result;
   const auto note = [&](Position first, Position end) {
     first = std::max(first, from);
@@ -74,7 +74,7 @@ Ledger::Discrepancy Ledger::missing(Position from) const {
   return result;
 }
 
-Ledger::Discrepancy Ledger::changed() const {
+BlockDigests::Discrepancy BlockDigests::changed() const {
   Discrepancy result;
   for (const auto& [block, digest] : digests_) {
     if (digest.count != 0 || digest.plain == 0 || result.count++ != 0) continue;
