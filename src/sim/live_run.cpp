@@ -6,8 +6,8 @@
 #include <cstring>
 
 #include "link/launcher.hpp"
+#include "sim/affinity.hpp"
 #include "sim/bus_process.hpp"
-#include "sim/core.hpp"
 #include "sim/interrupt.hpp"
 #include "sim/run_folder.hpp"
 #include "vehicle/input_error.hpp"

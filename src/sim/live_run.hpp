@@ -4,7 +4,7 @@
 #include <atomic>
 #include <filesystem>
 
-#include "sim/core.hpp"
+#include "sim/affinity.hpp"
 #include "sim/simulation.hpp"
 #include "verify/verdict.hpp"
 

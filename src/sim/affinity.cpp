@@ -1,4 +1,4 @@
-#include "sim/core.hpp"
+#include "sim/affinity.hpp"
 
 #include <fmt/format.h>
 #include <linux/futex.h>
