@@ -2,25 +2,25 @@
 #include <linux/can.h>
 
 #include "trace/sighting.hpp"
-#include "trace/timeline.hpp"
+#include "trace/time_sorter.hpp"
 #include "wire/notation.hpp"
 
 namespace kestrel::trace {
 
 void write_candump(const record::Reader& run, const Window& window, std::FILE* out) {
   const Nanos bit_time = run.info().vehicle.bit_time();
-  const auto describe = [&](const record::Attempt& attempt, Timeline& timeline) {
+  const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
     const std::string_view interface = kInterfaceNames.at(attempt.bus);
     if (const auto seen = frame_of(attempt, bit_time)) {
-      timeline.add(seen->at, fmt::format("{} {}", interface, wire::format_frame(seen->frame)));
+      sorter.add(seen->at, fmt::format("{} {}", interface, wire::format_frame(seen->frame)));
     }
     if (const auto error = error_of(attempt, bit_time)) {
-      timeline.add(error->at,
-                   fmt::format("{} {:08X}#{:02X}", interface, CAN_ERR_FLAG | error->frame.error_class,
-                               fmt::join(error->frame.data, "")));
+      sorter.add(error->at,
+                 fmt::format("{} {:08X}#{:02X}", interface, CAN_ERR_FLAG | error->frame.error_class,
+                             fmt::join(error->frame.data, "")));
     }
   };
-  Timeline().play(run, window, describe, [&](Nanos at, const std::string& line) {
+  TimeSorter().play(run, window, describe, [&](Nanos at, const std::string& line) {
     fmt::print(out, "({}) {}\n", format_timestamp(at), line);
   });
 }

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "deploy/deployment.hpp"
-#include "trace/timeline.hpp"
+#include "trace/time_sorter.hpp"
 #include "wire/notation.hpp"
 
 namespace kestrel::trace {

@@ -3,7 +3,7 @@
 #include <linux/can.h>
 
 #include "trace/sighting.hpp"
-#include "trace/timeline.hpp"
+#include "trace/time_sorter.hpp"
 #include "wire/notation.hpp"
 
 namespace kestrel::trace {
@@ -74,24 +74,24 @@ std::string explain(const record::Attempt& attempt) {
 
 void write_pcapng(const record::Reader& run, const Window& window, std::FILE* out) {
   const Nanos bit_time = run.info().vehicle.bit_time();
-  const auto describe = [&](const record::Attempt& attempt, Timeline& timeline) {
+  const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
     if (const auto seen = frame_of(attempt, bit_time)) {
       const can::Frame& frame = seen->frame;
       const std::uint32_t id =
           frame.id | (frame.extended ? CAN_EFF_FLAG : 0) | (frame.remote ? CAN_RTR_FLAG : 0);
-      timeline.add(seen->at, packet(attempt.bus, seen->at, socketcan(id, frame.dlc, frame.data)));
+      sorter.add(seen->at, packet(attempt.bus, seen->at, socketcan(id, frame.dlc, frame.data)));
     }
     if (const auto error = error_of(attempt, bit_time)) {
       const std::string content = socketcan(CAN_ERR_FLAG | error->frame.error_class, 8, error->frame.data);
-      timeline.add(error->at,
-                   packet(attempt.bus, error->at, content, option(Option::comment, explain(attempt))));
+      sorter.add(error->at,
+                 packet(attempt.bus, error->at, content, option(Option::comment, explain(attempt))));
     }
   };
   const auto write = [&](Nanos /*at*/, const std::string& bytes) {
     std::fwrite(bytes.data(), 1, bytes.size(), out);
   };
   write({}, file_header());
-  Timeline().play(run, window, describe, write);
+  TimeSorter().play(run, window, describe, write);
 }
 
 }  // namespace kestrel::trace

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "trace/sighting.hpp"
-#include "trace/timeline.hpp"
+#include "trace/time_sorter.hpp"
 
 namespace kestrel::trace {
 namespace {
@@ -17,29 +17,29 @@ constexpr std::array<char, kBusCount> kLevelCodes{'a', 'b'};
 constexpr std::array<char, kBusCount> kErrorCodes{'e', 'f'};
 
 // A signal is asserted while at least one span covers it.
-void add_span(Timeline& timeline, char code, Nanos from, Nanos to) {
-  timeline.add(from, {'+', code});
-  timeline.add(to, {'-', code});
+void add_span(TimeSorter& sorter, char code, Nanos from, Nanos to) {
+  sorter.add(from, {'+', code});
+  sorter.add(to, {'-', code});
 }
 
 // A dead bus has no attempts, so it is drawn from the faults.
 class Outages final : public record::Observer {
  public:
-  Outages(const Window& window, Timeline& timeline) : window_(window), timeline_(timeline) {}
+  Outages(const Window& window, TimeSorter& sorter) : window_(window), sorter_(sorter) {}
 
   void on_fault(const record::Fault& fault) override {
     const Nanos from = std::max(fault.at, window_.from);
     const Nanos to = std::min(fault.until, window_.to);
     if (fault.kind != record::FaultKind::bus_down || from >= to) return;
     for_each_node(fault.buses & window_.buses, [&](BusId bus) {
-      add_span(timeline_, kErrorCodes.at(bus), from, to);
-      if (fault.dominant) add_span(timeline_, kLevelCodes.at(bus), from, to);
+      add_span(sorter_, kErrorCodes.at(bus), from, to);
+      if (fault.dominant) add_span(sorter_, kLevelCodes.at(bus), from, to);
     });
   }
 
  private:
   Window window_;
-  Timeline& timeline_;
+  TimeSorter& sorter_;
 };
 
 class VcdWriter {
@@ -55,7 +55,7 @@ class VcdWriter {
     fmt::print(out_, "$upscope $end\n$enddefinitions $end\n");
   }
 
-  void describe(const record::Attempt& attempt, Timeline& timeline) {
+  void describe(const record::Attempt& attempt, TimeSorter& sorter) {
     const Nanos end = attempt.end - can::kIntermissionBits * bit_time_;
     // Both sides of a split can be busy at once, and one trace can show only one.
     if (attempt.start < drawn_until_.at(attempt.bus)) return;
@@ -67,10 +67,10 @@ class VcdWriter {
     for (int bit = 0; bit <= can::Waveform::kBits; ++bit) {
       if (dominant == (bit < can::Waveform::kBits && wave.dominant(bit))) continue;
       dominant = !dominant;
-      timeline.add(attempt.start + bit * bit_time_, {dominant ? '+' : '-', kLevelCodes[attempt.bus]});
+      sorter.add(attempt.start + bit * bit_time_, {dominant ? '+' : '-', kLevelCodes[attempt.bus]});
     }
     if (const auto error = error_of(attempt, bit_time_)) {
-      add_span(timeline, kErrorCodes[attempt.bus], error->at - bit_time_, std::max(end, error->at));
+      add_span(sorter, kErrorCodes[attempt.bus], error->at - bit_time_, std::max(end, error->at));
     }
   }
 
@@ -113,11 +113,11 @@ class VcdWriter {
 
 void write_vcd(const record::Reader& run, const Window& window, std::FILE* out) {
   VcdWriter writer(run.info().vehicle.bit_time(), window.buses, out);
-  Timeline timeline;
-  Outages outages({window.from, std::min(window.to, run.extent().to), window.buses}, timeline);
+  TimeSorter sorter;
+  Outages outages({window.from, std::min(window.to, run.extent().to), window.buses}, sorter);
   run.replay(outages, {.attempts = false, .to = window.to});
-  timeline.play(run, window, std::bind_front(&VcdWriter::describe, &writer),
-                std::bind_front(&VcdWriter::write, &writer));
+  sorter.play(run, window, std::bind_front(&VcdWriter::describe, &writer),
+              std::bind_front(&VcdWriter::write, &writer));
   writer.finish(window.from);
 }
 

@@ -12,10 +12,10 @@ namespace kestrel::trace {
 void for_each_attempt(const record::Reader& run, const Window& window,
                       const std::function<void(const record::Attempt&)>& visit);
 
-class Timeline {
+class TimeSorter {
  public:
   using Write = std::function<void(Nanos at, const std::string& text)>;
-  using Describe = std::function<void(const record::Attempt&, Timeline&)>;
+  using Describe = std::function<void(const record::Attempt&, TimeSorter&)>;
 
   // `describe` calls add() for whatever happens during an attempt. `write` gets it all in order.
   void play(const record::Reader& run, const Window& window, const Describe& describe, const Write& write);

@@ -1,4 +1,4 @@
-#include "trace/timeline.hpp"
+#include "trace/time_sorter.hpp"
 
 namespace kestrel::trace {
 namespace {
@@ -31,8 +31,8 @@ void for_each_attempt(const record::Reader& run, const Window& window,
   run.replay(filter, {.history = false, .from = window.from, .to = window.to});
 }
 
-void Timeline::play(const record::Reader& run, const Window& window, const Describe& describe,
-                    const Write& write) {
+void TimeSorter::play(const record::Reader& run, const Window& window, const Describe& describe,
+                      const Write& write) {
   const Nanos horizon = kLongestAttemptBits * run.info().vehicle.bit_time();
   for_each_attempt(run, window, [&](const record::Attempt& attempt) {
     describe(attempt, *this);
@@ -41,7 +41,7 @@ void Timeline::play(const record::Reader& run, const Window& window, const Descr
   release(kNever, write);
 }
 
-void Timeline::release(Nanos before, const Write& write) {
+void TimeSorter::release(Nanos before, const Write& write) {
   for (auto next = waiting_.begin(); next != waiting_.end() && next->first < before;
        next = waiting_.erase(next)) {
     write(next->first, next->second);
