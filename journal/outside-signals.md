@@ -20,7 +20,7 @@ instant. Time alone never makes a local node faulty: only processor time or slee
 
 Nodes no longer block or handle any signal for this. Where `ptrace` is forbidden a stopped node holds up bus time, and the
 run says why. `test_a_continuation_is_never_lost_however_soon_it_follows_the_stop` sweeps the delay, and
-`tests/link/reprieve_test.cpp` places the signals exactly.
+`tests/link/stepper_test.cpp` places the signals exactly.
 
 **Killing.** A node asks the kernel for `SIGKILL` on any event on its socket, which carries nothing once shared memory is
 set up. A scripted crash and a dead bus are then the same thing, even for a node that is stopped or looping.

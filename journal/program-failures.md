@@ -6,7 +6,7 @@ a closed socket, which is also what an operator's `kill` looks like.
 **Two witnesses.** An exception travels to the bus in place of the turn's reply, so it works for a program started by hand
 too. For everything else only the launcher knows the exit status, so it sends that, and the bus waits for it before the
 verdict. The status alone is not enough: a wrapper script exits with 137, or with 0, when the scenario kills its child.
-So `Coroner` also tracks whether the bus ended the process itself.
+So `ExitClassifier` also tracks whether the bus ended the process itself.
 
 **Stamping output.** One turn can hold 40 ms of callbacks, so stamping by turn would be wrong for a program that is woken
 lazily. These were weighed, and only the last was built:

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/bus_address.hpp"
-#include "link/door.hpp"
+#include "link/acceptor.hpp"
 #include "vehicle/scenario_file.hpp"
 
 namespace kestrel::cli {

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "cli/bus_address.hpp"
-#include "link/door.hpp"
+#include "link/acceptor.hpp"
 #include "link/launcher.hpp"
 #include "sim/run_folder.hpp"
 #include "vehicle/input_error.hpp"
@@ -42,7 +42,7 @@ class NodeCommand final : public Command {
     const auto deadline = link::WallClock::now() + std::chrono::seconds(wait_s_);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
       try {
-        return link::knock(
+        return link::greet_bus(
             attachment.bus,
             {.role = link::Role::launcher, .token = attachment.token, .names = names_, .wants_setup = true});
       } catch (const link::LinkError& error) {

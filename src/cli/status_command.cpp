@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/bus_address.hpp"
-#include "link/door.hpp"
+#include "link/acceptor.hpp"
 
 namespace kestrel::cli {
 namespace {

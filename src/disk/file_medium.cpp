@@ -7,8 +7,8 @@
 #include <map>
 #include <optional>
 
-#include "disk/errand.hpp"
 #include "disk/medium.hpp"
+#include "disk/worker.hpp"
 
 namespace kestrel::disk {
 namespace {
@@ -117,7 +117,7 @@ class FileMedium final : public Medium {
   std::optional<File> reading_;
   SegmentId reading_id_ = 0;
   bool names_synced_ = true;
-  Errand sync_{[this] { return sync_all(); }};  // last, so that it is waited for before the files close
+  Worker sync_{[this] { return sync_all(); }};  // last, so that it is waited for before the files close
 };
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include <numeric>
 #include <thread>
 
-#include "fleet/rota.hpp"
+#include "fleet/scheduler.hpp"
 #include "junit/junit.hpp"
 #include "link/launcher.hpp"
 #include "sim/interrupt.hpp"
@@ -43,7 +43,7 @@ class Fleet {
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
     if (plan.pinned && std::min<std::size_t>(items_.size(), plan.at_once) > cores.size())
-      rota_.emplace(cores, plan.paced);
+      scheduler_.emplace(cores, plan.paced);
   }
   Fleet(const Fleet&) = delete;
   Fleet& operator=(const Fleet&) = delete;
@@ -58,7 +58,7 @@ class Fleet {
       if (next < items_.size() && running_ < plan_.at_once && !sim::interrupted()) {
         start(next++);
       } else if (!reap_one()) {
-        if (rota_) rota_->turn();
+        if (scheduler_) scheduler_->turn();
         if (line_.due()) show_progress();
         std::this_thread::sleep_for(std::chrono::milliseconds(10));
       }
@@ -84,17 +84,17 @@ class Fleet {
 
   void start(std::size_t index) {
     const int item = static_cast<int>(items_[index]);
-    const int core = rota_ ? rota_->add(progress_[index]) : 0;
+    const int core = scheduler_ ? scheduler_->add(progress_[index]) : 0;
     pids_[index] = link::spawn(folder_name(item), [&] {
       sim::catch_interrupts();
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
       Member member = plan_.member(item);
       member.options.folder = plan_.folder / folder_name(item);
       member.options.progress = &progress_[index];
-      if (rota_) {
+      if (scheduler_) {
         sim::keep_to_core(core);
         member.options.pin = false;
-        member.options.on_rota = true;
+        member.options.scheduled = true;
       }
       return sim::run(member.job, member.options);
     });
@@ -107,7 +107,7 @@ class Fleet {
     const auto place = std::ranges::find(pids_, pid);
     if (pid <= 0 || place == pids_.end()) return false;
     *place = 0;
-    if (rota_) rota_->remove(progress_[place - pids_.begin()]);
+    if (scheduler_) scheduler_->remove(progress_[place - pids_.begin()]);
     --running_;
     ++finished_;
     const std::uint64_t item = items_[place - pids_.begin()];
@@ -147,8 +147,8 @@ class Fleet {
   std::vector<pid_t> pids_;           // by index in items_; 0 unless it is running
   std::span<sim::Progress> progress_;
   std::optional<shard::Ledger> ledger_;
-  std::optional<link::Door> lock_;
-  std::optional<Rota> rota_;
+  std::optional<link::Acceptor> lock_;
+  std::optional<Scheduler> scheduler_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}};
   sim::ProgressLine line_;
   int running_ = 0;

@@ -7,10 +7,10 @@
 #include <csignal>
 #include <cstdlib>
 
+#include "link/acceptor.hpp"
 #include "link/board.hpp"
-#include "link/door.hpp"
-#include "link/reprieve.hpp"
 #include "link/stamp.hpp"
+#include "link/stepper.hpp"
 #include "node/traffic.hpp"
 
 namespace kestrel::link {
@@ -81,17 +81,17 @@ void serve_on_socket(node::Software& software, const Stamper& stamper, Channel& 
 }
 
 std::pair<Channel, Welcome> attach(const Attachment& attachment, const std::string& name, bool wants_setup) {
-  return knock(attachment.bus, {.role = Role::node,
-                                .token = attachment.token,
-                                .names = {name},
-                                .pid = ::getpid(),
-                                .wants_setup = wants_setup,
-                                .wants_shared_memory = attachment.shared_memory});
+  return greet_bus(attachment.bus, {.role = Role::node,
+                                    .token = attachment.token,
+                                    .names = {name},
+                                    .pid = ::getpid(),
+                                    .wants_setup = wants_setup,
+                                    .wants_shared_memory = attachment.shared_memory});
 }
 
 void serve(const Attachment& attachment, Channel& channel, const node::Setup& setup,
            const deploy::Deployment& deployment, NodeId node, node::Application& application) {
-  allow_reprieves_by(credentials_of_peer(channel.fd()).pid);
+  allow_stepping_by(credentials_of_peer(channel.fd()).pid);
   const bool has_disk = setup.vehicle.nodes[node].is_computer();
   if (has_disk && attachment.dir.empty()) throw LinkError("a computer needs a folder for its disk");
   node::Software software(setup, deployment, node,

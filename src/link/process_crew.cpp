@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "link/process_state.hpp"
-#include "link/reprieve.hpp"
+#include "link/stepper.hpp"
 
 namespace kestrel::link {
 namespace {
@@ -28,7 +28,7 @@ void ProcessCrew::post(NodeId node, const node::Turn& turn) {
   if (turn.order == node::Order::start) asked = {.node = node, .life = turn.life, .turn = turn};
   asked.earliest = std::max(asked.turn.until - asked.turn.zero, Nanos{0});
   asked.turn = turn;
-  coroner_.on_turn(node, asked);
+  exits_.on_turn(node, asked);
   if (seat.bell) return board_.post(node, turn, seat.bell);
   try {
     encode(turn, board_.ring(), node, outbox_);
@@ -60,7 +60,7 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
   const Seat& seat = seats_[node];
   std::optional<std::chrono::milliseconds> first_used;
   std::chrono::milliseconds slept{};
-  std::optional<Reprieve> reprieve;
+  std::optional<Stepper> stepper;
   for (const WallClock::time_point since = WallClock::now();; note_wait(node, since)) {
     const bool hung_up = seat.bell && seat.channel->hung_up();
     if (contains(options_.debugged, node)) {
@@ -72,17 +72,17 @@ Message ProcessCrew::await_slow_reply(NodeId node) {
       // time. After its last turn there is no pause left to keep.
       if (seat.asked.turn.order == node::Order::stop) {
         ::kill(seat.local_pid, SIGCONT);
-      } else if (!reprieve) {
-        reprieve.emplace(seat.local_pid);
+      } else if (!stepper) {
+        stepper.emplace(seat.local_pid);
       }
     } else if (state.activity != Activity::gone) {
       first_used = first_used.value_or(state.processor_time);
       if (state.activity == Activity::sleeping) slept += kCheckPeriod;
       if (state.processor_time - *first_used + slept > options_.stall_limit) throw Stalled();
     }
-    if (reprieve && !reprieve->keep_running()) note_no_reprieve(node, since);
+    if (stepper && !stepper->keep_running()) note_no_ptrace(node, since);
     if (const std::optional<Message> message = try_reply(node)) {
-      if (reprieve && reprieve->end()) {
+      if (stepper && stepper->end()) {
         stopped_ |= only(node);
         news_.stopped |= only(node);
       }
@@ -97,17 +97,17 @@ void ProcessCrew::note_wait(NodeId node, WallClock::time_point since) const {
 }
 
 // The node then holds up the bus, as one in a debugger does.
-void ProcessCrew::note_no_reprieve(NodeId node, WallClock::time_point since) {
+void ProcessCrew::note_no_ptrace(NodeId node, WallClock::time_point since) {
   if (WallClock::now() - since < kHeldAfter) return;
   if (options_.interrupted()) throw Abandoned();
-  if (std::exchange(told_of_no_reprieve_, true)) return;
+  if (std::exchange(told_of_no_ptrace_, true)) return;
   fmt::print(stderr,
              "kestrel: {} is stopped and ptrace is not permitted, so bus time waits for its SIGCONT\n",
              setup_.vehicle.nodes[node].name);
 }
 
 void ProcessCrew::drop(NodeId node, const LinkError& error) {
-  coroner_.on_drop(node, error);
+  exits_.on_drop(node, error);
   if (!is<Closed>(error) && !is<Thrown>(error)) {
     fmt::print(stderr, "kestrel: dropped {}: {}\n", setup_.vehicle.nodes[node].name, error.what());
   }
@@ -119,7 +119,7 @@ void ProcessCrew::drop(NodeId node, const LinkError& error) {
 
 // Closing its socket is what kills a node: see die_with() in node_process.cpp.
 void ProcessCrew::kill(NodeId node) {
-  coroner_.on_kill(node);
+  exits_.on_kill(node);
   if (seats_[node].channel) ::epoll_ctl(hangups_.get(), EPOLL_CTL_DEL, seats_[node].channel->fd(), nullptr);
   seats_[node] = {};
   board_.withdraw(node);
@@ -150,7 +150,7 @@ void ProcessCrew::look_around() {
     news_.continued |= only(node);
   });
   const NodeSet known = seated_;
-  seat_visitors();
+  seat_clients();
   news_.arrived |= seated_ & ~known;
   publish_pids();
 }

@@ -3,10 +3,10 @@
 
 #include <functional>
 
+#include "link/acceptor.hpp"
 #include "link/board.hpp"
-#include "link/coroner.hpp"
 #include "link/crew.hpp"
-#include "link/door.hpp"
+#include "link/exit_classifier.hpp"
 
 namespace kestrel::link {
 
@@ -26,14 +26,14 @@ class ProcessCrew final : public Crew {
     std::function<void(NodeId, WallClock::duration)> on_held;
   };
 
-  ProcessCrew(const node::Setup& setup, Door& door, Options options);
+  ProcessCrew(const node::Setup& setup, Acceptor& acceptor, Options options);
   ProcessCrew(const ProcessCrew&) = delete;
   ProcessCrew& operator=(const ProcessCrew&) = delete;
   ~ProcessCrew() override { dismiss_launchers(); }
 
   // Waits until every node has a launcher or a process, or for this long.
   void muster(std::chrono::milliseconds patience);
-  // Seats those who have come to the door, and looks for processes that died or were continued.
+  // Seats those who have connected, and looks for processes that died or were continued.
   void look_around();
   // Those on this machine.
   [[nodiscard]] std::vector<pid_t> local_pids() const;
@@ -58,13 +58,13 @@ class ProcessCrew final : public Crew {
     WallClock::time_point posted;  // over TCP
   };
   struct Launcher {
-    Visitor visitor;
+    Client client;
     NodeSet nodes = 0;
   };
 
-  void seat_visitors();
-  void seat_node(Visitor& visitor);
-  void seat_launcher(Visitor& visitor);
+  void seat_clients();
+  void seat_node(Client& client);
+  void seat_launcher(Client& client);
   [[nodiscard]] NodeSet nodes_named(const std::vector<std::string>& names) const;
   [[nodiscard]] Welcome welcome(const Hello& hello) const;
   NodeSet hear_launchers();
@@ -73,16 +73,16 @@ class ProcessCrew final : public Crew {
   void publish_pids();
   void dismiss_launchers();
   void note_wait(NodeId node, WallClock::time_point since) const;
-  void note_no_reprieve(NodeId node, WallClock::time_point since);
+  void note_no_ptrace(NodeId node, WallClock::time_point since);
 
   std::optional<Message> try_reply(NodeId node);
   Message await_slow_reply(NodeId node);
   void drop(NodeId node, const LinkError& error);
 
   const node::Setup& setup_;
-  Door& door_;
+  Acceptor& acceptor_;
   Options options_;
-  Coroner coroner_;
+  ExitClassifier exits_;
   Board board_;
   Fd hangups_;  // an epoll set of the nodes' sockets
   std::array<Seat, kMaxNodes> seats_;
@@ -93,7 +93,7 @@ class ProcessCrew final : public Crew {
   NodeSet ever_seated_ = 0;
   NodeSet remote_ = 0;
   bool dismissed_ = false;
-  bool told_of_no_reprieve_ = false;
+  bool told_of_no_ptrace_ = false;
   Pids pids_{};
   Pids published_{};
   std::vector<std::byte> outbox_;

@@ -27,28 +27,28 @@ void bring_alongside(pid_t pid) {
 
 }  // namespace
 
-ProcessCrew::ProcessCrew(const node::Setup& setup, Door& door, Options options)
+ProcessCrew::ProcessCrew(const node::Setup& setup, Acceptor& acceptor, Options options)
     : setup_(setup),
-      door_(door),
+      acceptor_(acceptor),
       options_(std::move(options)),
-      coroner_(setup.vehicle),
+      exits_(setup.vehicle),
       board_(event_ring_size(setup.vehicle.hardware.rx_queue)),
       hangups_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
 
 std::vector<record::ProgramFailure> ProcessCrew::finish() {
   dismiss_launchers();
   const WallClock::time_point deadline = WallClock::now() + kTimeToFinish;
-  for (hear_launchers(); (coroner_.open_cases() & offered()) != 0 && WallClock::now() < deadline;
+  for (hear_launchers(); (exits_.unexplained() & offered()) != 0 && WallClock::now() < deadline;
        hear_launchers())
-    door_.attend(1ms);
-  return coroner_.failures();
+    acceptor_.attend(1ms);
+  return exits_.failures();
 }
 
 void ProcessCrew::dismiss_launchers() {
   if (std::exchange(dismissed_, true)) return;
   for (Launcher& launcher : launchers_) {
     try {
-      launcher.visitor.channel.send(encode(Notice{.kind = Notice::Kind::finished}));
+      launcher.client.channel.send(encode(Notice{.kind = Notice::Kind::finished}));
     } catch (const LinkError&) {
       continue;
     }
@@ -58,7 +58,7 @@ void ProcessCrew::dismiss_launchers() {
 void ProcessCrew::muster(std::chrono::milliseconds patience) {
   const WallClock::time_point deadline = WallClock::now() + patience;
   while (away() != 0 && WallClock::now() < deadline && !options_.interrupted()) {
-    door_.attend(20ms);
+    acceptor_.attend(20ms);
     look_around();
   }
   news_ = {};
@@ -68,11 +68,11 @@ NodeSet ProcessCrew::launch(NodeSet nodes) {
   NodeSet awaited = ask_launchers(nodes & ~seated_);
   const WallClock::time_point began = WallClock::now();
   while (awaited != 0) {
-    door_.attend(2ms);
+    acceptor_.attend(2ms);
     if (const NodeSet held = awaited & options_.debugged; held != 0)
       note_wait(static_cast<NodeId>(std::countr_zero(held)), began);
     const NodeSet known = seated_;
-    seat_visitors();
+    seat_clients();
     news_.arrived |= seated_ & ~known & ~nodes;
     const NodeSet ended = hear_launchers();
     const NodeSet overdue = WallClock::now() - began < kLaunchPatience ? 0 : ~options_.debugged;
@@ -81,7 +81,7 @@ NodeSet ProcessCrew::launch(NodeSet nodes) {
       const vehicle::Node& named = setup_.vehicle.nodes[node];
       const std::string cause = fmt::format("{}: {} did not attach to the bus", named.name,
                                             named.program.empty() ? "its process" : named.program[0]);
-      if (!contains(ever_seated_, node) && !named.program.empty() && !coroner_.has_failed(node))
+      if (!contains(ever_seated_, node) && !named.program.empty() && !exits_.has_failed(node))
         throw vehicle::InputError(cause);
       fmt::print(stderr, "kestrel: {}\n", cause);
     });
@@ -97,8 +97,8 @@ NodeSet ProcessCrew::ask_launchers(NodeSet nodes) {
   for (Launcher& launcher : launchers_) {
     try {
       for_each_node(nodes & launcher.nodes, [&](NodeId node) {
-        launcher.visitor.channel.send(encode(Notice{Notice::Kind::start, node, ++serials_[node]}));
-        coroner_.on_launch(node, serials_[node]);
+        launcher.client.channel.send(encode(Notice{Notice::Kind::start, node, ++serials_[node]}));
+        exits_.on_launch(node, serials_[node]);
         asked |= only(node);
       });
     } catch (const LinkError&) {
@@ -113,17 +113,16 @@ NodeSet ProcessCrew::hear_launchers() {
   NodeSet ended = 0;
   std::erase_if(launchers_, [&](Launcher& launcher) {
     try {
-      while (const std::optional<Message> message = launcher.visitor.channel.receive({})) {
+      while (const std::optional<Message> message = launcher.client.channel.receive({})) {
         const Notice notice = decode_notice(*message);
         if (!contains(launcher.nodes, notice.node)) continue;
-        coroner_.on_ended(notice);
+        exits_.on_ended(notice);
         if (notice.serial == serials_[notice.node]) ended |= only(notice.node);
       }
       return false;
     } catch (const LinkError& error) {
       if (!dismissed_)
-        fmt::print(stderr, "kestrel: lost the launcher at {}: {}\n", launcher.visitor.peer.name,
-                   error.what());
+        fmt::print(stderr, "kestrel: lost the launcher at {}: {}\n", launcher.client.peer.name, error.what());
       return true;
     }
   });
@@ -136,16 +135,16 @@ NodeSet ProcessCrew::offered() const {
   return nodes;
 }
 
-void ProcessCrew::seat_visitors() {
-  while (std::optional<Visitor> visitor = door_.next(Role::node, Role::launcher)) {
+void ProcessCrew::seat_clients() {
+  while (std::optional<Client> client = acceptor_.next(Role::node, Role::launcher)) {
     try {
-      if (visitor->hello.role == Role::node) {
-        seat_node(*visitor);
+      if (client->hello.role == Role::node) {
+        seat_node(*client);
       } else {
-        seat_launcher(*visitor);
+        seat_launcher(*client);
       }
     } catch (const LinkError& error) {
-      visitor->turn_away(error.what());
+      client->turn_away(error.what());
     }
   }
 }
@@ -164,40 +163,40 @@ Welcome ProcessCrew::welcome(const Hello& hello) const {
   return {.text = options_.run_id, .setup = hello.wants_setup ? std::optional(setup_) : std::nullopt};
 }
 
-void ProcessCrew::seat_node(Visitor& visitor) {
-  const Hello& hello = visitor.hello;
+void ProcessCrew::seat_node(Client& client) {
+  const Hello& hello = client.hello;
   if (hello.names.size() != 1) throw LinkError("a node has one name");
   const auto node = static_cast<NodeId>(std::countr_zero(nodes_named(hello.names)));
   if (contains(seated_, node)) throw LinkError(fmt::format("{} is attached already", hello.names[0]));
 
-  const bool shared = hello.wants_shared_memory && visitor.peer.same_user;
+  const bool shared = hello.wants_shared_memory && client.peer.same_user;
   Fd bell = shared ? make_bell() : Fd();
   const std::array fast_path{board_.fd(), bell.get()};
-  visitor.channel.send(encode(welcome(hello)), std::span(fast_path).first(shared ? 2 : 0));
-  if (shared) bring_alongside(visitor.peer.pid);
-  visitor.channel.allow(kLongestReply);
-  watch(hangups_, visitor.channel, node);
-  seats_[node].channel = std::move(visitor.channel);
-  seats_[node].local_pid = visitor.peer.pid;
+  client.channel.send(encode(welcome(hello)), std::span(fast_path).first(shared ? 2 : 0));
+  if (shared) bring_alongside(client.peer.pid);
+  client.channel.allow(kLongestReply);
+  watch(hangups_, client.channel, node);
+  seats_[node].channel = std::move(client.channel);
+  seats_[node].local_pid = client.peer.pid;
   seats_[node].bell = std::move(bell);
-  pids_[node] = visitor.peer.same_user ? visitor.peer.pid : hello.pid;
-  coroner_.on_attach(node);
+  pids_[node] = client.peer.same_user ? client.peer.pid : hello.pid;
+  exits_.on_attach(node);
   seated_ |= only(node);
   ever_seated_ |= only(node);
-  if (!visitor.peer.same_user) remote_ |= only(node);
+  if (!client.peer.same_user) remote_ |= only(node);
 }
 
-void ProcessCrew::seat_launcher(Visitor& visitor) {
+void ProcessCrew::seat_launcher(Client& client) {
   const NodeSet nodes =
-      visitor.hello.names.empty() ? setup_.vehicle.all_nodes() : nodes_named(visitor.hello.names);
+      client.hello.names.empty() ? setup_.vehicle.all_nodes() : nodes_named(client.hello.names);
   hear_launchers();
   if (const NodeSet taken = nodes & offered(); taken != 0) {
     throw LinkError(
         fmt::format("another launcher has {}", setup_.vehicle.nodes[std::countr_zero(taken)].name));
   }
-  visitor.channel.send(encode(welcome(visitor.hello)));
-  watch(hangups_, visitor.channel, kNoNode);
-  launchers_.push_back({std::move(visitor), nodes});
+  client.channel.send(encode(welcome(client.hello)));
+  watch(hangups_, client.channel, kNoNode);
+  launchers_.push_back({std::move(client), nodes});
   news_.arrived |= nodes;
 }
 

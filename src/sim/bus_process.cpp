@@ -35,12 +35,12 @@ record::RunInfo info_of(const Job& job, const RunOptions& options) {
 class BusProcess {
  public:
   BusProcess(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
-             const RunOptions& options, link::Door& door)
+             const RunOptions& options, link::Acceptor& acceptor)
       : job_(job),
         setup_(setup),
         deployment_(deployment),
         options_(options),
-        door_(door),
+        acceptor_(acceptor),
         info_(info_of(job, options)),
         checker_(info_),
         guest_(options.make_guest ? options.make_guest() : Attendant{}) {}
@@ -105,7 +105,7 @@ class BusProcess {
 
   std::unique_ptr<link::Crew> process_crew() {
     auto crew = std::make_unique<link::ProcessCrew>(
-        setup_, door_,
+        setup_, acceptor_,
         link::ProcessCrew::Options{
             options_.stall_limit, run_id(options_.folder),
             [this](const auto& pids) { write_pids(options_.folder, setup_.vehicle, pids); }, interrupted,
@@ -121,25 +121,25 @@ class BusProcess {
   }
 
   void visit(Simulation& simulation) {
-    if (options_.on_rota) wait_for_core();
+    if (options_.scheduled) wait_for_core();
     if (interrupted()) simulation.wind_up();
     if (options_.realtime && simulation.under_way()) {
       const bool away = processes_ != nullptr && processes_->away() != 0;
       const Nanos lag = pacer_.keep_to(simulation.elapsed(), away ? kMostMadeUpWhileAway : kNever);
       if (options_.progress != nullptr) options_.progress->lag_ns = lag.count();
     }
-    door_.attend({});
+    acceptor_.attend({});
     if (processes_ != nullptr) processes_->look_around();
-    while (auto visitor =
-               processes_ != nullptr ? std::nullopt : door_.next(link::Role::node, link::Role::launcher)) {
-      visitor->turn_away("this run keeps its nodes in its own process");
+    while (auto client = processes_ != nullptr ? std::nullopt
+                                               : acceptor_.next(link::Role::node, link::Role::launcher)) {
+      client->turn_away("this run keeps its nodes in its own process");
     }
     if (!simulation.under_way()) return;
     if (simulation.vehicle_time() >= next_survey_) {
       simulation.engine().survey();
       next_survey_ = simulation.vehicle_time() + (options_.debugged != 0 ? kSurveysWhenDebugging : kSurveys);
     }
-    answer_requests(door_, simulation, job_);
+    answer_requests(acceptor_, simulation, job_);
     if (guest_.visit) guest_.visit(simulation);
     show_progress(std::min(simulation.elapsed(), job_.scenario.duration));
   }
@@ -156,8 +156,8 @@ class BusProcess {
     if (debugged) pacer_.start_again();
     // Until the run is under way, a program that is slow to start is no news.
     if (!debugged && !simulation_->under_way()) return;
-    door_.attend({});
-    answer_while_held(door_, *simulation_, job_, {node, waited});
+    acceptor_.attend({});
+    answer_while_held(acceptor_, *simulation_, job_, {node, waited});
   }
 
   void wait_for_core() {
@@ -198,7 +198,7 @@ class BusProcess {
   const node::Setup& setup_;
   const deploy::Deployment& deployment_;
   const RunOptions& options_;
-  link::Door& door_;
+  link::Acceptor& acceptor_;
   record::RunInfo info_;
   verify::Checker checker_;
   Attendant guest_;
@@ -213,9 +213,9 @@ class BusProcess {
 }  // namespace
 
 int run_bus(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
-            const RunOptions& options, link::Door& door) {
+            const RunOptions& options, link::Acceptor& acceptor) {
   catch_interrupts();
-  return BusProcess(job, setup, deployment, options, door).run();
+  return BusProcess(job, setup, deployment, options, acceptor).run();
 }
 
 }  // namespace kestrel::sim

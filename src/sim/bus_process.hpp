@@ -1,13 +1,13 @@
 // The bus process's job: run the simulation, record and check it, and attend to the outside.
 #pragma once
 
-#include "link/door.hpp"
+#include "link/acceptor.hpp"
 #include "sim/live_run.hpp"
 
 namespace kestrel::sim {
 
 // Returns the exit status.
 int run_bus(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
-            const RunOptions& options, link::Door& door);
+            const RunOptions& options, link::Acceptor& acceptor);
 
 }  // namespace kestrel::sim

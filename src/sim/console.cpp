@@ -72,25 +72,25 @@ std::string inject(Simulation& simulation, const Job& job, const std::string& te
 
 }  // namespace
 
-void answer_requests(link::Door& door, Simulation& simulation, const Job& job) {
-  while (std::optional<link::Visitor> visitor = door.next(link::Role::inject, link::Role::status)) {
+void answer_requests(link::Acceptor& acceptor, Simulation& simulation, const Job& job) {
+  while (std::optional<link::Client> client = acceptor.next(link::Role::inject, link::Role::status)) {
     try {
-      if (visitor->hello.role == link::Role::status) simulation.engine().survey();
-      visitor->answer({.text = visitor->hello.role == link::Role::status
-                                   ? status(simulation, job).dump()
-                                   : inject(simulation, job, visitor->hello.text)});
+      if (client->hello.role == link::Role::status) simulation.engine().survey();
+      client->answer({.text = client->hello.role == link::Role::status
+                                  ? status(simulation, job).dump()
+                                  : inject(simulation, job, client->hello.text)});
     } catch (const vehicle::InputError& error) {
-      visitor->answer({.error = error.what()});
+      client->answer({.error = error.what()});
     }
   }
 }
 
-void answer_while_held(link::Door& door, Simulation& simulation, const Job& job, Hold hold) {
-  while (std::optional<link::Visitor> visitor = door.next(link::Role::status, link::Role::status)) {
+void answer_while_held(link::Acceptor& acceptor, Simulation& simulation, const Job& job, Hold hold) {
+  while (std::optional<link::Client> client = acceptor.next(link::Role::status, link::Role::status)) {
     Json report = status(simulation, job);
     report["held_by"] = {{"node", job.vehicle.nodes[hold.node].name},
                          {"wall_s", Seconds(hold.waited).count()}};
-    visitor->answer({.text = report.dump()});
+    client->answer({.text = report.dump()});
   }
 }
 

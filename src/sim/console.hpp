@@ -1,19 +1,19 @@
 // The running bus's side of `kestrel inject` and `kestrel status`.
 #pragma once
 
-#include "link/door.hpp"
+#include "link/acceptor.hpp"
 #include "sim/simulation.hpp"
 
 namespace kestrel::sim {
 
-// Answers whoever has greeted the door with either request.
-void answer_requests(link::Door& door, Simulation& simulation, const Job& job);
+// Answers whoever has greeted the bus with either request.
+void answer_requests(link::Acceptor& acceptor, Simulation& simulation, const Job& job);
 
 struct Hold {
   NodeId node = 0;
   link::WallClock::duration waited{};
 };
 // In the middle of that node's turn: answers `status` alone, and asks no node.
-void answer_while_held(link::Door& door, Simulation& simulation, const Job& job, Hold hold);
+void answer_while_held(link::Acceptor& acceptor, Simulation& simulation, const Job& job, Hold hold);
 
 }  // namespace kestrel::sim

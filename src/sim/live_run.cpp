@@ -37,7 +37,7 @@ void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
                   const deploy::Deployment& deployment, NodeSet debugged) {
   try {
     link::Channel channel =
-        link::knock(attachment.bus, {.role = link::Role::launcher, .token = attachment.token}).first;
+        link::greet_bus(attachment.bus, {.role = link::Role::launcher, .token = attachment.token}).first;
     link::Launcher(std::move(channel), attachment, setup, deployment, debugged).serve();
   } catch (const link::LinkError&) {
     return;  // the bus has ended already, and its exit status says why
@@ -63,7 +63,7 @@ int run(const Job& job, const RunOptions& options) {
   const std::unique_ptr<deploy::Deployment> deployment = deploy::deploy(setup.vehicle, setup.protocol);
   if (options.resume) require_carried_over(job, options.folder);
   claim_folder(options.folder, "run");
-  std::optional<link::Door> door(options.folder);
+  std::optional<link::Acceptor> acceptor(options.folder);
   if (!options.resume) clear_run(options.folder);
   std::filesystem::remove(options.folder / "summary.json");
 
@@ -74,11 +74,11 @@ int run(const Job& job, const RunOptions& options) {
     const std::string token = token_for(options.folder);
     const std::string address =
         std::string(link::kTcpScheme) +
-        door->open_tcp(options.listen.empty() ? "127.0.0.1:0" : options.listen, token);
+        acceptor->open_tcp(options.listen.empty() ? "127.0.0.1:0" : options.listen, token);
     if (!options.listen.empty()) fmt::print(stderr, "kestrel: listening on {}\n", address);
     if (options.nodes == Nodes::tcp) std::tie(attachment.bus, attachment.token) = std::tie(address, token);
   }
-  const auto bus_body = [&] { return run_bus(job, setup, *deployment, options, *door); };
+  const auto bus_body = [&] { return run_bus(job, setup, *deployment, options, *acceptor); };
   if (options.nodes == Nodes::in_process) return bus_body();
   const link::Fd core = options.pin ? claim_core() : link::Fd();
   if (options.nodes == Nodes::by_hand) return bus_body();
@@ -86,7 +86,7 @@ int run(const Job& job, const RunOptions& options) {
   static pid_t bus = 0;  // the signal handler reads it
   catch_interrupts({&bus, 1});
   bus = link::spawn("bus", bus_body);
-  door.reset();
+  acceptor.reset();
   launch_nodes(attachment, setup, *deployment, options.debugged);
   return exit_status_of(bus, options.folder);
 }

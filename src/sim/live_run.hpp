@@ -36,8 +36,8 @@ struct RunOptions {
   std::string listen;                        // HOST:PORT, for TCP peers
   std::chrono::milliseconds muster{60'000};  // how long to wait for nodes that are started by hand
   std::chrono::milliseconds stall_limit{30'000};
-  NodeSet debugged = 0;  // these may hold up the bus for as long as they like
-  bool on_rota = false;  // run only when and where `progress` grants
+  NodeSet debugged = 0;    // these may hold up the bus for as long as they like
+  bool scheduled = false;  // run only when and where `progress` grants
   std::string replay_command;
   Progress* progress = nullptr;                            // instead of printing progress and the verdict
   std::function<void(const verify::Verdict&)> on_verdict;  // in the bus process

@@ -8,45 +8,45 @@
 
 namespace kestrel::link {
 
-struct Visitor {
+struct Client {
   Channel channel;
   Peer peer;
   WallClock::time_point came;
   Hello hello{};
 
-  // Sends the last message of a visit. The visitor may have left already.
+  // Sends the last message of a connection. The client may have left already.
   void answer(const Welcome& welcome);
-  // Tells the visitor why, and the operator too.
+  // Tells the client why, and the operator too.
   void turn_away(const std::string& why);
 };
 
-class Door {
+class Acceptor {
  public:
   // Throws vehicle::InputError if another run is using the folder.
-  explicit Door(const std::filesystem::path& folder);
+  explicit Acceptor(const std::filesystem::path& folder);
   // Returns the address as it was bound.
   std::string open_tcp(const std::string& address, std::string token);
 
   // Accepts connections and reads greetings, waiting at most this long for anything to come.
   void attend(std::chrono::milliseconds patience);
-  // The next visitor who has greeted in either of two roles.
-  std::optional<Visitor> next(Role one, Role other);
+  // The next client who has greeted in either of two roles.
+  std::optional<Client> next(Role one, Role other);
 
  private:
   void accept_from(const Fd& listener);
-  bool read_greeting(Visitor& visitor) const;
+  bool read_greeting(Client& client) const;
 
   Fd folder_;  // held open, so that its inode number cannot pass to another folder
   Fd local_;
   Fd tcp_;
   std::string token_;
-  std::list<Visitor> silent_;
-  std::list<Visitor> greeted_;
+  std::list<Client> silent_;
+  std::list<Client> greeted_;
 };
 
 // The peer's side: connects, greets and returns the bus's answer. Throws LinkError if turned away.
-std::pair<Channel, Welcome> knock(const std::string& address, const Hello& hello);
-// For a visit that is one question. Throws vehicle::InputError with the address and the cause.
+std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello);
+// For a connection that is one question. Throws vehicle::InputError with the address and the cause.
 std::string ask(const std::string& address, const Hello& hello);
 
 }  // namespace kestrel::link

@@ -1,4 +1,4 @@
-#include "fleet/rota.hpp"
+#include "fleet/scheduler.hpp"
 
 #include <algorithm>
 #include <fstream>
@@ -12,7 +12,7 @@ constexpr std::uint64_t kTicksToJudge = 15;  // of each core, and a tick is 10 m
 
 }  // namespace
 
-int Rota::add(sim::Progress& vehicle) {
+int Scheduler::add(sim::Progress& vehicle) {
   const auto least = std::ranges::min_element(vehicles_, {}, &Vehicle::had);
   vehicles_.push_back({&vehicle, added_++ % cores_.size(),
                        least == vehicles_.end() ? link::WallClock::duration{} : least->had});
@@ -22,12 +22,12 @@ int Rota::add(sim::Progress& vehicle) {
   return cores_[vehicles_.back().place];
 }
 
-void Rota::remove(const sim::Progress& vehicle) {
+void Scheduler::remove(const sim::Progress& vehicle) {
   std::erase_if(vehicles_, [&](const Vehicle& listed) { return listed.progress == &vehicle; });
   changed_ = true;
 }
 
-void Rota::turn() {
+void Scheduler::turn() {
   const link::WallClock::time_point now = link::WallClock::now();
   if (!std::exchange(changed_, false) && now - dealt_ < kTurn) return;
   for (Vehicle& vehicle : vehicles_) {
@@ -38,7 +38,7 @@ void Rota::turn() {
   deal();
 }
 
-Rota::Ticks Rota::ticks() const {
+Scheduler::Ticks Scheduler::ticks() const {
   Ticks sum;
   std::ifstream file("/proc/stat");
   for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
@@ -55,7 +55,7 @@ Rota::Ticks Rota::ticks() const {
 }
 
 // A vehicle that waits for a slow disk or a slow program must not keep the others waiting too.
-void Rota::adapt_to_idleness() {
+void Scheduler::adapt_to_idleness() {
   const Ticks now = ticks();
   const std::uint64_t all = now.all - ticks_.all;
   if (all < kTicksToJudge * cores_.size()) return;
@@ -71,7 +71,7 @@ void Rota::adapt_to_idleness() {
 }
 
 // Those who have had least go next, each on its last core if that is free.
-void Rota::deal() {
+void Scheduler::deal() {
   std::ranges::stable_sort(vehicles_, {}, &Vehicle::had);
   const std::span chosen = std::span(vehicles_).first(std::min(vehicles_.size(), cores_.size() + extra_));
   std::vector<int> sharers(cores_.size());

@@ -11,10 +11,10 @@
 
 namespace kestrel::fleet {
 
-class Rota {
+class Scheduler {
  public:
   // Waiting for a turn is itself lag, so paced vehicles take turns only while some cannot keep up otherwise.
-  Rota(std::vector<int> cores, bool paced) : cores_(std::move(cores)), paced_(paced) {}
+  Scheduler(std::vector<int> cores, bool paced) : cores_(std::move(cores)), paced_(paced) {}
 
   // Returns the core to start on.
   int add(sim::Progress& vehicle);

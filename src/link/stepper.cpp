@@ -1,4 +1,4 @@
-#include "link/reprieve.hpp"
+#include "link/stepper.hpp"
 
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
@@ -33,9 +33,9 @@ Found send_on(pid_t thread, decltype(PTRACE_CONT) request) {
 
 }  // namespace
 
-void allow_reprieves_by(pid_t bus) { ::prctl(PR_SET_PTRACER, bus); }
+void allow_stepping_by(pid_t bus) { ::prctl(PR_SET_PTRACER, bus); }
 
-bool Reprieve::keep_running() {
+bool Stepper::keep_running() {
   for (const pid_t thread : threads_of(pid_)) {
     if (std::ranges::count(threads_, thread) == 0 && ::ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) == 0)
       threads_.push_back(thread);
@@ -45,7 +45,7 @@ bool Reprieve::keep_running() {
   return traced;
 }
 
-bool Reprieve::end() {
+bool Stepper::end() {
   release_threads();
   const ProcessState first = state_of(pid_);
   ProcessState state = first;
@@ -56,7 +56,7 @@ bool Reprieve::end() {
   return state.activity == ProcessState::Activity::stopped;
 }
 
-void Reprieve::release_threads() {
+void Stepper::release_threads() {
   for (const pid_t thread : threads_) ::ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
   while (!threads_.empty()) {
     std::this_thread::sleep_for(kPollPeriod);

@@ -7,12 +7,12 @@
 
 namespace kestrel::disk {
 
-class Errand {
+class Worker {
  public:
-  explicit Errand(std::function<bool()> job) : job_(std::move(job)) {}
-  Errand(const Errand&) = delete;
-  Errand& operator=(const Errand&) = delete;
-  ~Errand();
+  explicit Worker(std::function<bool()> job) : job_(std::move(job)) {}
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker();
 
   void begin();
   // Waits for the job, and returns its result.
@@ -26,7 +26,7 @@ class Errand {
   std::function<bool()> job_;
   std::atomic<State> state_ = State::idle;
   bool result_ = true;
-  std::thread thread_;  // started by the first errand, since most disks are only read
+  std::thread thread_;  // started by the first job, since most disks are only read
 };
 
 }  // namespace kestrel::disk

@@ -12,14 +12,14 @@
 namespace kestrel::link {
 
 // For a node to call. Some kernels let only an ancestor trace a process, unless it names another.
-void allow_reprieves_by(pid_t bus);
+void allow_stepping_by(pid_t bus);
 
-class Reprieve {
+class Stepper {
  public:
-  explicit Reprieve(pid_t pid) : pid_(pid) {}
-  Reprieve(const Reprieve&) = delete;
-  Reprieve& operator=(const Reprieve&) = delete;
-  ~Reprieve() { release_threads(); }
+  explicit Stepper(pid_t pid) : pid_(pid) {}
+  Stepper(const Stepper&) = delete;
+  Stepper& operator=(const Stepper&) = delete;
+  ~Stepper() { release_threads(); }
 
   // Call it again and again: a thread halts at each signal, and a new one starts halted. Returns false if the
   // kernel does not let this process trace that one.

@@ -1,4 +1,4 @@
-#include "link/door.hpp"
+#include "link/acceptor.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -24,63 +24,63 @@ bool same_token(const std::string& given, const std::string& token) {
 
 }  // namespace
 
-void Visitor::answer(const Welcome& welcome) {
+void Client::answer(const Welcome& welcome) {
   try {
     channel.send(encode(welcome));
   } catch (const LinkError&) {  // NOLINT(bugprone-empty-catch): nobody is left to tell
   }
 }
 
-void Visitor::turn_away(const std::string& why) {
+void Client::turn_away(const std::string& why) {
   fmt::print(stderr, "kestrel: dropped {}: {}\n", peer.name, why);
   answer({.error = why});
 }
 
-Door::Door(const std::filesystem::path& folder)
+Acceptor::Acceptor(const std::filesystem::path& folder)
     : folder_(::open(folder.c_str(), O_PATH | O_CLOEXEC)), local_(listen_for_folder(folder)) {
   if (!local_)
     throw vehicle::InputError(fmt::format("{}: another run is using this folder", folder.string()));
 }
 
-std::string Door::open_tcp(const std::string& address, std::string token) {
+std::string Acceptor::open_tcp(const std::string& address, std::string token) {
   token_ = std::move(token);
   tcp_ = listen_tcp(address);
   return bound_address(tcp_);
 }
 
-void Door::attend(std::chrono::milliseconds patience) {
+void Acceptor::attend(std::chrono::milliseconds patience) {
   std::vector<pollfd> sockets{{local_.get(), POLLIN, 0}, {tcp_.get(), POLLIN, 0}};
-  for (const Visitor& visitor : silent_) sockets.push_back({visitor.channel.fd(), POLLIN, 0});
+  for (const Client& client : silent_) sockets.push_back({client.channel.fd(), POLLIN, 0});
   ::poll(sockets.data(), sockets.size(), static_cast<int>(patience.count()));
   auto socket = sockets.begin() + 2;
   for (auto next = silent_.begin(); next != silent_.end(); ++socket) {
-    const auto visitor = next++;
+    const auto client = next++;
     try {
-      if (socket->revents != 0 && read_greeting(*visitor)) {
-        greeted_.splice(greeted_.end(), silent_, visitor);
-      } else if (WallClock::now() - visitor->came > kGreetingPatience) {
+      if (socket->revents != 0 && read_greeting(*client)) {
+        greeted_.splice(greeted_.end(), silent_, client);
+      } else if (WallClock::now() - client->came > kGreetingPatience) {
         throw LinkError("it stalled before the end of its greeting");
       }
     } catch (const LinkError& error) {
-      visitor->turn_away(error.what());
-      silent_.erase(visitor);
+      client->turn_away(error.what());
+      silent_.erase(client);
     }
   }
   if (sockets[0].revents != 0) accept_from(local_);
   if (sockets[1].revents != 0) accept_from(tcp_);
 }
 
-void Door::accept_from(const Fd& listener) {
+void Acceptor::accept_from(const Fd& listener) {
   for (std::size_t i = 0; i < kMaxNodes; ++i) {
     Fd socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (!socket) return;
     try {
       const Peer peer = meet(socket);
-      Visitor visitor{Channel(std::move(socket), kLongestHello), peer, WallClock::now()};
+      Client client{Channel(std::move(socket), kLongestHello), peer, WallClock::now()};
       if (&listener == &local_ && !peer.same_user) {
-        visitor.turn_away("it belongs to another user");
+        client.turn_away("it belongs to another user");
       } else {
-        silent_.push_back(std::move(visitor));
+        silent_.push_back(std::move(client));
       }
     } catch (const Closed&) {
       continue;
@@ -92,26 +92,25 @@ void Door::accept_from(const Fd& listener) {
   }
 }
 
-bool Door::read_greeting(Visitor& visitor) const {
-  const std::optional<Message> message = visitor.channel.receive({});
+bool Acceptor::read_greeting(Client& client) const {
+  const std::optional<Message> message = client.channel.receive({});
   if (!message) return false;
-  visitor.hello = decode_hello(*message);
-  if (!visitor.peer.same_user && !same_token(visitor.hello.token, token_))
+  client.hello = decode_hello(*message);
+  if (!client.peer.same_user && !same_token(client.hello.token, token_))
     throw LinkError("its token is wrong");
   return true;
 }
 
-std::optional<Visitor> Door::next(Role one, Role other) {
-  const auto found = std::ranges::find_if(greeted_, [&](const Visitor& visitor) {
-    return visitor.hello.role == one || visitor.hello.role == other;
-  });
+std::optional<Client> Acceptor::next(Role one, Role other) {
+  const auto found = std::ranges::find_if(
+      greeted_, [&](const Client& client) { return client.hello.role == one || client.hello.role == other; });
   if (found == greeted_.end()) return std::nullopt;
-  Visitor visitor = std::move(*found);
+  Client client = std::move(*found);
   greeted_.erase(found);
-  return visitor;
+  return client;
 }
 
-std::pair<Channel, Welcome> knock(const std::string& address, const Hello& hello) {
+std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello) {
   Channel channel(connect_to(address), kLongestWelcome);
   channel.send(encode(hello));
   Welcome welcome = decode_welcome(*channel.receive(Channel::kForever));
@@ -121,7 +120,7 @@ std::pair<Channel, Welcome> knock(const std::string& address, const Hello& hello
 
 std::string ask(const std::string& address, const Hello& hello) {
   try {
-    return knock(address, hello).second.text;
+    return greet_bus(address, hello).second.text;
   } catch (const LinkError& error) {
     throw vehicle::InputError(fmt::format("{}: {}", address, error.what()));
   }

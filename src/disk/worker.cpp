@@ -1,4 +1,4 @@
-#include "disk/errand.hpp"
+#include "disk/worker.hpp"
 
 #include <linux/futex.h>
 #include <sys/resource.h>
@@ -38,24 +38,24 @@ void ask_for_short_slices() {
 
 }  // namespace
 
-Errand::~Errand() {
+Worker::~Worker() {
   if (!thread_.joinable()) return;
   finish();
   announce(state_, State::closing);
   thread_.join();
 }
 
-void Errand::begin() {
+void Worker::begin() {
   announce(state_, State::begun);
-  if (!thread_.joinable()) thread_ = std::thread(&Errand::serve, this);
+  if (!thread_.joinable()) thread_ = std::thread(&Worker::serve, this);
 }
 
-bool Errand::finish() {
+bool Worker::finish() {
   wait_while(state_, State::begun);
   return result_;
 }
 
-void Errand::serve() {
+void Worker::serve() {
   ask_for_short_slices();
   for (wait_while(state_, State::idle); state_ != State::closing; wait_while(state_, State::idle)) {
     result_ = job_();

@@ -1,4 +1,4 @@
-#include "link/coroner.hpp"
+#include "link/exit_classifier.hpp"
 
 #include <fmt/format.h>
 #include <sys/wait.h>
@@ -20,18 +20,18 @@ bool ended_from_outside(int status) {
 
 }  // namespace
 
-void Coroner::on_launch(NodeId node, std::uint16_t serial) {
+void ExitClassifier::on_launch(NodeId node, std::uint16_t serial) {
   Process& process = latest_[node];
   if (process.state == State::vanished) earlier_[{node, process.serial}] = process;
   process = {State::starting, serial, process.life + 1, process.at};
 }
 
-void Coroner::on_attach(NodeId node) {
+void ExitClassifier::on_attach(NodeId node) {
   if (latest_[node].state != State::starting) on_launch(node, 0);
   latest_[node].state = State::running;
 }
 
-void Coroner::on_turn(NodeId node, const Asked& asked) {
+void ExitClassifier::on_turn(NodeId node, const Asked& asked) {
   Process& process = latest_[node];
   process.life = asked.life;
   process.at = std::max(asked.turn.until - asked.turn.zero, Nanos{0});
@@ -39,11 +39,11 @@ void Coroner::on_turn(NodeId node, const Asked& asked) {
     process.state = State::dismissed;
 }
 
-void Coroner::on_kill(NodeId node) {
+void ExitClassifier::on_kill(NodeId node) {
   if (latest_[node].state == State::running) latest_[node].state = State::closed;
 }
 
-void Coroner::on_drop(NodeId node, const LinkError& error) {
+void ExitClassifier::on_drop(NodeId node, const LinkError& error) {
   Process& process = latest_[node];
   if (process.state == State::closed) return;
   if (const auto* thrown = dynamic_cast<const Thrown*>(&error)) {
@@ -58,7 +58,7 @@ void Coroner::on_drop(NodeId node, const LinkError& error) {
   }
 }
 
-void Coroner::on_ended(const Notice& notice) {
+void ExitClassifier::on_ended(const Notice& notice) {
   auto earlier = earlier_.extract({notice.node, notice.serial});
   if (!earlier && latest_[notice.node].serial != notice.serial) return;
   Process& process = earlier ? earlier.mapped() : latest_[notice.node];
@@ -81,13 +81,13 @@ void Coroner::on_ended(const Notice& notice) {
                     state == State::dismissed ? "after" : "before", said));
 }
 
-void Coroner::blame(NodeId node, Process& process, std::string_view cause, std::string error) {
+void ExitClassifier::blame(NodeId node, Process& process, std::string_view cause, std::string error) {
   process.state = State::closed;
   failures_.push_back(
       {process.at, vehicle_.nodes[node].name, process.life, std::string(cause), std::move(error)});
 }
 
-NodeSet Coroner::open_cases() const {
+NodeSet ExitClassifier::unexplained() const {
   NodeSet nodes = 0;
   for (const auto& [key, process] : earlier_) nodes |= key.second != 0 ? only(key.first) : 0;
   for_each_node(vehicle_.all_nodes(), [&](NodeId node) {
@@ -98,7 +98,7 @@ NodeSet Coroner::open_cases() const {
   return nodes;
 }
 
-bool Coroner::has_failed(NodeId node) const {
+bool ExitClassifier::has_failed(NodeId node) const {
   return std::ranges::count(failures_, vehicle_.nodes[node].name, &record::ProgramFailure::node) != 0;
 }
 

@@ -1,4 +1,4 @@
-#include "link/reprieve.hpp"
+#include "link/stepper.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>
@@ -49,8 +49,8 @@ class StoppedProcess : public testing::Test {
     }
   }
 
-  void run(Reprieve& reprieve) {
-    await_progress([&] { ASSERT_TRUE(reprieve.keep_running()); });
+  void run(Stepper& stepper) {
+    await_progress([&] { ASSERT_TRUE(stepper.keep_running()); });
   }
 
   Counts* counts_ = nullptr;
@@ -58,33 +58,33 @@ class StoppedProcess : public testing::Test {
 };
 
 TEST_F(StoppedProcess, RunsInEveryThreadAndIsThenStoppedAgain) {
-  Reprieve reprieve(pid_);
-  run(reprieve);
-  EXPECT_TRUE(reprieve.end());
+  Stepper stepper(pid_);
+  run(stepper);
+  EXPECT_TRUE(stepper.end());
   EXPECT_EQ(state_of(pid_).activity, ProcessState::Activity::stopped);
 }
 
 TEST_F(StoppedProcess, KeepsAContinuationThatCameAtTheLastMoment) {
-  Reprieve reprieve(pid_);
-  run(reprieve);
+  Stepper stepper(pid_);
+  run(stepper);
   ::kill(pid_, SIGCONT);
-  ASSERT_FALSE(reprieve.end());
+  ASSERT_FALSE(stepper.end());
   await_progress([] {});
 }
 
 TEST_F(StoppedProcess, KeepsAStopThatFollowedAContinuation) {
-  Reprieve reprieve(pid_);
-  run(reprieve);
+  Stepper stepper(pid_);
+  run(stepper);
   ::kill(pid_, SIGCONT);
   ::kill(pid_, SIGSTOP);
-  EXPECT_TRUE(reprieve.end());
+  EXPECT_TRUE(stepper.end());
 }
 
 TEST_F(StoppedProcess, MayBeKilledMeanwhile) {
-  Reprieve reprieve(pid_);
-  run(reprieve);
+  Stepper stepper(pid_);
+  run(stepper);
   ::kill(pid_, SIGKILL);
-  EXPECT_FALSE(reprieve.end());
+  EXPECT_FALSE(stepper.end());
 }
 
 }  // namespace

@@ -8,9 +8,9 @@
 
 namespace kestrel::link {
 
-class Coroner {
+class ExitClassifier {
  public:
-  explicit Coroner(const vehicle::Vehicle& vehicle) : vehicle_(vehicle) {}
+  explicit ExitClassifier(const vehicle::Vehicle& vehicle) : vehicle_(vehicle) {}
 
   // These are about the node's latest process.
   void on_launch(NodeId node, std::uint16_t serial);
@@ -24,7 +24,7 @@ class Coroner {
   void on_ended(const Notice& notice);
 
   // Nodes whose launcher has yet to say how a process ended, where that could be a failure.
-  [[nodiscard]] NodeSet open_cases() const;
+  [[nodiscard]] NodeSet unexplained() const;
   [[nodiscard]] bool has_failed(NodeId node) const;
   [[nodiscard]] const std::vector<record::ProgramFailure>& failures() const { return failures_; }
 
@@ -47,7 +47,7 @@ class Coroner {
 
   const vehicle::Vehicle& vehicle_;
   std::array<Process, kMaxNodes> latest_;
-  std::map<std::pair<NodeId, std::uint16_t>, Process> earlier_;  // those whose case is open, by serial
+  std::map<std::pair<NodeId, std::uint16_t>, Process> earlier_;  // those whose end is unexplained, by serial
   std::vector<record::ProgramFailure> failures_;
 };
 
