@@ -76,17 +76,17 @@ int compare(const campaign::Suite& suite, int jobs) {
 }  // namespace kestrel
 
 int main(int argc, char** argv) try {
-  kestrel::campaign::Plan plan;
+  kestrel::campaign::Spec spec;
   int jobs = kestrel::campaign::core_count();
   CLI::App app(
       "Compare the histories of lazy and eager waking. The options are those of `kestrel campaign`.");
-  app.add_option("--seed", plan.first_seed);
-  app.add_option("--seeds", plan.seeds);
-  app.add_option("--protocol", plan.protocol);
-  app.add_flag("--relentless", plan.relentless);
+  app.add_option("--seed", spec.first_seed);
+  app.add_option("--seeds", spec.seeds);
+  app.add_option("--protocol", spec.protocol);
+  app.add_flag("--relentless", spec.relentless);
   app.add_option("--jobs", jobs)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
-  return kestrel::compare(kestrel::campaign::Suite(plan), jobs);
+  return kestrel::compare(kestrel::campaign::Suite(spec), jobs);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 2;

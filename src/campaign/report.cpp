@@ -132,7 +132,7 @@ void print_counts(std::string_view title, const Counts& counts) {
 
 std::string replay_command(const Suite& suite, const fs::path& place) {
   std::vector<std::string> words{
-      "kestrel", "run", place / "vehicle.toml", place / "scenario.toml", "--protocol", suite.plan().protocol};
+      "kestrel", "run", place / "vehicle.toml", place / "scenario.toml", "--protocol", suite.spec().protocol};
   if (!suite.runs_programs()) words.emplace_back("--in-process");
   words.insert(words.end(), {"--out", place / "run"});
   return vehicle::shell_command(words);

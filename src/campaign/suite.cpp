@@ -47,28 +47,28 @@ void vary_over_its_life(vehicle::Vehicle& vehicle, vehicle::Random random) {
 
 }  // namespace
 
-Suite::Suite(Plan plan) : plan_(std::move(plan)) {
-  if (plan_.exhaustive) placements_.emplace(plan_.protocol, plan_.every_pair);
-  if (!plan_.vehicle.empty()) vehicle_ = vehicle::parse_vehicle(plan_.vehicle);
-  deploy::deploy(vehicle_.value_or(generated("nodes-3", 1, plan_.protocol)), plan_.protocol);
+Suite::Suite(Spec spec) : spec_(std::move(spec)) {
+  if (spec_.exhaustive) placements_.emplace(spec_.protocol, spec_.every_pair);
+  if (!spec_.vehicle.empty()) vehicle_ = vehicle::parse_vehicle(spec_.vehicle);
+  deploy::deploy(vehicle_.value_or(generated("nodes-3", 1, spec_.protocol)), spec_.protocol);
   if (placements_) proved_ = is_proved(placements_->job(0));
-  if (vehicle_) proved_ = is_proved({*vehicle_, {}, plan_.protocol});
+  if (vehicle_) proved_ = is_proved({*vehicle_, {}, spec_.protocol});
 }
 
 sim::Job Suite::job(std::uint64_t run) const {
   if (placements_) return placements_->job(run);
-  const std::uint64_t seed = plan_.first_seed + run;
+  const std::uint64_t seed = spec_.first_seed + run;
   vehicle::Random random(seed, kFaultDraws);
   sim::Job job;
-  job.protocol = plan_.protocol;
-  job.vehicle = vehicle_ ? *vehicle_ : generated("random", seed, plan_.protocol);
-  const auto duration = plan_.duration_ns != 0 ? std::optional(Nanos{plan_.duration_ns}) : std::nullopt;
+  job.protocol = spec_.protocol;
+  job.vehicle = vehicle_ ? *vehicle_ : generated("random", seed, spec_.protocol);
+  const auto duration = spec_.duration_ns != 0 ? std::optional(Nanos{spec_.duration_ns}) : std::nullopt;
   if (random.chance(kNoGuardianShare) && !vehicle_) job.vehicle.hardware.guardian = false;
   if (!vehicle_) vary_over_its_life(job.vehicle, vehicle::Random(seed, kLifeDraws));
   const auto in_turn = random.chance(kDisksInTurnShare)
                            ? disks_in_turn(job.vehicle, spare_capacity(job), duration, random)
                            : std::nullopt;
-  job.scenario = in_turn ? *in_turn : random_scenario(job.vehicle, duration, random, plan_.relentless);
+  job.scenario = in_turn ? *in_turn : random_scenario(job.vehicle, duration, random, spec_.relentless);
   // A rehearsal has generated traffic, so it cannot tell which frames programs will send.
   if (!runs_programs() && random.chance(kCrcEscapeShare)) aim_crc_escape(job, random);
   return job;
@@ -79,10 +79,10 @@ bool Suite::runs_programs() const { return vehicle_ && has_programs(*vehicle_); 
 std::string Suite::name_of(std::uint64_t run) const { return fmt::format("{}-{}", unit(), number_of(run)); }
 
 std::string Suite::description() const {
-  if (placements_) return fmt::format("protocol {}, {}", plan_.protocol, placements_->description());
-  return fmt::format("protocol {}, {}seeds {} to {} on {}", plan_.protocol,
-                     plan_.relentless ? "relentless " : "", plan_.first_seed,
-                     plan_.first_seed + plan_.seeds - 1, vehicle_ ? vehicle_->name : "random vehicles");
+  if (placements_) return fmt::format("protocol {}, {}", spec_.protocol, placements_->description());
+  return fmt::format("protocol {}, {}seeds {} to {} on {}", spec_.protocol,
+                     spec_.relentless ? "relentless " : "", spec_.first_seed,
+                     spec_.first_seed + spec_.seeds - 1, vehicle_ ? vehicle_->name : "random vehicles");
 }
 
 std::uint64_t Suite::batch_size() const {
@@ -90,7 +90,7 @@ std::uint64_t Suite::batch_size() const {
 }
 
 shard::Job Suite::shard_job() const {
-  return {"campaign", (size() + batch_size() - 1) / batch_size(), plan_};
+  return {"campaign", (size() + batch_size() - 1) / batch_size(), spec_};
 }
 
 Tally Suite::run_batch(std::uint64_t batch, const std::filesystem::path& scratch) const {

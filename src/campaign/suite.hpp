@@ -9,7 +9,7 @@
 
 namespace kestrel::campaign {
 
-struct Plan {
+struct Spec {
   std::string protocol{deploy::kDefaultProtocol};
   bool exhaustive = false;
   bool every_pair = false;
@@ -19,24 +19,24 @@ struct Plan {
   std::string vehicle;           // a vehicle file's text; empty for random vehicles
   std::int64_t duration_ns = 0;  // zero: as long as each run's faults need
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
                                    vehicle, duration_ns)
 
 class Suite {
  public:
   // Throws InputError for an unknown protocol, or a given vehicle that it cannot carry.
-  explicit Suite(Plan plan);
+  explicit Suite(Spec spec);
 
-  [[nodiscard]] std::uint64_t size() const { return placements_ ? placements_->size() : plan_.seeds; }
+  [[nodiscard]] std::uint64_t size() const { return placements_ ? placements_->size() : spec_.seeds; }
   [[nodiscard]] sim::Job job(std::uint64_t run) const;
   [[nodiscard]] std::string_view unit() const { return placements_ ? "placement" : "seed"; }
   [[nodiscard]] std::uint64_t number_of(std::uint64_t run) const {
-    return placements_ ? run : plan_.first_seed + run;
+    return placements_ ? run : spec_.first_seed + run;
   }
   [[nodiscard]] std::string name_of(std::uint64_t run) const;
   [[nodiscard]] std::string description() const;
   [[nodiscard]] bool runs_programs() const;
-  [[nodiscard]] const Plan& plan() const { return plan_; }
+  [[nodiscard]] const Spec& spec() const { return spec_; }
 
   // Shards deal in batches of runs, which keeps their ledgers short.
   [[nodiscard]] shard::Job shard_job() const;
@@ -45,7 +45,7 @@ class Suite {
  private:
   [[nodiscard]] std::uint64_t batch_size() const;
 
-  Plan plan_;
+  Spec spec_;
   std::optional<vehicle::Vehicle> vehicle_;
   std::optional<Placements> placements_;
   std::optional<bool> proved_;  // if all runs have one vehicle

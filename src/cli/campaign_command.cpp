@@ -24,11 +24,11 @@ class CampaignCommand : public Command {
             {"--seeds", &seeds_, "How many runs (default 1000)"},
             {"--seed", &first_seed_, "The first seed (default 1)"},
             {"--duration", &duration_s_, "Seconds of each run, filled with faults; otherwise about 1.5"},
-            {"--protocol", &plan_.protocol, "The protocol on trial, judged on what it claims"},
-            {"--relentless", &plan_.relentless, "Many more faults, with no time to recover between them"},
-            {"--exhaustive", &plan_.exhaustive,
+            {"--protocol", &spec_.protocol, "The protocol on trial, judged on what it claims"},
+            {"--relentless", &spec_.relentless, "Many more faults, with no time to recover between them"},
+            {"--exhaustive", &spec_.exhaustive,
              "In place of seeds: every placement of up to two bit faults and a crash over one round"},
-            {"--every-pair", &plan_.every_pair,
+            {"--every-pair", &spec_.every_pair,
              "With --exhaustive: pairs at every bit, not only the telling ones"},
             {"--shard", &shard_, "I/N: run only this part; `kestrel merge` reports on them all"},
             {"--out", &out_, "Where results go. Running again resumes (default runs/campaign-HASH)"},
@@ -44,9 +44,9 @@ class CampaignCommand : public Command {
     const shard::Shard shard = shard::parse_shard(shard_);
     if (shard.count > 1 && !options_.junit.empty())
       throw InputError("for shards, give --junit to `kestrel merge`");
-    const campaign::Suite suite(plan_);
+    const campaign::Suite suite(spec_);
     if (out_.empty()) {
-      const std::string identity = shard::Json{plan_, shard.count, shard::this_program()}.dump();
+      const std::string identity = shard::Json{spec_, shard.count, shard::this_program()}.dump();
       out_ =
           fmt::format("runs/campaign-{:08x}", static_cast<std::uint32_t>(std::hash<std::string>{}(identity)));
     }
@@ -67,21 +67,21 @@ class CampaignCommand : public Command {
 
  private:
   void complete_plan() {
-    if (plan_.every_pair && !plan_.exhaustive) throw InputError("--every-pair needs --exhaustive");
-    if (plan_.exhaustive && (plan_.relentless || seeds_ || first_seed_ || duration_s_ || !vehicle_.empty())) {
+    if (spec_.every_pair && !spec_.exhaustive) throw InputError("--every-pair needs --exhaustive");
+    if (spec_.exhaustive && (spec_.relentless || seeds_ || first_seed_ || duration_s_ || !vehicle_.empty())) {
       throw InputError("--exhaustive has its own vehicle and faults, and takes no seeds or duration");
     }
-    plan_.seeds = seeds_.value_or(plan_.seeds);
-    plan_.first_seed = first_seed_.value_or(plan_.first_seed);
-    if (plan_.seeds < 1 || plan_.seeds > kMostSeeds) throw InputError("--seeds must be from 1 to 10^9");
+    spec_.seeds = seeds_.value_or(spec_.seeds);
+    spec_.first_seed = first_seed_.value_or(spec_.first_seed);
+    if (spec_.seeds < 1 || spec_.seeds > kMostSeeds) throw InputError("--seeds must be from 1 to 10^9");
     if (duration_s_ && (*duration_s_ < 0.01 || *duration_s_ > 3600)) {
       throw InputError("--duration must be from 0.01 to 3600 seconds");
     }
-    plan_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
-    if (!vehicle_.empty()) plan_.vehicle = to_toml(vehicle::load_vehicle(vehicle_));
+    spec_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
+    if (!vehicle_.empty()) spec_.vehicle = to_toml(vehicle::load_vehicle(vehicle_));
   }
 
-  campaign::Plan plan_;
+  campaign::Spec spec_;
   campaign::ReportOptions options_;
   std::filesystem::path vehicle_;
   std::optional<std::uint64_t> seeds_;

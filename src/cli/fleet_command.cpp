@@ -29,13 +29,13 @@ class FleetCommand final : public Command {
   }
 
   int run() override {
-    fleet::Plan plan;
-    plan.began = link::WallClock::now();
+    fleet::Spec spec;
+    spec.began = link::WallClock::now();
     if (vehicles_ < 1 || vehicles_ > kMostVehicles || at_once_ < 1 || at_once_ > kMostAtOnce) {
       throw vehicle::InputError(fmt::format("--vehicles must be from 1 to {}, and --at-once from 1 to {}",
                                             kMostVehicles, kMostAtOnce));
     }
-    if (shard_) plan.shard = shard::parse_shard(*shard_);
+    if (shard_) spec.shard = shard::parse_shard(*shard_);
     kinds_.emplace(kEveryOther, Kind{given_, {}});
     override_files(vehicle_files_, &RunArguments::vehicle);
     override_files(scenario_files_, &RunArguments::scenario);
@@ -45,17 +45,17 @@ class FleetCommand final : public Command {
           kind.given.options(kind.job);  // so that bad input is refused once, and before anything starts
       deploy::deploy(kind.job.vehicle, kind.job.protocol);
       warn_if_infeasible(kind.job);
-      plan.identity.push_back({item, vehicle::to_toml(kind.job.vehicle),
+      spec.identity.push_back({item, vehicle::to_toml(kind.job.vehicle),
                                vehicle::to_toml(kind.job.scenario, kind.job.vehicle), kind.job.protocol});
     }
-    plan.folder = given_.out;
-    plan.junit = given_.junit;
-    plan.vehicles = vehicles_;
-    plan.at_once = at_once_;
-    plan.pinned = !given_.in_process && !given_.any_core;
-    plan.paced = given_.realtime;
-    plan.member = [this](int item) { return member(item); };
-    return fleet::run(plan);
+    spec.folder = given_.out;
+    spec.junit = given_.junit;
+    spec.vehicles = vehicles_;
+    spec.at_once = at_once_;
+    spec.pinned = !given_.in_process && !given_.any_core;
+    spec.paced = given_.realtime;
+    spec.member = [this](int item) { return member(item); };
+    return fleet::run(spec);
   }
 
  private:

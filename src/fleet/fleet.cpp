@@ -28,22 +28,22 @@ std::span<sim::Progress> shared_progress(std::size_t count) {
 
 class Fleet {
  public:
-  explicit Fleet(const Plan& plan) : plan_(plan), items_(plan.vehicles) {
-    merged_.job = {"fleet", items_.size(), plan.identity, plan.shard ? shard::this_program() : ""};
+  explicit Fleet(const Spec& spec) : spec_(spec), items_(spec.vehicles) {
+    merged_.job = {"fleet", items_.size(), spec.identity, spec.shard ? shard::this_program() : ""};
     std::iota(items_.begin(), items_.end(), 0);
-    if (plan.shard) {
-      ledger_.emplace(plan.folder, merged_.job, *plan.shard);
+    if (spec.shard) {
+      ledger_.emplace(spec.folder, merged_.job, *spec.shard);
       items_ = ledger_->pending();
       merged_.results = ledger_->results();
     } else {
       clear_earlier_fleet();
     }
-    if (!plan.junit.empty()) junit::prepare(plan.junit);
+    if (!spec.junit.empty()) junit::prepare(spec.junit);
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
-    if (plan.pinned && std::min<std::size_t>(items_.size(), plan.at_once) > cores.size())
-      scheduler_.emplace(cores, plan.paced);
+    if (spec.pinned && std::min<std::size_t>(items_.size(), spec.at_once) > cores.size())
+      scheduler_.emplace(cores, spec.paced);
   }
   Fleet(const Fleet&) = delete;
   Fleet& operator=(const Fleet&) = delete;
@@ -55,7 +55,7 @@ class Fleet {
   int run() {
     sim::catch_interrupts(pids_);
     for (std::size_t next = 0; (next < items_.size() && !sim::interrupted()) || running_ > 0;) {
-      if (next < items_.size() && running_ < plan_.at_once && !sim::interrupted()) {
+      if (next < items_.size() && running_ < spec_.at_once && !sim::interrupted()) {
         start(next++);
       } else if (!reap_one()) {
         if (scheduler_) scheduler_->turn();
@@ -64,8 +64,8 @@ class Fleet {
       }
     }
     line_.clear();
-    const bool whole = !plan_.shard || plan_.shard->count == 1;
-    if (report(merged_, whole ? plan_.folder : "", plan_.junit, wall_s()) > 0) return 1;
+    const bool whole = !spec_.shard || spec_.shard->count == 1;
+    if (report(merged_, whole ? spec_.folder : "", spec_.junit, wall_s()) > 0) return 1;
     if (sim::interrupted()) return sim::kExitInterrupted;
     return merged_.missing.empty() ? 0 : 2;
   }
@@ -73,12 +73,12 @@ class Fleet {
  private:
   // Otherwise a smaller fleet would seem to include the rest of a larger one.
   void clear_earlier_fleet() {
-    shard::claim_folder(plan_.folder);
-    lock_.emplace(plan_.folder);
-    std::filesystem::remove(plan_.folder / "summary.json");
-    for (std::size_t item = items_.size(); std::filesystem::exists(plan_.folder / folder_name(item));
+    shard::claim_folder(spec_.folder);
+    lock_.emplace(spec_.folder);
+    std::filesystem::remove(spec_.folder / "summary.json");
+    for (std::size_t item = items_.size(); std::filesystem::exists(spec_.folder / folder_name(item));
          ++item) {
-      sim::remove_run(plan_.folder / folder_name(item));
+      sim::remove_run(spec_.folder / folder_name(item));
     }
   }
 
@@ -88,8 +88,8 @@ class Fleet {
     pids_[index] = link::spawn(folder_name(item), [&] {
       sim::catch_interrupts();
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
-      Member member = plan_.member(item);
-      member.options.folder = plan_.folder / folder_name(item);
+      Member member = spec_.member(item);
+      member.options.folder = spec_.folder / folder_name(item);
       member.options.progress = &progress_[index];
       if (scheduler_) {
         sim::keep_to_core(core);
@@ -117,7 +117,7 @@ class Fleet {
       return true;
     }
     const auto summary =
-        shard::Json::parse(vehicle::read_text(plan_.folder / folder_name(item) / "summary.json"));
+        shard::Json::parse(vehicle::read_text(spec_.folder / folder_name(item) / "summary.json"));
     merged_.results[item] = summary;
     if (ledger_ && !summary.at("counters").contains("interrupted")) ledger_->record(item, summary);
     return true;
@@ -140,9 +140,9 @@ class Fleet {
         finished_, Seconds(slowest).count(), Seconds(total).count() / wall_s(), accepted, violations));
   }
 
-  [[nodiscard]] double wall_s() const { return Seconds(link::WallClock::now() - plan_.began).count(); }
+  [[nodiscard]] double wall_s() const { return Seconds(link::WallClock::now() - spec_.began).count(); }
 
-  const Plan& plan_;
+  const Spec& spec_;
   std::vector<std::uint64_t> items_;  // those to run
   std::vector<pid_t> pids_;           // by index in items_; 0 unless it is running
   std::span<sim::Progress> progress_;
@@ -159,6 +159,6 @@ class Fleet {
 
 std::string folder_name(std::uint64_t item) { return fmt::format("vehicle-{:03}", item + 1); }
 
-int run(const Plan& plan) { return Fleet(plan).run(); }
+int run(const Spec& spec) { return Fleet(spec).run(); }
 
 }  // namespace kestrel::fleet

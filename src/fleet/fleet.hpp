@@ -11,7 +11,7 @@ struct Member {
   sim::RunOptions options;
 };
 
-struct Plan {
+struct Spec {
   std::filesystem::path folder;
   std::filesystem::path junit;  // to write, if any
   int vehicles = 0;
@@ -27,7 +27,7 @@ struct Plan {
 std::string folder_name(std::uint64_t item);
 
 // Returns the exit status.
-int run(const Plan& plan);
+int run(const Spec& spec);
 
 // Prints the verdict and writes DIR/summary.json, and the JUnit file if one is named. `merged.results` are
 // the vehicles' own summaries. Without `wall_s` it is the slowest vehicle's. Returns how many violations and
