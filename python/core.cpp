@@ -11,9 +11,6 @@ namespace py = pybind11;
 namespace kestrel::python {
 namespace {
 
-constexpr auto kRefusalNames =
-    std::to_array({"not_member", "no_quorum", "over_rate", "queue_full", "excluded"});
-
 // Python may keep its Node past the end of the run, when the host is gone.
 class Node {
  public:

@@ -81,7 +81,7 @@ void check_command(const node::Command& command, const vehicle::Hardware& hardwa
 
 void check_event(const record::Event& event, const vehicle::Vehicle& vehicle, const Asked& asked) {
   require(event.node == asked.node && event.life == asked.life, "another's history");
-  require(event.kind <= record::EventKind::excluded && event.reason <= record::Refusal::excluded &&
+  require(event.kind <= record::EventKind::excluded && event.reason <= Refusal::excluded &&
               event.size <= record::kLong && is_bool(event.late),
           "a malformed event");
   require(event.kind == record::EventKind::excluded ||

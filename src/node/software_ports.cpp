@@ -120,7 +120,7 @@ void Software::on_accept(StreamId stream, Serial serial, Position position, bool
 }
 
 void Software::on_refuse(StreamId stream, Serial serial, Refusal reason) {
-  note(record::EventKind::refuse, stream, serial).reason = static_cast<record::Refusal>(reason);
+  note(record::EventKind::refuse, stream, serial).reason = reason;
   application().on_refuse(stream, serial, reason);
 }
 

@@ -13,6 +13,7 @@
 #include <span>
 
 #include "can/controller.hpp"
+#include "can/refusal.hpp"
 #include "protocol/marks.hpp"
 
 namespace kestrel::protocol {
@@ -57,8 +58,7 @@ struct Entry {
 };
 static_assert(sizeof(Entry) == 12);
 
-// Each means that no node has delivered the message or ever will.
-enum class Refusal : std::uint8_t { not_member, no_quorum, over_rate, queue_full, excluded };
+using kestrel::Refusal;
 
 // The application's side. Callbacks must not call the stack; submit after they return.
 class Listener {

@@ -8,6 +8,7 @@
 
 #include "can/bits.hpp"
 #include "can/purpose.hpp"
+#include "can/refusal.hpp"
 #include "can/units.hpp"
 #include "vehicle/scenario.hpp"
 
@@ -49,10 +50,6 @@ struct Batch {
 enum class EventKind : std::uint8_t { submit, accept, refuse, unknown, excluded };
 inline constexpr auto kEventNames =
     std::to_array<std::string_view>({"submit", "accept", "refuse", "unknown", "excluded"});
-
-enum class Refusal : std::uint8_t { not_member, no_quorum, over_rate, queue_full, excluded };
-inline constexpr auto kRefusalNames =
-    std::to_array<std::string_view>({"not_member", "no_quorum", "over_rate", "queue_full", "excluded"});
 
 // Anything else that an application did or was told.
 struct Event {

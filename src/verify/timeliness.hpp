@@ -24,7 +24,7 @@ class Timeliness {
   [[nodiscard]] bool must_flag(NodeId sender, Nanos submitted, Nanos at) const;
 
  private:
-  struct Refusal {
+  struct Refused {
     record::Event event;
     Nanos submitted{};
   };
@@ -47,7 +47,7 @@ class Timeliness {
 
   Context& context_;
   Submits& submits_;
-  std::deque<Refusal> refusals_;
+  std::deque<Refused> refusals_;
 };
 
 }  // namespace kestrel::verify

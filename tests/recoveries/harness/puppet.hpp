@@ -45,7 +45,7 @@ class Puppet final : public node::Application {
     on_outcome(stream, late ? "accepted, late" : "accepted");
   }
   void on_refuse(StreamId stream, node::Serial /*n*/, node::Refusal reason) override {
-    on_outcome(stream, fmt::format("refused: {}", record::name_of(reason, record::kRefusalNames)));
+    on_outcome(stream, fmt::format("refused: {}", record::name_of(reason, kRefusalNames)));
   }
   void on_unknown(StreamId stream, node::Serial /*n*/) override { on_outcome(stream, "unknown"); }
 
