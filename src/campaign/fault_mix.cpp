@@ -119,8 +119,8 @@ class Mixer {
   void add_episode_beyond_bound() {
     std::vector<FaultKind> kinds{crash};
     const double share = random_.pick(std::array{0.15, 0.4, 1.0});
-    for (std::size_t kind = 0; kind < vehicle::kFaultKindNames.size(); ++kind) {
-      if (random_.chance(share)) kinds.push_back(static_cast<FaultKind>(kind));
+    for (const FaultKind kind : vehicle::kScenarioKinds) {
+      if (random_.chance(share)) kinds.push_back(kind);
     }
     for (int left = random_.between(1, temper_ == Temper::relentless ? 4 : 8); left > 0; --left) {
       const FaultKind kind = random_.pick(kinds);

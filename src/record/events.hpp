@@ -66,40 +66,8 @@ struct Event {
   Refusal reason = Refusal::not_member;  // refuse
 };
 
-enum class FaultKind : std::uint8_t {
-  crash,
-  restart,
-  pause,
-  link_down,
-  bus_off,
-  bus_down,
-  split,
-  flip,
-  last_bit,
-  noise,
-  burst,
-  babble,
-  surge,
-  power_cycle,
-  omission,
-  resume,  // ends a pause that has no `until`, such as a SIGSTOP; with no node, a resumed run ends all faults
-  disk_full,
-  sync_fail,
-  disk_corrupt,
-  repair,      // ends every fault of the kind `ends` that has no `until`, and has this node, buses, side and
-               // class
-  leave,       // the node begins to leave on purpose
-  left,        // it is out, and a crash follows when it is switched off
-  wrong_plan,  // it has just started with the plan of another vehicle file
-  plan_refused,  // it has found that out
-};
-inline constexpr auto kFaultNames = std::to_array<std::string_view>(
-    {"crash",        "restart",     "pause",    "link_down", "bus_off",    "bus_down",
-     "split",        "flip",        "last_bit", "noise",     "burst",      "babble",
-     "surge",        "power_cycle", "omission", "resume",    "disk_full",  "sync_fail",
-     "disk_corrupt", "repair",      "leave",    "left",      "wrong_plan", "plan_refused"});
-
-using Disk = vehicle::DiskFate;
+using vehicle::DiskFate;
+using vehicle::FaultKind;
 
 // What was really injected, at the instant it took effect. A power cycle kills every node, with or without a
 // crash line each; every later start of a node has a restart line. An omission is on one bus.
@@ -113,10 +81,12 @@ struct Fault {
   FaultKind kind = FaultKind::crash;
   NodeId node = kNoNode;  // omission: the frame's sender, if known
   BusSet buses = 0;
-  Disk disk = Disk::kept;             // crash, restart; power_cycle, for the nodes in `side`
+  DiskFate disk = DiskFate::kept;     // crash, restart; power_cycle, for the nodes in `side`
   bool dominant = false;              // bus_down
   FaultKind ends = FaultKind::crash;  // repair
 
+  // A repair ends every fault of the kind `ends` that has no `until`, and has its node, buses, side and
+  // class.
   [[nodiscard]] constexpr bool repairs(const Fault& other) const {
     return kind == FaultKind::repair && other.kind == ends && other.until == kNever && other.node == node &&
            other.buses == buses && other.side == side && other.class_index == class_index;

@@ -133,8 +133,8 @@ void HistoryCodec::code_fault(Io& io, Fault& fault) {
   io.plain(Column::rare, fault.disk);
   io.plain(Column::rare, fault.dominant);
   if (fault.kind == FaultKind::repair) io.plain(Column::rare, fault.ends);
-  check_named(fault.kind, kFaultNames);
-  check_named(fault.ends, kFaultNames);
+  check_named(fault.kind, vehicle::kFaultKindNames);
+  check_named(fault.ends, vehicle::kFaultKindNames);
   check_named(fault.disk, vehicle::kDiskFateNames);
   if (fault.node != kNoNode) check_nodes(fault.node < kMaxNodes ? only(fault.node) : 0);
 }

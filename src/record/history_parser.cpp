@@ -181,17 +181,18 @@ class Parser {
   }
 
   [[nodiscard]] Fault fault_of(const Line& line, Nanos at) const {
-    Fault fault{.at = at, .kind = line.choice<FaultKind>("kind", kFaultNames)};
+    Fault fault{.at = at, .kind = line.choice<FaultKind>("kind", vehicle::kFaultKindNames)};
     for (const char* key : {"frame_error_rate", "factor"}) {
       if (line.has(key)) fault.factor = line.number(key);
     }
-    if (fault.kind == FaultKind::repair) fault.ends = line.choice<FaultKind>("ends", kFaultNames);
+    if (fault.kind == FaultKind::repair)
+      fault.ends = line.choice<FaultKind>("ends", vehicle::kFaultKindNames);
     if (line.has("frames")) fault.frames = line.count<std::int32_t>("frames");
     if (line.has("until")) fault.until = line.time("until");
     if (line.has("node")) fault.node = node_named(line.text("node"));
     if (line.has("bus"))
       fault.buses = (line.choice<BusSet>("bus", vehicle::kBusChoiceNames) + 1) & kBothBuses;
-    if (line.has("disk")) fault.disk = line.choice<Disk>("disk", vehicle::kDiskFateNames);
+    if (line.has("disk")) fault.disk = line.choice<DiskFate>("disk", vehicle::kDiskFateNames);
     if (const std::string key(side_key(fault.kind)); line.has(key.c_str()))
       fault.side = nodes_of(line, key.c_str());
     if (line.has("class"))

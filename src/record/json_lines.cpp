@@ -134,10 +134,8 @@ void LineFormat::append(std::string& out, const Event& event) const {
 
 void LineFormat::append(std::string& out, const Fault& fault) const {
   const auto to = std::back_inserter(out);
-  fmt::format_to(to, R"({{"ev":"fault","t":{},"kind":"{}")", micros(fault.at),
-                 name_of(fault.kind, kFaultNames));
-  if (fault.kind == FaultKind::repair)
-    fmt::format_to(to, R"(,"ends":"{}")", name_of(fault.ends, kFaultNames));
+  fmt::format_to(to, R"({{"ev":"fault","t":{},"kind":"{}")", micros(fault.at), name_of(fault.kind));
+  if (fault.kind == FaultKind::repair) fmt::format_to(to, R"(,"ends":"{}")", name_of(fault.ends));
   if (fault.node != kNoNode) out.append(R"(,"node":)").append(nodes_.at(fault.node));
   if (fault.buses != 0) {
     fmt::format_to(to, R"(,"bus":"{}")", vehicle::kBusChoiceNames.at((fault.buses & kBothBuses) - 1));
@@ -151,7 +149,7 @@ void LineFormat::append(std::string& out, const Fault& fault) const {
   if (fault.class_index >= 0) out.append(R"(,"class":)").append(classes_.at(fault.class_index));
   if (fault.kind == FaultKind::surge) fmt::format_to(to, R"(,"factor":{})", fault.factor);
   if (fault.kind == FaultKind::noise) fmt::format_to(to, R"(,"frame_error_rate":{})", fault.factor);
-  if (fault.disk != Disk::kept || fault.kind == FaultKind::crash || fault.kind == FaultKind::restart) {
+  if (fault.disk != DiskFate::kept || fault.kind == FaultKind::crash || fault.kind == FaultKind::restart) {
     fmt::format_to(to, R"(,"disk":"{}")", name_of(fault.disk, vehicle::kDiskFateNames));
   }
   out += "}\n";

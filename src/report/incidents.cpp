@@ -36,7 +36,7 @@ void Incidents::on_delivery(const record::Delivery& delivery) {
 }
 
 void Incidents::on_fault(const record::Fault& fault) {
-  using record::FaultKind;
+  using vehicle::FaultKind;
   if (fault.kind == FaultKind::power_cycle) leave(present_, fault.at);
   if (fault.kind == FaultKind::crash && fault.node != kNoNode) leave(only(fault.node), fault.at);
   if (fault.kind == FaultKind::repair) {

@@ -9,14 +9,14 @@ namespace {
 
 using namespace std::chrono_literals;
 using record::Fault;
-using record::FaultKind;
+using vehicle::FaultKind;
 
 constexpr Nanos kMargin = 2ms;
 constexpr Nanos kAfterFault = 21ms;  // long enough to see a removal
 constexpr Nanos kLongestMoment = 250ms;
 
 std::string title_of(const vehicle::Vehicle& vehicle, const Fault& fault) {
-  std::string title(name_of(fault.kind, record::kFaultNames));
+  std::string title(name_of(fault.kind));
   if (fault.node != kNoNode) title += fmt::format(", {}", vehicle.nodes[fault.node].name);
   if (fault.buses != 0) title += fault.buses == 1 ? ", bus a" : fault.buses == 2 ? ", bus b" : ", both buses";
   return title;
@@ -26,7 +26,7 @@ std::string title_of(const vehicle::Vehicle& vehicle, const Fault& fault) {
 std::vector<Moment> fault_moments(const vehicle::Vehicle& vehicle, std::span<const Fault> faults,
                                   std::size_t most) {
   std::vector<std::pair<std::size_t, Moment>> ranked;  // by how many of its kind came before
-  std::array<std::size_t, record::kFaultNames.size()> seen{};
+  std::array<std::size_t, vehicle::kFaultKindNames.size()> seen{};
   for (const Fault& fault : faults) {
     if (!ranked.empty()) {
       const Moment& last = ranked.back().second;

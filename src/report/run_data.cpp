@@ -107,9 +107,9 @@ void add_incidents(Json& detail, const Incidents& incidents, Nanos end) {
   const auto until = [&](Nanos at) { return micros(std::min(at, end)); };
   for (const char* list : {"faults", "absences", "views"}) detail[list] = Json::array();
   for (const record::Fault& fault : incidents.faults) {
-    detail["faults"].push_back(Json::array({micros(fault.at), fault.until < kNever ? until(fault.until) : -1,
-                                            name_of(fault.kind, record::kFaultNames),
-                                            fault.node == kNoNode ? -1 : fault.node, fault.buses}));
+    detail["faults"].push_back(
+        Json::array({micros(fault.at), fault.until < kNever ? until(fault.until) : -1, name_of(fault.kind),
+                     fault.node == kNoNode ? -1 : fault.node, fault.buses}));
   }
   for (const Absence& absence : incidents.absences) {
     detail["absences"].push_back({absence.node, micros(absence.from), until(absence.to)});

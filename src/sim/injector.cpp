@@ -38,8 +38,7 @@ Injector::Injector(const node::Setup& setup, const deploy::Deployment& deploymen
 
 void Injector::boot(const std::vector<Fault>& faults) {
   const NodeSet absent = vehicle_.all_nodes() & ~start(vehicle_.all_nodes());
-  for_each_node(absent,
-                [&](NodeId node) { recorder_.add({.kind = record::FaultKind::crash, .node = node}); });
+  for_each_node(absent, [&](NodeId node) { recorder_.add({.kind = FaultKind::crash, .node = node}); });
   vehicle::Random random(seed_, kBootFaultDraw);
   for (const Fault& fault : faults) {
     if (fault.at < Nanos{0}) note(fault, strike(fault, random), false);
@@ -186,17 +185,16 @@ wire::FaultTag Injector::remember(const Fault& fault) {
 }
 
 record::Fault Injector::line(const Fault& fault) const {
-  const auto* name = std::ranges::find(record::kFaultNames, vehicle::name_of(fault.kind));
   return {.at = engine_.now(),
           .until = fault.length ? engine_.now() + *fault.length : kNever,
           .side = fault.nodes,
           .factor = fault.kind == FaultKind::surge ? fault.factor : fault.frame_error_rate,
           .frames = fault.kind == FaultKind::burst ? fault.frames : 0,
           .class_index = static_cast<std::int16_t>(fault.class_index.value_or(-1)),
-          .kind = static_cast<record::FaultKind>(name - record::kFaultNames.begin()),
+          .kind = fault.kind,
           .node = fault.node,
           .buses = is_on_bus(fault.kind) ? buses_of(fault.bus) : BusSet{0},
-          .disk = static_cast<record::Disk>(fault.disk),
+          .disk = fault.disk,
           .dominant = fault.stuck == vehicle::Stuck::dominant};
 }
 

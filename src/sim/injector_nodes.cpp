@@ -24,10 +24,8 @@ void Injector::kill(NodeId node) {
 
 void Injector::crash(NodeId node, const Fault& fault) {
   engine_.catch_up(only(node));
-  recorder_.add({.at = engine_.whole_until(node),
-                 .kind = record::FaultKind::crash,
-                 .node = node,
-                 .disk = static_cast<record::Disk>(fault.disk)});
+  recorder_.add(
+      {.at = engine_.whole_until(node), .kind = FaultKind::crash, .node = node, .disk = fault.disk});
   kill(node);
   ++nodes_[node].deaths;
   nodes_[node].disk = fault.disk;
@@ -68,13 +66,9 @@ NodeSet Injector::start(NodeSet nodes) {
   for_each_node(launched, [&](NodeId id) {
     Node& node = nodes_[id];
     if (++node.life > 1 || engine_.now() > Nanos{0} || recorder_.zero() < Nanos{0}) {
-      recorder_.add({.at = engine_.now(),
-                     .kind = record::FaultKind::restart,
-                     .node = id,
-                     .disk = static_cast<record::Disk>(node.disk)});
+      recorder_.add({.at = engine_.now(), .kind = FaultKind::restart, .node = id, .disk = node.disk});
     }
-    if (node.wrong_plan > 0)
-      recorder_.add({.at = engine_.now(), .kind = record::FaultKind::wrong_plan, .node = id});
+    if (node.wrong_plan > 0) recorder_.add({.at = engine_.now(), .kind = FaultKind::wrong_plan, .node = id});
     node.back_after.reset();
     node.told_disk_fault = node.disk_fault();
     node.told_surges.assign(vehicle_.classes.size(), 1);
@@ -162,7 +156,7 @@ void Injector::tell_conditions(NodeSet nodes) {
 void Injector::on_shutdown() {
   for_each_node(vehicle_.all_nodes(), [&](NodeId node) {
     if (nodes_[node].stopped_from_outside)
-      recorder_.add({.at = engine_.now(), .kind = record::FaultKind::crash, .node = node});
+      recorder_.add({.at = engine_.now(), .kind = FaultKind::crash, .node = node});
   });
 }
 
@@ -172,12 +166,12 @@ void Injector::on_news(const link::News& news) {
   for_each_node(news.died & engine_.alive(), [&](NodeId node) { crash(node, {}); });
   for_each_node(news.stopped & engine_.alive(), [&](NodeId node) {
     if (std::exchange(nodes_[node].stopped_from_outside, true)) return;
-    recorder_.add({.at = engine_.now(), .kind = record::FaultKind::pause, .node = node});
+    recorder_.add({.at = engine_.now(), .kind = FaultKind::pause, .node = node});
     engine_.stall(node);
   });
   for_each_node(news.continued & engine_.alive(), [&](NodeId node) {
     if (!std::exchange(nodes_[node].stopped_from_outside, false)) return;
-    recorder_.add({.at = engine_.now(), .kind = record::FaultKind::resume, .node = node});
+    recorder_.add({.at = engine_.now(), .kind = FaultKind::resume, .node = node});
     engine_.unstall(node, *this);
   });
   for_each_node(news.arrived & ~engine_.alive(), [&](NodeId node) {

@@ -47,7 +47,7 @@ Injector::Miss Injector::repair(const Fault& fault) {
   open_.erase(tail.begin(), tail.end());
   for (const Open& open : ended) {
     record::Fault noted = line(open.fault);
-    noted.ends = std::exchange(noted.kind, record::FaultKind::repair);
+    noted.ends = std::exchange(noted.kind, FaultKind::repair);
     recorder_.add(noted);
     open.end();
   }

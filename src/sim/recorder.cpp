@@ -46,18 +46,18 @@ void Recorder::add(const node::Reply& reply) {
 }
 
 void Recorder::add(const node::Claim& claim) {
-  const auto note = [&](record::FaultKind kind) {
+  const auto note = [&](vehicle::FaultKind kind) {
     add(record::Fault{.at = zero_ == kNever ? Nanos{0} : zero_ + claim.at, .kind = kind, .node = claim.node});
   };
   switch (claim.kind) {
     case node::Claim::Kind::clock:
       return clocks_.add(claim);
     case node::Claim::Kind::leave:
-      return note(record::FaultKind::leave);
+      return note(vehicle::FaultKind::leave);
     case node::Claim::Kind::left:
-      return note(record::FaultKind::left);
+      return note(vehicle::FaultKind::left);
     case node::Claim::Kind::plan_refused:
-      return note(record::FaultKind::plan_refused);
+      return note(vehicle::FaultKind::plan_refused);
     default:
       return checks_.add(claim);
   }
@@ -87,7 +87,7 @@ void Recorder::add(const wire::Attempt& attempt) {
   if (tap_) tap_(recorded);
   if (!attempt.omission) return;
   sink_.add(record::Fault{.at = attempt.end - zero_,
-                          .kind = record::FaultKind::omission,
+                          .kind = vehicle::FaultKind::omission,
                           .node = first_of(senders),
                           .buses = bus_bit(attempt.bus)});
 }
@@ -98,8 +98,7 @@ void Recorder::add(record::Fault fault) {
     return;
   }
   if (trace_ != nullptr) {
-    fmt::print(trace_, "{:12.1f} FAULT {} {} buses={}\n", trace_us(fault.at),
-               record::name_of(fault.kind, record::kFaultNames),
+    fmt::print(trace_, "{:12.1f} FAULT {} {} buses={}\n", trace_us(fault.at), name_of(fault.kind),
                fault.node == kNoNode ? "-" : names(only(fault.node)), fault.buses);
   }
   fault.at = vehicle_time(fault.at);

@@ -99,8 +99,8 @@ record::RunEnd Simulation::run() {
 void Simulation::boot() {
   if (resume_) {
     recorder_.set_zero(-resume_->at);
-    recorder_.add({.until = Nanos{0}, .kind = record::FaultKind::power_cycle});
-    recorder_.add({.kind = record::FaultKind::resume});
+    recorder_.add({.until = Nanos{0}, .kind = vehicle::FaultKind::power_cycle});
+    recorder_.add({.kind = vehicle::FaultKind::resume});
   }
   injector_.boot(job_.scenario.faults);
   const Nanos longest = kLongestBootBits * job_.vehicle.bit_time();

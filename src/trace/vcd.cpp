@@ -30,7 +30,7 @@ class Outages final : public record::Observer {
   void on_fault(const record::Fault& fault) override {
     const Nanos from = std::max(fault.at, window_.from);
     const Nanos to = std::min(fault.until, window_.to);
-    if (fault.kind != record::FaultKind::bus_down || from >= to) return;
+    if (fault.kind != vehicle::FaultKind::bus_down || from >= to) return;
     for_each_node(fault.buses & window_.buses, [&](BusId bus) {
       add_span(sorter_, kErrorCodes.at(bus), from, to);
       if (fault.dominant) add_span(sorter_, kLevelCodes.at(bus), from, to);

@@ -9,45 +9,9 @@
 #include <vector>
 
 #include "can/units.hpp"
+#include "vehicle/fault_kind.hpp"
 
 namespace kestrel::vehicle {
-
-enum class FaultKind : std::uint8_t {
-  crash,
-  pause,
-  link_down,
-  bus_off,
-  bus_down,
-  split,
-  flip,
-  last_bit,
-  noise,
-  burst,
-  babble,
-  surge,
-  power_cycle,
-  disk_full,     // the node's disk takes no more bytes
-  sync_fail,     // the node's syncs fail
-  disk_corrupt,  // one stored byte of the node's disk, drawn from the seed, is inverted
-  restart,       // starts a dead node, or all of them
-  repair,        // ends faults that have no length
-  leave,         // the node leaves on purpose, and is then switched off
-  wrong_plan,    // the node restarts with software that was built from another revision of the vehicle file
-};
-inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
-    {"crash",     "pause",        "link_down", "bus_off", "bus_down", "split",       "flip",
-     "last_bit",  "noise",        "burst",     "babble",  "surge",    "power_cycle", "disk_full",
-     "sync_fail", "disk_corrupt", "restart",   "repair",  "leave",    "wrong_plan"});
-constexpr std::string_view name_of(FaultKind kind) { return kFaultKindNames[static_cast<std::size_t>(kind)]; }
-
-constexpr bool is_on_bus(FaultKind kind) { return kind >= FaultKind::link_down && kind <= FaultKind::babble; }
-
-// The kinds that are in force for a time, and that `repair` can end.
-constexpr bool lasts(FaultKind kind) {
-  using enum FaultKind;
-  return (kind >= pause && kind <= split) || kind == noise || kind == babble || kind == surge ||
-         kind == disk_full || kind == sync_fail || kind == wrong_plan;
-}
 
 enum class BusChoice : std::uint8_t { a, b, both, any };
 inline constexpr auto kBusChoiceNames = std::to_array<std::string_view>({"a", "b", "both", "any"});

@@ -63,15 +63,27 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::repair:
       return {{}, {"ends", "node", "bus", "class"}};
     case FaultKind::disk_corrupt:
-      break;
+      return {{"node"}, {}};
+    case FaultKind::omission:
+    case FaultKind::resume:
+    case FaultKind::left:
+    case FaultKind::plan_refused:
+      break;  // not among kScenarioKinds
   }
-  return {{"node"}, {}};
+  return {};
 }
 
 template <class Enum>
 Enum read_choice(const TomlTable& table, std::string_view key, std::span<const std::string_view> names,
                  Enum fallback) {
   return static_cast<Enum>(table.choice(key, names).value_or(static_cast<std::size_t>(fallback)));
+}
+
+std::optional<FaultKind> read_kind(const TomlTable& table, std::string_view key) {
+  Keys names;
+  for (const FaultKind kind : kScenarioKinds) names.push_back(name_of(kind));
+  const auto index = table.choice(key, names);
+  return index ? std::optional(kScenarioKinds.at(*index)) : std::nullopt;
 }
 
 NodeId read_node(const TomlTable& table, const Vehicle& vehicle) {
@@ -140,7 +152,7 @@ void check_sense(const Fault& fault, const TomlTable& table, const Vehicle& vehi
 Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   table.require({"kind"});
   Fault fault;
-  fault.kind = read_choice(table, "kind", kFaultKindNames, fault.kind);
+  fault.kind = read_kind(table, "kind").value_or(fault.kind);
   const Grammar grammar = grammar_of(fault.kind);
   Keys allowed{"kind", "at_ms", "at_power_on", "every_ms"};
   std::ranges::copy(grammar.required, std::back_inserter(allowed));
@@ -172,7 +184,7 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   fault.frames = table.integer("frames", 1, 1'000'000'000).value_or(1);
   fault.own_frames = table.flag("own_frames").value_or(false);
   fault.newest = table.flag("newest").value_or(false);
-  if (const auto kind = table.choice("ends", kFaultKindNames)) fault.ends = static_cast<FaultKind>(*kind);
+  fault.ends = read_kind(table, "ends");
   fault.factor = table.number("factor", 0.001, 1000).value_or(1);
   check_sense(fault, table, vehicle);
   check_remedy(fault, table);

@@ -63,7 +63,7 @@ struct Checker::State {
   }
 
   void on_own_fault(const record::Fault& fault) {
-    using record::FaultKind;
+    using vehicle::FaultKind;
     if (fault.kind == FaultKind::plan_refused) context.verdict.plans_refused |= only(fault.node);
     if (fault.kind == FaultKind::left) left |= only(fault.node);
     if (fault.kind == FaultKind::restart) left &= ~only(fault.node);
@@ -129,7 +129,7 @@ void Checker::on_delivery(const record::Delivery& delivery) {
 }
 
 void Checker::on_fault(const record::Fault& fault) {
-  using record::FaultKind;
+  using vehicle::FaultKind;
   state_->advance(fault.at);
   Context& context = state_->context;
   if (fault.kind == FaultKind::omission) ++context.verdict.tally.omissions;

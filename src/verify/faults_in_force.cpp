@@ -7,7 +7,7 @@ namespace kestrel::verify {
 namespace {
 
 using record::Fault;
-using record::FaultKind;
+using vehicle::FaultKind;
 
 NodeSet node_of(const Fault& fault) { return fault.node == kNoNode ? 0 : only(fault.node); }
 
@@ -21,7 +21,7 @@ NodeSet neighbours(NodeSet nodes, const std::vector<NodeSet>& segments) {
 }  // namespace
 
 NodeSet disks_harmed(const Fault& fault) {
-  if (fault.disk == record::Disk::kept) return 0;
+  if (fault.disk == vehicle::DiskFate::kept) return 0;
   return fault.kind == FaultKind::power_cycle ? fault.side : node_of(fault);
 }
 

@@ -54,13 +54,13 @@ void Limits::catch_up(std::uint64_t entries) {
 }
 
 void Limits::on_fault(const record::Fault& fault, std::uint64_t entries) {
-  if (fault.kind == record::FaultKind::omission) return;
+  if (fault.kind == vehicle::FaultKind::omission) return;
   catch_up(entries);
   const NodeSet harmed = disks_harmed(fault) & computers_;
   if (harmed == 0) return;
   harmed_ |= harmed;
   ever_harmed_ |= harmed;
-  if (fault.disk == record::Disk::old) {
+  if (fault.disk == vehicle::DiskFate::old) {
     old_ |= harmed;
   } else {
     for (const Stock& stock : std::exchange(stocks_, {})) add(stock.holders & ~harmed, stock.entries);

@@ -13,7 +13,7 @@ Membership::Onset Membership::onset() const {
 }
 
 void Membership::on_fault(const record::Fault& fault) {
-  if (fault.kind != record::FaultKind::omission) {
+  if (fault.kind != vehicle::FaultKind::omission) {
     last_fault_ = fault;
     // Without a quorum every node counts as cut off, but this one's own fault is what it will be removed for.
     if (fault.node != kNoNode && failures_[fault.node].onset.clock == onset().clock)

@@ -31,13 +31,13 @@ Situation::Situation(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
 }
 
 void Situation::on_fault(const record::Fault& fault) {
-  using record::FaultKind;
+  using vehicle::FaultKind;
   faults_.add(fault);
   if (fault.kind == FaultKind::power_cycle) joined_ = 0;
   const bool life_changes = fault.kind == FaultKind::crash || fault.kind == FaultKind::restart;
   if (life_changes && fault.node != kNoNode) joined_ &= ~only(fault.node);
   if (fault.kind == FaultKind::restart && fault.node != kNoNode) restarted_ |= only(fault.node);
-  if (fault.disk == record::Disk::empty) blank_ |= disks_harmed(fault);
+  if (fault.disk == vehicle::DiskFate::empty) blank_ |= disks_harmed(fault);
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if ((fault.buses >> bus & 1) == 0) continue;
     if (fault.kind == FaultKind::omission) buses_[bus].add_omission(fault.at);

@@ -53,7 +53,7 @@ TEST(FaultMix, UsesEveryKindAndReplaysFromItsFile) {
     }
     ASSERT_LE(std::popcount(damaged), job.vehicle.bound.crashes) << seed;
   }
-  EXPECT_EQ(kinds.size(), vehicle::kFaultKindNames.size());
+  EXPECT_EQ(kinds.size(), vehicle::kScenarioKinds.size());
 }
 
 TEST(FaultMix, OldDisksAndMissingComputersAreAtMostF) {

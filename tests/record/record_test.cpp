@@ -183,9 +183,16 @@ class Record : public testing::Test {
         attempt = {
             attempt.start,  attempt.end,   1,     6,    attempt.frame, 17, 2, attempt.bus, Purpose::data,
             WireError::crc, {{18, 0, 12}}, false, false};
-        const Fault fault{
-            at, at + 3ms, 5,        0.25, 50, 1, static_cast<FaultKind>(random_.below(kFaultNames.size())),
-            2,  3,        Disk::old};
+        const Fault fault{at,
+                          at + 3ms,
+                          5,
+                          0.25,
+                          50,
+                          1,
+                          static_cast<FaultKind>(random_.below(vehicle::kFaultKindNames.size())),
+                          2,
+                          3,
+                          DiskFate::old};
         truth_.on_fault(fault);
         sink.add(fault);
       }

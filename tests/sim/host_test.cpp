@@ -11,12 +11,12 @@ using testing::ElementsAre;
 
 struct Lines final : record::Observer {
   void on_fault(const record::Fault& fault) override {
-    if (fault.kind != record::FaultKind::omission) faults.emplace_back(fault.at, fault.kind, fault.node);
+    if (fault.kind != vehicle::FaultKind::omission) faults.emplace_back(fault.at, fault.kind, fault.node);
   }
   void on_event(const record::Event& event) override {
     if (event.kind == record::EventKind::submit) submits.push_back(event.at);
   }
-  std::vector<std::tuple<Nanos, record::FaultKind, int>> faults;
+  std::vector<std::tuple<Nanos, vehicle::FaultKind, int>> faults;
   std::vector<Nanos> submits;
 };
 
@@ -171,7 +171,7 @@ TEST(Host, LeaderMeansTheSuccessorOnceTheLeaderIsDead) {
   Probe probe;
   Lines lines;
   probe.run(R"({kind = "crash", node = "leader", at_ms = 10, every_ms = 35})", &lines);
-  using enum record::FaultKind;
+  using enum vehicle::FaultKind;
   EXPECT_THAT(lines.faults, ElementsAre(std::tuple(10ms, crash, 1), std::tuple(45ms, crash, 2),
                                         std::tuple(80ms, crash, 0)));
 }
@@ -182,7 +182,7 @@ TEST(Host, APowerCutPutsOffARestartThatFallsInIt) {
   probe.run(R"({kind = "crash", node = "b", at_ms = 10, restart_after_ms = 10},
                {kind = "power_cycle", at_ms = 15, for_ms = 30})",
             &lines);
-  using enum record::FaultKind;
+  using enum vehicle::FaultKind;
   EXPECT_THAT(lines.faults, ElementsAre(std::tuple(10ms, crash, 1), std::tuple(15ms, power_cycle, kNoNode),
                                         std::tuple(45ms, restart, 0), std::tuple(45ms, restart, 1),
                                         std::tuple(45ms, restart, 2)));

@@ -232,7 +232,7 @@ TEST_F(Durability, AnUnacceptedTailAndWhatRetentionDroppedMayBeMissing) {
 TEST_F(Durability, ALossPastFDisksIsStillABreachAndSaysSo) {
   log.erase(4);
   power_cycle();
-  faults.front().disk = record::Disk::empty;
+  faults.front().disk = vehicle::DiskFate::empty;
   faults.front().side = only(kFcA);
   EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
   EXPECT_FALSE(judge().passed_limit);
@@ -247,7 +247,7 @@ TEST_F(Durability, ADiskCountsAsLostUntilTheBusesCouldHaveRefilledIt) {
     story.traffic(10s);
     for (const NodeId node : {kFcA, kFcB, kFcC}) {
       story.crash(node);
-      story.faults.back().disk = record::Disk::empty;
+      story.faults.back().disk = vehicle::DiskFate::empty;
       story.restart(node);
       story.view(kAll);
       story.wait(gap);
@@ -262,7 +262,7 @@ TEST_F(Durability, ARestartThatFindsMoreThanFComputersMissingOrOldIsPastALimit) 
   wait(50ms);
   view(kAll & ~only(kFcC));
   EXPECT_FALSE(judge().passed_limit);
-  faults.front().disk = record::Disk::old;
+  faults.front().disk = vehicle::DiskFate::old;
   EXPECT_THAT(judge().passed_limit,
               testing::Optional(testing::Field(&PassedLimit::limit, HasSubstr("restarted"))));
 }

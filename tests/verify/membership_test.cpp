@@ -340,7 +340,7 @@ TEST_F(Recovery, AnEmptyDiskIsNoPartOfAQuorumWhileAComputerIsMissing) {
   for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
   wait(300ms);
   EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
-  faults.front().disk = record::Disk::empty;
+  faults.front().disk = vehicle::DiskFate::empty;
   EXPECT_THAT(breaches(), IsEmpty());
   EXPECT_EQ(judge().quorum_lost_at, faults.front().at);
   restart(kFcC);

@@ -14,11 +14,11 @@ namespace kestrel::verify {
 using namespace std::chrono_literals;
 using record::Entry;
 using record::EventKind;
-using record::FaultKind;
 using record::Position;
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
+using vehicle::FaultKind;
 
 // Three computers, so f = 1, and two sensors with a stream each.
 inline constexpr NodeId kFcA = 0, kFcB = 1, kFcC = 2, kImu = 3, kSun = 4;
