@@ -22,7 +22,7 @@ class Fingerprint final : public record::Observer {
   }
   void on_delivery(const record::Delivery& delivery) override {
     for_each_node(delivery.nodes, [&](NodeId node) {
-      for (const record::Entry& entry : delivery.entries)
+      for (const record::HistoryEntry& entry : delivery.entries)
         add(node, delivery.at.count(), delivery.first, entry.stream, entry.members(), entry.late);
     });
   }

@@ -115,7 +115,7 @@ void check_history(const node::Reply& reply, const vehicle::Vehicle& vehicle, co
   require(entries == reply.entries.size(), "the wrong number of entries");
   const std::size_t streams = vehicle.streams.size();
   const NodeSet strangers = reply.entries.empty() ? 0 : ~vehicle.all_nodes();
-  for (const record::Entry& entry : reply.entries) {
+  for (const record::HistoryEntry& entry : reply.entries) {
     require((entry.stream < streams || (entry.is_view() && (entry.members() & strangers) == 0)) &&
                 entry.size <= record::kLong && is_bool(entry.late),
             "a malformed entry");
@@ -197,7 +197,7 @@ node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const
                           take<node::Command>(message, head.commands),
                           take<record::Event>(message, head.events),
                           take<node::Delivered>(message, head.deliveries),
-                          take<record::Entry>(message, head.entries),
+                          take<record::HistoryEntry>(message, head.entries),
                           claims,
                           take<std::uint8_t>(message, head.body_bytes)};
   require(message.empty(), "too many bytes");

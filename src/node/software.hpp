@@ -145,7 +145,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   std::vector<Command> commands_;
   std::vector<record::Event> events_;
   std::vector<Delivered> deliveries_;
-  std::vector<record::Entry> entries_;
+  std::vector<record::HistoryEntry> entries_;
   std::vector<std::uint8_t> bodies_;
   std::vector<Claim> claims_;
 };

@@ -101,7 +101,7 @@ void Software::on_deliver(Position first, std::span<const protocol::Entry> entri
                          static_cast<std::uint32_t>(events_.size())});
   if (given_.size() < entries.size()) given_.resize(entries.size());
   entries_.resize(entries_.size() + entries.size());
-  const std::span<record::Entry> recorded = std::span(entries_).last(entries.size());
+  const std::span<record::HistoryEntry> recorded = std::span(entries_).last(entries.size());
   for (std::size_t i = 0; i < entries.size(); ++i) {
     const Entry given = given_[i] = Entry::from(entries[i]);
     recorded[i] = {given.data, given.stream, given.size, given.late};

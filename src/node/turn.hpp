@@ -99,7 +99,7 @@ struct Reply {
   std::span<const Command> commands;
   std::span<const record::Event> events;
   std::span<const Delivered> deliveries;
-  std::span<const record::Entry> entries;
+  std::span<const record::HistoryEntry> entries;
   std::span<const Claim> claims{};
   ByteSpan bodies{};  // of the long messages among the events and entries, as record::pack_body leaves them
 };

@@ -1,5 +1,5 @@
-// Long messages, of more than eight bytes. An Entry or Event holds only a digest of one, which is enough to
-// compare it. The bytes, its body, are passed beside them to whoever stores or prints it.
+// Long messages, of more than eight bytes. An HistoryEntry or Event holds only a digest of one, which is
+// enough to compare it. The bytes, its body, are passed beside them to whoever stores or prints it.
 #pragma once
 
 #include <optional>
@@ -12,7 +12,7 @@ namespace kestrel::record {
 
 can::Bytes digest_of(ByteSpan body);
 
-// `line` is an Entry or an Event.
+// `line` is an HistoryEntry or an Event.
 void set_payload(auto& line, ByteSpan bytes) {
   line.size = static_cast<std::uint8_t>(std::min<std::size_t>(bytes.size(), kLong));
   line.data = line.size == kLong ? digest_of(bytes) : can::first_eight(bytes);
@@ -30,7 +30,7 @@ class Bodies {
   void clear() { bodies_.clear(); }
   [[nodiscard]] bool empty() const { return bodies_.empty(); }
 
-  // The whole message of an Entry or an Event. Empty if that is long, and its body is not here.
+  // The whole message of an HistoryEntry or an Event. Empty if that is long, and its body is not here.
   [[nodiscard]] ByteSpan payload(const auto& line) const {
     return line.size == kLong ? find(line.data) : std::span(line.data).first(line.size);
   }

@@ -22,7 +22,7 @@ inline constexpr StreamId kNoStream = 0xFFFF;
 inline constexpr std::uint8_t kLong = 9;
 
 // What a node delivered at one position: a message, or a view with its members in `data`.
-struct Entry {
+struct HistoryEntry {
   can::Bytes data{};  // zero past `size`
   StreamId stream = 0;
   std::uint8_t size = 0;
@@ -31,10 +31,10 @@ struct Entry {
   [[nodiscard]] constexpr bool is_view() const { return stream == kViewStream; }
   [[nodiscard]] constexpr NodeSet members() const { return std::bit_cast<NodeSet>(data); }
   // `late` is each node's own judgement, so it is no part of what they agree on.
-  [[nodiscard]] constexpr bool same_content(const Entry& other) const {
+  [[nodiscard]] constexpr bool same_content(const HistoryEntry& other) const {
     return members() == other.members() && stream == other.stream && size == other.size;
   }
-  static constexpr Entry view(NodeSet members) {
+  static constexpr HistoryEntry view(NodeSet members) {
     return {std::bit_cast<can::Bytes>(members), kViewStream, 8};
   }
 };

@@ -92,12 +92,12 @@ void HistoryCodec::code_heading(Io& io, Delivery& delivery, std::size_t& count) 
 }
 
 template <class Io>
-void HistoryCodec::code_entry(Io& io, Position position, Entry& entry) {
+void HistoryCodec::code_entry(Io& io, Position position, HistoryEntry& entry) {
   io.plain(Column::stream, entry.stream);
   if (entry.is_view()) {
     NodeSet members = entry.members();
     io.plain(Column::rare, members);
-    entry = Entry::view(members);
+    entry = HistoryEntry::view(members);
     return;
   }
   StreamState& stream = state_of(entry.stream);
@@ -140,13 +140,13 @@ void HistoryCodec::code_fault(Io& io, Fault& fault) {
 }
 
 // Empty unless every one of those positions is known.
-std::span<Entry> HistoryCodec::known(Position first, std::size_t count) {
+std::span<HistoryEntry> HistoryCodec::known(Position first, std::size_t count) {
   const Position offset = first - known_first_;
   if (offset > known_.size() || count > known_.size() - offset) return {};
   return std::span(known_).subspan(offset, count);
 }
 
-std::span<Entry> HistoryCodec::make_known(Position first, std::size_t count) {
+std::span<HistoryEntry> HistoryCodec::make_known(Position first, std::size_t count) {
   if (first - known_first_ > known_.size()) {
     known_.clear();
     known_first_ = first;
@@ -178,16 +178,16 @@ void HistoryCodec::put(ColumnWriter& out, Fault fault) {
 
 void HistoryCodec::put(ColumnWriter& out, const Delivery& delivery) {
   std::size_t count = delivery.entries.size();
-  const std::span<const Entry> earlier = known(delivery.first, count);
+  const std::span<const HistoryEntry> earlier = known(delivery.first, count);
   const bool same =
       !earlier.empty() && std::memcmp(earlier.data(), delivery.entries.data(), earlier.size_bytes()) == 0;
   out.plain(Column::tag, same ? Tag::reference : Tag::entries);
   Delivery heading = delivery;
   code_heading(out, heading, count);
   if (same) return;
-  const std::span<Entry> entries = make_known(delivery.first, count);
+  const std::span<HistoryEntry> entries = make_known(delivery.first, count);
   std::ranges::copy(delivery.entries, entries.begin());
-  for (Position position = delivery.first; Entry & entry : entries) code_entry(out, position++, entry);
+  for (Position position = delivery.first; HistoryEntry & entry : entries) code_entry(out, position++, entry);
 }
 
 void HistoryCodec::get_all(ColumnReader& in, Observer& observer, std::span<const int> classes) {
@@ -220,7 +220,7 @@ void HistoryCodec::get_all(ColumnReader& in, Observer& observer, std::span<const
       code_heading(in, delivery, count);
       if (tag == Tag::entries) {
         Position position = delivery.first;
-        for (Entry& entry : make_known(delivery.first, count)) code_entry(in, position++, entry);
+        for (HistoryEntry& entry : make_known(delivery.first, count)) code_entry(in, position++, entry);
       }
       delivery.entries = known(delivery.first, count);
       if (delivery.entries.empty()) throw_damaged("a batch refers to positions that it lacks");

@@ -44,18 +44,18 @@ class HistoryCodec {
   template <class Io>
   void code_heading(Io& io, Delivery& delivery, std::size_t& count);
   template <class Io>
-  void code_entry(Io& io, Position position, Entry& entry);
+  void code_entry(Io& io, Position position, HistoryEntry& entry);
   template <class Io>
   void code_fault(Io& io, Fault& fault);
 
   StreamState& state_of(StreamId stream);
   void check_nodes(NodeSet nodes) const;
-  std::span<Entry> known(Position first, std::size_t count);
-  std::span<Entry> make_known(Position first, std::size_t count);
+  std::span<HistoryEntry> known(Position first, std::size_t count);
+  std::span<HistoryEntry> make_known(Position first, std::size_t count);
 
   std::vector<StreamState> streams_;
   std::array<std::uint32_t, kMaxNodes> lives_{};
-  std::vector<Entry> known_;  // the latest copy of each position from known_first_, for references
+  std::vector<HistoryEntry> known_;  // the latest copy of each position from known_first_, for references
   Bodies bodies_;
   Position known_first_ = 0;
   Position last_first_ = 0;

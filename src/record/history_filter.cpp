@@ -51,7 +51,7 @@ void HistoryFilter::on_delivery(const Delivery& delivery) {
   if (nodes == 0) return;
   std::vector<std::size_t> kept;
   for (std::size_t index = 0; index < delivery.entries.size(); ++index) {
-    const Entry& entry = delivery.entries[index];
+    const HistoryEntry& entry = delivery.entries[index];
     if (entry.is_view() ? wants(delivery.at, kView)
                         : wants(delivery.at, kDeliver, entry.stream, bodies_.payload(entry)))
       kept.push_back(index);

@@ -117,7 +117,8 @@ class Parser {
     if (kind == LineKind::fault) {
       sink_.add(fault_of(line, at));
     } else if (kind == LineKind::deliver || kind == LineKind::view) {
-      const Entry entry = kind == LineKind::view ? Entry::view(nodes_of(line, "members")) : message_of(line);
+      const HistoryEntry entry =
+          kind == LineKind::view ? HistoryEntry::view(nodes_of(line, "members")) : message_of(line);
       sink_.add(Batch{at, line.count<Position>("pos"), line.count<std::uint32_t>("life"),
                       node_named(line.text("node"))},
                 {&entry, 1});
@@ -157,8 +158,8 @@ class Parser {
     if (into.size == kLong) sink_.add_body(data);
   }
 
-  [[nodiscard]] Entry message_of(const Line& line) {
-    Entry entry{.stream = stream_of(line), .late = line.flag("late")};
+  [[nodiscard]] HistoryEntry message_of(const Line& line) {
+    HistoryEntry entry{.stream = stream_of(line), .late = line.flag("late")};
     read_payload(line, entry);
     return entry;
   }

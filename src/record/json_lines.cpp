@@ -35,13 +35,13 @@ void append_hex(std::string& out, std::string_view label, ByteSpan data) {
   out.append(label).append(digits.data(), 2 * data.size()) += '"';
 }
 
-std::string_view opening(const Entry& entry) {
+std::string_view opening(const HistoryEntry& entry) {
   return entry.is_view() ? R"({"ev":"view")" : R"({"ev":"deliver")";
 }
 
 std::string_view closing(bool late) { return late ? ",\"late\":true}\n" : ",\"late\":false}\n"; }
 
-std::string_view closing(const Entry& entry) { return entry.is_view() ? "}\n" : closing(entry.late); }
+std::string_view closing(const HistoryEntry& entry) { return entry.is_view() ? "}\n" : closing(entry.late); }
 
 }  // namespace
 
@@ -93,7 +93,7 @@ void LineFormat::append_nodes(std::string& out, NodeSet nodes) const {
   out += ']';
 }
 
-void LineFormat::append_content(std::string& out, Position position, const Entry& entry) const {
+void LineFormat::append_content(std::string& out, Position position, const HistoryEntry& entry) const {
   append_number(out, R"(,"pos":)", position);
   if (entry.is_view()) {
     out += R"(,"members":)";
@@ -104,14 +104,15 @@ void LineFormat::append_content(std::string& out, Position position, const Entry
   }
 }
 
-void LineFormat::append(std::string& out, const Batch& by, Position position, const Entry& entry) const {
+void LineFormat::append(std::string& out, const Batch& by, Position position,
+                        const HistoryEntry& entry) const {
   out += opening(entry);
   append_origin(out, by.at, by.node, by.life);
   append_content(out, position, entry);
   out += closing(entry);
 }
 
-void LineFormat::append_logged(std::string& out, Position position, const Entry& entry) const {
+void LineFormat::append_logged(std::string& out, Position position, const HistoryEntry& entry) const {
   out += opening(entry);
   append_content(out, position, entry);
   out += "}\n";

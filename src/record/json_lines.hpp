@@ -25,9 +25,9 @@ class LineFormat {
 
   void append(std::string& out, const Event& event) const;
   void append(std::string& out, const Fault& fault) const;
-  void append(std::string& out, const Batch& by, Position position, const Entry& entry) const;
+  void append(std::string& out, const Batch& by, Position position, const HistoryEntry& entry) const;
   // A line of the agreed log, which has no time, node or late flag.
-  void append_logged(std::string& out, Position position, const Entry& entry) const;
+  void append_logged(std::string& out, Position position, const HistoryEntry& entry) const;
 
   // A long message that is not among these has its `digest` in place of its `data`.
   Bodies bodies;
@@ -36,7 +36,7 @@ class LineFormat {
   friend class HistoryPrinter;
 
   void append_origin(std::string& out, Nanos at, NodeId node, std::uint32_t life) const;
-  void append_content(std::string& out, Position position, const Entry& entry) const;
+  void append_content(std::string& out, Position position, const HistoryEntry& entry) const;
   void append_payload(std::string& out, const auto& line) const;
   void append_signals(std::string& out, StreamId stream, std::span<const std::uint8_t> data) const;
   void append_nodes(std::string& out, NodeSet nodes) const;

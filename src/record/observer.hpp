@@ -13,7 +13,7 @@ struct Delivery {
   Nanos at{};
   NodeSet nodes = 0;
   Position first = 0;
-  std::span<const Entry> entries;
+  std::span<const HistoryEntry> entries;
 };
 
 // Events, deliveries and faults come in time order, faults first within an instant. Attempts come in their

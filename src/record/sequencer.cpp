@@ -55,7 +55,7 @@ void Sequencer::add(const Fault& fault) {
                             .kind = Kind::fault});
 }
 
-void Sequencer::add(const Batch& batch, std::span<const Entry> entries) {
+void Sequencer::add(const Batch& batch, std::span<const HistoryEntry> entries) {
   if (entries.empty()) return;
   Item item{.turn = next_turn(batch.node, batch.life, batch.at),
             .at = batch.at,
@@ -64,7 +64,7 @@ void Sequencer::add(const Batch& batch, std::span<const Entry> entries) {
             .count = static_cast<std::uint32_t>(entries.size()),
             .kind = Kind::delivery};
   std::uint32_t& chain = chain_of(item);
-  static_assert(std::has_unique_object_representations_v<Entry>);
+  static_assert(std::has_unique_object_representations_v<HistoryEntry>);
   for (std::uint32_t link = chain; link != 0; link = pending_.items[link - 1].next) {
     Item& twin = pending_.items[link - 1];
     if (twin.turn == item.turn && twin.at == item.at && twin.first == item.first &&

@@ -22,7 +22,7 @@ class Sequencer {
 
   // Each node's events and batches must come in its own order. Nodes may interleave in any way.
   void add(const Event& event);
-  void add(const Batch& batch, std::span<const Entry> entries);
+  void add(const Batch& batch, std::span<const HistoryEntry> entries);
   // Of a long message among those, before the next watermark.
   void add_body(ByteSpan body) { pending_.bodies.add(body); }
   void add(const Fault& fault);
@@ -55,7 +55,7 @@ class Sequencer {
   struct Pools {
     std::vector<Item> items;
     std::vector<Event> events;
-    std::vector<Entry> entries;
+    std::vector<HistoryEntry> entries;
     std::vector<Fault> faults;
     Bodies bodies;
   };

@@ -23,7 +23,7 @@ void Incidents::on_event(const record::Event& event) {
 }
 
 void Incidents::on_delivery(const record::Delivery& delivery) {
-  for (const record::Entry& entry : delivery.entries) {
+  for (const record::HistoryEntry& entry : delivery.entries) {
     if (!entry.is_view()) continue;
     const NodeSet members = entry.members();
     if ((views.empty() || views.back().second != members) && has_room(views.size()))

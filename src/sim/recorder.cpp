@@ -32,7 +32,7 @@ Nanos Recorder::vehicle_time(Nanos bus_time) const {
 
 void Recorder::add(const node::Reply& reply) {
   std::size_t events = 0;
-  const record::Entry* entries = reply.entries.data();
+  const record::HistoryEntry* entries = reply.entries.data();
   for (const node::Delivered& delivered : reply.deliveries) {
     for (; events < delivered.events_before; ++events) sink_.add(reply.events[events]);
     sink_.add(delivered.batch, {entries, delivered.entries});

@@ -39,7 +39,7 @@ void for_each_delivery(const record::Reader& run, const VisitDelivery& visit) {
   run.replay(adapter, {.attempts = false});
 }
 
-Message message_of(const record::Entry& entry, const record::Bodies& bodies) {
+Message message_of(const record::HistoryEntry& entry, const record::Bodies& bodies) {
   const ByteSpan data = bodies.payload(entry);
   return {entry.stream, {data.begin(), data.end()}};
 }
@@ -55,7 +55,7 @@ void play_agreed_order(const record::Reader& run, const Visit& visit) {
   std::map<record::Position, Message> early;
   auto due = positions.from(0);
   for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
-    for (record::Position position = delivery.first; const record::Entry& entry : delivery.entries) {
+    for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
       if (due && position >= due->first) early.emplace(position, message_of(entry, bodies));
       ++position;
     }
@@ -69,7 +69,7 @@ void play_agreed_order(const record::Reader& run, const Visit& visit) {
 void play_node(const record::Reader& run, NodeId node, const Visit& visit) {
   for_each_delivery(run, [&](const record::Delivery& delivery, const record::Bodies& bodies) {
     if (!contains(delivery.nodes, node)) return;
-    for (const record::Entry& entry : delivery.entries) visit(delivery.at, message_of(entry, bodies));
+    for (const record::HistoryEntry& entry : delivery.entries) visit(delivery.at, message_of(entry, bodies));
   });
 }
 

@@ -5,7 +5,7 @@
 namespace kestrel::verify {
 namespace {
 
-using record::Entry;
+using record::HistoryEntry;
 using record::Position;
 using Description = Context::Description;
 
@@ -50,7 +50,7 @@ Slot* AgreedOrder::find_or_add(Position position) {
 void AgreedOrder::on_delivery(const record::Delivery& delivery) {
   advance_nodes(delivery);
   const NodeId node = lowest(delivery.nodes);
-  for (Position next = delivery.first; const Entry& entry : delivery.entries) {
+  for (Position next = delivery.first; const HistoryEntry& entry : delivery.entries) {
     const Position position = next++;
     Slot* slot = find_or_add(position);
     if (slot == nullptr) {
@@ -88,7 +88,7 @@ void AgreedOrder::advance_nodes(const record::Delivery& delivery) {
 }
 
 void AgreedOrder::on_jump(const record::Delivery& delivery, NodeId node) {
-  const Entry& entry = delivery.entries.front();
+  const HistoryEntry& entry = delivery.entries.front();
   const auto report = [&](Promise promise, const char* check, const std::string& what) {
     context_.breach(promise, check, delivery.at, [&]() -> Description {
       return {context_.name(node) + ' ' + what, context_.line(delivery.at, node, delivery.first, entry)};
@@ -108,7 +108,7 @@ void AgreedOrder::on_jump(const record::Delivery& delivery, NodeId node) {
   }
 }
 
-void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, const Entry& entry) {
+void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, const HistoryEntry& entry) {
   slot.entry = entry;
   slot.first_node = node;
   slot.first_at = at;
@@ -123,7 +123,7 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   if (!entry.is_view()) matching_.add(position, slot, position >= settled_);
 }
 
-void AgreedOrder::on_view(const record::Delivery& delivery, Position position, const Entry& view) {
+void AgreedOrder::on_view(const record::Delivery& delivery, Position position, const HistoryEntry& view) {
   membership_.on_view(delivery.at, delivery.nodes, view.members());
   if (position >= view_end_) {
     view_end_ = position + 1;

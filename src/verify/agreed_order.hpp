@@ -28,14 +28,14 @@ class AgreedOrder final : public Deliveries {
  private:
   struct EarlyAccept {
     record::Event event;
-    record::Entry content;
+    record::HistoryEntry content;
     Nanos submitted{};
   };
 
   void advance_nodes(const record::Delivery& delivery);
   void on_jump(const record::Delivery& delivery, NodeId node);
-  void fill(Slot& slot, Nanos at, NodeId node, record::Position position, const record::Entry& entry);
-  void on_view(const record::Delivery& delivery, record::Position position, const record::Entry& view);
+  void fill(Slot& slot, Nanos at, NodeId node, record::Position position, const record::HistoryEntry& entry);
+  void on_view(const record::Delivery& delivery, record::Position position, const record::HistoryEntry& view);
   void on_accept(const record::Event& event, Message& message);
   void settle(Nanos before);
   void settle_hole(record::Position position, const Slot& slot);

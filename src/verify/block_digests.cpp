@@ -11,7 +11,7 @@ constexpr Position kBlock = 4096;
 
 }  // namespace
 
-void BlockDigests::Digest::add(Position position, const record::Entry& entry, int sign) {
+void BlockDigests::Digest::add(Position position, const record::HistoryEntry& entry, int sign) {
   const std::uint64_t label = std::uint64_t{entry.stream} << 8 | entry.size;
   const std::uint64_t hash =
       vehicle::Random(entry.members(), label, position).next() * static_cast<std::uint64_t>(sign);
@@ -42,13 +42,13 @@ BlockDigests::Digest& BlockDigests::digest_of(Position position) {
   return digests_[position / kBlock];
 }
 
-bool BlockDigests::add(Position position, const record::Entry& entry) {
+bool BlockDigests::add(Position position, const record::HistoryEntry& entry) {
   if (!insert(held_, position)) return false;
   digest_of(position).add(position, entry, 1);
   return true;
 }
 
-void BlockDigests::compare(Position position, const record::Entry& entry) {
+void BlockDigests::compare(Position position, const record::HistoryEntry& entry) {
   const auto next = held_.upper_bound(position);
   if (next == held_.begin() || position >= std::prev(next)->second) return;
   if (insert(found_, position)) digest_of(position).add(position, entry, -1);

@@ -16,14 +16,14 @@ class BlockDigests {
   };
 
   // False if the position is there already.
-  bool add(record::Position position, const record::Entry& entry);
+  bool add(record::Position position, const record::HistoryEntry& entry);
 
   [[nodiscard]] bool holds(record::Position position) const {
     const auto next = held_.upper_bound(position);
     return next != held_.begin() && position < std::prev(next)->second;
   }
   // Give it the whole log once, in rising positions, and then ask. Positions below `from` do not count.
-  void compare(record::Position position, const record::Entry& entry);
+  void compare(record::Position position, const record::HistoryEntry& entry);
   [[nodiscard]] Discrepancy missing(record::Position from) const;
   // Only blocks that the log holds completely can tell.
   [[nodiscard]] Discrepancy changed() const;
@@ -36,7 +36,7 @@ class BlockDigests {
     std::uint64_t plain = 0;
     std::uint64_t weighted = 0;
     int count = 0;
-    void add(record::Position position, const record::Entry& entry, int sign);
+    void add(record::Position position, const record::HistoryEntry& entry, int sign);
   };
 
   static bool insert(Runs& runs, record::Position position);

@@ -49,7 +49,7 @@ std::string Context::line(const record::Event& event) const { return one_line(fo
 std::string Context::line(const record::Fault& fault) const { return one_line(format_, fault); }
 
 std::string Context::line(Nanos at, NodeId node, record::Position position,
-                          const record::Entry& entry) const {
+                          const record::HistoryEntry& entry) const {
   return one_line(format_, record::Batch{at, position, lives[node], node}, position, entry);
 }
 

@@ -41,7 +41,7 @@ struct Context {
   [[nodiscard]] std::string line(const record::Event& event) const;
   [[nodiscard]] std::string line(const record::Fault& fault) const;
   [[nodiscard]] std::string line(Nanos at, NodeId node, record::Position position,
-                                 const record::Entry& entry) const;
+                                 const record::HistoryEntry& entry) const;
 
   const vehicle::Vehicle vehicle;
   Situation situation;

@@ -5,8 +5,8 @@
 
 namespace kestrel::verify {
 
-record::Entry recorded(const disk::Entry& entry) {
-  record::Entry line{.stream = entry.stream};
+record::HistoryEntry recorded(const disk::Entry& entry) {
+  record::HistoryEntry line{.stream = entry.stream};
   record::set_payload(line, entry.bytes());
   return line;
 }

@@ -16,6 +16,6 @@ Log disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks);
 Log disk_log(const std::filesystem::path& directory);
 
 // A disk's entry as a record would have it.
-record::Entry recorded(const disk::Entry& entry);
+record::HistoryEntry recorded(const disk::Entry& entry);
 
 }  // namespace kestrel::verify

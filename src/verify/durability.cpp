@@ -2,7 +2,7 @@
 
 namespace kestrel::verify {
 
-void Durability::on_accept(const record::Event& accept, const record::Entry& content) {
+void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content) {
   if (accepted_.add(accept.position, content)) return;
   context_.breach(Promise::durability, "accept-position", accept.at, [&]() -> Context::Description {
     return {"another message was already accepted at this position", context_.line(accept)};
@@ -25,7 +25,7 @@ void Durability::finish(const Log& log) {
   BlockDigests::Discrepancy holes;
   const record::Position promised_from = context_.vehicle.hardware.disk_retention ? log.retained_from : 0;
   std::optional<record::Position> previous;
-  log.scan([&](record::Position position, const record::Entry& entry) {
+  log.scan([&](record::Position position, const record::HistoryEntry& entry) {
     if (previous == position && conflicts.count++ == 0) conflicts.first = position;
     // Views are never accepted, but the log must have them too.
     const bool after_gap =

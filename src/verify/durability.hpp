@@ -11,10 +11,10 @@ class Durability {
  public:
   explicit Durability(Context& context) : context_(context) {}
 
-  void on_delivered(record::Position position, const record::Entry& entry) {
+  void on_delivered(record::Position position, const record::HistoryEntry& entry) {
     delivered_.add(position, entry);
   }
-  void on_accept(const record::Event& accept, const record::Entry& content);
+  void on_accept(const record::Event& accept, const record::HistoryEntry& content);
   void finish(const Log& log);
 
  private:

@@ -25,7 +25,7 @@ void LocalOrders::on_delivery(const record::Delivery& delivery) {
     joined_ |= joining;
     situation.on_joined(joining);
   }
-  for (record::Position position = delivery.first; const record::Entry& entry : delivery.entries) {
+  for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
     if (entry.is_view()) {
       membership_.on_view(delivery.at, delivery.nodes, entry.members());
       // Views are not ordered here, so the latest that a correct node installed stands for all.
@@ -47,7 +47,7 @@ LocalOrders::Spread* LocalOrders::spread_of(const Message& message) {
 }
 
 // The oldest message with this data that the node still lacks; failing that, one that it has had already.
-Message* LocalOrders::match(NodeId node, const record::Entry& entry) {
+Message* LocalOrders::match(NodeId node, const record::HistoryEntry& entry) {
   const auto owed = [&](const Message& message) {
     const Situation& situation = context_.situation;
     return contains(situation.timeline().throughout(message.submitted, situation.now()).members(), node);
@@ -67,7 +67,8 @@ Message* LocalOrders::match(NodeId node, const record::Entry& entry) {
   return lacking;
 }
 
-void LocalOrders::on_message(Nanos at, NodeId node, record::Position position, const record::Entry& entry) {
+void LocalOrders::on_message(Nanos at, NodeId node, record::Position position,
+                             const record::HistoryEntry& entry) {
   Message* message = match(node, entry);
   if (message == nullptr) {
     context_.breach(Promise::agreement, "not-submitted", at, [&]() -> Description {

@@ -32,8 +32,8 @@ class LocalOrders final : public Deliveries {
     record::Position repeated_position = 0;
   };
 
-  void on_message(Nanos at, NodeId node, record::Position position, const record::Entry& entry);
-  Message* match(NodeId node, const record::Entry& entry);
+  void on_message(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& entry);
+  Message* match(NodeId node, const record::HistoryEntry& entry);
   Spread* spread_of(const Message& message);
   void settle(Nanos before);
   void judge(const Spread& spread);

@@ -8,7 +8,7 @@ namespace kestrel::verify {
 
 // The agreed log as recovered from the disks alone.
 struct Log {
-  using Visit = std::function<void(record::Position, const record::Entry&)>;
+  using Visit = std::function<void(record::Position, const record::HistoryEntry&)>;
   // In rising positions; a position that two disks disagree on comes twice. If empty, no disks are checked.
   std::function<void(const Visit&)> scan;
   record::Position retained_from = 0;  // under the user's retention limit

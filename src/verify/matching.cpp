@@ -24,8 +24,8 @@ void Matching::add(record::Position position, Slot& slot, bool may_wait) {
   doubts_[stream].push_back({position, &slot, {}});
 }
 
-void Matching::on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
-                           Slot& slot) {
+void Matching::on_delivery(Nanos at, NodeSet nodes, record::Position position,
+                           const record::HistoryEntry& entry, Slot& slot) {
   if (slot.matched) {
     timeliness_.on_delivery(at, nodes, position, entry, slot);
   } else if (slot.undecided) {
@@ -128,7 +128,7 @@ void Matching::attach(record::Position position, Slot& slot, Message* message) {
 
 // No submit fits in order: says what is wrong.
 Message* Matching::explain(record::Position position, const Slot& slot) {
-  const record::Entry& entry = slot.entry;
+  const record::HistoryEntry& entry = slot.entry;
   Message* overtaken = nullptr;
   const Message* repeated = nullptr;
   const Message* refused = nullptr;

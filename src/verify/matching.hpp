@@ -16,7 +16,7 @@ class Matching {
 
   // Call for the first delivery of each message. The slot must stay where it is while it is `undecided`.
   void add(record::Position position, Slot& slot, bool may_wait);
-  void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
+  void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
   // One of the stream's messages has an outcome.
   void reconsider(StreamId stream) { decide(stream, kLongAgo); }
@@ -27,7 +27,7 @@ class Matching {
   struct Sighting {
     Nanos at{};
     NodeSet nodes = 0;
-    record::Entry entry;
+    record::HistoryEntry entry;
   };
   struct Doubt {
     record::Position position = 0;

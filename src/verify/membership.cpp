@@ -105,7 +105,8 @@ NodeSet Membership::beyond_suspicion() const {
   return standing.calm ? timeline.now().members() & standing.established : 0;
 }
 
-void Membership::on_new_view(Nanos at, NodeId node, record::Position position, const record::Entry& view) {
+void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
+                             const record::HistoryEntry& view) {
   const NodeSet wronged = beyond_suspicion() & ~view.members();
   if (wronged == 0) return;
   context_.situation.on_wronged(wronged);

@@ -16,7 +16,7 @@ class Membership {
   void on_fault(const record::Fault& fault);
   // Call these before the situation takes note.
   void on_view(Nanos at, NodeSet nodes, NodeSet members);
-  void on_new_view(Nanos at, NodeId node, record::Position position, const record::Entry& view);
+  void on_new_view(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& view);
   void on_excluded(const record::Event& event);
 
  private:

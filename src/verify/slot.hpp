@@ -8,7 +8,7 @@
 namespace kestrel::verify {
 
 struct Slot {
-  record::Entry entry;  // as first delivered
+  record::HistoryEntry entry;  // as first delivered
   NodeId first_node = kNoNode;
   bool matched = false;    // a message whose submit is known
   bool undecided = false;  // a message that several submits would explain

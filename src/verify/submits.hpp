@@ -23,8 +23,10 @@ struct Message {
 
   [[nodiscard]] bool delivered() const { return first_delivered != kNever; }
   [[nodiscard]] bool refused() const { return outcome == record::EventKind::refuse; }
-  [[nodiscard]] bool carries(const record::Entry& entry) const { return content().same_content(entry); }
-  [[nodiscard]] record::Entry content() const { return {data, stream, size}; }
+  [[nodiscard]] bool carries(const record::HistoryEntry& entry) const {
+    return content().same_content(entry);
+  }
+  [[nodiscard]] record::HistoryEntry content() const { return {data, stream, size}; }
 };
 
 class Submits {

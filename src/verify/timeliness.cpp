@@ -18,8 +18,8 @@ Standing Timeliness::since_submit(const Slot& slot, Nanos until) const {
   return context_.situation.timeline().throughout(slot.submitted + Nanos{1}, until);
 }
 
-void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
-                             Slot& slot) {
+void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position,
+                             const record::HistoryEntry& entry, Slot& slot) {
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
   const Standing in_flight = since_submit(slot, at);
   if ((nodes & in_flight.correct) != 0) slot.last_at = at;
@@ -95,7 +95,7 @@ void Timeliness::on_flagged(Nanos at, NodeSet members, record::Position position
 }
 
 void Timeliness::report_missing_flag(Nanos at, NodeSet nodes, record::Position position,
-                                     const record::Entry& entry, const Slot& slot) {
+                                     const record::HistoryEntry& entry, const Slot& slot) {
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
   context_.breach(Promise::no_silent_failure, "late-flag", at, [&]() -> Context::Description {
     return {fmt::format("{} #{} reached {} after {}, past its deadline of {}, without the late flag",

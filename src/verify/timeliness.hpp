@@ -14,7 +14,7 @@ class Timeliness {
  public:
   Timeliness(Context& context, Submits& submits) : context_(context), submits_(submits) {}
 
-  void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
+  void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
   void on_outcome(const record::Event& event, Message& message);
   // Call once the deadline and the time to accept have both passed, or the run has ended.
@@ -31,8 +31,8 @@ class Timeliness {
 
   void raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot);
   void on_flagged(Nanos at, NodeSet members, record::Position position, Slot& slot);
-  void report_missing_flag(Nanos at, NodeSet nodes, record::Position position, const record::Entry& entry,
-                           const Slot& slot);
+  void report_missing_flag(Nanos at, NodeSet nodes, record::Position position,
+                           const record::HistoryEntry& entry, const Slot& slot);
   void judge_accept(record::Position position, const Slot& slot);
   // Whether the run, the stream and the sender gave no excuse until then.
   [[nodiscard]] bool has_deadline(const Slot& slot, Nanos until) const;

@@ -58,7 +58,7 @@ struct Replies : testing::Test {
     const std::array commands{node::Command{.at = 10ms + 20us, .frame = {.id = 5}, .node = 1, .load = true}};
     const std::array events{record::Event{.at = 6ms, .stream = 1, .node = 1}};
     const std::array deliveries{node::Delivered{{7ms, 40, 1, 1}, 2, 1}};
-    const std::array entries{record::Entry{.stream = 1, .size = 8}, record::Entry::view(3)};
+    const std::array entries{record::HistoryEntry{.stream = 1, .size = 8}, record::HistoryEntry::view(3)};
     const node::Reply reply{&standing, commands, events, deliveries, entries};
     good.resize(encoded_size(reply));
     encode(reply, good.data());
@@ -109,7 +109,7 @@ TEST_F(Replies, ThatSurviveFuzzingAreSafeToActOn) {
                   command.frame.base_id() < 2048);
     }
     for (const record::Event& event : reply.events) ASSERT_TRUE(event.at >= 5ms && event.at <= 10ms);
-    for (const record::Entry& entry : reply.entries) ASSERT_TRUE(entry.is_view() || entry.stream < 2);
+    for (const record::HistoryEntry& entry : reply.entries) ASSERT_TRUE(entry.is_view() || entry.stream < 2);
     ASSERT_EQ(reply.deliveries.size() == 1 ? reply.deliveries[0].entries : 0, reply.entries.size());
   });
   EXPECT_GT(refused, 30'000);

@@ -46,8 +46,8 @@ class Lines final : public Observer {
       add({delivery.at, delivery.first, lives_[node], node}, delivery.entries);
     });
   }
-  void add(const Batch& batch, std::span<const Entry> entries) {
-    for (Position position = batch.first; const Entry& entry : entries)
+  void add(const Batch& batch, std::span<const HistoryEntry> entries) {
+    for (Position position = batch.first; const HistoryEntry& entry : entries)
       note(batch.node, batch.at, batch, position++, entry);
   }
   void on_attempts(std::span<const Attempt> more) override {
@@ -132,15 +132,16 @@ class Record : public testing::Test {
   }
 
   void make_deliveries(Nanos at) {
-    std::vector<Entry> entries(1 + random_.below(4));
-    for (Entry& entry : entries) {
+    std::vector<HistoryEntry> entries(1 + random_.below(4));
+    for (HistoryEntry& entry : entries) {
       const auto size = static_cast<std::uint8_t>(random_.below(9));
-      entry = random_.chance(0.02) ? Entry::view(random_.below(64))
-                                   : Entry{payload(size), static_cast<StreamId>(random_.below(5)), size};
+      entry = random_.chance(0.02)
+                  ? HistoryEntry::view(random_.below(64))
+                  : HistoryEntry{payload(size), static_cast<StreamId>(random_.below(5)), size};
     }
     for (NodeId node = 0; node < kNodes; ++node) {
       if (random_.chance(0.002)) ++lives_[node];
-      std::vector<Entry> own = entries;
+      std::vector<HistoryEntry> own = entries;
       if (random_.chance(0.05) && !own[0].is_view()) own[0].late = true;
       if (random_.chance(0.05)) own.back() = {{1}, 3, 1};
       const Batch batch{at + 1ns * random_.below(2), random_.chance(0.01) ? random_.next() >> 8 : position_,
@@ -220,7 +221,7 @@ TEST_F(Record, GivesBackLongMessagesThatAreDeliveredChunksAfterTheirSubmits) {
     for (std::uint32_t size = 0; size <= kMaxMessageBytes; ++size) {
       const std::vector<std::uint8_t> bytes(size, static_cast<std::uint8_t>(size));
       Event submit{.at = size * 10ms, .n = size};
-      Entry entry;
+      HistoryEntry entry;
       set_payload(submit, bytes);
       set_payload(entry, bytes);
       const Batch batch{submit.at + 600ms, size, 1, 1};

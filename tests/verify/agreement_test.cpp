@@ -29,7 +29,7 @@ TEST_F(Agreement, CatchesDifferentDataAndShowsTheLine) {
 }
 
 TEST_F(Agreement, CatchesDifferentViews) {
-  delivery(kSun, 0).entry = Entry::view(kAll & ~only(kFcA));
+  delivery(kSun, 0).entry = HistoryEntry::view(kAll & ~only(kFcA));
   EXPECT_THAT(breaches(), Contains("agreement/same-position"));
 }
 
@@ -38,7 +38,7 @@ TEST_F(Agreement, CatchesAPausedNodeThatWakesLongAfterWithOtherData) {
   const Position missed = next;
   view(kAll & ~only(kSun));
   traffic(90s);
-  deliver(only(kSun), missed, Entry::view(kAll));
+  deliver(only(kSun), missed, HistoryEntry::view(kAll));
   wait(1us);
   excluded(kSun);
   EXPECT_THAT(breaches(), ElementsAre("agreement/same-position"));
@@ -64,7 +64,7 @@ TEST_F(Agreement, CatchesAPositionFromLongAgo) {
   const Position position = next + 20'000;
   traffic(300s);
   restart(kSun);
-  deliver(only(kSun), position, Entry::view(kAll));
+  deliver(only(kSun), position, HistoryEntry::view(kAll));
   EXPECT_THAT(breaches(), ElementsAre("agreement/stale-position"));
 }
 

@@ -211,7 +211,7 @@ TEST_F(Membership, ALostQuorumIsNoExcuseForAViewThatHoldsANodeThatFailedLongBefo
   wait(50ms);
   fault(FaultKind::bus_down, kNoNode, kBothBuses, 5ms);
   wait(6ms);
-  deliver(members, next++, Entry::view(kAll));
+  deliver(members, next++, HistoryEntry::view(kAll));
   wait(1ms);
   EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
 }
@@ -261,7 +261,7 @@ TEST_F(Membership, CatchesAFailedNodeThatIsLetBackIn) {
   crash(kSun);
   view(members);
   wait(50ms);
-  deliver(members, next++, Entry::view(kAll));
+  deliver(members, next++, HistoryEntry::view(kAll));
   wait(1ms);
   EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
 }

@@ -12,8 +12,8 @@
 namespace kestrel::verify {
 
 using namespace std::chrono_literals;
-using record::Entry;
 using record::EventKind;
+using record::HistoryEntry;
 using record::Position;
 using testing::ElementsAre;
 using testing::IsEmpty;
@@ -30,7 +30,7 @@ class Story {
  public:
   struct Delivered {
     record::Batch by;
-    Entry entry;
+    HistoryEntry entry;
   };
 
   explicit Story(std::string protocol = "kestrel") {
@@ -58,7 +58,7 @@ class Story {
     return event;
   }
 
-  void deliver(NodeSet nodes, Position position, Entry entry, Nanos after = 0ns) {
+  void deliver(NodeSet nodes, Position position, HistoryEntry entry, Nanos after = 0ns) {
     for_each_node(nodes, [&](NodeId node) {
       deliveries.push_back({{now + after, position, lives_[node], node}, entry});
     });
@@ -95,7 +95,7 @@ class Story {
 
   void view(NodeSet nodes) {
     members = nodes;
-    deliver(members, next++, Entry::view(nodes));
+    deliver(members, next++, HistoryEntry::view(nodes));
     wait(1us);
   }
 
@@ -160,7 +160,7 @@ class Story {
     const auto scan = [&](const Log::Visit& visit) {
       for (const auto& [position, entry] : log) {
         visit(position, entry);
-        if (position == disks_differ_at) visit(position, Entry::view(1));
+        if (position == disks_differ_at) visit(position, HistoryEntry::view(1));
       }
     };
     return checker.finish({scan, retained_from});
@@ -185,7 +185,7 @@ class Story {
   std::vector<Delivered> deliveries;
   std::vector<record::Fault> faults;
   std::vector<record::Attempt> attempts;
-  std::map<Position, Entry> log;
+  std::map<Position, HistoryEntry> log;
   std::optional<Position> disks_differ_at;
   Position retained_from = 0;
 
