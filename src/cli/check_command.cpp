@@ -47,7 +47,8 @@ class CheckCommand final : public Command {
         throw vehicle::InputError(history_.string() + ": cannot read the file");
       record::parse_history(lines, history_.string(), info.vehicle, checker);
     }
-    const verify::Verdict verdict = checker.finish(reader ? verify::disk_log(directory_) : verify::Log{});
+    const verify::Verdict verdict =
+        checker.finish(reader ? verify::disk_log(directory_) : verify::RecoveredLog{});
     std::cout << (json_ ? verify::summary_json(info, verdict) : verify::verdict_text(info, verdict));
     return verdict.failed() ? kExitBroken : kExitOk;
   }

@@ -16,7 +16,7 @@ struct ReplyHead {
   std::uint32_t entries;
   std::uint32_t claims;
   std::uint32_t body_bytes;
-  node::Standing standing;
+  node::NodeState node_state;
 };
 
 // Its text follows. Read as a reply's counts, the mark would be far too large.
@@ -56,16 +56,17 @@ void put(std::byte*& into, std::span<const Item> items) {
   into += items.size_bytes();
 }
 
-void check_standing(const node::Standing& standing, const node::Turn& turn) {
-  const protocol::Interest& interest = standing.interest;
+void check_node_state(const node::NodeState& node_state, const node::Turn& turn) {
+  const protocol::Interest& interest = node_state.interest;
   const bool last_turn = turn.order == node::Order::lose_power || turn.order == node::Order::stop;
   require(last_turn || std::min(interest.at, interest.vigil.not_before) > turn.until,
           "a wake-up in the past");
   for (const Nanos time : {interest.vigil.began, interest.vigil.silence, interest.vigil.patience})
     require(is_time(time), "a malformed vigil");
-  require(is_time(standing.battery.set_at) && is_time(standing.battery.time), "an impossible battery clock");
+  require(is_time(node_state.battery.set_at) && is_time(node_state.battery.time),
+          "an impossible battery clock");
   require(is_bool(interest.sent) && is_bool(interest.errors) && is_bool(interest.alarm) &&
-              is_bool(standing.status.member) && is_bool(standing.status.settled),
+              is_bool(node_state.status.member) && is_bool(node_state.status.settled),
           "a malformed flag");
 }
 
@@ -160,7 +161,7 @@ void encode(const node::Reply& reply, std::byte* into) {
   const auto count = [](const auto& items) { return static_cast<std::uint32_t>(items.size()); };
   const ReplyHead head{count(reply.commands), count(reply.events), count(reply.deliveries),
                        count(reply.entries),  count(reply.claims), count(reply.bodies),
-                       *reply.standing};
+                       *reply.node_state};
   put(into, std::span(&head, 1));
   put(into, reply.claims);
   put(into, reply.commands);
@@ -193,7 +194,7 @@ node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const
                   claim.at <= std::max(asked.turn.until - asked.turn.zero, Nanos{0}))) &&
                 (claim.kind != node::Claim::Kind::clock || is_time(claim.clock.now)),
             "a malformed claim");
-  const node::Reply reply{&head.standing,
+  const node::Reply reply{&head.node_state,
                           take<node::Command>(message, head.commands),
                           take<record::Event>(message, head.events),
                           take<node::Delivered>(message, head.deliveries),
@@ -201,7 +202,7 @@ node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const
                           claims,
                           take<std::uint8_t>(message, head.body_bytes)};
   require(message.empty(), "too many bytes");
-  check_standing(head.standing, asked.turn);
+  check_node_state(head.node_state, asked.turn);
   for (const node::Command& command : reply.commands) check_command(command, vehicle.hardware, asked);
   check_history(reply, vehicle, asked);
   return reply;

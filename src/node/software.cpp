@@ -61,7 +61,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
   entries_.clear();
   bodies_.clear();
   claims_.clear();
-  standing_.syncs = 0;
+  node_state_.syncs = 0;
   if (turn.zero != zero_ || turn.submits_end != submits_end_) {
     zero_ = turn.zero;
     application_clock_.set_zero(zero_);
@@ -104,13 +104,13 @@ Reply Software::take(const Turn& turn, EventRing log) {
   if (turn.order != Order::lose_power && turn.order != Order::stop) {
     fire_timers_through(turn.until);
     now_ = turn.until;
-    standing_.interest = interest(setup_.eager || turn.eager);
+    node_state_.interest = interest(setup_.eager || turn.eager);
     if (const Nanos time = application_clock_.read(now_).now; time != kLongAgo)
-      standing_.battery = {now_, time};
-    if (turn.survey) standing_.status = stack_->status();
+      node_state_.battery = {now_, time};
+    if (turn.survey) node_state_.status = stack_->status();
   }
-  if (turn.survey) standing_.marks = stack_->marks();
-  return {&standing_, commands_, events_, deliveries_, entries_, claims_, bodies_};
+  if (turn.survey) node_state_.marks = stack_->marks();
+  return {&node_state_, commands_, events_, deliveries_, entries_, claims_, bodies_};
 }
 
 void Software::start(const Turn& turn) {
@@ -258,7 +258,7 @@ void Software::follow_up() {
   request_bytes_.clear();
   if (disk_ && disk_->syncing() && sync_ends_ == kNever) {
     sync_ends_ = now_ + setup_.vehicle.hardware.disk_sync;
-    ++standing_.syncs;
+    ++node_state_.syncs;
     refresh_own_timer();
   }
 }

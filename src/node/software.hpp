@@ -141,7 +141,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   std::vector<Entry> given_;       // to the application, in this callback
   std::vector<Serial> submitted_;  // by stream
 
-  Standing standing_;
+  NodeState node_state_;
   std::vector<Command> commands_;
   std::vector<record::Event> events_;
   std::vector<Delivered> deliveries_;

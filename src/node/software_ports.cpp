@@ -42,9 +42,9 @@ bool Software::replay(Range range) { return fetch({.kind = Request::Kind::replay
 bool Software::fetch_latest() { return fetch({.kind = Request::Kind::fetch_latest}); }
 
 bool Software::leave() {
-  if (standing_.leaving || !stack_->may_leave()) return standing_.leaving;
+  if (node_state_.leaving || !stack_->may_leave()) return node_state_.leaving;
   requests_.push_back({.kind = Request::Kind::leave});
-  return standing_.leaving = true;
+  return node_state_.leaving = true;
 }
 
 bool Software::fetch(const Request& request) {

@@ -84,7 +84,7 @@ struct Claim {
 };
 
 // The part of a reply that has a fixed size.
-struct Standing {
+struct NodeState {
   protocol::Interest interest;  // in bus time, the application's and the disk's wishes included
   std::uint32_t syncs = 0;      // begun in this turn
   bool leaving = false;
@@ -95,7 +95,7 @@ struct Standing {
 
 // Valid until the node's next turn.
 struct Reply {
-  const Standing* standing = nullptr;
+  const NodeState* node_state = nullptr;
   std::span<const Command> commands;
   std::span<const record::Event> events;
   std::span<const Delivered> deliveries;

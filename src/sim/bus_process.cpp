@@ -51,7 +51,8 @@ class BusProcess {
   int run() {
     simulate();
     const bool every_disk = disks_are_here();
-    verify::Verdict verdict = checker_.finish(every_disk ? verify::disk_log(options_.folder) : verify::Log{});
+    verify::Verdict verdict =
+        checker_.finish(every_disk ? verify::disk_log(options_.folder) : verify::RecoveredLog{});
     verdict.end.wall_s = wall_s();
     verify::write_summary(options_.folder, info_, verdict);
     line_.clear();

@@ -193,17 +193,17 @@ void Engine::serve(NodeSet nodes, node::Turn turn) {
 void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& reply) {
   Seat& seat = seats_[node];
   seat.caught_up = turn.until;
-  if (reply.standing->battery.set_at != kNever) batteries_[node] = reply.standing->battery;
-  counters_.syncs += reply.standing->syncs;
+  if (reply.node_state->battery.set_at != kNever) batteries_[node] = reply.node_state->battery;
+  counters_.syncs += reply.node_state->syncs;
   if (turn.survey) {
-    seat.status = reply.standing->status;
-    seat.marks = reply.standing->marks;
+    seat.status = reply.node_state->status;
+    seat.marks = reply.node_state->marks;
   }
   for (const node::Command& command : reply.commands) schedule(command);
-  alarmed_ |= reply.standing->interest.alarm;
-  wakes_.set(node, reply.standing->interest);
+  alarmed_ |= reply.node_state->interest.alarm;
+  wakes_.set(node, reply.node_state->interest);
   recorder_.add(reply);
-  seat.leaving = reply.standing->leaving;
+  seat.leaving = reply.node_state->leaving;
   for (const node::Claim& claim : reply.claims) {
     if (claim.kind == node::Claim::Kind::left && on_left)
       on_left(node, std::min(recorder_.zero() + claim.at, now_));

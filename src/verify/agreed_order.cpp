@@ -7,7 +7,7 @@ namespace {
 
 using record::HistoryEntry;
 using record::Position;
-using Description = Context::Description;
+using Description = CheckContext::Description;
 
 // Settled positions are kept this far back from the newest, and this far around where a stalled node is.
 constexpr Position kKeptPositions = 4096;
@@ -15,7 +15,7 @@ constexpr Nanos kEarlyAcceptWait = std::chrono::milliseconds(400);
 
 }  // namespace
 
-AgreedOrder::AgreedOrder(Context& context, Submits& submits, Membership& membership)
+AgreedOrder::AgreedOrder(CheckContext& context, Submits& submits, Membership& membership)
     : context_(context),
       submits_(submits),
       membership_(membership),
@@ -165,8 +165,9 @@ bool AgreedOrder::had_correct_member(Nanos at) const {
   const Timeline& timeline = context_.situation.timeline();
   bool found = false;
   for_each_node(timeline.throughout(at, at).in_group, [&](NodeId node) {
-    const Nanos left = timeline.first(at, [&](const Standing& one) { return !contains(one.in_group, node); });
-    const Standing then = timeline.throughout(left, left);
+    const Nanos left =
+        timeline.first(at, [&](const Conditions& one) { return !contains(one.in_group, node); });
+    const Conditions then = timeline.throughout(left, left);
     found |= contains(then.correct & then.established, node);
   });
   return found;
@@ -260,7 +261,7 @@ void AgreedOrder::judge_final_position(NodeId node) {
   });
 }
 
-void AgreedOrder::finish(const Log& log) {
+void AgreedOrder::finish(const RecoveredLog& log) {
   matching_.sweep(kNever);
   unknowns_.sweep();
   timeliness_.settle_refusals(kNever);

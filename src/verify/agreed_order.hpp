@@ -16,14 +16,14 @@ namespace kestrel::verify {
 
 class AgreedOrder final : public Deliveries {
  public:
-  AgreedOrder(Context& context, Submits& submits, Membership& membership);
+  AgreedOrder(CheckContext& context, Submits& submits, Membership& membership);
 
   void on_delivery(const record::Delivery& delivery) override;
   void on_outcome(const record::Event& event, Message& message) override;
   void on_fault(const record::Fault& fault) override { limits_.on_fault(fault, entries()); }
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
-  void finish(const Log& log) override;
+  void finish(const RecoveredLog& log) override;
 
  private:
   struct EarlyAccept {
@@ -51,7 +51,7 @@ class AgreedOrder final : public Deliveries {
   // Null if the position has been forgotten.
   Slot* find_or_add(record::Position position);
 
-  Context& context_;
+  CheckContext& context_;
   Submits& submits_;
   Membership& membership_;
   Timeliness timeliness_;

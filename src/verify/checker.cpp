@@ -69,7 +69,7 @@ struct Checker::State {
     if (fault.kind == FaultKind::restart) left &= ~only(fault.node);
     if (fault.kind != FaultKind::crash) return;
     if (contains(left, fault.node) && submits.any_open(fault.node)) {
-      context.breach(Promise::no_silent_failure, "left-early", fault.at, [&]() -> Context::Description {
+      context.breach(Promise::no_silent_failure, "left-early", fault.at, [&]() -> CheckContext::Description {
         return {fmt::format("{} left before all its messages had their outcomes", context.name(fault.node)),
                 context.line(fault)};
       });
@@ -77,7 +77,7 @@ struct Checker::State {
     submits.on_crash(only(fault.node));
   }
 
-  Context context;
+  CheckContext context;
   Submits submits{context};
   Membership membership{context};
   std::unique_ptr<Deliveries> deliveries;
@@ -131,7 +131,7 @@ void Checker::on_delivery(const record::Delivery& delivery) {
 void Checker::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
   state_->advance(fault.at);
-  Context& context = state_->context;
+  CheckContext& context = state_->context;
   if (fault.kind == FaultKind::omission) ++context.verdict.tally.omissions;
   if (fault.node != kNoNode) state_->on_own_fault(fault);
   if (fault.kind == FaultKind::power_cycle) state_->submits.on_crash(context.vehicle.all_nodes());
@@ -158,7 +158,7 @@ void Checker::on_end(const record::RunEnd& end) {
 
 const Verdict& Checker::so_far() const { return state_->context.verdict; }
 
-Verdict Checker::finish(const Log& log) {
+Verdict Checker::finish(const RecoveredLog& log) {
   Verdict& verdict = state_->context.verdict;
   Situation& situation = state_->context.situation;
   if (!verdict.finished)

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "record/observer.hpp"
-#include "verify/log.hpp"
+#include "verify/recovered_log.hpp"
 #include "verify/verdict.hpp"
 
 namespace kestrel::verify {
@@ -28,7 +28,7 @@ class Checker final : public record::Observer {
   // For progress lines: the findings so far.
   [[nodiscard]] const Verdict& so_far() const;
   // Call once, after the last event.
-  [[nodiscard]] Verdict finish(const Log& log);
+  [[nodiscard]] Verdict finish(const RecoveredLog& log);
 
  private:
   struct State;

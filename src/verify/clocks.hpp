@@ -3,11 +3,11 @@
 
 #include <fmt/format.h>
 
-#include "verify/context.hpp"
+#include "verify/check_context.hpp"
 
 namespace kestrel::verify {
 
-inline void check_clocks(const record::RunEnd& end, Context& context) {
+inline void check_clocks(const record::RunEnd& end, CheckContext& context) {
   const auto counter = [&](const char* name) {
     const auto found = end.counters.find(name);
     return Nanos{found == end.counters.end() ? 0 : found->second};
@@ -17,8 +17,9 @@ inline void check_clocks(const record::RunEnd& end, Context& context) {
   context.verdict.max_clock_error = std::max(context.verdict.max_clock_error, spread);
   if (spread <= bound) return;
   context.breach(Promise::no_silent_failure, "clock-error", counter("clock_spread_at_ns"), [&] {
-    return Context::Description{fmt::format("two nodes' clocks were {:.1f} us apart, and claimed {:.1f} us",
-                                            spread.count() / 1e3, bound.count() / 1e3)};
+    return CheckContext::Description{
+        fmt::format("two nodes' clocks were {:.1f} us apart, and claimed {:.1f} us", spread.count() / 1e3,
+                    bound.count() / 1e3)};
   });
 }
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "record/observer.hpp"
-#include "verify/log.hpp"
+#include "verify/recovered_log.hpp"
 #include "verify/submits.hpp"
 
 namespace kestrel::verify {
@@ -18,7 +18,7 @@ class Deliveries {
   virtual void on_left(NodeId node) = 0;
   // Judges what has become old enough, and forgets it.
   virtual void sweep() = 0;
-  virtual void finish(const Log& log) = 0;
+  virtual void finish(const RecoveredLog& log) = 0;
 };
 
 }  // namespace kestrel::verify

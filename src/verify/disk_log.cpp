@@ -11,9 +11,9 @@ record::HistoryEntry recorded(const disk::Entry& entry) {
   return line;
 }
 
-Log disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
+RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
   const auto log = std::make_shared<disk::AgreedLog>(disks);
-  const auto scan = [log](const Log::Visit& visit) {
+  const auto scan = [log](const RecoveredLog::Visit& visit) {
     while (const auto logged = log->next()) {
       visit(logged->position, recorded(logged->entry));
       if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
@@ -22,6 +22,8 @@ Log disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
   return {scan, log->retained_from()};
 }
 
-Log disk_log(const std::filesystem::path& directory) { return disk_log(disk::disks_of_run(directory)); }
+RecoveredLog disk_log(const std::filesystem::path& directory) {
+  return disk_log(disk::disks_of_run(directory));
+}
 
 }  // namespace kestrel::verify

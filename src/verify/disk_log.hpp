@@ -12,8 +12,8 @@
 namespace kestrel::verify {
 
 // The log on a run's disks: what `kestrel log` prints.
-Log disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks);
-Log disk_log(const std::filesystem::path& directory);
+RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks);
+RecoveredLog disk_log(const std::filesystem::path& directory);
 
 // A disk's entry as a record would have it.
 record::HistoryEntry recorded(const disk::Entry& entry);

@@ -4,7 +4,7 @@ namespace kestrel::verify {
 
 void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content) {
   if (accepted_.add(accept.position, content)) return;
-  context_.breach(Promise::durability, "accept-position", accept.at, [&]() -> Context::Description {
+  context_.breach(Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
     return {"another message was already accepted at this position", context_.line(accept)};
   });
 }
@@ -12,13 +12,13 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
 void Durability::report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,
                         const char* what) {
   if (found.count == 0) return;
-  context_.breach(promise, check, context_.situation.now(), [&]() -> Context::Description {
+  context_.breach(promise, check, context_.situation.now(), [&]() -> CheckContext::Description {
     return {fmt::format("{} {} position {}{}", what, found.exact ? "at" : "in the block from", found.first,
                         found.count > 1 ? fmt::format(", and at {} more", found.count - 1) : "")};
   });
 }
 
-void Durability::finish(const Log& log) {
+void Durability::finish(const RecoveredLog& log) {
   context_.verdict[Promise::durability].checked = static_cast<bool>(log.scan);
   if (!log.scan) return;
   BlockDigests::Discrepancy conflicts;

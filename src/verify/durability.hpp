@@ -2,25 +2,25 @@
 #pragma once
 
 #include "verify/block_digests.hpp"
-#include "verify/context.hpp"
-#include "verify/log.hpp"
+#include "verify/check_context.hpp"
+#include "verify/recovered_log.hpp"
 
 namespace kestrel::verify {
 
 class Durability {
  public:
-  explicit Durability(Context& context) : context_(context) {}
+  explicit Durability(CheckContext& context) : context_(context) {}
 
   void on_delivered(record::Position position, const record::HistoryEntry& entry) {
     delivered_.add(position, entry);
   }
   void on_accept(const record::Event& accept, const record::HistoryEntry& content);
-  void finish(const Log& log);
+  void finish(const RecoveredLog& log);
 
  private:
   void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found, const char* what);
 
-  Context& context_;
+  CheckContext& context_;
   BlockDigests accepted_;
   BlockDigests delivered_;
 };

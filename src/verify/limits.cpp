@@ -17,7 +17,7 @@ double refill_rate(const vehicle::Vehicle& vehicle) {
 
 }  // namespace
 
-Limits::Limits(Context& context)
+Limits::Limits(CheckContext& context)
     : context_(context),
       computers_(context.vehicle.computers()),
       refill_per_second_(refill_rate(context.vehicle)),

@@ -4,13 +4,13 @@
 
 #include <vector>
 
-#include "verify/context.hpp"
+#include "verify/check_context.hpp"
 
 namespace kestrel::verify {
 
 class Limits {
  public:
-  explicit Limits(Context& context);
+  explicit Limits(CheckContext& context);
 
   // `entries`: how many the log has had so far.
   void on_fault(const record::Fault& fault, std::uint64_t entries);
@@ -31,7 +31,7 @@ class Limits {
   void add(NodeSet holders, double entries);
   void pass(std::string limit);
 
-  Context& context_;
+  CheckContext& context_;
   NodeSet computers_;
   double refill_per_second_;
   std::vector<Stock> stocks_;

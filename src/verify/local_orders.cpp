@@ -5,7 +5,7 @@
 namespace kestrel::verify {
 namespace {
 
-using Description = Context::Description;
+using Description = CheckContext::Description;
 
 // A message that one node has and another lacks this much later will never arrive.
 constexpr Nanos kSpreadTime = std::chrono::milliseconds(400);
@@ -16,7 +16,7 @@ constexpr int kLookBack = 4;
 
 }  // namespace
 
-LocalOrders::LocalOrders(Context& context, Submits& submits, Membership& membership)
+LocalOrders::LocalOrders(CheckContext& context, Submits& submits, Membership& membership)
     : context_(context), submits_(submits), membership_(membership) {}
 
 void LocalOrders::on_delivery(const record::Delivery& delivery) {
@@ -168,7 +168,7 @@ void LocalOrders::settle(Nanos before) {
 
 void LocalOrders::sweep() { settle(context_.situation.now() - kSpreadTime); }
 
-void LocalOrders::finish(const Log& /*log*/) {
+void LocalOrders::finish(const RecoveredLog& /*log*/) {
   settle(kNever);
   context_.verdict[Promise::durability].checked = false;
 }

@@ -10,12 +10,12 @@ namespace kestrel::verify {
 
 class LocalOrders final : public Deliveries {
  public:
-  LocalOrders(Context& context, Submits& submits, Membership& membership);
+  LocalOrders(CheckContext& context, Submits& submits, Membership& membership);
 
   void on_delivery(const record::Delivery& delivery) override;
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
-  void finish(const Log& log) override;
+  void finish(const RecoveredLog& log) override;
 
  private:
   // Messages are ranked by their first delivery anywhere, and Message::position holds the rank.
@@ -38,7 +38,7 @@ class LocalOrders final : public Deliveries {
   void settle(Nanos before);
   void judge(const Spread& spread);
 
-  Context& context_;
+  CheckContext& context_;
   Submits& submits_;
   Membership& membership_;
   std::deque<Spread> spreads_;

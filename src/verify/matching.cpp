@@ -143,7 +143,7 @@ Message* Matching::explain(record::Position position, const Slot& slot) {
     }
   }
   const auto report = [&](Promise promise, const char* check, const std::string& what) {
-    context_.breach(promise, check, slot.first_at, [&]() -> Context::Description {
+    context_.breach(promise, check, slot.first_at, [&]() -> CheckContext::Description {
       return {what, context_.line(slot.first_at, slot.first_node, position, entry)};
     });
   };

@@ -11,7 +11,7 @@ namespace kestrel::verify {
 
 class Matching {
  public:
-  Matching(Context& context, Submits& submits, Timeliness& timeliness)
+  Matching(CheckContext& context, Submits& submits, Timeliness& timeliness)
       : context_(context), submits_(submits), timeliness_(timeliness) {}
 
   // Call for the first delivery of each message. The slot must stay where it is while it is `undecided`.
@@ -43,7 +43,7 @@ class Matching {
   void attach(record::Position position, Slot& slot, Message* message);
   Message* explain(record::Position position, const Slot& slot);
 
-  Context& context_;
+  CheckContext& context_;
   Submits& submits_;
   Timeliness& timeliness_;
   std::map<StreamId, std::deque<Doubt>> doubts_;

@@ -6,7 +6,7 @@ namespace kestrel::verify {
 
 using namespace std::chrono_literals;
 
-Membership::Membership(Context& context) : context_(context) { update(); }
+Membership::Membership(CheckContext& context) : context_(context) { update(); }
 
 Membership::Onset Membership::onset() const {
   return {std::max(context_.situation.now(), 0ns), context_.situation.clock()};
@@ -29,9 +29,10 @@ void Membership::update() {
   });
   failed_ = situation.health().failed;
 
-  const Standing& standing = situation.timeline().now();
-  const NodeSet waiting =
-      situation.quorum_lost_at() ? 0 : standing.correct & ~standing.in_group & ~situation.health().leaving;
+  const Conditions& conditions = situation.timeline().now();
+  const NodeSet waiting = situation.quorum_lost_at()
+                              ? 0
+                              : conditions.correct & ~conditions.in_group & ~situation.health().leaving;
   for_each_node(waiting & ~waiting_, [&](NodeId node) { waits_[node] = onset(); });
   waiting_ = waiting;
   late_back_ &= waiting;
@@ -65,7 +66,7 @@ void Membership::judge_removal(NodeId node) {
   if (slow == 0) return;
   failure.reported = true;
   const Nanos now = situation.now();
-  context_.breach(Promise::membership, "removal-time", now - 1ns, [&]() -> Context::Description {
+  context_.breach(Promise::membership, "removal-time", now - 1ns, [&]() -> CheckContext::Description {
     const Nanos paused = now - failure.onset.at - (situation.clock() - failure.onset.clock);
     return {
         fmt::format(
@@ -81,7 +82,7 @@ void Membership::judge_return(NodeId node) {
   if (!expired(waits_[node], kRejoinTime)) return;
   late_back_ |= only(node);
   const Nanos due = context_.situation.now() - 1ns;
-  context_.breach(Promise::recovery, "rejoin-time", due, [&]() -> Context::Description {
+  context_.breach(Promise::recovery, "rejoin-time", due, [&]() -> CheckContext::Description {
     return {fmt::format("{} was healthy and had a quorum from {}, but was not a member {} later",
                         context_.name(node), millis(waits_[node].at), millis(due - waits_[node].at))};
   });
@@ -101,8 +102,8 @@ void Membership::on_view(Nanos at, NodeSet nodes, NodeSet members) {
 NodeSet Membership::beyond_suspicion() const {
   const Timeline& timeline = context_.situation.timeline();
   const Nanos now = context_.situation.now();
-  const Standing standing = timeline.throughout(now, now);
-  return standing.calm ? timeline.now().members() & standing.established : 0;
+  const Conditions conditions = timeline.throughout(now, now);
+  return conditions.calm ? timeline.now().members() & conditions.established : 0;
 }
 
 void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
@@ -110,7 +111,7 @@ void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
   const NodeSet wronged = beyond_suspicion() & ~view.members();
   if (wronged == 0) return;
   context_.situation.on_wronged(wronged);
-  context_.breach(Promise::membership, "correct-removed", at, [&]() -> Context::Description {
+  context_.breach(Promise::membership, "correct-removed", at, [&]() -> CheckContext::Description {
     return {fmt::format("a view removed {}, which was correct", context_.names(wronged)),
             context_.line(at, node, position, view)};
   });
@@ -119,7 +120,7 @@ void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
 void Membership::on_excluded(const record::Event& event) {
   if (!contains(beyond_suspicion(), event.node)) return;
   context_.situation.on_wronged(only(event.node));
-  context_.breach(Promise::membership, "correct-excluded", event.at, [&]() -> Context::Description {
+  context_.breach(Promise::membership, "correct-excluded", event.at, [&]() -> CheckContext::Description {
     return {fmt::format("{} stopped being a member although it was correct", context_.name(event.node)),
             context_.line(event)};
   });

@@ -1,13 +1,13 @@
 // Failed nodes leave the view in time, correct ones never do, and healthy ones get back in.
 #pragma once
 
-#include "verify/context.hpp"
+#include "verify/check_context.hpp"
 
 namespace kestrel::verify {
 
 class Membership {
  public:
-  explicit Membership(Context& context);
+  explicit Membership(CheckContext& context);
 
   // Call whenever the situation has changed, and at next_due().
   void update();
@@ -39,7 +39,7 @@ class Membership {
   [[nodiscard]] NodeSet owing_views() const;
   [[nodiscard]] NodeSet beyond_suspicion() const;
 
-  Context& context_;
+  CheckContext& context_;
   NodeSet failed_ = 0;
   NodeSet waiting_ = 0;  // healthy, but not members
   NodeSet late_back_ = 0;

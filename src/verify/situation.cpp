@@ -145,26 +145,26 @@ void Situation::refresh() {
   excess_ = booting ? "" : !other.empty() ? other : good ? "" : "more than k omissions on every whole bus";
 
   const NodeSet members = health_.correct & joined_ & view_;
-  const Standing standing{.correct = health_.correct,
-                          .in_group = joined_ & view_,
-                          .unhindered = ~health_.hindered,
-                          .alive = ~health_.crashed,
-                          .unpaused = ~health_.paused,
-                          .established = ~grace_.removable(),
-                          .steady = ~grace_.catching_up(),
-                          .reaching_disks = ~health_.short_of_disks,
-                          .within_bound = excess_.empty(),
-                          .calm = booting || (other.empty() && good_but_for_a_burst),
-                          .group_stands = majority(members | wronged_, computers_),
-                          .no_outage = !in_outage()};
-  clock_runs_ = standing.no_outage && !quorum_lost_at_;
-  timeline_.set(now_, standing);
+  const Conditions conditions{.correct = health_.correct,
+                              .in_group = joined_ & view_,
+                              .unhindered = ~health_.hindered,
+                              .alive = ~health_.crashed,
+                              .unpaused = ~health_.paused,
+                              .established = ~grace_.removable(),
+                              .steady = ~grace_.catching_up(),
+                              .reaching_disks = ~health_.short_of_disks,
+                              .within_bound = excess_.empty(),
+                              .calm = booting || (other.empty() && good_but_for_a_burst),
+                              .group_stands = majority(members | wronged_, computers_),
+                              .no_outage = !in_outage()};
+  clock_runs_ = conditions.no_outage && !quorum_lost_at_;
+  timeline_.set(now_, conditions);
   timeline_.forget_before(now_ - kRemembered);
 }
 
 void Situation::end() {
   account();
-  Standing after = timeline_.now();
+  Conditions after = timeline_.now();
   after.in_group = 0;
   timeline_.set(now_ + 1ns, after);
 }

@@ -12,7 +12,7 @@ constexpr Nanos kKept = std::chrono::milliseconds(500);
 
 }  // namespace
 
-Submits::Submits(Context& context) : context_(context), streams_(context.vehicle.streams.size()) {}
+Submits::Submits(CheckContext& context) : context_(context), streams_(context.vehicle.streams.size()) {}
 
 std::string Submits::name(const Message& message) const {
   return fmt::format("{} #{}", context_.vehicle.streams[message.stream].name, message.n);
@@ -33,7 +33,7 @@ void Submits::on_submit(const record::Event& event) {
   Stream& stream = streams_[event.stream];
   const std::uint32_t expected = event.life == stream.life ? stream.next_n : 0;
   if (event.n != expected || event.node != context_.vehicle.streams[event.stream].sender) {
-    context_.breach(Promise::order, "submit-number", event.at, [&]() -> Context::Description {
+    context_.breach(Promise::order, "submit-number", event.at, [&]() -> CheckContext::Description {
       return {fmt::format("the stream's next submit should be #{}, by its own sender", expected),
               context_.line(event)};
     });
@@ -71,7 +71,7 @@ Message* Submits::on_outcome(const record::Event& event) {
   Message* message = find(event.stream, event.life, event.n);
   if (message == nullptr || message->outcome || event.at < message->submitted ||
       event.node != context_.vehicle.streams[event.stream].sender) {
-    context_.breach(Promise::no_silent_failure, "one-outcome", event.at, [&]() -> Context::Description {
+    context_.breach(Promise::no_silent_failure, "one-outcome", event.at, [&]() -> CheckContext::Description {
       return {"an outcome for a message that this node had not submitted, or that already had one",
               context_.line(event)};
     });
@@ -80,11 +80,12 @@ Message* Submits::on_outcome(const record::Event& event) {
   message->outcome = event.kind;
   message->ended = event.at;
   if (message->refused() && message->delivered()) {
-    context_.breach(Promise::no_silent_failure, "refused-delivered", event.at, [&]() -> Context::Description {
-      return {fmt::format("{} was refused, but had been delivered at {}", name(*message),
-                          millis(message->first_delivered)),
-              context_.line(event)};
-    });
+    context_.breach(Promise::no_silent_failure, "refused-delivered", event.at,
+                    [&]() -> CheckContext::Description {
+                      return {fmt::format("{} was refused, but had been delivered at {}", name(*message),
+                                          millis(message->first_delivered)),
+                              context_.line(event)};
+                    });
   }
   return message;
 }
@@ -109,7 +110,7 @@ bool Submits::any_open(NodeId node) const {
 void Submits::sweep() {
   const Nanos horizon = context_.situation.now() - kKept;
   // A stalled node may still deliver what nobody else did.
-  const Standing lately = context_.situation.timeline().throughout(horizon, kNever);
+  const Conditions lately = context_.situation.timeline().throughout(horizon, kNever);
   const bool stalled = (context_.vehicle.all_nodes() & lately.alive & ~lately.correct) != 0;
   for (Stream& stream : streams_) {
     std::vector<Message>& messages = stream.messages;
@@ -129,7 +130,7 @@ void Submits::finish() {
     for (const Message& message : stream.messages) {
       if (message.ended != kNever) continue;
       context_.breach(
-          Promise::no_silent_failure, "no-outcome", message.submitted, [&]() -> Context::Description {
+          Promise::no_silent_failure, "no-outcome", message.submitted, [&]() -> CheckContext::Description {
             return {fmt::format("{} never got an outcome, and its sender did not crash", name(message)),
                     line(message)};
           });

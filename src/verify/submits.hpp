@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "verify/context.hpp"
+#include "verify/check_context.hpp"
 
 namespace kestrel::verify {
 
@@ -31,7 +31,7 @@ struct Message {
 
 class Submits {
  public:
-  explicit Submits(Context& context);
+  explicit Submits(CheckContext& context);
 
   void on_submit(const record::Event& event);
   // Null if the outcome is itself a breach. Pointers into this last until the next submit or sweep.
@@ -61,7 +61,7 @@ class Submits {
 
   void end_lives(NodeSet nodes, Nanos crashed_at);
 
-  Context& context_;
+  CheckContext& context_;
   std::vector<Stream> streams_;
 };
 

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "vehicle/text_file.hpp"
-#include "verify/context.hpp"
+#include "verify/check_context.hpp"
 
 namespace kestrel::verify {
 namespace {

@@ -12,7 +12,7 @@ namespace kestrel::verify {
 inline constexpr Nanos kRemembered = std::chrono::seconds(60);
 
 // How things stand at an instant, or what held throughout a stretch.
-struct Standing {
+struct Conditions {
   NodeSet correct = 0;
   NodeSet in_group = 0;              // in the view, past their joining view, and not `excluded`
   NodeSet unhindered = ~NodeSet{0};  // not paused or cut off, though perhaps crashed or babbling
@@ -28,22 +28,22 @@ struct Standing {
 
   [[nodiscard]] NodeSet members() const { return correct & in_group; }
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }
-  bool operator==(const Standing&) const = default;
+  bool operator==(const Conditions&) const = default;
 };
 
 class Timeline {
  public:
   Timeline() : steps_{{kLongAgo, kLongAgo, {}}} {}
 
-  void set(Nanos at, const Standing& standing);
-  [[nodiscard]] const Standing& now() const { return steps_.back().standing; }
-  [[nodiscard]] Standing throughout(Nanos from, Nanos to) const {
+  void set(Nanos at, const Conditions& conditions);
+  [[nodiscard]] const Conditions& now() const { return steps_.back().conditions; }
+  [[nodiscard]] Conditions throughout(Nanos from, Nanos to) const {
     return steps_.back().since < from ? now() : combine(from, to);
   }
   // The first instant from `from` on at which things stand so, or kNever.
   template <class Predicate>
   [[nodiscard]] Nanos first(Nanos from, Predicate holds) const {
-    const auto found = std::ranges::find_if(step_at(from), steps_.end(), holds, &Step::standing);
+    const auto found = std::ranges::find_if(step_at(from), steps_.end(), holds, &Step::conditions);
     return found == steps_.end() ? kNever : std::max(from, found->since);
   }
   // The last instant up to `at` at which the run was beyond the bound.
@@ -54,13 +54,13 @@ class Timeline {
   struct Step {
     Nanos since{};
     Nanos last_beyond{};  // before `since`
-    Standing standing;
+    Conditions conditions;
   };
 
   [[nodiscard]] std::deque<Step>::const_iterator step_at(Nanos at) const {
     return std::ranges::upper_bound(steps_.begin() + 1, steps_.end(), at, {}, &Step::since) - 1;
   }
-  [[nodiscard]] Standing combine(Nanos from, Nanos to) const;
+  [[nodiscard]] Conditions combine(Nanos from, Nanos to) const;
 
   std::deque<Step> steps_;
 };

@@ -14,14 +14,14 @@ void Timeliness::report(const char* check, Nanos submitted, Nanos at, Describe d
 }
 
 // A node that joined at the instant of the submit is a member from then.
-Standing Timeliness::since_submit(const Slot& slot, Nanos until) const {
+Conditions Timeliness::since_submit(const Slot& slot, Nanos until) const {
   return context_.situation.timeline().throughout(slot.submitted + Nanos{1}, until);
 }
 
 void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position,
                              const record::HistoryEntry& entry, Slot& slot) {
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
-  const Standing in_flight = since_submit(slot, at);
+  const Conditions in_flight = since_submit(slot, at);
   if ((nodes & in_flight.correct) != 0) slot.last_at = at;
   if ((nodes & in_flight.bound_by_deadlines()) != 0) slot.last_bound_at = at;
   raise_worst_figures(at, nodes, slot);
@@ -53,8 +53,8 @@ bool Timeliness::sender_unhindered(const Slot& slot, Nanos until) const {
 bool Timeliness::sender_in_grace(const Slot& slot) const {
   const Timeline& timeline = context_.situation.timeline();
   const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
-  const Standing until_due = timeline.throughout(slot.submitted, std::min(slot.first_at, slot.deadline));
-  const Standing in_flight =
+  const Conditions until_due = timeline.throughout(slot.submitted, std::min(slot.first_at, slot.deadline));
+  const Conditions in_flight =
       contains(until_due.correct, sender) ? until_due : timeline.throughout(slot.submitted, slot.first_at);
   if (contains(in_flight.steady, sender)) return false;
   return contains(in_flight.alive, sender) ||
@@ -97,7 +97,7 @@ void Timeliness::on_flagged(Nanos at, NodeSet members, record::Position position
 void Timeliness::report_missing_flag(Nanos at, NodeSet nodes, record::Position position,
                                      const record::HistoryEntry& entry, const Slot& slot) {
   const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
-  context_.breach(Promise::no_silent_failure, "late-flag", at, [&]() -> Context::Description {
+  context_.breach(Promise::no_silent_failure, "late-flag", at, [&]() -> CheckContext::Description {
     return {fmt::format("{} #{} reached {} after {}, past its deadline of {}, without the late flag",
                         stream.name, slot.n, context_.names(nodes), millis(at - slot.submitted),
                         millis(slot.deadline - slot.submitted)),
@@ -107,7 +107,7 @@ void Timeliness::report_missing_flag(Nanos at, NodeSet nodes, record::Position p
 
 void Timeliness::compare_sender_flags(Nanos at, Message& message, bool late) {
   if (message.late_at_sender.value_or(late) != late) {
-    context_.breach(Promise::no_silent_failure, "accept-flag", at, [&]() -> Context::Description {
+    context_.breach(Promise::no_silent_failure, "accept-flag", at, [&]() -> CheckContext::Description {
       return {fmt::format("the accept of {} and its sender's own delivery differ in their late flags",
                           submits_.name(message)),
               submits_.line(message)};
@@ -139,7 +139,7 @@ void Timeliness::settle_refusals(Nanos before) {
     ++context_.verdict.tally.refused_from_correct;
     if (!context_.timely(event.stream, submitted, until)) continue;
     ++context_.verdict.tally.judged;
-    report("refused", submitted, event.at, [&]() -> Context::Description {
+    report("refused", submitted, event.at, [&]() -> CheckContext::Description {
       return {"a correct member's message was refused, within the bound", context_.line(event)};
     });
   }
@@ -147,7 +147,7 @@ void Timeliness::settle_refusals(Nanos before) {
 
 void Timeliness::breach(const char* check, Nanos at, record::Position position, const Slot& slot,
                         const std::string& what) {
-  report(check, slot.submitted, at, [&]() -> Context::Description {
+  report(check, slot.submitted, at, [&]() -> CheckContext::Description {
     const Message message{.submitted = slot.submitted,
                           .data = slot.entry.data,
                           .life = slot.life,
@@ -182,8 +182,8 @@ void Timeliness::settle(record::Position position, const Slot& slot) {
 void Timeliness::judge_accept(record::Position position, const Slot& slot) {
   const Nanos due = slot.first_at + kAcceptTime;
   if (slot.accepted_at <= due) return;
-  const Standing standing = since_submit(slot, due);
-  if (contains(standing.bound_by_deadlines() & standing.reaching_disks,
+  const Conditions conditions = since_submit(slot, due);
+  if (contains(conditions.bound_by_deadlines() & conditions.reaching_disks,
                context_.vehicle.streams[slot.entry.stream].sender) &&
       context_.timely(slot.entry.stream, slot.submitted, due)) {
     breach("accept-time", due, position, slot,

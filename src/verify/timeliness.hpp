@@ -12,7 +12,7 @@ inline constexpr Nanos kAcceptTime = std::chrono::milliseconds(50);
 
 class Timeliness {
  public:
-  Timeliness(Context& context, Submits& submits) : context_(context), submits_(submits) {}
+  Timeliness(CheckContext& context, Submits& submits) : context_(context), submits_(submits) {}
 
   void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
@@ -36,7 +36,7 @@ class Timeliness {
   void judge_accept(record::Position position, const Slot& slot);
   // Whether the run, the stream and the sender gave no excuse until then.
   [[nodiscard]] bool has_deadline(const Slot& slot, Nanos until) const;
-  [[nodiscard]] Standing since_submit(const Slot& slot, Nanos until) const;
+  [[nodiscard]] Conditions since_submit(const Slot& slot, Nanos until) const;
   [[nodiscard]] bool sender_unhindered(const Slot& slot, Nanos until) const;
   [[nodiscard]] bool sender_in_grace(const Slot& slot) const;
   void compare_sender_flags(Nanos at, Message& message, bool late);
@@ -45,7 +45,7 @@ class Timeliness {
   template <class Describe>
   void report(const char* check, Nanos submitted, Nanos at, Describe describe);
 
-  Context& context_;
+  CheckContext& context_;
   Submits& submits_;
   std::deque<Refused> refusals_;
 };

@@ -5,26 +5,27 @@
 namespace kestrel::verify {
 
 void Unknowns::report(const Unknown& unknown, const char* although) {
-  context_.breach(Promise::no_silent_failure, "unknown", unknown.event.at, [&]() -> Context::Description {
-    return {fmt::format("a message submitted at {} ended `unknown`, although its sender {}",
-                        millis(unknown.submitted), although),
-            context_.line(unknown.event)};
-  });
+  context_.breach(Promise::no_silent_failure, "unknown", unknown.event.at,
+                  [&]() -> CheckContext::Description {
+                    return {fmt::format("a message submitted at {} ended `unknown`, although its sender {}",
+                                        millis(unknown.submitted), although),
+                            context_.line(unknown.event)};
+                  });
 }
 
 bool Unknowns::judge(const Unknown& unknown) {
   const Timeline& timeline = context_.situation.timeline();
   const NodeId sender = unknown.event.node;
   const Nanos told = unknown.event.at;
-  const Standing then = timeline.throughout(told, told);
+  const Conditions then = timeline.throughout(told, told);
   if (!contains(then.reaching_disks, sender) || !then.no_outage) return true;
   if (contains(timeline.throughout(unknown.submitted, told).in_group, sender)) {
     report(unknown, "stayed a member and most disks could be written");
     return true;
   }
 
-  const Nanos back =
-      timeline.first(told, [&](const Standing& one) { return contains(one.in_group | ~one.alive, sender); });
+  const Nanos back = timeline.first(
+      told, [&](const Conditions& one) { return contains(one.in_group | ~one.alive, sender); });
   if (back == kNever) return false;
   const auto restart = std::ranges::lower_bound(restarts_, unknown.submitted);
   const bool group_restarted = restart != restarts_.end() && *restart <= back;

@@ -3,13 +3,13 @@
 
 #include <vector>
 
-#include "verify/context.hpp"
+#include "verify/check_context.hpp"
 
 namespace kestrel::verify {
 
 class Unknowns {
  public:
-  explicit Unknowns(Context& context) : context_(context) {}
+  explicit Unknowns(CheckContext& context) : context_(context) {}
 
   void add(const record::Event& event, Nanos submitted) { open_.push_back({event, submitted}); }
   // Positions have jumped.
@@ -27,7 +27,7 @@ class Unknowns {
   bool judge(const Unknown& unknown);
   void report(const Unknown& unknown, const char* although);
 
-  Context& context_;
+  CheckContext& context_;
   std::vector<Unknown> open_;
   std::vector<Nanos> restarts_;
 };

@@ -54,12 +54,12 @@ struct Replies : testing::Test {
     vehicle.nodes.resize(2);
     vehicle.streams.resize(2);
     vehicle.streams[1].sender = 1;
-    const node::Standing standing;
+    const node::NodeState node_state;
     const std::array commands{node::Command{.at = 10ms + 20us, .frame = {.id = 5}, .node = 1, .load = true}};
     const std::array events{record::Event{.at = 6ms, .stream = 1, .node = 1}};
     const std::array deliveries{node::Delivered{{7ms, 40, 1, 1}, 2, 1}};
     const std::array entries{record::HistoryEntry{.stream = 1, .size = 8}, record::HistoryEntry::view(3)};
-    const node::Reply reply{&standing, commands, events, deliveries, entries};
+    const node::Reply reply{&node_state, commands, events, deliveries, entries};
     good.resize(encoded_size(reply));
     encode(reply, good.data());
   }
@@ -79,9 +79,9 @@ TEST_F(Replies, PassWhole) {
 TEST_F(Replies, CarryLongMessagesOnlyWhole) {
   std::vector<std::uint8_t> bodies;
   record::pack_body(bodies, std::vector<std::uint8_t>(kMaxMessageBytes, 7));
-  const node::Standing standing;
+  const node::NodeState node_state;
   const auto pass = [&](ByteSpan packed) {
-    const node::Reply reply{&standing, {}, {}, {}, {}, {}, packed};
+    const node::Reply reply{&node_state, {}, {}, {}, {}, {}, packed};
     good.resize(encoded_size(reply));
     encode(reply, good.data());
     return decode_reply(good, vehicle, asked).bodies;
@@ -103,7 +103,7 @@ TEST_F(Replies, AreRefusedFromAnotherNodeOrTime) {
 TEST_F(Replies, ThatSurviveFuzzingAreSafeToActOn) {
   const int refused = fuzz(good, 100'000, [&](const Bytes& bytes) {
     const node::Reply reply = decode_reply(bytes, vehicle, asked);
-    ASSERT_GT(reply.standing->interest.at, 10ms);
+    ASSERT_GT(reply.node_state->interest.at, 10ms);
     for (const node::Command& command : reply.commands) {
       ASSERT_TRUE(command.node == 1 && command.bus < 2 && command.mailbox < 3 &&
                   command.frame.base_id() < 2048);

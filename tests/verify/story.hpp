@@ -157,7 +157,7 @@ class Story {
       lines.emplace(one.by.at, [&] { sink.add(one.by, {&one.entry, 1}); });
     for (const auto& [at, add] : lines) add();
     sink.finish({.at = now, .submits_end = now, .marks = {}, .counters = counters});
-    const auto scan = [&](const Log::Visit& visit) {
+    const auto scan = [&](const RecoveredLog::Visit& visit) {
       for (const auto& [position, entry] : log) {
         visit(position, entry);
         if (position == disks_differ_at) visit(position, HistoryEntry::view(1));

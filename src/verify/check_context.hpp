@@ -15,8 +15,8 @@ std::string millis(Nanos time);
 
 constexpr NodeId lowest(NodeSet nodes) { return static_cast<NodeId>(std::countr_zero(nodes)); }
 
-struct Context {
-  Context(vehicle::Vehicle described, BusSet buses_in_use);
+struct CheckContext {
+  CheckContext(vehicle::Vehicle described, BusSet buses_in_use);
 
   // `describe` gives the sentence and the history line. It is called only for the earliest few breaches.
   struct Description {

@@ -7,7 +7,7 @@
 namespace kestrel::verify {
 
 // The agreed log as recovered from the disks alone.
-struct Log {
+struct RecoveredLog {
   using Visit = std::function<void(record::Position, const record::HistoryEntry&)>;
   // In rising positions; a position that two disks disagree on comes twice. If empty, no disks are checked.
   std::function<void(const Visit&)> scan;

@@ -1,4 +1,4 @@
-#include "verify/context.hpp"
+#include "verify/check_context.hpp"
 
 #include <algorithm>
 
@@ -19,18 +19,18 @@ std::string millis(Nanos time) {
   return fmt::format("{:.3f} ms", std::chrono::duration<double, std::milli>(time).count());
 }
 
-Context::Context(vehicle::Vehicle described, BusSet buses_in_use)
+CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use)
     : vehicle(std::move(described)), situation(vehicle, buses_in_use), rates(vehicle), format_(vehicle) {
   lives.fill(1);
   verdict.latency.resize(vehicle.classes.size());
 }
 
-bool Context::is_shown(const Finding& finding, const char* check, Nanos at) {
+bool CheckContext::is_shown(const Finding& finding, const char* check, Nanos at) {
   return finding.first.size() < kShown || at < finding.first[kShown - 1].at ||
          std::ranges::find(finding.first, check, &Violation::check) == finding.first.end();
 }
 
-void Context::keep(Finding& finding, const char* check, Nanos at, Description description) {
+void CheckContext::keep(Finding& finding, const char* check, Nanos at, Description description) {
   finding.first.insert(std::ranges::upper_bound(finding.first, at, {}, &Violation::at),
                        {at, check, std::move(description.what), std::move(description.event)});
   if (finding.first.size() <= kShown) return;
@@ -39,17 +39,17 @@ void Context::keep(Finding& finding, const char* check, Nanos at, Description de
     finding.first.erase(displaced);
 }
 
-std::string Context::names(NodeSet nodes) const {
+std::string CheckContext::names(NodeSet nodes) const {
   const std::string& first = name(lowest(nodes));
   return std::has_single_bit(nodes) ? first : fmt::format("{} and {} more", first, std::popcount(nodes) - 1);
 }
 
-std::string Context::line(const record::Event& event) const { return one_line(format_, event); }
+std::string CheckContext::line(const record::Event& event) const { return one_line(format_, event); }
 
-std::string Context::line(const record::Fault& fault) const { return one_line(format_, fault); }
+std::string CheckContext::line(const record::Fault& fault) const { return one_line(format_, fault); }
 
-std::string Context::line(Nanos at, NodeId node, record::Position position,
-                          const record::HistoryEntry& entry) const {
+std::string CheckContext::line(Nanos at, NodeId node, record::Position position,
+                               const record::HistoryEntry& entry) const {
   return one_line(format_, record::Batch{at, position, lives[node], node}, position, entry);
 }
 
