@@ -50,6 +50,12 @@ def plausible_headers(size):
     return struct.pack("<4sI", b"KLOG", min(size // 2, 1 << 22)) * (size // 8)
 
 
+def test_the_version_is_past_the_released_one(kestrel, released):
+    """The library is named by its first two numbers, and a program built for another crashes in it."""
+    version = kestrel("--version").stdout.split()[1]
+    assert [*map(int, version.split(".")[:2])] > [*map(int, released.name.split(".")[:2])]
+
+
 @pytest.mark.parametrize("command", ["history", "log"])
 def test_a_released_run_prints_what_its_own_version_printed(kestrel, released, run, command):
     result = kestrel(command, run)
