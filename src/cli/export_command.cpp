@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cli/command.hpp"
+#include "cli/cut_short.hpp"
 #include "cli/named.hpp"
 #include "cli/time_window.hpp"
 #include "deploy/deployment.hpp"
@@ -63,6 +64,7 @@ class ExportCommand final : public Command {
                  left_out, trace::kLongestFdFrame);
     }
     if (std::fflush(out) != 0 || std::ferror(out) != 0) fail_to_write();
+    remark_if_cut_short(reader);
     return kExitOk;
   }
 

@@ -1,4 +1,5 @@
 #include "cli/command.hpp"
+#include "cli/cut_short.hpp"
 #include "cli/named.hpp"
 #include "cli/time_window.hpp"
 #include "record/history_filter.hpp"
@@ -30,6 +31,7 @@ class HistoryCommand final : public Command {
     // From the start, since the record says only once which life a node is in.
     reader.replay(filter, {.attempts = false, .to = query.to});
     printer.flush();
+    remark_if_cut_short(reader);
     return kExitOk;
   }
 

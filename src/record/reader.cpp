@@ -53,7 +53,8 @@ Extent Reader::extent() const {
   Extent extent;
   while (const auto header = chunks.next()) {
     // Attempts count only once the history that goes with them is there.
-    if (header->kind != ChunkKind::attempts) extent = {chunks.offset(), header->to};
+    if (header->kind != ChunkKind::attempts)
+      extent = {chunks.offset(), header->to, header->kind == ChunkKind::end};
   }
   return extent;
 }

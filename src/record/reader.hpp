@@ -28,6 +28,7 @@ struct ResumePoint {
 struct Extent {
   std::uintmax_t bytes = 0;
   Nanos to = kLongAgo;
+  bool finished = false;  // it closes with the end of a run
 };
 
 class Reader {

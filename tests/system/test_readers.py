@@ -91,6 +91,15 @@ def test_a_record_padded_with_zeros_is_refused_at_once(capped, run, command):
     assert "MiB of zeros follow" in capped(command, run, status=2).stderr
 
 
+@pytest.mark.parametrize("command", ["history", "export"])
+def test_a_record_that_is_cut_short_is_printed_with_a_remark(kestrel, run, command):
+    whole = kestrel(command, run)
+    assert whole.stderr == ""
+    os.truncate(run / "record.kr", (run / "record.kr").stat().st_size // 2)
+    part = kestrel(command, run)
+    assert part.stdout != whole.stdout and "it is cut short" in part.stderr
+
+
 def test_the_log_does_not_depend_on_the_rest_of_the_record(capped, released, run):
     os.truncate(run / "record.kr", HUGE)
     result = capped("log", run)

@@ -1,0 +1,19 @@
+// For the commands that print a record, whose output cannot show that its end is missing.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "record/reader.hpp"
+
+namespace kestrel::cli {
+
+inline void remark_if_cut_short(const record::Reader& reader) {
+  const record::Extent extent = reader.extent();
+  if (extent.finished) return;
+  fmt::print(
+      stderr,
+      "kestrel: the record stops at {:.3f} s: it is cut short, or its run was killed or is still going\n",
+      Seconds(std::max(extent.to, Nanos{0})).count());
+}
+
+}  // namespace kestrel::cli
