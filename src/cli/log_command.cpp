@@ -7,6 +7,7 @@
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/vehicle_file.hpp"
 #include "verify/block_digests.hpp"
 #include "verify/checker.hpp"
 #include "verify/disk_log.hpp"
@@ -36,23 +37,38 @@ class Accepted final : public record::Observer {
 class LogCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"DIR", &directory_, "The folder of a run", kRequired}};
+    return {{"DIR", &directory_, "The folder of a run", kRequired},
+            {"--vehicle", &vehicle_file_, "The vehicle file, for disks whose run's record is lost"}};
   }
 
   int run() override {
+    if (!vehicle_file_.empty()) return recover(vehicle::load_vehicle(vehicle_file_), {});
     // What is printed comes from the disks alone. The record gives the names of the nodes and streams.
-    const record::Reader reader(directory_);
-    const vehicle::Vehicle& vehicle = reader.info().vehicle;
+    const record::Reader reader = open_record();
     if (!verify::keeps_log(reader.info().protocol)) {
       fmt::print(stderr, "kestrel: {} keeps no log\n", reader.info().protocol);
       return kExitOk;
     }
     // Before the disks, which in a live run can then only be further on.
-    Accepted accepted(reader);
+    return recover(reader.info().vehicle, Accepted(reader).positions);
+  }
+
+ private:
+  [[nodiscard]] record::Reader open_record() const {
+    try {
+      return record::Reader(directory_);
+    } catch (const vehicle::InputError& error) {
+      if (!is_directory(directory_ / "disks")) throw;
+      throw vehicle::InputError(
+          fmt::format("{}; to read the disks without it, give --vehicle", error.what()));
+    }
+  }
+
+  int recover(const vehicle::Vehicle& vehicle, verify::BlockDigests accepted) {
     name_blank_disks(vehicle);
     disk::AgreedLog log(disk::disks_of_run(directory_));
-    const bool agreed = print(log, vehicle, accepted.positions);
-    const auto lost = accepted.positions.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
+    const bool agreed = print(log, vehicle, accepted);
+    const auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
     if (lost.count != 0) {
       fmt::print(stderr, "kestrel: the disks lack {} of the accepted messages, the first at position {}\n",
                  lost.count, lost.first);
@@ -62,7 +78,6 @@ class LogCommand final : public Command {
     return agreed && lost.count == 0 ? kExitOk : kExitBroken;
   }
 
- private:
   void name_blank_disks(const vehicle::Vehicle& vehicle) const {
     for_each_node(vehicle.computers(), [&](NodeId node) {
       const std::filesystem::path folder = disk::disk_folder(directory_, node);
@@ -99,6 +114,7 @@ class LogCommand final : public Command {
   }
 
   std::filesystem::path directory_;
+  std::filesystem::path vehicle_file_;
   bool log_has_entries_ = false;
 };
 

@@ -107,6 +107,14 @@ def test_the_log_does_not_depend_on_the_rest_of_the_record(capped, released, run
     assert "cannot tell whether the log is whole" in result.stderr
 
 
+@pytest.mark.parametrize("lose", [os.remove, lambda file: os.truncate(file, 0)], ids=["absent", "empty"])
+def test_the_log_can_be_read_without_any_record(kestrel, released, run, lose):
+    lose(run / "record.kr")
+    assert "give --vehicle" in kestrel("log", run, status=2).stderr
+    result = kestrel("log", run, "--vehicle", released / "vehicle.toml")
+    assert result.stdout == (released / "log.jsonl").read_text()
+
+
 @pytest.mark.parametrize("junk", ["zeros", "zeros, sealed", 500_000, 12_000_000])
 def test_junk_at_the_end_of_every_disk_costs_no_entry(kestrel, capped, released, run, junk):
     for segment in segments(run):
