@@ -90,7 +90,7 @@ struct Checker::State {
 Checker::Checker(const record::RunInfo& info)
     : state_(std::make_unique<State>(info.vehicle, published(info.protocol))) {
   for_each_node(info.vehicle.all_nodes() & ~info.first_nodes, [&](NodeId node) {
-    on_fault({.at = kLongAgo, .kind = record::FaultKind::crash, .node = node});
+    on_fault({.at = kLongAgo, .kind = vehicle::FaultKind::crash, .node = node});
   });
 }
 
