@@ -5,6 +5,7 @@ Exits 1 if it ever beats a bound. The scenarios that do are left in --keep.
 """
 
 import argparse
+import json
 import re
 import subprocess
 import tomllib
@@ -14,6 +15,7 @@ from pathlib import Path
 from statistics import median
 
 KESTREL = Path(__file__).resolve().parents[1] / "build/release/kestrel"
+NO_BOUND_US = 1e12
 
 
 def kestrel(*arguments: object) -> str:
@@ -23,9 +25,22 @@ def kestrel(*arguments: object) -> str:
     return result.stdout
 
 
+def bounded_targets(vehicle: Path, one_bus_out: bool) -> set[str]:
+    """There is nothing to beat in the others."""
+    analysis = json.loads(kestrel("analyze", vehicle, "--json"))
+    stream_key, removal_key = (
+        ("one_bus_out_us", "removal_one_bus_out_us") if one_bus_out else ("worst_us", "removal_us")
+    )
+    worst = {"removal": analysis[removal_key]}
+    for stream in analysis["streams"]:
+        worst[stream["class"]] = max(worst.get(stream["class"], 0), stream[stream_key])
+    return {name for name, time in worst.items() if time < NO_BOUND_US}
+
+
 def attack(seed: int, options: argparse.Namespace) -> dict[str, float]:
     """Found over analysed, for each class that has streams and a bound, and for removal."""
-    text = kestrel("generate", "--shape", options.shape, "--seed", seed)
+    load = ["--load", options.load] if options.load else []
+    text = kestrel("generate", "--shape", options.shape, "--seed", seed, *load)
     for key in ("omissions", "crashes"):
         if (most := getattr(options, key)) is not None:
             text = re.sub(
@@ -36,16 +51,17 @@ def attack(seed: int, options: argparse.Namespace) -> dict[str, float]:
     targets = {stream["class"]: ["--class", stream["class"]] for stream in tomllib.loads(text)["stream"]}
     effort = ["--jobs", 1, "--climbs", options.climbs, "--steps", options.steps]
     effort += ["--one-bus-out"] if options.one_bus_out else []
+    bounded = bounded_targets(vehicle, options.one_bus_out)
     ratios = {}
     for name, target in (targets | {"removal": ["--removal"]}).items():
-        if options.only and name not in options.only:
+        if name not in bounded or (options.only and name not in options.only):
             continue
         scenario = kestrel("adversary", vehicle, *target, *effort)
         found, analysed = map(float, re.findall(r"(\S+) us", scenario.splitlines()[0]))
         if found > analysed:
             (options.keep / f"vehicle-{seed}-{name}.toml").write_text(scenario)
             print(f"seed {seed}, {name}: {found} us beats {analysed} us", flush=True)
-        if 0 < found and analysed < float("inf"):
+        if found > 0:
             ratios[name] = found / analysed
     if all(ratio <= 1 for ratio in ratios.values()):
         vehicle.unlink()
@@ -57,6 +73,7 @@ def main() -> None:
     parser.add_argument("--vehicles", type=int, default=100)
     parser.add_argument("--first", type=int, default=1, help="the first vehicle's seed")
     parser.add_argument("--shape", default="random")
+    parser.add_argument("--load", type=float, help="in place of the shape's own")
     parser.add_argument("--only", nargs="*", help="classes, or removal")
     parser.add_argument("--omissions", type=int, help="declare no more than this")
     parser.add_argument("--crashes", type=int, help="declare no more than this")

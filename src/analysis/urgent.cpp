@@ -29,8 +29,10 @@ class UrgentAnalysis {
     faults_ = faults;
     std::vector<StreamBound> bounds(flows_.size(), {Nanos{0}, {}});
     for (const Nanos start : instants_) {
-      const std::vector<Term> terms = busy_period(start);
-      if (outlasts_hold_back(terms)) return {flows_.size(), {kNever, terms}};
+      std::vector<Term> terms = busy_period(start, 1);
+      if (total(terms) > limit(1)) return {flows_.size(), {kNever, terms}};
+      terms = busy_period(start, 2);
+      if (total(terms) > limit(2)) return {flows_.size(), {kNever, terms}};
       for (std::size_t rank = 0; rank < flows_.size(); ++rank) {
         const Nanos head_start = std::max(Nanos{0}, first_release(flows_[rank], start));
         if (total(terms) - head_start <= bounds[rank].worst) continue;
@@ -44,7 +46,7 @@ class UrgentAnalysis {
  private:
   // Whether a message can be released while an earlier one's round is under way.
   [[nodiscard]] bool overlaps(Nanos start) const {
-    const Nanos length = total(busy_period(start));
+    const Nanos length = total(busy_period(start, 1));
     std::int64_t count = 0;
     for (const Trigger& trigger : rounds_.triggers)
       count += releases(trigger.releases, first_release(trigger.releases, start), length);
@@ -70,7 +72,7 @@ class UrgentAnalysis {
     return rounds_.worst_frame(0) + rounds_.worst_frame(0, true);
   }
 
-  [[nodiscard]] std::vector<Term> terms_within(Nanos start, Nanos length) const {
+  [[nodiscard]] std::vector<Term> terms_within(Nanos start, Nanos length, int rounds) const {
     Nanos frames{0};
     Nanos first_frames{0};
     for (const Flow& flow : flows_) {
@@ -89,19 +91,20 @@ class UrgentAnalysis {
             {"omissions", windows * faults_.omissions * recovery.omission()},
             {"failed nodes", faults_.crashes * recovery.failed_node()},
             {"the other bus", recovery.other_bus()},
-            {"a second round", recovery.second_round()}};
+            {"a second round", rounds > 1 ? recovery.second_round() : Nanos{0}}};
   }
 
   // The costs of recoveries hold only while slow frames are held back, and hold-back has a limit. Past it,
-  // the terms are only a first estimate. It starts afresh for the second round, which is the last term.
-  [[nodiscard]] bool outlasts_hold_back(const std::vector<Term>& terms) const {
-    return total(terms) - terms.back().time > timing_.reaction + 2 * timing_.frame + timing_.longest_hold;
+  // the terms are only a first estimate. It starts afresh with each round.
+  [[nodiscard]] Nanos limit(int rounds) const {
+    return timing_.reaction + 2 * timing_.frame + rounds * timing_.longest_hold;
   }
 
-  [[nodiscard]] std::vector<Term> busy_period(Nanos start) const {
+  // Until the commit of the first round, or of the second if the faults can call for one.
+  [[nodiscard]] std::vector<Term> busy_period(Nanos start, int rounds) const {
     for (Nanos length = timing_.bit;;) {
-      std::vector<Term> terms = terms_within(start, length);
-      if (total(terms) <= length || outlasts_hold_back(terms)) return terms;
+      std::vector<Term> terms = terms_within(start, length, rounds);
+      if (total(terms) <= length || total(terms) > limit(rounds)) return terms;
       length = total(terms);
     }
   }
