@@ -28,8 +28,11 @@ StreamBound removal_bound(const Rounds& rounds, Faults faults) {
   if (response.total == kNever) return {};
 
   const Nanos followers = faults.crashes > 0 ? timing.overdue / 2 + plan.seats() * timing.frame : Nanos{0};
+  // A computer that missed its last message takes the relay from the other bus for a sign of life.
+  const Nanos relay = faults.buses == Buses::any ? timing.round_period + timing.round : Nanos{0};
   const std::vector<Term> terms{
       {"a stalled node's last frames", timing.watchdog + timing.frame},
+      {"a relay of its last message", relay},
       {"a life-sign period", timing.life_sign},
       {"until it is overdue", timing.overdue + followers},
       {"polls", work},

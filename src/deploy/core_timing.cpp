@@ -21,6 +21,14 @@ constexpr int kUrgentBits = 5000;
 constexpr int kErrorFrameBits = 24;
 constexpr int kUsualErrorBits = 17;  // after an error in a frame's last bits
 
+NodeSet speaking_within(const Vehicle& vehicle, Nanos gap) {
+  NodeSet nodes = 0;
+  for (const Stream& stream : vehicle.streams) {
+    if (!stream.min_gap && stream.period + stream.jitter < gap) nodes |= only(stream.sender);
+  }
+  return nodes;
+}
+
 }  // namespace
 
 bool is_urgent_class(const Vehicle& vehicle, int class_index) {
@@ -76,6 +84,11 @@ Timing core_timing(const Vehicle& vehicle) {
   const Nanos polls = (std::min(vehicle.bound.omissions, 8) + 2) * (t.frame + can::worst_bits(0) * bit);
   const Nanos reserve = t.watchdog + t.frame + t.overdue * 3 / 2 + polls + 2400 * tick;
   t.life_sign = std::max(vehicle.bound.removal - reserve, vehicle.bound.removal / 2);
+  // Where every node speaks more often anyway, a period that leaves room for all of the bound's faults is
+  // free.
+  if (const Nanos brisk = vehicle.bound.removal * 3 / 5;
+      speaking_within(vehicle, brisk) == vehicle.all_nodes())
+    t.life_sign = std::min(t.life_sign, brisk);
   t.catch_up = vehicle.bound.removal * 3 / 5;
 
   t.exclusion = std::max<Nanos>(50ms, 10000 * tick);

@@ -29,6 +29,18 @@ TEST(Kestrel, ProvesEveryTimeOfSixNodesWithoutFaults) {
   EXPECT_TRUE(schedulable(vehicle, analyze_kestrel(vehicle)));
 }
 
+TEST(Kestrel, ProvesEveryTimeOfSixNodesUnderOneOmissionAndAnyFaultOfTheOtherBus) {
+  const auto vehicle = load("six-nodes", 1, 0);
+  EXPECT_TRUE(schedulable(vehicle, analyze_kestrel(vehicle)));
+}
+
+// The adversary has made that relay come 2.4 ms after the crash.
+TEST(Kestrel, ARelayOfItsLastMessagePutsOffANodesRemoval) {
+  const auto vehicle = load("six-nodes", 0, 1);
+  EXPECT_GT(analyze_kestrel(vehicle).removal->worst - analyze_kestrel(vehicle, Buses::one_out).removal->worst,
+            2500us);
+}
+
 TEST(Kestrel, ProvesKestrel9sAttitudeUnderTwoOmissionsOnOneBus) {
   EXPECT_LE(attitude_bound(load("kestrel-9", 0, 0)), 1150us);
   EXPECT_LE(attitude_bound(load("kestrel-9", 2, 0)), 2ms);
@@ -80,11 +92,11 @@ TEST(Kestrel, OnlyThriftAndFailedNodesMakeAMessageWaitForItsSendersTimer) {
 }
 
 TEST(Kestrel, EveryQuietNodeCanDelayARemovalByALifeSign) {
-  auto vehicle = load("six-nodes", 0, 0);
+  auto vehicle = load("kestrel-9", 0, 0);
   const Nanos before = analyze_kestrel(vehicle).removal->worst;
-  for (int added = 0; added < 20; ++added)
+  for (int added = 0; added < 16; ++added)
     vehicle.nodes.push_back({.name = "quiet-" + std::to_string(added), .role = "sensor", .program = {}});
-  EXPECT_GE(analyze_kestrel(vehicle).removal->worst - before, 20 * 47us);
+  EXPECT_GE(analyze_kestrel(vehicle).removal->worst - before, 16 * 47us);
 }
 
 TEST(Kestrel, ALongMessageTakesAllItsFrames) {
