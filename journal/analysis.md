@@ -104,3 +104,103 @@ returning computer that sits out until it has followed a whole round.
 
 The slower classes need changes of their own. Life-signs at spread phases would cost about 2.4% of the bus, and with lists
 and disk announcements ranked below control should bring control and the removal within their times.
+
+## After turns were taken on each bus by itself
+
+**Problem.** The round policy had changed, so the fault costs no longer matched the code, and `analyze` proved no example.
+I read the costs off the policy again, and used the adversary's traces to find the cases that I had missed. Times are
+Kestrel-9's, in µs. A *reply* is a gap of 17 and its frame. The longest frame is 141, an error frame 24, an ask 97 as a
+reply, an answer 158, and a turn 26.
+
+### A round without faults: 1,052
+
+Reaction 20, a slower frame 141, three messages 423, accept 152, vote and commit 184, less the last intermission. Tags
+are wide only after an election. That made 917, and I believed it until a run of 40 s without faults took 1,080:
+
+- The reply to a poll and a vouch are not held back, so both can land in a round: 135. A poll comes about eleven times a
+  second, when a life-sign is late.
+- The accept that had queued behind one of them went twice. An offer was loaded after the attempt had begun, and was not
+  withdrawn. I fixed that, and the same run then took 914.
+
+The adversary had found neither, since its runs are 20 ms long and it aims only faults.
+
+### An omission: 425
+
+| what is hit | what follows | cost |
+| --- | --- | --- |
+| a message, and its sender sees it | error 24, the repeat 141, an ask 97, the answer 158 | 420 |
+| a message, unseen at the owner | error 24, a recall 85, the answer 158, and 158 for the frame that was on the wire when the recall was loaded, which it lists as lacking | 425 |
+| the accept | error 24, an ask 97, the accept 152 | 273 |
+| a vote or the commit | error 24, a slow frame 141, an ask 97, the commit 92 | 354 |
+| a recall or an ask | error 24, the same again | 146 |
+
+A trace showed 485, because the leader counted errors from before its accept and asked for the commit. I fixed that
+rather than charge it. Off the ticks the owner also waits a turn, and two omissions can leave a message for a second round.
+
+### The other bus
+
+A living owner proposes as soon as either bus has brought it everything, so without other faults that bus costs nothing.
+With an omission it costs one more answer (158): the owner sends a message that a recall is already fetching. With a failed
+node it can put off the suspicion. It may come back with the whole tick to send (423), then have k errors with their repairs
+(420 each), and one more before it is proved faulty (189). A trace had followers wait 630 µs in silence for that.
+
+### A failed node: 935, and a second round of 1,120
+
+Three turns of silence 84, three promises with votes 426, wide tags 40, a call for its own message 140, and an ask with its
+answer if it comes back, 255. I wanted to leave out the second round, since a crash alone costs about 250. But on a
+five-node vehicle at k=1, f=1 the adversary found 2.41 ms: a leader that was cut off proposed half a tick, and its promise
+bound the next owner. After the protocol learnt to sit out a round, it still found 2.23 ms, even at k=0. Every slow case
+has a leader that comes back. So no vehicle with a 2 ms class is proved at f above 0, and none should be.
+
+### The slower classes
+
+| cause | cost | why |
+| --- | --- | --- |
+| the round | a tick period, less the round just missed, and a round | |
+| a patient class | its linger, a period, a list's own wait | lists are written only at commits |
+| an omission | 425 in each window, and a slower frame ahead of the reply | a missed recall is now repeated, so the sender's timer is not needed |
+| the other bus, prompt | 1,250 + k·158 + 26, and a round of its own | see below |
+| the other bus, patient | k periods | each error there can hold the message or its list past a round |
+| thrift | a setback of 15 ms | its only copy may take the bus that fails |
+| a failed node | a setback of the resend time, an election, and its asks for the rounds that computers keep | a leader that is cut off between rounds sees no error, and recalls nothing |
+
+A *setback* splits the wait for the bus in two. Treating the pause as blocking would count all that outranks the message
+during it, which at 70% load more than triples it. Each flow can strike only once more in two waits than in one as long as
+both, so I add the lesser of its period and the pause to its jitter.
+
+A stream's window fills only if its ordinary latency is too long. Counting setbacks there too gave 60 to 70 ms for
+telemetry on vehicles at 35% load; it is now 37 to 48.
+
+### Removal
+
+A stalled node's last frames, a life-sign period, `overdue`, and one busy period. That holds k+2 polls with a slower frame
+after each, every other node's life-sign, the ticks, and either a round or the wait for a tick. Two things came from the other bus:
+
+- If it died during the polls, the leader waited for other traffic to show that. It now polls on, so that costs three frames.
+- On 11 generated vehicles the adversary beat my first bound twice, by up to 0.8 ms. A computer had missed the dead node's
+  last message, and took its relay for a sign of life. That is now a term of a round period and a round. Sending relays in
+  the long form sooner would remove it, but adds load just where a bus is damaged.
+
+### Protocol changes, measured on the bounds
+
+| change | effect | kept |
+| --- | --- | --- |
+| A prompt message waits only so long for its second copy. | With a bus stuck dominant, control took 18.8 ms on a five-node vehicle, and then 5.0. The bound no longer grows by a period for each omission. | yes |
+| `disk` ranks below prompt data. | Control's bound falls by 0.27 ms with three computers, and from 17.3 to 15.5 on Kestrel-9. | yes |
+| `list` and `time` too. | About 0.1 ms each. A list would wait behind control, which telemetry pays for, and a reading expires. Not built. | no |
+| 11 and 9 stamps where identifiers are spare. | 0.6 ms off control's `late` margin. But a replay was delivered twice: the filter allows for two stamps in a long frame's slack, and there were three. | no |
+| Life-signs every 12 ms where every node speaks that often. | Proves the removal on `six-nodes` and `nodes-3`, with no change in load. | yes |
+| The same with up to eight quiet nodes. | Proves it on the examples, for 0.2 to 0.3 points of load. | not yet |
+
+### Why Kestrel-9 is not proved at any bound
+
+Its 42 nodes without an urgent stream can have their life-signs fall due together. That is 2 ms of frames, and another
+tick's round, ahead of both control and the polls. I looked for a way round that costs no load, and found none:
+
+- Timing each from its frame on the bus spaces them, but leaves trains that fill the bus.
+- Slots on a grid of a quarter period still fill 60% of it. Fixed phases cost 2.4% of the bus.
+- Polls that outrank life-signs would be sent whenever a round has held one up, which I estimate at 1.8%.
+- Taking phases as random would prove much more, but it is not a worst case.
+
+Bulk has no bound because its wait is long enough to count each quiet node's life-signs at the full rate, control in the
+long form and sporadic streams at their least gap. That fills the bus, where a run shows 88%.

@@ -137,6 +137,9 @@ Nanos Rounds::longest_lull(int failed) const {
   return std::min(lull, between_ticks);
 }
 
+// One mailbox is kept for offers, and one has just been emptied.
+bool Rounds::leaves_gaps() const { return gap > std::max(plan.mailboxes - 2, 0) * usual_frame(0); }
+
 Nanos Rounds::deferral() const {
   return plan.ticks.empty() ? Nanos{0} : plan.timing.round + 2 * plan.timing.frame;
 }

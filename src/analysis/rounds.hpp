@@ -42,6 +42,8 @@ struct Rounds {
   [[nodiscard]] Nanos usual_length() const;
   // The longest from one trigger to the next if so many senders fail, or kNever.
   [[nodiscard]] Nanos longest_lull(int failed) const;
+  // A node cannot keep its mailboxes filled, so a slower frame can come between two of its own.
+  [[nodiscard]] bool leaves_gaps() const;
   // A round that is due this soon before a tick waits for it.
   [[nodiscard]] Nanos deferral() const;
   // The share of a list, or of a further round, that naming takes for each frame of the stream on average.

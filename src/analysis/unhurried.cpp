@@ -120,6 +120,11 @@ Response Unhurried::queueing(Rank rank, const Flow& own, bool windowed, Setbacks
   const Seconds turn = (plan_.class_of(rank).linger + cycle_) / window_of(plan_.channels[rank]);
   const Nanos unused = std::chrono::ceil<Nanos>((1 - contenders_.load()) * turn) - own.cost;
   contention.own_gap = windowed ? std::max(unused, Nanos{0}) : Nanos{0};
+  if (rounds_.leaves_gaps()) {
+    std::ranges::copy(gaps_[plan_.channels[rank].node], std::back_inserter(contention.higher));
+    contention.own_gap = std::max(contention.own_gap, timing_.frame);
+    contention.blocking += timing_.frame;  // after its life-sign
+  }
   return backlogged_ ? Response{} : worst_response(contention);
 }
 
@@ -158,6 +163,8 @@ StreamBound Unhurried::next_stream(Rank rank) {
   const Nanos window_wait = windowed ? ordering(rank) : Nanos{0};
   own.jitter += window_wait;
   contenders_.add_stream(rank, own, std::min(queued.total, timing_.life_sign) + window_wait);
+  own.cost = timing_.frame;
+  gaps_[channel.node].push_back(own);
   return worst;
 }
 

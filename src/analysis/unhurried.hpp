@@ -33,7 +33,8 @@ class Unhurried {
   Nanos cycle_{};    // from an arrival at the leader to the commit of the next accept
   Nanos listing_{};  // from the commit at which a list is written to the one that orders it
   Nanos resent_{};   // the further parts of the longest message so far
-  bool backlogged_;  // a stream has no bound, so neither has what it outranks
+  std::array<std::vector<Flow>, kMaxNodes> gaps_;  // that each node's frames so far can leave
+  bool backlogged_;                                // a stream has no bound, so neither has what it outranks
 };
 
 }  // namespace kestrel::analysis

@@ -64,7 +64,7 @@ class UrgentAnalysis {
     int together = 0;
     for (const Flow& flow : flows_)
       together += flow.offset && first_release(flow, start) < timing_.frame ? flow.burst : 0;
-    return together > 1 && rounds_.punctual ? Nanos{0} : timing_.frame;
+    return together > 1 && rounds_.punctual && !rounds_.leaves_gaps() ? Nanos{0} : timing_.frame;
   }
 
   // These are not held back, and a poll can come just before the round without any fault.

@@ -99,6 +99,13 @@ TEST(Kestrel, EveryQuietNodeCanDelayARemovalByALifeSign) {
   EXPECT_GE(analyze_kestrel(vehicle).removal->worst - before, 16 * 47us);
 }
 
+TEST(Kestrel, TwoMailboxesLetSlowerFramesIntoABurst) {
+  auto vehicle = load("six-nodes", 0, 0);
+  const Nanos before = worst_of_class(vehicle, analyze_kestrel(vehicle), 1);
+  vehicle.hardware.tx_mailboxes = 2;
+  EXPECT_GE(worst_of_class(vehicle, analyze_kestrel(vehicle), 1) - before, 9 * 141us);
+}
+
 TEST(Kestrel, ALongMessageTakesAllItsFrames) {
   auto vehicle = load("six-nodes", 0, 0);
   const Nanos before = attitude_bound(vehicle);
