@@ -101,6 +101,7 @@ TEST(Kestrel, EveryQuietNodeCanDelayARemovalByALifeSign) {
 
 TEST(Kestrel, TwoMailboxesLetSlowerFramesIntoABurst) {
   auto vehicle = load("six-nodes", 0, 0);
+  for (vehicle::Stream& stream : vehicle.streams) stream.burst = stream.min_gap ? 10 : stream.burst;
   const Nanos before = worst_of_class(vehicle, analyze_kestrel(vehicle), 1);
   vehicle.hardware.tx_mailboxes = 2;
   EXPECT_GE(worst_of_class(vehicle, analyze_kestrel(vehicle), 1) - before, 9 * 141us);
