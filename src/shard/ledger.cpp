@@ -163,7 +163,8 @@ Merged merge(std::span<const fs::path> folders) {
       merged.results.merge(contents.results);
     }
   }
-  if (!first) throw InputError("no shard-I-of-N.jsonl file in the folders given");
+  if (!first)
+    throw InputError("no shard-I-of-N.jsonl file in the folders given, or only empty or damaged ones");
   merged.job = first->job;
   for (Shard shard{1, first->shard.count}; shard.index <= shard.count; ++shard.index) {
     std::uint64_t item = shard.index - 1;
