@@ -1,5 +1,5 @@
 // What it costs to hand one core from a bus process to one of 48 node processes and back
-// (journal/hand-over.md).
+// (journal/hand-over.md). It uses no Kestrel code, so it builds at any commit. It was added in 1225264.
 //   g++ -O2 -std=c++20 experiments/handover.cpp -o handover && taskset -c 2 ./handover
 #include <linux/futex.h>
 #include <sched.h>
