@@ -60,9 +60,9 @@ class Turns {
 
   // Returns when the disks count as refilled.
   Nanos add_turn(Nanos at, NodeSet disks) {
-    Licence licence = Licence::draw(vehicle_, disks, false, random_);
-    licence.frail = 0;
-    FaultDraw draw(vehicle_, random_, Temper::gentle, licence);
+    Targets targets = Targets::draw(vehicle_, disks, false, random_);
+    targets.frail = 0;
+    FaultDraw draw(vehicle_, random_, Severity::gentle, targets);
     const Nanos back = add_harm(draw, at, disks);
     const Nanos copying = refill_time(vehicle_, back, spare_) * random_.between(100, 130) / 100;
     const Nanos begun = back + settling();

@@ -12,7 +12,7 @@ using vehicle::DiskFate;
 using vehicle::Fault;
 using vehicle::FaultKind;
 
-Licence Licence::draw(const vehicle::Vehicle& vehicle, NodeSet frail, bool keeps_quorum,
+Targets Targets::draw(const vehicle::Vehicle& vehicle, NodeSet frail, bool keeps_quorum,
                       vehicle::Random& random) {
   const bool old_disks = frail != 0 && random.chance(0.25);
   const int missing_from_a_quorum = (std::popcount(vehicle.computers()) - 1) / 2;
@@ -32,8 +32,9 @@ Nanos end_of(const Fault& fault) {
   return fault.at + fault.length.value_or(0ns) + fault.restart_after.value_or(0ns);
 }
 
-FaultDraw::FaultDraw(const vehicle::Vehicle& vehicle, vehicle::Random& random, Temper temper, Licence licence)
-    : vehicle_(vehicle), random_(random), temper_(temper), licence_(licence) {}
+FaultDraw::FaultDraw(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity,
+                     Targets targets)
+    : vehicle_(vehicle), random_(random), severity_(severity), targets_(targets) {}
 
 Nanos FaultDraw::span(Nanos least, Nanos most) {
   const auto doublings = static_cast<int>(std::bit_width(static_cast<std::uint64_t>(most / least)));
@@ -42,7 +43,7 @@ Nanos FaultDraw::span(Nanos least, Nanos most) {
 }
 
 Nanos FaultDraw::outage() {
-  if (temper_ == Temper::relentless) return span(1ms, 100ms);
+  if (severity_ == Severity::relentless) return span(1ms, 100ms);
   return span(1ms, random_.chance(0.05) ? 4000ms : 400ms);
 }
 
@@ -55,16 +56,16 @@ Nanos FaultDraw::within(Nanos spread) {
 }
 
 DiskFate FaultDraw::disk_fate() {
-  return licence_.old_disks && random_.chance(0.7) ? DiskFate::old : DiskFate::empty;
+  return targets_.old_disks && random_.chance(0.7) ? DiskFate::old : DiskFate::empty;
 }
 
 bool FaultDraw::allows(FaultKind kind) const {
   switch (kind) {
     case disk_corrupt:
-      return licence_.old_disks && licence_.frail != 0;
+      return targets_.old_disks && targets_.frail != 0;
     case disk_full:
     case sync_fail:
-      return (licence_.exposed & vehicle_.computers()) != 0;
+      return (targets_.exposed & vehicle_.computers()) != 0;
     case crash:
     case pause:
     case link_down:
@@ -73,7 +74,7 @@ bool FaultDraw::allows(FaultKind kind) const {
     case split:
     case leave:
     case wrong_plan:
-      return licence_.exposed != 0;
+      return targets_.exposed != 0;
     case restart:
     case repair:
       return false;  // these come only with the fault that they end
@@ -83,10 +84,10 @@ bool FaultDraw::allows(FaultKind kind) const {
 }
 
 NodeId FaultDraw::victim() {
-  const NodeSet computers = licence_.exposed & vehicle_.computers();
+  const NodeSet computers = targets_.exposed & vehicle_.computers();
   if (anyone_may_fail() && random_.chance(0.6))
     return random_.chance(2.0 / 3) ? vehicle::kLeaderNode : vehicle::kAnyNode;
-  return random_.pick_node(computers != 0 && random_.chance(0.5) ? computers : licence_.exposed);
+  return random_.pick_node(computers != 0 && random_.chance(0.5) ? computers : targets_.exposed);
 }
 
 // Never none, and never the whole vehicle.
@@ -104,15 +105,15 @@ int FaultDraw::some_class() {
 }
 
 void FaultDraw::fill_restart(Fault& fault) {
-  if (temper_ != Temper::rough || random_.chance(0.95)) fault.restart_after = outage();
+  if (severity_ != Severity::rough || random_.chance(0.95)) fault.restart_after = outage();
 }
 
 void FaultDraw::fill_crash(Fault& fault) {
   fault.node = victim();
   fault.mid_frame = random_.chance(0.4);
   fill_restart(fault);
-  if (licence_.frail == 0 || !random_.chance(licence_.old_disks ? 0.5 : 0.2)) return;
-  fault.node = random_.pick_node(licence_.frail);
+  if (targets_.frail == 0 || !random_.chance(targets_.old_disks ? 0.5 : 0.2)) return;
+  fault.node = random_.pick_node(targets_.frail);
   fault.disk = disk_fate();
 }
 
@@ -126,21 +127,21 @@ void FaultDraw::fill_aimed(Fault& fault) {
     if (random_.chance(0.8)) fault.nodes = some_of(vehicle_.all_nodes());
   } else {
     fault.nodes = some_of(vehicle_.all_nodes());
-    fault.crash_sender = temper_ != Temper::gentle && anyone_may_fail() && random_.chance(0.4);
+    fault.crash_sender = severity_ != Severity::gentle && anyone_may_fail() && random_.chance(0.4);
     if (fault.crash_sender) fill_restart(fault);
   }
 }
 
 void FaultDraw::fill_power_cycle(Fault& fault) {
-  if (licence_.frail == 0 || random_.chance(licence_.old_disks ? 0.2 : 0.6)) return;
-  fault.nodes = licence_.frail;
+  if (targets_.frail == 0 || random_.chance(targets_.old_disks ? 0.2 : 0.6)) return;
+  fault.nodes = targets_.frail;
   fault.disk = disk_fate();
 }
 
 void FaultDraw::fill_noise(Fault& fault) {
   // The two heaviest drive any sender bus-off.
   constexpr std::array kRates{0.001, 0.01, 0.05, 0.2, 0.5};
-  const bool may_take_out = anyone_may_fail() || temper_ == Temper::gentle;
+  const bool may_take_out = anyone_may_fail() || severity_ == Severity::gentle;
   fault.frame_error_rate = kRates[random_.below(kRates.size() - (may_take_out ? 0 : 2))];
   fault.last_bit_share = random_.pick(std::array{0.0, 0.3, 1.0});
 }
@@ -154,14 +155,14 @@ Fault FaultDraw::fault(FaultKind kind, BusChoice bus) {
   if (!is(crash, flip, last_bit, burst, disk_corrupt, leave)) fault.length = outage();
   if (is(pause, link_down, bus_off, babble, leave, wrong_plan)) fault.node = victim();
   if (is(leave)) fill_restart(fault);
-  if (is(disk_full, sync_fail)) fault.node = random_.pick_node(licence_.exposed & vehicle_.computers());
-  if (is(disk_corrupt)) fault.node = random_.pick_node(licence_.frail);
+  if (is(disk_full, sync_fail)) fault.node = random_.pick_node(targets_.exposed & vehicle_.computers());
+  if (is(disk_corrupt)) fault.node = random_.pick_node(targets_.frail);
   if (is(crash)) fill_crash(fault);
   if (is(flip, last_bit, burst)) fill_aimed(fault);
   if (is(power_cycle)) fill_power_cycle(fault);
   if (is(noise)) fill_noise(fault);
   if (is(bus_down)) fault.stuck = static_cast<vehicle::Stuck>(random_.below(2));
-  if (is(split)) fault.nodes = some_of(licence_.exposed);
+  if (is(split)) fault.nodes = some_of(targets_.exposed);
   if (is(babble)) fault.own_frames = random_.chance(0.7);
   if (fault.own_frames) fault.newest = random_.chance(0.3);
   if (is(surge)) {

@@ -8,7 +8,7 @@
 namespace kestrel::campaign {
 
 // What faults may do without passing the limits of the promises that always hold.
-struct Licence {
+struct Targets {
   NodeSet exposed = 0;  // only these may be taken out, or cut off from the rest
   NodeSet frail = 0;    // only these disks may be harmed
   // A disk may also go back in time, or be corrupted, which it cannot tell from that.
@@ -16,11 +16,11 @@ struct Licence {
 
   // A restart of the whole group may find only f computers missing or on an old disk. Any fault may bring on
   // such a restart, so where old disks or spare computers could exceed that, the other computers are left be.
-  static Licence draw(const vehicle::Vehicle& vehicle, NodeSet frail, bool keeps_quorum,
+  static Targets draw(const vehicle::Vehicle& vehicle, NodeSet frail, bool keeps_quorum,
                       vehicle::Random& random);
 };
 
-enum class Temper : std::uint8_t {
+enum class Severity : std::uint8_t {
   gentle,      // aims to stay within the vehicle's bound
   rough,       // anything, with time to recover as a rule
   relentless,  // short outages, and every node comes back
@@ -28,7 +28,7 @@ enum class Temper : std::uint8_t {
 
 class FaultDraw {
  public:
-  FaultDraw(const vehicle::Vehicle& vehicle, vehicle::Random& random, Temper temper, Licence licence);
+  FaultDraw(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity, Targets targets);
 
   // Its time is left at zero. Sets only the fields that the kind's file form has, so that the written
   // scenario is the one that ran.
@@ -36,7 +36,7 @@ class FaultDraw {
   // Up to f failed nodes, up to k omissions, and any trouble on `spare_bus`. All of it ends.
   std::vector<vehicle::Fault> episode_within_bound(vehicle::BusChoice spare_bus);
   vehicle::DiskFate disk_fate();
-  // False for a fault that the licence leaves no target for.
+  // False for a fault that has no target.
   [[nodiscard]] bool allows(vehicle::FaultKind kind) const;
 
   // Each doubling of length is about as likely as any other.
@@ -47,7 +47,7 @@ class FaultDraw {
   Nanos within(Nanos spread);
 
  private:
-  [[nodiscard]] bool anyone_may_fail() const { return licence_.exposed == vehicle_.all_nodes(); }
+  [[nodiscard]] bool anyone_may_fail() const { return targets_.exposed == vehicle_.all_nodes(); }
   NodeId victim();
   NodeSet some_of(NodeSet nodes);
   int some_class();
@@ -59,8 +59,8 @@ class FaultDraw {
 
   const vehicle::Vehicle& vehicle_;
   vehicle::Random& random_;
-  Temper temper_;
-  Licence licence_;
+  Severity severity_;
+  Targets targets_;
 };
 
 // A seed and a payload, and no faults yet.

@@ -16,13 +16,13 @@ using vehicle::FaultKind;
 
 class Mixer {
  public:
-  Mixer(const vehicle::Vehicle& vehicle, vehicle::Random& random, Temper temper)
+  Mixer(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity)
       : vehicle_(vehicle),
         random_(random),
-        temper_(temper),
-        draw_(vehicle, random, temper,
-              Licence::draw(vehicle, random.pick_nodes(vehicle.computers(), vehicle.bound.crashes),
-                            temper == Temper::gentle, random)),
+        severity_(severity),
+        draw_(vehicle, random, severity,
+              Targets::draw(vehicle, random.pick_nodes(vehicle.computers(), vehicle.bound.crashes),
+                            severity == Severity::gentle, random)),
         spare_bus_(random.chance(0.5) ? BusChoice::a : BusChoice::b) {}
 
   vehicle::Scenario mix(std::optional<Nanos> duration) {
@@ -31,11 +31,11 @@ class Mixer {
     if (random_.chance(0.05)) add_trouble_at_power_on();
 
     Nanos start = draw_.span(1ms, 200ms);
-    for (int left = random_.between(1, temper_ == Temper::relentless ? 30 : 4);
+    for (int left = random_.between(1, severity_ == Severity::relentless ? 30 : 4);
          duration ? start < *duration : left > 0; --left) {
       start_ = start;
       spread_ = draw_.spread();
-      if (temper_ == Temper::gentle) {
+      if (severity_ == Severity::gentle) {
         for (const Fault& fault : draw_.episode_within_bound(spare_bus_)) add(placed(fault));
       } else {
         add_episode_beyond_bound();
@@ -54,8 +54,8 @@ class Mixer {
  private:
   // Beyond the bound, the next episode often strikes during the recovery from this one.
   Nanos next_start() {
-    if (temper_ == Temper::relentless) return start_ + draw_.span(4ms, 150ms);
-    if (temper_ == Temper::rough && random_.chance(0.6)) return start_ + draw_.span(5ms, 400ms);
+    if (severity_ == Severity::relentless) return start_ + draw_.span(4ms, 150ms);
+    if (severity_ == Severity::rough && random_.chance(0.6)) return start_ + draw_.span(5ms, 400ms);
     return calm_ + vehicle_.bound.grace() + 200ms + draw_.span(1ms, 400ms);
   }
 
@@ -100,7 +100,7 @@ class Mixer {
   void add_lasting_trouble() {
     Fault fault =
         random_.chance(0.75) ? draw_.fault(bus_down, spare_bus_) : draw_.fault(noise, BusChoice::both);
-    if (fault.kind == noise) fault.frame_error_rate = temper_ == Temper::gentle ? 0.0005 : 0.005;
+    if (fault.kind == noise) fault.frame_error_rate = severity_ == Severity::gentle ? 0.0005 : 0.005;
     fault.length.reset();
     add(fault);
   }
@@ -122,7 +122,7 @@ class Mixer {
     for (const FaultKind kind : vehicle::kScenarioKinds) {
       if (random_.chance(share)) kinds.push_back(kind);
     }
-    for (int left = random_.between(1, temper_ == Temper::relentless ? 4 : 8); left > 0; --left) {
+    for (int left = random_.between(1, severity_ == Severity::relentless ? 4 : 8); left > 0; --left) {
       const FaultKind kind = random_.pick(kinds);
       const BusChoice bus = some_bus();
       if (!add_drawn(kind, bus)) continue;
@@ -135,7 +135,7 @@ class Mixer {
 
   const vehicle::Vehicle& vehicle_;
   vehicle::Random& random_;
-  const Temper temper_;
+  const Severity severity_;
   FaultDraw draw_;
   const BusChoice spare_bus_;  // within the bound, the one that may fail altogether
   vehicle::Scenario scenario_;
@@ -148,8 +148,8 @@ class Mixer {
 
 vehicle::Scenario random_scenario(const vehicle::Vehicle& vehicle, std::optional<Nanos> duration,
                                   vehicle::Random& random, bool relentless) {
-  const Temper usual = random.chance(0.5) ? Temper::gentle : Temper::rough;
-  return Mixer(vehicle, random, relentless ? Temper::relentless : usual).mix(duration);
+  const Severity usual = random.chance(0.5) ? Severity::gentle : Severity::rough;
+  return Mixer(vehicle, random, relentless ? Severity::relentless : usual).mix(duration);
 }
 
 }  // namespace kestrel::campaign
