@@ -183,7 +183,10 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   // A repeat is no step, but it is not a slow frame either unless a babbler keeps it up.
   const bool in_round =
       plan.urgent(rank) ? first_here || event.at - cell.arrived() < plan.timing.longest_hold : answer;
-  on_turn_event(event, urgent && first_here ? After::step : in_round ? After::repair : After::slow_frame);
+  // A voter that was away asks for a batch payload by payload, and a new ballot would only be in its way.
+  const bool supplies = answer && (news || event.kind == can::EventKind::sent);
+  const bool step = (urgent && first_here) || supplies;
+  on_turn_event(event, step ? After::step : in_round ? After::repair : After::slow_frame);
   if (opens) propose_if_ready();
 }
 
@@ -326,7 +329,8 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   const bool may_vote = ask.asker != 0 && (ask.subject != Ask::kNoTip || tip().id.round == 0);
   if (in_touch() || (voter_.votes() && !left_behind() && may_vote))
     snapshot_server_.on_ask(ask, event.bus,
-                            in_touch() ? context_.timing.retry / 2 : 2 * context_.timing.frame);
+                            in_touch() ? context_.timing.retry / 2 : 2 * context_.timing.frame,
+                            tip().id.round != 0 && context_.now - last_commit_ > context_.timing.no_quorum);
 }
 
 // The sender may have died, so computers repeat its urgent message too.

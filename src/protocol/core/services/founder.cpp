@@ -100,10 +100,12 @@ bool Founder::era_is_over() const {
     unheard += !votes && (seats & seat_bit(seat)) == 0;
   }
   if (context_.now < stranded_from() || voters >= plan.majority() || !eras_.quorum(seats)) return false;
-  // The others may have the vote that is missing. They get time to answer its hello, on a bus that works.
+  // The others may have the vote that is missing. They get time to answer its hello, on a bus that works,
+  // and after the frames of a round, which outrank theirs.
   const bool asked = heard_[context_.seat].at > working_until_;
   const Nanos listened = context_.now - std::max(last_news_, lines_.last_jam());
-  return voters + unheard < plan.majority() || (asked && listened >= plan.timing.retry / 4);
+  return voters + unheard < plan.majority() ||
+         (asked && listened >= plan.timing.retry / 4 + plan.timing.round);
 }
 
 // The lowest seat calls first. The others follow in turn, in case it cannot reach a majority.

@@ -2,14 +2,17 @@
 
 namespace kestrel::protocol::core {
 
-void SnapshotServer::on_ask(const Ask& ask, BusId bus, Nanos turn) {
+void SnapshotServer::on_ask(const Ask& ask, BusId bus, Nanos turn, bool stale) {
   // An asker that seems further ahead than this may be counting the rounds of an earlier era.
   constexpr int kNearlyThere = 2;
   const int ahead = Ask::subject_of(ask.subject - (tip_.id.round + 1));
   if (!tip_.known() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
   asked_on_ |= bus_bit(bus);
   const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
-  context_.timers.set_by(Timer::snapshot, context_.now + place * turn);
+  // Voters that are stalled in different rounds ask each other, and the staler snapshot must not win the bus.
+  const bool may_be_behind = stale && ask.subject != Ask::kNoTip;
+  const Nanos yield = may_be_behind ? context_.timing.retry + context_.plan.seats() * turn : Nanos{0};
+  context_.timers.set_by(Timer::snapshot, context_.now + place * turn + yield);
 }
 
 void SnapshotServer::on_frame(const Header& header, const can::Event& event) {

@@ -17,8 +17,8 @@ class SnapshotServer {
         transmitter_(transmitter),
         words_(arena.take<Word>(Snapshot::size(context.plan))) {}
 
-  // `turn`: how long each computer before it gets to begin.
-  void on_ask(const Ask& ask, BusId bus, Nanos turn);
+  // `turn`: how long each computer before it gets to begin. `stale`: it has seen no round for a long time.
+  void on_ask(const Ask& ask, BusId bus, Nanos turn, bool stale);
   void on_frame(const Header& header, const can::Event& event);
   void on_install(const Snapshot& snapshot) { backings_ = snapshot.backings; }
   // It has founded an era, and tells everyone until the first round.
