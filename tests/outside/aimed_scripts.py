@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from history import Line
-from script import Script, frame_bits
+from script import Script, frame_bits, frame_count
 
 # What a refill may count on: the protocol adds a quarter to the load, and a position adds 20 bits to a frame.
 PROTOCOL_OVERHEAD = 1.25
@@ -38,10 +38,9 @@ class AimedScript(Script):
         load = copy = 0.0
         for stream in self.streams:
             share = stream.get("burst", 1) * 1000 / stream["period_ms"] / self.bitrate
-            frames, rest = divmod(max(stream["bytes"] - 1, 0), 8)
-            bits = frames * frame_bits(8) + frame_bits(min(rest + 1, stream["bytes"]))
+            bits = frame_bits(stream["bytes"])
             load += share * bits
-            copy += share * (bits + (frames + 1) * POSITION_BITS)
+            copy += share * (bits + frame_count(stream["bytes"]) * POSITION_BITS)
         return log_ms * copy / (2 * (1 - load * PROTOCOL_OVERHEAD))
 
     def calm(self) -> Iterator[Line]:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from aimed_scripts import AimedScript
 from broad_scripts import BroadScript
+from change_scripts import ChangeScript
 from history import Line
 from script import frame_bits
 
@@ -77,6 +78,50 @@ def make_hot_vehicle(seed: int, load: float = 0.645) -> Line:
     return {"name": "hot", "bound": bound, "classes": CLASSES, "node": nodes, "stream": streams}
 
 
+def make_long_vehicle(seed: int, load: float = 0.645) -> Line:
+    """Most of the load is in messages of 9 to 256 bytes, in every class."""
+    draw = random.Random(f"long {seed}")
+    names = [f"n{i}" for i in range(draw.randint(8, 30))]
+    streams: list[Line] = []
+
+    def add(kind: str, sender: str, size: int, period_ms: float, **more: float) -> float:
+        stream = {"name": f"{sender}.s{len(streams)}", "sender": sender, "class": kind, "bytes": size}
+        streams.append(stream | {"period_ms": period_ms} | more)
+        return frame_bits(size) / period_ms / 1000
+
+    load -= add("attitude", names[-1], draw.randint(9, 24), 5, offset_ms=0)
+    load -= add("attitude", names[0], 8, 5, offset_ms=2.5)
+    load -= add("control", names[-2], draw.randint(25, 64), 20)
+    load -= add("bulk", names[1], 256, 100)
+    kinds = [
+        ("control", 20, [0, 8, 9, 16]),
+        ("telemetry", 50, [4, 17, 64, 65]),
+        ("bulk", 200, [8, 129, 255, 256]),
+    ]
+    while load > 0.01:
+        kind, period_ms, sizes = draw.choice(kinds)
+        load -= add(kind, draw.choice(names), draw.choice(sizes), period_ms)
+    nodes = [{"name": n, "role": "computer" if i < 5 else "unit"} for i, n in enumerate(names)]
+    bound = {"omissions": 2, "window_ms": 10, "crashes": 2}
+    return {"name": "long", "bound": bound, "classes": CLASSES, "node": nodes, "stream": streams}
+
+
+def changed_vehicle(vehicle: Line, seed: int) -> Line:
+    """With two streams fewer, perhaps a unit fewer, a new node in their place, and all in another order."""
+    draw = random.Random(f"changed {vehicle['name']} {seed}")
+    units = [node["name"] for node in vehicle["node"] if node.get("role") != "computer"]
+    gone = draw.sample(units, min(len(units), draw.randint(0, 1)))
+    nodes = [node for node in vehicle["node"] if node["name"] not in gone] + [{"name": "added"}]
+    streams = [stream for stream in vehicle["stream"] if stream["sender"] not in gone]
+    streams = draw.sample(streams, len(streams))
+    for index in range(2):
+        streams[index] = streams[index] | {"name": f"added.s{index}", "sender": "added"}
+    slowest = 2 * max(vehicle["classes"].values())
+    table = {"name": "added.table", "sender": "added", "class": "added", "bytes": 200, "period_ms": slowest}
+    changes = {"node": draw.sample(nodes, len(nodes)), "stream": [table, *streams]}
+    return vehicle | changes | {"classes": vehicle["classes"] | {"added": slowest}}
+
+
 def to_toml(document: Line) -> str:
     def text(value: object) -> str:
         if isinstance(value, dict):
@@ -89,7 +134,10 @@ def to_toml(document: Line) -> str:
 
 
 SCRIPTS = {
-    name: kind for kind in (BroadScript, AimedScript) for name in vars(kind) if not name.startswith("_")
+    name: kind
+    for kind in (BroadScript, AimedScript, ChangeScript)
+    for name in vars(kind)
+    if not name.startswith("_")
 }
 
 

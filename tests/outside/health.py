@@ -8,7 +8,8 @@ from history import History, Line
 from spans import NEVER, Spans, more_than
 
 BUSES = ("a", "b")
-LASTING = "pause babble link_down bus_off bus_down split noise surge disk_full sync_fail".split()
+UNTIL_KILLED = ["pause", "babble", "leave", "wrong_plan"]
+LASTING = UNTIL_KILLED + "link_down bus_off bus_down split noise surge disk_full sync_fail".split()
 
 
 def on(fault: Line, bus: str) -> bool:
@@ -17,18 +18,20 @@ def on(fault: Line, bus: str) -> bool:
 
 def lasting_faults(history: History) -> list[Line]:
     """Every fault with a duration, bursts aside, each with its `until`."""
-    lasting: list[Line] = []
+    lasting: list[Line] = [
+        {"kind": "crash", "node": node, "t": 0, "until": NEVER} for node in history.vehicle.unfitted
+    ]
 
     def end(t: int, kinds: Iterable[str], node: str | None) -> None:
         for earlier in lasting:
             if earlier["kind"] in kinds and node in (None, earlier.get("node")):
-                earlier["until"] = min(earlier["until"], t)
+                # Faults during the boot, and a resume's power cycle, take no time but still earn their grace.
+                earlier["until"] = min(earlier["until"], max(t, earlier["t"] + (earlier["kind"] == "crash")))
 
     for fault in history.faults:
         kind, t, node = fault["kind"], fault["t"], fault.get("node")
         if kind == "restart":
-            # Faults during the boot are all written at time 0, and still earn their grace.
-            end(max(t, 1), ["crash"], node)
+            end(t, ["crash"], node)
         elif kind == "resume" and node is None:
             end(t, LASTING, None)
         elif kind == "resume":
@@ -43,7 +46,7 @@ def lasting_faults(history: History) -> list[Line]:
         elif kind in LASTING:
             lasting.append({"until": NEVER} | fault)
         for victim in history.killed_by(fault):
-            end(t, ["pause", "babble"], victim)
+            end(t, UNTIL_KILLED, victim)
             lasting.append({"kind": "crash", "node": victim, "t": t, "until": NEVER})
     return lasting
 
@@ -67,6 +70,8 @@ class Health:
         self.paused = self._each("paused")
         self.babbling = self._each("babbling")
         self.cut_off = self._each("cut off")
+        self.leaving = self._each("leaving")
+        self.wrong_plan = self._each("wrong plan")
         self.short_of_disks = self._each("short of disks")
         self.apart = {bus: Spans(self._spans["apart", bus]) for bus in BUSES}
         self.outside = {
@@ -137,7 +142,7 @@ class Health:
             return {f["node"] for f in active if f["kind"] in kinds and (bus is None or on(f, bus))}
 
         nodes, majority = self.vehicle.nodes, self.vehicle.majority
-        stopped = under("crash", "pause", "babble")
+        stopped = under("crash", "wrong_plan", "pause", "babble")
         segments = {bus: self._segments(active, bus) for bus in BUSES}
         answering = self.vehicle.computers - stopped
         reached = {
@@ -150,11 +155,13 @@ class Health:
         half = len(self.vehicle.computers) / 2
         states = {
             "incorrect": stopped | cut_off,
-            "failed": under("crash", "pause") | cut_off,
+            "failed": under("crash", "wrong_plan", "pause") | cut_off,
             "disabled": stopped | unplugged,
             "paused": under("pause"),
             "babbling": under("babble"),
             "cut off": cut_off,
+            "leaving": under("leave"),
+            "wrong plan": under("wrong_plan"),
             "short of disks": under("pause")
             | {node for node in nodes if len(reached[node] - unwritable) < half},
         }

@@ -18,7 +18,12 @@ class Finding(NamedTuple):
 
 
 class Vehicle:
-    def __init__(self, toml: Line) -> None:
+    def __init__(self, toml: Line, *resumed_as: Line) -> None:
+        """A run that was resumed with changes has all the nodes, classes and streams of each of its files."""
+        fitted = {node["name"] for node in toml["node"] if not node.get("retired")}
+        for later in resumed_as:
+            tables = {key: toml.get(key, []) + later.get(key, []) for key in ("node", "stream")}
+            toml = toml | tables | {"classes": toml["classes"] | later["classes"]}
         bound = {"omissions": 2, "window_ms": 10, "crashes": 2, "removal_ms": 20} | toml.get("bound", {})
         hardware = {"guardian": True, "clock_ppm": 100} | toml.get("hardware", {})
         self.k, self.f = bound["omissions"], bound["crashes"]
@@ -30,6 +35,7 @@ class Vehicle:
         self.guardian, self.clock_ppm = hardware["guardian"], hardware["clock_ppm"]
         self.retention_us = hardware.get("disk_retention_s", NEVER) * 1000 * MS
         self.nodes = frozenset(node["name"] for node in toml["node"])
+        self.unfitted = self.nodes - fitted  # at the first power-on
         self.computers = frozenset(node["name"] for node in toml["node"] if node.get("role") == "computer")
         self.majority = len(self.computers) // 2 + 1
         self.streams = {stream["name"]: stream for stream in toml.get("stream", [])}
@@ -148,6 +154,10 @@ class History:
 
     def next_crash(self, node: str, t: int) -> int:
         return self._crashes[node][bisect_left(self._crashes[node], t)]
+
+    def open_messages(self, node: str, since: int, t: int) -> list[Message]:
+        """What the node submitted between the two times, and had no outcome for by the second."""
+        return [m for m in self.messages.values() if m.node == node and since <= m.t <= t < m.told]
 
     def holes(self) -> list[tuple[int, int]]:
         """When the group last moved on before each jump, and when it delivered the position after it."""

@@ -14,6 +14,7 @@ import tomllib
 from collections import Counter
 from pathlib import Path
 
+import changes
 import membership
 import safety
 import timeliness
@@ -43,6 +44,8 @@ class Verdict:
         self.slowest_us = timeliness.check_deadlines(history, bound)
         membership.check_removals(history, bound)
         membership.check_rejoins(history, bound)
+        changes.check_leaves(history, bound)
+        changes.check_wrong_plans(history, bound)
         safety.check_holes(history, bound, membership.check_correct_nodes_stay(history, bound))
 
     def broken(self) -> set[str]:
@@ -58,8 +61,8 @@ def kestrel(*arguments: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([str(KESTREL), *map(str, arguments)], capture_output=True, text=True, timeout=150)
 
 
-def judge_folder(folder: Path, vehicle_file: Path) -> Verdict:
-    vehicle = Vehicle(tomllib.loads(vehicle_file.read_text("utf-8-sig")))
+def judge_folder(folder: Path, *vehicle_files: Path) -> Verdict:
+    vehicle = Vehicle(*(tomllib.loads(file.read_text("utf-8-sig")) for file in vehicle_files))
     history = kestrel("history", folder)
     if history.returncode != 0:
         raise ValueError(history.stderr.strip())
@@ -84,12 +87,17 @@ def describe(findings: list[Finding]) -> list[str]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--vehicle", type=Path, help="default: the file in summary.json's replay command")
+    parser.add_argument(
+        "--vehicle",
+        type=Path,
+        action="append",
+        help="each of the run's files, in order; default: the one in summary.json's replay command",
+    )
     options = parser.parse_args()
     try:
         summary = options.folder / "summary.json"
-        vehicle = options.vehicle or Path(shlex.split(json.loads(summary.read_text())["replay"])[2])
-        verdict = judge_folder(options.folder, vehicle)
+        files = options.vehicle or [Path(shlex.split(json.loads(summary.read_text())["replay"])[2])]
+        verdict = judge_folder(options.folder, *files)
     except (OSError, ValueError) as error:
         parser.error(str(error))
     except KeyError as error:

@@ -15,7 +15,7 @@ from history import Finding
 from judge import PROMISES, describe
 from runner import Case, Result, run_case
 
-VEHICLES = ["kestrel-9", "six-nodes", "hot", *cases.SHAPES]
+VEHICLES = ["kestrel-9", "six-nodes", "hot", "long", *cases.SHAPES]
 
 
 def attempt(case: Case | None, folder: Path) -> Result:
@@ -44,7 +44,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument(
-        "--vehicles", nargs="+", default=VEHICLES, help="hot, shapes in cases.py, or names in vehicles/"
+        "--vehicles", nargs="+", default=VEHICLES, help="hot, long, shapes in cases.py, or names in vehicles/"
     )
     parser.add_argument("--only", default="", help="a pattern for VEHICLE.SCRIPT.SEED")
     parser.add_argument("--jobs", type=int, default=8)

@@ -50,6 +50,8 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
             # Its own leaving may take the run beyond the bound, so the instant before decides.
             if t == NEVER or t in health.removable[node] or t - 1 in bound.beyond_but_for_bursts:
                 continue
+            if t in health.leaving[node] and not history.open_messages(node, stint.times[0], t):
+                continue
             check = "correct-excluded" if t == stint.end else "correct-removed"
             history.flag("Membership", check, f"{node} at {t}")
             wrongs.append((t, health.outside[node].first_outside(t)))
@@ -60,7 +62,8 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
 def check_rejoins(history: History, bound: Bound) -> None:
     health = bound.health
     for node, outside in health.outside.items():
-        waiting = outside & ~health.incorrect[node] & ~health.no_quorum & Spans([(0, history.end)])
+        excused = health.incorrect[node] | health.leaving[node] | health.no_quorum
+        waiting = outside & ~excused & Spans([(0, history.end)])
         for start, end in waiting.pairs:
             if end > bound.outage.after(start, REJOIN_US):
                 history.flag(

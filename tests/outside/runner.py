@@ -21,7 +21,7 @@ HERE = Path(__file__).resolve().parent
 
 
 class Case(NamedTuple):
-    vehicle: str  # "hot", a shape in cases.py, or a file in vehicles/
+    vehicle: str  # "hot", "long", a shape in cases.py, or a file in vehicles/
     script: str
     seed: int
     bus_time: bool = False  # the recorder reads the synchronised clock, and not a pulse
@@ -39,6 +39,8 @@ class Result(NamedTuple):
 def load_vehicle(case: Case, folder: Path) -> Line:
     if case.vehicle == "hot":
         vehicle = cases.make_hot_vehicle(case.seed)
+    elif case.vehicle == "long":
+        vehicle = cases.make_long_vehicle(case.seed)
     elif case.vehicle in cases.SHAPES:
         vehicle = cases.make_vehicle(case.vehicle)
     else:
@@ -99,36 +101,57 @@ def silenced_share(history: History, killed: list[str]) -> float:
     return silenced / whole
 
 
-def run_case(case: Case, folder: Path) -> Result:
-    folder.mkdir(parents=True)
-    document, out = load_vehicle(case, folder), folder / "out"
-    vehicle = Vehicle(document)
-    (folder / "vehicle.toml").write_text(cases.to_toml(document))
-    (folder / "scenario.toml").write_text(
-        cases.to_toml(cases.make_scenario(document, case.script, case.seed))
-    )
-    command = [str(KESTREL), "run", str(folder / "vehicle.toml"), "scenario.toml", "--out", "out"]
-    signalled = case.script == "signals"
+def fly(case: Case, file: Path, *options: str) -> tuple[int, list[tuple[str, str]]]:
+    """Runs the scenario beside this vehicle file. Returns the exit status, and the signals that were sent."""
+    folder, signalled = file.parent, case.script == "signals"
+    command = [str(KESTREL), "run", str(file), "scenario.toml", "--out", "out", *options]
     command += ["--realtime", "--duration", "4"] if signalled else []
     environment = os.environ | {"PYTHONPATH": str(KESTREL.parent / "python")}
+    vehicle = Vehicle(tomllib.loads(file.read_text()))
     with (folder / "output").open("w") as output:
         run = subprocess.Popen(command, cwd=folder, env=environment, stdout=output, stderr=output)
         try:
-            sent = send_signals(vehicle, out, run) if signalled else []
+            sent = send_signals(vehicle, folder / "out", run) if signalled else []
             status = run.wait(150)
         finally:
             run.kill()
     if status not in (0, 1):
         raise RuntimeError(f"{case}: exit status {status}: {(folder / 'output').read_text()[-400:]}")
+    return status, sent
 
-    verdict = judge_folder(out, folder / "vehicle.toml")
+
+def check_resume(history: History, changed: Line) -> None:
+    """The judge excuses a node that does not restart, so the right ones must have."""
+    resumed = next(f["t"] for f in history.faults if f["kind"] == "resume" and "node" not in f)
+    started = {f["node"] for f in history.faults if (f["kind"], f["t"]) == ("restart", resumed)}
+    if wrong := started ^ Vehicle(changed).nodes:
+        history.flag("Interface", "resume", f"{sorted(wrong)} differ from the new vehicle file")
+
+
+def run_case(case: Case, folder: Path) -> Result:
+    folder.mkdir(parents=True)
+    document, out, files = load_vehicle(case, folder), folder / "out", [folder / "vehicle.toml"]
+    files[0].write_text(cases.to_toml(document))
+    (folder / "scenario.toml").write_text(
+        cases.to_toml(cases.make_scenario(document, case.script, case.seed))
+    )
+    status, sent = fly(case, files[0])
+    if case.script == "resumes":
+        files.append(folder / "changed.toml")
+        files[1].write_text(cases.to_toml(cases.changed_vehicle(document, case.seed)))
+        status, _ = fly(case, files[1], "--resume")
+
+    verdict = judge_folder(out, *files)
     history, summary = verdict.history, json.loads((out / "summary.json").read_text())
     check_summary(verdict, summary, status)
     killed = [node for kind, node in sent if kind == "crash"]
     full_load = 0.5 * (1 - silenced_share(history, killed))
     if cases.SCRIPTS[case.script] is BroadScript and max(summary["bus_load"].values()) <= full_load:
         history.flag("Interface", "summary", f"bus_load {summary['bus_load']} is not a full load")
-    check_analysis(verdict, json.loads(kestrel("analyze", folder / "vehicle.toml", "--json").stdout))
+    if case.script == "resumes":
+        check_resume(history, tomllib.loads(files[1].read_text()))
+    else:
+        check_analysis(verdict, json.loads(kestrel("analyze", files[0], "--json").stdout))
     if kestrel("check", out).returncode != status:
         history.flag("Interface", "check", "`check` and `run` disagree")
     recorded = {(fault["kind"], fault.get("node")) for fault in history.faults}

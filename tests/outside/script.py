@@ -1,13 +1,18 @@
 """What every fault script starts from."""
 
+import math
 import random
 
 from history import Line
 
 
+def frame_count(size: int) -> int:
+    return max(1, math.ceil(size / 8))
+
+
 def frame_bits(size: int) -> float:
-    """A plain 11-bit frame with a random payload, with stuffing and intermission."""
-    return 48.6 + 8.26 * size
+    """A random payload in plain 11-bit frames, with stuffing and intermission."""
+    return 48.6 * frame_count(size) + 8.26 * size
 
 
 class Script:

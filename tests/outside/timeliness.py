@@ -25,7 +25,7 @@ def check_outcome_times(history: History, bound: Bound) -> None:
 
     for message in history.messages.values():
         catching_up = health.catching_up[message.node]
-        if message.outcome == "refuse":
+        if message.outcome == "refuse" and message.t not in health.leaving[message.node]:
             # What happens after the message was due explains nothing, unless it had no deadline.
             due = NEVER if catching_up.touches(message.t, message.deadline) else message.deadline
             if promised(message, min(message.told, due)):

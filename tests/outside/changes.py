@@ -1,0 +1,43 @@
+"""What docs/changes.md promises of a node that leaves, and of one with the wrong plan."""
+
+from bound import Bound
+from history import History
+from spans import MS, NEVER, Spans
+
+# The docs give "about 40 ms" after the last delivery and "200 ms". These only catch a node that is stuck.
+LEAVE_US = REFUSE_US = 500 * MS
+
+
+def check_leaves(history: History, bound: Bound) -> None:
+    for fault in (fault for fault in history.faults if fault["kind"] == "left"):
+        node, t = fault["node"], fault["t"]
+        kills = (f["t"] for f in history.faults if f["t"] < t and node in history.killed_by(f))
+        for message in history.open_messages(node, max(kills, default=-1) + 1, t):
+            history.flag("No silent failure", "left-unanswered", f"{message} is open at {t}")
+    for node, leaving in bound.health.leaving.items():
+        # A computer may have to wait for another to return.
+        if node not in history.vehicle.computers:
+            if since := untroubled_for(LEAVE_US, leaving, node, bound):
+                history.flag("Membership", "leave-time", f"{node} still cannot leave, from {since[0]}")
+
+
+def check_wrong_plans(history: History, bound: Bound) -> None:
+    for node, wrong in bound.health.wrong_plan.items():
+        for stint in history.stints[node]:
+            if stint.times[0] in wrong:
+                history.flag("Agreement", "wrong-plan-joins", f"{node} at {stint.times[0]}")
+        refusals = [f["t"] for f in history.faults if (f["kind"], f.get("node")) == ("plan_refused", node)]
+        for t in (t for t in refusals if t not in wrong):
+            history.flag("Recovery", "right-plan-refused", f"{node} at {t}")
+        unaware = wrong & ~Spans((t, wrong.first_outside(t)) for t in refusals)
+        if since := untroubled_for(REFUSE_US, unaware, node, bound):
+            history.flag("No silent failure", "wrong-plan-unnoticed", f"{node}, from {since[0]}")
+
+
+def untroubled_for(length: int, spans: Spans, node: str, bound: Bound) -> list[int]:
+    """The start of each of these stretches that lasts so long with nothing else wrong at the node."""
+    health, faults = bound.health, bound.history.faults
+    errors = Spans((fault["t"], fault["t"] + 1) for fault in faults if fault["kind"] == "omission")
+    troubled = bound.beyond | errors | health.paused[node] | health.babbling[node] | health.cut_off[node]
+    calm = spans & ~(troubled | Spans([(bound.history.end, NEVER)]))
+    return [start for start, end in calm.pairs if end - start > length]
