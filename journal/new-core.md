@@ -114,7 +114,8 @@ model, which repeats its most urgent recent frame, but not against a replay of a
 
 On one bus, vehicles with many attitude ticks or hundreds of streams fill 94% of the line, and the gaps inside rounds
 take 4.6% more. Any backlog then ages bulk messages past their short form, the long form costs five points more, and
-the backlog stays. `loop-rates`, `sporadic` and `streams-1000` miss bulk deadlines in `one-bus-edge` for this reason.
+the backlog stays. `loop-rates`, `sporadic` and `streams-1000` missed bulk deadlines in `one-bus-edge` for this reason.
+[Bus load](bus-load.md) has what was done about it.
 
 We tried sending each life-sign on one bus whenever both work. Kestrel-9's `mission` fell to 85.4% load, but 99 of 2,000
 seeds failed with it and without it, and `hot-one-cable-cut` broke. It does nothing for one bus, so life-signs are split

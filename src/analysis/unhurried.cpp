@@ -45,13 +45,15 @@ Unhurried::Unhurried(const Rounds& rounds, Faults faults)
 Flow Unhurried::frames_of(Rank rank, Nanos queued) const {
   const core::ChannelPlan& channel = plan_.channels[rank];
   const core::ClassPlan& of_class = plan_.class_of(rank);
-  const Nanos span = std::max(of_class.stamps - 1, 1) * of_class.coarse_step;
-  const bool stays_short =
-      channel.first_id != 0 && std::max(contenders_.silence(channel.node), queued) < span;
+  const Nanos span = std::max(channel.stamps - 1, 1) * of_class.coarse_step;
+  const bool stays_short = channel.first_id != 0 &&
+                           std::max(contenders_.silence(channel.node), plan_.reserve(rank) + queued) < span;
   const Nanos longer = rounds_.usual_frame(channel.size, true) - rounds_.usual_frame(channel.size);
-  return flow_of(rounds_.stream(rank), rounds_.usual_frame(channel.size) +
-                                           (stays_short ? longer / kShortFramesForEachLong : longer) +
-                                           rounds_.name_cost(rank));
+  Flow flow = flow_of(rounds_.stream(rank), rounds_.usual_frame(channel.size) +
+                                                (stays_short ? longer / kShortFramesForEachLong : longer) +
+                                                rounds_.name_cost(rank));
+  flow.jitter += plan_.reserve(rank);
+  return flow;
 }
 
 // From the end of its frame to the commit.
@@ -97,8 +99,8 @@ Setbacks Unhurried::setbacks(Rank rank) const {
 // sent again, which then has a round to wait for.
 Nanos Unhurried::flag_margin(Rank rank, Nanos queued, Setbacks lost) const {
   const core::ClassPlan& of_class = plan_.class_of(rank);
-  const Nanos expiry =
-      std::min(of_class.stamps * of_class.coarse_step, of_class.stamps > 1 ? of_class.last_call : kNever);
+  const int stamps = plan_.channels[rank].stamps;
+  const Nanos expiry = std::min(stamps * of_class.coarse_step, stamps > 1 ? of_class.last_call : kNever);
   const Nanos coarse = std::min(of_class.coarse_step, expiry + timing_.frame - queued) -
                        (lost.count > 0 ? ordering(rank) : Nanos{0});
   return std::max(plan_.channels[rank].first_id == 0 ? Nanos{0} : coarse, 2 * of_class.fine_step) +
@@ -108,7 +110,8 @@ Nanos Unhurried::flag_margin(Rank rank, Nanos queued, Setbacks lost) const {
 // A message waits for the commit of the one a window before it. A setback holds that one up only once.
 bool Unhurried::fills_window(Rank rank, Nanos latency) const {
   const Flow flow = flow_of(rounds_.stream(rank), Nanos{0});
-  return flow.burst * releases(flow, -flow.jitter, latency) > window_of(plan_.channels[rank]);
+  return flow.burst * releases(flow, -flow.jitter, plan_.reserve(rank) + latency) >
+         window_of(plan_.channels[rank]);
 }
 
 Response Unhurried::queueing(Rank rank, const Flow& own, bool windowed, Setbacks lost) const {
@@ -131,6 +134,7 @@ Response Unhurried::queueing(Rank rank, const Flow& own, bool windowed, Setbacks
 StreamBound Unhurried::bound(Rank rank, const Response& queued, bool windowed, Setbacks lost) const {
   if (queued.total == kNever) return {};
   const std::vector<Term> terms{{"reaction to the submit", timing_.reaction},
+                                {"kept back for a life-sign", plan_.reserve(rank)},
                                 {"blocking and failures", queued.blocking},
                                 {"more urgent frames, rounds and life-signs", queued.higher},
                                 {"omissions", queued.errors},

@@ -88,8 +88,7 @@ std::vector<can::GuardianRule> core_guardian(const Plan& plan, NodeId node) {
                               channel.admit_depth * channel.parts + 2 * channel.window + 2, 1,
                               2 * timing.round_period};
     const ClassPlan& of_class = plan.classes[channel.class_index];
-    if (channel.first_id != 0)
-      rules.push_back(rule(channel.first_id, channel.cells() * of_class.stamps, allowance));
+    if (channel.first_id != 0) rules.push_back(rule(channel.first_id, channel.short_ids(), allowance));
     const auto long_form = [&](int cell) {
       const std::uint32_t fields = 2U * (cell - of_class.first_cell) << (of_class.stamp_bits + kSaltBits);
       return can::Frame{.id = (std::uint32_t{of_class.first_long_id} << can::kExtensionBits) + fields,

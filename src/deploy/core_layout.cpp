@@ -23,7 +23,10 @@ using namespace protocol::core;  // NOLINT(google-build-using-namespace): this f
 using vehicle::Stream;
 using vehicle::Vehicle;
 
-constexpr int kIdsInReserve = 64;  // a second layout may have to skip more fragile ones than the first
+// In round periods. A seventh of such a deadline is time enough for a long frame and its round.
+constexpr int kAmpleDeadline = 40;
+// The share of a bus, in messages and life-signs, from which a life-sign is worth delaying a message for.
+constexpr double kCrowded = 2.0 / 3;
 constexpr int kUrgentWrap = 1500;  // deadlines
 constexpr int kMostIdsSkipped = 128;
 constexpr int kUsableIds = 0x7E0;  // the rest are left to foreign nodes
@@ -90,11 +93,20 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
   // Without a watchdog, a stalled node's slow frame can leave its mailbox long after the node has stopped.
   plan_.vouching_classes =
       vehicle.hardware.guardian ? static_cast<int>(classes_.size()) : plan_.urgent_classes;
+  crowded_ =
+      vehicle.application_load() +
+          ratio(plan_.nodes * can::unstuffed_bits(0, false) * plan_.timing.bit, plan_.timing.life_sign) >
+      kCrowded;
   add_channels(vehicle);
   plan_.channels = channels_;
   plan_.rank_of_cell = rank_of_cell_;
-  choose_short_forms(vehicle, assign_ids() - kIdsInReserve);
-  assign_ids();
+  // A second layout may have to skip more fragile identifiers than the first.
+  int spare_ids = assign_ids();
+  if (spare_ids < 0)
+    throw vehicle::InputError("the vehicle has too many classes for the identifiers that are left");
+  do {
+    choose_short_forms(vehicle, spare_ids--);
+  } while (assign_ids() < 0);
   ids_.resize(2048);
   estimate_odds(vehicle);
   plan_.rank_of_stream = rank_of_stream_;
@@ -105,13 +117,15 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
 }
 
 // Streams go by class, then fastest first. Urgent ones that are released together are neighbours.
+// But a backlog falls on the last of a class, so those that show their senders alive go ahead.
 void CoreLayout::add_channels(const Vehicle& vehicle) {
   std::vector<StreamId> order(vehicle.streams.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](StreamId id) {
     const Stream& stream = vehicle.streams[id];
     const bool urgent = stream.class_index < plan_.urgent_classes;
-    return std::tuple(stream.class_index, stream.period, urgent ? stream.offset.value_or(kNever) : kNever);
+    return std::tuple(stream.class_index, !saves_life_signs(vehicle, stream, stream.class_index),
+                      stream.period, urgent ? stream.offset.value_or(kNever) : kNever);
   });
   rank_of_stream_.resize(order.size());
   const auto last_class = static_cast<std::uint8_t>(classes_.size() - 1);
@@ -186,7 +200,8 @@ void CoreLayout::add_stream(const Vehicle& vehicle, StreamId id) {
        .padding = static_cast<std::uint8_t>(parts * part_size - stream.bytes),
        .window = static_cast<std::uint8_t>(window),
        .tick = static_cast<std::uint8_t>(on_tick ? std::min<std::ptrdiff_t>(tick - ticks_.begin(), kNoTick)
-                                                 : kNoTick)});
+                                                 : kNoTick),
+       .stands_in = parts == 1 && saves_life_signs(vehicle, stream, stream.class_index + 1)});
 }
 
 void CoreLayout::add_channel(ChannelPlan channel) {
@@ -195,43 +210,80 @@ void CoreLayout::add_channel(ChannelPlan channel) {
   channels_.push_back(channel);
 }
 
-// Short identifiers go to the streams that save the most bits for each one they take. A long message gets
-// none: only with its lap and fine stamp can a stale part not pass for one of another message.
-void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
-  std::vector<ChannelPlan*> order;
-  for (ChannelPlan& channel : channels_) {
-    if (channel.role == Role::stream && channel.class_index >= plan_.urgent_classes)
-      order.push_back(&channel);
-  }
-  const auto ids_for = [&](const ChannelPlan* channel) {
-    return channel->cells() * classes_[channel->class_index].stamps;
-  };
-  const auto set_stamps = [&](int prompt, int other) {
+// Sets each slow class's coarse step, and returns how many values its stamp needs. All but one of the steps
+// span what a frame may wait, and one step is what its date may be too early by.
+std::vector<int> CoreLayout::choose_steps(int spare_ids) {
+  std::vector<int> stamps(classes_.size());
+  for (const auto [prompt, other] : {std::array{6, 3}, {6, 2}, {6, 1}, {4, 1}}) {
     for (int index = plan_.urgent_classes; index < std::ssize(classes_); ++index) {
       ClassPlan& of_class = classes_[index];
-      of_class.stamps = static_cast<std::uint8_t>(index < plan_.prompt_classes ? prompt : other);
-      // All but one of the steps span what a frame may wait, and one step is what its date may be too early
-      // by.
+      if (of_class.deadline >= kAmpleDeadline * plan_.timing.round_period) {
+        stamps[index] = std::min(other, 2);
+        of_class.coarse_step = of_class.deadline * (other == 1 ? 70 : 85) / 100 / stamps[index];
+        continue;
+      }
+      stamps[index] = index < plan_.prompt_classes ? prompt : other;
       const int tenths = index < plan_.prompt_classes || other == 1 ? 6 : other == 2 ? 4 : 5;
-      of_class.coarse_step = of_class.deadline * tenths / 10 / std::max(of_class.stamps - 1, 1);
+      of_class.coarse_step = of_class.deadline * tenths / 10 / std::max(stamps[index] - 1, 1);
     }
     int needed = 0;
-    for (const ChannelPlan* channel : order) needed += channel->parts == 1 ? ids_for(channel) : 0;
-    return needed;
-  };
-  for (const auto [prompt, other] : {std::array{6, 3}, {6, 2}, {6, 1}, {4, 1}}) {
-    if (set_stamps(prompt, other) <= spare_ids) break;
+    for (const ChannelPlan& channel : channels_) {
+      if (channel.role == Role::stream && channel.parts == 1)
+        needed += channel.cells() * stamps[channel.class_index];
+    }
+    if (needed <= spare_ids) break;
   }
+  return stamps;
+}
 
-  std::ranges::stable_sort(order, std::greater{}, [&](const ChannelPlan* channel) {
-    const Stream& stream = vehicle.streams[channel->stream];
-    return stream.burst * channel->parts / Seconds(stream.period).count() / ids_for(channel);
+// Short identifiers go to the streams that save the most bits for each one they take.
+void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
+  const auto give = [&](auto stamps_for) {
+    const auto cost = [&](const ChannelPlan* channel) {
+      return channel->cells() * stamps_for(*channel) - channel->short_ids();
+    };
+    std::vector<ChannelPlan*> order;
+    for (ChannelPlan& channel : channels_) {
+      if (channel.role == Role::stream && cost(&channel) > 0) order.push_back(&channel);
+    }
+    std::ranges::stable_sort(order, std::greater{}, [&](const ChannelPlan* channel) {
+      const Stream& stream = vehicle.streams[channel->stream];
+      return stream.burst * channel->parts / Seconds(stream.period).count() / cost(channel);
+    });
+    for (ChannelPlan* channel : order) {
+      if (cost(channel) > spare_ids) continue;
+      spare_ids -= cost(channel);
+      channel->stamps = static_cast<std::uint8_t>(stamps_for(*channel));
+    }
+  };
+  for (ChannelPlan& channel : channels_) channel.first_id = channel.stamps = 0;
+  const std::vector<int> stamps = choose_steps(spare_ids);
+  give([&](const ChannelPlan& channel) { return stamps[channel.class_index]; });
+  // A short frame is believed only within a wrap of its sender's last frame. So what is left goes to make
+  // the wrap span the sender's silences.
+  give([&](const ChannelPlan& channel) {
+    if (channel.stamps <= 1) return 0;
+    const Nanos silence = longest_silence(vehicle, channel.node, plan_.prompt_classes);
+    return static_cast<int>(
+        std::min<Nanos::rep>(2 + silence / classes_[channel.class_index].coarse_step, 0xFF));
   });
-  for (ChannelPlan* channel : order) {
-    if (ids_for(channel) > spare_ids) continue;
-    spare_ids -= ids_for(channel);
-    channel->first_id = 1;  // until assign_ids()
+}
+
+// Between two frames of a node, as a rule, if only life-signs and the classes before `end_class` count.
+Nanos CoreLayout::longest_silence(const Vehicle& vehicle, NodeId node, int end_class) const {
+  Nanos silence = plan_.timing.life_sign;
+  for (const Stream& stream : vehicle.streams) {
+    if (stream.sender == node && stream.class_index < end_class)
+      silence = std::min(silence, stream.period * (stream.min_gap ? 2 : 1) + stream.jitter);
   }
+  return silence;
+}
+
+// Whether the stream's messages are to save life-signs, if only the classes before `end_class` do so already.
+bool CoreLayout::saves_life_signs(const Vehicle& vehicle, const Stream& stream, int end_class) const {
+  return crowded_ && stream.class_index >= plan_.prompt_classes &&
+         stream.class_index < plan_.vouching_classes &&
+         longest_silence(vehicle, stream.sender, end_class) == plan_.timing.life_sign;
 }
 
 // Returns how many identifiers are left.
@@ -244,8 +296,6 @@ int CoreLayout::assign_ids() {
     if (kind == Kind::fetch) assign_data_ids(plan_.prompt_classes, static_cast<int>(classes_.size()));
     assign_control_ids(kind);
   }
-  if (ids_.size() > kUsableIds)
-    throw vehicle::InputError("the vehicle has too many classes for the identifiers that are left");
   return kUsableIds - static_cast<int>(ids_.size());
 }
 
@@ -271,11 +321,11 @@ void CoreLayout::assign_data_ids(int first_class, int end_class) {
   for (int index = first_class; index < end_class; ++index) {
     assign_long_ids(index, index + 1, Kind::data);
     for (ChannelPlan& channel : channels_) {
-      if (channel.class_index != index || channel.first_id == 0) continue;
+      if (channel.class_index != index || channel.stamps == 0) continue;
       channel.first_id = static_cast<std::uint16_t>(ids_.size());
-      for (int i = 0; i < channel.cells() * classes_[index].stamps; ++i)
+      for (int i = 0; i < channel.short_ids(); ++i)
         ids_.push_back({Kind::data, channel.class_index,
-                        static_cast<CellNo>(channel.first_cell + i / classes_[index].stamps), false});
+                        static_cast<CellNo>(channel.first_cell + i / channel.stamps), false});
     }
   }
 }

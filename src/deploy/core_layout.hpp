@@ -28,7 +28,11 @@ class CoreLayout {
   void add_channels(const vehicle::Vehicle& vehicle);
   void add_stream(const vehicle::Vehicle& vehicle, StreamId id);
   void add_channel(protocol::core::ChannelPlan channel);
+  std::vector<int> choose_steps(int spare_ids);
   void choose_short_forms(const vehicle::Vehicle& vehicle, int spare_ids);
+  [[nodiscard]] Nanos longest_silence(const vehicle::Vehicle& vehicle, NodeId node, int end_class) const;
+  [[nodiscard]] bool saves_life_signs(const vehicle::Vehicle& vehicle, const vehicle::Stream& stream,
+                                      int end_class) const;
   int assign_ids();
   void assign_long_ids(int first_class, int end_class, protocol::core::Kind kind);
   void assign_data_ids(int first_class, int end_class);
@@ -36,6 +40,7 @@ class CoreLayout {
   void estimate_odds(const vehicle::Vehicle& vehicle);
 
   protocol::core::Plan plan_;
+  bool crowded_ = false;
   std::vector<NodeId> computers_;
   std::vector<protocol::core::ClassPlan> classes_;
   std::vector<protocol::core::ChannelPlan> channels_;

@@ -110,6 +110,7 @@ std::vector<ClassPlan> core_classes(const Vehicle& vehicle, const Timing& timing
       plan.resend = timing.hold;
     } else {
       plan.linger = std::min(deadline / 8, 5000 * timing.bit);
+      plan.reserve = std::min(deadline / 5, timing.life_sign);
       plan.last_call = std::max(deadline - timing.round_period - 4 * timing.round, deadline / 3);
       plan.resend = std::min(deadline / 2, plan.linger + 4 * timing.round_period);
     }

@@ -43,16 +43,16 @@ std::string literal(const core::Odds& odds) {
   return braced(first, after, alone, again);
 }
 std::string literal(const core::ClassPlan& of_class) {
-  const auto& [deadline, coarse_step, fine_step, last_call, linger, resend, first_cell, cells, first_long_id,
-               first_answer_id, stamps, stamp_bits] = of_class;
-  return braced(deadline, coarse_step, fine_step, last_call, linger, resend, first_cell, cells, first_long_id,
-                first_answer_id, stamps, stamp_bits);
+  const auto& [deadline, coarse_step, fine_step, last_call, linger, reserve, resend, first_cell, cells,
+               first_long_id, first_answer_id, stamp_bits] = of_class;
+  return braced(deadline, coarse_step, fine_step, last_call, linger, reserve, resend, first_cell, cells,
+                first_long_id, first_answer_id, stamp_bits);
 }
 std::string literal(const core::ChannelPlan& channel) {
   const auto& [admit_period, spacing, stream, first_id, first_cell, admit_depth, backlog, role, node,
-               class_index, size, parts, padding, window, tick] = channel;
+               class_index, size, parts, padding, window, tick, stamps, stands_in] = channel;
   return braced(admit_period, spacing, stream, first_id, first_cell, admit_depth, backlog, role, node,
-                class_index, size, parts, padding, window, tick);
+                class_index, size, parts, padding, window, tick, stamps, stands_in);
 }
 
 class Source {

@@ -25,7 +25,9 @@ vehicle::Vehicle kestrel_9() {
 // The first computer of Kestrel-9, which leads.
 class OneComputer : public testing::Test {
  protected:
-  explicit OneComputer(vehicle::Vehicle vehicle = kestrel_9()) : vehicle_(std::move(vehicle)) { learner_.install({.id = {1, 0}, .view = vehicle_.all_nodes()}); }
+  explicit OneComputer(vehicle::Vehicle vehicle = kestrel_9()) : vehicle_(std::move(vehicle)) {
+    learner_.install({.id = {1, 0}, .view = vehicle_.all_nodes()});
+  }
 
   vehicle::Vehicle vehicle_;
   deploy::CoreLayout layout_{vehicle_};
@@ -116,6 +118,67 @@ TEST_F(OwnLongMessages, TheNextGoesOutWhenTheOneThatItQueuedBehindIsOrdered) {
   for (int part = 0; part < parts; ++part) pool_.consume(rank_);
   outbox_.on_advance(Outbox::Counters::current);
   EXPECT_TRUE(transmitter_.pending(second));
+}
+
+// A node of Kestrel-9 whose messages leave it long silences, and its stream of bulk.
+class QuietSender : public OneComputer {
+ protected:
+  QuietSender() {
+    log_.on_admitted(0);
+    outbox_.open();
+    outbox_.on_heard(sender_.now);
+  }
+
+  [[nodiscard]] Rank find_stream() const {
+    const auto bulk = [&](const ChannelPlan& channel) {
+      return channel.stands_in && channel.window == 2 && channel.class_index + 1U == plan_.classes.size();
+    };
+    return static_cast<Rank>(std::ranges::find_if(plan_.channels, bulk) - plan_.channels.begin());
+  }
+  void submit() { outbox_.submit(rank_, serial_++, can::Bytes{7}); }
+  void wait(Nanos time) {
+    sender_.now += time;
+    outbox_.on_timer(sender_.now);
+  }
+  [[nodiscard]] bool queued(int ahead) { return queue_.pending({Kind::data, pool_.cell_at(rank_, ahead)}); }
+
+  const Rank rank_ = find_stream();
+  const struct : Pulse {
+    [[nodiscard]] Nanos vehicle_time(Nanos local) const override { return local; }
+  } pulse_{};
+  Context sender_{plan_,
+                  plan_.channels[rank_].node,
+                  {context_.ports.controllers, context_.ports.listener, nullptr, &pulse_},
+                  marks_};
+  Transmitter queue_{sender_, lines_, arena_};
+  VehicleClock senders_clock_{sender_, tip_, queue_};
+  ReplayFilter replays_{plan_, vehicle_.all_nodes(), arena_};
+  Log log_{sender_, tip_, queue_, arena_};
+  Outbox outbox_{sender_, pool_, replays_, thrift_, queue_, senders_clock_, log_, arena_};
+  Serial serial_ = 0;
+};
+
+TEST_F(QuietSender, KeepsAMessageBackUntilALifeSignIsNearlyDue) {
+  submit();
+  wait(plan_.timing.life_sign / 2);
+  outbox_.on_advance(Outbox::Counters::current);
+  EXPECT_FALSE(queued(0));
+  wait(plan_.timing.life_sign / 3);
+  EXPECT_TRUE(queued(0));
+}
+
+TEST_F(QuietSender, KeepsOnlyItsNewestMessageBack) {
+  submit();
+  submit();
+  EXPECT_TRUE(queued(0));
+  EXPECT_FALSE(queued(1));
+}
+
+TEST_F(QuietSender, KeepsNoMessageBackForLongerThanItsClassAllows) {
+  submit();
+  outbox_.on_heard(sender_.now + plan_.timing.life_sign / 2);
+  wait(plan_.class_of(rank_).reserve);
+  EXPECT_TRUE(queued(0));
 }
 
 // The leader has written a list of one bulk message, and both buses have carried it.

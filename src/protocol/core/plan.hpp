@@ -99,13 +99,13 @@ struct ClassPlan {
   Nanos fine_step{};    // and of a long frame's
   Nanos last_call{};    // the age past which one more round may make a message late
   Nanos linger{};       // how long the leader may leave a message for a fuller list
+  Nanos reserve{};      // the age until which a sender may keep a message back for a life-sign
   Nanos resend{};       // how long a sender waits to see its message ordered
   CellNo first_cell = 0;
   CellNo cells = 0;
   std::uint16_t first_long_id = 0;
   std::uint16_t first_answer_id = 0;
-  std::uint8_t stamps = 0;      // values of a short frame's stamp
-  std::uint8_t stamp_bits = 0;  // width of a long frame's
+  std::uint8_t stamp_bits = 0;  // width of a long frame's stamp
 
   // The age past which a long message has no time left for its parts to go again.
   [[nodiscard]] constexpr Nanos mend_until() const { return deadline; }
@@ -140,8 +140,11 @@ struct ChannelPlan {
   std::uint8_t padding = 0;  // bytes of the last part
   std::uint8_t window = 0;   // cells in flight: a power of two
   std::uint8_t tick = kNoTick;
+  std::uint8_t stamps = 0;  // values of a short frame's stamp; 0 if it has no short frames
+  bool stands_in = false;   // its sender may keep a message back, to go in place of a life-sign
 
   [[nodiscard]] constexpr int cells() const { return role == Role::member ? 1 : 2 * window; }
+  [[nodiscard]] constexpr int short_ids() const { return cells() * stamps; }
   [[nodiscard]] constexpr std::size_t bytes() const { return parts * size - padding; }
 };
 
@@ -232,6 +235,9 @@ struct Plan {
   [[nodiscard]] const ChannelPlan& stream(StreamId id) const { return channels[rank_of_stream[id]]; }
   [[nodiscard]] const ChannelPlan& channel_of(CellNo cell) const { return channels[rank_of_cell[cell]]; }
   [[nodiscard]] const ClassPlan& class_of(Rank rank) const { return classes[channels[rank].class_index]; }
+  [[nodiscard]] Nanos reserve(Rank rank) const {
+    return channels[rank].stands_in ? class_of(rank).reserve : Nanos{0};
+  }
   [[nodiscard]] std::uint32_t id_of(Kind kind) const { return first_id[static_cast<std::size_t>(kind)]; }
   [[nodiscard]] int topic_of(const IdUse& use) const {
     return use.kind == Kind::data && use.owner < urgent_classes ? kUrgentTopic : static_cast<int>(use.kind);

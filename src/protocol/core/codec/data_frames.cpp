@@ -26,36 +26,38 @@ Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellN
     const Word stamp = fields >> kSaltBits ^ stamp_pattern(of_class, fields);
     return latest_with(steps_in(latest, of_class.fine_step), stamp, of_class.stamp_bits) * of_class.fine_step;
   }
-  if (of_class.stamps == 1) return latest - of_class.coarse_step;
   const ChannelPlan& channel = plan.channel_of(cell);
-  const std::int64_t stamp = frame.id - channel.first_id - (cell - channel.first_cell) * of_class.stamps;
+  if (channel.stamps == 1) return latest - of_class.coarse_step;
+  const std::int64_t stamp = frame.id - channel.first_id - (cell - channel.first_cell) * channel.stamps;
   const std::int64_t now = steps_in(latest, of_class.coarse_step);
-  return (now - modulo(now - stamp, of_class.stamps)) * of_class.coarse_step;
+  return (now - modulo(now - stamp, channel.stamps)) * of_class.coarse_step;
 }
 
 can::Frame short_frame(const Plan& plan, const Message& message) {
   const ChannelPlan& channel = plan.channel_of(message.cell);
   const ClassPlan& of_class = plan.classes[channel.class_index];
-  const std::int64_t stamp = modulo(steps_in(message.date, of_class.coarse_step), of_class.stamps);
-  const auto id = channel.first_id + (message.cell - channel.first_cell) * of_class.stamps + stamp;
+  const std::int64_t stamp = modulo(steps_in(message.date, of_class.coarse_step), channel.stamps);
+  const auto id = channel.first_id + (message.cell - channel.first_cell) * channel.stamps + stamp;
   if (channel.size == 0) return {.id = static_cast<std::uint32_t>(id), .remote = message.masked != 0};
   return {.id = static_cast<std::uint32_t>(id), .dlc = channel.size, .data = bytes_of(message.masked)};
 }
 
 Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard) {
   const Timing& timing = plan.timing;
-  const ClassPlan& of_class = plan.class_of(plan.rank_of_cell[message.cell]);
+  const ChannelPlan& channel = plan.channel_of(message.cell);
+  const ClassPlan& of_class = plan.classes[channel.class_index];
   const Nanos margin = timing.watchdog + timing.reaction + timing.frame + 2 * timing.clock_error;
-  if (of_class.stamps == 1) return std::min(message.date, heard) + of_class.coarse_step - margin;
+  if (channel.stamps == 1) return std::min(message.date, heard) + of_class.coarse_step - margin;
   if (heard - timing.clock_error <= short_frame_horizon(plan, message)) return kLongAgo;
   return steps_in(message.date, of_class.coarse_step) * of_class.coarse_step +
-         std::min(of_class.stamps * of_class.coarse_step - margin, of_class.last_call);
+         std::min(channel.stamps * of_class.coarse_step - margin, of_class.last_call);
 }
 
 Nanos short_frame_horizon(const Plan& plan, const Message& message) {
-  const ClassPlan& of_class = plan.class_of(plan.rank_of_cell[message.cell]);
-  if (of_class.stamps == 1) return message.date;
-  return (steps_in(message.date, of_class.coarse_step) - of_class.stamps + 1) * of_class.coarse_step;
+  const ChannelPlan& channel = plan.channel_of(message.cell);
+  const ClassPlan& of_class = plan.classes[channel.class_index];
+  if (channel.stamps == 1) return message.date;
+  return (steps_in(message.date, of_class.coarse_step) - channel.stamps + 1) * of_class.coarse_step;
 }
 
 can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::uint32_t first_salt) {

@@ -105,6 +105,7 @@ void Outbox::submit(Rank rank, Serial serial, ByteSpan data) {
   if (stream.open == channel.backlog) return refuse(own, Refusal::queue_full);
   const bool first_in_line = stream.open * channel.parts == pool_.ahead(rank, stream.next_sequence);
   if (first_in_line && !log_.has_room(channel.stream)) return refuse(own, Refusal::queue_full);
+  if (channel.stands_in) release_reserve();
   stream.admit_at = std::max(stream.admit_at, context_.now) + channel.admit_period;
   messages_.push(own);
   for (int index = 1; index < channel.parts; ++index) unlaunched_.push({bytes_of(part(index)), rank});
@@ -152,13 +153,38 @@ void Outbox::launch_part(Own& own) {
       last.state == Cell::State::empty ? pool_.complete() : last.verified && last.masked != own.payload;
   put(own);
   own.progress = differs && channel.first_id != 0 ? Progress::queued : Progress::queued_long;
-  if (channel.parts == 1) send_queued(own);
+  if (channel.parts > 1) return;
+  const bool newest = stream.open == pool_.ahead(own.rank, stream.next_sequence);
+  if (!channel.stands_in || !newest) return send_queued(own);
+  release_reserve();
+  review_reserve(own);
+  context_.timers.set_by(Timer::resend, own.resend_at);
+}
+
+// A quiet node keeps its newest message *in reserve*, to go in place of its next life-sign.
+bool Outbox::in_reserve(const Own& own) const {
+  return own.queued() && context_.plan.channels[own.rank].stands_in;
+}
+
+// It goes a little before the life-sign is due, since it has to queue for the bus.
+void Outbox::review_reserve(Own& own) {
+  const Nanos needed = std::max(heard_, released_) + context_.timing.life_sign * 3 / 4;
+  const Nanos age = clock_.now() - own.date;
+  own.resend_at = std::min(needed, context_.now + context_.plan.reserve(own.rank) - age);
+  if (own.resend_at <= context_.now) send_queued(own);
+}
+
+void Outbox::release_reserve() {
+  for (Own& own : messages_) {
+    if (in_reserve(own) && own.resend_at != kNever) send_queued(own);
+  }
 }
 
 void Outbox::send_queued(Own& own) {
   const bool thrifty = own.resends == 0 && thrift_.applies(context_.plan.channels[own.rank].class_index);
   send(own, own.progress == Progress::queued, thrifty ? Thrift::bus_for(own.rank) : kBothBuses);
   own.thrifty = thrifty;
+  released_ = context_.now;
 }
 
 // Choosing a frame's form takes long, so a long message's frames are made one by one, just ahead of the bus.
@@ -202,7 +228,8 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   own.resend_at = kNever;
   own.progress = Progress::waiting;
   own.parked = own.thrifty = false;
-  // One place for the whole stream keeps its frames in order, whatever their form.
+  // A stream's frames of one form share a place, which keeps them in order. As on the bus, long ones go
+  // first.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
   terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;
 
@@ -213,7 +240,10 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
     // This one goes long, and a life-sign frees the short form for those that follow.
     const bool seen = replays_.seen(cell, frame);
     if (seen) context_.timers.set(Timer::life_sign, context_.now);
-    if (!seen && !can::fragile(frame)) return transmitter_.want({Kind::data, cell}, frame, terms);
+    if (!seen && !can::fragile(frame)) {
+      terms.place += plan.channels.size();
+      return transmitter_.want({Kind::data, cell}, frame, terms);
+    }
   }
   terms.expires = context_.now + (message.date + shelf_life(of_class) - of_class.deadline / 2 - now);
   if (plan.urgent(own.rank))
@@ -304,6 +334,18 @@ bool Outbox::is_ordered(Own& own, Counters counters) {
   return passed && counters != Counters::guessed;
 }
 
+// What has not started by its deadline is dropped. But a backlog that old goes in long frames, which keep the
+// bus full. So a stream that has missed a deadline drops for a while whatever cannot start soon.
+bool Outbox::is_stale(const Own& own, Nanos vehicle_now) {
+  const ChannelPlan& channel = context_.plan.channels[own.rank];
+  const Nanos deadline = context_.plan.class_of(own.rank).deadline;
+  const Nanos age = vehicle_now - own.date;
+  Nanos& sheds_until = lane(own.rank).sheds_until;
+  if (age > deadline && channel.stamps != 0 && channel.class_index >= context_.plan.prompt_classes)
+    sheds_until = context_.now + deadline / 2;
+  return !own.launched && age > (context_.now < sheds_until ? deadline / 16 : deadline);
+}
+
 void Outbox::on_advance(Counters counters) {
   if (messages_.empty()) return;
   const bool in_step = counters == Counters::current;
@@ -312,9 +354,7 @@ void Outbox::on_advance(Counters counters) {
   const Nanos now = clock_.now();
   messages_.erase_if([&](Own& own) {
     const bool ordered = is_ordered(own, counters);
-    // What has not started by its deadline is dropped, so a backlog always drains.
-    const bool stale = !own.launched && now - own.date > plan.class_of(own.rank).deadline;
-
+    const bool stale = is_stale(own, now);
     if (stale) refuse(own, Refusal::queue_full);
     if (stale) take_unlaunched(own.rank, [](int /*index*/, Word /*payload*/) {});
     if ((ordered || stale) && own.part == 0) --lane(own.rank).open;
@@ -325,7 +365,7 @@ void Outbox::on_advance(Counters counters) {
     Own& own = *next;
     const ChannelPlan& channel = plan.channels[own.rank];
     // The parts that it queued behind may have been ordered before they went out again.
-    if (own.launched && own.queued()) feed(own.rank);
+    if (own.launched && own.queued() && !in_reserve(own)) feed(own.rank);
     // If any computer has it, the next round follows at once.
     if (plan.urgent(own.rank) && own.resend_at != kNever) own.resend_at = context_.now + plan.timing.hold / 2;
     const bool passed_over = plan.urgent(own.rank) && own.resend_at != kNever && own.rounds_passed++ > 0;
@@ -342,6 +382,7 @@ void Outbox::on_advance(Counters counters) {
 
 void Outbox::on_timer(Nanos round_ends) {
   for (Own& own : messages_) {
+    if (own.resend_at <= context_.now && in_reserve(own)) review_reserve(own);
     if (own.resend_at > context_.now || park(own)) continue;
     const Nanos patience = context_.plan.class_of(own.rank).resend;
     if (context_.plan.urgent(own.rank) && round_ends > context_.now) {
@@ -372,7 +413,9 @@ bool Outbox::awaits_commit() const {
   });
 }
 
-bool Outbox::acts_when_sent() const { return std::ranges::any_of(messages_, &Own::queued); }
+bool Outbox::acts_when_sent() const {
+  return std::ranges::any_of(messages_, [&](const Own& own) { return own.queued() && !in_reserve(own); });
+}
 
 Nanos Outbox::soonest_resend() const {
   Nanos at = kNever;

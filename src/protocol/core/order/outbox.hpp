@@ -62,7 +62,7 @@ class Outbox {
   struct Own {
     Word payload = 0;
     Nanos date{};
-    Nanos resend_at = kNever;
+    Nanos resend_at = kNever;  // or, for one in reserve, when to look at it again
     std::array<Nanos, kBusCount> carried{kLongAgo, kLongAgo};
     Serial serial = 0;
     Rank rank = 0;
@@ -86,6 +86,7 @@ class Outbox {
   };
   struct Lane {
     Nanos admit_at = kLongAgo;  // the rate limit's virtual schedule
+    Nanos sheds_until = kLongAgo;
     Rank rank = 0;
     std::uint16_t open = 0;
     std::uint8_t next_sequence = 0;
@@ -100,10 +101,14 @@ class Outbox {
   void launch_part(Own& own);
   void take_unlaunched(Rank rank, auto visit);
   void send_queued(Own& own);
+  [[nodiscard]] bool in_reserve(const Own& own) const;
+  void review_reserve(Own& own);
+  void release_reserve();
   void feed(Rank rank);
   void resend(Own& own);
   void put(const Own& own);
   bool is_ordered(Own& own, Counters counters);
+  bool is_stale(const Own& own, Nanos vehicle_now);
   void send(Own& own, bool may_be_short, BusSet buses = kBothBuses);
   bool park(Own& own);
   void refuse(const Own& own, Refusal reason);
@@ -120,6 +125,7 @@ class Outbox {
   List<Part> unlaunched_;  // the further parts of those that are not yet launched
   std::span<Lane> lanes_;
   Nanos heard_ = kLongAgo;
+  Nanos released_ = kLongAgo;  // when it last gave a new message to the transmitter
   // Stands in while the clock is not sound. Nobody would believe a date before that of an ordered message.
   Nanos last_date_ = kLongAgo;
 

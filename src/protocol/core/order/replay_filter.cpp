@@ -12,7 +12,7 @@ ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
     const ChannelPlan& channel = plan.channels[rank];
     if (channel.role != Role::stream || !contains(senders, channel.node)) continue;
     if (!first_.empty()) first_[rank] = static_cast<std::uint16_t>(count);
-    count += channel.cells() * (1 + (channel.first_id != 0 ? plan.class_of(rank).stamps : 0));
+    count += channel.cells() + channel.short_ids();
   }
   sightings_ = arena.take<Sighting>(count);
 }

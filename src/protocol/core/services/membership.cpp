@@ -38,12 +38,13 @@ void Membership::request(bool ready, Era era) {
 bool Membership::on_admitted() {
   member_ = requested_ != kNever && pool_[cell()].masked == word_of(frame(request_).data);
   if (!member_) return false;
-  outranked_ = context_.now;
   transmitter_.cancel({Kind::join, cell()});
   // Nodes that join together must not send their life-signs together. But the request was its last sign of
   // life, so one more may have to come before its place in the period.
   const Nanos period = context_.timing.life_sign;
   heard_ = context_.now;
+  // Likewise those that busy nodes send now and then.
+  outranked_ = context_.now - context_.timing.exclusion * context_.self / context_.plan.nodes;
   phase_ = context_.now + period * (context_.self + 1) / (context_.plan.nodes + 1);
   context_.timers.set(Timer::life_sign, phase_ <= requested_ + period
                                             ? phase_
