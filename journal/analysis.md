@@ -139,9 +139,9 @@ rather than charge it. Off the ticks the owner also waits a turn, and two omissi
 
 ### The other bus
 
-A living owner proposes as soon as either bus has brought it everything, so without other faults that bus costs nothing.
-With an omission it costs one more answer (158): the owner sends a message that a recall is already fetching. With a failed
-node it can put off the suspicion. It may come back with the whole tick to send (423), then have k errors with their repairs
+A living owner proposes as soon as either bus has brought it everything, so I first charged that bus nothing.
+But a message or the accept can end there a moment sooner, and computers then send it again on the good bus: 310. A trace at
+k=0 showed the accept twice. With a failed node it can also put off the suspicion. It may come back with the whole tick to send (423), then have k errors with their repairs
 (420 each), and one more before it is proved faulty (189). A trace had followers wait 630 µs in silence for that.
 
 ### A failed node: 935, and a second round of 1,120
@@ -174,12 +174,15 @@ telemetry on vehicles at 35% load; it is now 37 to 48.
 ### Removal
 
 A stalled node's last frames, a life-sign period, `overdue`, and one busy period. That holds k+2 polls with a slower frame
-after each, every other node's life-sign, the ticks, and either a round or the wait for a tick. Two things came from the other bus:
+after each, every other node's life-sign, the ticks, and either a round or the wait for a tick. Three things came from the other bus:
 
 - If it died during the polls, the leader waited for other traffic to show that. It now polls on, so that costs three frames.
 - On 11 generated vehicles the adversary beat my first bound twice, by up to 0.8 ms. A computer had missed the dead node's
   last message, and took its relay for a sign of life. That is now a term of a round period and a round. Sending relays in
   the long form sooner would remove it, but adds load just where a bus is damaged.
+- It then beat the bound on `six-nodes`, with 21.3 ms. As I read the trace, the node was last heard on one bus alone, and the
+  leader waited out a burst there. It may wait a whole further period, so that is a term when f is above 0. A dead node
+  cannot be told from a living one whose only bus is in a burst, so this needs a shorter period or a limit on that wait.
 
 ### Protocol changes, measured on the bounds
 

@@ -34,15 +34,16 @@ Nanos Recovery::failed_node() const {
   return election + (majority - 1) * wider + rounds_.call() + ask_and_answer();
 }
 
-// A living owner never waits for it. But it can bring the owner a message that the good bus has lost, which
-// the owner then sends although a recall is fetching it. And a suspicion waits until that bus is silent or
-// proved faulty: it may still have the whole tick to carry, k errors with their repairs, and one more.
+// A living owner never waits for it. But a message or the accept can end there a moment sooner, and computers
+// then send it again on the good bus. And a suspicion waits until that bus is silent or proved faulty: it may
+// still have the whole tick to carry, k errors with their repairs, and one more.
 Nanos Recovery::other_bus() const {
   if (faults_.buses == Buses::one_out) return Nanos{0};
+  const Nanos copies = rounds_.gap + timing_.frame + rounds_.reply(8);
   const Nanos spoiled = timing_.frame + timing_.error_frame;
-  if (faults_.crashes > 0)
-    return frames_ + faults_.omissions * (spoiled + ask_and_answer()) + spoiled + timing_.error_frame;
-  return faults_.omissions > 0 ? rounds_.gap + timing_.frame : Nanos{0};
+  const Nanos suspicion =
+      frames_ + faults_.omissions * (spoiled + ask_and_answer()) + spoiled + timing_.error_frame;
+  return copies + (faults_.crashes > 0 ? suspicion : Nanos{0});
 }
 
 // An owner that was cut off can bind the others to half a tick. And a recall is repeated only for a message

@@ -9,6 +9,9 @@ namespace kestrel::analysis {
 StreamBound removal_bound(const Rounds& rounds, Faults faults) {
   const Plan& plan = rounds.plan;
   const protocol::core::Timing& timing = plan.timing;
+  // A node that was last heard on one bus may have no other, so a burst there is waited out. With f = 0 the
+  // failure is beyond the bound already, and no burst is added to it.
+  const Nanos burst = faults.buses == Buses::any && faults.crashes > 0 ? timing.life_sign : Nanos{0};
   // The failure that is being found out is long past.
   faults.crashes = std::max(faults.crashes - 1, 0);
   const Contenders contenders(rounds, faults);
@@ -35,6 +38,7 @@ StreamBound removal_bound(const Rounds& rounds, Faults faults) {
       {"a relay of its last message", relay},
       {"a life-sign period", timing.life_sign},
       {"until it is overdue", timing.overdue + followers},
+      {"a burst on the only bus where it was last heard", burst},
       {"polls", work},
       {"other nodes' life-signs, and urgent rounds", response.higher},
       {"omissions", response.errors},

@@ -36,9 +36,14 @@ TEST(Kestrel, ProvesEveryTimeOfSixNodesUnderOneOmissionAndAnyFaultOfTheOtherBus)
 
 // The adversary has made that relay come 2.4 ms after the crash.
 TEST(Kestrel, ARelayOfItsLastMessagePutsOffANodesRemoval) {
-  const auto vehicle = load("six-nodes", 0, 1);
+  const auto vehicle = load("six-nodes", 0, 0);
   EXPECT_GT(analyze_kestrel(vehicle).removal->worst - analyze_kestrel(vehicle, Buses::one_out).removal->worst,
             2500us);
+}
+
+// The adversary has found 21.3 ms.
+TEST(Kestrel, ABurstOnTheOtherBusLeavesARemovalUnproved) {
+  EXPECT_GT(analyze_kestrel(load("six-nodes", 1, 1)).removal->worst, 21310us);
 }
 
 TEST(Kestrel, ProvesKestrel9sAttitudeUnderTwoOmissionsOnOneBus) {
@@ -51,7 +56,7 @@ TEST(Kestrel, EveryFaultAndEverySlowerPartRaisesTheBound) {
   const Nanos bound = attitude_bound(vehicle);
   EXPECT_GT(attitude_bound(load("kestrel-9", 1, 0)), bound);
   EXPECT_GT(attitude_bound(load("kestrel-9", 0, 1)), bound);
-  EXPECT_GT(attitude_bound(load("kestrel-9", 1, 0), Buses::any), attitude_bound(load("kestrel-9", 1, 0)));
+  EXPECT_GT(attitude_bound(vehicle, Buses::any), bound);
   for (Nanos vehicle::Hardware::*part : {&vehicle::Hardware::reaction, &vehicle::Hardware::jitter}) {
     auto sluggish = vehicle;
     sluggish.hardware.*part *= 5;
