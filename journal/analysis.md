@@ -144,7 +144,7 @@ But a message or the accept can end there a moment sooner, and computers then se
 k=0 showed the accept twice. With a failed node it can also put off the suspicion. It may come back with the whole tick to send (423), then have k errors with their repairs
 (420 each), and one more before it is proved faulty (189). A trace had followers wait 630 µs in silence for that.
 
-### A failed node: 935, and a second round of 1,120
+### A failed node: 945, and a second round of 1,120
 
 Three turns of silence 84, three promises with votes 426, wide tags 40, a call for its own message 140, and an ask with its
 answer if it comes back, 255. I wanted to leave out the second round, since a crash alone costs about 250. But on a
@@ -189,7 +189,7 @@ after each, every other node's life-sign, the ticks, and either a round or the w
 | change | effect | kept |
 | --- | --- | --- |
 | A prompt message waits only so long for its second copy. | With a bus stuck dominant, control took 18.8 ms on a five-node vehicle, and then 5.0. The bound no longer grows by a period for each omission. | yes |
-| `disk` ranks below prompt data. | Control's bound falls by 0.27 ms with three computers, and from 17.3 to 15.5 on Kestrel-9. | yes |
+| `disk` ranks below prompt data. | Control's bound falls by 0.27 ms with three computers, and from 17.3 to 15.5 on Kestrel-9, before the other bus was charged its two copies. | yes |
 | `list` and `time` too. | About 0.1 ms each. A list would wait behind control, which telemetry pays for, and a reading expires. Not built. | no |
 | 11 and 9 stamps where identifiers are spare. | 0.6 ms off control's `late` margin. But a replay was delivered twice: the filter allows for two stamps in a long frame's slack, and there were three. | no |
 | Life-signs every 12 ms where every node speaks that often. | Proves the removal on `six-nodes` and `nodes-3`, with no change in load. | yes |
