@@ -257,6 +257,8 @@ void Node::on_control(const Header& header, const can::Event& event) {
     case Kind::mend:
       return mender_.on_mend(decode<Mend>(header.fields));
     case Kind::slow_ask:
+      if (const auto ask = Ask::read(context_.plan, header, event.frame)) asker_.on_slow_ask(*ask, event.bus);
+      return;
     case Kind::vouch:
       return;
     case Kind::hello:

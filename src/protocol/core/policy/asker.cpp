@@ -51,6 +51,15 @@ void Asker::on_ask(const Ask& heard, BusId bus) {
   context_.marks.hit(Mark::repair);
 }
 
+// Asks outrank their answers. So one node's ask stands for all, and nobody asks again before the answers have had the bus.
+void Asker::on_slow_ask(const Ask& heard, BusId bus) {
+  if (heard.what == Ask::For::snapshot || learner_.lag() == 0) return;
+  for (std::uint16_t i = 0; i < queued_.size(); ++i) {
+    if (queued_[i] && queued_[i]->same_thing(heard)) transmitter_.cancel({Kind::slow_ask, i}, bus_bit(bus));
+  }
+  context_.timers.set(Timer::repair, context_.now + 2 * context_.timing.round);
+}
+
 bool Asker::on_stall(BusSet buses) {
   if (learner_.grasp() == Grasp::mismatched && !discarded_) discarded_ = learner_.discard_payloads();
   bool asks = false;

@@ -25,6 +25,7 @@ class Asker {
   void on_accept(bool news);
   void on_promise();
   void on_ask(const Ask& ask, BusId bus);
+  void on_slow_ask(const Ask& heard, BusId bus);
   // The round has stalled on those buses, so an ask there delays nobody. Returns whether it has one.
   bool on_stall(BusSet buses);
   void on_advance();
