@@ -55,3 +55,13 @@ def test_a_short_pause_costs_no_deadline(kestrel, root, tmp_path, node, pause_ms
     )
     summary = run(kestrel, tmp_path / "run", root / "vehicles/kestrel-9.toml", scenario)
     assert (summary["violations"], summary["late_between_correct"]) == (0, 0)
+
+
+@pytest.mark.parametrize("seed", [8, 7101])
+def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(kestrel, root, tmp_path, seed):
+    case = root / "tests/regressions/burst-on-the-only-bus-across-a-cut"
+    files = case / "vehicle.toml", case / "many-bursts.toml"
+    kestrel("run", *files, "--seed", seed, "--in-process", "--out", tmp_path, status=None)
+    summary = json.loads((tmp_path / "summary.json").read_text())
+    assert summary["unknown"] == 0
+    assert summary["accepted"] > 0.95 * summary["submitted"]

@@ -59,7 +59,7 @@ class Lines {
   }
   // More than k of its own frames have failed there, one after another.
   [[nodiscard]] bool unheard(BusId bus) const { return lines_[bus].failures > context_.plan.omissions; }
-  // Others' frames are failing there, one after another.
+  // Others' frames are failing there, one after another, or were until just now.
   [[nodiscard]] bool bursting(BusId bus) const;
   // Not given up. Never empty.
   [[nodiscard]] BusSet alive() const;
