@@ -282,8 +282,8 @@ constexpr TopicSet kRoutine =
 
 Interest Node::interest(bool callbacks) const {
   const Timers& timers = context_.timers;
-  if (!membership_.member() || intent_ != Intent::stay || asker_.active() || transmitter_.offering() ||
-      log_.gap_since() != kNever)
+  if (!membership_.member() || membership_.overdue() || intent_ != Intent::stay || asker_.active() ||
+      transmitter_.offering() || log_.gap_since() != kNever)
     return Interest::everything(timers.next());
   Interest interest{
       .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing>(),

@@ -51,7 +51,8 @@ void Asker::on_ask(const Ask& heard, BusId bus) {
   context_.marks.hit(Mark::repair);
 }
 
-// Asks outrank their answers. So one node's ask stands for all, and nobody asks again before the answers have had the bus.
+// Asks outrank their answers. So one node's ask stands for all, and nobody asks again before the answers have
+// had the bus.
 void Asker::on_slow_ask(const Ask& heard, BusId bus) {
   if (heard.what == Ask::For::snapshot || learner_.lag() == 0) return;
   for (std::uint16_t i = 0; i < queued_.size(); ++i) {

@@ -127,7 +127,8 @@ bool Lines::past_bound(BusId bus) const {
 
 bool Lines::bursting(BusId bus) const {
   const Line& line = lines_[bus];
-  return (line.burst > 1 || past_bound(bus)) && context_.now - last_error(line) < 2 * context_.timing.round_period;
+  return (line.burst > 1 || past_bound(bus)) &&
+         context_.now - last_error(line) < 2 * context_.timing.round_period;
 }
 
 BusSet Lines::watched() const {

@@ -56,7 +56,7 @@ bool Membership::on_admitted() {
 void Membership::on_heard(Nanos at, bool urgent) {
   const Timing& timing = context_.timing;
   if (!member_ || at <= heard_) return;
-  heard_ = at;
+  heard_ = shown_ = at;
   if (urgent) outranked_ = at;
   context_.timers.set(Timer::life_sign, std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion));
 }
@@ -76,7 +76,7 @@ void Membership::on_poll() {
 }
 
 void Membership::on_life_sign_sent(const can::Event& event) {
-  signed_[event.bus] = event.at;
+  signed_[event.bus] = shown_ = event.at;
   remote_ = !event.frame.remote;
 }
 
