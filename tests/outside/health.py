@@ -162,8 +162,7 @@ class Health:
             "cut off": cut_off,
             "leaving": under("leave"),
             "wrong plan": under("wrong_plan"),
-            "short of disks": under("pause")
-            | {node for node in nodes if len(reached[node] - unwritable) < half},
+            "short of disks": {node for node in nodes if len(reached[node] - unwritable) < half},
         }
         yield from ((state, node) for state, group in states.items() for node in group)
         for bus in BUSES:

@@ -39,6 +39,7 @@ class Vehicle:
         self.computers = frozenset(node["name"] for node in toml["node"] if node.get("role") == "computer")
         self.majority = len(self.computers) // 2 + 1
         self.streams = {stream["name"]: stream for stream in toml.get("stream", [])}
+        self.classes = frozenset(toml["classes"])
         self.deadline_us = {name: round(toml["classes"][s["class"]] * MS) for name, s in self.streams.items()}
         self.shortest_deadline_us = min(self.deadline_us.values(), default=0)
 

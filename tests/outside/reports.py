@@ -48,8 +48,8 @@ def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
         wrong(f"bus_load {loads}, or a time, is implausible")
     if verdict.held_to_deadline() == len(history.messages) and summary["share_judged"] < 0.99:
         wrong(f"share_judged is {summary['share_judged']}, but every message had a deadline")
-    if {stream["class"] for stream in history.vehicle.streams.values()} - set(summary["max_latency_us"]):
-        wrong("max_latency_us lacks a class")
+    if set(summary["max_latency_us"]) != history.vehicle.classes:
+        wrong("max_latency_us does not have exactly the vehicle's classes")
     anywhere, between_correct = slowest_deliveries(verdict)
     for key, times in (
         ("max_latency_anywhere_us", anywhere),

@@ -33,10 +33,8 @@ def check_outcome_times(history: History, bound: Bound) -> None:
         if message.pos in history.first_seen:
             due = history.first_seen[message.pos] + ACCEPT_US
             accepted = message.told if message.outcome == "accept" else history.end
-            if accepted > due and promised(message, due):
-                excuses = catching_up, health.short_of_disks[message.node]
-                if not any(spans.touches(message.t, due) for spans in excuses):
-                    flag(bound, message, "accept-time", f"is not accepted by {due}")
+            if accepted > due and promised(message, due) and not catching_up.touches(message.t, due):
+                flag(bound, message, "accept-time", f"is not accepted by {due}")
 
 
 def has_deadline(history: History, bound: Bound, message: Message, delivered: int) -> bool:

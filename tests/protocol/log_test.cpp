@@ -502,7 +502,7 @@ TEST(Refill, CopiesWhatHasFewestCopiesFirst) {
   EXPECT_GT(bench[2].keeper->shortfall().short_of_copies, 0);
   for (int ms = 0; ms < 100 && bench[2].keeper->shortfall().short_of_copies > 0; ++ms) bench.run(1ms);
   EXPECT_EQ(bench[2].keeper->shortfall().short_of_copies, 0);
-  EXPECT_GT(bench[2].keeper->shortfall().to_refill, 2500);
+  EXPECT_GT(bench[2].keeper->shortfall().to_refill, 3500);
   EXPECT_GE(bench[0].store->held_from(first)->end, end);
   EXPECT_EQ(bench[0].store->held_from(first)->first, first);
 }

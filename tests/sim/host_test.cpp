@@ -61,6 +61,7 @@ TEST(Host, TopicsAfterLossCountOnlyAfterOne) {
   const std::string loss = R"({kind = "link_down", node = "b", at_ms = 50.5, for_ms = 1})";
   const std::uint64_t extra = wakes(loss, 1) - wakes(loss, 0) - after_start;
   EXPECT_TRUE(extra >= 1 && extra <= 12) << extra;
+  EXPECT_LE(wakes(loss, 1) - wakes("", 1), 20U) << "with the computers' own wakes after a fault";
 }
 
 TEST(Host, ANodeStaysAlertUntilItHoldsWhatTheComputersHold) {

@@ -197,9 +197,11 @@ def test_unknown_is_allowed_while_most_disks_cannot_be_written(story, full, brok
     expect(story.write().never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
 
 
-@edge("until", 1001.001, 1001)
-def test_unknown_is_allowed_for_a_sender_that_is_still_paused(story, until, broken):
-    story.fault("pause", 996, until, node="u").write()
+@edge("paused", "uab", "u")
+def test_unknown_is_allowed_for_a_paused_member_only_if_most_computers_are_paused(story, paused, broken):
+    for node in paused:
+        story.fault("pause", 996, 1002, node=node)
+    story.write()
     expect(story.never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
 
 
@@ -297,12 +299,11 @@ def test_a_refusal_is_not_excused_by_a_fault_after_the_deadline(story, cut, brok
     expect(story.never_deliver("urgent", 600, "refuse", 605, reason="no_quorum"), broken, "refused")
 
 
-@edge("full", "ab", "a")
-def test_no_accept_is_due_while_most_disks_cannot_be_written(story, full, broken):
-    for node in full:
+def test_disks_that_cannot_be_written_do_not_excuse_a_slow_accept(story):
+    for node in "ab":
         story.fault("disk_full", 600, 655, node=node)
     story.write().outcome("urgent", 600).update(t=660_000)
-    expect(story, broken, "accept-time")
+    assert story.checks() == {"accept-time"}
 
 
 @pytest.mark.parametrize("at, promises", [(50, {"Timeliness", "Recovery"}), (-450, {"Timeliness"})])
@@ -620,6 +621,13 @@ def test_a_doctored_summary_is_noticed(story, lie):
     verdict = story.crash("w", 100).view(110, without="w").write().verdict()
     check_summary(verdict, {key: values[key == lie] for key, values in SUMMARY.items()}, status=0)
     assert bool(verdict.findings) == bool(lie)
+
+
+def test_a_summary_with_a_class_that_the_vehicle_lacks_is_noticed(story):
+    verdict = story.crash("w", 100).view(110, without="w").write().verdict()
+    truth = {key: values[0] for key, values in SUMMARY.items()}
+    check_summary(verdict, truth | {"max_latency_us": truth["max_latency_us"] | {"other": 0}}, status=0)
+    assert [finding.check for finding in verdict.findings] == ["summary"]
 
 
 def test_max_latency_counts_correct_nodes_beyond_the_bound_too(story):

@@ -78,13 +78,15 @@ def test_a_slow_host_changes_nothing(kestrel, binary, six, tmp_path):
     kestrel("run", six, "--duration", 2, "--in-process", "--out", tmp_path / "quick")
     arguments = ["run", six, "--duration", 2, "--realtime", "--out", tmp_path / "slow"]
     with Running(binary, arguments, tmp_path / "slow", tmp_path / "log") as run:
-        eventually(run.status, "the first view, from which lag is counted")
+        eventually((tmp_path / "slow/pids.json").exists, "a start")
         bus = run.pids()["bus"]
-        for _ in range(3):
+        # The first stop strikes while the nodes boot.
+        for _ in range(4):
             os.kill(bus, signal.SIGSTOP)
             time.sleep(0.1)
             os.kill(bus, signal.SIGCONT)
             time.sleep(0.02)
+            eventually(run.status, "the first view, from which lag is counted")
         run.wait()
     assert kestrel("history", tmp_path / "slow").stdout == kestrel("history", tmp_path / "quick").stdout
     assert json.loads((tmp_path / "slow/summary.json").read_text())["counters"]["lag_max_us"] > 50_000
