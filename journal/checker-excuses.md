@@ -58,11 +58,14 @@ The second comparison found what the first could not, since an excuse shows only
 | 50 µs of slack for releases | The first release waits for the first view, up to a frame, so the second looked early. |
 
 The outside checker missed a failed node that came back in a view, and refusals after the deadline. It raised false
-alarms for a crash during the boot, for an `accept` while most disks failed, and for a message that nobody delivered when
-no member was correct.
+alarms for a crash during the boot, and for a message that nobody delivered when no member was correct.
+
+Tried and taken back: a resting burst jamming its bus for a whole window. It let backing off buy time, and 2,000 seeds gave
+the same verdicts without it. The outside checker also does not follow `kestrel check` in excusing a slow `accept` while
+most disks fail, or a paused member's `unknown`, since the promises name neither.
 
 Not taken: letting `unknown` follow a disk's repair by one sync, and leaving an unwritable disk out of the quorum. No
 protocol can do better in either case, but the promises do not say so.
 
-What still differs: "one attempt in ten", which the outside checker can only estimate, and equal payloads that never get
+What else differs: how long a resting burst jams, "one attempt in ten", which the outside checker can only estimate, and equal payloads that never get
 an outcome, which each checker may match in another true way.

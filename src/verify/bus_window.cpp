@@ -9,11 +9,15 @@ constexpr int kToleratedBurst = 50;
 constexpr int kErrorPassive = 128;
 constexpr int kBusOff = 256;
 constexpr int kLongestAttemptBits = 180;  // a full frame with a 29-bit identifier, and an error frame
+// A burst whose frames stop coming, because senders back off, no longer jams the bus.
+constexpr Nanos kBurstSilence = std::chrono::milliseconds(5);
 
 }  // namespace
 
 BusWindow::BusWindow(const vehicle::Vehicle& vehicle)
-    : bound_(vehicle.bound), longest_attempt_(kLongestAttemptBits * vehicle.bit_time()) {}
+    : bound_(vehicle.bound),
+      longest_attempt_(kLongestAttemptBits * vehicle.bit_time()),
+      burst_silence_(std::min(bound_.window, std::max(kBurstSilence, longest_attempt_))) {}
 
 void BusWindow::Omissions::add(Nanos at, const vehicle::Bound& bound) {
   times.push_back(at);
@@ -26,14 +30,13 @@ void BusWindow::set_joining(Nanos now, bool joining) {
   joined_since_ = joining ? std::min(joined_since_, now) : kNever;
 }
 
-// A burst whose frames stop coming for a window, because senders back off, no longer jams the bus.
 void BusWindow::add_burst(Nanos at, int frames) {
   const bool continues = at < last_in_burst_ + bound_.window;
   const int more = std::max(0, frames - burst_left_);  // bursts that overlap destroy the same frames
   burst_total_ = continues ? burst_total_ + more : burst_left_ + more;
   burst_left_ += more;
   last_in_burst_ = at;
-  burst_until_ = at + bound_.window;
+  burst_until_ = at + burst_silence_;
 }
 
 void BusWindow::add_omission(Nanos at) {
@@ -42,7 +45,7 @@ void BusWindow::add_omission(Nanos at) {
   if (!in_burst || burst_total_ > kToleratedBurst) outside_bursts_.add(at, bound_);
   if (!in_burst) return;
   last_in_burst_ = at;
-  burst_until_ = at + (--burst_left_ > 0 ? bound_.window : Nanos{0});
+  burst_until_ = at + (--burst_left_ > 0 ? burst_silence_ : Nanos{0});
 }
 
 void BusWindow::add_aimed_error(Nanos at) {

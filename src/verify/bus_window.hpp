@@ -43,6 +43,7 @@ class BusWindow {
 
   vehicle::Bound bound_;
   Nanos longest_attempt_;
+  Nanos burst_silence_;
   Nanos joined_since_ = kLongAgo;  // kNever while it does not join
   Omissions all_;
   Omissions outside_bursts_;

@@ -50,17 +50,16 @@ class Bound:
         return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]
 
     def _burst_spans(self, bus: str) -> Iterator[tuple[int, int]]:
-        """Each stretch of a burst. It rests after a window without a frame."""
+        """Each stretch of a burst. It rests while no frame is tried for over a window."""
         times = [omission["t"] for omission in self._omissions[bus]]
         for burst in self._lines("burst", bus):
             start = last = burst["t"]
-            hits = times[bisect_left(times, start) :][: burst["frames"]]
-            for t in hits:
+            for t in times[bisect_left(times, start) :][: burst["frames"]]:
                 if t - last > self.vehicle.window_us:
-                    yield start, last + self.vehicle.window_us
+                    yield start, last + 1
                     start = t
                 last = t
-            yield start, last + (self.vehicle.window_us if len(hits) < burst["frames"] else 1)
+            yield start, last + 1
 
     def _harmless_bursts(self, bus: str) -> Spans:
         """Those that may not cost a node its membership. Bursts that share a window count as one."""

@@ -497,10 +497,10 @@ def test_an_unguarded_babbler_jams_the_buses(story, guardian, broken):
     expect(story.write(), broken, "removal-time")
 
 
-@edge("at", 131, 131.001)
-def test_a_burst_jams_its_bus_for_a_window_after_a_frame(story, at, broken):
-    story.fault("bus_down", 0, bus="b").fault("burst", 104, bus="a", frames=2).omissions("a", 105, 140)
-    expect(story.crash("w", 100).view(at, without="w").write(), broken, "removal-time")
+@edge("second", 115, 115.001)
+def test_a_burst_is_no_outage_while_no_frame_is_tried(story, second, broken):
+    story.fault("bus_down", 0, bus="b").fault("burst", 104, bus="a", frames=2).omissions("a", 105, second)
+    expect(story.crash("w", 100).view(124, without="w").write(), broken, "removal-time")
 
 
 @edge("rate", 0.3, 0.29)

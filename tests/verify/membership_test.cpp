@@ -140,11 +140,11 @@ TEST_F(Membership, OneJammedBusIsAnOutageOnlyIfTheOtherIsJammedDownOrCut) {
   }
 }
 
-TEST_F(Membership, ABurstJamsItsBusForAWindowAfterAFrameAndNoLonger) {
+TEST_F(Membership, ABurstJamsItsBusForFiveMillisecondsAfterAFrameAndNoLonger) {
   fault(FaultKind::bus_down, kNoNode, 2);
   crash(kSun);
   fault(FaultKind::burst, kNoNode, 1).frames = 2;
-  omissions(1, 1, 30ms);
+  omissions(1, 1, 25ms);
   view(members);
   EXPECT_THAT(breaches(), IsEmpty());
   delivery(kImu, next - 1).by.at += 1ns;
