@@ -2,7 +2,9 @@
 
 import json
 import os
+import re
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -154,3 +156,40 @@ def test_the_node_whose_state_is_the_odd_one_is_named(kestrel, heater, environme
     (failure,) = summary(tmp_path / "run")["program_failures"]
     assert (failure["node"], failure["cause"], failure["t"] // 100_000) == ("fc-a", "state", 6)
     assert failure["error"].endswith("is not the same as in fc-b, fc-c, heater")
+
+
+def test_the_signals_page_finds_its_planted_bug_and_blames_no_sound_program(
+    root, binary, environment, tmp_path
+):
+    shutil.copytree(root / "examples/signals", tmp_path, dirs_exist_ok=True)
+    blocks = re.findall(r"```sh\n(.*?)```", (root / "docs/signals.md").read_text(), re.DOTALL)
+    path = {"PATH": f"{binary.parent}:{environment['PATH']}"}
+    subprocess.run(["bash", "-c", "".join(blocks)], cwd=tmp_path, env=environment | path, check=False)
+
+    assert summary(tmp_path / "sound")["runs"] == 20 and program_failures(tmp_path / "sound") == {}
+    assert list(program_failures(tmp_path / "planted")) == ["program/state"]
+
+
+def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
+    kestrel, root, environment, tmp_path
+):
+    program = f'program = ["{root / "examples/signals/meter.py"}"]'
+    vehicle = kestrel("import", root / "examples/signals/coolant.dbc").stdout
+    (tmp_path / "v.toml").write_text(
+        re.sub(r'^name = "(Valve|computer-1)"', rf"\g<0>\n{program}", vehicle, flags=re.M)
+    )
+    # No write succeeds from 100 ms, so what the valve adds up after that is lost with the computers.
+    faults = [f'{{kind = "disk_full", node = "computer-{n}", at_ms = 100, for_ms = 110}}' for n in (1, 2, 3)]
+    faults += [
+        f'{{kind = "crash", node = "computer-{n}", at_ms = 200, restart_after_ms = 20}}' for n in (1, 2, 3)
+    ]
+    (tmp_path / "s.toml").write_text(f"duration_s = 0.6\nfault = [{', '.join(faults)}]")
+    run = tmp_path / "run"
+    kestrel("run", tmp_path / "v.toml", tmp_path / "s.toml", "--out", run, env=environment)
+
+    def flows(*command):
+        lines = map(json.loads, kestrel(*command).stdout.splitlines())
+        return {line["pos"] for line in lines if line["ev"] == "deliver" and line["stream"] == "Flow"}
+
+    delivered = flows("history", run, "--node", "Valve")
+    assert min(delivered - flows("log", run)) < max(delivered)
