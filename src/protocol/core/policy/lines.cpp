@@ -127,8 +127,11 @@ bool Lines::past_bound(BusId bus) const {
 
 bool Lines::bursting(BusId bus) const {
   const Line& line = lines_[bus];
-  return (line.burst > 1 || past_bound(bus)) &&
-         context_.now - last_error(line) < 2 * context_.timing.round_period;
+  return line.burst > 1 && context_.now - last_error(line) < context_.timing.round_period;
+}
+
+bool Lines::recovering(BusId bus) const {
+  return past_bound(bus) && context_.now - last_error(lines_[bus]) < 2 * context_.timing.round_period;
 }
 
 BusSet Lines::watched() const {

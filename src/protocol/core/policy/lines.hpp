@@ -59,8 +59,10 @@ class Lines {
   }
   // More than k of its own frames have failed there, one after another.
   [[nodiscard]] bool unheard(BusId bus) const { return lines_[bus].failures > context_.plan.omissions; }
-  // Others' frames are failing there, one after another, or were until just now.
+  // Others' frames are failing there, one after another.
   [[nodiscard]] bool bursting(BusId bus) const;
+  // A burst may have left a backlog there.
+  [[nodiscard]] bool recovering(BusId bus) const;
   // Not given up. Never empty.
   [[nodiscard]] BusSet alive() const;
   // Of those, the ones that are neither noisy nor stuck. Never empty.

@@ -189,13 +189,20 @@ int Detector::polls_needed(BusId bus) const {
   return (context_.plan.omissions + 2) + (lines_.noisy(bus) ? 2 : 0);
 }
 
-// A node that was last heard on one bus alone may have no other, so a burst there is waited out.
+bool Detector::heard_only_on(const Member& member, BusId bus) const {
+  return member.heard_on[bus] - member.heard_on[other_bus(bus)] > context_.timing.life_sign / 4;
+}
+
+// A node that was last heard on one bus alone may have no other, so a burst there is waited out. If others
+// too depend on that bus, the burst was an outage, which leaves time to wait for its backlog as well.
 BusSet Detector::buses_to_poll(const Member& member) const {
-  const Timing& timing = context_.timing;
   const BusId last = member.heard_on[1] > member.heard_on[0] ? 1 : 0;
-  const bool only_there = member.heard_on[last] - member.heard_on[other_bus(last)] > timing.life_sign / 4;
-  const bool waits =
-      only_there && lines_.bursting(last) && context_.now - member.heard < 2 * timing.life_sign;
+  const bool only_there = heard_only_on(member, last);
+  int dependants = 0;
+  if (only_there && lines_.recovering(last))
+    for_each_node(tip_.view, [&](NodeId node) { dependants += heard_only_on(members_[node], last) ? 1 : 0; });
+  const bool waits = only_there && (lines_.bursting(last) || dependants > 1) &&
+                     context_.now - member.heard < 2 * context_.timing.life_sign;
   return lines_.trusted() |
          (waits || (only_there && !lines_.down(last) && lines_.keeps_up(last)) ? bus_bit(last) : 0);
 }

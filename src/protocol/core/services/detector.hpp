@@ -67,6 +67,7 @@ class Detector {
   [[nodiscard]] Nanos wait() const;
   [[nodiscard]] Nanos poll_at(NodeId node) const;
   [[nodiscard]] int polls_needed(BusId bus) const;
+  [[nodiscard]] bool heard_only_on(const Member& member, BusId bus) const;
   [[nodiscard]] BusSet buses_to_poll(const Member& member) const;
   void on_heard(NodeId node, Nanos at);
   void poll(NodeId node, BusId bus);

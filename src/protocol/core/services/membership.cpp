@@ -43,6 +43,7 @@ bool Membership::on_admitted() {
   // life, so one more may have to come before its place in the period.
   const Nanos period = context_.timing.life_sign;
   heard_ = context_.now;
+  shown_ = requested_;
   // Likewise those that busy nodes send now and then.
   outranked_ = context_.now - context_.timing.exclusion * context_.self / context_.plan.nodes;
   phase_ = context_.now + period * (context_.self + 1) / (context_.plan.nodes + 1);
@@ -58,7 +59,9 @@ void Membership::on_heard(Nanos at, bool urgent) {
   if (!member_ || at <= heard_) return;
   heard_ = shown_ = at;
   if (urgent) outranked_ = at;
-  context_.timers.set(Timer::life_sign, std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion));
+  // A sign of life only ever puts the next one off, so the node need not wake for it.
+  const Nanos next = std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion);
+  context_.timers.set(Timer::life_sign, std::max(next, context_.timers.at(Timer::life_sign)));
 }
 
 // The next is timed from now, and not from when this one goes, or delays would bunch them.
