@@ -32,6 +32,11 @@ void Matching::on_delivery(Nanos at, NodeSet nodes, record::Position position,
     std::deque<Doubt>& doubts = doubts_.at(entry.stream);
     std::ranges::find(std::views::reverse(doubts), position, &Doubt::position)
         ->sightings.push_back({at, nodes, entry});
+    // A grace cannot wait for the outcomes. It ends now if it would whichever submit this is.
+    if ((nodes & context_.situation.catching_up()) == 0) return;
+    find_candidates(doubts.front().position, *doubts.front().slot);
+    if (const Message* oldest = candidates_.empty() ? nullptr : oldest_at(position, *candidates_[0], doubts))
+      timeliness_.end_grace(at, nodes, entry.stream, oldest->submitted);
   }
 }
 
@@ -50,7 +55,9 @@ void Matching::decide(StreamId stream, Nanos stale) {
     const bool more_may_come =
         slot.first_at + kLaterPositions > context_.situation.now() || std::ranges::any_of(candidates_, open);
     if (candidates_.size() > 1 && slot.first_at >= stale && more_may_come) return;
-    while (candidates_.size() > 1 && !leaves_enough(*candidates_.back(), doubts)) candidates_.pop_back();
+    while (candidates_.size() > 1 &&
+           oldest_at(doubts.back().position, *candidates_.back(), doubts) == nullptr)
+      candidates_.pop_back();
     attach(doubt.position, slot, candidates_.empty() ? explain(doubt.position, slot) : likeliest(doubt));
     for (const auto& [at, nodes, entry] : doubt.sightings)
       on_delivery(at, nodes, doubt.position, entry, slot);
@@ -78,18 +85,19 @@ void Matching::find_candidates(record::Position position, const Slot& slot) {
   }
 }
 
-// Whether the later positions can still be explained if the first is taken for this message.
-bool Matching::leaves_enough(const Message& taken, const std::deque<Doubt>& doubts) const {
+// The oldest message that a position can hold if the first in doubt is taken for this one. Null if none can.
+const Message* Matching::oldest_at(record::Position position, const Message& taken,
+                                   const std::deque<Doubt>& doubts) const {
   const std::vector<Message>& messages = submits_.of_stream(taken.stream);
   auto last = messages.begin() + (&taken - messages.data());
-  for (auto doubt = doubts.begin() + 1; doubt != doubts.end(); ++doubt) {
+  for (auto doubt = doubts.begin() + 1; std::prev(doubt)->position != position; ++doubt) {
     last = std::find_if(last + 1, messages.end(), [&](const Message& message) {
       return message.carries(doubt->slot->entry) && !message.refused() &&
              (message.outcome != record::EventKind::accept || message.position == doubt->position);
     });
-    if (last == messages.end() || last->submitted > doubt->slot->first_at) return false;
+    if (last == messages.end() || last->submitted > doubt->slot->first_at) return nullptr;
   }
-  return true;
+  return &*last;
 }
 
 // No outcome will tell, so it is the oldest that explains the late flags. That leaves most for later

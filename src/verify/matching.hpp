@@ -38,7 +38,8 @@ class Matching {
   void decide(StreamId stream, Nanos stale);
   // Fills candidates_, oldest first.
   void find_candidates(record::Position position, const Slot& slot);
-  [[nodiscard]] bool leaves_enough(const Message& taken, const std::deque<Doubt>& doubts) const;
+  [[nodiscard]] const Message* oldest_at(record::Position position, const Message& taken,
+                                         const std::deque<Doubt>& doubts) const;
   [[nodiscard]] Message* likeliest(const Doubt& doubt) const;
   void attach(record::Position position, Slot& slot, Message* message);
   Message* explain(record::Position position, const Slot& slot);

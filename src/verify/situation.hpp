@@ -45,6 +45,7 @@ class Situation {
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
   [[nodiscard]] NodeSet view() const { return view_; }
   [[nodiscard]] Nanos joined_at(NodeId node) const { return joined_at_[node]; }
+  [[nodiscard]] NodeSet catching_up() const { return grace_.catching_up(); }
   // Those whose grace follows a fault of their own, and not the whole group's loss of its quorum.
   [[nodiscard]] NodeSet recovering_alone() const { return own_grace_.catching_up(); }
   // Whether the bound lets deadlines be promised over all of a stretch.

@@ -28,8 +28,7 @@ void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position,
   if (entry.late) on_flagged(at, nodes & in_flight.bound_by_deadlines(), position, slot);
   if (at <= slot.deadline) {
     slot.on_time |= nodes;
-    if (context_.vehicle.deadline(stream) == context_.vehicle.classes.front().deadline)
-      context_.situation.on_urgent_delivery(nodes, slot.submitted);
+    end_grace(at, nodes, entry.stream, slot.submitted);
   } else if (!entry.late && must_flag(stream.sender, slot.submitted, at)) {
     report_missing_flag(at, nodes, position, entry, slot);
   }
@@ -37,6 +36,12 @@ void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position,
     if (Message* message = submits_.find(entry.stream, slot.life, slot.n))
       compare_sender_flags(at, *message, entry.late);
   }
+}
+
+void Timeliness::end_grace(Nanos at, NodeSet nodes, StreamId stream, Nanos submitted) {
+  const Nanos deadline = context_.vehicle.deadline(context_.vehicle.streams[stream]);
+  if (deadline == context_.vehicle.classes.front().deadline && at <= submitted + deadline)
+    context_.situation.on_urgent_delivery(nodes, submitted);
 }
 
 bool Timeliness::must_flag(NodeId sender, Nanos submitted, Nanos at) const {

@@ -16,6 +16,8 @@ class Timeliness {
 
   void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
+  // A delivery ends the grace of these nodes if it is new, on time and of the most urgent class.
+  void end_grace(Nanos at, NodeSet nodes, StreamId stream, Nanos submitted);
   void on_outcome(const record::Event& event, Message& message);
   // Call once the deadline and the time to accept have both passed, or the run has ended.
   void settle(record::Position position, const Slot& slot);

@@ -206,6 +206,26 @@ TEST_F(Grace, EndsWithTheFirstNewUrgentMessageOnTime) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+TEST_F(Grace, EndsBeforeTheAcceptsHaveToldEqualPayloadsApart) {
+  vehicle().streams[kRate].burst = 2;
+  fault(FaultKind::pause, kSun, 0, 1ms);
+  wait(2ms);
+  for (int twin = 0; twin < 2; ++twin) {
+    submit(kRate);
+    events.back().data = {};
+    const record::Event message = events.back();
+    outcome(message, EventKind::accept, order(message), 30ms);
+  }
+  wait(10ms);
+  Delivered& slow = delivery(kSun, send(kRate));
+  slow.by.at += 2ms;
+  slow.entry.late = true;
+  wait(30ms);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+  faults.back().until += 1500us;  // now the twins were submitted during the pause
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(Grace, IsNotEndedByALessUrgentMessage) {
   fault(FaultKind::pause, kImu, 0, 1ms);
   wait(2ms);
