@@ -112,7 +112,8 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   slot.entry = entry;
   slot.first_node = node;
   slot.first_at = at;
-  if (position > used_ && used_ != 0) unknowns_.on_group_restart(at);
+  if (position > used_ && used_ != 0) unknowns_.on_jump(position, at);
+  if (position < used_) unknowns_.on_gap_closed(position + 1);
   used_ = std::max(used_, position + 1);
   if (position < settled_) durability_.on_delivered(position, entry);
   ++(entry.is_view() ? context_.verdict.tally.views : context_.verdict.tally.delivered);

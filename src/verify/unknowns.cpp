@@ -27,8 +27,8 @@ bool Unknowns::judge(const Unknown& unknown) {
   const Nanos back = timeline.first(
       told, [&](const Conditions& one) { return contains(one.in_group | ~one.alive, sender); });
   if (back == kNever) return false;
-  const auto restart = std::ranges::lower_bound(restarts_, unknown.submitted);
-  const bool group_restarted = restart != restarts_.end() && *restart <= back;
+  const bool group_restarted = std::ranges::any_of(
+      restarts_, [&](const auto& jump) { return unknown.submitted <= jump.second && jump.second <= back; });
   const bool forgotten = back - unknown.submitted > context_.vehicle.hardware.disk_retention.value_or(kNever);
   if (contains(timeline.throughout(back, back).alive, sender) && !group_restarted && !forgotten)
     report(unknown, "was merely excluded, and could ask when it was back");

@@ -1,6 +1,7 @@
 // `unknown` is only for a sender that cannot find out what became of its message.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "verify/check_context.hpp"
@@ -12,8 +13,9 @@ class Unknowns {
   explicit Unknowns(CheckContext& context) : context_(context) {}
 
   void add(const record::Event& event, Nanos submitted) { open_.push_back({event, submitted}); }
-  // Positions have jumped.
-  void on_group_restart(Nanos at) { restarts_.push_back(at); }
+  // A jump is a restart of the group, unless a joiner was merely the first to deliver and the gap closes.
+  void on_jump(record::Position to, Nanos at) { restarts_[to] = at; }
+  void on_gap_closed(record::Position to) { restarts_.erase(to); }
   // Judges all but those whose senders are still outside.
   void sweep();
 
@@ -29,7 +31,7 @@ class Unknowns {
 
   CheckContext& context_;
   std::vector<Unknown> open_;
-  std::vector<Nanos> restarts_;
+  std::map<record::Position, Nanos> restarts_;
 };
 
 }  // namespace kestrel::verify

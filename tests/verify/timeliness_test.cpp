@@ -336,6 +336,23 @@ TEST_F(Unknown, IsAllowedForASenderThatIsStillPaused) {
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
 }
 
+TEST_F(Unknown, IsNotAllowedBecauseAJoinerDeliveredBeforeTheOthers) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::link_down, kImu, kBothBuses, 10ms);
+  wait(5ms);
+  excluded(kImu);
+  view(members);
+  wait(10ms);
+  const record::Event angle = submit(kAngle);
+  outcome(angle, EventKind::accept, order(angle), 8ms);
+  wait(1ms);
+  view(kAll);
+  delivery(kImu, next - 1).by.at -= 10us;
+  wait(1s);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+}
+
 TEST_F(Unknown, IsAllowedInAnOutage) {
   const record::Event message = submit(kRate);
   fault(FaultKind::noise, kNoNode, kBothBuses).factor = 0.51;
