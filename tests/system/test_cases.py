@@ -14,10 +14,14 @@ CASES = {case["name"]: case for case in tomllib.loads((FOLDER / "cases.toml").re
 EXPECTED = {"held": (0, []), "lost": (1, ["Durability"])}
 
 
-def run_and_judge(kestrel, name, out):
-    vehicle = FOLDER.parents[1] / f"vehicles/{CASES[name]['vehicle']}.toml"
+def vehicle_of(name):
     if CASES[name]["vehicle"] == "own":
-        vehicle = FOLDER / name / "vehicle.toml"
+        return FOLDER / name / "vehicle.toml"
+    return FOLDER.parents[1] / f"vehicles/{CASES[name]['vehicle']}.toml"
+
+
+def run_and_judge(kestrel, name, out):
+    vehicle = vehicle_of(name)
     run = kestrel("run", vehicle, FOLDER / name / "scenario.toml", "--out", out, status=None)
     check = kestrel("check", out, "--json", status=None)
     verdict = judge_folder(out, vehicle)
@@ -55,3 +59,16 @@ def test_it_comes_out_as_expected(name, result):
 
 def test_the_checkers_agree(result):
     assert result["own"] == result["outside"], result["details"]
+
+
+ONCE_FAILED = {
+    "unknown-at-shutdown": (27, 30, 38, 41),
+    "fast-stream-hides-breach": (13, 16, 17, 18),
+    "two-cable-cuts": (1, 3, 9),
+}
+
+
+@pytest.mark.parametrize("case, seed", [(case, seed) for case in ONCE_FAILED for seed in ONCE_FAILED[case]])
+def test_it_holds_with_other_seeds(kestrel, tmp_path, case, seed):
+    scenario = FOLDER / case / "scenario.toml"
+    kestrel("run", vehicle_of(case), scenario, "--seed", seed, "--in-process", "--out", tmp_path / "run")

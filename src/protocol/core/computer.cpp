@@ -262,7 +262,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     case Kind::poll:
       detector_.on_poll(header.owner, event);
       if (leads()) proposer_.write_lists();
-      if (proposer_.in_a_hurry()) schedule_round(context_.now);
+      if (proposer_.in_a_hurry() || detector_.needs_a_round()) schedule_round(context_.now);
       break;
     case Kind::vouch:
       detector_.on_vouch(header, event);
@@ -398,6 +398,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
                            batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
                        batch.toggles() != 0 || batch.lead() != 0);
   time_source_.on_advance();
+  detector_.on_decision();
   enter_round();
 }
 

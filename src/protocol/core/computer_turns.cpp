@@ -88,6 +88,7 @@ void Computer::suspect() {
   speaker_.suspect();
   turns_.on_suspicion();
   cues_ = {};
+  if (turns_.beyond_bound()) detector_.on_stall();
   // It may be the one that is behind, in a round that the others have long ended.
   if (turns_.suspicions() > 2) asker_.ask_for_snapshot();
 }

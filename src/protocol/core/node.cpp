@@ -23,7 +23,7 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       plan_check_(context_, transmitter_) {}
 
 void Node::start(Nanos now) {
-  context_.now = started_ = now;
+  context_.now = listening_since_ = now;
   replays_.on_deaf(now);
   settle();
 }
@@ -199,6 +199,9 @@ void Node::advance() {
   } else if (toggled) {
     membership_.leave();
   }
+  const auto admitted = [&](NodeId node) { return contains(learner_.batch().toggles() & tip().view, node); };
+  if (tip().id.round > 1 && std::ranges::any_of(context_.plan.computers, admitted))
+    membership_.on_new_computer();
   if (whole && toggled) log_.on_ordered(first + before, entries.subspan(before));
   if (!whole) {
     context_.marks.hit(Mark::skipped_round);
@@ -252,6 +255,7 @@ void Node::review_arrears() {
   if (!membership_.member() || !arrears_.too_long(std::min({asker_.behind_since(), log_.gap_since(),
                                                             last_commit_ + context_.timing.longest_lull()})))
     return;
+  listening_since_ = context_.now;  // some of what it has missed may be unordered still
   exclude();
   review_standing();
 }
@@ -259,7 +263,7 @@ void Node::review_arrears() {
 // Messages wait up to a few rounds to be ordered, so a newcomer listens for that long first.
 bool Node::ready_to_join() const {
   const bool keeps_up =
-      followed_whole_ && learner_.lag() == 0 && context_.now - started_ >= context_.timing.listen;
+      followed_whole_ && learner_.lag() == 0 && context_.now - listening_since_ >= context_.timing.listen;
   return clock_.sound() && !free_to_go() &&
          ((keeps_up && !on_probation() && !thrift_.lacks_listed()) || tip().view == 0);
 }

@@ -150,7 +150,7 @@ class Node : public Stack {
   void finish();
 
   Intent intent_ = Intent::stay;
-  Nanos started_{};
+  Nanos listening_since_{};
   bool followed_whole_ = false;  // the last round
 };
 

@@ -242,8 +242,8 @@ void Node::on_control(const Header& header, const can::Event& event) {
       return;
     case Kind::list:
       on_list(header, event);
-      return thrift_.check_lists(tip().view,
-                                 !membership_.member() && event.at - started_ < plan.timing.exclusion);
+      return thrift_.check_lists(
+          tip().view, !membership_.member() && event.at - listening_since_ < plan.timing.exclusion);
     case Kind::thrift:
       return thrift_.on_frame(header, event);
     case Kind::join:

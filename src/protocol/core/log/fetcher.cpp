@@ -76,6 +76,11 @@ void Fetcher::on_timer() {
   if (asked_ && asked_->until <= context_.now) {
     // Silence says nothing of what that disk holds, but the next computer may be easier to reach.
     server_ = static_cast<Seat>((asked_->request.server + 1) % context_.plan.seats());
+    silent_ |= seat_bit(asked_->request.server);
+    // The rest may be beyond a cut, and those that lacked it may have been refilled meanwhile.
+    Hunt& hunt = hunt_of(asked_->job);
+    const auto need = need_of(asked_->job);
+    if (need && (need->servers & ~hunt.lacking & ~silent_) == 0) hunt.lacking = 0;
     if (asked_->job == Job::doubt) hunt_of(Job::doubt).rests_until = context_.now + context_.timing.exclusion;
     // Its own disk takes every page that it overhears.
     if (asked_->job == Job::gap && own_disk_ != nullptr)
@@ -108,7 +113,8 @@ void Fetcher::ask(Job job, Need need) {
   }
   // Members that share a gap ask the same computer, and share its answer.
   if (server_ == kNoSeat) server_ = tip_.leader;
-  while ((untried & seat_bit(server_)) == 0)
+  const auto likely = static_cast<SeatSet>((untried & ~silent_) != 0 ? untried & ~silent_ : untried);
+  while ((likely & seat_bit(server_)) == 0)
     server_ = static_cast<Seat>((server_ + 1) % context_.plan.seats());
   request.server = server_;
   asked_ = {request, context_.now + patience(job), job};
@@ -185,6 +191,7 @@ void Fetcher::on_page(Job job, const Request& request, const Page& page) {
   // If the page helps, the next request is for another position and begins a new hunt.
   Hunt& hunt = hunt_of(job);
   hunt.lacking |= seat_bit(request.server);
+  on_heard(request.server);
   if (page.count == 0) hunt.nearest = std::min(hunt.nearest, page.next);
   if (job == Job::gap) {
     delivery_.take(page.from, page.held(), true);

@@ -14,6 +14,7 @@ class Fetcher {
   // False if the application's last fetch is still under way.
   bool begin(Query query, Range range);
   void on_frame(const Header& header, const can::Event& event);
+  void on_heard(Seat seat) { silent_ &= ~seat_bit(seat); }
   void on_timer();
   // Call when there may be something new to ask for, or no longer.
   void review();
@@ -70,6 +71,7 @@ class Fetcher {
   std::optional<Range> wanted_;             // by the application
   Query wanted_query_ = Query::entries;
   Seat server_ = kNoSeat;  // the last to answer, or the next to try
+  SeatSet silent_ = 0;     // they have not answered, nor been heard since
 };
 
 }  // namespace kestrel::protocol::core

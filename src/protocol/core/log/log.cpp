@@ -44,6 +44,7 @@ void Log::on_launched(StreamId stream, Serial serial) {
 
 void Log::on_frame(const Header& header, const can::Event& event) {
   if (header.kind != Kind::disk) return fetcher_.on_frame(header, event);
+  fetcher_.on_heard(header.owner);
   const auto announcement = Announcement::read(context_.plan, header.owner, tip_, event.frame);
   const Nanos waiting_since = receipts_.waiting_since();
   if (announcement) {

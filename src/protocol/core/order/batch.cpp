@@ -63,7 +63,9 @@ bool Batch::take(Rank rank) {
     cells_.push(cell);
     payloads_ = hash(payloads_, pool_[cell].masked);
     if (pool_[cell].waiting()) continue;
-    if (missing_count_ < kMissingKept) missing_[missing_count_] = cell;
+    // A node can skip a round without its payloads, but not without its lists.
+    if (missing_count_ < kMissingKept || channel.role == Role::list)
+      missing_[std::min(missing_count_, kMissingKept - 1)] = cell;
     ++missing_count_;
   }
   return missing_count_ == missing_before;

@@ -4,37 +4,39 @@ namespace kestrel::protocol::core {
 
 void Arrears::on_hearing_again(Nanos last) {
   deaf_until_ = context_.now;
-  note_lapse(last, true);
+  lapse_ = {.from = last, .until = context_.now, .deaf = true, .cut_off = lines_.away()};
 }
 
-// A node that sees errors is on the bus. If they cost it whole rounds, they are past the bound.
-void Arrears::note_lapse(Nanos from, bool deaf) {
-  const bool drowned = !deaf && errors_ > context_.plan.omissions + 1;
-  if (!drowned && lapse_.until <= from) lapse_ = {from, context_.now, 0, deaf};
-}
-
+// A node that sees errors is on the bus. If they cost it whole rounds, they are past the bound. But one that
+// comes back from a cut, still trying to send, causes errors itself.
 void Arrears::on_proposal() {
   const Nanos last = std::exchange(proposed_, context_.now);
-  if (context_.now - last > context_.timing.longest_lull()) note_lapse(last, false);
-  errors_ = 0;
+  const bool cut_off = lines_.away(context_.now - last);
+  const bool drowned = std::exchange(errors_, 0) > context_.plan.omissions + 1 && !cut_off;
+  if (cut_off || context_.now - last > context_.timing.longest_lull())
+    lull_ = drowned ? Lapse{} : Lapse{.from = last, .until = context_.now, .cut_off = cut_off};
 }
 
 void Arrears::on_round() {
   on_proposal();
   if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;
   const RoundId latest{learner_.tip().id.era, learner_.tip().id.round + learner_.lag()};
-  if (latest > latest_) lapse_.missed += latest.round - std::exchange(latest_, latest).round - 1;
+  if (latest <= latest_) return;
+  const RoundNo missed = latest.round - std::exchange(latest_, latest).round - 1;
+  if (missed > 0 && lapse_.until <= lull_.from) lapse_ = lull_;
+  lapse_.missed += missed;
 }
 
 bool Arrears::grace_runs_out() const {
   const Timing& timing = context_.timing;
   // A jam on all its buses suspends the deadlines.
-  if (lines_.last_jam() >= lapse_.from) return false;
+  if (lines_.last_jam() >= lapse_.from && !lapse_.cut_off) return false;
   // A working group ends a round in every period, or a little later to keep clear of a tick. If it ended
-  // fewer, the lapse was a standstill of the group's. A single round is soon made up for.
+  // fewer, the lapse was a standstill of the group's. A single round may only have been slow to cross a
+  // bridge.
   const auto missed = static_cast<std::int64_t>(lapse_.missed);
-  const bool own_fault =
-      lapse_.deaf || (missed > 1 && (missed + 2) * timing.round_period >= lapse_.until - lapse_.from);
+  const bool own_fault = lapse_.deaf || (missed > (lapse_.cut_off ? 0 : 1) &&
+                                         (missed + 2) * timing.round_period >= lapse_.until - lapse_.from);
   // The longer the lapse, the less hope of making up for it. Once the grace may be over, it must stay.
   return own_fault && context_.now - lapse_.from >= timing.catch_up &&
          context_.now - lapse_.until <= timing.catch_up * 4 / 3;

@@ -25,7 +25,7 @@ class Arrears {
     if (context_.now - last > context_.timing.longest_lull()) on_hearing_again(last);
   }
   void on_error() { ++errors_; }
-  void on_admitted() { lapse_ = {}; }
+  void on_admitted() { lapse_ = lull_ = {}; }
   // Some round has a new proposal.
   void on_proposal();
   // Call when the learner has news of a round's end.
@@ -44,18 +44,19 @@ class Arrears {
   struct Lapse {
     Nanos from = kLongAgo;
     Nanos until = kLongAgo;
-    RoundNo missed = 0;  // rounds that turn out to have ended meanwhile
-    bool deaf = false;   // it heard nothing else either
+    RoundNo missed = 0;    // rounds that turn out to have ended meanwhile
+    bool deaf = false;     // it heard nothing else either
+    bool cut_off = false;  // nobody acknowledged its frames
   };
 
   void on_hearing_again(Nanos last);
-  void note_lapse(Nanos from, bool deaf);
   [[nodiscard]] bool grace_runs_out() const;
 
   const Context& context_;
   const Learner& learner_;
   const Lines& lines_;
   Lapse lapse_;
+  Lapse lull_;  // the latest, which is a lapse if a round turns out to have ended in it
   Nanos received_ = kLongAgo;
   Nanos deaf_until_ = kLongAgo;
   Nanos proposed_ = kLongAgo;  // or ended

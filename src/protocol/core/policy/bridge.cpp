@@ -35,8 +35,10 @@ bool Bridge::drained(BusId bus, int class_index, Nanos time) const {
   return !line.busy && idle_means_drained(bus, std::max(line.since, time), context_.now);
 }
 
+// A list or a request to join outranks all slow data.
 bool Bridge::passed_over(CellNo number, BusId bus) const {
-  return drained(bus, context_.plan.channel_of(number).class_index, pool_[number].arrived());
+  const ChannelPlan& channel = context_.plan.channel_of(number);
+  return drained(bus, channel.role == Role::stream ? channel.class_index : 0, pool_[number].arrived());
 }
 
 // A sender that is known to miss a bus has its messages relayed at once.

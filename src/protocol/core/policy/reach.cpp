@@ -15,11 +15,13 @@ void Reach::on_frame(NodeId node, const can::Event& event, bool prompt) {
 }
 
 // A bus that lacks a node or two may still be the only one of some other node. One that lacks more is cut.
+// It is still needed if the other lacks anybody.
 BusSet Reach::uncut(BusSet buses) const {
   constexpr int kMostAbsent = 2;
   BusSet whole = buses;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (std::popcount(absent_from(bus)) > kMostAbsent) whole &= ~bus_bit(bus);
+    if (std::popcount(absent_from(bus)) > kMostAbsent && absent_from(other_bus(bus)) == 0)
+      whole &= ~bus_bit(bus);
   }
   return whole != 0 ? whole : buses;
 }

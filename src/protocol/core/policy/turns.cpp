@@ -170,8 +170,8 @@ void Turns::restart() {
 // Once a round has had more trouble than the bound allows, it leaves the bus to others in between.
 void Turns::on_suspicion() {
   const Timing& timing = context_.timing;
-  const bool beyond = ++suspicions_ > context_.plan.crashes + context_.plan.omissions + 1;
-  not_before_ = context_.now + (beyond ? 2 * timing.hold : timing.turn + timing.frame / 2);
+  ++suspicions_;
+  not_before_ = context_.now + (beyond_bound() ? 2 * timing.hold : timing.turn + timing.frame / 2);
   for (Bus& bus : buses_) {
     bus.recalls = 0;
     bus.drained = false;

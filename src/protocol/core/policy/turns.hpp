@@ -61,6 +61,9 @@ class Turns {
   // replies wait for no turn.
   [[nodiscard]] bool follows_silence(const can::Event& event, bool proposed) const;
   [[nodiscard]] Nanos progress() const { return std::min(buses_[0].progress, buses_[1].progress); }
+  [[nodiscard]] bool beyond_bound() const {
+    return suspicions_ > context_.plan.crashes + context_.plan.omissions + 1;
+  }
   [[nodiscard]] int suspicions() const { return suspicions_; }
 
  private:

@@ -64,7 +64,8 @@ void Detector::on_heard(NodeId node, Nanos at) {
 }
 
 void Detector::acquit(NodeId node) {
-  members_[node].polls = {};
+  members_[node].begin_anew();
+  unproved_ &= ~only(node);
   polled_ &= ~only(node);
   condemned_ &= ~only(node);
   for (BusId bus = 0; bus < kBusCount; ++bus) transmitter_.cancel(tag_of(Kind::poll, node, bus));
@@ -75,7 +76,7 @@ void Detector::acquit(NodeId node) {
 void Detector::review_verdict(NodeId node) {
   Member& member = members_[node];
   if (context_.now - member.condemned > 3 * context_.timing.round_period) return acquit(node);
-  if (member.polled == member.condemned) member.polls = {};
+  if (member.polled == member.condemned) member.begin_anew();
 }
 
 // A newcomer may have failed since its request.
@@ -139,10 +140,12 @@ bool Detector::hears_the_group() const {
 }
 
 // In a stalled round every voter speaks this often.
-bool Detector::hears_a_majority() const {
+bool Detector::hears_a_majority() const { return majority_spoke(context_.now - 4 * context_.timing.hold); }
+
+bool Detector::majority_spoke(Nanos since) const {
   int active = 0;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-    active += seat == context_.seat || context_.now - active_[seat] < 4 * context_.timing.hold;
+    active += seat == context_.seat || active_[seat] > since;
   return active >= context_.plan.majority();
 }
 
@@ -222,10 +225,17 @@ void Detector::on_poll(NodeId node, const can::Event& event) {
         make_frame(context_.plan, {Kind::vouch, 0, static_cast<std::uint32_t>(encode(vouch)), true}),
         {.expires = context_.now + timing.round_period, .buses = bus_bit(event.bus), .held = false});
   }
-  if (event.at - std::exchange(member.polled, event.at) > 2 * timing.round_period) member.polls = {};
+  if (event.at - std::exchange(member.polled, event.at) > 2 * timing.round_period) member.begin_anew();
   polled_ |= only(node);
-  member.polls[event.bus] = static_cast<std::uint8_t>(std::min(member.polls[event.bus] + 1, 0xFF));
+  member.accused = std::min(member.accused, event.at);
   transmitter_.cancel(tag_of(Kind::poll, node, event.bus));
+  // After a stall it may be on the small side of a cut again, and a removal that it proposed there could bind
+  // the others. So the last two polls count only once it has heard a majority since the first.
+  const bool waits = context_.now < wary_until_ && member.polls[event.bus] + 2 >= polls_needed(event.bus) &&
+                     decided_ < member.accused && !majority_spoke(member.accused);
+  unproved_ = waits ? unproved_ | only(node) : unproved_ & ~only(node);
+  if (waits) return;
+  member.polls[event.bus] = static_cast<std::uint8_t>(std::min(member.polls[event.bus] + 1, 0xFF));
   const BusSet buses = buses_to_poll(member);
   bool enough = true;
   for (BusId bus = 0; bus < kBusCount; ++bus)

@@ -27,6 +27,12 @@ class Detector {
   void on_vouch(const Header& header, const can::Event& event);
   // Any frame that bears that seat.
   void on_computer(Seat seat) { active_[seat] = context_.now; }
+  // A round has had more trouble than the bound allows.
+  void on_stall() { wary_until_ = context_.now + context_.timing.exclusion; }
+  void on_decision() {
+    decided_ = context_.now;
+    unproved_ = 0;
+  }
   // These have just been admitted, and the lead has moved on by so many seats.
   void on_view(NodeSet newcomers, int lead);
   // It polls nobody before `not_before`. Life-signs have been held back until `held_until`.
@@ -40,6 +46,8 @@ class Detector {
   [[nodiscard]] Nanos heard_a_member() const;
   [[nodiscard]] NodeSet condemned() const { return condemned_ & tip_.view; }
   [[nodiscard]] bool polling() const { return polled_ != 0; }
+  // Its polls wait for proof that it reaches a majority.
+  [[nodiscard]] bool needs_a_round() const { return unproved_ != 0; }
   // Unless it is polling(), it polls nobody before this.
   [[nodiscard]] Nanos soonest_poll() const;
   // So few members are overdue that it cannot have been deaf itself.
@@ -59,10 +67,17 @@ class Detector {
     Nanos condemned = kLongAgo;
     std::array<Nanos, kBusCount> heard_on{kLongAgo, kLongAgo};
     std::array<std::uint8_t, kBusCount> polls{};
+    Nanos accused = kNever;  // by the first of those
+
+    void begin_anew() {
+      polls = {};
+      accused = kNever;
+    }
   };
 
   // Until when a sign of life at that time holds good.
   [[nodiscard]] Nanos expiry(const Member& member, Nanos heard) const;
+  [[nodiscard]] bool majority_spoke(Nanos since) const;
   [[nodiscard]] int place() const;
   [[nodiscard]] Nanos wait() const;
   [[nodiscard]] Nanos poll_at(NodeId node) const;
@@ -83,7 +98,10 @@ class Detector {
   std::array<Nanos, kMaxSeats> active_{};
   std::array<std::array<NodeSet, 2>, kBusCount> signs_{};  // by whether their last life-sign was remote
   Nanos listens_until_ = kLongAgo;
+  Nanos wary_until_ = kLongAgo;
+  Nanos decided_ = kLongAgo;
   NodeSet polled_ = 0;
+  NodeSet unproved_ = 0;
   NodeSet condemned_ = 0;
 };
 

@@ -59,6 +59,7 @@ void Membership::on_heard(Nanos at, bool urgent) {
   if (!member_ || at <= heard_) return;
   heard_ = shown_ = at;
   if (urgent) outranked_ = at;
+  if (outranked_ < doubted_) return;
   // A sign of life only ever puts the next one off, so the node need not wake for it.
   const Nanos next = std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion);
   context_.timers.set(Timer::life_sign, std::max(next, context_.timers.at(Timer::life_sign)));

@@ -20,6 +20,8 @@ class Membership {
 
   // Some frame of its own has gone, and stands in for a life-sign.
   void on_heard(Nanos at, bool urgent);
+  // It trusts no short frame of this node's before the next life-sign, so slow data must not put that off.
+  void on_new_computer() { doubted_ = context_.now; }
   void on_life_sign_due();
   // Somebody has missed it, or may have.
   void on_poll();
@@ -52,6 +54,7 @@ class Membership {
   Nanos heard_ = kLongAgo;    // its last sign of life, or when the last fell due
   Nanos shown_ = kLongAgo;    // the last that really went
   Nanos phase_ = kLongAgo;    // its place in the first period after its admission
+  Nanos doubted_ = kLongAgo;  // when a computer was last admitted
   Nanos outranked_{};         // when it last sent something more urgent than slow data
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
