@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | `unknown-at-shutdown` | 8 of 40 | 2 of 100 |
 | `fast-stream-hides-breach` | 38 of 200 | 2 of 100 |
-| `two-cable-cuts` | 13 of 16 | 0 of 24 |
+| `two-cable-cuts` | 13 of 16 | 3 of 32 |
 | `moving-cut` | 8 of 16 | 3 of 24, and none by a removal |
 
 Other changes to the core landed between the columns.
