@@ -193,3 +193,21 @@ class AimedScript(Script):
             for_ms = self.draw.choice([self._length(0.5, 6), self._length(6, 60)])
             yield self.fault("babble", 140, node=self._victim(), bus=bus, own_frames=own, for_ms=for_ms)
         self.now_ms += 700
+
+    def moving_cuts(self) -> Iterator[Line]:
+        """Each cut comes about when the last one heals. Then there is time to recover."""
+        for _ in range(50):
+            for_ms = self.draw.choice([self._length(1, 8), self._length(8, 70)])
+            bus, then_ms = self.draw.choice(["both", "both", "a", "b"]), for_ms * self.draw.uniform(0.7, 1.5)
+            yield self.fault("split", then_ms, bus=bus, side=self._side(), for_ms=for_ms)
+        self.now_ms += 900
+
+    def leaders_in_turn(self) -> Iterator[Line]:
+        """Each new leader fails too, often before the last one is back."""
+        rate = self.draw.choice([1e-3, 0.02])
+        yield self.fault("noise", 0, bus="both", frame_error_rate=rate, last_bit_share=1.0, for_ms=2000)
+        while self.now_ms < 2000:
+            for_ms = self.draw.choice([self._length(0.2, 3), self._length(3, 30)])
+            then_ms = self.draw.choice([self._length(0.3, 3), self._length(10, 60)])
+            yield self._failure("leader", for_ms, then_ms, "babble")
+        self.now_ms += 600
