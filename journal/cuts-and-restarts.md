@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | `unknown-at-shutdown` | 8 of 40 | 2 of 100 |
 | `fast-stream-hides-breach` | 38 of 200 | 2 of 100 |
-| `two-cable-cuts` | 13 of 16 | 3 of 32 |
+| `two-cable-cuts` | 13 of 16 | 1 of 160 |
 | `moving-cut` | 8 of 16 | 3 of 24, and none by a removal |
 
 Other changes to the core landed between the columns.
@@ -17,7 +17,7 @@ Other changes to the core landed between the columns.
 | Bulk messages waited 20 ms under a new leader, and the next newcomer lacked them. | A restarted computer trusts no short frame before its sender's life-sign, which a busy node sends every 100 ms. | After a computer's admission, slow data does not put off the life-sign. |
 | A computer back from a 3 ms cut stayed, and was late after its grace. | It collides with others as it returns, and took those errors for a jam. | Unacknowledged frames prove the fault its own, even for one missed round. |
 | It rejoined at once, and fell behind again. | Messages from the cut were still unordered. | It listens first, as after a restart. |
-| With two cuts, rounds named what one bus had not carried. | One bus was proved cut before the other, and left out. | A bus is left out only if the other lacks nobody. |
+| With two cuts, rounds named what one bus had not carried. | One bus was proved cut before the other, and left out. | A bus is left out only if the other lacks nobody. Those that have just left the view count, or they could not rejoin. |
 | A request to join never crossed a cut. | It was relayed only once the slowest class had drained. | It counts as passed over by any slow frame. |
 | A search for outcomes never ended. | Those that lacked the page were not asked again while others stayed silent. | They are, and silent computers are asked last. |
 | A leader cut off for 1 ms proposed a removal, and the next cut made it binding. | Silence cannot tell a dead member from a cut. | After a stall, a verdict needs a majority heard between the polls. |
@@ -34,6 +34,7 @@ Other changes to the core landed between the columns.
 
 - **Any missed round is the node's own fault.** It changed nothing in the case, where errors hid the lapse. It also excluded a
   correct computer whose round was slow to cross a bridge.
+- **Letting a node join although it has had no round whole for 25 ms.** `two-cable-cuts` failed on 2 seeds of 96, against 1.
 - **Listening again after every snapshot.** The node had not always taken one.
 - **Waiting for both buses would mend `two-cable-cuts`.** Alone it took the failures from 13 of 24 to 20. The buses were then
   never free of bulk data, which uncovered the relay of joins.

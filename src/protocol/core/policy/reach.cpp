@@ -14,13 +14,21 @@ void Reach::on_frame(NodeId node, const can::Event& event, bool prompt) {
   if (event.at - member.missed[other] > longest_wait) absent_[other] |= only(node);
 }
 
+// A node that has just left the view needs its bus in order to rejoin.
+bool Reach::lacks_anybody(BusId bus) const {
+  bool lacks = absent_from(bus) != 0;
+  for_each_node(absent_[bus] & ~tip_.view,
+                [&](NodeId node) { lacks |= context_.now - heard(node) < 4 * context_.timing.exclusion; });
+  return lacks;
+}
+
 // A bus that lacks a node or two may still be the only one of some other node. One that lacks more is cut.
 // It is still needed if the other lacks anybody.
 BusSet Reach::uncut(BusSet buses) const {
   constexpr int kMostAbsent = 2;
   BusSet whole = buses;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (std::popcount(absent_from(bus)) > kMostAbsent && absent_from(other_bus(bus)) == 0)
+    if (std::popcount(absent_from(bus)) > kMostAbsent && !lacks_anybody(other_bus(bus)))
       whole &= ~bus_bit(bus);
   }
   return whole != 0 ? whole : buses;

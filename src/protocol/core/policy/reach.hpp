@@ -30,6 +30,8 @@ class Reach {
     std::array<Nanos, kBusCount> missed{kNever, kNever};
   };
 
+  [[nodiscard]] bool lacks_anybody(BusId bus) const;
+
   const Context& context_;
   const Tip& tip_;
   std::span<Member> members_;
