@@ -4,10 +4,10 @@
 
 | scenario | failed before | after |
 | --- | --- | --- |
-| `unknown-at-shutdown` | 8 of 40 | 2 of 100 |
-| `fast-stream-hides-breach` | 38 of 200 | 2 of 100 |
+| `unknown-at-shutdown` | 8 of 40 | 0 of 80 |
+| `fast-stream-hides-breach` | 38 of 200 | 8 of 200 |
 | `two-cable-cuts` | 13 of 16 | 1 of 160 |
-| `moving-cut` | 8 of 16 | 3 of 24, and none by a removal |
+| `moving-cut` | 8 of 16 | 2 of 32 |
 
 Other changes to the core landed between the columns.
 
@@ -21,6 +21,7 @@ Other changes to the core landed between the columns.
 | A request to join never crossed a cut. | It was relayed only once the slowest class had drained. | It counts as passed over by any slow frame. |
 | A search for outcomes never ended. | Those that lacked the page were not asked again while others stayed silent. | They are, and silent computers are asked last. |
 | A leader cut off for 1 ms proposed a removal, and the next cut made it binding. | Silence cannot tell a dead member from a cut. | After a stall, a verdict needs a majority heard between the polls. |
+| Every member left at once, although none was behind. | An answer queued for eight rounds, and its number then passed for a later round's. | It is withdrawn after six. |
 
 ## Confirming a verdict
 

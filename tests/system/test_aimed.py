@@ -26,3 +26,9 @@ def test_a_passive_receiver_gets_back_in_while_disks_are_refilled(kestrel, root,
             "--out",
             out,
         )
+
+
+@pytest.mark.parametrize("seed", [13, 20])
+def test_a_late_answer_does_not_pass_for_a_later_round(kestrel, root, tmp_path, seed):
+    files = root / "tests/mutants/1mbit/vehicle.toml", root / "tests/mutants/1mbit/moving-cut.toml"
+    kestrel("run", *files, "--seed", seed, "--in-process", "--out", tmp_path / "run")

@@ -399,6 +399,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
                        batch.toggles() != 0 || batch.lead() != 0);
   time_source_.on_advance();
   detector_.on_decision();
+  diffuser_.on_advance();
   enter_round();
 }
 

@@ -128,6 +128,15 @@ void Diffuser::on_carried(const can::Event& event) {
   debts_[event.bus].erase_if([&](const Debt& debt) { return debt.frame == event.frame; });
 }
 
+// Round numbers wrap, so an answer that has queued for too many rounds would pass for a later round's.
+void Diffuser::on_advance() {
+  const auto oldest =
+      static_cast<std::uint16_t>((learner_.open_round() - Learner::kRoundsKept) % kRoundsNamed);
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    for (const Kind kind : {Kind::accept, Kind::commit}) on_carried({kind, oldest}, bus);
+  }
+}
+
 void Diffuser::withdraw_accept(RoundNo round) {
   const Tag accept{Kind::accept, static_cast<std::uint16_t>(round % kRoundsNamed)};
   for (List<Debt>& debts : debts_)

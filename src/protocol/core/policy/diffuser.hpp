@@ -34,6 +34,7 @@ class Diffuser {
   void on_ask(const Ask& ask, BusId bus, Haste haste, const std::optional<Proposal>& voted);
   // That bus has carried it, whoever sent it.
   void on_carried(Tag tag, BusId bus);
+  void on_advance();
   void on_carried(const can::Event& event);
   // Its ballot is lost.
   void withdraw_accept(RoundNo round);
