@@ -59,4 +59,29 @@ Each of these cost milliseconds, and hid behind the one before.
 
 ## Result
 
-RESULT
+The worst of 16 climbs of 400 steps, in ms, with the second worst in brackets. The first table has the figures before.
+
+| | k=2, f=0 | k=0, f=2 | k=1, f=2 | k=2, f=2 |
+| --- | --- | --- | --- | --- |
+| one bus out | 1.41 (1.39) | 1.49 (1.39) | 1.90 (1.86) | 5.05 (3.49) |
+| whole bound | 1.88 (1.49) | 6.89 (2.22) | 3.26 (2.24) | 2.85 (2.24) |
+
+So 2 ms at k=2, f=2 is still missed. The tail is heavy, and moves with any change of timing: an earlier build gave 2.04 and
+6.64 in the last column. What is left is nearly all a computer that is away for a moment and stays in the view. It is then
+owed every deadline, while it fills its gap from the log at a slow frame's priority, or its old ballot upsets the election.
+
+## Standstills that ended an era without need
+
+Campaigns reported these as holes in the order. Each was a group with a bare majority, one of it behind.
+
+| symptom | cause | rule now |
+| --- | --- | --- |
+| Ballot after ballot, while a voter asked for five payloads in each. | An answer was no progress, so the turns ran out. | An answer that is news, or that a computer sends itself, is a step. |
+| A voter that had been away for 340 ms never caught up. | Stalled voters ask each other for snapshots, and its stale one won the bus by its seat. | One that has seen no round for 30 ms answers last. |
+| A restarted computer ended the era with three voters alive. | On a slow bus a round's frames kept their hellos out for all of its wait. | The wait is a round longer. |
+| 22 nodes stayed out for good after a burst. | Their asks outranked the answers, and filled the only bus. | One node's ask stands for all, and any ask restarts the wait. |
+
+Two things did not work. Letting an excluded owner order no messages, against accepted messages that nobody delivers, changed
+none of the failing runs: those rounds had been decided before the members gave up. And waiting out every burst's backlog
+before a removal kept correct nodes in (17 of 18 runs, against 6), but took 25 ms to remove a crashed one. It now waits only
+if several nodes depend on that bus, since the removal's clock is then paused.
