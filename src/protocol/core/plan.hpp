@@ -195,6 +195,8 @@ struct Timing {
   Nanos sync_period{};
   Nanos disk_sync{};
 
+  // An error in an error frame belongs to the same omission as the one so long before it.
+  [[nodiscard]] constexpr bool same_omission(Nanos apart) const { return apart < 2 * error_frame; }
   // The most time between two commits of a working group, even if a round keeps clear of a tick.
   [[nodiscard]] constexpr Nanos longest_lull() const { return round_period + 2 * round + 6 * frame; }
 };

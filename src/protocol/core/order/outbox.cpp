@@ -289,6 +289,11 @@ void Outbox::on_expired(CellNo cell) {
   if (before.out()) own->progress = Progress::out;
 }
 
+// Another copy on the other bus would only hold that one up.
+void Outbox::send_again_on(Own& own, BusId bus) {
+  send(own, false, transmitter_.pending({Kind::data, cell_of(own)}) ? kBothBuses : bus_bit(bus));
+}
+
 void Outbox::repeat(CellNo cell) {
   Own* own = in_cell(cell);
   if (own == nullptr || !own->out()) return;
@@ -304,8 +309,7 @@ void Outbox::on_recall(const can::Event& event) {
     if (context_.plan.urgent(own.rank) && !Recall::lacks(event.frame, own.rank)) continue;
     context_.marks.hit(Mark::recall);
     if (own.resend_at != kNever && std::exchange(own.recalled, true)) ++own.resends;
-    // Another copy on the other bus would only hold that one up.
-    send(own, false, transmitter_.pending({Kind::data, cell_of(own)}) ? kBothBuses : bus_bit(event.bus));
+    send_again_on(own, event.bus);
   }
 }
 
@@ -314,7 +318,7 @@ void Outbox::on_ask(const Ask& ask, BusId bus) {
   Own* own = ask.what == Ask::For::cell ? in_cell(ask.subject / 2) : nullptr;
   if (own == nullptr || !context_.plan.urgent(own->rank) || own->carried[bus] == kLongAgo) return;
   own->resends = ask.again ? kOtherSalt : 0;
-  send(*own, false, transmitter_.pending({Kind::data, cell_of(*own)}) ? kBothBuses : bus_bit(bus));
+  send_again_on(*own, bus);
 }
 
 bool Outbox::is_ordered(Own& own, Counters counters) {

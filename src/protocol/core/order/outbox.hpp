@@ -106,6 +106,7 @@ class Outbox {
   void release_reserve();
   void feed(Rank rank);
   void resend(Own& own);
+  void send_again_on(Own& own, BusId bus);
   void put(const Own& own);
   bool is_ordered(Own& own, Counters counters);
   bool is_stale(const Own& own, Nanos vehicle_now);

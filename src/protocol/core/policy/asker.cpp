@@ -11,8 +11,7 @@ constexpr std::uint16_t kOwnAsk = 0xFFFF;  // apart from the frames of any snaps
 }  // namespace
 
 void Asker::on_error(BusId bus) {
-  // An error in an error frame belongs to the same omission.
-  if (context_.now - buses_[bus].last_error < 2 * context_.timing.error_frame) return;
+  if (context_.timing.same_omission(context_.now - buses_[bus].last_error)) return;
   ++buses_[bus].errors;
   buses_[bus].last_error = context_.now;
   buses_[bus].asked.reset();

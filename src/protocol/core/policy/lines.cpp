@@ -21,8 +21,7 @@ void Lines::count_error(const can::Event& event) {
   Line& line = lines_[event.bus];
   line.good_run = 0;
   line.troubled = true;
-  // An error in an error frame belongs to the same omission.
-  if (event.at - last_error(line) < 2 * context_.timing.error_frame) return;
+  if (context_.timing.same_omission(event.at - last_error(line))) return;
   line.errors[line.oldest_error] = event.at;
   line.oldest_error = (line.oldest_error + 1) % line.errors.size();
 }
