@@ -247,16 +247,12 @@ def test_every_message_of_real_files_is_accounted_for(kestrel, shared_data):
         result = kestrel("import", shared_data / "dbc" / name)
         streams = len(periods(tomllib.loads(result.stdout)))
         assert streams + result.stderr.count(" is left out: ") == counts["messages"], name
-        assert (
-            0 <= counts["messages_with_cycle_time_or_default"] - streams <= counts["longer_than_8_bytes"]
-        ), name
+        assert streams == counts["messages_with_cycle_time_or_default"], name
         assert (
             result.stderr.count("without the extended flag") == counts["over_11_bits_without_extended_flag"]
         )
         result = kestrel("import", shared_data / "dbc" / name, "--default-period", 500)
-        assert (
-            len(periods(tomllib.loads(result.stdout))) == counts["messages"] - counts["longer_than_8_bytes"]
-        )
+        assert len(periods(tomllib.loads(result.stdout))) == counts["messages"], name
 
 
 def test_the_signals_of_real_files_are_as_canmatrix_reads_them(kestrel, shared_data):
