@@ -1,3 +1,15 @@
+# kestrel_test(NAME) gives ctest the program NAME_test in shards, so that one slow program can use many cores.
+# Each shard has a results file of its own: GoogleTest's way of choosing a free name is not safe in parallel.
+function(kestrel_test name)
+  set(shards 8)
+  math(EXPR last "${shards} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${name}.${shard}
+             COMMAND ${name}_test --gtest_output=xml:${PROJECT_BINARY_DIR}/results/${name}.${shard}.xml)
+    set_property(TEST ${name}.${shard} PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${shards} GTEST_SHARD_INDEX=${shard})
+  endforeach()
+endfunction()
+
 # kestrel_folder(NAME dependency...) builds src/NAME as kestrel_NAME, and tests/NAME/*.cpp as NAME_test.
 function(kestrel_folder name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
@@ -13,6 +25,6 @@ function(kestrel_folder name)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test PRIVATE kestrel_${name} GTest::gmock GTest::gtest_main)
     target_compile_definitions(${name}_test PRIVATE KESTREL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
-    add_test(NAME ${name} COMMAND ${name}_test)
+    kestrel_test(${name})
   endif()
 endfunction()

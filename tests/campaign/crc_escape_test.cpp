@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <future>
+
 #include "can/fragility.hpp"
 #include "deploy/core_layout.hpp"
 #include "protocol/core/codec/header.hpp"
@@ -43,17 +45,34 @@ void expect_nothing_wrong_or_lost(const verify::Verdict& verdict) {
   }
 }
 
+// Each frame's. The search takes minutes under the sanitizers, so threads share it.
+std::vector<std::vector<wire::Escape>> escapes_of(std::span<const record::Attempt> attempts) {
+  std::vector<std::vector<wire::Escape>> found(attempts.size());
+  std::array<std::future<void>, 8> threads;
+  for (std::size_t first = 0; first < threads.size(); ++first) {
+    threads[first] = std::async(std::launch::async, [&, first] {
+      for (std::size_t i = first; i < attempts.size(); i += threads.size())
+        found[i] = wire::escapes(attempts[i].frame);
+    });
+  }
+  for (std::future<void>& thread : threads) thread.get();
+  return found;
+}
+
 // Tries every pair of flips on every frame of the job, and plays out those that pass the CRC.
 class Exhaustion {
  public:
   void add(const sim::Job& job, NodeSet seen_by) {
     const deploy::CoreLayout layout(job.vehicle);
     const Plan& plan = layout.plan();
-    for (const record::Attempt& attempt : distinct_frames(job)) {
+    const std::vector<record::Attempt> attempts = distinct_frames(job);
+    const auto escapes = escapes_of(attempts);
+    for (std::size_t i = 0; i < attempts.size(); ++i) {
+      const record::Attempt& attempt = attempts[i];
       const can::Frame& sent = attempt.frame;
       const Kind kind = plan.ids[sent.base_id()].kind;
       kinds.insert(kind);
-      for (const auto& [flips, accepted] : wire::escapes(sent)) {
+      for (const auto& [flips, accepted] : escapes[i]) {
         SCOPED_TRACE(fmt::format("{} at {} ns: {} read as {}", job.vehicle.name, attempt.start.count(),
                                  wire::format_frame(sent), wire::format_frame(accepted)));
         EXPECT_TRUE(can::fragile(sent));

@@ -72,11 +72,12 @@ def main() -> int:
     options = parser.parse_args()
     files = [CORE / bugs[name]["file"] for name in options.names]
     sources = [with_bug(name, bugs[name]) for name in options.names]
-    if failed := [test for program in PROGRAMS for test in failed_tests(options.build / program)]:
+    with ThreadPoolExecutor(len(sched_getaffinity(0))) as pool:
+        unchanged = pool.map(failed_tests, [options.build / program for program in PROGRAMS])
+        caught = list(pool.map(Build(options.build).catchers, files, sources))
+    if failed := [test for tests in unchanged for test in tests]:
         sys.exit(f"these fail without any bug, and would pass for catches: {', '.join(failed)}")
 
-    with ThreadPoolExecutor(len(sched_getaffinity(0))) as pool:
-        caught = list(pool.map(Build(options.build).catchers, files, sources))
     for name, tests in zip(options.names, caught, strict=True):
         more = f" and {len(tests) - 3} more" if len(tests) > 3 else ""
         print(f"{name}: {', '.join(tests[:3]) or 'SURVIVED'}{more}")
