@@ -27,22 +27,6 @@ constexpr int push_stuffed(BitRun& run, bool bit) {
   return 1;
 }
 
-// By run and byte: the next run, and above it the number of stuff bits. A run is its level and length - 1.
-constexpr unsigned kRunStates = 8;
-constexpr auto kStuffTable = [] {
-  std::array<std::array<std::uint8_t, 256>, kRunStates> table{};
-  for (unsigned state = 0; state < kRunStates; ++state) {
-    for (unsigned byte = 0; byte < 256; ++byte) {
-      BitRun run{state >= 4, static_cast<std::uint8_t>(state % 4 + 1)};
-      unsigned stuffed = 0;
-      for (int bit = 7; bit >= 0; --bit) stuffed += push_stuffed(run, (byte >> bit & 1U) != 0);
-      table[state][byte] =
-          static_cast<std::uint8_t>(stuffed * kRunStates + (run.level ? 3 : -1) + run.length);
-    }
-  }
-  return table;
-}();
-
 // Visits the header, with `padding` in front to make whole bytes, and then the data.
 template <class Visit>
 void for_each_byte(const Frame& frame, std::uint64_t padding, Visit visit) {
@@ -87,12 +71,13 @@ Waveform waveform(const Frame& frame, int bits) {
 }
 
 int wire_length(const Frame& frame) {
-  unsigned state = 0;
+  std::uint32_t recent = 0;  // bits, newest lowest
   unsigned stuffed = 0;
   const auto count = [&](std::uint8_t byte) {
-    const unsigned entry = kStuffTable[state][byte];
-    state = entry % kRunStates;
-    stuffed += entry / kRunStates;
+    recent = recent << 8 | byte;
+    // A stuff bit takes the place of the bit before it, which can be part of no later run.
+    for (std::uint32_t ends = 0; (ends = runs_of_five(recent) & 0xFFU) != 0; ++stuffed)
+      recent ^= std::bit_floor(ends);
   };
   // The padding at both ends alternates with its neighbours, so it is never stuffed.
   for_each_byte(frame, 0b10101, count);

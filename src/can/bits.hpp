@@ -49,6 +49,13 @@ struct BitRun {
   [[nodiscard]] constexpr bool stuff_bit_due() const { return length == 5; }
 };
 
+// Takes wire bits, newest lowest, and marks each that is the last of five equal ones.
+constexpr std::uint32_t runs_of_five(std::uint32_t wire) {
+  const std::uint32_t changes = wire ^ wire >> 1;
+  const std::uint32_t in_three = changes | changes >> 1;
+  return ~(in_three | in_three >> 2);
+}
+
 struct WireBits {
   std::bitset<kMaxFrameBits> levels;
   int size = 0;

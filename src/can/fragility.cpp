@@ -99,13 +99,7 @@ class Content {
   std::array<std::uint16_t, kCrcByte + 2> sums_;  // of the bytes before each
 };
 
-// The next three take wire bits, newest lowest, and mark each bit at which their pattern ends.
-
-constexpr std::uint32_t runs_of_five(std::uint32_t wire) {
-  const std::uint32_t changes = wire ^ wire >> 1;
-  const std::uint32_t in_three = changes | changes >> 1;
-  return ~(in_three | in_three >> 2);
-}
+// The next two mark where their pattern ends, as runs_of_five does.
 
 // One flip would make the five bits before it a run of exactly five.
 constexpr std::uint32_t hideable(std::uint32_t wire) {

@@ -26,6 +26,14 @@ constexpr auto kLabels = std::to_array<std::pair<Purpose, std::string_view>>({
 static_assert(kLabels.size() == core::kControlKinds + 1);
 
 template <class Stack>
+struct Lazy final : Stack {
+  using Stack::Stack;
+  [[nodiscard]] protocol::Interest interest(bool callbacks) const override {
+    return this->least_interest(callbacks);
+  }
+};
+
+template <class Stack>
 std::shared_ptr<protocol::Stack> host(const core::Plan& plan, NodeId node, protocol::Ports ports) {
   struct Hosted {
     Hosted(const core::Plan& on_plan, NodeId self, protocol::Ports on_ports, std::size_t bytes)
@@ -33,7 +41,7 @@ std::shared_ptr<protocol::Stack> host(const core::Plan& plan, NodeId node, proto
 
     std::vector<std::byte> memory;
     core::Arena arena;
-    Stack stack;
+    Lazy<Stack> stack;
   };
   const auto hosted = std::make_shared<Hosted>(plan, node, ports, Hosted(plan, node, ports, 0).arena.used());
   return {hosted, &hosted->stack};

@@ -49,7 +49,7 @@ bool every_cell_is_sturdy(const Plan& plan, const ClassPlan& of_class, Kind kind
 // Everything that gives a frame its meaning: the layout, and the names and signals that it stands for.
 Digest fingerprint(const Plan& plan, Vehicle vehicle) {
   for (vehicle::Node& node : vehicle.nodes) node.program.clear();
-  const std::string text = vehicle::to_toml(vehicle) + to_source(plan);
+  const std::string text = vehicle::to_toml(vehicle) + spelled_out(plan);
   return XXH3_64bits(text.data(), text.size());
 }
 
@@ -107,10 +107,10 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
   do {
     choose_short_forms(vehicle, spare_ids--);
   } while (assign_ids() < 0);
-  ids_.resize(2048);
+  id_runs_ = IdRuns(ids_);
   estimate_odds(vehicle);
   plan_.rank_of_stream = rank_of_stream_;
-  plan_.ids = ids_;
+  plan_.ids = id_runs_.table();
   plan_.odds = odds_;
   plan_.block_odds = block_odds_;
   plan_.fingerprint = fingerprint(plan_, vehicle);

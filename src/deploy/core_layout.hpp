@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "deploy/id_runs.hpp"
 #include "protocol/core/plan.hpp"
 #include "vehicle/vehicle.hpp"
 
@@ -48,6 +49,7 @@ class CoreLayout {
   std::vector<protocol::core::Rank> rank_of_stream_;
   std::vector<protocol::core::Rank> rank_of_cell_;
   std::vector<protocol::core::IdUse> ids_;
+  IdRuns id_runs_;
   std::vector<protocol::core::Odds> odds_;
   std::vector<std::uint16_t> block_odds_;
 };

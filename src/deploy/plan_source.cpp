@@ -38,6 +38,11 @@ std::string literal(const core::IdUse& use) {
   const auto& [kind, owner, index, extended] = use;
   return braced(kind, owner, index, extended);
 }
+std::string literal(const core::IdRun& run) {
+  const auto& [first, first_id, stride, counts] = run;
+  return fmt::format("{{{}, {}, {}, IdRun::Counts{{{}}}}}", literal(first), literal(first_id),
+                     literal(stride), static_cast<int>(counts));
+}
 std::string literal(const core::Odds& odds) {
   const auto& [first, after, alone, again] = odds;
   return braced(first, after, alone, again);
@@ -74,11 +79,20 @@ class Source {
   void add(const auto& value) { fields_.push_back(literal(value)); }
   template <class Row>
   void add(const std::span<const Row>& rows) {
-    const std::string name = fmt::format("kTable{}", fields_.size());
+    fields_.push_back(define(rows));
+  }
+  void add(const core::IdTable& ids) {
+    const std::string runs = define(ids.runs);
+    fields_.push_back(fmt::format("{{{}, {}}}", runs, define(ids.run_of_block, "Blocks")));
+  }
+  // Returns the table's name.
+  template <class Row>
+  std::string define(std::span<const Row> rows, std::string_view suffix = "") {
+    std::string name = fmt::format("kTable{}{}", fields_.size(), suffix);
     tables_ += fmt::format("inline constexpr std::array<{}, {}> {}{{{{\n", type_of(Row{}), rows.size(), name);
     for (const Row& row : rows) tables_ += fmt::format("    {},\n", literal(row));
     tables_ += "}};\n";
-    fields_.push_back(name);
+    return name;
   }
   static std::string_view type_of(std::uint8_t /*row*/) { return "std::uint8_t"; }
   static std::string_view type_of(std::uint16_t /*row*/) { return "std::uint16_t"; }
@@ -86,22 +100,31 @@ class Source {
   static std::string_view type_of(const core::ChannelPlan& /*row*/) { return "ChannelPlan"; }
   static std::string_view type_of(const core::Tick& /*row*/) { return "Tick"; }
   static std::string_view type_of(const core::IdUse& /*row*/) { return "IdUse"; }
+  static std::string_view type_of(const core::IdRun& /*row*/) { return "IdRun"; }
   static std::string_view type_of(const core::Odds& /*row*/) { return "Odds"; }
 
   std::string tables_;
   std::vector<std::string> fields_;
 };
 
-}  // namespace
-
-std::string to_source(const core::Plan& plan) {
+std::string source_with(const core::Plan& plan, const auto& uses) {
   const auto& [fingerprint, nodes, omissions, crashes, mailboxes, urgent_classes, prompt_classes,
                vouching_classes, list, timing, computers, classes, channels, ticks, rank_of_stream,
                rank_of_cell, ids, odds, block_odds, first_id] = plan;
   return Source(fingerprint, nodes, omissions, crashes, mailboxes, urgent_classes, prompt_classes,
                 vouching_classes, list, timing, computers, classes, channels, ticks, rank_of_stream,
-                rank_of_cell, ids, odds, block_odds, first_id)
+                rank_of_cell, uses, odds, block_odds, first_id)
       .text();
+}
+
+}  // namespace
+
+std::string to_source(const core::Plan& plan) { return source_with(plan, plan.ids); }
+
+std::string spelled_out(const core::Plan& plan) {
+  std::vector<core::IdUse> uses;
+  for (std::uint32_t id = 0; id < core::IdTable::kIds; ++id) uses.push_back(plan.ids[id]);
+  return source_with(plan, std::span<const core::IdUse>(uses));
 }
 
 }  // namespace kestrel::deploy

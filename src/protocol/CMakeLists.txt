@@ -1,5 +1,5 @@
 kestrel_folder(protocol kestrel_can)
 target_compile_options(kestrel_protocol PRIVATE -fno-exceptions)
 if(TARGET protocol_test)
-  target_link_libraries(protocol_test PRIVATE kestrel_disk)
+  target_link_libraries(protocol_test PRIVATE kestrel_deploy kestrel_disk)
 endif()

@@ -222,7 +222,9 @@ class Stack {
   virtual void stop(Nanos now) = 0;
 
   // `callbacks`: the application may submit in reply to a Listener call, so those must not be put off either.
-  [[nodiscard]] virtual Interest interest(bool callbacks) const = 0;
+  [[nodiscard]] virtual Interest interest(bool /*callbacks*/) const {
+    return Interest::everything(next_timer_);
+  }
   [[nodiscard]] virtual Status status() const = 0;
   // What vehicle time is, or will be, at `local`. It never steps back. Not every protocol has a clock.
   [[nodiscard]] virtual bool has_clock() const { return false; }

@@ -34,7 +34,7 @@ Frame random_frame(std::mt19937& random) {
   return frame;
 }
 
-TEST(Bits, TableDrivenLengthIsExactAndWithinItsBounds) {
+TEST(Bits, QuickLengthIsExactAndWithinItsBounds) {
   std::mt19937 random(1);
   for (int i = 0; i < 100'000; ++i) {
     const Frame frame = random_frame(random);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <random>
 
 #include "../protocol/log_bench.hpp"
 #include "can/fragility.hpp"
@@ -128,6 +129,23 @@ TEST_P(LayoutOf, ARemovalMovesTheSendersStreamsPastAllThatMayBeInFlight) {
   learner.advance(kNever);
   ASSERT_FALSE(contains(learner.tip().view, plan_.channels[rank].node));
   EXPECT_GE(pool.distance(in_flight), plan_.channels[rank].window);
+}
+
+TEST(IdRuns, GiveBackEveryUse) {
+  std::mt19937 random(1);
+  std::vector<core::IdUse> uses;
+  while (uses.size() < 1500) {
+    core::IdUse use{static_cast<core::Kind>(random() % 3), 0, 0, random() % 2 == 0};
+    const auto stride = std::array{1, 1, 2, 7, 300}[random() % 5];
+    const bool by_owner = random() % 2 == 0;
+    for (auto steps = random() % (stride > 7 ? 2 : 9); steps > 0; --steps) {
+      uses.insert(uses.end(), stride, use);
+      by_owner ? ++use.owner : ++use.index;
+    }
+  }
+  const IdRuns runs(uses);
+  uses.resize(core::IdTable::kIds);
+  for (std::uint32_t id = 0; id < uses.size(); ++id) ASSERT_EQ(runs.table()[id], uses[id]) << id;
 }
 
 TEST_P(LayoutOf, AMoreUrgentClassOutranksALessUrgentOne) {

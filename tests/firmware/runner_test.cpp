@@ -37,7 +37,6 @@ struct Rig final : Board, protocol::Stack, node::Application {
   void leave(Nanos /*now*/) override { notes += "leave "; }
   [[nodiscard]] bool may_leave() const override { return true; }
   void stop(Nanos /*now*/) override {}
-  [[nodiscard]] protocol::Interest interest(bool /*callbacks*/) const override { return {}; }
   [[nodiscard]] protocol::Status status() const override { return {}; }
   [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override { return {local - kAhead}; }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "can/bits.hpp"
+#include "deploy/id_runs.hpp"
 #include "protocol/core/services/time_source.hpp"
 #include "vehicle/random.hpp"
 
@@ -37,11 +38,13 @@ struct ClockPlan : Plan {
     for (Seat seat = 0; seat < kClockSeats; ++seat) uses[kTimeId + seat] = {Kind::time, seat};
     uses[kTimeId + kClockSeats] = {Kind::time_ask, 0, 0, true};
     computers = seated;
-    ids = uses;
+    id_runs = deploy::IdRuns(uses);
+    ids = id_runs.table();
   }
 
   std::array<NodeId, kClockSeats> seated{0, 1, 2, 3, 4};
   std::vector<IdUse> uses = std::vector<IdUse>(can::kBaseIdCount);
+  deploy::IdRuns id_runs;
 };
 
 // One life of a node.

@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "deploy/id_runs.hpp"
 #include "disk/damage.hpp"
 #include "disk/disk_log.hpp"
 #include "protocol/core/log/keeper.hpp"
@@ -44,13 +45,15 @@ struct LogPlan : Plan {
     computers = seated;
     channels = streams;
     rank_of_stream = ranks;
-    ids = uses;
+    id_runs = deploy::IdRuns(uses);
+    ids = id_runs.table();
   }
 
   std::vector<NodeId> seated;
   std::vector<ChannelPlan> streams;
   std::vector<Rank> ranks;
   std::vector<IdUse> uses;
+  deploy::IdRuns id_runs;
 };
 
 struct Outcome {

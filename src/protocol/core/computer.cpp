@@ -437,7 +437,7 @@ void Computer::after_install(const Snapshot& snapshot) {
   enter_round();
 }
 
-Interest Computer::interest(bool callbacks) const {
+Interest Computer::least_interest(bool callbacks) const {
   const bool doubts = doubts_[0].any() || doubts_[1].any();
   // Until the leader has proposed, or has let its turn pass in silence, a follower only listens.
   const bool listens = !leads() && turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
@@ -445,7 +445,7 @@ Interest Computer::interest(bool callbacks) const {
   const bool busy = (turns_.open() && !listens) || next_offer(0) || next_offer(1) || doubts ||
                     transmitter_.shares() || bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
   const Timing& timing = context_.timing;
-  Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::interest(callbacks);
+  Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::least_interest(callbacks);
   interest.alarm = surprising_ && turns_.open();
   // Life-signs and slow data only inform it.
   interest.topics |= ~(topics_of(Kind::life_sign, Kind::data) | (listens ? kUrgentData : 0));

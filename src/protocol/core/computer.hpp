@@ -14,13 +14,13 @@
 
 namespace kestrel::protocol::core {
 
-class Computer final : public Node {
+class Computer : public Node {
  public:
   Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena);
 
   void start(Nanos now) override;
   void on_synced(Nanos now, bool ok) override;
-  [[nodiscard]] Interest interest(bool callbacks) const override;
+  [[nodiscard]] Interest least_interest(bool callbacks) const;
   [[nodiscard]] Status status() const override;
 
  private:

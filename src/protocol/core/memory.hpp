@@ -54,12 +54,18 @@ class List {
     std::move(item + 1, end(), item);
     --size_;
   }
-  // Visits each item once, in order.
+  // Visits each item once, in order. std::remove_if would put many copies of the predicate in flash.
   template <class Predicate>
   bool erase_if(Predicate predicate) {
-    const std::size_t before = size_;
-    size_ = static_cast<std::size_t>(std::remove_if(begin(), end(), predicate) - begin());
-    return size_ != before;
+    T* kept = begin();
+    for (T& item : *this) {
+      if (predicate(item)) continue;
+      if (kept != &item) *kept = item;
+      ++kept;
+    }
+    const bool erased = kept != end();
+    size_ = static_cast<std::size_t>(kept - begin());
+    return erased;
   }
   void clear() { size_ = 0; }
 

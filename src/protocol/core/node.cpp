@@ -284,7 +284,7 @@ constexpr TopicSet kRoutine =
               Kind::life_sign, Kind::time, Kind::disk, Kind::catch_up, Kind::recent, Kind::fetch,
               Kind::fetched, Kind::rescue, Kind::refill);
 
-Interest Node::interest(bool callbacks) const {
+Interest Node::least_interest(bool callbacks) const {
   const Timers& timers = context_.timers;
   if (!membership_.member() || membership_.overdue() || intent_ != Intent::stay || asker_.active() ||
       transmitter_.offering() || log_.gap_since() != kNever)

@@ -37,7 +37,8 @@ class Node : public Stack {
   void leave(Nanos now) final;
   [[nodiscard]] bool may_leave() const final;
   void stop(Nanos now) final;
-  [[nodiscard]] Interest interest(bool callbacks) const override;
+  // For a simulator to give as its interest(). It is not virtual, so that firmware does not link it.
+  [[nodiscard]] Interest least_interest(bool callbacks) const;
   [[nodiscard]] Status status() const override;
   [[nodiscard]] bool has_clock() const final { return true; }
   [[nodiscard]] VehicleTime vehicle_time(Nanos local) const final { return clock_.vehicle_time(local); }

@@ -91,6 +91,40 @@ struct IdUse {
   std::uint8_t owner = 0;        // the seat or node that it belongs to; for data and answers, the class
   std::uint16_t index : 15 = 0;  // among its owner's identifiers; for short data, the cell
   bool extended : 1 = false;
+  bool operator==(const IdUse&) const = default;
+};
+
+// Neighbouring identifiers, whose uses differ only in a field that rises by one every `stride` of them.
+struct IdRun {
+  enum class Counts : std::uint8_t { nothing, index, owner };
+
+  IdUse first;
+  std::uint16_t first_id = 0;
+  std::uint8_t stride = 1;
+  Counts counts = Counts::nothing;
+
+  [[nodiscard]] constexpr IdUse at(std::uint32_t id) const {
+    const std::uint32_t steps = (id - first_id) / stride;
+    IdUse use = first;
+    if (counts == Counts::index) use.index += steps;
+    if (counts == Counts::owner) use.owner += steps;
+    return use;
+  }
+};
+
+// An IdUse for every identifier would take 8 KiB of flash.
+struct IdTable {
+  static constexpr std::uint32_t kIds = 2048;
+  static constexpr std::uint32_t kIdsPerBlock = 32;
+
+  std::span<const IdRun> runs;
+  std::span<const std::uint16_t> run_of_block;  // that holds the block's last identifier
+
+  [[nodiscard]] constexpr IdUse operator[](std::uint32_t id) const {
+    const IdRun* run = &runs[run_of_block[id / kIdsPerBlock]];
+    while (run->first_id > id) --run;
+    return run->at(id);
+  }
 };
 
 struct ClassPlan {
@@ -218,7 +252,7 @@ struct Plan {
   std::span<const Tick> ticks;
   std::span<const Rank> rank_of_stream;
   std::span<const Rank> rank_of_cell;
-  std::span<const IdUse> ids;  // by the first 11 identifier bits
+  IdTable ids;  // by the first 11 identifier bits
   std::span<const Odds> odds;
   std::span<const std::uint16_t> block_odds;
   std::array<std::uint16_t, kControlKinds> first_id{};

@@ -200,7 +200,7 @@ void Outbox::feed(Rank rank) {
     const std::span<Own> parts = parts_of(*own);
     const auto uncarried = [](const Own& part) { return std::ranges::max(part.carried) == kLongAgo; };
     if (own == &parts.back() && context_.plan.mends(rank) &&
-        std::any_of(parts.begin(), parts.end() - 1, uncarried))
+        std::ranges::any_of(parts.begin(), parts.end() - 1, uncarried))
       continue;
     send_queued(*own);
     --room;

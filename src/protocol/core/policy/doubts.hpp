@@ -18,8 +18,9 @@ class Doubts {
   void clear() { count_ = 0; }
   // The recall may be another computer's.
   void on_recall(const Context& context, const VehicleClock& clock, const can::Frame& recall) {
-    recalled_ |= std::all_of(times_.begin(), times_.begin() + count_,
-                             [&](Nanos at) { return Recall::names(context.timing, recall, clock.at(at)); });
+    recalled_ |= std::ranges::all_of(times_.begin(), times_.begin() + count_, [&](Nanos at) {
+      return Recall::names(context.timing, recall, clock.at(at));
+    });
   }
   // Some node has missed that recall, and it may be the sender.
   void on_recall_rejected() { recalled_ = false; }
