@@ -69,3 +69,41 @@ protocol can do better in either case, but the promises do not say so.
 
 What else differs: how long a resting burst jams, "one attempt in ten", which the outside checker can only estimate, and equal payloads that never get
 an outcome, which each checker may match in another true way.
+
+## Faults that the promises do not name
+
+**Problem.** `kestrel check` excused a late `accept` while most disks failed, and the outside checker did not. Both
+reported a late rejoin when a restart needed a failing disk. The promises list no disk fault but lost and old disks.
+
+| A disk that cannot be written is... | Why not, or why |
+| --- | --- |
+| one of the f computers that are not correct | *Correct* is defined in full, and no disk is in it. It would also switch off every deadline, though none needs a disk. |
+| a lost disk | Nothing on it is lost. It would put a real loss of data "past a stated limit". |
+| no part of a quorum | The text names one computer that is no part of a quorum, and that is another. |
+| **just that** | The text speaks of it once: `unknown` is allowed "while most disks cannot be reached or written". |
+
+So it excuses `unknown` and nothing else, and two promises can then ask the impossible:
+
+- **Accept.** With 2f+1 computers and f+1 disks failing or away, the run can be within the bound. The message must be
+  delivered, and accepted within 50 ms, on at most f disks. A power cycle with those f lost then breaks Durability.
+- **Rejoin.** With f = 1, a is down, b has restarted and c cannot write. {b, c} is a quorum and must restart the group,
+  which only b can record. If b then dies and c restarts, {a, c} is a quorum that knows nothing of it, and uses the same
+  positions. Only one computer was missing each time, and no disk was lost. See [eras](eras.md#failing-disks).
+
+Both stay breaches, under names of their own so that a campaign's table does not mix them with slow accepts and rejoins
+that can be mended. Four tests had passed only by the excuse. Each now requires that one check to fail, and no other.
+
+| Other readings | Taken |
+| --- | --- |
+| `unknown` at a paused member | No longer excused. The disks are there. |
+| `unknown` in an outage | Only if the sender reaches too few disks over the bus that is not jammed. |
+| A late `accept` in the grace | No longer excused. The grace lifts deadlines, and the 50 ms are not one. |
+| `unknown` for what a cut-off node submitted just after the group restarted | Allowed, and was a false alarm (seed 335000). It was not "merely excluded", and cannot know which came first. |
+| `leave` | A shutdown on the user's order, which no rule for faults can describe. Its refusals at once and its own `excluded` pass. Its rejoin is no longer excused, nor, in the outside checker, a later refusal or a removal that it had not asked for. Counting it as a crash from the order would have excused more. |
+| A gap in the log before an accepted message (seed 502038) | Still a breach, now in both checkers. The log has "a line for each position", and the only hole allowed is a jump past all that was used. |
+| An accepted message that nobody delivers (seed 504439) | Still a breach. Every member of that view was correct when it excluded itself. |
+
+**Figures that were too low.** `max_removal_us` lost 1 ms to a restart with the wrong plan, which made the node healthy for
+no time at all and so started the clock again. `max_latency_us` was low where equal payloads had no `accept`: the rule
+that passes over a message from before a rejoin looked only at the sender's *latest* join. After a further rejoin it took an
+old message from a cut-off sender, which counts in no figure.

@@ -21,6 +21,8 @@ class MergeCommand : public Command {
   int run() override {
     const std::vector<std::filesystem::path> folders(folders_.begin(), folders_.end());
     const shard::Merged merged = shard::merge(folders);
+    for (const std::string& line : merged.damaged)
+      fmt::print(stderr, "kestrel: {}: skipped this line, which is damaged\n", line);
     if (out_.empty()) {
       out_ = folders[0];
     } else {

@@ -149,7 +149,7 @@ class Fleet {
   std::optional<shard::Ledger> ledger_;
   std::optional<link::Acceptor> lock_;
   std::optional<Scheduler> scheduler_;
-  shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}};
+  shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;
   int running_ = 0;
   int finished_ = 0;

@@ -31,29 +31,40 @@ struct Header {
 struct Contents {
   std::optional<Header> header;
   std::map<std::uint64_t, Json> results;
-  std::uintmax_t good_bytes = 0;
+  std::vector<std::string> damaged;
+  std::uintmax_t ended_bytes = 0;  // up to the last newline
 };
 
-// Only the end of a ledger can be torn, so reading stops at the first line that is not whole.
+Header header_of(const Json& line, const fs::path& path) {
+  if (line.at("version") != kVersion)
+    throw InputError(fmt::format("{}: this program reads only version {}", path.string(), kVersion));
+  return {{line.at("kind"), line.at("items"), line.at("plan"), line.at("program")},
+          parse_shard(line.at("shard").get<std::string>())};
+}
+
+// Each line stands by itself, so a damaged one costs only its own item.
 Contents read_ledger(const fs::path& path, bool header_only = false) {
   Contents contents;
   std::ifstream input(path);
+  std::size_t number = 0;
   try {
-    for (std::string text; std::getline(input, text) && !input.eof();
-         contents.good_bytes += text.size() + 1) {
+    for (std::string text; !(header_only && contents.header) && std::getline(input, text);) {
+      ++number;
+      if (!input.eof()) contents.ended_bytes += text.size() + 1;
       Json line = Json::parse(text, nullptr, false);
-      if (line.is_discarded() || (contents.header && header_only)) break;
-      if (contents.header) {
+      if (line.is_discarded()) {
+        // The last line may still be being written.
+        if (!input.eof() && text.find_first_not_of(" \t\r") != std::string::npos)
+          contents.damaged.push_back(fmt::format("{}:{}", path.string(), number));
+      } else if (contents.header) {
         contents.results[line.at("item")] = std::move(line.at("result"));
-      } else if (line.at("version") == kVersion) {
-        contents.header = Header{{line.at("kind"), line.at("items"), line.at("plan"), line.at("program")},
-                                 parse_shard(line.at("shard").get<std::string>())};
       } else {
-        throw InputError(fmt::format("{}: this program reads only version {}", path.string(), kVersion));
+        contents.header = header_of(line, path);
       }
     }
   } catch (const Json::exception& error) {
-    throw InputError(fmt::format("{}: not a shard's ledger: {}", path.string(), error.what()));
+    throw InputError(
+        fmt::format("{}:{}: damaged, or not a shard's ledger: {}", path.string(), number, error.what()));
   }
   return contents;
 }
@@ -122,9 +133,10 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
   if (flock(fileno(file_.get()), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw InputError(fmt::format("shard {} is already running in {}", shard.name(), folder.string()));
   }
-  Contents contents = earlier == Earlier::resume ? read_ledger(path_) : Contents{};
+  // New lines must not run on from a torn one.
+  fs::resize_file(path_, earlier == Earlier::resume ? read_ledger(path_).ended_bytes : 0);
+  Contents contents = read_ledger(path_);
   results_ = std::move(contents.results);
-  fs::resize_file(path_, contents.good_bytes);
   if (!contents.header) {
     append({{"version", kVersion},
             {"kind", job.kind},
@@ -157,6 +169,7 @@ Merged merge(std::span<const fs::path> folders) {
   for (const fs::path& folder : folders) {
     for (const fs::path& path : ledgers_in(folder)) {
       Contents contents = read_ledger(path);
+      std::ranges::move(contents.damaged, std::back_inserter(merged.damaged));
       if (!contents.header) continue;
       if (!first) first = contents.header;
       expect_same(*contents.header, *first, path);

@@ -66,6 +66,7 @@ struct Merged {
   Job job;
   std::map<std::uint64_t, Json> results;  // by item
   std::vector<std::string> missing;       // "I/N" of each shard that is absent or unfinished
+  std::vector<std::string> damaged;       // "FILE:LINE" of each line that could not be read
 };
 
 // Reads every ledger in the folders. Throws InputError if there is none, or if they are of different jobs.

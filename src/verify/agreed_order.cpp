@@ -138,7 +138,7 @@ void AgreedOrder::on_view(const record::Delivery& delivery, Position position, c
 
 void AgreedOrder::on_outcome(const record::Event& event, Message& message) {
   timeliness_.on_outcome(event, message);
-  if (event.kind == record::EventKind::unknown) unknowns_.add(event, message.submitted);
+  if (event.kind == record::EventKind::unknown) unknowns_.add(event, message);
   if (event.kind == record::EventKind::accept) on_accept(event, message);
   matching_.reconsider(event.stream);
 }

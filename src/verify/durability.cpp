@@ -25,21 +25,25 @@ void Durability::finish(const RecoveredLog& log) {
   BlockDigests::Discrepancy holes;
   const record::Position promised_from = context_.vehicle.hardware.disk_retention ? log.retained_from : 0;
   std::optional<record::Position> previous;
+  std::optional<record::Position> skipped;
   log.scan([&](record::Position position, const record::HistoryEntry& entry) {
     if (previous == position && conflicts.count++ == 0) conflicts.first = position;
-    // Views are never accepted, but the log must have them too.
-    const bool after_gap =
-        position > promised_from && previous < position - 1 && !accepted_.holds(position - 1);
-    if (after_gap && accepted_.holds(position) && delivered_.holds(position - 1) && holes.count++ == 0)
-      holes.first = position - 1;
+    // The log may end early, or jump when the group restarts. But it cannot skip what led up to an accept.
+    if (position > promised_from && previous < position - 1) {
+      const bool skips = delivered_.holds(position - 1) && !accepted_.holds(position - 1);
+      skipped = skips ? std::optional(position - 1) : std::nullopt;
+    }
+    if (skipped && accepted_.holds(position)) {
+      if (holes.count++ == 0) holes.first = *skipped;
+      skipped.reset();
+    }
     previous = position;
     accepted_.compare(position, entry);
     delivered_.compare(position, entry);
   });
   report(Promise::durability, "lost", accepted_.missing(promised_from),
          "the disks lack the message that was accepted");
-  report(Promise::durability, "hole", holes,
-         "the disks lack what was delivered just before an accepted message");
+  report(Promise::durability, "hole", holes, "the disks lack what was delivered before an accepted message");
   report(Promise::durability, "changed", accepted_.changed(),
          "the disks hold something other than what was accepted");
   report(Promise::agreement, "log-differs", delivered_.changed(),

@@ -119,6 +119,18 @@ std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
   return parts;
 }
 
+// A node's own pause does not count: the disks are there for it to ask when it wakes.
+void FaultsInForce::find_short_of_disks(Health& health) const {
+  const NodeSet unfit = health.crashed | health.paused | health.babbling | health.bad_disks;
+  const std::array by_bus{segments(0, all_), segments(1, all_)};
+  for_each_node(all_, [&](NodeId node) {
+    const NodeSet on_a = neighbours(only(node), by_bus[0]);
+    const NodeSet on_b = neighbours(only(node), by_bus[1]);
+    for (BusSet jammed = 0; const NodeSet reached : {on_a | on_b, on_b, on_a, only(node)})
+      health.short_of_disks[jammed++] |= majority(~reached | unfit, computers_) ? only(node) : 0;
+  });
+}
+
 Health FaultsInForce::health_at(Nanos now) {
   std::erase_if(lasting_, [&](const Fault& fault) { return fault.until <= now; });
   Health health;
@@ -138,17 +150,16 @@ Health FaultsInForce::health_at(Nanos now) {
       health.bad_disks |= node_of(fault);
   }
   health.noisy = noisy_buses();
+  find_short_of_disks(health);
 
   const NodeSet awake = all_ & ~health.crashed & ~health.paused;
   const std::array by_bus{segments(0, awake), segments(1, awake)};
   std::vector<NodeSet> both = by_bus[0];
   both.insert(both.end(), by_bus[1].begin(), by_bus[1].end());
   NodeSet reaching = 0;
-  health.short_of_disks = health.paused;
   for_each_node(awake, [&](NodeId node) {
     const NodeSet reached = neighbours(only(node), both) & ~health.babbling;
     if (majority(reached, computers_)) reaching |= only(node);
-    if (majority(~reached | health.bad_disks, computers_)) health.short_of_disks |= only(node);
   });
   health.disabled = (all_ & ~awake) | health.babbling | (unplugged(0) & unplugged(1));
   health.correct = reaching & ~health.babbling;

@@ -11,10 +11,9 @@ namespace kestrel::verify {
 
 struct Health {
   NodeSet correct = 0;
-  NodeSet failed = 0;          // crashed, paused, cut off or bus-off on both buses: these must be removed
-  NodeSet hindered = 0;        // running, but paused or cut off
-  NodeSet disabled = 0;        // not correct, whatever the others do
-  NodeSet short_of_disks = 0;  // these cannot reach or write most disks
+  NodeSet failed = 0;    // crashed, paused, cut off or bus-off on both buses: these must be removed
+  NodeSet hindered = 0;  // running, but paused or cut off
+  NodeSet disabled = 0;  // not correct, whatever the others do
   NodeSet crashed = 0;
   NodeSet leaving = 0;  // on purpose
   NodeSet babbling = 0;
@@ -25,6 +24,8 @@ struct Health {
   BusSet broken = 0;          // down or cut
   BusSet noisy = 0;           // losing over half their frames
   BusSet babbled = 0;         // with or without a guardian
+  // Those that cannot reach or write most disks, for each set of buses that may be jammed.
+  std::array<NodeSet, kBothBuses + 1> short_of_disks{};
 };
 
 constexpr bool majority(NodeSet nodes, NodeSet computers) {
@@ -46,6 +47,7 @@ class FaultsInForce {
 
  private:
   [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet able) const;
+  void find_short_of_disks(Health& health) const;
   [[nodiscard]] NodeSet unplugged(BusId bus) const;
   [[nodiscard]] BusSet noisy_buses() const;
 

@@ -1,6 +1,7 @@
 #include "verify/matching.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 namespace kestrel::verify {
@@ -111,10 +112,12 @@ Message* Matching::likeliest(const Doubt& doubt) const {
              timeliness_.must_flag(stream.sender, message->submitted, one.at);
     });
   };
-  // What a sender submitted before it last joined was probably lost.
-  const Nanos joined = context_.situation.joined_at(stream.sender);
+  // If the sender has left the group and joined again before the delivery, the message was probably lost.
+  const Timeline& timeline = context_.situation.timeline();
+  const auto inside = [&](const Conditions& one) { return contains(one.in_group, stream.sender); };
   const auto likely = [&](const Message* message) {
-    return explains_flags(message) && (message->submitted >= joined || doubt.slot->first_at <= joined);
+    const Nanos left = timeline.first(message->submitted, std::not_fn(inside));
+    return explains_flags(message) && timeline.first(left, inside) >= doubt.slot->first_at;
   };
   auto found = std::ranges::find_if(candidates_, likely);
   if (found == candidates_.end()) found = std::ranges::find_if(candidates_, explains_flags);

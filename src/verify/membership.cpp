@@ -25,17 +25,20 @@ void Membership::on_fault(const record::Fault& fault) {
 void Membership::update() {
   const Situation& situation = context_.situation;
   for_each_node(situation.health().failed & ~failed_, [&](NodeId node) {
-    failures_[node] = {onset(), last_fault_};
+    // One fault that ends at the instant when another begins, as at a restart with the wrong plan, is no
+    // break.
+    if (failures_[node].ended != situation.now()) failures_[node] = {onset(), last_fault_};
   });
+  for_each_node(failed_ & ~situation.health().failed,
+                [&](NodeId node) { failures_[node].ended = situation.now(); });
   failed_ = situation.health().failed;
 
   const Conditions& conditions = situation.timeline().now();
-  const NodeSet waiting = situation.quorum_lost_at()
-                              ? 0
-                              : conditions.correct & ~conditions.in_group & ~situation.health().leaving;
+  const NodeSet waiting = situation.quorum_lost_at() ? 0 : conditions.correct & ~conditions.in_group;
   for_each_node(waiting & ~waiting_, [&](NodeId node) { waits_[node] = onset(); });
   waiting_ = waiting;
   late_back_ &= waiting;
+  held_up_by_disks_ = situation.restart_lacks_disks() ? waiting : held_up_by_disks_ & waiting;
 
   next_due_ = kNever;
   for_each_node(failed_, [&](NodeId node) { judge_removal(node); });
@@ -82,9 +85,12 @@ void Membership::judge_return(NodeId node) {
   if (!expired(waits_[node], kRejoinTime)) return;
   late_back_ |= only(node);
   const Nanos due = context_.situation.now() - 1ns;
-  context_.breach(Promise::recovery, "rejoin-time", due, [&]() -> CheckContext::Description {
-    return {fmt::format("{} was healthy and had a quorum from {}, but was not a member {} later",
-                        context_.name(node), millis(waits_[node].at), millis(due - waits_[node].at))};
+  const bool disks = contains(held_up_by_disks_, node);
+  const char* check = disks ? "rejoin-without-disks" : "rejoin-time";
+  context_.breach(Promise::recovery, check, due, [&]() -> CheckContext::Description {
+    return {fmt::format("{} was healthy and had a quorum from {}, but was not a member {} later{}",
+                        context_.name(node), millis(waits_[node].at), millis(due - waits_[node].at),
+                        disks ? "; too few disks could be written for the group to restart" : "")};
   });
 }
 

@@ -29,6 +29,7 @@ class Membership {
     Onset onset;
     record::Fault cause;
     bool reported = false;
+    Nanos ended = kNever;
   };
 
   [[nodiscard]] Onset onset() const;
@@ -43,6 +44,7 @@ class Membership {
   NodeSet failed_ = 0;
   NodeSet waiting_ = 0;  // healthy, but not members
   NodeSet late_back_ = 0;
+  NodeSet held_up_by_disks_ = 0;
   std::array<Failure, kMaxNodes> failures_{};
   std::array<Onset, kMaxNodes> waits_{};
   std::array<NodeSet, kMaxNodes> counted_by_{};  // the nodes whose own latest view has this one

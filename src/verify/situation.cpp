@@ -95,15 +95,15 @@ std::string_view Situation::excess_other_than_omissions() const {
 }
 
 // A babbler that no guardian stops takes the place of all the other frames.
-bool Situation::in_outage() const {
+BusSet Situation::jammed_buses() const {
   BusSet jammed = health_.noisy | (vehicle_.hardware.guardian ? 0 : health_.babbled);
   for (BusId bus = 0; bus < kBusCount; ++bus) jammed |= buses_[bus].jammed(now_) ? bus_bit(bus) : 0;
-  return jammed != 0 && (jammed | health_.broken) == kBothBuses;
+  return jammed;
 }
 
-bool Situation::has_quorum() const {
+bool Situation::has_quorum(NodeSet without) const {
   const bool one_missing = (computers_ & ~health_.correct) != 0;
-  return majority(health_.correct & ~(one_missing ? blank_ : 0), computers_);
+  return majority(health_.correct & ~without & ~(one_missing ? blank_ : 0), computers_);
 }
 
 // The run starts at time 0.
@@ -144,6 +144,8 @@ void Situation::refresh() {
   const std::string_view other = excess_other_than_omissions();
   excess_ = booting ? "" : !other.empty() ? other : good ? "" : "more than k omissions on every whole bus";
 
+  const BusSet jammed = jammed_buses();
+  const bool outage = jammed != 0 && (jammed | health_.broken) == kBothBuses;
   const NodeSet members = health_.correct & joined_ & view_;
   const Conditions conditions{.correct = health_.correct,
                               .in_group = joined_ & view_,
@@ -152,12 +154,11 @@ void Situation::refresh() {
                               .unpaused = ~health_.paused,
                               .established = ~grace_.removable(),
                               .steady = ~grace_.catching_up(),
-                              .reaching_disks = ~health_.short_of_disks,
+                              .reaching_disks = ~health_.short_of_disks[jammed],
                               .within_bound = excess_.empty(),
                               .calm = booting || (other.empty() && good_but_for_a_burst),
-                              .group_stands = majority(members | wronged_, computers_),
-                              .no_outage = !in_outage()};
-  clock_runs_ = conditions.no_outage && !quorum_lost_at_;
+                              .group_stands = majority(members | wronged_, computers_)};
+  clock_runs_ = !outage && !quorum_lost_at_;
   timeline_.set(now_, conditions);
   timeline_.forget_before(now_ - kRemembered);
 }

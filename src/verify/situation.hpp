@@ -44,7 +44,10 @@ class Situation {
   [[nodiscard]] const Health& health() const { return health_; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
   [[nodiscard]] NodeSet view() const { return view_; }
-  [[nodiscard]] Nanos joined_at(NodeId node) const { return joined_at_[node]; }
+  // When the node delivered its joining view, unless it has since crashed or reported `excluded`.
+  [[nodiscard]] std::optional<Nanos> member_since(NodeId node) const {
+    return contains(joined_, node) ? std::optional(joined_at_[node]) : std::nullopt;
+  }
   [[nodiscard]] NodeSet catching_up() const { return grace_.catching_up(); }
   // Those whose grace follows a fault of their own, and not the whole group's loss of its quorum.
   [[nodiscard]] NodeSet recovering_alone() const { return own_grace_.catching_up(); }
@@ -54,6 +57,10 @@ class Situation {
   }
   // Since when there has been no quorum, if there is none.
   [[nodiscard]] std::optional<Nanos> quorum_lost_at() const { return quorum_lost_at_; }
+  // Whether the group has to restart, and its quorum needs a disk that cannot be written.
+  [[nodiscard]] bool restart_lacks_disks() const {
+    return !timeline_.now().group_stands && !has_quorum(health_.bad_disks);
+  }
   // The clock of removals and rejoins, which pauses in an outage and without a quorum.
   [[nodiscard]] Nanos clock() const { return clock_ + (clock_runs_ ? run_time_since_refresh() : Nanos{0}); }
   [[nodiscard]] bool clock_runs() const { return clock_runs_; }
@@ -63,8 +70,8 @@ class Situation {
  private:
   [[nodiscard]] std::string_view excess_other_than_omissions() const;
   [[nodiscard]] Nanos run_time_since_refresh() const;
-  [[nodiscard]] bool in_outage() const;
-  [[nodiscard]] bool has_quorum() const;
+  [[nodiscard]] BusSet jammed_buses() const;
+  [[nodiscard]] bool has_quorum(NodeSet without = 0) const;
   void account();
   void end_grace(NodeSet nodes, Nanos submitted);
 

@@ -42,6 +42,7 @@ void Submits::on_submit(const record::Event& event) {
   stream.next_n = event.n + 1;
   // A crash line comes first within its instant, ahead of the last lines of the life that it ends.
   stream.messages.push_back({.submitted = event.at,
+                             .member_since = context_.situation.member_since(event.node).value_or(event.at),
                              .ended = event.at == stream.crashed_at ? event.at : kNever,
                              .data = event.data,
                              .life = event.life,

@@ -10,6 +10,7 @@ namespace kestrel::verify {
 
 struct Message {
   Nanos submitted{};
+  Nanos member_since{};            // its sender, for all it knew; otherwise the same as `submitted`
   Nanos ended = kNever;            // when its outcome came, or its sender crashed
   Nanos first_delivered = kNever;  // anywhere
   can::Bytes data{};

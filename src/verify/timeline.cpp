@@ -26,7 +26,6 @@ Conditions Timeline::combine(Nanos from, Nanos to) const {
     held.within_bound &= step->conditions.within_bound;
     held.calm &= step->conditions.calm;
     held.group_stands &= step->conditions.group_stands;
-    held.no_outage &= step->conditions.no_outage;
   }
   return held;
 }

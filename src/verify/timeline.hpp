@@ -24,7 +24,6 @@ struct Conditions {
   bool within_bound = true;
   bool calm = true;          // within the bound, or beyond it only by a burst of up to 50 frames
   bool group_stands = true;  // a majority of the computers are members, or are outside only by a breach
-  bool no_outage = true;
 
   [[nodiscard]] NodeSet members() const { return correct & in_group; }
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }

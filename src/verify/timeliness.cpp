@@ -183,18 +183,18 @@ void Timeliness::settle(record::Position position, const Slot& slot) {
     latencies.add({slot.submitted, slot.last_at - slot.submitted, slot.n, slot.entry.stream});
 }
 
-// While most disks cannot be written the outcome may even be `unknown`, so no accept is due.
+// Disks that cannot be written are no excuse. Their breach has its own name, so that it hides no other.
 void Timeliness::judge_accept(record::Position position, const Slot& slot) {
   const Nanos due = slot.first_at + kAcceptTime;
   if (slot.accepted_at <= due) return;
   const Conditions conditions = since_submit(slot, due);
-  if (contains(conditions.bound_by_deadlines() & conditions.reaching_disks,
-               context_.vehicle.streams[slot.entry.stream].sender) &&
-      context_.timely(slot.entry.stream, slot.submitted, due)) {
-    breach("accept-time", due, position, slot,
-           fmt::format("was delivered at {} and not accepted within {}", millis(slot.first_at),
-                       millis(kAcceptTime)));
-  }
+  const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
+  if (!contains(conditions.members(), sender) || !context_.timely(slot.entry.stream, slot.submitted, due))
+    return;
+  const bool disks = !contains(conditions.reaching_disks, sender);
+  breach(disks ? "accept-without-disks" : "accept-time", due, position, slot,
+         fmt::format("was delivered at {} and not accepted within {}{}", millis(slot.first_at),
+                     millis(kAcceptTime), disks ? "; most disks could not be reached or written" : ""));
 }
 
 }  // namespace kestrel::verify

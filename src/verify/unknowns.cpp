@@ -17,8 +17,7 @@ bool Unknowns::judge(const Unknown& unknown) {
   const Timeline& timeline = context_.situation.timeline();
   const NodeId sender = unknown.event.node;
   const Nanos told = unknown.event.at;
-  const Conditions then = timeline.throughout(told, told);
-  if (!contains(then.reaching_disks, sender) || !then.no_outage) return true;
+  if (!contains(timeline.throughout(told, told).reaching_disks, sender)) return true;
   if (contains(timeline.throughout(unknown.submitted, told).in_group, sender)) {
     report(unknown, "stayed a member and most disks could be written");
     return true;
@@ -27,8 +26,9 @@ bool Unknowns::judge(const Unknown& unknown) {
   const Nanos back = timeline.first(
       told, [&](const Conditions& one) { return contains(one.in_group | ~one.alive, sender); });
   if (back == kNever) return false;
+  // A sender that is cut off or paused goes on submitting to a group that has already restarted.
   const bool group_restarted = std::ranges::any_of(
-      restarts_, [&](const auto& jump) { return unknown.submitted <= jump.second && jump.second <= back; });
+      restarts_, [&](const auto& jump) { return unknown.member_since < jump.second && jump.second <= back; });
   const bool forgotten = back - unknown.submitted > context_.vehicle.hardware.disk_retention.value_or(kNever);
   if (contains(timeline.throughout(back, back).alive, sender) && !group_restarted && !forgotten)
     report(unknown, "was merely excluded, and could ask when it was back");

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "verify/check_context.hpp"
+#include "verify/submits.hpp"
 
 namespace kestrel::verify {
 
@@ -12,7 +12,9 @@ class Unknowns {
  public:
   explicit Unknowns(CheckContext& context) : context_(context) {}
 
-  void add(const record::Event& event, Nanos submitted) { open_.push_back({event, submitted}); }
+  void add(const record::Event& event, const Message& message) {
+    open_.push_back({event, message.submitted, message.member_since});
+  }
   // A jump is a restart of the group, unless a joiner was merely the first to deliver and the gap closes.
   void on_jump(record::Position to, Nanos at) { restarts_[to] = at; }
   void on_gap_closed(record::Position to) { restarts_.erase(to); }
@@ -23,6 +25,7 @@ class Unknowns {
   struct Unknown {
     record::Event event;
     Nanos submitted{};
+    Nanos member_since{};
   };
 
   // False if it is too early to say.

@@ -41,10 +41,16 @@ class Bound:
             for name, stream in self.vehicle.streams.items()
         }
 
-        a, b = (self._jammed(bus) for bus in BUSES)
+        self.jammed = {bus: self._jammed(bus) for bus in BUSES}
+        a, b = self.jammed.values()
         a_broken, b_broken = (health.during("bus_down", bus) | health.during("split", bus) for bus in BUSES)
         self.outage = (a & (b | b_broken)) | (b & a_broken)
         self.stalled = self.outage | health.no_quorum
+
+    def short_of_disks(self, node: str, t: int) -> bool:
+        """Whether the node cannot reach or write most disks. A jammed bus reaches none."""
+        usable = "".join(bus for bus in BUSES if t not in self.jammed[bus])
+        return t in self.health.short_of_disks[usable][node]
 
     def _lines(self, kind: str, bus: str) -> list[Line]:
         return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]

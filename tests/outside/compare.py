@@ -18,6 +18,9 @@ SAME_CHECK = {
     "late-unflagged": "late-flag",
     "needless-unknown": "unknown",
     "correct-excluded": "correct-removed",
+    "log-hole": "hole",
+    "accept-without-disks": "accept-time",
+    "rejoin-without-disks": "rejoin-time",
 }
 
 
@@ -44,7 +47,8 @@ def both_verdicts(folder: Path, vehicle: Line) -> tuple[Line, Line]:
     log = [json.loads(line) for line in kestrel("log", folder).stdout.splitlines()]
     findings = Verdict(Vehicle(tightened(vehicle)), history.read_text().splitlines(), log).findings
     # `kestrel check` is given no disks here.
-    named = [(f.promise, SAME_CHECK.get(f.check, f.check), f.text) for f in findings if f.check != "lost"]
+    findings = [finding for finding in findings if finding.check not in ("lost", "log-hole")]
+    named = [(f.promise, SAME_CHECK.get(f.check, f.check), f.text) for f in findings]
     untimely = {(check, text.partition(")")[0]) for promise, check, text in named if promise == "Timeliness"}
     return (
         {"checks": own, "untimely": promises["timeliness"]["breaches"]},

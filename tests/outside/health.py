@@ -8,6 +8,7 @@ from history import History, Line
 from spans import NEVER, Spans, more_than
 
 BUSES = ("a", "b")
+USABLE = ("ab", "a", "b", "")  # the buses that are not jammed
 UNTIL_KILLED = ["pause", "babble", "leave", "wrong_plan"]
 LASTING = UNTIL_KILLED + "link_down bus_off bus_down split noise surge disk_full sync_fail".split()
 
@@ -72,7 +73,7 @@ class Health:
         self.cut_off = self._each("cut off")
         self.leaving = self._each("leaving")
         self.wrong_plan = self._each("wrong plan")
-        self.short_of_disks = self._each("short of disks")
+        self.short_of_disks = {usable: self._each(f"short of disks on {usable}") for usable in USABLE}
         self.apart = {bus: Spans(self._spans["apart", bus]) for bus in BUSES}
         self.outside = {
             node: ~Spans((stint.times[0], stint.left) for stint in stints)
@@ -141,18 +142,17 @@ class Health:
         def under(*kinds: str, bus: str | None = None) -> set[str]:
             return {f["node"] for f in active if f["kind"] in kinds and (bus is None or on(f, bus))}
 
-        nodes, majority = self.vehicle.nodes, self.vehicle.majority
+        def within_reach(node: str, buses: Iterable[str]) -> set[str]:
+            return {node}.union(*(part for bus in buses for part in segments[bus] if node in part))
+
+        nodes, computers = self.vehicle.nodes, self.vehicle.computers
         stopped = under("crash", "wrong_plan", "pause", "babble")
         segments = {bus: self._segments(active, bus) for bus in BUSES}
-        answering = self.vehicle.computers - stopped
-        reached = {
-            node: answering & {node}.union(*(s for s in segments["a"] + segments["b"] if node in s))
-            for node in nodes
-        }
+        answering = computers - stopped
         unplugged = under("link_down", "bus_off", bus="a") & under("link_down", "bus_off", bus="b")
-        cut_off = {node for node in nodes if len(reached[node]) < majority}
-        unwritable = under("disk_full", "sync_fail")
-        half = len(self.vehicle.computers) / 2
+        cut_off = {
+            node for node in nodes if len(answering & within_reach(node, BUSES)) < self.vehicle.majority
+        }
         states = {
             "incorrect": stopped | cut_off,
             "failed": under("crash", "wrong_plan", "pause") | cut_off,
@@ -162,8 +162,12 @@ class Health:
             "cut off": cut_off,
             "leaving": under("leave"),
             "wrong plan": under("wrong_plan"),
-            "short of disks": {node for node in nodes if len(reached[node] - unwritable) < half},
         }
+        writing = answering - under("disk_full", "sync_fail")
+        for usable in USABLE:
+            states[f"short of disks on {usable}"] = {
+                node for node in nodes if 2 * len(writing & within_reach(node, usable)) < len(computers)
+            }
         yield from ((state, node) for state, group in states.items() for node in group)
         for bus in BUSES:
             if not any(nodes - states["incorrect"] <= segment for segment in segments[bus]):

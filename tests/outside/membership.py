@@ -50,7 +50,8 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
             # Its own leaving may take the run beyond the bound, so the instant before decides.
             if t == NEVER or t in health.removable[node] or t - 1 in bound.beyond_but_for_bursts:
                 continue
-            if t in health.leaving[node] and not history.open_messages(node, stint.times[0], t):
+            shuts_down = t == stint.end and t in health.leaving[node]
+            if shuts_down and not history.open_messages(node, stint.times[0], t):
                 continue
             check = "correct-excluded" if t == stint.end else "correct-removed"
             history.flag("Membership", check, f"{node} at {t}")
@@ -62,7 +63,7 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
 def check_rejoins(history: History, bound: Bound) -> None:
     health = bound.health
     for node, outside in health.outside.items():
-        excused = health.incorrect[node] | health.leaving[node] | health.no_quorum
+        excused = health.incorrect[node] | health.no_quorum
         waiting = outside & ~excused & Spans([(0, history.end)])
         for start, end in waiting.pairs:
             if end > bound.outage.after(start, REJOIN_US):

@@ -50,7 +50,10 @@ def check_outcomes(history: History, bound: Bound) -> None:
             return True
         if back - message.t > history.vehicle.retention_us:
             return True
-        return any(message.t <= after <= back for _, after in holes)
+        # A sender that is cut off or paused goes on submitting to a group that has already restarted.
+        joined = (s.times[0] for s in history.stints[message.node] if s.times[0] <= message.t <= s.end)
+        since = next(joined, message.t)
+        return any(since < after <= back for _, after in holes)
 
     for message in history.messages.values():
         if len(message.outcomes) > 1:
@@ -59,8 +62,8 @@ def check_outcomes(history: History, bound: Bound) -> None:
             history.flag(promise, "no-outcome", str(message))
         elif message.outcome == "refuse" and message.pos is not None:
             history.flag(promise, "refused-but-delivered", f"{message} at position {message.pos}")
-        elif message.outcome == "unknown" and message.told not in health.short_of_disks[message.node]:
-            if message.told not in bound.outage and not cannot_find_out(message):
+        elif message.outcome == "unknown":
+            if not bound.short_of_disks(message.node, message.told) and not cannot_find_out(message):
                 history.flag(promise, "needless-unknown", f"{message}, told at {message.told}")
 
 
@@ -90,6 +93,20 @@ def check_log(history: History, log_lines: list[Line]) -> None:
         expired = message.pos not in log and history.end - message.t > history.vehicle.retention_us
         if log.get(message.pos) != message.entry and not expired:
             history.flag("Durability", "lost", f"{message} at position {message.pos}")
+    check_log_holes(history, sorted(log))
+
+
+def check_log_holes(history: History, logged: list[int]) -> None:
+    """The log may end early, or jump when the group restarts. But it cannot skip what led up to an accept."""
+    accepted = {message.pos for message in history.messages.values() if message.outcome == "accept"}
+    skipped = None
+    for before, pos in zip([-1, *logged], logged):
+        if pos != before + 1:
+            skipped = pos - 1 if pos - 1 in history.agreed and pos - 1 not in accepted else None
+        if skipped is not None and pos in accepted:
+            if history.end - history.first_seen[skipped] <= history.vehicle.retention_us:
+                history.flag("Durability", "log-hole", f"the log lacks position {skipped}")
+            skipped = None
 
 
 def check_members_deliver(history: History, health: Health) -> None:

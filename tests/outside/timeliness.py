@@ -25,7 +25,8 @@ def check_outcome_times(history: History, bound: Bound) -> None:
 
     for message in history.messages.values():
         catching_up = health.catching_up[message.node]
-        if message.outcome == "refuse" and message.t not in health.leaving[message.node]:
+        shutting_down = message.t in health.leaving[message.node] and message.told == message.t
+        if message.outcome == "refuse" and not shutting_down:
             # What happens after the message was due explains nothing, unless it had no deadline.
             due = NEVER if catching_up.touches(message.t, message.deadline) else message.deadline
             if promised(message, min(message.told, due)):
@@ -33,7 +34,7 @@ def check_outcome_times(history: History, bound: Bound) -> None:
         if message.pos in history.first_seen:
             due = history.first_seen[message.pos] + ACCEPT_US
             accepted = message.told if message.outcome == "accept" else history.end
-            if accepted > due and promised(message, due) and not catching_up.touches(message.t, due):
+            if accepted > due and promised(message, due):
                 flag(bound, message, "accept-time", f"is not accepted by {due}")
 
 

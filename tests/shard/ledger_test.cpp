@@ -30,6 +30,16 @@ TEST_F(LedgerTest, ResumesAfterATornLine) {
   EXPECT_EQ(merged().results, (std::map<std::uint64_t, Json>{{3, "three"}, {6, "six"}}));
 }
 
+TEST_F(LedgerTest, ABlankOrDamagedLineCostsNoOtherAndTheLastNeedsNoNewline) {
+  const std::filesystem::path path = folder / "shard-1-of-3.jsonl";
+  Ledger(folder, job, {1, 3}).record(0, "zero");
+  std::ofstream(path, std::ios::app) << "\r\n{\"item\":3,\"res\n{\"item\":6,\"result\":\"six\"}";
+  EXPECT_EQ(merged().results, (std::map<std::uint64_t, Json>{{0, "zero"}, {6, "six"}}));
+  EXPECT_THAT(merged().damaged, ElementsAre(path.string() + ":4"));
+  std::ofstream(path, std::ios::app) << '\n';
+  EXPECT_THAT(Ledger(folder, job, {1, 3}).pending(), ElementsAre(3));
+}
+
 TEST_F(LedgerTest, MergeNamesAbsentAndUnfinishedShards) {
   Ledger(folder, job, {1, 3}).record(0, 0);
   Ledger second(folder, job, {2, 3});

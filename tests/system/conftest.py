@@ -1,5 +1,6 @@
 """Fixtures for the tests that drive the built program. KESTREL names another build of it."""
 
+import json
 import os
 import subprocess
 import sys
@@ -41,6 +42,20 @@ def kestrel(binary):
         )
         assert status in (None, result.returncode), result.stdout[-4000:] + result.stderr[-4000:]
         return result
+
+    return run
+
+
+@pytest.fixture
+def run_breaking(kestrel, tmp_path):
+    """run_breaking(CHECKS, ARGUMENTS...) gives the summary of a run that must fail just those checks."""
+
+    def run(checks, *arguments, **options):
+        result = kestrel("run", *arguments, "--out", tmp_path / "run", status=int(bool(checks)), **options)
+        summary = json.loads((tmp_path / "run/summary.json").read_text())
+        failed = {breach["check"] for promise in summary["promises"].values() for breach in promise["first"]}
+        assert (failed, summary["program_failures"]) == (checks, []), result.stdout
+        return summary
 
     return run
 

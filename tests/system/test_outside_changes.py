@@ -32,6 +32,26 @@ def test_only_what_is_submitted_while_leaving_may_be_refused(at, checks):
     assert story.checks() == checks
 
 
+@pytest.mark.parametrize("told, checks", [(1000, set()), (1000.001, {"refused"})])
+def test_leaving_excuses_only_a_refusal_at_once(told, checks):
+    story = Story()
+    story.releases["urgent"].append(1000)
+    story.fault("leave", 999, node="u").write().never_deliver("urgent", 1000, "refuse", told, reason="")
+    assert story.checks() == checks
+
+
+@pytest.mark.parametrize("off_at, checks", [(300, set()), (300.1, {"rejoin-time"})])
+def test_a_node_that_has_left_but_still_runs_must_rejoin(off_at, checks):
+    assert (
+        Story().fault("leave", 99, node="w").absence("w", 100).crash("w", off_at).write().checks() == checks
+    )
+
+
+def test_a_node_that_is_leaving_is_not_removed_before_it_asks():
+    story = Story().fault("leave", 99, node="w").view(100, without="w").crash("w", 101)
+    assert story.write().checks() == {"correct-removed"}
+
+
 def with_wrong_plan(refused=True):
     story = Story().crash("w", 100, restart=101).fault("wrong_plan", 101, node="w").view(110, without="w")
     return story.fault("plan_refused", 301, node="w") if refused else story

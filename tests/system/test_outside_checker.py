@@ -182,6 +182,22 @@ def test_a_sender_that_comes_back_must_ask_unless_the_group_restarted(story, res
     expect(story.write().never_deliver("urgent", 100, "unknown", 150), broken, "needless-unknown")
 
 
+@edge("excluded", 161, 159)
+def test_a_restart_of_the_group_excuses_unknown_until_the_sender_knows_it_is_out(story, excluded, broken):
+    story.fault("link_down", 102, 200, node="u", bus="both").fault("bus_down", 102, 140, bus="both")
+    for node in "abcvw":
+        story.exclude(node, 130)
+    story.view(150, without="u", jump=1000).exclude("u", excluded).view(220).write()
+    story.never_deliver("urgent", 220, "unknown", 230).find("submit", 220, stream="urgent")["t"] = 160_000
+    assert ("needless-unknown" in story.checks()) == broken
+
+
+@edge("side", "ua", "uab")
+def test_an_outage_that_leaves_most_disks_in_reach_excuses_no_unknown(story, side, broken):
+    story.fault("noise", 990, bus="a", frame_error_rate=0.9).fault("split", 990, bus="b", side=list(side))
+    expect(story.write().never_deliver("urgent", 995, "unknown", 1001), broken, "needless-unknown")
+
+
 @edge("removed", True, False)
 def test_unknown_at_shutdown_needs_a_lost_membership(story, removed, broken):
     story.fault("babble", 990, node="u")
@@ -233,6 +249,16 @@ def test_only_the_retention_limit_takes_entries_from_the_log(story, retention_s,
     story.vehicle["hardware"]["disk_retention_s"] = retention_s
     del story.write().log[:10]
     expect(story, broken, "lost")
+
+
+@edge("accepted", False, True)
+def test_the_log_may_lack_an_entry_unless_an_accepted_message_follows(story, accepted, broken):
+    story.releases = {"urgent": [100], "slow": [120] * accepted}
+    story.crash("u", 101).view(110, without="u").write().drop(
+        lambda line: line["ev"] == "accept" and line["node"] == "u"
+    )
+    del story.log[1]
+    expect(story, broken, "log-hole")
 
 
 @edge("dead", "both", "a")
@@ -297,6 +323,11 @@ def test_more_than_k_omissions_on_the_only_bus_are_beyond_the_bound(story, third
 def test_a_refusal_is_not_excused_by_a_fault_after_the_deadline(story, cut, broken):
     story.fault("link_down", cut, 606, node="u", bus="both").write()
     expect(story.never_deliver("urgent", 600, "refuse", 605, reason="no_quorum"), broken, "refused")
+
+
+def test_catching_up_does_not_put_off_an_accept(story):
+    story.fault("pause", 598, 599, node="u").write().outcome("urgent", 600).update(t=660_000)
+    assert story.checks() == {"accept-time"}
 
 
 def test_disks_that_cannot_be_written_do_not_excuse_a_slow_accept(story):

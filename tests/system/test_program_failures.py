@@ -171,7 +171,7 @@ def test_the_signals_page_finds_its_planted_bug_and_blames_no_sound_program(
 
 
 def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
-    kestrel, root, environment, tmp_path
+    kestrel, run_breaking, root, environment, tmp_path
 ):
     program = f'program = ["{root / "examples/signals/meter.py"}"]'
     vehicle = kestrel("import", root / "examples/signals/coolant.dbc").stdout
@@ -185,7 +185,7 @@ def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
     ]
     (tmp_path / "s.toml").write_text(f"duration_s = 0.6\nfault = [{', '.join(faults)}]")
     run = tmp_path / "run"
-    kestrel("run", tmp_path / "v.toml", tmp_path / "s.toml", "--out", run, env=environment)
+    run_breaking({"accept-without-disks"}, tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
 
     def flows(*command):
         lines = map(json.loads, kestrel(*command).stdout.splitlines())

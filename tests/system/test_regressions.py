@@ -7,6 +7,8 @@ import pytest
 
 CASES = sorted((Path(__file__).parent.parent / "regressions").iterdir())
 VEHICLES = sorted((Path(__file__).parent.parent.parent / "vehicles").glob("*.toml"))
+# With most disks failing, an accept in time would break Durability.
+CANNOT_BE_KEPT = {"bus-sticks-in-an-intermission": {"accept-without-disks"}}
 
 
 def run(kestrel, out, *arguments):
@@ -15,9 +17,10 @@ def run(kestrel, out, *arguments):
 
 
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
-def test_a_run_that_once_broke_a_promise(kestrel, tmp_path, case):
-    summary = run(kestrel, tmp_path, case / "vehicle.toml", case / "scenario.toml")
-    assert (summary["violations"], summary["counters"]["late_wakes"]) == (0, 0)
+def test_a_run_that_once_broke_a_promise(run_breaking, case):
+    files = case / "vehicle.toml", case / "scenario.toml"
+    summary = run_breaking(CANNOT_BE_KEPT.get(case.name, set()), *files, "--in-process")
+    assert summary["counters"]["late_wakes"] == 0
 
 
 @pytest.mark.parametrize("scenario, seed", [("mission", 6), ("mission", 17), ("one-bus-edge", 2)])

@@ -205,6 +205,17 @@ TEST_F(Durability, CatchesAViewMissingFromTheDisks) {
   EXPECT_THAT(breaches(), ElementsAre("durability/hole"));
 }
 
+TEST_F(Durability, TheLogMayLackWhatWasNeverAcceptedUnlessAnAcceptedMessageFollows) {
+  const Position lacking = order(submit(kRate));
+  wait(2ms);
+  crash(kImu);
+  view(members);
+  log.erase(lacking);
+  EXPECT_THAT(breaches(), IsEmpty());
+  send(kAngle);
+  EXPECT_THAT(breaches(), ElementsAre("durability/hole"));
+}
+
 TEST_F(Durability, LocatesAChangedEntryInALongLog) {
   traffic(60s);
   log[5000].data[1] ^= 1;
@@ -405,6 +416,27 @@ TEST_F(EqualPayloads, WithNoOutcomeADeliveryIsLateOnlyIfItIsLateForEverySubmit) 
   EXPECT_THAT(breaches(), IsEmpty());
   delivery(kImu, position).by.at += 2ms;
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/late-flag"));
+}
+
+TEST_F(EqualPayloads, AMessageFromBeforeARejoinIsPassedOverAlthoughItsSenderRejoinsAgainLater) {
+  const auto cut_off = [this] {
+    fault(FaultKind::link_down, kSun, kBothBuses, 10ms);
+    wait(5ms);
+    excluded(kSun);
+    view(members);
+    wait(40ms);
+  };
+  submit(kAngle);
+  cut_off();
+  view(kAll);
+  order(submit(kAngle), 3ms);
+  wait(10ms);
+  cut_off();
+  view(kAll);
+  crash(kSun);
+  view(members);
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().latency[1].worst, 3ms);
 }
 
 }  // namespace

@@ -172,6 +172,35 @@ TEST_F(Membership, ANodeThatLeavesMayGoOnlyOnceItsMessagesHaveTheirOutcomes) {
   }
 }
 
+TEST_F(Membership, LeavingExcusesOnlyARefusalAtOnceAndNoTimeOutsideWhileStillRunning) {
+  fault(FaultKind::leave, kImu);
+  wait(1ms);
+  outcome(submit(kRate), EventKind::refuse);
+  wait(1ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
+  events.back().at -= 1ns;
+  excluded(kImu);
+  view(members);
+  wait(201ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+}
+
+TEST_F(Membership, ARestartWithTheWrongPlanDoesNotStartTheClockAgain) {
+  crash(kSun);
+  wait(1ms);
+  restart(kSun);
+  fault(FaultKind::wrong_plan, kSun);
+  wait(19ms);
+  view(members);
+  wait(10ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().max_removal, 20ms);
+  delivery(kImu, next - 1).by.at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
 TEST_F(Membership, BurstsThatOverlapDestroyTheSameFrames) {
   fault(FaultKind::bus_down, kNoNode, 2);
   for (const int frames : {50, 30}) fault(FaultKind::burst, kNoNode, 1).frames = frames;
@@ -332,6 +361,16 @@ TEST_F(Recovery, FullDisksAreNoExcuse) {
   view(members);
   restart(kSun);
   wait(201ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+}
+
+TEST_F(Recovery, ADiskThatCannotBeWrittenIsPartOfAQuorumButIsNamed) {
+  fault(FaultKind::sync_fail, kFcA);
+  fault(FaultKind::power_cycle);
+  for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
+  wait(201ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-without-disks"));
+  faults.front().node = kFcC;
   EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
 }
 

@@ -135,7 +135,7 @@ TEST_F(Timeliness, ARefusalIsNotExcusedByWhatHappensAfterTheDeadline) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
 }
 
-TEST_F(Timeliness, NoAcceptIsDueWhileMostDisksCannotBeWritten) {
+TEST_F(Timeliness, DisksThatCannotBeWrittenExcuseNoAcceptButAreNamed) {
   fault(FaultKind::disk_full, kFcA, 0, 60ms);
   const record::Event message = submit(kRate);
   outcome(message, EventKind::accept, order(message), 70ms);
@@ -143,7 +143,16 @@ TEST_F(Timeliness, NoAcceptIsDueWhileMostDisksCannotBeWritten) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time"));
   faults.push_back(faults.back());
   faults.back().node = kFcB;
-  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-without-disks"));
+}
+
+TEST_F(Grace, DoesNotPutOffAnAccept) {
+  fault(FaultKind::pause, kImu, 0, 1ms);
+  wait(2ms);
+  const record::Event message = submit(kRate);
+  outcome(message, EventKind::accept, order(message), 52ms);
+  wait(100ms);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time"));
 }
 
 TEST_F(Timeliness, ABabblersMessageIsDueUnlessItComesInTheGraceAfterwardsAndAlwaysCountsInTheLatency) {
@@ -326,13 +335,46 @@ TEST_F(Unknown, IsNotAllowedForABabblerThatIsStillAMember) {
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
 }
 
-TEST_F(Unknown, IsAllowedForASenderThatIsStillPaused) {
+TEST_F(Unknown, IsAllowedForAPausedMemberOnlyIfMostComputersArePaused) {
   const record::Event message = submit(kRate);
-  fault(FaultKind::pause, kImu, 0, 10ms);
+  for (const NodeId node : {kImu, kFcA, kFcB}) fault(FaultKind::pause, node);
   wait(10ms);
   outcome(message, EventKind::unknown);
   EXPECT_THAT(breaches(), IsEmpty());
-  faults.back().until -= 1ns;
+  faults.pop_back();
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+}
+
+TEST_F(Unknown, IsNotAllowedInAnOutageThatLeavesMostDisksInReach) {
+  const record::Event message = submit(kRate);
+  fault(FaultKind::noise, kNoNode, 1).factor = 0.9;
+  fault(FaultKind::split, kNoNode, 2).side = only(kImu) | only(kFcA);
+  wait(1s);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().side |= only(kFcB);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+}
+
+TEST_F(Unknown, IsAllowedAfterARestartOfTheGroupOnlyUntilTheSenderKnowsThatItIsOut) {
+  fault(FaultKind::link_down, kImu, kBothBuses, 120ms);
+  fault(FaultKind::bus_down, kNoNode, kBothBuses, 50ms);
+  wait(40ms);
+  for_each_node(kAll & ~only(kImu), [&](NodeId node) { excluded(node); });
+  wait(20ms);
+  next += 1000;
+  view(kAll & ~only(kImu));
+  wait(1ms);
+  const record::Event message = submit(kRate);
+  wait(1ms);
+  excluded(kImu);
+  const std::size_t exclusion = events.size() - 1;
+  wait(100ms);
+  view(kAll);
+  outcome(message, EventKind::unknown);
+  wait(1s);
+  EXPECT_THAT(breaches(), IsEmpty());
+  events[exclusion].at = message.at - 1ns;
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
 }
 
