@@ -1,5 +1,7 @@
 #include "wire/escapes.hpp"
 
+#include <optional>
+
 #include "wire/decoder.hpp"
 
 namespace kestrel::wire {
@@ -29,10 +31,6 @@ std::optional<can::Frame> read_on(const can::WireBits& sent, Flips flips, Decode
 }
 
 }  // namespace
-
-std::optional<can::Frame> accepted_despite(const can::WireBits& sent, Flips flips) {
-  return read_on(sent, flips, {}, 0);
-}
 
 std::vector<Escape> escapes(const can::Frame& frame) {
   const can::WireBits sent = can::encode(frame);

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
 #include <vector>
 
 #include "can/bits.hpp"
@@ -16,10 +15,7 @@ struct Escape {
   can::Frame accepted;
 };
 
-// What a receiver accepts if it sees `sent` with these bits inverted, and the sender is error-active.
-std::optional<can::Frame> accepted_despite(const can::WireBits& sent, Flips flips);
-
-// Every pair that makes such a receiver accept some other frame.
+// Every pair of bits that, seen inverted, makes a receiver accept another frame from an error-active sender.
 std::vector<Escape> escapes(const can::Frame& frame);
 
 }  // namespace kestrel::wire

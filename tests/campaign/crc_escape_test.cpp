@@ -149,7 +149,7 @@ TEST(CrcEscape, TheCampaignFindsOneToAim) {
   const auto attempts = distinct_frames(rehearsal);
   const auto target = std::ranges::find(attempts, second.at + Nanos{1}, &record::Attempt::start);
   ASSERT_NE(target, attempts.end());
-  EXPECT_NE(wire::accepted_despite(can::encode(target->frame), flips).value_or(target->frame), target->frame);
+  EXPECT_EQ(std::ranges::count(wire::escapes(target->frame), flips, &wire::Escape::flips), 1);
   expect_nothing_wrong_or_lost(sim::run_in_memory(job));
 }
 

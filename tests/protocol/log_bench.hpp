@@ -34,8 +34,8 @@ struct LogPlan : Plan {
       streams.push_back({.admit_period = 1ms, .stream = node, .node = node, .size = 8, .window = 2});
       ranks.push_back(node);
     }
-    for (auto kind = Kind::disk; kind <= Kind::refill; kind = static_cast<Kind>(static_cast<int>(kind) + 1)) {
-      if (!is_log_kind(kind)) continue;
+    using enum Kind;
+    for (const Kind kind : {disk, catch_up, recent, fetch, fetched, rescue, refill}) {
       const IdShare share = share_of(kind);
       first_id[static_cast<std::size_t>(kind)] = static_cast<std::uint16_t>(uses.size());
       for (std::uint8_t owner = 0; owner < (share.owner == Owner::seat ? computer_count : 1); ++owner) {

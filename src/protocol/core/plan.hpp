@@ -63,9 +63,6 @@ constexpr TopicSet topics_of(Kinds... kinds) {
 // Every kind that outranks this one.
 constexpr TopicSet topics_above(Kind kind) { return topics_of(kind) - 1; }
 
-constexpr bool is_log_kind(Kind kind) {
-  return kind == Kind::disk || kind == Kind::catch_up || (kind >= Kind::recent && kind <= Kind::refill);
-}
 // Each bus carries its own parcels, so one of their frames says nothing about the other bus.
 constexpr bool is_parcel_kind(Kind kind) {
   return kind == Kind::recent || (kind >= Kind::fetched && kind <= Kind::refill);

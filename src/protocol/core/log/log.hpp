@@ -20,7 +20,7 @@ class Log {
   void on_excluded();
   // This own message may be ordered from now on, after the stream's earlier ones. Check has_room() first.
   void on_launched(StreamId stream, Serial serial);
-  // Any frame for which is_log_kind() holds, sent or received.
+  // An announcement, a request for entries or a parcel, sent or received.
   void on_frame(const Header& header, const can::Event& event);
   void on_timer(Timer timer);
   bool replay(Range range) { return fetcher_.begin(Query::entries, range); }
