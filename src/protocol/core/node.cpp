@@ -286,7 +286,9 @@ constexpr TopicSet kRoutine =
 
 Interest Node::least_interest(bool callbacks) const {
   const Timers& timers = context_.timers;
-  if (!membership_.member() || membership_.overdue() || intent_ != Intent::stay || asker_.active() ||
+  const bool being_removed =
+      learner_.grasp() != Learner::Grasp::nothing && contains(learner_.batch().toggles(), context_.self);
+  if (!membership_.member() || being_removed || intent_ != Intent::stay || asker_.active() ||
       transmitter_.offering() || log_.gap_since() != kNever)
     return Interest::everything(timers.next());
   Interest interest{

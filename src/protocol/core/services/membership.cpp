@@ -43,7 +43,6 @@ bool Membership::on_admitted() {
   // life, so one more may have to come before its place in the period.
   const Nanos period = context_.timing.life_sign;
   heard_ = context_.now;
-  shown_ = requested_;
   // Likewise those that busy nodes send now and then.
   outranked_ = context_.now - context_.timing.exclusion * context_.self / context_.plan.nodes;
   phase_ = context_.now + period * (context_.self + 1) / (context_.plan.nodes + 1);
@@ -57,7 +56,7 @@ bool Membership::on_admitted() {
 void Membership::on_heard(Nanos at, bool urgent) {
   const Timing& timing = context_.timing;
   if (!member_ || at <= heard_) return;
-  heard_ = shown_ = at;
+  heard_ = at;
   if (urgent) outranked_ = at;
   if (outranked_ < doubted_) return;
   // A sign of life only ever puts the next one off, so the node need not wake for it.
@@ -80,7 +79,7 @@ void Membership::on_poll() {
 }
 
 void Membership::on_life_sign_sent(const can::Event& event) {
-  signed_[event.bus] = shown_ = event.at;
+  signed_[event.bus] = event.at;
   remote_ = !event.frame.remote;
 }
 

@@ -30,10 +30,6 @@ class Membership {
   [[nodiscard]] bool member() const { return member_; }
   // A round may yet admit it.
   [[nodiscard]] bool joining() const { return !member_ && requested_ != kNever && request_.ready; }
-  // Others may have polled it, perhaps while it was off the buses, so any round may remove it.
-  [[nodiscard]] bool overdue() const {
-    return context_.now - shown_ > context_.timing.life_sign + context_.timing.overdue;
-  }
   [[nodiscard]] Nonce nonce() const { return request_.nonce; }
   [[nodiscard]] Nanos last_life_sign(BusId bus) const { return signed_[bus]; }
 
@@ -52,7 +48,6 @@ class Membership {
   Join request_;
   std::uint32_t draws_ = 0;
   Nanos heard_ = kLongAgo;    // its last sign of life, or when the last fell due
-  Nanos shown_ = kLongAgo;    // the last that really went
   Nanos phase_ = kLongAgo;    // its place in the first period after its admission
   Nanos doubted_ = kLongAgo;  // when a computer was last admitted
   Nanos outranked_{};         // when it last sent something more urgent than slow data
