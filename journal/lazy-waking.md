@@ -107,3 +107,5 @@ On a busy host, the new core began at 4.13 s against 2.57 s with processes, and 
 The profile is flat: a listener spends about 120 instructions on stamping an event and 250 on a data frame. Skipping empty
 offers, stamping fewer starts and a cheaper inverse of the clock took 7% of the instructions. Five computers each need a
 turn for the accept, the vote and the commit, so the next large step is probably in the protocol's shape, not in waking.
+
+What happens when a declaration is wrong all the same is in [Late wakes](late-wakes.md).

@@ -38,10 +38,6 @@ Tally tally_of(verify::Verdict verdict) {
     if (causes.insert(failure.cause).second)
       tally.failures.push_back({0, "program", failure.cause, failure.text(), failure.at.count()});
   }
-  if (verdict.end.counters["late_wakes"] != 0) {
-    tally.failures.push_back(
-        {0, "program", "late-wake", "a node acted before the time that it had declared", 0});
-  }
   return tally;
 }
 

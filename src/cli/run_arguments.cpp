@@ -81,7 +81,7 @@ std::vector<Argument> RunArguments::common() {
            "Drop a node that computes or sleeps for this many seconds in one turn"},
           {"--eager", &eager, "Wake every node for every event (slower, same history)"},
           {"--every-bit", &every_bit, "Take no short cuts on the wire (slower, same history)"},
-          {"--verbose", &verbose, "Print the first commands that a lazily woken node gave too late"}};
+          {"--verbose", &verbose, "Print the command that a node missed when it was woken too late"}};
 }
 
 void RunArguments::add_node_arguments(std::vector<Argument>& to) {

@@ -68,8 +68,7 @@ std::string encode(const Welcome& welcome) {
     value["setup"] = {{"vehicle", vehicle::to_toml(setup->vehicle)},
                       {"protocol", setup->protocol},
                       {"seed", setup->seed},
-                      {"payload", vehicle::kPayloadNames[static_cast<std::size_t>(setup->payload)]},
-                      {"eager", setup->eager}};
+                      {"payload", vehicle::kPayloadNames[static_cast<std::size_t>(setup->payload)]}};
   }
   return dump(value);
 }
@@ -81,8 +80,7 @@ Welcome decode_welcome(Message message) {
     const json& setup = value["setup"];
     welcome.setup = node::Setup{vehicle::parse_vehicle(setup.at("vehicle").get<std::string>()),
                                 setup.at("protocol"), setup.at("seed"),
-                                value_named<vehicle::Payload>(setup.at("payload"), vehicle::kPayloadNames),
-                                setup.at("eager")};
+                                value_named<vehicle::Payload>(setup.at("payload"), vehicle::kPayloadNames)};
     return welcome;
   });
 }

@@ -77,7 +77,8 @@ void encode(const Thrown& thrown, std::byte* into);
 struct Asked {
   NodeId node = 0;
   std::uint32_t life = 0;
-  Nanos earliest{};  // vehicle time, of its history
+  Nanos earliest{};    // vehicle time, of its history
+  Nanos last_until{};  // of its previous turn
   node::Turn turn;
 };
 // The reply points into the message, which must be aligned to eight bytes. Throws what the node threw.

@@ -39,6 +39,9 @@ class ProcessCrew final : public Crew {
   [[nodiscard]] std::vector<pid_t> local_pids() const;
   // Those with neither a process nor a launcher.
   [[nodiscard]] NodeSet away() const { return setup_.vehicle.all_nodes() & ~(offered() | seated_); }
+  // Lets the launchers go without telling them that the run is over, so that they attach again. False, and
+  // nothing is done, if some process has no launcher to start it again.
+  bool recall_launchers();
   // Those that have attached over TCP at some time.
   [[nodiscard]] NodeSet remote() const { return remote_; }
 

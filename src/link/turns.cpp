@@ -56,13 +56,17 @@ void put(std::byte*& into, std::span<const Item> items) {
   into += items.size_bytes();
 }
 
-void check_node_state(const node::NodeState& node_state, const node::Turn& turn) {
+void check_node_state(const node::NodeState& node_state, const Asked& asked) {
+  const node::Turn& turn = asked.turn;
   const protocol::Interest& interest = node_state.interest;
   const bool last_turn = turn.order == node::Order::lose_power || turn.order == node::Order::stop;
   require(last_turn || std::min(interest.at, interest.vigil.not_before) > turn.until,
           "a wake-up in the past");
   for (const Nanos time : {interest.vigil.began, interest.vigil.silence, interest.vigil.patience})
     require(is_time(time), "a malformed vigil");
+  require(node_state.overslept == kNever ||
+              (node_state.overslept >= asked.last_until && node_state.overslept < turn.first_command),
+          "a late wake at an impossible time");
   require(is_time(node_state.battery.set_at) && is_time(node_state.battery.time),
           "an impossible battery clock");
   require(is_bool(interest.sent) && is_bool(interest.errors) && is_bool(interest.alarm) &&
@@ -75,7 +79,8 @@ void check_command(const node::Command& command, const vehicle::Hardware& hardwa
   require(is_bool(command.load) && is_bool(frame.extended) && is_bool(frame.remote), "a malformed flag");
   require(command.node == asked.node && command.bus < kBusCount && command.mailbox < hardware.tx_mailboxes,
           "a command for a mailbox that is not its own");
-  require(command.at >= Nanos{0} && command.at <= asked.turn.until + hardware.reaction, "a mistimed command");
+  require(command.at >= asked.turn.first_command && command.at <= asked.turn.until + hardware.reaction,
+          "a mistimed command");
   require(command.window >= Nanos{0} && command.window <= kNever, "an offer with an impossible window");
   require(frame.dlc < 16 && frame.id >> (frame.extended ? 29 : 11) == 0, "a frame that CAN cannot carry");
 }
@@ -202,7 +207,7 @@ node::Reply decode_reply(Message message, const vehicle::Vehicle& vehicle, const
                           claims,
                           take<std::uint8_t>(message, head.body_bytes)};
   require(message.empty(), "too many bytes");
-  check_node_state(head.node_state, asked.turn);
+  check_node_state(head.node_state, asked);
   for (const node::Command& command : reply.commands) check_command(command, vehicle.hardware, asked);
   check_history(reply, vehicle, asked);
   return reply;

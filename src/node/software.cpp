@@ -62,6 +62,9 @@ Reply Software::take(const Turn& turn, EventRing log) {
   bodies_.clear();
   claims_.clear();
   node_state_.syncs = 0;
+  node_state_.overslept = kNever;
+  turn_end_ = turn.until;
+  first_command_ = turn.first_command;
   if (turn.zero != zero_ || turn.submits_end != submits_end_) {
     zero_ = turn.zero;
     application_clock_.set_zero(zero_);
@@ -104,7 +107,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
   if (turn.order != Order::lose_power && turn.order != Order::stop) {
     fire_timers_through(turn.until);
     now_ = turn.until;
-    node_state_.interest = interest(setup_.eager || turn.eager);
+    node_state_.interest = interest(turn.eager);
     if (const Nanos time = application_clock_.read(now_).now; time != kLongAgo)
       node_state_.battery = {now_, time};
     if (turn.survey) node_state_.status = stack_->status();
@@ -162,9 +165,9 @@ void Software::run(const Turn& turn, EventRing log) {
       take_edge(report);
       continue;
     }
-    now_ = at;
+    now_ = std::max(at, asleep_until_);
     if (report.event.kind == can::EventKind::received) lines_[report.event.bus] = {.since = at};
-    feed(report, local);
+    feed(report, now_ == at ? local : clock_.local(now_));
   }
 }
 
@@ -203,7 +206,7 @@ void Software::fire_timers_through(Nanos last, bool event_follows) {
     const Nanos expires = clock_.bus(stack_->next_timer());
     Nanos stack_due = jitter_.fires(expires);
     if (event_follows && expires <= last) stack_due = std::min(stack_due, last);
-    const Nanos due = std::min(stack_due, own_timer_);
+    const Nanos due = std::max(std::min(stack_due, own_timer_), asleep_until_);
     if (due > last) return;
     if (due > now_) {
       now_ = due;
@@ -227,6 +230,17 @@ void Software::fire_timers_through(Nanos last, bool event_follows) {
     }
     follow_up();
   }
+}
+
+// Returns when something that the node does now takes effect. Whatever the bus must answer comes through
+// here.
+Nanos Software::act() {
+  const Nanos reaction = vehicle().hardware.reaction;
+  if (now_ + reaction < first_command_) [[unlikely]] {
+    node_state_.overslept = now_;
+    asleep_until_ = turn_end_;
+  }
+  return std::max(now_, asleep_until_) + reaction;
 }
 
 void Software::end_sync() {
@@ -293,9 +307,8 @@ Nanos Software::application_due() const {
 void Software::refresh_own_timer() { own_timer_ = std::min({sync_ends_, next_look_, application_due()}); }
 
 protocol::Interest Software::interest(bool eager) const {
-  // Until the first view, callbacks are urgent for everyone: that view fixes vehicle time 0.
-  protocol::Interest wanted = eager ? protocol::Interest::everything(stack_->next_timer())
-                                    : stack_->interest(reacts_ || zero_ == kNever);
+  protocol::Interest wanted =
+      eager ? protocol::Interest::everything(stack_->next_timer()) : stack_->interest(reacts_);
   if (application_clock_.may_leap())
     wanted = protocol::Interest::everything(stack_->next_timer(), wanted.alarm);
   const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);

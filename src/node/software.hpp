@@ -22,7 +22,6 @@ struct Setup {
   std::string protocol{deploy::kDefaultProtocol};
   std::uint64_t seed = 1;
   vehicle::Payload payload = vehicle::Payload::random;
-  bool eager = false;  // ask for a turn at every event and timer
 };
 
 class Software final : Host, can::Controllers, protocol::Listener, protocol::Pulse {
@@ -59,6 +58,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   [[nodiscard]] Nanos stamp(Nanos instant, BusId bus) const {
     return clock_.local(jitter_.stamp(instant, bus));
   }
+  Nanos act();
   void end_sync();
   void flip_disk_bytes();
   void follow_up();
@@ -118,6 +118,9 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   Jitter jitter_;
   Nanos last_stamp_ = kLongAgo;
   Nanos now_{};  // bus time
+  Nanos turn_end_{};
+  Nanos first_command_{};
+  Nanos asleep_until_{};  // the end of the last turn that it overslept
   Nanos zero_ = kNever;
   Nanos submits_end_ = kNever;
   ApplicationClock application_clock_;

@@ -59,10 +59,8 @@ Command& Software::command(BusId bus, int mailbox) {
   if (bus >= kBusCount || mailbox < 0 || mailbox >= hardware.tx_mailboxes) {
     throw std::logic_error(fmt::format("the protocol used mailbox {} of bus {}", mailbox, bus));
   }
-  return commands_.emplace_back(Command{.at = now_ + hardware.reaction,
-                                        .node = node_,
-                                        .bus = bus,
-                                        .mailbox = static_cast<std::uint8_t>(mailbox)});
+  return commands_.emplace_back(
+      Command{.at = act(), .node = node_, .bus = bus, .mailbox = static_cast<std::uint8_t>(mailbox)});
 }
 
 void Software::load(BusId bus, int mailbox, const can::Frame& frame) {
@@ -146,6 +144,7 @@ void Software::on_fetch_done() {
 }
 
 void Software::on_left() {
+  act();  // the bus switches it off
   tell(Claim::Kind::left);
   application().on_left();
 }

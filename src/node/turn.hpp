@@ -3,6 +3,9 @@
 // The bus appends controller events to a log. It gives a node a turn only when the node has said that it may
 // act, and the node then works through everything since its last turn with the true times. Within one instant
 // a node takes its events first, then the end of a disk sync, the stack's timer and the application's timer.
+//
+// A node cannot act in the past. If it finds that it should have, it has *overslept*: it says so, and takes
+// that command and everything after it at the end of the turn, as after a pause.
 #pragma once
 
 #include <span>
@@ -39,6 +42,7 @@ struct Turn {
   Nanos until{};               // bus time, which counts from power-on
   Nanos zero = kNever;         // the bus time of vehicle time 0, once it is known
   Nanos submits_end = kNever;  // vehicle time
+  Nanos first_command{};       // the wire can no longer take one that is due before this
   std::uint64_t log_from = 0;
   std::uint64_t log_end = 0;
   Battery battery{};  // start
@@ -87,6 +91,7 @@ struct Claim {
 struct NodeState {
   protocol::Interest interest;  // in bus time, the application's and the disk's wishes included
   std::uint32_t syncs = 0;      // begun in this turn
+  Nanos overslept = kNever;     // when it should have acted, if that was too early for this turn
   bool leaving = false;
   Battery battery;
   protocol::Status status;

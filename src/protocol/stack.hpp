@@ -162,7 +162,8 @@ struct Vigil {
 // When the stack may next command a controller or a disk. Until then a host may put off feeding it, and later
 // feed it the events and timers in between with their true times. Feeding it at once gives the same result.
 // send_failed, state, overrun and flushed events and on_synced are always fed at once, and so is everything
-// to a computer for a while after an error or a fault.
+// to a computer for a while after an error or a fault. If it leaves something out, the simulator notices, and
+// repeats the run or records a pause.
 struct Interest {
   Nanos at = kNever;
   TopicSet topics = 0;            // any frame on these topics, received or sent

@@ -81,9 +81,12 @@ class BusProcess {
     record::Sequencer sink({writer.get(), &checker_});
     const std::unique_ptr<link::Crew> crew =
         options_.nodes == Nodes::in_process ? local_crew() : process_crew();
-    const Attendant attendant{options_.realtime || options_.debugged != 0 ? kPacedVisits : kUnpacedVisits,
-                              [this](Simulation& simulation) { visit(simulation); }, guest_.tap,
-                              guest_.finish, std::bind_front(&BusProcess::on_miss, this)};
+    const Attendant attendant{.period = live() ? kPacedVisits : kUnpacedVisits,
+                              .visit = [this](Simulation& simulation) { visit(simulation); },
+                              .tap = guest_.tap,
+                              .finish = guest_.finish,
+                              .on_miss = std::bind_front(&BusProcess::on_miss, this),
+                              .on_late_wake = std::bind_front(&BusProcess::on_late_wake, this)};
     Simulation simulation(job_, setup_, deployment_, *crew, sink, attendant, resume);
     simulation_ = &simulation;
     record::RunEnd end = simulation.run();
@@ -152,6 +155,17 @@ class BusProcess {
                Seconds(simulation_->vehicle_time()).count(), why);
   }
 
+  void on_late_wake(const LateWake& late) {
+    const bool repeat =
+        !live() && simulation_->undisturbed() && (processes_ == nullptr || processes_->recall_launchers());
+    line_.clear();
+    fmt::print(stderr, "kestrel: {}: the simulator woke {} {:.3f} ms late at {:.3f} s; {}\n",
+               options_.folder.string(), setup_.vehicle.nodes[late.node].name,
+               Seconds(late.woken - late.due).count() * 1e3, Seconds(simulation_->vehicle_time()).count(),
+               repeat ? "the run starts again" : "that is recorded as a pause");
+    if (repeat) throw late;
+  }
+
   void on_held(NodeId node, link::WallClock::duration waited) {
     const bool debugged = contains(options_.debugged, node);
     if (debugged) pacer_.start_again();
@@ -184,6 +198,8 @@ class BusProcess {
     }
   }
 
+  // Somebody is following it as it goes.
+  [[nodiscard]] bool live() const { return options_.realtime || options_.debugged != 0; }
   [[nodiscard]] bool disks_are_here() const {
     if (options_.nodes != Nodes::by_hand) return true;
     bool here = true;
@@ -213,10 +229,16 @@ class BusProcess {
 
 }  // namespace
 
-int run_bus(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
+int run_bus(Job job, const node::Setup& setup, const deploy::Deployment& deployment,
             const RunOptions& options, link::Acceptor& acceptor) {
   catch_interrupts();
-  return BusProcess(job, setup, deployment, options, acceptor).run();
+  for (;; clear_results(options.folder)) {
+    try {
+      return BusProcess(job, setup, deployment, options, acceptor).run();
+    } catch (const LateWake& late) {
+      job.learn_from(late);
+    }
+  }
 }
 
 }  // namespace kestrel::sim

@@ -11,7 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kLongestLag = 40ms;
-constexpr std::uint64_t kLateWakesShown = 10;
+// What one node slept through, others may have too, and it may have a sequel.
+constexpr Nanos kEagerAfterLateWake = 100ms;
 // The wire tells of an attempt or a hit up to a frame after the time that it bears.
 constexpr int kLongestFrameBits = 200;
 
@@ -36,6 +37,13 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
       wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon()),
       ring_(crew.event_ring()),
       recent_(ring_.size()) {
+  counters_.late_wakes = options_.late_wakes.size();
+  for (const LateWake& late : options_.late_wakes) {
+    at(late.due, [this] {
+      eager_until_ = now_ + kEagerAfterLateWake;
+      catch_up(running());
+    });
+  }
   if (!vehicle_.hardware.guardian) return;
   for_each_node(vehicle_.all_nodes(),
                 [&](NodeId node) { wire_.set_guardian(node, deployment.guardian_rules(node)); });
@@ -47,7 +55,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
     if (crew_.has_news()) witness.on_news(crew_.take_news());
     const Nanos limit = agenda_.empty() ? end : std::min(end, agenda_.begin()->first);
     Nanos next = std::min({limit, wakes_.next_time(), due_by_});
-    if (put_off_since_ != kNever) next = std::min(next, wire_.closed_until());
+    if (put_off_since_ != kNever) next = std::min(next, put_off_until());
     if (!commands_.empty()) next = std::min(next, commands_[commands_done_].at);
     for (const node::Command& abort : offer_ends_) next = std::min(next, abort.at);
     now_ = wire_.advance(std::max(next, now_));
@@ -61,9 +69,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
     due |= wakes_.due(now_);
     if (due != 0) {
       due_ |= due;
-      // Until the first view there is no putting off, since it has to be timed exactly.
-      due_by_ =
-          std::min(due_by_, options_.batched && viewed_ ? now_ + vehicle_.hardware.reaction - 1ns : now_);
+      due_by_ = std::min(due_by_, lazy() ? now_ + vehicle_.hardware.reaction - 1ns : now_);
     }
     if (std::min(due_by_, put_off_since_) <= now_) serve_due(limit);
     take_aftermath(witness);
@@ -140,9 +146,14 @@ void Engine::end_offers() {
   });
 }
 
+Nanos Engine::put_off_until() const {
+  const Nanos since = std::min(put_off_since_, now_);
+  return std::min(wire_.closed_until(), since + kLongestPutOffBits * vehicle_.bit_time());
+}
+
 void Engine::serve_due(Nanos limit) {
-  const bool may_wait = options_.batched && viewed_ && wire_.output().kills.empty() && !crew_.has_news() &&
-                        std::min(limit, wire_.closed_until()) > now_;
+  const bool may_wait =
+      lazy() && wire_.output().kills.empty() && !crew_.has_news() && std::min(limit, put_off_until()) > now_;
   // Those that could still wait come along, unless a frame is about to start that would put them off too.
   if (due_by_ <= now_ || (!may_wait && put_off_ != 0 && wire_.next_event_time() > now_ + 1ns)) {
     put_off_ |= std::exchange(due_, 0);
@@ -173,11 +184,12 @@ void Engine::serve(NodeSet nodes, node::Turn turn) {
   turn.until = now_;
   turn.zero = recorder_.zero();
   turn.submits_end = submits_end_;
+  turn.first_command = std::min(now_ + 1ns, put_off_since_);
   turn.log_end = log_end_;
   for_each_node(nodes, [&](NodeId node) {
     const bool reads_log = turn.order == node::Order::run || turn.order == node::Order::resume;
     turn.log_from = reads_log ? std::exchange(seats_[node].cursor, log_end_) : log_end_;
-    turn.eager = now_ < troubled_until_ && contains(computers_, node);
+    turn.eager = !lazy() || (now_ < troubled_until_ && contains(computers_, node));
     crew_.post(node, turn);
   });
   for_each_node(nodes, [&](NodeId node) {
@@ -188,6 +200,11 @@ void Engine::serve(NodeSet nodes, node::Turn turn) {
       gone_ |= only(node);
     }
   });
+  if (untold_.empty()) return;
+  std::ranges::stable_sort(untold_, {}, &LateWake::due);
+  for (const LateWake& late : std::exchange(untold_, {})) {
+    if (on_late_wake) on_late_wake(late);
+  }
 }
 
 void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& reply) {
@@ -199,6 +216,8 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
     seat.status = reply.node_state->status;
     seat.marks = reply.node_state->marks;
   }
+  if (reply.node_state->overslept != kNever) [[unlikely]]
+    note_late_wake({node, reply.node_state->overslept, now_}, reply.commands);
   for (const node::Command& command : reply.commands) schedule(command);
   alarmed_ |= reply.node_state->interest.alarm;
   wakes_.set(node, reply.node_state->interest);
@@ -213,18 +232,22 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
   seat.next_position = reply.deliveries.back().batch.first + reply.deliveries.back().entries;
 }
 
-void Engine::schedule(node::Command command) {
-  if (command.at < std::min(now_, put_off_since_)) [[unlikely]] {
-    if (counters_.late_wakes++ < kLateWakesShown && options_.verbose) {
-      fmt::print(stderr, "late wake: {} woken at {} ns, {} on bus {} mailbox {} was due {} ns earlier\n",
-                 vehicle_.nodes[command.node].name, recorder_.vehicle_time(now_).count(),
-                 command.load ? fmt::format("load of {} ({})", wire::format_frame(command.frame),
-                                            deployment_.label(command.frame).name)
-                              : "abort",
-                 command.bus, command.mailbox, (now_ - command.at).count());
-    }
-    command.at = now_;
-  }
+void Engine::note_late_wake(const LateWake& late, std::span<const node::Command> commands) {
+  ++counters_.late_wakes;
+  untold_.push_back(late);
+  recorder_.add({.at = late.due, .until = late.woken, .kind = vehicle::FaultKind::pause, .node = late.node});
+  if (!options_.verbose || commands.empty()) return;
+  const node::Command& command = commands.front();
+  fmt::print(stderr, "late wake: {} at {} ns, woken {} ns later: {} on bus {} mailbox {}\n",
+             vehicle_.nodes[late.node].name, recorder_.vehicle_time(late.due).count(),
+             (late.woken - late.due).count(),
+             command.load ? fmt::format("load of {} ({})", wire::format_frame(command.frame),
+                                        deployment_.label(command.frame).name)
+                          : "abort",
+             command.bus, command.mailbox);
+}
+
+void Engine::schedule(const node::Command& command) {
   auto place = commands_.end();
   while (place != commands_.begin() + commands_done_ && (place - 1)->at > command.at) --place;
   commands_.insert(place, command);

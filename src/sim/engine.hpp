@@ -10,6 +10,11 @@
 // A stack's Interest is relied on least where it is hardest to get right. Computers are woken for everything
 // for a while after any fault or error. Any node that has lost a frame stays alert until it has shown that it
 // holds what the computers hold, however the stack came to differ.
+//
+// An Interest that leaves something out costs time, and never falsifies the record. The node finds at its
+// next turn that it has overslept, and the record has passed on nothing from after its last turn. The owner
+// may then give the run up and repeat it. If it does not, the record shows the pause that the node really
+// had.
 #pragma once
 
 #include <functional>
@@ -19,6 +24,7 @@
 #include "link/crew.hpp"
 #include "node/software.hpp"
 #include "sim/backlog.hpp"
+#include "sim/late_wake.hpp"
 #include "sim/recent_frames.hpp"
 #include "sim/recorder.hpp"
 #include "sim/wake_index.hpp"
@@ -29,7 +35,7 @@ namespace kestrel::sim {
 struct Counters {
   std::uint64_t wakes = 0;
   std::uint64_t batches = 0;
-  std::uint64_t late_wakes = 0;  // commands stamped in the past: a stack's Interest left something out
+  std::uint64_t late_wakes = 0;  // a stack's Interest left something out
   std::uint64_t events = 0;
   std::uint64_t syncs = 0;
 };
@@ -48,10 +54,14 @@ class Witness {
 
 class Engine {
  public:
+  // A dead bus never comes to an arbitration, and a node that has left must still be heard of in time.
+  static constexpr int kLongestPutOffBits = 200;
+
   struct Options {
     bool every_bit = false;
     bool verbose = false;
-    bool batched = true;
+    bool eager = false;
+    std::span<const LateWake> late_wakes{};  // of earlier tries at this run
   };
 
   Engine(const node::Setup& setup, const deploy::Deployment& deployment, link::Crew& crew, Recorder& recorder,
@@ -73,6 +83,9 @@ class Engine {
 
   // If set, it is told that a node has left on purpose, and at what bus time.
   std::function<void(NodeId, Nanos)> on_left;
+
+  // If set, it is told of each late wake while no node is in a turn, and may throw it.
+  std::function<void(const LateWake&)> on_late_wake;
 
   // The nodes must have been launched.
   void start(NodeId node, node::Turn turn);
@@ -127,17 +140,21 @@ class Engine {
   void take_aftermath(Witness& witness);
   void apply_commands();
   void end_offers();
+  [[nodiscard]] Nanos put_off_until() const;
   void serve_due(Nanos limit);
   void serve_batch(NodeSet batch);
   void serve(NodeSet nodes, node::Turn turn);
   void take_reply(NodeId node, const node::Turn& turn, const node::Reply& reply);
-  void schedule(node::Command command);
+  void note_late_wake(const LateWake& late, std::span<const node::Command> commands);
+  void schedule(const node::Command& command);
   void make_room();
   NodeSet note_trouble();
   void review_losses();
   void flush(NodeId node);
   void retire(NodeId node);
   void drop_commands(NodeId node);
+  // Never before the first view, which has to be timed exactly.
+  [[nodiscard]] bool lazy() const { return viewed_ && !options_.eager && now_ >= eager_until_; }
   [[nodiscard]] NodeSet loaded() const { return wire_.holding() | commanded_; }
 
   const vehicle::Vehicle& vehicle_;
@@ -156,6 +173,8 @@ class Engine {
   NodeSet put_off_ = 0;  // to the next arbitration
   Nanos put_off_since_ = kNever;
   Nanos troubled_until_{};
+  Nanos eager_until_{};
+  std::vector<LateWake> untold_;  // of the turns that are being collected
   Nanos submits_end_ = kNever;
   std::span<wire::Report> ring_;
   RecentFrames recent_;

@@ -7,6 +7,7 @@ namespace {
 // From when a node has left until it is switched off. The bus has heard of it by then, however lazily it
 // wakes the node.
 constexpr int kSwitchOffBits = 400;
+static_assert(kSwitchOffBits > Engine::kLongestPutOffBits);
 
 }  // namespace
 
@@ -24,7 +25,7 @@ Injector::Miss Injector::leave(const vehicle::Fault& fault) {
 
 void Injector::on_left(NodeId id, Nanos at) {
   const Nanos off = at + kSwitchOffBits * vehicle_.bit_time() + vehicle_.hardware.reaction;
-  engine_.at(std::max(off, engine_.now()), [this, id, life = nodes_[id].life] {
+  engine_.at(off, [this, id, life = nodes_[id].life] {
     if (nodes_[id].life != life || !contains(engine_.alive(), id)) return;
     vehicle::Fault switch_off;
     switch_off.restart_after = nodes_[id].back_after;

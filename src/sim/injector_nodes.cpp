@@ -163,6 +163,7 @@ void Injector::on_shutdown() {
 void Injector::on_resumed(NodeId node) { tell_conditions(only(node)); }
 
 void Injector::on_news(const link::News& news) {
+  had_news_ = true;
   for_each_node(news.died & engine_.alive(), [&](NodeId node) { crash(node, {}); });
   for_each_node(news.stopped & engine_.alive(), [&](NodeId node) {
     if (std::exchange(nodes_[node].stopped_from_outside, true)) return;

@@ -42,11 +42,14 @@ void claim_folder(const fs::path& folder, std::string_view kind) {
   if (error) throw vehicle::InputError(fmt::format("{}: {}", folder.string(), error.message()));
 }
 
-void clear_run(const fs::path& folder) {
-  for (const char* name :
-       {"summary.json", "record.kr", "disks", "logs", "pids.json", "token", "id", "report.html"}) {
+void clear_results(const fs::path& folder) {
+  for (const char* name : {"summary.json", "record.kr", "disks", "logs", "pids.json", "id", "report.html"})
     fs::remove_all(folder / name);
-  }
+}
+
+void clear_run(const fs::path& folder) {
+  clear_results(folder);
+  fs::remove_all(folder / "token");
 }
 
 void remove_run(const fs::path& folder) {

@@ -13,6 +13,8 @@ namespace kestrel::sim {
 void claim_folder(const std::filesystem::path& folder, std::string_view kind);
 // Removes what an earlier run wrote, and nothing that its user added.
 void clear_run(const std::filesystem::path& folder);
+// Likewise, but for the token. Launchers then take the run for a new one.
+void clear_results(const std::filesystem::path& folder);
 // Likewise, and then the folder too if nothing is left in it.
 void remove_run(const std::filesystem::path& folder);
 

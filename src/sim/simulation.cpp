@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Nanos kTidyPeriod = 10ms;
 constexpr Nanos kLoadWindow = 500ms;
 constexpr int kLongestBootBits = 1'000'000;
+constexpr std::size_t kMostLazyTries = 4;
 constexpr Nanos kLongestDrain = 1s;
 constexpr Nanos kDrainStep = 5ms;
 // Members that still differ after this long with no delivery will not come to agree.
@@ -39,6 +40,13 @@ Tail tail_of(const Engine& engine) {
 
 }  // namespace
 
+void Job::learn_from(const LateWake& late) {
+  // An eager turn is given at the instant of its cause, so only a fault in the engine could do this.
+  if (eager) throw std::logic_error("a node was woken late although every node is woken for everything");
+  late_wakes.push_back(late);
+  eager = late_wakes.size() >= kMostLazyTries;
+}
+
 record::RunInfo Job::info(std::string replay_command) const {
   return {vehicle, vehicle::to_toml(scenario, vehicle), protocol, scenario.seed, std::move(replay_command)};
 }
@@ -51,10 +59,11 @@ Simulation::Simulation(const Job& job, const node::Setup& setup, const deploy::D
       attendant_(std::move(attendant)),
       resume_(resume),
       recorder_(setup.vehicle, deployment, sink, job.trace, attendant_.tap),
-      engine_(setup, deployment, crew, recorder_, {job.every_bit, job.verbose, !job.eager}),
+      engine_(setup, deployment, crew, recorder_, {job.every_bit, job.verbose, job.eager, job.late_wakes}),
       injector_(setup, deployment, crew, engine_, recorder_, resume ? resume->lives : Injector::Lives{}),
       next_visit_(attendant_.visit ? Nanos{0} : kNever) {
   injector_.on_miss = attendant_.on_miss;
+  engine_.on_late_wake = attendant_.on_late_wake;
 }
 
 record::RunEnd Simulation::run() {
@@ -130,6 +139,7 @@ void Simulation::advance(Nanos span) {
 Injector::Miss Simulation::inject(const vehicle::Fault& fault) {
   if (engine_.now() + std::max(fault.at, Nanos{0}) >= submits_end_)
     throw vehicle::InputError("the run would be over before that fault");
+  disturbed_ = true;
   return injector_.inject(fault);
 }
 
@@ -140,6 +150,7 @@ double Simulation::recent_load(BusId bus) {
 }
 
 void Simulation::wind_up() {
+  disturbed_ = true;
   // A release at this very instant may have been made already.
   if (engine_.now() < submits_end_) end_submits_at(engine_.now() + 1ns);
 }

@@ -11,14 +11,15 @@ struct Job {
   vehicle::Vehicle vehicle;
   vehicle::Scenario scenario;
   std::string protocol{deploy::kDefaultProtocol};
-  bool eager = false;          // wake every node for every event: slower, with the same history
-  bool every_bit = false;      // no short cuts on the wire: likewise
-  bool verbose = false;        // print the first late wakes
-  std::FILE* trace = nullptr;  // print every frame and fault
+  bool eager = false;                  // wake every node for every event: slower, with the same history
+  bool every_bit = false;              // no short cuts on the wire: likewise
+  bool verbose = false;                // print what each late wake missed
+  std::FILE* trace = nullptr;          // print every frame and fault
+  std::vector<LateWake> late_wakes{};  // of earlier tries: every node is kept awake around those times
 
-  [[nodiscard]] node::Setup setup() const {
-    return {vehicle, protocol, scenario.seed, scenario.payload, eager};
-  }
+  // Makes the next try at this job get past that late wake.
+  void learn_from(const LateWake& late);
+  [[nodiscard]] node::Setup setup() const { return {vehicle, protocol, scenario.seed, scenario.payload}; }
   [[nodiscard]] record::RunInfo info(std::string replay_command = {}) const;
 };
 
@@ -31,7 +32,8 @@ struct Attendant {
   Tap tap{};
   std::function<void()> finish{};
   std::function<void(const vehicle::Fault&, const std::string& why)> on_miss{};
-  std::function<void(Simulation&)> conduct{};  // called at time 0, and free to advance() the run
+  std::function<void(Simulation&)> conduct{};           // called at time 0, and free to advance() the run
+  std::function<void(const LateWake&)> on_late_wake{};  // see Engine
 };
 
 class Simulation {
@@ -48,6 +50,8 @@ class Simulation {
   void wind_up();
   // Its time counts from now. Throws vehicle::InputError if that is after the submits end.
   Injector::Miss inject(const vehicle::Fault& fault);
+  // Nothing has happened but what the job says, so the same job would do the same again.
+  [[nodiscard]] bool undisturbed() const { return !resume_ && !disturbed_ && !injector_.had_news(); }
   [[nodiscard]] bool under_way() const { return began_ != kNever; }
   // Over the last half second to second.
   [[nodiscard]] double recent_load(BusId bus);
@@ -77,6 +81,7 @@ class Simulation {
     std::array<Nanos, kBusCount> busy{};
   };
   std::array<LoadSample, 2> load_samples_{};  // the older first
+  bool disturbed_ = false;
   Nanos next_tidy_{};
   Nanos next_visit_{};
 };

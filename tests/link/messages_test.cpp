@@ -100,6 +100,11 @@ TEST_F(Replies, AreRefusedFromAnotherNodeOrTime) {
   }
 }
 
+TEST_F(Replies, AreRefusedIfTheyActInThePast) {
+  asked.turn.first_command = 10ms + 21us;
+  EXPECT_THROW(decode_reply(good, vehicle, asked), LinkError);
+}
+
 TEST_F(Replies, ThatSurviveFuzzingAreSafeToActOn) {
   const int refused = fuzz(good, 100'000, [&](const Bytes& bytes) {
     const node::Reply reply = decode_reply(bytes, vehicle, asked);

@@ -40,14 +40,24 @@ TEST(Host, ANodeThatIsHardlyWokenStillSeesEveryFrameAtItsTrueTime) {
   EXPECT_LT(counters.at("wakes"), 170U);
 }
 
-TEST(Host, CountsCommandsThatAnInterestLeftOut) {
+// Of the frames that node b answers, those that it read at their true times.
+std::ptrdiff_t frames_read_on_time(const Probe& probe) {
+  return std::ranges::count_if(probe.notes[1].events, [](const Seen& seen) {
+    return seen.kind == EventKind::received && seen.waited <= 2us;
+  });
+}
+
+TEST(Host, CountsEachTurnThatAnInterestLeftTooLate) {
   Probe honest;
   honest.echoes = true;
   honest.interest_of_b.topics = 1;
   EXPECT_EQ(honest.run("").at("late_wakes"), 0U);
+  EXPECT_GE(frames_read_on_time(honest), 100);
   Probe forgetful;
   forgetful.echoes = true;
-  EXPECT_GT(forgetful.run("").at("late_wakes"), 90U);
+  const std::uint64_t late_wakes = forgetful.run("").at("late_wakes");
+  EXPECT_LT(frames_read_on_time(forgetful), 10);
+  EXPECT_EQ(late_wakes, frames_read_on_time(forgetful)) << "it oversleeps the first frame of every turn";
 }
 
 TEST(Host, TopicsAfterLossCountOnlyAfterOne) {
@@ -65,15 +75,16 @@ TEST(Host, TopicsAfterLossCountOnlyAfterOne) {
 }
 
 TEST(Host, ANodeStaysAlertUntilItHoldsWhatTheComputersHold) {
-  const auto late_wakes = [](std::uint64_t holdings) {
+  const auto late_wakes_and_frames_on_time = [](std::uint64_t holdings) {
     Probe probe;
     probe.echoes = true;
     probe.interest_of_b.topics_after_loss = 1;
     probe.holdings_of_b = holdings;
-    return probe.run("").at("late_wakes");  // a start counts as a loss
+    const std::uint64_t late_wakes = probe.run("").at("late_wakes");  // a start counts as a loss
+    return std::pair(late_wakes, frames_read_on_time(probe));
   };
-  EXPECT_EQ(late_wakes(1), 0U);
-  EXPECT_GT(late_wakes(0), 50U);
+  EXPECT_THAT(late_wakes_and_frames_on_time(1), testing::Pair(0U, testing::Ge(100)));
+  EXPECT_THAT(late_wakes_and_frames_on_time(0), testing::Pair(testing::Gt(0U), testing::Lt(50)));
 }
 
 TEST(Host, AComputerIsWokenForEverythingAfterAFault) {

@@ -99,10 +99,12 @@ struct Probe final : deploy::Deployment {
     job.scenario = vehicle::parse_scenario("duration_s = 0.1\nfault = [" + faults + "]", job.vehicle);
     Extras extras;
     extras.deployment = this;
+    if (!repeats) extras.attendant.on_late_wake = [](const LateWake& /*late*/) {};
     if (observer != nullptr) extras.observers.push_back(observer);
     return run_in_memory(job, extras).end.counters;
   }
 
+  bool repeats = false;       // the run, after a late wake
   bool echoes = false;        // node 1 answers each frame on bus b
   std::uint32_t id_step = 0;  // from each of node 0's frames to the next
   std::function<bool(const std::vector<Seen>&)> echoes_if = [](const auto& /*seen*/) { return true; };

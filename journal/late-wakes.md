@@ -1,0 +1,62 @@
+# Late wakes
+
+**Problem.** Each stack's `Interest` lists by hand what may make it act ([lazy waking](lazy-waking.md)), so any change to the
+protocol can break it. Of 3,000 fresh campaign seeds at 9aa71fe, three gave another history than `--eager`, and so did 335969.
+
+What happened then, in one process or in many: the node worked through its log with the true times, and gave a command that
+lay in the past. The engine moved the command to the present and counted it. The node's own history showed it acting on
+time, the wire showed it late, and no fault explained the gap. `kestrel run` said nothing and exited 0. A late `left` was not
+even counted, and that was the cause of all three fresh seeds.
+
+## Options
+
+Times are for three seconds of Kestrel-9 with `mission.toml`, once each on a busy host.
+
+| option | right by construction? | what it does to speed | verdict |
+| --- | --- | --- | --- |
+| Mend each `Interest` | No. It had been done some twenty times. | None. | Still worth doing, since a late wake costs a repeat. |
+| Always eager | Yes. | In one process 1.02 s against 0.79 s, with 1,743,000 turns against 139,000. At 8 µs a turn, processes would run at a fifth of real time. | It remains as `--eager`. |
+| A twin of each stack in the bus says when the real one acts | Only where the twin has the same inputs. It has no user's program, and no resumed or remote disk, so those nodes would be eager. | The eager run in one process, plus the same work again in the nodes. By estimate over twice the target, even with 1,200 turns a second. | Not built. |
+| Roll back to a checkpoint | Yes. | None. | Programs and real disks cannot be rolled back. |
+| The stack acts only when its `Interest` says, in firmware too | By definition. | None. | A forgotten line would become a protocol bug in flight. |
+| Notice, and repeat the run (chosen) | Yes, where a run can be repeated. | None until it happens. | |
+
+## Why it is complete
+
+A sleeping node changes the rest of the run in three ways only: by a command, by leaving, and by the first view. Nodes are eager
+until the first view. The other two pass through `Software::act`, which knows from the turn how far the wire has gone. Up to the
+first thing that any node missed, the lazy run is the eager run, so that node's log is right and it does miss it there. Every node
+gets a turn before the record passes a time, and before it is paused, killed or stopped. So the miss is seen before anything
+after it is recorded. None of this depends on the protocol. It does depend on the engine's own rule for putting turns off, which
+only `compare_waking` checks.
+
+A repeat is eager for 100 ms from the time of each miss, so that it costs one more lazy run and not an eager one. In memory the
+sequencer skips what its observers have had. With a folder everything starts afresh, since a program need not be deterministic.
+
+A paced, resumed or disturbed run cannot be repeated. There the node is made to have been paused, which it really was: it takes
+the command and all later events at the end of the turn. The clock moves on only after the handler that missed. Moving it at
+the command would date that handler's deliveries late while their flags said on time. This is not the eager history, but it is a
+true one. Ending the run with an error was the alternative, and would stop a ground test for a fault of the simulator.
+
+## Evidence
+
+| check | result |
+| --- | --- |
+| `compare_waking`, 4,000 fresh seeds | None differs, and none had a late wake. |
+| The engine patched to forget the `Interest` of the nodes in one wake in 5,000; 200 seeds | 177 had a late wake, and none differs. |
+
+Two causes were mended as well. With both buses stuck there is no next arbitration, so turns were put off until the next tidy, and
+a node that had left was switched off up to 10 ms late. In 335969 a listener's life-sign went between the accept and the commit
+that removed it. An earlier fix kept a node awake while its life-sign was overdue, which that life-sign ended. It is now awake while
+the open round names it, and the earlier rule is gone. A first test swept the end of the fault and never met the case, since the
+node was always resting after its failures.
+
+Fault lines that nodes report (`left`, `plan_refused`) may still come in another order than an omission of the very same instant.
+
+## What this means for speed
+
+An `Interest` may now guess. It must be right in all but about one run in a hundred, or repeats eat the gain, and paced runs get
+pauses. So the empty turns, 62% of 46,000 a second, can be cut by measurement and need no proof. That leaves 17,000. To reach
+10,000, a node must hand over its timed loads in advance, and the bus must void them when a frame of its `Interest` comes first.
+The same check covers that: at its next turn the node compares what it did with what it handed over, and any difference is a
+late wake.

@@ -1,0 +1,136 @@
+// What becomes of a node that sleeps when it should act, and cases in which the default protocol's once did.
+#include <gmock/gmock.h>
+
+#include "probe.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using vehicle::FaultKind;
+
+// All that the observers are told.
+struct Transcript final : record::Observer {
+  void on_attempts(std::span<const record::Attempt> more) override {
+    attempts.insert(attempts.end(), more.begin(), more.end());
+    for (const record::Attempt& attempt : more) frames.emplace_back(attempt.start, attempt.frame.id);
+  }
+  void on_event(const record::Event& event) override {
+    events.emplace_back(event.at, event.node, event.kind);
+    if (event.kind == record::EventKind::excluded) excluded = std::min(excluded, event.at);
+  }
+  void on_fault(const record::Fault& fault) override { faults.push_back(fault); }
+  void on_progress(Nanos at) override { EXPECT_LT(std::exchange(progress, at), at); }
+
+  [[nodiscard]] record::Fault only(FaultKind kind) const {
+    EXPECT_EQ(std::ranges::count(faults, kind, &record::Fault::kind), 1) << name_of(kind);
+    const auto found = std::ranges::find(faults, kind, &record::Fault::kind);
+    return found == faults.end() ? record::Fault{} : *found;
+  }
+
+  std::vector<record::Attempt> attempts;
+  std::vector<std::pair<Nanos, std::uint32_t>> frames;  // their starts and identifiers
+  std::vector<std::tuple<Nanos, NodeId, record::EventKind>> events;
+  std::vector<record::Fault> faults;
+  Nanos excluded = kNever;  // the first time that any node was
+  Nanos progress = kLongAgo;
+};
+
+// Node b answers the 85th frame, by when much of the run has been recorded.
+Probe with_one_echo() {
+  Probe probe;
+  probe.echoes = true;
+  probe.echoes_if = [](const auto& seen) { return seen.back().frame.data[0] == 85; };
+  return probe;
+}
+
+TEST(LateWake, IsUndoneByRepeatingTheRun) {
+  Probe honest = with_one_echo();
+  honest.interest_of_b.topics = 1;
+  Transcript expected;
+  ASSERT_EQ(honest.run("", &expected).at("late_wakes"), 0U);
+
+  Probe forgetful = with_one_echo();
+  forgetful.repeats = true;
+  Transcript transcript;
+  EXPECT_EQ(forgetful.run("", &transcript).at("late_wakes"), 1U);
+  EXPECT_EQ(transcript.frames, expected.frames);
+  EXPECT_EQ(transcript.events, expected.events);
+  EXPECT_TRUE(transcript.faults.empty());
+}
+
+TEST(LateWake, IsRecordedAsThePauseThatItWasIfTheRunGoesOn) {
+  Probe probe = with_one_echo();
+  Transcript transcript;
+  EXPECT_EQ(probe.run("", &transcript).at("late_wakes"), 1U);
+  const record::Fault pause = transcript.only(FaultKind::pause);
+  EXPECT_EQ(pause.node, 1);
+  EXPECT_TRUE(pause.at > 85ms && pause.at < 85100us && pause.until > 87ms);
+  for (const Seen& seen : probe.notes[1].events) EXPECT_FALSE(seen.now > pause.at && seen.now < pause.until);
+  EXPECT_THAT(transcript.frames, testing::Contains(std::pair(pause.until + 20us, 0x200U)));
+}
+
+TEST(LateWake, EndsInAnEagerRunIfTheyKeepComing) {
+  Job job;
+  for (int tries = 0; tries < 4; ++tries) {
+    EXPECT_FALSE(job.eager);
+    job.learn_from({});
+  }
+  EXPECT_TRUE(job.eager);
+  EXPECT_THROW(job.learn_from({}), std::logic_error);
+}
+
+Job quiet_vehicle_with(const std::string& faults) {
+  Job job{vehicle::parse_vehicle(R"(
+      bound = {crashes = 1}
+      classes = {attitude = 2}
+      node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"},
+              {name = "imu", role = "sensor"}, {name = "valve", role = "actuator"}]
+      stream = [{name = "rates", sender = "imu", class = "attitude", bytes = 8, period_ms = 5, offset_ms = 0}])"),
+          {}};
+  job.scenario = vehicle::parse_scenario("duration_s = 0.12\nfault = [" + faults + "]", job.vehicle);
+  return job;
+}
+
+// Its fault ends with the accept that removes it, and the followers answer that only after its life-sign. So
+// all seems well to it, but it must ask to join at the commit. Each run finds a time for the next.
+TEST(Waking, AListenerBackFromBusOffSeesItsOwnRemoval) {
+  constexpr NodeId kValve = 4;
+  Job job = quiet_vehicle_with(R"({kind = "bus_off", node = "valve", bus = "both", at_ms = 50},
+                                  {kind = "pause", node = "b", at_ms = 100, for_ms = 2},
+                                  {kind = "pause", node = "c", at_ms = 100, for_ms = 2})");
+  const auto deployment = deploy::deploy(job.vehicle, job.protocol);
+  // The last frame of that kind to get through before the valve was excluded.
+  const auto last = [&](std::string_view kind, NodeSet senders) {
+    Transcript transcript;
+    EXPECT_EQ(run_in_memory(job, {{&transcript}, {}}).end.counters.at("late_wakes"), 0U);
+    EXPECT_NE(transcript.excluded, kNever);
+    record::Attempt found;
+    for (const record::Attempt& attempt : transcript.attempts) {
+      if (attempt.sent && attempt.start < transcript.excluded && (attempt.senders & senders) != 0 &&
+          deployment->label(attempt.frame).name == kind)
+        found = attempt;
+    }
+    return found;
+  };
+  std::vector<vehicle::Fault>& faults = job.scenario.faults;
+
+  const Nanos proposed = last("accept", job.vehicle.computers()).start;
+  faults[0].length = proposed - faults[0].at;
+  faults[1].at = faults[2].at = proposed;
+  const Nanos signed_by = last("life_sign", only(kValve)).end;
+  ASSERT_GT(signed_by, proposed);
+  faults[1].length = faults[2].length = signed_by - proposed;
+  EXPECT_EQ(last("life_sign", only(kValve)).end, signed_by);
+}
+
+// With no arbitration to come, turns were once put off for as long as nothing else happened.
+TEST(Waking, ANodeThatLeavesWhileBothBusesAreStuckIsSwitchedOffOnTime) {
+  Transcript transcript;
+  run_in_memory(quiet_vehicle_with(R"({kind = "bus_down", bus = "both", stuck = "dominant", at_ms = 10},
+                                      {kind = "leave", node = "valve", at_ms = 11})"),
+                {{&transcript}, {}});
+  EXPECT_EQ(transcript.only(FaultKind::crash).at - transcript.only(FaultKind::left).at, 420us);
+}
+
+}  // namespace
+}  // namespace kestrel::sim

@@ -1,0 +1,72 @@
+"""A node that is woken too late, on real processes. The program causes that: it says that it never reacts."""
+
+import json
+import re
+
+import pytest
+from running import Running, eventually
+
+REACTS_AFTER_ALL = """
+    reacts = False
+    def on_deliver(self, message):
+        if message.stream == "thermometer.reading":
+            print("reacting")
+            self.node.submit("heater.state", b"1")
+    """
+
+
+@pytest.fixture
+def fly(kestrel, heater, environment, tmp_path):
+    """Returns the history, the count of late wakes and the messages of a run."""
+    vehicle = heater(REACTS_AFTER_ALL)
+
+    def run(out, *options, duration=0.7):
+        ran = kestrel(
+            "run", vehicle, "--duration", duration, "--out", tmp_path / out, *options, env=environment
+        )
+        summary = json.loads((tmp_path / out / "summary.json").read_text())
+        assert summary["submitted"] >= 4
+        return kestrel("history", tmp_path / out).stdout, summary["counters"]["late_wakes"], ran.stderr
+
+    return run
+
+
+@pytest.mark.parametrize("transport", ["shared", "tcp"])
+def test_the_run_starts_again_and_gives_the_eager_history(kestrel, fly, tmp_path, transport):
+    history, late_wakes, said = fly("lazy", "--transport", transport)
+    assert late_wakes == said.count("the run starts again") == 2
+    assert (history, 0) == fly("eager", "--eager")[:2]
+    assert kestrel("log", tmp_path / "lazy").stdout == kestrel("log", tmp_path / "eager").stdout
+    assert (tmp_path / "lazy/logs/heater.log").read_text().count("reacting") == 2
+
+
+def test_a_run_that_keeps_waking_late_goes_eager(fly):
+    history, late_wakes, _ = fly("lazy", duration=2.7)
+    assert late_wakes == 4 and history == fly("eager", "--eager", duration=2.7)[0]
+
+
+def test_nodes_on_another_machine_start_again_too(kestrel, binary, fly, environment, tmp_path):
+    eager = fly("eager", "--eager")[0]
+    environment = environment | {"KESTREL_TOKEN": "correct horse"}
+    out = tmp_path / "spread"
+    command = ["bus", tmp_path / "vehicle.toml", "--duration", 0.7, "--listen", "127.0.0.1:0", "--out", out]
+    with Running(binary, command, out, tmp_path / "bus.log", environment) as bus:
+        address = eventually(lambda: re.search(r"listening on (\S+)\n", bus.output()), "a port")[1]
+        kestrel("node", address, "--dir", tmp_path / "far", env=environment)
+        bus.wait()
+    assert "the run starts again" in bus.output() and kestrel("history", out).stdout == eager
+    (tmp_path / "far/disks").rename(out / "disks")
+    assert kestrel("log", out).stdout == kestrel("log", tmp_path / "eager").stdout
+
+
+@pytest.mark.parametrize("option", ["--realtime", "--resume"])
+def test_a_run_that_cannot_be_repeated_records_a_pause(fly, option):
+    fly("run", "--eager")
+    history, late_wakes, said = fly("run", option)
+    lines = [json.loads(line) for line in history.splitlines()]
+    pauses = [line for line in lines if line.get("kind") == "pause"]
+    assert 0 < late_wakes == len(pauses) == said.count("recorded as a pause")
+    for pause in pauses:
+        assert pause["node"] == "heater"
+        heater = [line["t"] for line in lines if line["ev"] != "fault" and line["node"] == "heater"]
+        assert pause["t"] in heater and not any(pause["t"] < t < pause["until"] for t in heater)
