@@ -113,6 +113,7 @@ void ProcessCrew::drop(NodeId node, const LinkError& error) {
     fmt::print(stderr, "kestrel: dropped {}: {}\n", setup_.vehicle.nodes[node].name, error.what());
   }
   kill(node);
+  dropped_ |= only(node);
   news_.died |= only(node);
   // The network was at fault, not the node, so its launcher may try again.
   if (is<Unreachable>(error)) news_.arrived |= only(node) & offered();

@@ -39,6 +39,8 @@ class ProcessCrew final : public Crew {
   [[nodiscard]] std::vector<pid_t> local_pids() const;
   // Those with neither a process nor a launcher.
   [[nodiscard]] NodeSet away() const { return setup_.vehicle.all_nodes() & ~(offered() | seated_); }
+  // Those that somebody may be about to bring back: they are away, or no scenario ended their last process.
+  [[nodiscard]] NodeSet missing() const { return (away() | dropped_) & ~setup_.vehicle.retired_nodes(); }
   // Lets the launchers go without telling them that the run is over, so that they attach again. False, and
   // nothing is done, if some process has no launcher to start it again.
   bool recall_launchers();
@@ -93,6 +95,7 @@ class ProcessCrew final : public Crew {
   std::list<Launcher> launchers_;
   NodeSet seated_ = 0;
   NodeSet stopped_ = 0;
+  NodeSet dropped_ = 0;  // and not seated since
   NodeSet ever_seated_ = 0;
   NodeSet remote_ = 0;
   bool dismissed_ = false;

@@ -188,6 +188,7 @@ void ProcessCrew::seat_node(Client& client) {
   pids_[node] = client.peer.same_user ? client.peer.pid : hello.pid;
   exits_.on_attach(node);
   seated_ |= only(node);
+  dropped_ &= ~only(node);
   ever_seated_ |= only(node);
   if (!client.peer.same_user) remote_ |= only(node);
 }

@@ -116,7 +116,7 @@ class BusProcess {
             options_.debugged, std::bind_front(&BusProcess::on_held, this)});
     processes_ = crew.get();
     crew->muster(options_.muster);
-    const NodeSet absent = crew->away() & ~setup_.vehicle.retired_nodes();
+    const NodeSet absent = crew->missing();
     if (absent != 0 && !interrupted()) {
       fmt::print(stderr, "kestrel: starting without {} of the nodes, {} among them\n", std::popcount(absent),
                  setup_.vehicle.nodes[std::countr_zero(absent)].name);
@@ -128,7 +128,7 @@ class BusProcess {
     if (options_.scheduled) wait_for_core();
     if (interrupted()) simulation.wind_up();
     if (options_.realtime && simulation.under_way()) {
-      const bool away = processes_ != nullptr && processes_->away() != 0;
+      const bool away = processes_ != nullptr && processes_->missing() != 0;
       const Nanos lag = pacer_.keep_to(simulation.elapsed(), away ? kMostMadeUpWhileAway : kNever);
       if (options_.progress != nullptr) options_.progress->lag_ns = lag.count();
     }

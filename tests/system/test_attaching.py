@@ -1,5 +1,6 @@
 """`kestrel bus` and `kestrel node` by hand, and peers that misbehave on the bus's own sockets."""
 
+import contextlib
 import json
 import os
 import re
@@ -115,6 +116,31 @@ def test_a_paced_bus_that_is_behind_does_not_outrun_nodes_that_are_coming_back(b
         # The lost time was not made up. A slow host only widens the margin.
         assert run.status()["time_s"] < time.monotonic() - began - lost + 0.1
         with nodes(tcp_address(run), "--dir", tmp_path / "far"):
+            assert {node["life"] for node in run.wait_for_view(6)["nodes"]} == {2}
+            run.interrupt()
+
+
+def test_a_paced_bus_does_not_outrun_killed_nodes_whose_launchers_are_still_there(bus, nodes, tmp_path):
+    def machines(stack):
+        for names in (["fc-a", "imu"], ["fc-b", "thruster"], ["fc-c", "camera"]):
+            stack.enter_context(nodes(tcp_address(run), *names, "--dir", tmp_path / names[0]))
+
+    began = time.monotonic()
+    with bus("--realtime", "--listen", "127.0.0.1:0") as run:
+        with contextlib.ExitStack() as first:
+            machines(first)
+            run.wait_for_view(6)
+            os.kill(run.process.pid, signal.SIGSTOP)
+            eventually(lambda: process_state(run.process.pid) == "T", "a stop")
+            for name, pid in run.pids().items():
+                if name != "bus":
+                    os.kill(pid, signal.SIGKILL)
+            time.sleep(2)
+            os.kill(run.process.pid, signal.SIGCONT)
+            run.run_on(0.5)
+            assert run.status()["time_s"] < time.monotonic() - began - 2 + 0.1
+        with contextlib.ExitStack() as second:
+            machines(second)
             assert {node["life"] for node in run.wait_for_view(6)["nodes"]} == {2}
             run.interrupt()
 
