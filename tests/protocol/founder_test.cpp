@@ -1,0 +1,67 @@
+// When a computer gives up on its era.
+#include "protocol/core/services/founder.hpp"
+
+#include <gtest/gtest.h>
+
+#include "log_bench.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+struct HelloPlan : LogPlan {
+  HelloPlan() : LogPlan(3, 0) {
+    timing.hello = timing.retry;
+    first_id[static_cast<std::size_t>(Kind::hello)] = static_cast<std::uint16_t>(uses.size());
+    for (const NodeId seat : computers) uses.push_back({Kind::hello, seat, 0, true});
+    id_runs = deploy::IdRuns(uses);
+    ids = id_runs.table();
+  }
+};
+
+// Of three computers, seat 0 votes and seat 1 has restarted. Whether the era can go on depends on seat 2.
+struct StalledVoter : testing::Test {
+  static constexpr Nanos kAsked = 100ms;
+
+  StalledVoter() {
+    founder.start();
+    voter.enfranchise();
+    voter.open({1, 1}, 0);
+    founder.on_commit(Nanos{0});
+    hear(1, false, kAsked);
+    hear(0, true, kAsked);
+  }
+  void hear(Seat seat, bool votes, Nanos at) {
+    node.context.now = at;
+    const can::Frame frame = Hello{.standing = {.era = 1}, .votes = votes}.frame(plan, seat);
+    founder.on_hello(header_of(plan.ids[frame.base_id()], frame), {.at = at, .frame = frame});
+  }
+  bool resigns_by(Nanos at) {
+    node.context.now = at;
+    founder.on_timer();
+    return founder.resigned();
+  }
+
+  HelloPlan plan;
+  std::shared_ptr<disk::Medium> medium = [] {
+    std::shared_ptr<disk::Medium> made = disk::memory_medium();
+    disk::commission(made);
+    return made;
+  }();
+  LogNode node{plan, 0, medium};
+  Voter voter{3, 0};
+  Eras eras{3, 0, voter};
+  Founder founder{node.context, node.tip, voter, eras, *node.keeper, node.lines, node.transmitter};
+};
+
+// Seat 2 may take until its next timer to answer, and a round's frames outrank its hello.
+TEST_F(StalledVoter, WaitsForAHelloThatARoundKeepsOffTheBus) {
+  const Nanos latest = kAsked + plan.timing.retry / 4 + plan.timing.round - 1ns;
+  EXPECT_FALSE(resigns_by(latest));
+  hear(2, true, latest);
+  EXPECT_FALSE(resigns_by(latest + plan.timing.hello));
+}
+
+TEST_F(StalledVoter, ResignsIfNoneComes) { EXPECT_TRUE(resigns_by(kAsked + plan.timing.retry)); }
+
+}  // namespace
+}  // namespace kestrel::protocol::core
