@@ -232,6 +232,8 @@ class BusProcess {
 int run_bus(Job job, const node::Setup& setup, const deploy::Deployment& deployment,
             const RunOptions& options, link::Acceptor& acceptor) {
   catch_interrupts();
+  // Such a run cannot be repeated, and in one process a turn costs little.
+  job.eager |= options.nodes == Nodes::in_process && (options.realtime || options.resume);
   for (;; clear_results(options.folder)) {
     try {
       return BusProcess(job, setup, deployment, options, acceptor).run();

@@ -70,3 +70,14 @@ def test_a_run_that_cannot_be_repeated_records_a_pause(fly, option):
         assert pause["node"] == "heater"
         heater = [line["t"] for line in lines if line["ev"] != "fault" and line["node"] == "heater"]
         assert pause["t"] in heater and not any(pause["t"] < t < pause["until"] for t in heater)
+
+
+@pytest.mark.parametrize("option", ["--realtime", "--resume"])
+def test_in_one_process_such_a_run_is_eager(kestrel, root, tmp_path, option):
+    def wakes(out, *options):
+        command = ["run", root / "vehicles/six-nodes.toml", "--duration", 0.1, "--in-process", "--out", out]
+        kestrel(*command)
+        kestrel(*command, option, *options)
+        return json.loads((out / "summary.json").read_text())["counters"]["wakes"]
+
+    assert wakes(tmp_path / "plain") == wakes(tmp_path / "eager", "--eager")
