@@ -33,7 +33,7 @@ only `compare_waking` checks.
 A repeat is eager for 100 ms from the time of each miss, so that it costs one more lazy run and not an eager one. In memory the
 sequencer skips what its observers have had. With a folder everything starts afresh, since a program need not be deterministic.
 
-A paced, resumed or disturbed run cannot be repeated. There the node is made to have been paused, which it really was: it takes
+A paced, resumed or disturbed run cannot be repeated. In one process a paced or resumed run is simply eager. Otherwise the node is made to have been paused, which it really was: it takes
 the command and all later events at the end of the turn. The clock moves on only after the handler that missed. Moving it at
 the command would date that handler's deliveries late while their flags said on time. This is not the eager history, but it is a
 true one. Ending the run with an error was the alternative, and would stop a ground test for a fault of the simulator.
@@ -42,8 +42,11 @@ true one. Ending the run with an error was the alternative, and would stop a gro
 
 | check | result |
 | --- | --- |
-| `compare_waking`, 4,000 fresh seeds | None differs, and none had a late wake. |
+| `compare_waking`, 4,000 fresh seeds and 600 relentless ones | None differs, and none had a late wake. |
 | The engine patched to forget the `Interest` of the nodes in one wake in 5,000; 200 seeds | 177 had a late wake, and none differs. |
+| The same with one wake in 30,000; 1,500 seeds | 709 had a late wake, and none differs. |
+| The same on processes: Kestrel-9 for 3 s of `mission.toml` and of `storm.toml` | One and two repeats. History and log equal the eager ones. |
+| One wake in 2,000, with pauses in place of repeats; a campaign of 600 seeds | 15 runs failed, against 19 unpatched. None broke Agreement, Order or Durability. |
 
 Two causes were mended as well. With both buses stuck there is no next arbitration, so turns were put off until the next tidy, and
 a node that had left was switched off up to 10 ms late. In 335969 a listener's life-sign went between the accept and the commit
