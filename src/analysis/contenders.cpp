@@ -66,7 +66,8 @@ void Contenders::list_services() {
   if (plan.prompt_classes < std::ssize(plan.classes))
     add(core::Kind::list, 8, plan.classes[plan.prompt_classes].linger + timing_.round_period, 1);
   add(core::Kind::disk, 5, timing_.sync_period, plan.seats());
-  add(core::Kind::time, core::Marker::kSize, core::ClockTiming(timing_.tick).period(), 1);
+  if (rounds_.vehicle.hardware.time_source == vehicle::TimeSource::bus)
+    add(core::Kind::time, core::Marker::kSize, core::ClockTiming(timing_.tick).period(), 1);
 }
 
 void Contenders::add_services_above(std::uint32_t id) {

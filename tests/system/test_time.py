@@ -59,3 +59,15 @@ def test_kestrel_9_keeps_within_ten_microseconds_while_sources_fail(kestrel, roo
     out = tmp_path / "run"
     kestrel("run", *files, "--duration", 1.5, "--seed", seed, "--in-process", "--out", out)
     assert 0 < json.loads((out / "summary.json").read_text())["max_clock_error_us"] <= 10
+
+
+def test_the_analysis_counts_time_frames_only_where_they_are_sent(kestrel, root, tmp_path):
+    text = (root / "vehicles/six-nodes.toml").read_text().replace("crashes = 1", "crashes = 0")
+    text = text.replace("omissions = 2", "omissions = 0")
+    slowest = {}
+    for source in ("bus", "pulse"):
+        vehicle = tmp_path / f"{source}.toml"
+        vehicle.write_text(f'{text}\n[hardware]\ntime_source = "{source}"\n')
+        streams = json.loads(kestrel("analyze", vehicle, "--json", status=None).stdout)["streams"]
+        slowest[source] = max(stream["worst_us"] for stream in streams)
+    assert slowest["pulse"] < slowest["bus"]
