@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 
 namespace kestrel::can {
 namespace {
@@ -27,25 +28,31 @@ constexpr int push_stuffed(BitRun& run, bool bit) {
   return 1;
 }
 
-// Visits the header, with `padding` in front to make whole bytes, and then the data.
-template <class Visit>
-void for_each_byte(const Frame& frame, std::uint64_t padding, Visit visit) {
-  const std::uint64_t header = padding << header_size(frame.extended) | header_bits(frame);
-  for (int shift = frame.extended ? 32 : 16; shift >= 0; shift -= 8) {
-    visit(static_cast<std::uint8_t>(header >> shift));
+// The header, with zeros in front to make whole bytes, and then the data. There is room for the CRC.
+struct ContentBytes {
+  explicit ContentBytes(const Frame& frame) : size(frame.extended ? 5 : 3) {
+    std::uint64_t header = header_bits(frame);
+    for (std::size_t i = size; i-- > 0; header >>= 8) bytes[i] = static_cast<std::uint8_t>(header);
+    std::memcpy(&bytes[size], frame.data.data(), sizeof frame.data);
+    size += frame.size();
   }
-  for (int i = 0; i < frame.size(); ++i) visit(frame.data[i]);
-}
+
+  // Leading zeros leave it alone.
+  [[nodiscard]] std::uint16_t crc() const {
+    std::uint16_t crc = 0;
+    for (const std::uint8_t byte : std::span(bytes).first(size)) crc = crc15_byte(crc, byte);
+    return crc;
+  }
+
+  std::array<std::uint8_t, 17> bytes;
+  std::size_t size;
+};
 
 int content_size(const Frame& frame) { return header_size(frame.extended) + 8 * frame.size(); }
 
 }  // namespace
 
-std::uint16_t crc15(const Frame& frame) {
-  std::uint16_t crc = 0;  // which leading zeros leave alone
-  for_each_byte(frame, 0, [&](std::uint8_t byte) { crc = crc15_byte(crc, byte); });
-  return crc;
-}
+std::uint16_t crc15(const Frame& frame) { return ContentBytes(frame).crc(); }
 
 WireBits encode(const Frame& frame) {
   WireBits bits;
@@ -71,20 +78,24 @@ Waveform waveform(const Frame& frame, int bits) {
 }
 
 int wire_length(const Frame& frame) {
-  std::uint32_t recent = 0;  // bits, newest lowest
-  unsigned stuffed = 0;
-  const auto count = [&](std::uint8_t byte) {
-    recent = recent << 8 | byte;
-    // A stuff bit takes the place of the bit before it, which can be part of no later run.
-    for (std::uint32_t ends = 0; (ends = runs_of_five(recent) & 0xFFU) != 0; ++stuffed)
-      recent ^= std::bit_floor(ends);
-  };
+  ContentBytes content(frame);
+  const unsigned crc = content.crc();
+  auto& [bytes, size] = content;
   // The padding at both ends alternates with its neighbours, so it is never stuffed.
-  for_each_byte(frame, 0b10101, count);
-  const unsigned crc = crc15(frame);
-  count(static_cast<std::uint8_t>(crc >> 7));
-  count(static_cast<std::uint8_t>(crc << 1 | (~crc & 1U)));
-  return content_size(frame) + kCrcBits + static_cast<int>(stuffed) + kTailBits;
+  bytes[0] |= frame.extended ? 0b10000000 : 0b10101000;
+  bytes[size++] = static_cast<std::uint8_t>(crc >> 7);
+  bytes[size++] = static_cast<std::uint8_t>(crc << 1 | (~crc & 1U));
+  bytes[size] = bytes[size + 1] = 0b01010101;
+
+  int stuffed = 0;
+  std::uint32_t recent = 0;  // bits, newest lowest
+  for (std::size_t i = 0; i < size; i += 3) {
+    recent = recent << 24 | bytes[i] << 16 | bytes[i + 1] << 8 | bytes[i + 2];
+    // A stuff bit takes the place of the bit before it, which can be part of no later run.
+    for (std::uint32_t ends = 0; (ends = runs_of_five(recent) << 8) != 0; ++stuffed)
+      recent ^= 1U << 23 >> std::countl_zero(ends);
+  }
+  return content_size(frame) + kCrcBits + stuffed + kTailBits;
 }
 
 int arbitration_loss_bit(std::uint32_t key, std::uint32_t other_key) {

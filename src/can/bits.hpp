@@ -77,7 +77,7 @@ std::uint16_t crc15(const Frame& frame);
 WireBits encode(const Frame& frame);
 // The first `bits` of those.
 Waveform waveform(const Frame& frame, int bits = kMaxFrameBits);
-// encode(frame).size, a byte at a time.
+// encode(frame).size, but quicker.
 int wire_length(const Frame& frame);
 // The wire bit at which the frame with the higher of two arbitration keys loses.
 int arbitration_loss_bit(std::uint32_t key, std::uint32_t other_key);
