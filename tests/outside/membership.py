@@ -74,9 +74,10 @@ def check_rejoins(history: History, bound: Bound) -> None:
 
 def slowest_crash_removal(history: History, bound: Bound) -> int:
     """From a member's crash to the first view without it, where it stayed down and the group stayed up."""
-    times = [0]
+    times, restarts = [0], Spans((t, t + 1) for _, t in history.holes())
     for stint in history.all_stints:
         if stint.removal and stint.end < stint.removal.t and not stint.excluded:
-            if not (~bound.health.failed[stint.node] | bound.stalled).touches(stint.end, stint.removal.t):
+            excuses = ~bound.health.failed[stint.node] | bound.stalled | restarts
+            if not excuses.touches(stint.end, stint.removal.t):
                 times.append(stint.removal.t - stint.end)
     return max(times)

@@ -104,6 +104,13 @@ def test_a_node_with_another_plan_is_refused_and_harms_nobody(fly, root, tmp_pat
     assert summary["late_between_correct"] == 0
 
 
+def test_a_node_that_cannot_send_does_not_blame_its_plan(fly, six):
+    faults = '{kind = "bus_off", node = "imu", bus = "both", at_ms = 100, for_ms = 500},'
+    faults += '{kind = "crash", node = "imu", at_ms = 110, restart_after_ms = 10}'
+    summary, history, _ = fly(faults, vehicle=six)
+    assert summary["plans_refused"] == [] and views(history, "imu", 2)
+
+
 def test_the_group_starts_without_a_computer_that_has_another_plan(fly, six):
     summary, history, _ = fly('{kind = "wrong_plan", node = "fc-a", at_power_on = true}', vehicle=six)
     assert summary["plans_refused"] == ["fc-a"] and summary["accepted"] == summary["submitted"] > 0

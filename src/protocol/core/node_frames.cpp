@@ -60,6 +60,7 @@ void Node::on_frame(const can::Event& event) {
   lines_.on_frame(event, !one_bus);
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
   hold_.on_frame(event.bus, use.kind >= kFirstHeld && context_.plan.topic_of(use) != kUrgentTopic);
+  if (lines_.unheard(event.bus)) plan_check_.on_error();
   plan_check_.on_frame(use, event);
   if (!is_ours(use, event.frame)) {
     on_stray(event);

@@ -27,7 +27,7 @@ class PlanCheck {
     busy_since_ = kNever;
   }
   void on_snapshot() { widen(Scope::all); }
-  // Faults may be why no snapshot comes.
+  // Faults may be why no snapshot comes, as when the node's own frames fail where it hears the group.
   void on_error() { busy_since_ = kNever; }
   void on_frame(const IdUse& use, const can::Event& event) {
     if (transmitter_.scope() != Scope::all && event.kind == can::EventKind::received)
