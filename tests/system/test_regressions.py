@@ -1,4 +1,7 @@
-"""The shipped scenarios, and shrunk runs that once broke a promise (journal/protocol-bugs.md)."""
+"""The shipped scenarios, and shrunk runs that once broke a promise.
+
+A seed soon stops reaching its bug, so these are only hard runs. Scripts in tests/recoveries guard the fixes.
+"""
 
 import json
 from pathlib import Path
