@@ -103,6 +103,10 @@ that can be mended. Four tests had passed only by the excuse. Each now requires 
 | A gap in the log before an accepted message (seed 502038) | Still a breach, now in both checkers. The log has "a line for each position", and the only hole allowed is a jump past all that was used. |
 | An accepted message that nobody delivers (seed 504439) | Still a breach. Every member of that view was correct when it excluded itself. |
 
+Dropping the rejoin's excuse showed a bug that it had hidden. Three computers that left together all excluded themselves,
+found no majority left, rejoined and did so again, for 300 ms, and the run held every promise. An exclusion now passes only if
+the node then stays out, and computers leave in turns by the clock, which needs no frame.
+
 **Figures that were too low.** `max_removal_us` lost 1 ms to a restart with the wrong plan, which made the node healthy for
 no time at all and so started the clock again. `max_latency_us` was low where equal payloads had no `accept`: the rule
 that passes over a message from before a rejoin looked only at the sender's *latest* join. After a further rejoin it took an

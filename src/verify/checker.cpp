@@ -114,7 +114,7 @@ void Checker::on_event(const record::Event& event) {
   } else if (event.kind == record::EventKind::excluded) {
     const bool by_choice =
         contains(situation.health().leaving, event.node) && !state_->submits.any_open(event.node);
-    if (!by_choice) state_->membership.on_excluded(event);
+    state_->membership.on_excluded(event, by_choice);
     state_->deliveries->on_left(event.node);
     situation.on_excluded(event.node);
     state_->membership.update();

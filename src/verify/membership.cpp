@@ -95,6 +95,11 @@ void Membership::judge_return(NodeId node) {
 }
 
 void Membership::on_view(Nanos at, NodeSet nodes, NodeSet members) {
+  // A node that is back in the same life has not left after all.
+  for_each_node(nodes, [&](NodeId node) {
+    const auto departure = std::exchange(departures_[node], std::nullopt);
+    if (departure && departure->life == context_.lives[node]) report_exclusion(*departure);
+  });
   const NodeSet owing = nodes & owing_views();
   for_each_node(failed_ & ~members, [&](NodeId removed) {
     if ((owing & counted_by_[removed]) == 0) return;
@@ -123,9 +128,17 @@ void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
   });
 }
 
-void Membership::on_excluded(const record::Event& event) {
+void Membership::on_excluded(const record::Event& event, bool by_choice) {
   if (!contains(beyond_suspicion(), event.node)) return;
+  if (by_choice) {
+    departures_[event.node] = event;
+    return;
+  }
   context_.situation.on_wronged(only(event.node));
+  report_exclusion(event);
+}
+
+void Membership::report_exclusion(const record::Event& event) {
   context_.breach(Promise::membership, "correct-excluded", event.at, [&]() -> CheckContext::Description {
     return {fmt::format("{} stopped being a member although it was correct", context_.name(event.node)),
             context_.line(event)};

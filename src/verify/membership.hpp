@@ -17,7 +17,8 @@ class Membership {
   // Call these before the situation takes note.
   void on_view(Nanos at, NodeSet nodes, NodeSet members);
   void on_new_view(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& view);
-  void on_excluded(const record::Event& event);
+  // `by_choice`: it has been told to leave, and has all its outcomes.
+  void on_excluded(const record::Event& event, bool by_choice);
 
  private:
   // When something began, in bus time and by the situation's clock.
@@ -37,6 +38,7 @@ class Membership {
   bool expired(const Onset& onset, Nanos allowed);
   void judge_removal(NodeId node);
   void judge_return(NodeId node);
+  void report_exclusion(const record::Event& event);
   [[nodiscard]] NodeSet owing_views() const;
   [[nodiscard]] NodeSet beyond_suspicion() const;
 
@@ -48,6 +50,7 @@ class Membership {
   std::array<Failure, kMaxNodes> failures_{};
   std::array<Onset, kMaxNodes> waits_{};
   std::array<NodeSet, kMaxNodes> counted_by_{};  // the nodes whose own latest view has this one
+  std::array<std::optional<record::Event>, kMaxNodes> departures_;  // exclusions that only leaving explains
   record::Fault last_fault_;
   Nanos next_due_ = kNever;
 };

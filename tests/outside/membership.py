@@ -50,7 +50,10 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
             # Its own leaving may take the run beyond the bound, so the instant before decides.
             if t == NEVER or t in health.removable[node] or t - 1 in bound.beyond_but_for_bursts:
                 continue
-            shuts_down = t == stint.end and t in health.leaving[node]
+            comes_back = any(
+                other.life == stint.life and other.got[0].pos > stint.got[0].pos for other in stints
+            )
+            shuts_down = t == stint.end and t in health.leaving[node] and not comes_back
             if shuts_down and not history.open_messages(node, stint.times[0], t):
                 continue
             check = "correct-excluded" if t == stint.end else "correct-removed"
@@ -63,6 +66,8 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
 def check_rejoins(history: History, bound: Bound) -> None:
     health = bound.health
     for node, outside in health.outside.items():
+        # It was back even if it left again at once, which is a breach of Membership.
+        outside &= ~Spans((stint.times[0], stint.times[0] + 1) for stint in history.stints[node])
         excused = health.incorrect[node] | health.no_quorum
         waiting = outside & ~excused & Spans([(0, history.end)])
         for start, end in waiting.pairs:

@@ -47,6 +47,11 @@ def test_a_node_that_has_left_but_still_runs_must_rejoin(off_at, checks):
     )
 
 
+def test_leaving_excuses_an_exclusion_only_if_the_node_does_go():
+    story = Story().fault("leave", 899, node="w").absence("w", 900, back=910)
+    assert story.write().checks() == {"correct-excluded"}
+
+
 def test_a_node_that_is_leaving_is_not_removed_before_it_asks():
     story = Story().fault("leave", 99, node="w").view(100, without="w").crash("w", 101)
     assert story.write().checks() == {"correct-removed"}

@@ -187,6 +187,24 @@ TEST_F(Membership, LeavingExcusesOnlyARefusalAtOnceAndNoTimeOutsideWhileStillRun
   EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
 }
 
+TEST_F(Membership, LeavingExcusesAnExclusionOnlyIfTheNodeDoesGo) {
+  fault(FaultKind::leave, kImu);
+  excluded(kImu);
+  view(members);
+  wait(10ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  view(kAll);
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
+}
+
+TEST_F(Membership, CatchesANodeThatIsSwitchedOffAfterLeavingWithAMessageOpen) {
+  submit(kRate);
+  wait(1ms);
+  fault(FaultKind::left, kImu);
+  crash(kImu);
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/left-early"));
+}
+
 TEST_F(Membership, ARestartWithTheWrongPlanDoesNotStartTheClockAgain) {
   crash(kSun);
   wait(1ms);

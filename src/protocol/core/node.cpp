@@ -106,10 +106,19 @@ bool Node::free_to_go() const {
   return outbox_.empty() && log_.settled() && may_leave() && !joining;
 }
 
+// Computers go in turns. Two that went together would each count on the other to stay.
+bool Node::turn_to_go() const {
+  if (!context_.is_computer()) return true;
+  const Nanos turn = 4 * context_.timing.round_period;
+  const Nanos cycle = turn * context_.plan.seats();
+  return (clock_.now() + cycle - turn * context_.seat) % cycle < turn * 3 / 8;
+}
+
 // A node that is in the view without being a member asks to be removed.
 void Node::review_leaving() {
   if (intent_ == Intent::gone || !free_to_go()) return;
   if (membership_.member()) {
+    if (!turn_to_go()) return;
     exclude();
     review_standing();
   }

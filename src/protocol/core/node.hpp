@@ -145,6 +145,7 @@ class Node : public Stack {
   void advance();
   void review_standing();
   void review_arrears();
+  [[nodiscard]] bool turn_to_go() const;
   void review_leaving();
   [[nodiscard]] bool free_to_go() const;
   [[nodiscard]] bool ready_to_join() const;
