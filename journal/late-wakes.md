@@ -42,7 +42,7 @@ true one. Ending the run with an error was the alternative, and would stop a gro
 
 | check | result |
 | --- | --- |
-| `compare_waking`, 4,000 fresh seeds and 600 relentless ones | None differs, and none had a late wake. |
+| `compare_waking`, 14,000 fresh seeds and 600 relentless ones | None differs, and none had a late wake. |
 | The engine patched to forget the `Interest` of the nodes in one wake in 5,000; 200 seeds | 177 had a late wake, and none differs. |
 | The same with one wake in 30,000; 1,500 seeds | 709 had a late wake, and none differs. |
 | The same on processes: Kestrel-9 for 3 s of `mission.toml` and of `storm.toml` | One and two repeats. History and log equal the eager ones. |
