@@ -56,6 +56,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
           .long_parts = static_cast<std::uint8_t>(parts > 1 ? parts : 0)},
          urgency(stream) + "submit");
   }
+  void wind_down(Nanos now) override { stack_->wind_down(now); }
   void stop(Nanos now) override { stack_->stop(now); }
   [[nodiscard]] protocol::Interest interest(bool callbacks) const override {
     return stack_->interest(callbacks);

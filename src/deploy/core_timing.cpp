@@ -96,7 +96,7 @@ Timing core_timing(const Vehicle& vehicle) {
   t.retry = std::max<Nanos>(4ms, 1200 * tick);
   t.hello = std::max(t.retry, 4 * std::popcount(vehicle.computers()) * t.frame);
   t.listen = std::min<Nanos>(12000 * tick, 40ms);
-  t.gather = std::ssize(vehicle.nodes) * t.frame + 3 * t.retry + std::ssize(vehicle.streams) * t.frame / 16;
+  t.gather = std::ssize(vehicle.nodes) * t.frame + 3 * t.retry;
   return t;
 }
 

@@ -96,6 +96,10 @@ Reply Software::take(const Turn& turn, EventRing log) {
       leave();
       follow_up();
       break;
+    case Order::wind_down:
+      stack_->wind_down(clock_.local(now_));
+      follow_up();
+      break;
     case Order::lose_power:
       if (disk_) disk_->lose_power(vehicle::Random(setup_.seed, kPowerLossDraw + node_, life_).next());
       break;

@@ -28,6 +28,7 @@ enum class Order : std::uint8_t {
   surge,       // class_index, factor
   disk_fault,  // disk_fault, flips
   leave,       // on purpose
+  wind_down,   // the run is nearly over
   lose_power,  // a kill follows
   stop,        // the run is over
 };

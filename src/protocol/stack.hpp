@@ -219,6 +219,9 @@ class Stack {
   virtual void leave(Nanos /*now*/) {}
   // False for a computer that a majority needs, or if the protocol cannot. leave() waits until it is true.
   [[nodiscard]] virtual bool may_leave() const { return false; }
+  // A stop() is coming. Refuses further submits and whatever has never been in a mailbox, so that the rest
+  // have the buses to reach their outcomes.
+  virtual void wind_down(Nanos /*now*/) {}
   // The node is being switched off in good order: every open submit gets its outcome now.
   virtual void stop(Nanos now) = 0;
 

@@ -165,7 +165,11 @@ void Simulation::drain() {
   const Nanos last = engine_.now() + kLongestDrain;
   protocol::Position positions = 0;
   Nanos changed = engine_.now();
+  bool warned = false;
   while (engine_.now() < last) {
+    if (engine_.now() >= last - kLongestDrain / 4 && !std::exchange(warned, true))
+      for_each_node(engine_.running(),
+                    [&](NodeId node) { engine_.order(node, {.order = node::Order::wind_down}); });
     advance(kDrainStep);
     engine_.survey();
     const Tail tail = tail_of(engine_);

@@ -26,8 +26,10 @@ bool is_guarded(Kind kind) {
     case Kind::promise:
     case Kind::list:   // the accept's check covers it
     case Kind::hello:  // these have a checksum
+    case Kind::founding:
     case Kind::disk:
     case Kind::snapshot:
+    case Kind::pressing_snapshot:
     case Kind::time:    // a Reading's seal covers it and its Marker
     case Kind::recall:  // these only ask for something true to be said again
     case Kind::catch_up:

@@ -216,6 +216,7 @@ class ClockBench {
     ClockNode& leader = *lives_[tip.leader];
     if (leader.tip.id != tip.id) leader.install(tip, false);
     if (leader.source->on_compose()) ++tip.clock_term;
+    each([&](ClockNode& node) { node.clock.on_vote({.at = node.context.now}); });
     ++tip.id.round;
     tip.view = only(kClockNodes) - 1;
   }

@@ -9,7 +9,7 @@ using Haste = Diffuser::Haste;
 
 namespace {
 
-constexpr After after(Kind kind, const can::Frame& frame) {
+constexpr After after_frame(Kind kind, const can::Frame& frame) {
   if (kind == Kind::recall) return Recall::times_in(frame) > 0 ? After::recall : After::call;
   if (kind == Kind::accept || kind == Kind::vote || kind == Kind::promise) return After::step;
   return kind < kFirstHeld ? After::repair : After::slow_frame;
@@ -58,16 +58,18 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::poll:
       return detector_.on_timer(polls_not_before(), hold_.until() + context_.timing.frame);
     case Timer::snapshot:
-      return snapshot_server_.on_timer();
+      return learner_.guessed() ? snapshot_server_.forget_asks() : snapshot_server_.on_timer(!in_touch());
     case Timer::marker:
       return time_source_.on_timer();
     case Timer::hello:
       if (deserted()) voter_.retire();
       if (!plan_check_.may_found()) asker_.ask_for_snapshot();
-      if (const auto founding = founder_.on_timer()) {
+      if (const auto foundings = founder_.on_timer()) {
         context_.marks.hit(Mark::cold_start);
-        install(*founding, std::nullopt);
-        snapshot_server_.announce();
+        const Founding& own = (*foundings)[context_.seat];
+        eras_.on_founded(own.era, own.backing);
+        install(own.tip(context_.plan), true);
+        snapshot_server_.announce(*foundings);
       }
       if (founder_.resigned()) exclude();
       return;
@@ -82,7 +84,7 @@ void Computer::on_own_timer(Timer timer) {
 // only once it has listened for them in vain.
 bool Computer::deserted() const {
   const Nanos listened = context_.now - std::max(arrears_.hearing_since(), detector_.heard_a_member());
-  return context_.now >= give_up_at() && listened > 2 * context_.timing.retry;
+  return !membership_.member() && context_.now >= give_up_at() && listened > 2 * context_.timing.retry;
 }
 
 // A follower that has been out of touch has missed some life-signs. If it is the group that has stalled, the
@@ -196,6 +198,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
   speaker_.on_frame(event.bus);
   if (share_of(header.kind).owner == Owner::seat) detector_.on_computer(header.owner);
   Node::on_control(header, event);
+  After after = after_frame(header.kind, event.frame);
   switch (header.kind) {
     case Kind::ask:
     case Kind::slow_ask:
@@ -227,28 +230,8 @@ void Computer::on_control(const Header& header, const can::Event& event) {
         detector_.on_voter(header.owner, event);
       break;
     case Kind::promise:
-      founder_.on_promise(header.owner, event.at);
-      if (const auto promise = read_promise(tip().digest, header, event.frame)) {
-        detector_.on_voter(header.owner, event);
-        const bool was_away = lines_.away();
-        lines_.on_in_step();
-        speaker_.on_promise(header.owner, *promise, event.bus);
-        if (promise->voted && (!voter_.latest() || voter_.latest()->ballot < *promise->voted))
-          asker_.on_vote(event.bus);
-        // The next owner is now bound to a proposal that it may never have heard.
-        if (promise->voted && event.kind == can::EventKind::sent &&
-            !has_bus(learner_.open_page().accept_on, event.bus))
-          diffuser_.owe_accept(Accept::of(learner_.open_round(), tip().digest, *voter_.latest()),
-                               bus_bit(event.bus), Haste::round);
-        if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
-        // Its sender found both buses silent, and this computer can confirm that of one.
-        const bool confirmed = (was_away || turns_.follows_silence(event, voter_.latest().has_value())) &&
-                               has_bus(reach_.uncut(lines_.alive()), event.bus);
-        if (!speaker_.standing() && (speaker_.deposed() || (speaker_.contested() && confirmed))) suspect();
-        open_round();
-      } else if (!in_touch() && (voter_.votes() || eras_.standing().backs)) {
-        asker_.ask_for_snapshot();  // the others are in another round, and may need its vote
-      }
+      // One that tells nothing new must not put off the turns of those that it is waiting for.
+      if (!on_promise(header, event)) after = After::repair;
       break;
     case Kind::open:
       if (header.fields != learner_.open_round() % kRoundsOpened) break;
@@ -272,7 +255,8 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       if (founder_.resigned()) exclude();
       break;
     case Kind::snapshot:
-      snapshot_server_.on_frame(header, event);
+    case Kind::pressing_snapshot:
+      snapshot_server_.on_frame(header, event, snapshots_.whole(event.bus), !in_touch());
       if (!voter_.votes()) founder_.on_commit(event.at);
       break;
     case Kind::time:
@@ -280,6 +264,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       time_source_.on_frame(header, event);
       if (time_source_.claims()) schedule_round(context_.now);
       break;
+    case Kind::founding:
     case Kind::mend:
     case Kind::list:
     case Kind::thrift:
@@ -288,9 +273,38 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     default:
       keeper_.on_frame(header, event);
   }
-  on_turn_event(event, after(header.kind, event.frame));
+  on_turn_event(event, after);
   if (header.kind == Kind::promise && voter_.promised().ballot > 0) propose_if_ready();
   if (header.kind == Kind::commit || header.kind == Kind::recall) turns_.look_soon();
+}
+
+// Returns whether it has moved the open round on.
+bool Computer::on_promise(const Header& header, const can::Event& event) {
+  founder_.on_promise(header.owner, event.at);
+  const auto promise = read_promise(tip().digest, header, event.frame);
+  if (!promise) {
+    // The others are in another round, and may need its vote.
+    if (!in_touch() && (voter_.votes() || eras_.standing().backs)) asker_.ask_for_snapshot();
+    return false;
+  }
+  detector_.on_voter(header.owner, event);
+  const bool was_away = lines_.away();
+  lines_.on_in_step();
+  const bool news = speaker_.on_promise(header.owner, *promise, event.bus);
+  if (promise->voted && (!voter_.latest() || voter_.latest()->ballot < *promise->voted))
+    asker_.on_vote(event.bus);
+  // The next owner is now bound to a proposal that it may never have heard.
+  if (promise->voted && event.kind == can::EventKind::sent &&
+      !has_bus(learner_.open_page().accept_on, event.bus))
+    diffuser_.owe_accept(Accept::of(learner_.open_round(), tip().digest, *voter_.latest()),
+                         bus_bit(event.bus), Haste::round);
+  if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
+  // Its sender found both buses silent, and this computer can confirm that of one.
+  const bool confirmed = (was_away || turns_.follows_silence(event, voter_.latest().has_value())) &&
+                         has_bus(reach_.uncut(lines_.alive()), event.bus);
+  if (!speaker_.standing() && (speaker_.deposed() || (speaker_.contested() && confirmed))) suspect();
+  open_round();
+  return news;
 }
 
 // A node that is in step asks about the open round, or at once about the last. Any other has been away, and
@@ -315,7 +329,10 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
     plan_check_.on_greeting(ask.asker - 1);
     founder_.on_greeting();
   }
-  if (ask.asker != 0 && ask.asker <= context_.plan.seats()) detector_.on_computer(ask.asker - 1);
+  if (ask.asker != 0 && ask.asker <= context_.plan.seats()) {
+    detector_.on_computer(ask.asker - 1);
+    if (header.kind == Kind::ask) founder_.on_ask(ask.asker - 1, event.at);
+  }
   if (ask.what != Ask::For::snapshot) {
     const bool hasty = header.kind == Kind::ask && is_current(ask);
     if (hasty && ask.what == Ask::For::cell && ask.asker != 0) proposer_.on_voter_ask(event.bus);
@@ -328,9 +345,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
     diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);
   const bool may_vote = ask.asker != 0 && (ask.subject != Ask::kNoTip || tip().id.round == 0);
   if (in_touch() || (voter_.votes() && !left_behind() && may_vote))
-    snapshot_server_.on_ask(ask, event.bus,
-                            in_touch() ? context_.timing.retry / 2 : 2 * context_.timing.frame,
-                            tip().id.round != 0 && context_.now - last_commit_ > context_.timing.no_quorum);
+    snapshot_server_.on_ask(ask, event.bus, !in_touch());
 }
 
 // The sender may have died, so computers repeat its urgent message too.
@@ -424,11 +439,18 @@ void Computer::on_admissions(NodeSet newcomers) {
   });
 }
 
-void Computer::after_install(const Snapshot& snapshot) {
-  if (snapshot.tip.id.round == 0) eras_.on_founded(snapshot.tip.id.era, snapshot.backings[context_.seat]);
+// It waits for the frame about its own seat, since a vote counts only from the next round that it enters.
+void Computer::on_founding(const Founding& founding) {
+  snapshot_server_.on_founding(founding);
+  if (founding.seat != context_.seat || founding.era <= tip().id.era) return;
+  if (founding.counted) eras_.on_founded(founding.era, founding.backing);
+  Node::on_founding(founding);
+}
+
+void Computer::after_install() {
   log_last_round();
-  snapshot_server_.on_install(snapshot);
-  if (snapshot.tip.id.round != 0) missed_round_ = context_.now;
+  snapshot_server_.forget_asks();
+  if (tip().id.round != 0) missed_round_ = context_.now;
   keeper_.on_skipped();
   diffuser_.forget();
   time_source_.on_install();

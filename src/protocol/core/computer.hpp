@@ -42,15 +42,17 @@ class Computer : public Node {
   void on_control(const Header& header, const can::Event& event) override;
   void on_error(const can::Event& event) override;
   void on_stray(const can::Event& event) override;
+  void on_founding(const Founding& founding) override;
   void on_own_timer(Timer timer) override;
   void after_message(CellNo cell, Novelty novelty, const can::Event& event) override;
   void after_advance(std::span<const Entry> entries, bool whole) override;
-  void after_install(const Snapshot& snapshot) override;
+  void after_install() override;
   void after_request() override { eras_.renew(membership_.nonce()); }
   [[nodiscard]] Era recorded_era() const override { return eras_.standing().era; }
   [[nodiscard]] bool on_probation() const override { return keeper_.on_probation(); }
   [[nodiscard]] bool deserted() const;
   void on_turn_event(const can::Event& event, Turns::After after);
+  bool on_promise(const Header& header, const can::Event& event);
   void on_ask(const Header& header, const can::Event& event);
   [[nodiscard]] bool is_current(const Ask& ask) const;
   void on_recall(Seat from, const can::Event& event);

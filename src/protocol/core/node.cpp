@@ -38,8 +38,8 @@ void Node::on_timer(Nanos now) {
 void Node::on_own_timer(Timer timer) {
   switch (timer) {
     case Timer::expiry:
-      while (const auto tag = transmitter_.take_expired()) {
-        if (tag->kind == Kind::data) outbox_.on_expired(tag->index);
+      while (const auto expired = transmitter_.take_expired()) {
+        if (expired->tag.kind == Kind::data) outbox_.on_expired(expired->tag.index, expired->loaded);
       }
       return;
     case Timer::line:
@@ -66,7 +66,7 @@ void Node::submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) {
   Listener& listener = context_.ports.listener;
   if (!membership_.member() || intent_ != Intent::stay)
     return listener.on_refuse(stream, serial, Refusal::not_member);
-  if (now - last_commit_ > context_.timing.no_quorum)
+  if (now - last_commit_ > context_.timing.no_quorum || !outbox_.can_stamp())
     return listener.on_refuse(stream, serial, Refusal::no_quorum);
   outbox_.submit(context_.plan.rank_of_stream[stream], serial, data);
   finish();
@@ -126,6 +126,12 @@ void Node::review_leaving() {
   intent_ = Intent::gone;
   membership_.leave();
   context_.ports.listener.on_left();
+}
+
+void Node::wind_down(Nanos now) {
+  context_.now = now;
+  outbox_.wind_down();
+  finish();
 }
 
 void Node::stop(Nanos now) {
@@ -223,32 +229,34 @@ void Node::advance() {
   if (toggled || !membership_.member()) review_standing();
 }
 
-void Node::install(const Snapshot& snapshot, std::optional<BusId> counters_from) {
+void Node::install(const Tip& later, bool own) {
   context_.marks.hit(Mark::snapshot);
   plan_check_.on_snapshot();
-  const bool stays = snapshot.tip.id.era == tip().id.era && contains(snapshot.tip.view, context_.self);
+  const bool stays = later.id.era == tip().id.era && contains(later.view, context_.self);
   if (!stays) exclude();
+  if (later.id.era != tip().id.era) outside_since_ = context_.now;
   if (!membership_.member()) membership_.leave();
-  const bool founding = snapshot.tip.id.round == 0;
+  const bool founding = later.id.round == 0;
   if (tip().known() && !founding) replays_.on_deaf(context_.now);
   pool_.begin_install(founding);
-  if (counters_from) snapshots_.install(*counters_from, pool_);
-  learner_.install(snapshot.tip);
+  if (!founding) snapshots_.install(pool_);
+  learner_.install(later);
   arrears_.on_round();
   // An era's first round waits for everyone's request.
   last_commit_ = context_.now + (founding ? context_.timing.gather : Nanos{0});
   followed_whole_ = false;
   asker_.on_advance();
-  clock_.on_install(!counters_from);
+  clock_.on_install(own);
   log_.on_skipped();
   outbox_.on_advance(Outbox::Counters::behind);
-  after_install(snapshot);
+  after_install();
   learner_.turn_page();
   review_standing();
 }
 
 void Node::exclude() {
   if (!membership_.member()) return;
+  outside_since_ = context_.now;
   membership_.leave();
   outbox_.close();
   log_.on_excluded();
@@ -273,14 +281,22 @@ void Node::review_arrears() {
 bool Node::ready_to_join() const {
   const bool keeps_up =
       followed_whole_ && learner_.lag() == 0 && context_.now - listening_since_ >= context_.timing.listen;
-  return clock_.sound() && !free_to_go() &&
+  // The clock needs several frames in a row from a leader that lasts, and a node must not stay out for that.
+  const Nanos waited = context_.now - std::max(outside_since_, arrears_.hearing_since());
+  return (clock_.sound() || waited > 2 * context_.timing.exclusion) && !free_to_go() &&
          ((keeps_up && !on_probation() && !thrift_.lacks_listed()) || tip().view == 0);
 }
 
 void Node::review_standing() {
-  if (context_.now >= give_up_at()) return exclude();
-  if (membership_.member()) return context_.timers.set(Timer::standing, give_up_at());
-  if (!tip().known()) return;
+  if (membership_.member()) {
+    // While a majority of voters is at work on a round, the group has not gone on without it, and errors may
+    // hide such a majority. Only a deadlock outlasts that for long, and a new era ends it.
+    const Nanos exclusion = context_.timing.exclusion;
+    const Nanos hope = std::max(arrears_.heard_a_majority(), lines_.last_disturbance());
+    const Nanos until = std::clamp(hope + exclusion, give_up_at(), give_up_at() + 9 * exclusion);
+    return context_.now < until ? context_.timers.set(Timer::standing, until) : exclude();
+  }
+  if (!tip().known() || context_.now >= give_up_at()) return;
   membership_.request(ready_to_join(), recorded_era());
   after_request();
   context_.timers.set(Timer::standing, context_.now + context_.timing.retry / 4);

@@ -36,6 +36,7 @@ class Node : public Stack {
   bool fetch_latest(Nanos now) final;
   void leave(Nanos now) final;
   [[nodiscard]] bool may_leave() const final;
+  void wind_down(Nanos now) final;
   void stop(Nanos now) final;
   // For a simulator to give as its interest(). It is not virtual, so that firmware does not link it.
   [[nodiscard]] Interest least_interest(bool callbacks) const;
@@ -62,11 +63,12 @@ class Node : public Stack {
   virtual void on_error(const can::Event& event);
   // A frame that means nothing to the protocol. It has still taken up the bus.
   virtual void on_stray(const can::Event& /*event*/) {}
+  virtual void on_founding(const Founding& founding);
   virtual void on_own_timer(Timer timer);
 
   virtual void after_message(CellNo /*cell*/, Novelty /*novelty*/, const can::Event& /*event*/) {}
   virtual void after_advance(std::span<const Entry> /*entries*/, bool /*whole*/) {}
-  virtual void after_install(const Snapshot& /*snapshot*/) {}
+  virtual void after_install() {}
   virtual void after_request() {}
   // The learner may have verified the open round's proposal.
   virtual void consider_proposal() {}
@@ -79,7 +81,8 @@ class Node : public Stack {
 
   void settle();
   void exclude();
-  void install(const Snapshot& snapshot, std::optional<BusId> counters_from);
+  // Jumps to the snapshot that it has just completed, or to the start of an era, which may be its `own`.
+  void install(const Tip& later, bool own = false);
   [[nodiscard]] const Tip& tip() const { return learner_.tip(); }
   [[nodiscard]] Nanos give_up_at() const;
   // It has followed a round lately, and knows of no later one.
@@ -153,7 +156,8 @@ class Node : public Stack {
 
   Intent intent_ = Intent::stay;
   Nanos listening_since_{};
-  bool followed_whole_ = false;  // the last round
+  Nanos outside_since_ = kLongAgo;  // of the present era
+  bool followed_whole_ = false;     // the last round
 };
 
 }  // namespace kestrel::protocol::core

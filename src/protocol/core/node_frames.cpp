@@ -105,15 +105,16 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   const bool first_here = news || !has_bus(cell.carried, event.bus);
   // Only proposers need to know others' frames.
   const NodeId sender = plan.channels[rank].node;
-  const bool remembers = news && (context_.is_computer() || sender == context_.self);
+  const bool remembers = context_.is_computer() || sender == context_.self;
   const bool filtered = remembers && use.kind == Kind::data;
-  const bool replayed = filtered && !plan.urgent(rank) && replays_.seen(message->cell, event.frame);
-  if (news) on_new_message(*message, use, event, replayed);
-  if (filtered && !plan.urgent(rank)) replays_.remember(message->cell, event.frame, event.at);
-
-  if (remembers && use.extended && plan.channels[rank].first_id != 0 && cell.masked == message->masked)
+  if (news)
+    on_new_message(*message, use, event, filtered && replays_.seen(message->cell, event.frame, event.at));
+  if (filtered && (news || (last_lap && use.extended)))
+    replays_.remember(message->cell, event.frame, event.at);
+  if (remembers && news && use.extended && plan.channels[rank].first_id != 0 &&
+      cell.masked == message->masked)
     replays_.remember_short_form(pool_.message(message->cell), event.at);
-  if (filtered && plan.urgent(rank) && cell.credible) replays_.on_outranked(sender, event.at);
+  if (filtered && news && plan.urgent(rank) && cell.credible) replays_.on_outranked(sender, event.at);
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
 
   if (!plan.urgent(rank)) {
@@ -221,14 +222,17 @@ void Node::on_control(const Header& header, const can::Event& event) {
         membership_.on_life_sign_due();
       return hold_.extend(Recall::times_in(event.frame) == 0 ? here : hold_.buses() & here, event.at);
     case Kind::accept:
+      clock_.on_vote(event);
       return on_accept(header, event);
     case Kind::commit:
       return on_commit(header, event);
     case Kind::vote:
+      clock_.on_vote(event);
       if (has_bus(hold_.buses(), event.bus) && !learner_.awaits_commit_on(event.bus))
         asker_.on_vote(event.bus);
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::promise:
+      arrears_.on_voter(header.owner);
       asker_.on_promise();
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::open:
@@ -251,6 +255,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
       replays_.on_outranked(header.owner, event.at);
       return on_list_or_join(plan.channels[plan.member(header.owner)].first_cell, event);
     case Kind::snapshot:
+    case Kind::pressing_snapshot:
       return on_snapshot(header, event);
     case Kind::time:
     case Kind::time_ask:
@@ -261,6 +266,9 @@ void Node::on_control(const Header& header, const can::Event& event) {
       if (const auto ask = Ask::read(context_.plan, header, event.frame)) asker_.on_slow_ask(*ask, event.bus);
       return;
     case Kind::vouch:
+      return;
+    case Kind::founding:
+      if (const auto founding = Founding::read(plan, header, event.frame)) on_founding(*founding);
       return;
     case Kind::hello:
       return on_hello(header, event);
@@ -273,6 +281,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
 void Node::on_hello(const Header& header, const can::Event& event) {
   const auto hello = Hello::read(context_.plan, header, event.frame);
   if (hello) plan_check_.on_hello();
+  if (hello && hello->votes) arrears_.on_voter(header.owner);
   const bool stalled = event.at - last_commit_ > context_.timing.longest_lull();
   if (hello && hello->resigned && hello->standing.era >= tip().id.era && stalled) exclude();
 }
@@ -319,10 +328,14 @@ bool Node::round_under_way() const {
 
 // A node that keeps up has no use for another's snapshot, although the snapshot may be a round ahead of it.
 void Node::on_snapshot(const Header& header, const can::Event& event) {
-  const auto snapshot = snapshots_.on_frame(header, event);
-  if (!snapshot || snapshot->tip.id <= tip().id) return;
-  const bool next = snapshot->tip.id == RoundId{tip().id.era, learner_.open_round()};
-  if (!next || !learner_.decided() || asker_.hopeless()) install(*snapshot, event.bus);
+  const std::optional<Tip> later = snapshots_.on_frame(header, event);
+  if (!later || later->id <= tip().id) return;
+  const bool next = later->id == RoundId{tip().id.era, learner_.open_round()};
+  if (!next || !learner_.decided() || asker_.hopeless()) install(*later);
+}
+
+void Node::on_founding(const Founding& founding) {
+  if (founding.era > tip().id.era) install(founding.tip(context_.plan));
 }
 
 }  // namespace kestrel::protocol::core

@@ -32,6 +32,8 @@ enum class Kind : std::uint8_t {
   poll,
   list,
   hello,
+  founding,
+  pressing_snapshot,  // one that a stalled round may need, or for which prompt data has left no room
   time,
   time_ask,
   join,

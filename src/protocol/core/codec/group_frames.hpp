@@ -50,6 +50,14 @@ struct Join {
   }
 };
 
+// Its `seal` becomes a hash of the plan, the header and its other fields.
+can::Frame sealed_frame(const Plan& plan, const Header& header, auto fields) {
+  fields.seal = 0;
+  fields.seal = static_cast<std::uint32_t>(
+      hash(plan.fingerprint, header.kind, header.owner, header.fields, encode(fields)));
+  return make_frame(plan, header, encode(fields), sizeof(Word));
+}
+
 struct Hello {
   Standing standing;
   bool votes = false;     // in the era that it last followed
@@ -66,10 +74,7 @@ struct Hello {
 
   // The identifier holds `standing.call`.
   [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat) const {
-    Hello hello = *this;
-    hello.seal = 0;
-    hello.seal = static_cast<std::uint32_t>(hash(plan.fingerprint, seat, standing.call, encode(hello)));
-    return make_frame(plan, {Kind::hello, seat, standing.call, true}, encode(hello), sizeof(Word));
+    return sealed_frame(plan, {Kind::hello, seat, standing.call, true}, *this);
   }
   static std::optional<Hello> read(const Plan& plan, const Header& header, const can::Frame& frame) {
     auto hello = decode<Hello>(word_of(frame.data));
@@ -77,6 +82,36 @@ struct Hello {
     return hello.frame(plan, header.owner) == frame ? std::optional(hello) : std::nullopt;
   }
 };
+
+// "This era has been founded, and its founder counted that seat's backing with this nonce." There is one for
+// each seat, and any of them gives a node the era's first state.
+struct Founding {
+  Era era = 0;
+  Nonce call = 0;
+  Seat seat = 0;
+  bool counted = false;
+  Nonce backing = 0;
+  std::uint32_t seal = 0;
+  constexpr void each(auto field) {
+    field(era, kEraBits), field(seat, 4), field(counted, 1), field(backing, kBackingNonceBits),
+        field(seal, 19);
+  }
+
+  [[nodiscard]] Tip tip(const Plan& plan) const {
+    return {{era, 0}, hash(plan.fingerprint, era, call), era_base(era), 0, founder_of(era, plan.seats())};
+  }
+  // The identifier holds `call`. Any computer may repeat it.
+  [[nodiscard]] can::Frame frame(const Plan& plan, Seat sender) const {
+    return sealed_frame(plan, {Kind::founding, sender, call, true}, *this);
+  }
+  static std::optional<Founding> read(const Plan& plan, const Header& header, const can::Frame& frame) {
+    auto founding = decode<Founding>(word_of(frame.data));
+    founding.call = header.fields;
+    const bool sound = founding.seat < plan.seats() && founding.frame(plan, header.owner) == frame;
+    return sound ? std::optional(founding) : std::nullopt;
+  }
+};
+using Foundings = std::array<Founding, kMaxSeats>;  // by seat
 
 // "I heard this node at this time", for a computer that shares no bus with it.
 struct Vouch {

@@ -56,8 +56,10 @@ constexpr IdShare share_of(Kind kind) {
     case Kind::time_ask:
       return {Owner::shared, 0, 1};
     case Kind::hello:
+    case Kind::founding:
       return {Owner::seat, 0, 1};
     case Kind::snapshot:
+    case Kind::pressing_snapshot:
       return {Owner::seat, 0, 4};
     case Kind::life_sign:
     case Kind::poll:

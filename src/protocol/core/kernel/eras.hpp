@@ -54,7 +54,7 @@ class Eras {
   [[nodiscard]] const Standing& standing() const { return standings_[self_]; }
   [[nodiscard]] const Standing& standing(Seat seat) const { return standings_[seat]; }
   [[nodiscard]] bool needs_disk() const { return backing_ && records_; }
-  [[nodiscard]] Seat founder(Era era) const { return static_cast<Seat>((era - 1) % seats_); }
+  [[nodiscard]] Seat founder(Era era) const { return founder_of(era, seats_); }
   // They would be enough() if every disk worked.
   [[nodiscard]] bool quorum(SeatSet seats) const;
   [[nodiscard]] bool enough(SeatSet seats) const;

@@ -20,6 +20,7 @@ inline constexpr int kMaxSeats = 9;
 
 constexpr SeatSet seat_bit(Seat seat) { return static_cast<SeatSet>(1U << seat); }
 constexpr int majority_of(int seats) { return seats / 2 + 1; }
+constexpr Seat founder_of(Era era, int seats) { return static_cast<Seat>((era - 1) % seats); }
 
 struct RoundId {
   Era era = 0;

@@ -87,6 +87,13 @@ void Receipts::add(StreamId stream, Serial serial) {
   ++launched_;
 }
 
+void Receipts::withdraw(StreamId stream, Serial serial) {
+  settle([&](const Receipt& receipt) {
+    return receipt.stage == Stage::launched && receipt.stream == stream && receipt.serial == serial;
+  });
+  --launched_;
+}
+
 void Receipts::place(Stage stage, Position from, Position position, const Entry& entry) {
   Receipt* receipt = std::ranges::find_if(receipts_, [&](const Receipt& candidate) {
     return candidate.stream == entry.stream && candidate.stage == stage && candidate.position == from;
@@ -162,6 +169,8 @@ bool Receipts::unfold(Receipt& run, const Page& page) {
 
 void Receipts::on_synced(Seat seat, Range range) {
   frontier_.on_synced(seat, range);
+  if (range.first <= inquest_.unbroken_to && range.end <= era_base_)
+    inquest_.unbroken_to = std::max(inquest_.unbroken_to, range.end);
   for (Receipt& receipt : receipts_) {
     if (!receipt.delivered()) continue;
     if (receipt.position < range.first) receipt.beyond |= seat_bit(seat);
@@ -171,12 +180,14 @@ void Receipts::on_synced(Seat seat, Range range) {
 }
 
 // A message also waits for those before it, so that losing f disks leaves no hole below an accepted message.
-// But it is not made late by them, since a hole may take long to fill or be there for good.
+// But it is not made late by them, since a hole may take long to fill. In an era that has ended a hole may be
+// there for good, and nothing above it is accepted.
 void Receipts::accept() {
   const Timing& timing = context_.timing;
   const Nanos longest = timing.sync_period * 9 / 8 + timing.disk_sync;
   const auto safe = [&](const Receipt& receipt) {
-    return receipt.stage == Stage::placed && std::popcount(receipt.holders) > context_.plan.crashes;
+    return receipt.stage == Stage::placed && std::popcount(receipt.holders) > context_.plan.crashes &&
+           (!ended(receipt) || receipt.position < inquest_.unbroken_to);
   };
   const auto patience = [&](const Receipt& receipt) {
     return longest - (ticks() - receipt.placed_at) * kTick;
@@ -197,15 +208,18 @@ void Receipts::accept() {
   if (any_ended() && context_.now < inquest_.closes) {
     next = std::min(next, inquest_.closes);
   } else if (any_ended() && std::popcount(inquest_.witnesses) > context_.plan.crashes) {
-    give_up_if([&](const Receipt& open) { return ended(open) && open.position >= inquest_.logged_to; });
+    give_up_if([&](const Receipt& open) {
+      const bool above_a_hole = std::popcount(open.holders) > context_.plan.crashes;
+      return ended(open) && (open.position >= inquest_.logged_to || above_a_hole);
+    });
   }
   context_.timers.set(Timer::accept, next);
 }
 
 void Receipts::begin_era(Era era) {
   era_base_ = era_base(era);
+  inquest_ = {.closes = context_.now + inquest_time(context_.timing), .unbroken_to = frontier_.position()};
   frontier_.raise(era_base_);
-  inquest_ = {.closes = context_.now + inquest_time(context_.timing)};
   waiting_since_ = context_.now;
   accept();
 }
@@ -239,18 +253,20 @@ void Receipts::give_up() {
   launched_ = 0;
 }
 
-// The inquest spares the bus a search by every sender for what no disk has. One search from the lowest run
-// serves them all.
+// The present era's orphans come first, since the search for an ended era's may be long and in vain. The
+// inquest spares the bus most of those. One search from the lowest run serves all runs.
 std::optional<Position> Receipts::search_from() const {
+  std::optional<Position> oldest;
   std::optional<Position> lowest;
   for (const Receipt& receipt : receipts_) {
     if (ended(receipt) && context_.now < inquest_.closes) continue;
-    if (receipt.stage == Stage::orphan) return receipt.position;
+    if (receipt.stage == Stage::orphan && !ended(receipt)) return receipt.position;
+    if (receipt.stage == Stage::orphan && !oldest) oldest = receipt.position;
     const bool written = std::popcount<SeatSet>(receipt.holders | receipt.beyond) > context_.plan.crashes;
     if (receipt.stage == Stage::run && written)
       lowest = std::min(lowest.value_or(kEndOfLog), receipt.position);
   }
-  return lowest;
+  return oldest ? oldest : lowest;
 }
 
 bool Receipts::may_search() const {

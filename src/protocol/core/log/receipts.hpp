@@ -17,6 +17,7 @@ class Receipts {
   [[nodiscard]] bool crowded() const { return receipts_.size() + reserve() >= receipts_.capacity(); }
   [[nodiscard]] bool empty() const { return receipts_.empty(); }
   void add(StreamId stream, Serial serial);
+  void withdraw(StreamId stream, Serial serial);
 
   // The application has been given these entries.
   void on_delivered(Position first, std::span<const Entry> entries) {
@@ -85,6 +86,7 @@ class Receipts {
   // What the disks say of the era that has ended.
   struct Inquest {
     Nanos closes = kLongAgo;
+    Position unbroken_to = 0;
     Position logged_to = 0;
     SeatSet witnesses = 0;
   };

@@ -103,6 +103,22 @@ bool Learner::discard_payloads() {
   return !narrowed;
 }
 
+// A commit that fits no proposal may be a replay.
+void Learner::doubt_lag() {
+  if (decided_) return;
+  lag_ = 0;
+  Page& page = pages_[open_round() % kRoundsNamed];
+  page.commit.reset();
+  page.commit_on = 0;
+}
+
+void Learner::discard_lists() {
+  for (const CellNo cell : batch_.cells()) {
+    if (context_.plan.rank_of_cell[cell] == context_.plan.list && !pool_[cell].verified) pool_[cell] = {};
+  }
+  inspect();
+}
+
 // Of the channel's next message, which begins in that cell. A long one is joined at the front of `room`.
 inline Entry Learner::entry_of(const ChannelPlan& channel, CellNo first, Nanos latest_vehicle_time,
                                std::span<std::uint8_t>& room) const {
@@ -123,6 +139,7 @@ inline Entry Learner::entry_of(const ChannelPlan& channel, CellNo first, Nanos l
 std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
   const Plan& plan = context_.plan;
   const bool whole = grasp_ == Grasp::verified;
+  guessed_ = !whole && batch_.lists() != 0;
   entries_.clear();
   std::span<std::uint8_t> room = joined_;
   int parts_left = 0;
@@ -164,6 +181,7 @@ std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
 void Learner::install(const Tip& tip) {
   const int heard = tip.id.round == 0 ? 0 : static_cast<int>((latest_ - tip.id.round) % kRoundsNamed);
   tip_ = tip;
+  guessed_ = false;
   lag_ = heard < kRoundsNamed - kRoundsKept ? heard : 0;
   for (int ahead = lag_ + (tip.id.round == 0 ? 0 : 1); ahead < kRoundsNamed; ++ahead)
     pages_[(open_round() + ahead) % kRoundsNamed] = {};

@@ -41,9 +41,10 @@ class Learner {
   // Something that the proposal names is wrong here. It drops what is disputed, or else all, and returns
   // whether all.
   bool discard_payloads();
+  void discard_lists();
   // Nobody has the rounds that it seemed to have missed. If it really has, the next commit will show it
   // again.
-  void doubt_lag() { lag_ = decided_ ? lag_ : 0; }
+  void doubt_lag();
   // Ends the open round, which must be decided and readable. Returns its entries if it was verified.
   std::span<const Entry> advance(Nanos latest_vehicle_time);
   void install(const Tip& tip);
@@ -65,6 +66,8 @@ class Learner {
     const Page& last = page(tip_.id.round);
     return last.commit && (last.commit_on & bus_bit(bus)) == 0 && grasp_ == Grasp::nothing;
   }
+  // It has skipped the last round on lists that no hash has confirmed, so its state may be wrong.
+  [[nodiscard]] bool guessed() const { return guessed_; }
   // How many rounds, the open one included, others seem to have ended.
   [[nodiscard]] int lag() const { return lag_; }
 
@@ -85,6 +88,7 @@ class Learner {
   std::span<std::uint8_t> joined_;  // the bytes of the long messages among them
   Grasp grasp_ = Grasp::nothing;
   bool decided_ = false;
+  bool guessed_ = false;
   int lag_ = 0;
   int latest_ = 0;  // the round of the last commit heard
 };

@@ -87,6 +87,32 @@ void Outbox::close() {
   arm();
 }
 
+bool Outbox::may_be_out(const Own& own) const {
+  return own.exposed ||
+         (own.launched && !own.queued() && !transmitter_.untouched({Kind::data, cell_of(own)}));
+}
+
+// A stream's messages are ordered in turn, so a frame that never goes rules out all that follow it.
+void Outbox::wind_down() {
+  winding_down_ = true;
+  for (Lane& stream : lanes_) {
+    const Own* first = std::ranges::find_if(
+        messages_, [&](const Own& own) { return own.rank == stream.rank && !may_be_out(own); });
+    if (first == messages_.end()) continue;
+    first -= first->part;
+    messages_.erase_if([&](const Own& own) {
+      if (own.rank != stream.rank || &own < first) return false;
+      if (own.launched) transmitter_.cancel({Kind::data, cell_of(own)});
+      if (own.part > 0) return true;
+      if (own.launched) log_.on_withdrawn(context_.plan.channels[own.rank].stream, own.serial);
+      refuse(own, Refusal::queue_full);
+      return true;
+    });
+  }
+  unlaunched_.clear();
+  arm();
+}
+
 void Outbox::refuse(const Own& own, Refusal reason) {
   context_.ports.listener.on_refuse(context_.plan.channels[own.rank].stream, own.serial, reason);
 }
@@ -102,7 +128,7 @@ void Outbox::submit(Rank rank, Serial serial, ByteSpan data) {
   Lane& stream = lane(rank);
   if (stream.admit_at - context_.now > channel.admit_period * (channel.admit_depth - 1))
     return refuse(own, Refusal::over_rate);
-  if (stream.open == channel.backlog) return refuse(own, Refusal::queue_full);
+  if (stream.open == channel.backlog || winding_down_) return refuse(own, Refusal::queue_full);
   const bool first_in_line = stream.open * channel.parts == pool_.ahead(rank, stream.next_sequence);
   if (first_in_line && !log_.has_room(channel.stream)) return refuse(own, Refusal::queue_full);
   if (channel.stands_in) release_reserve();
@@ -209,6 +235,7 @@ void Outbox::feed(Rank rank) {
 
 void Outbox::resend(Own& own) {
   ++own.resends;
+  own.exposed = true;
   context_.marks.hit(Mark::resend);
   if (context_.plan.channels[own.rank].parts == 1) return send(own, false);
   own.resend_at = kNever;
@@ -224,6 +251,7 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const ClassPlan& of_class = plan.class_of(own.rank);
   const Nanos now = clock_.now();
   const CellNo cell = cell_of(own);
+  own.exposed = may_be_out(own);
   const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
   own.resend_at = kNever;
   own.progress = Progress::waiting;
@@ -238,7 +266,7 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
     const can::Frame frame = short_frame(plan, message);
     terms.expires = context_.now + left;
     // This one goes long, and a life-sign frees the short form for those that follow.
-    const bool seen = replays_.seen(cell, frame);
+    const bool seen = replays_.seen(cell, frame, context_.now);
     if (seen) context_.timers.set(Timer::life_sign, context_.now);
     if (!seen && !can::fragile(frame)) {
       terms.place += plan.channels.size();
@@ -278,13 +306,14 @@ bool Outbox::park(Own& own) {
   return own.parked;
 }
 
-void Outbox::on_expired(CellNo cell) {
+void Outbox::on_expired(CellNo cell, bool loaded) {
   Own* own = in_cell(cell);
   if (own == nullptr || park(*own)) return;
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= own->carried[bus] == kLongAgo ? bus_bit(bus) : 0;
   const Own before = *own;
   send(*own, false, !before.out() || buses == 0 ? kBothBuses : buses);
+  own->exposed = before.exposed || loaded;
   own->resend_at = before.resend_at;
   if (before.out()) own->progress = Progress::out;
 }

@@ -19,13 +19,15 @@ class Outbox {
   void open();
   // It no longer is. What was launched is now the log's to settle, and the rest is refused.
   void close();
+  // It takes no more, and refuses what no node can have or ever order.
+  void wind_down();
   void submit(Rank rank, Serial serial, ByteSpan data);
   // A bus has carried the message in that cell, from here or from a relay.
   void on_carried(CellNo cell, const can::Event& event);
   // Some frame of this node's has shown it alive.
   void on_heard(Nanos at) { heard_ = at; }
 
-  void on_expired(CellNo cell);
+  void on_expired(CellNo cell, bool loaded);
   // Some node lacks that part of a long message.
   void repeat(CellNo cell);
   void on_recall(const can::Event& event);
@@ -40,6 +42,8 @@ class Outbox {
   // `round_ends`: until then a round is under way, which may yet name its urgent messages.
   void on_timer(Nanos round_ends);
 
+  // Nobody would believe a message from a member that has never had the time.
+  [[nodiscard]] bool can_stamp() const { return clock_.sound() || last_date_ != kLongAgo; }
   [[nodiscard]] bool empty() const { return messages_.empty(); }
   // It will act on the next commit.
   [[nodiscard]] bool awaits_commit() const;
@@ -72,6 +76,7 @@ class Outbox {
     std::uint8_t rounds_passed = 0;  // since a bus last carried it
     Progress progress = Progress::waiting;
     bool launched = false;
+    bool exposed = false;   // an earlier frame of it has been in a mailbox
     bool recalled = false;  // once: that copy is like the computers', and merges
     bool presumed = false;  // ordered, by guessed counters: it is neither sent nor forgotten
     bool parked = false;    // until the next commit
@@ -97,6 +102,7 @@ class Outbox {
   [[nodiscard]] Own* in_cell(CellNo cell) const;
   [[nodiscard]] std::span<Own> parts_of(Own& own) const;
   [[nodiscard]] bool fits_window(Rank rank) const;
+  [[nodiscard]] bool may_be_out(const Own& own) const;
   void launch(Own& first);
   void launch_part(Own& own);
   void take_unlaunched(Rank rank, auto visit);
@@ -125,6 +131,7 @@ class Outbox {
   List<Own> messages_;     // in submit order
   List<Part> unlaunched_;  // the further parts of those that are not yet launched
   std::span<Lane> lanes_;
+  bool winding_down_ = false;
   Nanos heard_ = kLongAgo;
   Nanos released_ = kLongAgo;  // when it last gave a new message to the transmitter
   // Stands in while the clock is not sound. Nobody would believe a date before that of an ordered message.

@@ -8,7 +8,7 @@ ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
       outranked_(arena.take<Nanos>(std::popcount(senders))),
       first_(arena.take<std::uint16_t>(plan.channels.size())) {
   std::size_t count = 0;
-  for (Rank rank = plan.list; rank < plan.channels.size(); ++rank) {
+  for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
     const ChannelPlan& channel = plan.channels[rank];
     if (channel.role != Role::stream || !contains(senders, channel.node)) continue;
     if (!first_.empty()) first_[rank] = static_cast<std::uint16_t>(count);
@@ -31,8 +31,10 @@ void ReplayFilter::remember_short_form(Message message, Nanos at) {
   remember(message.cell, short_frame(plan_, message), at);
 }
 
-bool ReplayFilter::seen(CellNo cell, const can::Frame& frame) const {
+bool ReplayFilter::seen(CellNo cell, const can::Frame& frame, Nanos now) const {
   const Sighting& last = sighting(cell, frame);
+  if (const Rank rank = plan_.rank_of_cell[cell]; plan_.urgent(rank))
+    return now - last.at > shelf_life(plan_.class_of(rank)) && last.print == print_of(frame);
   const Nanos outranked = outranked_at(plan_.channel_of(cell).node);
   if (!frame.extended && deaf_until_ > outranked) return true;
   return last.print == print_of(frame) && last.at > outranked;

@@ -1,7 +1,10 @@
-// Remembers the slow data frames that a node has sent since it last sent something more urgent. A babbler
-// replays its most urgent recent frame, so any slow data that it replays is among these. A computer proposes
-// no frame that it has seen there, and a healthy sender never sends one: it first sends a life-sign, which
-// empties the memory.
+// Remembers a node's latest data frames. A babbler replays its most urgent recent frame, so any slow data
+// that it replays has come since its last life-sign or urgent message. A computer proposes no frame that it
+// has seen in that time, and a healthy sender never sends one: it first sends a life-sign, which empties the
+// memory.
+//
+// An urgent frame is often repeated at once. Its stamp tells a later replay, except when it has wrapped, so
+// for these the filter remembers when each was first heard.
 #pragma once
 
 #include <span>
@@ -24,10 +27,12 @@ class ReplayFilter {
   // It may have missed frames until now, so it doubts each sender's short frames until that one's next
   // life-sign.
   void on_deaf(Nanos until) { deaf_until_ = until; }
-  // Both of these take a data frame of a slow stream.
-  [[nodiscard]] bool seen(CellNo cell, const can::Frame& frame) const;
+  // Both of these take a data frame.
+  [[nodiscard]] bool seen(CellNo cell, const can::Frame& frame, Nanos now) const;
   void remember(CellNo cell, const can::Frame& frame, Nanos at) {
-    sighting(cell, frame) = {at, print_of(frame)};
+    Sighting& last = sighting(cell, frame);
+    const std::uint32_t print = print_of(frame);
+    if (print != last.print || !plan_.urgent(plan_.rank_of_cell[cell])) last = {at, print};
   }
 
   // A message that came in the long form may have gone out short before, unheard here.

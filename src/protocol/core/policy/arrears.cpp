@@ -27,6 +27,12 @@ void Arrears::on_round() {
   lapse_.missed += missed;
 }
 
+Nanos Arrears::heard_a_majority() const {
+  auto times = voters_;
+  for (int i = 1; i < context_.plan.majority(); ++i) *std::ranges::max_element(times) = kLongAgo;
+  return std::ranges::max(times);
+}
+
 bool Arrears::grace_runs_out() const {
   const Timing& timing = context_.timing;
   // A jam on all its buses suspends the deadlines.

@@ -17,7 +17,9 @@ namespace kestrel::protocol::core {
 class Arrears {
  public:
   Arrears(const Context& context, const Learner& learner, const Lines& lines)
-      : context_(context), learner_(learner), lines_(lines) {}
+      : context_(context), learner_(learner), lines_(lines) {
+    voters_.fill(kLongAgo);
+  }
 
   // Call for every frame of another node's, and every error in one.
   void on_frame() {
@@ -30,7 +32,11 @@ class Arrears {
   void on_proposal();
   // Call when the learner has news of a round's end.
   void on_round();
-  // When that last was, whether or not the node could follow.
+  // That computer has spoken as a voter.
+  void on_voter(Seat seat) { voters_[seat] = context_.now; }
+  // Since when a majority has.
+  [[nodiscard]] Nanos heard_a_majority() const;
+  // When the last round was heard to end, whether or not the node could follow.
   [[nodiscard]] Nanos heard() const { return heard_; }
   // Since when it has been hearing frames without a break.
   [[nodiscard]] Nanos hearing_since() const {
@@ -55,6 +61,7 @@ class Arrears {
   const Context& context_;
   const Learner& learner_;
   const Lines& lines_;
+  std::array<Nanos, kMaxSeats> voters_{};
   Lapse lapse_;
   Lapse lull_;  // the latest, which is a lapse if a round turns out to have ended in it
   Nanos received_ = kLongAgo;

@@ -66,6 +66,9 @@ bool Asker::on_stall(BusSet buses) {
   for (BusId index = 0; index < kBusCount; ++index) {
     if (!has_bus(buses, index) || !lack(index)) continue;
     Bus& bus = buses_[index];
+    // Nobody has what it asked for, so the list that names it may be garbled.
+    if (needed_ && bus.asked && bus.asked->what == Ask::For::cell && bus.asked->same_thing(*lack(index)))
+      learner_.discard_lists();
     bus.credit = std::max(bus.credit, 1);
     bus.asked.reset();
     asks = bus.stalled = true;
@@ -82,7 +85,7 @@ void Asker::on_advance() {
 
   stuck_since_ = kNever;
   if (learner_.lag() == 0) behind_since_ = kNever;
-  discarded_ = superseded_ = false;
+  discarded_ = superseded_ = needed_ = false;
 }
 
 Ask Asker::ask(Ask::For what, std::uint16_t subject) const {
@@ -116,9 +119,10 @@ std::optional<Ask> Asker::lack(BusId bus) const {
 }
 
 std::optional<can::Frame> Asker::offer(BusId bus) const {
-  auto wanted = buses_[bus].credit > 0 ? lack(bus) : std::nullopt;
+  const bool free = needed_ && learner_.grasp() != Grasp::verified;
+  auto wanted = buses_[bus].credit > 0 || free ? lack(bus) : std::nullopt;
   // If it lacks more than its errors explain, it has been away.
-  const bool away = learner_.grasp() == Grasp::incomplete && !buses_[bus].stalled &&
+  const bool away = learner_.grasp() == Grasp::incomplete && !buses_[bus].stalled && !needed_ &&
                     std::cmp_greater(learner_.batch().missing_count(), buses_[0].credit + buses_[1].credit);
   if (!wanted || away || (buses_[bus].asked && buses_[bus].asked->same_thing(*wanted))) return std::nullopt;
   wanted->again = buses_[bus].again;

@@ -28,6 +28,8 @@ class Asker {
   void on_slow_ask(const Ask& heard, BusId bus);
   // The round has stalled on those buses, so an ask there delays nobody. Returns whether it has one.
   bool on_stall(BusSet buses);
+  // So have the ballots after the first, so the round may need this voter. Its asks are then free.
+  void on_standstill() { needed_ = true; }
   void on_advance();
   // Call when the learner's state has changed.
   void review();
@@ -71,6 +73,7 @@ class Asker {
   Nanos snapshot_asked_ = kLongAgo;
 
   bool superseded_ = false;  // an election has begun since the last accept
+  bool needed_ = false;
   bool lacking_ = false;
   bool again_ = false;
   bool discarded_ = false;

@@ -19,6 +19,7 @@ Lines::Lines(Context& context, Arena& arena) : context_(context) {
 
 void Lines::count_error(const can::Event& event) {
   Line& line = lines_[event.bus];
+  if (!event.unacknowledged) last_disturbance_ = event.at;
   line.good_run = 0;
   line.troubled = true;
   if (context_.timing.same_omission(event.at - last_error(line))) return;

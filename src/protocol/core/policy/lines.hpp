@@ -69,6 +69,8 @@ class Lines {
   [[nodiscard]] BusSet watched() const;
   // Watched, and keeping up with the other. Never empty.
   [[nodiscard]] BusSet trusted() const;
+  // The last time that a frame was destroyed on either bus, and not just left unacknowledged.
+  [[nodiscard]] Nanos last_disturbance() const { return last_disturbance_; }
   // The last time that a burst or a babbler had one bus, with no other working.
   [[nodiscard]] Nanos last_jam() const { return last_jam_; }
 
@@ -106,6 +108,7 @@ class Lines {
 
   Context& context_;
   std::array<Line, kBusCount> lines_{};
+  Nanos last_disturbance_ = kLongAgo;
   Nanos last_jam_ = kLongAgo;
   Nanos away_until_ = kLongAgo;
   BusSet usable_ = kBothBuses;

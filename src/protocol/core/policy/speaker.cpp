@@ -33,9 +33,10 @@ void Speaker::count_vote(Seat seat) {
 }
 
 // Another's promise alone moves nobody, so a computer that is deaf or flickers loses only its own vote.
-void Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
+bool Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
   Said& said = said_[seat];
-  if (promise.ballot < said.promise) return;
+  if (promise.ballot < said.promise) return false;
+  const bool news = promise.ballot > said.promise || !has_bus(said.promise_on, bus);
   said.promise_on =
       (std::exchange(said.promise, promise.ballot) == promise.ballot ? said.promise_on : 0) | bus_bit(bus);
   last_promise_[bus] = seat;
@@ -45,6 +46,7 @@ void Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
       standing_ || (voter_.promised().ballot > 0 && !proposed_in(voter_.promised().ballot));
   const bool joins = voter_.owner(promise.ballot) == context_.seat ? carried(promise.ballot) : suspects_too;
   if (joins && voter_.promise(promise.ballot)) insists_ = standing_ = false;
+  return news;
 }
 
 // With its own promise, that ballot would have a majority.
@@ -114,7 +116,7 @@ std::optional<can::Frame> Speaker::offer(BusId bus) const {
   // It speaks last if that would bind the next owner to its own proposal, which it may have made while cut
   // off.
   const bool deposed = promised.voted && voter_.owner(*promised.voted) == context_.seat;
-  if (deposed && !has_bus(silent_, bus)) return std::nullopt;
+  if (deposed && !insists_ && !has_bus(silent_, bus)) return std::nullopt;
   const auto promised_here = [&](const Said& said) {
     return said.promise == promised.ballot && has_bus(said.promise_on, bus);
   };

@@ -21,7 +21,8 @@ class Speaker {
   void on_outrun() { outrun_ = true; }
   // Returns whether it is for the latest proposal.
   bool on_vote(Seat seat, RoundTag tag, BusId bus);
-  void on_promise(Seat seat, Promise promise, BusId bus);
+  // Returns whether that bus had not carried it.
+  bool on_promise(Seat seat, Promise promise, BusId bus);
   // Call first for every frame.
   void on_frame(BusId bus) {
     last_promise_[bus] = kNoSeat;

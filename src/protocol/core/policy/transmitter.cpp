@@ -111,13 +111,13 @@ void Transmitter::on_bus_off(BusId bus) {
   on_emptied(bus);
 }
 
-std::optional<Tag> Transmitter::take_expired() {
+std::optional<Transmitter::Expired> Transmitter::take_expired() {
   dirty_ = true;
   Want* want = std::ranges::find_if(wants_, [&](const Want& w) { return w.expires <= context_.now; });
   if (want == wants_.end()) return std::nullopt;
-  const Tag tag = want->tag;
+  const Expired expired{want->tag, want->loaded};
   wants_.erase(want);
-  return tag;
+  return expired;
 }
 
 bool Transmitter::holds_back() const {
@@ -156,7 +156,7 @@ void Transmitter::refill(BusId bus) {
   }
 
   const std::span<Mailbox> mailboxes = mailboxes_[bus];
-  std::array<const Want*, can::kMaxMailboxes> to_load{};
+  std::array<Want*, can::kMaxMailboxes> to_load{};
   std::size_t chosen = 0;
   std::size_t loads = 0;
   unsigned kept = 0;
@@ -184,6 +184,7 @@ void Transmitter::refill(BusId bus) {
         moved_ |= context_.now - withdrawn_ < context_.timing.frame + context_.timing.first_turn;
         mailboxes[i] = {context_.now, to_load[next]->number};
         kept |= 1U << i;
+        to_load[next]->loaded = true;
         context_.ports.controllers.load(bus, static_cast<int>(i), to_load[next++]->frame);
       } else if (full) {
         mailboxes[i] = {};

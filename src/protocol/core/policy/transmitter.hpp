@@ -63,13 +63,19 @@ class Transmitter {
   // Some controllers empty their mailboxes at bus-off and some do not, so it empties them itself.
   void on_bus_off(BusId bus);
   // Takes out a frame whose time is up. Call until there is none.
-  std::optional<Tag> take_expired();
+  struct Expired {
+    Tag tag;
+    bool loaded = false;
+  };
+  std::optional<Expired> take_expired();
   // Brings the mailboxes in line with what is wanted.
   void flush() {
     if (dirty_ || usable_ != lines_.usable()) refill();
   }
 
   [[nodiscard]] bool pending(Tag tag) const { return find(tag) != wants_.end(); }
+  // It is waiting, and has never been in a mailbox.
+  [[nodiscard]] bool untouched(Tag tag) const { return pending(tag) && !find(tag)->loaded; }
   [[nodiscard]] bool empty() const { return wants_.empty(); }
   // More is waiting than fits, or a frame may still be on the wire from a mailbox that it has since left.
   [[nodiscard]] bool acts_when_sent() const {
@@ -106,6 +112,7 @@ class Transmitter {
     BusSet buses = 0;  // still to go on
     bool sent = false;
     bool held = false;
+    bool loaded = false;
     bool displaced = false;  // from a mailbox, where an attempt may have begun
   };
   struct Mailbox {

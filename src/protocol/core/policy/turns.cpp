@@ -34,14 +34,14 @@ void Turns::on_event(const can::Event& event, After after) {
   Bus& bus = buses_[event.bus];
   const bool error = after == After::error;
   const Nanos began = error ? context_.ports.controllers.activity(event.bus).since : event.started;
-  bus.length = std::clamp(event.at - std::max(began, bus.ended), Nanos{0}, context_.timing.frame) +
-               context_.timing.error_frame;
+  const Nanos length = std::clamp(event.at - std::max(began, bus.ended), Nanos{0}, context_.timing.frame) +
+                       context_.timing.error_frame;
   bus.ended = event.at;
   bus.after = after;
   bus.rejected = false;
   bus.drained &= after == After::call;
   if (!open_) return;
-  bus.lost += error ? bus.length : Nanos{0};
+  bus.lost += error ? length : Nanos{0};
   bus.detours += after == After::slow_frame || after == After::repair ? 1 : 0;
   bus.recalls += invites(bus) ? 1 : 0;
   bus.errored = after == After::error || (bus.errored && after != After::step);
@@ -58,9 +58,9 @@ BusSet Turns::look() {
     Bus& bus = buses_[index];
     if (bus.after == After::error || bus.rejected) continue;
     const can::Activity line = context_.ports.controllers.activity(index);
-    if (!line.busy || line.since != bus.ended) continue;
+    if (!line.busy || line.since > bus.ended) continue;
     bus.rejected = bus.errored = true;
-    bus.lost += bus.length;
+    bus.lost += context_.timing.error_frame;  // it may be an overload frame, which is no omission
     rejected |= bus_bit(index);
   }
   return rejected;

@@ -70,7 +70,6 @@ class Turns {
   struct Bus {
     Nanos ended = kLongAgo;  // its last event
     Nanos progress{};        // the last that was no detour
-    Nanos length{};          // of its last attempt, with an error frame
     Nanos lost{};            // to errors, in this round
     After after = After::slow_frame;
     int reached = 0;  // turns, in this silence

@@ -52,6 +52,11 @@ void Founder::on_promise(Seat seat, Nanos at) {
   heard_[seat].votes_until = std::max(heard_[seat].votes_until, at + context_.timing.retry / 2);
 }
 
+// So do asks. They show a voter unless it has since said that it is none.
+void Founder::on_ask(Seat seat, Nanos at) {
+  if (heard_[seat].at <= working_until_ || heard_[seat].votes_until != kLongAgo) on_promise(seat, at);
+}
+
 void Founder::resign() {
   voter_.retire();
   resigned_ = true;
@@ -81,7 +86,7 @@ SeatSet Founder::present() const {
   return seats;
 }
 
-std::optional<Snapshot> Founder::on_timer() {
+std::optional<Foundings> Founder::on_timer() {
   consider_calling();
   say_hello();
   context_.timers.set(Timer::hello, context_.now + context_.timing.retry / 4);
@@ -100,10 +105,11 @@ bool Founder::era_is_over() const {
     unheard += !votes && (seats & seat_bit(seat)) == 0;
   }
   if (context_.now < stranded_from() || voters >= plan.majority() || !eras_.quorum(seats)) return false;
-  // The others may have the vote that is missing. They get time to answer its hello, on a bus that works,
-  // and after the frames of a round, which outrank theirs.
+  // The others may have the vote that is missing. They get time to answer its hello, and errors on either bus
+  // may hide the answer. But one bus may be noisy for good.
   const bool asked = heard_[context_.seat].at > working_until_;
-  const Nanos listened = context_.now - std::max(last_news_, lines_.last_jam());
+  const Nanos disturbed = std::min(lines_.last_disturbance(), last_news_ + plan.timing.exclusion);
+  const Nanos listened = context_.now - std::max({last_news_, lines_.last_jam(), disturbed});
   return voters + unheard < plan.majority() ||
          (asked && listened >= plan.timing.retry / 4 + plan.timing.round);
 }
@@ -140,22 +146,18 @@ void Founder::say_hello() {
 }
 
 // Only the backers that it counts can vote in the first round, so it waits a little for the slower ones.
-std::optional<Snapshot> Founder::found() const {
+std::optional<Foundings> Founder::found() const {
   const Timing& timing = context_.timing;
   const SeatSet backers = eras_.backers() & present();
   const bool waited =
       (present() & ~backers) == 0 || context_.now - backed_at_ > 3 * timing.disk_sync + timing.retry;
   if (!waited || (backers & seat_bit(context_.seat)) == 0 || !eras_.enough(backers)) return std::nullopt;
-  const Era era = eras_.standing().era;
-  Snapshot snapshot{{{era, 0},
-                     hash(context_.plan.fingerprint, era, eras_.standing().nonce),
-                     era_base(era),
-                     0,
-                     context_.seat}};
+  Foundings foundings;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
-    if ((backers & seat_bit(seat)) != 0) snapshot.backings[seat] = eras_.standing(seat).nonce;
+    foundings[seat] = {eras_.standing().era, eras_.standing().nonce, seat, (backers & seat_bit(seat)) != 0,
+                       eras_.standing(seat).nonce};
   }
-  return snapshot;
+  return foundings;
 }
 
 }  // namespace kestrel::protocol::core

@@ -5,8 +5,8 @@
 #include <array>
 #include <optional>
 
+#include "protocol/core/codec/group_frames.hpp"
 #include "protocol/core/log/keeper.hpp"
-#include "protocol/core/services/snapshot.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -31,9 +31,10 @@ class Founder {
   void on_greeting();
   void on_hello(const Header& header, const can::Event& event);
   void on_promise(Seat seat, Nanos at);
+  void on_ask(Seat seat, Nanos at);
   void on_synced();
-  // Returns the first state of the era that it has now founded.
-  std::optional<Snapshot> on_timer();
+  // Returns the news, if it has now founded an era.
+  std::optional<Foundings> on_timer();
 
   // It has given up its vote, because the era cannot go on.
   [[nodiscard]] bool resigned() const { return resigned_; }
@@ -52,7 +53,7 @@ class Founder {
   void on_backed();
   void consider_calling();
   void say_hello();
-  [[nodiscard]] std::optional<Snapshot> found() const;
+  [[nodiscard]] std::optional<Foundings> found() const;
 
   Context& context_;
   const Tip& tip_;

@@ -27,10 +27,12 @@ void Membership::request(bool ready, Era era) {
       request_ = {!in_view, static_cast<Nonce>(low_bits(draw, kNonceBits)), Join::stamp_of(tip_.id), era};
     } while (can::fragile(frame(request_)));
   } else if (context_.now - requested_ < 2 * context_.timing.retry ||
+             (tip_.id == requested_after_ && tip_.view != 0) ||  // it would only crowd a stalled round
              transmitter_.pending({Kind::join, cell()})) {
     return;
   }
   requested_ = context_.now;
+  requested_after_ = tip_.id;
   transmitter_.want({Kind::join, cell()}, frame(request_),
                     {.expires = context_.now + 4 * context_.timing.retry});
 }

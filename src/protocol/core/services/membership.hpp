@@ -46,6 +46,7 @@ class Membership {
   const Thrift& thrift_;
   Transmitter& transmitter_;
   Join request_;
+  RoundId requested_after_;
   std::uint32_t draws_ = 0;
   Nanos heard_ = kLongAgo;    // its last sign of life, or when the last fell due
   Nanos phase_ = kLongAgo;    // its place in the first period after its admission

@@ -5,14 +5,13 @@ namespace {
 
 constexpr int kRemovalBits = 8;
 
-// The layout, listed once for sizing, writing and reading. `field` takes a value and its width, and returns
-// it.
+// The fields before the counters, listed once for sizing, writing and reading. `field` takes a value and its
+// width, and returns it.
 template <class Field>
-void each_field(const Plan& plan, Snapshot& snapshot, Field field) {
+void each_field(const Plan& plan, Tip& tip, Field field) {
   const auto pass = [&]<class Number>(Number& value, int bits) {
     value = static_cast<Number>(field(value, bits));
   };
-  Tip& tip = snapshot.tip;
   pass(tip.id.era, kEraBits);
   pass(tip.id.round, kRoundBits);
   // An older removal voids no request that would still be valid.
@@ -24,9 +23,6 @@ void each_field(const Plan& plan, Snapshot& snapshot, Field field) {
   tip.position = era_base(tip.id.era) + field(tip.position - era_base(tip.id.era), kEraShift);
   pass(tip.clock_term, kClockTermBits);
   pass(tip.digest, 64);
-  // The counters follow. Before an era's first round they are all zero, and the backings take their place.
-  for (int seat = 0; tip.id.round == 0 && seat < plan.seats(); ++seat)
-    pass(snapshot.backings[seat], kBackingNonceBits);
 }
 
 int counter_bits(const ChannelPlan& channel) { return std::bit_width(2U * channel.window); }
@@ -63,19 +59,17 @@ constexpr Word mask(std::size_t index) { return mix(0x736E6170U, index); }
 
 std::size_t Snapshot::size(const Plan& plan) {
   std::size_t bits = 0;
-  Snapshot founding;
-  each_field(plan, founding, [&](Word value, int width) { return bits += width, value; });
-  std::size_t later_bits = bits - plan.seats() * kBackingNonceBits;
-  for (const ChannelPlan& channel : plan.channels) later_bits += counter_bits(channel);
-  return (std::max(bits, later_bits) + 63) / 64 + 1;
+  Tip tip;
+  each_field(plan, tip, [&](Word value, int width) { return bits += width, value; });
+  for (const ChannelPlan& channel : plan.channels) bits += counter_bits(channel);
+  return (bits + 63) / 64 + 1;
 }
 
-void Snapshot::write(const Plan& plan, const Pool& pool, std::span<Word> words) const {
+void Snapshot::write(const Plan& plan, Tip tip, const Pool& pool, std::span<Word> words) {
   std::ranges::fill(words, 0);
   Bits bits(words);
-  Snapshot copy = *this;
-  each_field(plan, copy, [&](Word value, int width) { return bits.put(value, width); });
-  for (Rank rank = 0; tip.id.round != 0 && rank < plan.channels.size(); ++rank)
+  each_field(plan, tip, [&](Word value, int width) { return bits.put(value, width); });
+  for (Rank rank = 0; rank < plan.channels.size(); ++rank)
     bits.put(pool.next(rank), counter_bits(plan.channels[rank]));
   words.back() = checksum(plan, words);
   for (std::size_t i = 0; i < words.size(); ++i) words[i] ^= mask(i);
@@ -86,26 +80,26 @@ SnapshotReceiver::SnapshotReceiver(const Plan& plan, Arena& arena) : plan_(plan)
     bus = {arena.take<Word>(Snapshot::size(plan)), arena.take<bool>(Snapshot::size(plan))};
 }
 
-std::optional<Snapshot> SnapshotReceiver::on_frame(const Header& header, const can::Event& event) {
+std::optional<Tip> SnapshotReceiver::on_frame(const Header& header, const can::Event& event) {
   Bus& bus = buses_[event.bus];
   const auto id = decode<Snapshot::Id>(header.fields);
   if (id.index >= bus.words.size()) return std::nullopt;
   if (std::exchange(bus.serial, id.serial) != id.serial) std::ranges::fill(bus.have, false);
   bus.words[id.index] = word_of(event.frame.data) ^ mask(id.index);
   bus.have[id.index] = true;
-  if (std::ranges::count(bus.have, false) > 0 || bus.words.back() != checksum(plan_, bus.words))
-    return std::nullopt;
-  Snapshot snapshot;
+  if (!whole(event.bus) || bus.words.back() != checksum(plan_, bus.words)) return std::nullopt;
+  completed_ = event.bus;
+  Tip tip;
   Bits bits(bus.words);
-  each_field(plan_, snapshot, [&](Word /*value*/, int width) { return bits.get(width); });
-  return snapshot;
+  each_field(plan_, tip, [&](Word /*value*/, int width) { return bits.get(width); });
+  return tip;
 }
 
-void SnapshotReceiver::install(BusId bus, Pool& pool) const {
-  Snapshot snapshot;
-  Bits bits(buses_[bus].words);
-  each_field(plan_, snapshot, [&](Word /*value*/, int width) { return bits.get(width); });
-  for (Rank rank = 0; snapshot.tip.id.round != 0 && rank < plan_.channels.size(); ++rank)
+void SnapshotReceiver::install(Pool& pool) const {
+  Tip tip;
+  Bits bits(buses_[completed_].words);
+  each_field(plan_, tip, [&](Word /*value*/, int width) { return bits.get(width); });
+  for (Rank rank = 0; rank < plan_.channels.size(); ++rank)
     pool.install(rank, static_cast<int>(bits.get(counter_bits(plan_.channels[rank]))));
 }
 

@@ -12,28 +12,27 @@
 namespace kestrel::protocol::core {
 
 struct Snapshot {
-  Tip tip;
-  std::array<Nonce, kMaxSeats> backings{};  // before an era's first round: those that its founder counted
-
   struct Id {
+    static constexpr int kSerialBits = 9;
     std::uint16_t index = 0;
     std::uint16_t serial = 0;  // of the state, so that copies from any computer fill in for each other
-    constexpr void each(auto field) { field(index, 9), field(serial, 9); }
+    constexpr void each(auto field) { field(index, 9), field(serial, kSerialBits); }
   };
 
   // How many frames it takes. The last holds a hash of the others and of the plan's fingerprint.
   static std::size_t size(const Plan& plan);
-  void write(const Plan& plan, const Pool& pool, std::span<Word> words) const;
+  static void write(const Plan& plan, Tip tip, const Pool& pool, std::span<Word> words);
 };
 
 class SnapshotReceiver {
  public:
   SnapshotReceiver(const Plan& plan, Arena& arena);
 
-  // Returns the snapshot that this frame completes.
-  std::optional<Snapshot> on_frame(const Header& header, const can::Event& event);
-  // Gives the pool the counters of the snapshot just returned.
-  void install(BusId bus, Pool& pool) const;
+  // Returns the tip of the snapshot that this frame completes.
+  std::optional<Tip> on_frame(const Header& header, const can::Event& event);
+  [[nodiscard]] bool whole(BusId bus) const { return std::ranges::count(buses_[bus].have, false) == 0; }
+  // Gives the pool the counters of the snapshot just completed.
+  void install(Pool& pool) const;
 
  private:
   // Each bus may carry another computer's.
@@ -45,6 +44,7 @@ class SnapshotReceiver {
 
   const Plan& plan_;
   std::array<Bus, kBusCount> buses_;
+  BusId completed_ = 0;
 };
 
 }  // namespace kestrel::protocol::core

@@ -2,55 +2,90 @@
 
 namespace kestrel::protocol::core {
 
-void SnapshotServer::on_ask(const Ask& ask, BusId bus, Nanos turn, bool stale) {
+void SnapshotServer::on_ask(const Ask& ask, BusId bus, bool stalled) {
+  const Timing& timing = context_.timing;
   // An asker that seems further ahead than this may be counting the rounds of an earlier era.
   constexpr int kNearlyThere = 2;
   const int ahead = Ask::subject_of(ask.subject - (tip_.id.round + 1));
   if (!tip_.known() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
   asked_on_ |= bus_bit(bus);
-  const int place = (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
-  // Voters that are stalled in different rounds ask each other, and the staler snapshot must not win the bus.
-  const bool may_be_behind = stale && ask.subject != Ask::kNoTip;
-  const Nanos yield = may_be_behind ? context_.timing.retry + context_.plan.seats() * turn : Nanos{0};
-  context_.timers.set_by(Timer::snapshot, context_.now + place * turn + yield);
+  if (context_.now - std::exchange(last_asked_, context_.now) > timing.exclusion / 2) owed_since_ = kNever;
+  owed_since_ = std::min(owed_since_, context_.now);
+  asked_for_ |= seat_bit(ask.asker != 0 ? ask.asker - 1 : tip_.leader);
+  const int seats = context_.plan.seats();
+  const bool seems_behind = stalled && ask.subject != Ask::kNoTip && ahead < Ask::kNoTip / 4;
+  const int place = (context_.seat + seats - tip_.leader) % seats + (seems_behind ? seats : 0);
+  context_.timers.set_by(Timer::snapshot,
+                         context_.now + place * (stalled ? 2 * timing.frame : timing.retry / 2));
 }
 
-void SnapshotServer::on_frame(const Header& header, const can::Event& event) {
-  const bool last = decode<Snapshot::Id>(header.fields).index + 1U == words_.size();
-  busy_until_ = event.at + (last ? Nanos{0} : context_.timing.retry);
-  asked_on_ &= ~bus_bit(event.bus);
+// Stalled voters may each have a different state. Each state gets its turn, and everyone keeps the latest.
+void SnapshotServer::on_frame(const Header& header, const can::Event& event, bool whole, bool stalled) {
+  const auto id = decode<Snapshot::Id>(header.fields);
+  const BusSet here = bus_bit(event.bus);
+  busy_until_ = event.at + (whole ? Nanos{0} : context_.timing.longest_lull());
+  if (whole) owed_since_ = kNever;
   // Receivers take one at a time, and the lower seat's wins the bus.
-  for (std::uint16_t index = 0; header.owner < context_.seat && index < words_.size(); ++index)
-    transmitter_.cancel({Kind::snapshot, index}, bus_bit(event.bus));
+  for (std::uint16_t index = 0; header.owner < context_.seat && index < words_.size(); ++index) {
+    if (transmitter_.pending({Kind::snapshot, index})) asked_on_ |= here;
+    transmitter_.cancel({Kind::snapshot, index}, here);
+  }
+  if (!stalled || id.serial == serial()) asked_on_ &= ~here;
+  if (asked_on_ != 0) context_.timers.set_by(Timer::snapshot, context_.now + context_.timing.round);
 }
 
-void SnapshotServer::announce() {
+// Those who ask meanwhile can use that one, unless it gets no further.
+bool SnapshotServer::under_way() const {
+  for (std::uint16_t index = 0; index < words_.size(); ++index) {
+    if (transmitter_.pending({Kind::snapshot, index})) return true;
+  }
+  return context_.now < busy_until_;
+}
+
+void SnapshotServer::on_founding(const Founding& founding) {
+  if (founding.era >= tip_.id.era) foundings_[founding.seat] = founding;
+}
+
+void SnapshotServer::announce(const Foundings& foundings) {
+  foundings_ = foundings;
   announce_until_ = context_.now + context_.timing.gather;
   context_.timers.set(Timer::snapshot, context_.now);
 }
 
-void SnapshotServer::on_timer() {
+void SnapshotServer::on_timer(bool stalled) {
   const Timing& timing = context_.timing;
-  const bool founding = tip_.id.round == 0 && context_.now < announce_until_;
-  if (!founding && asked_on_ == 0) return;
-  if (under_way()) {
-    context_.timers.set(Timer::snapshot, context_.now + timing.round);
-    return;
+  const bool founded = tip_.id.round == 0;
+  if (founded && context_.now < announce_until_) {
+    asked_on_ = kBothBuses;
+    asked_for_ = ~SeatSet{0};
+    context_.timers.set(Timer::snapshot, context_.now + timing.gather / 2);
   }
-  Snapshot{tip_, backings_}.write(context_.plan, pool_, words_);
-  const Terms terms{.expires = context_.now + timing.exclusion / 2,
-                    .buses = founding ? kBothBuses : asked_on_};
-  const auto serial = static_cast<std::uint16_t>(tip_.digest);
+  if (asked_on_ == 0) return;
+  if (!founded && under_way()) return context_.timers.set(Timer::snapshot, context_.now + timing.round);
+  // A stalled round may be waiting for it.
+  const Terms terms{
+      .expires = context_.now + lifetime(), .buses = std::exchange(asked_on_, 0), .held = !stalled};
+  return founded ? send_foundings(terms) : send_snapshot(terms);
+}
+
+void SnapshotServer::send_foundings(const Terms& terms) {
+  for (const Founding& founding : foundings_) {
+    if (founding.era == tip_.id.era && (asked_for_ & seat_bit(founding.seat)) != 0)
+      transmitter_.want({Kind::founding, founding.seat}, founding.frame(context_.plan, context_.seat), terms);
+  }
+  asked_for_ = 0;
+}
+
+void SnapshotServer::send_snapshot(const Terms& terms) {
+  Snapshot::write(context_.plan, tip_, pool_, words_);
+  const bool starved = context_.now - owed_since_ >= lifetime();
+  const Kind kind = !terms.held || starved ? Kind::pressing_snapshot : Kind::snapshot;
   for (std::uint16_t index = 0; index < words_.size(); ++index) {
-    const auto fields = static_cast<std::uint32_t>(encode(Snapshot::Id{index, serial}));
+    const auto fields = static_cast<std::uint32_t>(encode(Snapshot::Id{index, serial()}));
     transmitter_.want(
         {Kind::snapshot, index},
-        make_frame(context_.plan, {Kind::snapshot, context_.seat, fields, true}, words_[index], sizeof(Word)),
-        terms);
+        make_frame(context_.plan, {kind, context_.seat, fields, true}, words_[index], sizeof(Word)), terms);
   }
-  asked_on_ = 0;
-  busy_until_ = context_.now + timing.retry;
-  if (founding) context_.timers.set(Timer::snapshot, context_.now + context_.timing.gather / 2);
 }
 
 }  // namespace kestrel::protocol::core

@@ -1,5 +1,5 @@
 // Sends a snapshot to whoever asks. The leader goes first, and each other computer only if no one has by its
-// turn.
+// turn. Before an era's first round, its founding frames take the place of one.
 #pragma once
 
 #include "protocol/core/codec/round_frames.hpp"
@@ -17,26 +17,40 @@ class SnapshotServer {
         transmitter_(transmitter),
         words_(arena.take<Word>(Snapshot::size(context.plan))) {}
 
-  // `turn`: how long each computer before it gets to begin. `stale`: it has seen no round for a long time.
-  void on_ask(const Ask& ask, BusId bus, Nanos turn, bool stale);
-  void on_frame(const Header& header, const can::Event& event);
-  void on_install(const Snapshot& snapshot) { backings_ = snapshot.backings; }
+  // `stalled`: it has not followed a round lately.
+  void on_ask(const Ask& ask, BusId bus, bool stalled);
+  // `whole`: it completes a snapshot.
+  void on_frame(const Header& header, const can::Event& event, bool whole, bool stalled);
+  void on_founding(const Founding& founding);
+  void forget_asks() { asked_for_ = asked_on_ = 0; }
   // It has founded an era, and tells everyone until the first round.
-  void announce();
-  void on_timer();
+  void announce(const Foundings& foundings);
+  void on_timer(bool stalled);
 
  private:
-  // Those who ask meanwhile can use that one, unless it gets no further.
-  [[nodiscard]] bool under_way() const { return context_.now < busy_until_; }
+  [[nodiscard]] std::uint16_t serial() const {
+    return static_cast<std::uint16_t>(low_bits(tip_.digest, Snapshot::Id::kSerialBits));
+  }
+  [[nodiscard]] bool under_way() const;
+  // After which a snapshot is too old to be of use.
+  [[nodiscard]] Nanos lifetime() const {
+    return context_.timing.exclusion / 3 + 2 * std::ssize(words_) * context_.timing.frame;
+  }
+
+  void send_foundings(const Terms& terms);
+  void send_snapshot(const Terms& terms);
 
   Context& context_;
   const Tip& tip_;
   const Pool& pool_;
   Transmitter& transmitter_;
   std::span<Word> words_;
-  std::array<Nonce, kMaxSeats> backings_{};  // a backer that missed the founder gets its vote from these
+  Foundings foundings_{};  // a backer that missed the founder gets its vote from these
+  SeatSet asked_for_ = 0;  // of those
   Nanos announce_until_ = kLongAgo;
   Nanos busy_until_ = kLongAgo;
+  Nanos last_asked_ = kLongAgo;
+  Nanos owed_since_ = kNever;  // nodes have kept asking, and no snapshot has got to its end
   BusSet asked_on_ = 0;
 };
 

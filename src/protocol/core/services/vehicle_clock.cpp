@@ -40,6 +40,7 @@ void VehicleClock::on_advance() {
   group_seen_ = context_.now;
   if (std::exchange(term_, tip_.clock_term) != term_) on_new_term();
   if (lacking()) context_.timers.set_by(Timer::time, context_.now + scale_.timing.retry);
+  note_first_view();
 }
 
 // The leader has become the source, and its bid now counts. An older one may be from an attempt that failed.
@@ -50,16 +51,19 @@ void VehicleClock::on_new_term() {
   if (needs_term()) context_.timers.set(Timer::time, context_.now);
 }
 
-// Some computers know a round's outcome before its commit, so the commit is the instant that all share.
-void VehicleClock::on_commit(const can::Event& event) {
-  if (pulse_ != nullptr) return;
-  remember(event, 0);
+// The computers that say commit install the first view at the vote before it, and time 0 is then.
+void VehicleClock::note_first_view() {
   if (zero_ != Marker::kNoZero || tip_.view == 0 || !sound()) return;
   begin_change();
   zero_ = static_cast<std::uint32_t>(
-      std::clamp<std::int64_t>(at(event.at) / scale_.timing.zero_step(), 0, Marker::kNoZero - 1));
+      std::clamp<std::int64_t>(at(voted_at_) / scale_.timing.zero_step(), 0, Marker::kNoZero - 1));
   zero_agreed_ = source_;
   if (!zero_agreed_) context_.timers.set_by(Timer::time, context_.now + scale_.timing.retry);
+}
+
+void VehicleClock::on_commit(const can::Event& event) {
+  if (pulse_ != nullptr) return;
+  remember(event, 0);
 }
 
 void VehicleClock::on_frame(const Header& header, const can::Event& event) {

@@ -18,6 +18,8 @@ class VehicleClock {
   void on_install(bool founder);
   // It has followed a round.
   void on_advance();
+  // An accept or a vote, which may be the one that decides a round.
+  void on_vote(const can::Event& event) { voted_at_ = event.at; }
   // Any commit frame, once the node has followed what it can.
   void on_commit(const can::Event& event);
   void on_frame(const Header& header, const can::Event& event);
@@ -74,6 +76,7 @@ class VehicleClock {
   void on_reading(Seat seat, const can::Event& event);
   void on_sample(const Sample& sample);
   void on_new_term();
+  void note_first_view();
   [[nodiscard]] std::optional<Sample> match(const Landmark& landmark, Seat seat, Word word) const;
   [[nodiscard]] Nanos freshness(const Sample& sample) const;
   [[nodiscard]] bool confirms_candidate(const Sample& sample) const;
@@ -96,6 +99,7 @@ class VehicleClock {
   Era era_ = 0;
   std::uint32_t term_ = 0;         // the tip's, when it last looked
   std::uint32_t sample_term_ = 0;  // whose source its time comes from
+  Nanos voted_at_{};
   std::uint32_t zero_ = Marker::kNoZero;
   std::uint32_t asks_;
   std::uint32_t changes_ = 0;
