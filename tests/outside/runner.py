@@ -128,6 +128,12 @@ def check_resume(history: History, changed: Line) -> None:
         history.flag("Interface", "resume", f"{sorted(wrong)} differ from the new vehicle file")
 
 
+def check_signals(history: History, sent: list[tuple[str, str]]) -> None:
+    recorded = {(fault["kind"], fault.get("node")) for fault in history.faults}
+    for fault in (fault for fault in sent if fault not in recorded):
+        history.flag("Interface", "signal-unrecorded", str(fault))
+
+
 def run_case(case: Case, folder: Path) -> Result:
     folder.mkdir(parents=True)
     document, out, files = load_vehicle(case, folder), folder / "out", [folder / "vehicle.toml"]
@@ -154,9 +160,7 @@ def run_case(case: Case, folder: Path) -> Result:
         check_analysis(verdict, json.loads(kestrel("analyze", files[0], "--json").stdout))
     if kestrel("check", out).returncode != status:
         history.flag("Interface", "check", "`check` and `run` disagree")
-    recorded = {(fault["kind"], fault.get("node")) for fault in history.faults}
-    for fault in (fault for fault in sent if fault not in recorded):
-        history.flag("Interface", "signal-unrecorded", str(fault))
+    check_signals(history, sent)
 
     counts = Counter(fault["kind"] for fault in history.faults)
     counts["messages"] = len(history.messages)

@@ -2,6 +2,7 @@
 
 import pytest
 from reports import check_analysis, check_diary, check_summary
+from runner import check_resume, check_signals
 from story import NODES, Story
 
 
@@ -659,6 +660,30 @@ def test_a_summary_with_a_class_that_the_vehicle_lacks_is_noticed(story):
     truth = {key: values[0] for key, values in SUMMARY.items()}
     check_summary(verdict, truth | {"max_latency_us": truth["max_latency_us"] | {"other": 0}}, status=0)
     assert [finding.check for finding in verdict.findings] == ["summary"]
+
+
+@edge("status", 0, 1)
+def test_the_exit_status_follows_the_violations(story, status, broken):
+    verdict = story.crash("w", 100).view(110, without="w").write().verdict()
+    check_summary(verdict, {key: values[0] for key, values in SUMMARY.items()}, status)
+    assert [finding.check for finding in verdict.findings] == ["exit-status"] * broken
+
+
+@edge("kind", "crash", "pause")
+def test_a_signal_must_leave_its_fault_line(story, kind, broken):
+    history = story.crash("w", 100).view(110, without="w").write().verdict().history
+    check_signals(history, [(kind, "w")])
+    assert [finding.check for finding in history.findings] == ["signal-unrecorded"] * broken
+
+
+@edge("started", NODES, NODES[1:])
+def test_a_resumed_run_starts_every_node(story, started, broken):
+    story.fault("resume", 1001)
+    for node in started:
+        story.fault("restart", 1001, node=node)
+    history = story.write().verdict().history
+    check_resume(history, story.vehicle)
+    assert ("resume" in {finding.check for finding in history.findings}) == broken
 
 
 def test_max_latency_counts_correct_nodes_beyond_the_bound_too(story):
