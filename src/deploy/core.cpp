@@ -18,8 +18,8 @@ constexpr auto kLabels = std::to_array<std::pair<Purpose, std::string_view>>({
     {Purpose::life_sign, "life_sign"}, {Purpose::life_sign, "vouch"},   {Purpose::life_sign, "poll"},
     {Purpose::order, "list"},          {Purpose::membership, "hello"},  {Purpose::membership, "founding"},
     {Purpose::transfer, "snapshot"},   {Purpose::membership, "time"},   {Purpose::membership, "time_ask"},
-    {Purpose::membership, "join"},     {Purpose::repair, "mend"},       {Purpose::disk, "disk"},
-    {Purpose::transfer, "snapshot"},   {Purpose::transfer, "catch_up"}, {Purpose::transfer, "thrift"},
+    {Purpose::membership, "join"},     {Purpose::repair, "mend"},       {Purpose::transfer, "thrift"},
+    {Purpose::disk, "disk"},           {Purpose::transfer, "snapshot"}, {Purpose::transfer, "catch_up"},
     {Purpose::transfer, "recent"},     {Purpose::transfer, "fetch"},    {Purpose::transfer, "fetched"},
     {Purpose::transfer, "rescue"},     {Purpose::transfer, "refill"},   {Purpose::data, "data"},
 });

@@ -88,7 +88,10 @@ std::vector<can::GuardianRule> core_guardian(const Plan& plan, NodeId node) {
                               channel.admit_depth * channel.parts + 2 * channel.window + 2, 1,
                               2 * timing.round_period};
     const ClassPlan& of_class = plan.classes[channel.class_index];
-    if (channel.first_id != 0) rules.push_back(rule(channel.first_id, channel.short_ids(), allowance));
+    for (int band = 0; of_class.banded() && band < channel.stamps; ++band)
+      rules.push_back(rule(short_id(plan, channel.first_cell, band), channel.cells(), allowance));
+    if (!of_class.banded() && channel.first_id != 0)
+      rules.push_back(rule(channel.first_id, channel.short_ids(), allowance));
     const auto long_form = [&](int cell) {
       const std::uint32_t fields = 2U * (cell - of_class.first_cell) << (of_class.stamp_bits + kSaltBits);
       return can::Frame{.id = (std::uint32_t{of_class.first_long_id} << can::kExtensionBits) + fields,

@@ -23,7 +23,7 @@ using namespace protocol::core;  // NOLINT(google-build-using-namespace): this f
 using vehicle::Stream;
 using vehicle::Vehicle;
 
-// In round periods. A seventh of such a deadline is time enough for a long frame and its round.
+// In round periods. A fifth of such a deadline is time enough for a long frame and its round.
 constexpr int kAmpleDeadline = 40;
 // The share of a bus, in messages and life-signs, from which a life-sign is worth delaying a message for.
 constexpr double kCrowded = 2.0 / 3;
@@ -33,6 +33,9 @@ constexpr int kUsableIds = 0x7E0;  // the rest are left to foreign nodes
 
 double ratio(Nanos a, Nanos b) { return Seconds(a) / Seconds(b); }
 Nanos least_gap(const Stream& stream) { return stream.min_gap.value_or(stream.period); }
+bool is_ample(const ClassPlan& of_class, const Timing& timing) {
+  return of_class.deadline >= kAmpleDeadline * timing.round_period;
+}
 std::uint16_t to_odds(double chance) {
   return static_cast<std::uint16_t>(std::clamp(chance, 1.0 / 8192, 0.98) * 65536);
 }
@@ -217,9 +220,9 @@ std::vector<int> CoreLayout::choose_steps(int spare_ids) {
   for (const auto [prompt, other] : {std::array{6, 3}, {6, 2}, {6, 1}, {4, 1}}) {
     for (int index = plan_.urgent_classes; index < std::ssize(classes_); ++index) {
       ClassPlan& of_class = classes_[index];
-      if (of_class.deadline >= kAmpleDeadline * plan_.timing.round_period) {
+      if (is_ample(of_class, plan_.timing)) {
         stamps[index] = std::min(other, 2);
-        of_class.coarse_step = of_class.deadline * (other == 1 ? 70 : 85) / 100 / stamps[index];
+        of_class.coarse_step = of_class.deadline * (other == 1 ? 70 : 80) / 100 / stamps[index];
         continue;
       }
       stamps[index] = index < plan_.prompt_classes ? prompt : other;
@@ -259,14 +262,37 @@ void CoreLayout::choose_short_forms(const Vehicle& vehicle, int spare_ids) {
   for (ChannelPlan& channel : channels_) channel.first_id = channel.stamps = 0;
   const std::vector<int> stamps = choose_steps(spare_ids);
   give([&](const ChannelPlan& channel) { return stamps[channel.class_index]; });
+  for (ClassPlan& of_class : classes_) of_class.band_ids = 0;
+  for (const ChannelPlan& channel : channels_) {
+    ClassPlan& of_class = classes_[channel.class_index];
+    if (channel.stamps == 1 || (channel.stamps > 1 && is_ample(of_class, plan_.timing)))
+      of_class.band_ids += channel.cells();
+  }
   // A short frame is believed only within a wrap of its sender's last frame. So what is left goes to make
   // the wrap span the sender's silences.
   give([&](const ChannelPlan& channel) {
-    if (channel.stamps <= 1) return 0;
+    if (channel.stamps == 0 || classes_[channel.class_index].banded()) return 0;
     const Nanos silence = longest_silence(vehicle, channel.node, plan_.prompt_classes);
-    return static_cast<int>(
-        std::min<Nanos::rep>(2 + silence / classes_[channel.class_index].coarse_step, 0xFF));
+    const auto least =
+        static_cast<int>(std::min<Nanos::rep>(2 + silence / classes_[channel.class_index].coarse_step, 0xFE));
+    const Stream& stream = vehicle.streams[channel.stream];
+    const bool busy = silence < plan_.timing.life_sign;
+    return least +
+           (busy && lookalikes(stream, channel, least) > lookalikes(stream, channel, least + 1) ? 1 : 0);
   });
+}
+
+// A constant payload comes round after two laps. If its stamp does too, before a busy node's next life-sign,
+// the short frame would pass for a replay and cannot be used. Returns how often that is to be expected.
+double CoreLayout::lookalikes(const Stream& stream, const ChannelPlan& channel, int stamps) const {
+  const Nanos step = classes_[channel.class_index].coarse_step;
+  const Nanos cycle = 2 * channel.cells() * stream.period / (stream.burst * channel.parts);
+  double sum = 0;
+  for (Nanos apart = cycle; apart < 2 * plan_.timing.exclusion; apart += cycle) {
+    const Nanos phase = apart % (stamps * step);
+    sum += std::max(0.0, 1 - ratio(std::min(phase, stamps * step - phase), step + stream.jitter));
+  }
+  return sum;
 }
 
 // Between two frames of a node, as a rule, if only life-signs and the classes before `end_class` count.
@@ -320,12 +346,17 @@ void CoreLayout::assign_long_ids(int first_class, int end_class, Kind kind) {
 void CoreLayout::assign_data_ids(int first_class, int end_class) {
   for (int index = first_class; index < end_class; ++index) {
     assign_long_ids(index, index + 1, Kind::data);
+    std::size_t next = ids_.size();
     for (ChannelPlan& channel : channels_) {
       if (channel.class_index != index || channel.stamps == 0) continue;
-      channel.first_id = static_cast<std::uint16_t>(ids_.size());
-      for (int i = 0; i < channel.short_ids(); ++i)
-        ids_.push_back({Kind::data, channel.class_index,
-                        static_cast<CellNo>(channel.first_cell + i / channel.stamps), false});
+      channel.first_id = static_cast<std::uint16_t>(next);
+      next += classes_[index].banded() ? channel.cells() : channel.short_ids();
+      for (int i = 0; i < channel.short_ids(); ++i) {
+        const auto cell = static_cast<CellNo>(channel.first_cell + i / channel.stamps);
+        const std::size_t id = short_id(plan_, cell, i % channel.stamps);
+        ids_.resize(std::max(ids_.size(), id + 1));
+        ids_[id] = {Kind::data, channel.class_index, cell, false};
+      }
     }
   }
 }

@@ -31,6 +31,8 @@ class CoreLayout {
   void add_channel(protocol::core::ChannelPlan channel);
   std::vector<int> choose_steps(int spare_ids);
   void choose_short_forms(const vehicle::Vehicle& vehicle, int spare_ids);
+  [[nodiscard]] double lookalikes(const vehicle::Stream& stream, const protocol::core::ChannelPlan& channel,
+                                  int stamps) const;
   [[nodiscard]] Nanos longest_silence(const vehicle::Vehicle& vehicle, NodeId node, int end_class) const;
   [[nodiscard]] bool saves_life_signs(const vehicle::Vehicle& vehicle, const vehicle::Stream& stream,
                                       int end_class) const;

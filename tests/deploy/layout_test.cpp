@@ -37,7 +37,11 @@ class LayoutOf : public testing::TestWithParam<const char*> {
   // Each form in which its sender may send it.
   [[nodiscard]] std::vector<can::Frame> frames_of(const core::Message& message) const {
     std::vector frames{core::long_frame(plan_, message, core::Kind::data)};
-    if (plan_.channel_of(message.cell).first_id != 0) frames.push_back(core::short_frame(plan_, message));
+    const core::ChannelPlan& channel = plan_.channel_of(message.cell);
+    if (channel.first_id == 0) return frames;
+    const bool banded = plan_.classes[channel.class_index].banded();
+    for (int band = 0; band < (banded ? channel.stamps : 1); ++band)
+      frames.push_back(core::short_frame(plan_, message, banded ? band : core::stamp_of(plan_, message)));
     return frames;
   }
 
@@ -168,7 +172,9 @@ TEST_P(LayoutOf, AMessageReadsBackWithADateThatIsNeverTooLate) {
       ASSERT_TRUE(!frame.extended || (read->lap == message.lap && !can::fragile(frame)));
       const Nanos early = message.date - core::date_of(plan_, use, frame, message.cell, message.date);
       ASSERT_GE(early, 0ns);
-      ASSERT_LE(early, frame.extended ? core::kLongStampSlack * of_class.fine_step : of_class.coarse_step);
+      const int steps = of_class.banded() ? core::short_stamp(plan_, message.cell, frame) + 1 : 1;
+      ASSERT_LE(early,
+                frame.extended ? core::kLongStampSlack * of_class.fine_step : steps * of_class.coarse_step);
     }
   }
 }

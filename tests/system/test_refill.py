@@ -3,6 +3,7 @@
 import json
 import tomllib
 
+import cases
 import pytest
 
 FIRST_MS = 750
@@ -25,6 +26,33 @@ def test_the_oldest_entries_are_copied_before_the_last_disk_goes(kestrel, root, 
         scenario += f'restart_after_ms = {AWAY_MS}\ndisk = "empty"\n'
     (tmp_path / "swaps.toml").write_text(scenario)
     kestrel("run", vehicle, tmp_path / "swaps.toml", "--in-process", "--out", tmp_path / "run")
+
+
+@pytest.mark.parametrize("seed", [2, 7303, 7305])
+def test_a_vehicle_of_mostly_prompt_messages_refills_in_time(kestrel, tmp_path, seed):
+    vehicle = cases.make_vehicle("station")
+    files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+    for file, document in zip(files, (vehicle, cases.make_scenario(vehicle, "disk_swaps", seed))):
+        file.write_text(cases.to_toml(document))
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run")
+
+
+def test_a_refill_keeps_its_room_to_the_end(kestrel, root, tmp_path):
+    """A second of log takes 1.2 s. It would take 1.5 s if the thrift ended once little was left."""
+    (tmp_path / "swap.toml").write_text(
+        """duration_s = 2.4
+        fault = [
+          {kind = "crash", node = "fc-b", at_ms = 900, restart_after_ms = 100, disk = "empty"},
+          {kind = "power_cycle", at_ms = 2350, for_ms = 10, nodes = OTHERS, disk = "empty"},
+        ]""".replace(
+            "OTHERS", '["fc-a", "fc-c", "dh-a", "dh-b"]'
+        )
+    )
+    files = root / "vehicles/kestrel-9.toml", tmp_path / "swap.toml"
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
+    log = kestrel("log", tmp_path / "run", status=None).stdout.splitlines()
+    positions = [json.loads(line)["pos"] for line in log]
+    assert positions[:12_000] == list(range(positions[0], positions[0] + 12_000))
 
 
 def test_a_crash_and_then_f_lost_disks_leave_no_member_without_its_outcome(kestrel, root, tmp_path):

@@ -53,6 +53,9 @@ void Computer::on_own_timer(Timer timer) {
   switch (timer) {
     case Timer::turn:
       return on_turn_timer();
+    case Timer::list:
+      if (leads() && !turns_.open() && !stalled()) proposer_.relieve_accept();
+      return;
     case Timer::round:
       return on_round_due();
     case Timer::poll:
@@ -174,6 +177,8 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
     detector_.on_message(channel.node, event.at, relayed ? 0 : own_buses, shown_alive(number, event));
   if (!answer && !relayed) reach_.on_frame(channel.node, event, channel.class_index < plan.prompt_classes);
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
+  if (!news && !answer && !leads() && clock_.sound())
+    bridge_.on_repeat(number, first_here, event, clock_.at(event.at));
   bridge_.on_message(number, news, event);
   speaker_.on_frame(event.bus);
   if (news && (answer || plan.urgent(rank))) cues_.asked &= ~bus_bit(event.bus);
@@ -194,7 +199,7 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
 
 void Computer::on_control(const Header& header, const can::Event& event) {
   const Plan& plan = context_.plan;
-  bridge_.on_frame(event, header.kind >= Kind::fetch ? static_cast<int>(plan.classes.size()) : 0);
+  bridge_.on_frame(event, plan.classes_above(header.kind));
   speaker_.on_frame(event.bus);
   if (share_of(header.kind).owner == Owner::seat) detector_.on_computer(header.owner);
   Node::on_control(header, event);

@@ -73,7 +73,9 @@ class Computer : public Node {
   void diffuse(const Proposal& proposal);
   [[nodiscard]] bool objects_to(const Proposal& proposal) const;
   [[nodiscard]] bool would_go_unheard(bool commit) const;
+  [[nodiscard]] Nanos next_tick(const Tick& tick, Nanos from) const;
   [[nodiscard]] Nanos clear_of_ticks() const;
+  [[nodiscard]] Nanos next_round() const;
   [[nodiscard]] Nanos polls_not_before() const;
 
   // computer_turns.cpp: what it says into a silence.

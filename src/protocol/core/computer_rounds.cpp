@@ -43,6 +43,7 @@ void Computer::enter_round() {
   schedule_round(founding ? last_commit_ - plan.timing.round_period
                           : last_commit_ + plan.timing.round_period);
   if (!founding && proposer_.in_a_hurry()) schedule_round(context_.now);
+  context_.timers.set(Timer::list, leads() && !founding ? next_round() - 3 * plan.timing.frame : kNever);
 }
 
 // The others allow for the leader's accept to win the bus, and then speak up one by one.
@@ -54,19 +55,33 @@ void Computer::schedule_round(Nanos at) {
   if (!deferred_) context_.timers.set_by(Timer::round, at + wait);
 }
 
+// The first release after `from`. Both are on the node's own clock.
+Nanos Computer::next_tick(const Tick& tick, Nanos from) const {
+  const Nanos vehicle_from = clock_.vehicle_time(context_.now).now + from - context_.now;
+  return from + tick.period - ((vehicle_from - tick.offset) % tick.period + tick.period) % tick.period;
+}
+
 // A round that began just before a tick would hold up that tick's messages, and the tick brings its own
 // round.
 Nanos Computer::clear_of_ticks() const {
   const Timing& timing = context_.timing;
-  const Nanos vehicle_now = clock_.vehicle_time(context_.now).now;
   Nanos clear = context_.now;
   for (const Tick& tick : clock_.sound() && tip().view != 0 ? context_.plan.ticks : std::span<const Tick>{}) {
     const Nanos over = tick.jitter + timing.reaction + 3 * timing.frame;
-    const Nanos next =
-        tick.period - ((vehicle_now - over - tick.offset) % tick.period + tick.period) % tick.period;
-    if (next - over < timing.round + 2 * timing.frame) clear = std::max(clear, context_.now + next);
+    const Nanos next = next_tick(tick, context_.now - over);
+    if (next - context_.now < timing.round + 2 * timing.frame) clear = std::max(clear, next + over);
   }
   return clear;
+}
+
+// As far as can be told now.
+Nanos Computer::next_round() const {
+  const Timing& timing = context_.timing;
+  const Nanos due = context_.timers.at(Timer::round);
+  Nanos first = kNever;
+  for (const Tick& tick : clock_.sound() ? context_.plan.ticks : std::span<const Tick>{})
+    first = std::min(first, next_tick(tick, context_.now));
+  return due > context_.now && first < due + timing.round + 2 * timing.frame ? first + timing.frame : due;
 }
 
 void Computer::on_round_due() {

@@ -111,6 +111,7 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
     on_new_message(*message, use, event, filtered && replays_.seen(message->cell, event.frame, event.at));
   if (filtered && (news || (last_lap && use.extended)))
     replays_.remember(message->cell, event.frame, event.at);
+  if (filtered && !news && !use.extended) replays_.remember_older_band(message->cell, event.frame, event.at);
   if (remembers && news && use.extended && plan.channels[rank].first_id != 0 &&
       cell.masked == message->masked)
     replays_.remember_short_form(pool_.message(message->cell), event.at);
@@ -151,7 +152,8 @@ void Node::on_new_message(const Message& message, const IdUse& use, const can::E
   const Nanos latest = clock_.at(event.at) + context_.timing.clock_error;
   const Nanos date = date_of(plan, use, event.frame, message.cell, latest);
   const Nanos step = use.extended ? kLongStampSlack * of_class.fine_step : of_class.coarse_step;
-  const bool in_time = date + step > pool_.floor(rank) && latest - date < shelf_life(of_class);
+  const bool bounded = !use.extended && of_class.banded();  // its date is only a bound, and may be any later
+  const bool in_time = (bounded || date + step > pool_.floor(rank)) && latest - date < shelf_life(of_class);
   // An answer is for what a round has already named.
   const bool credible = tip().known() && use.kind == Kind::data && !replayed &&
                         pool_.distance(message.cell) < channel.window && in_time && clock_.sound();

@@ -38,10 +38,10 @@ enum class Kind : std::uint8_t {
   time_ask,
   join,
   mend,
+  thrift,  // a call for it, or an objection
   disk,
   snapshot,
   catch_up,  // a request to fill a gap
-  thrift,    // a call for it, or an objection
   recent,    // parcels from the log that must not wait for slow data
   fetch,
   fetched,
@@ -138,8 +138,10 @@ struct ClassPlan {
   CellNo cells = 0;
   std::uint16_t first_long_id = 0;
   std::uint16_t first_answer_id = 0;
+  std::uint16_t band_ids = 0;   // from one band of short frames to the next; 0 if their stamps are times
   std::uint8_t stamp_bits = 0;  // width of a long frame's stamp
 
+  [[nodiscard]] constexpr bool banded() const { return band_ids != 0; }
   // The age past which a long message has no time left for its parts to go again.
   [[nodiscard]] constexpr Nanos mend_until() const { return deadline; }
 };
@@ -241,7 +243,7 @@ struct Plan {
   int crashes = 0;    // f
   int mailboxes = 0;
   int urgent_classes = 0;
-  int prompt_classes = 0;    // urgent ones included. These are never left for a list.
+  int prompt_classes = 0;    // urgent ones included. These never wait for a fuller list.
   int vouching_classes = 0;  // a message of these stands in for a life-sign
   Rank list = 0;             // channels: the lead, urgent streams, the list, members, other streams
   Timing timing;
@@ -274,6 +276,10 @@ struct Plan {
     return channels[rank].stands_in ? class_of(rank).reserve : Nanos{0};
   }
   [[nodiscard]] std::uint32_t id_of(Kind kind) const { return first_id[static_cast<std::size_t>(kind)]; }
+  // How many classes have no data waiting when a frame of that kind wins the bus, as far as slow data goes.
+  [[nodiscard]] int classes_above(Kind kind) const {
+    return kind >= Kind::fetch ? static_cast<int>(classes.size()) : kind >= Kind::disk ? prompt_classes : 0;
+  }
   [[nodiscard]] int topic_of(const IdUse& use) const {
     return use.kind == Kind::data && use.owner < urgent_classes ? kUrgentTopic : static_cast<int>(use.kind);
   }

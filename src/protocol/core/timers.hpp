@@ -17,6 +17,7 @@ enum class Timer : std::uint8_t {
   line,       // a rested bus may be tried again
   hold,       // hold-back ends without a commit
   turn,       // the next speaker's turn in a silence
+  list,       // the next round is near
   round,      // the next round is due
   repair,     // ask again for what the open round lacks
   resend,     // a sent message has not been ordered

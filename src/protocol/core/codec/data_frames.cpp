@@ -26,37 +26,76 @@ Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellN
     const Word stamp = fields >> kSaltBits ^ stamp_pattern(of_class, fields);
     return latest_with(steps_in(latest, of_class.fine_step), stamp, of_class.stamp_bits) * of_class.fine_step;
   }
-  const ChannelPlan& channel = plan.channel_of(cell);
-  if (channel.stamps == 1) return latest - of_class.coarse_step;
-  const std::int64_t stamp = frame.id - channel.first_id - (cell - channel.first_cell) * channel.stamps;
+  const int stamp = short_stamp(plan, cell, frame);
+  if (of_class.banded()) return latest - (stamp + 1) * of_class.coarse_step;
   const std::int64_t now = steps_in(latest, of_class.coarse_step);
-  return (now - modulo(now - stamp, channel.stamps)) * of_class.coarse_step;
+  return (now - modulo(now - stamp, plan.channel_of(cell).stamps)) * of_class.coarse_step;
 }
 
-can::Frame short_frame(const Plan& plan, const Message& message) {
-  const ChannelPlan& channel = plan.channel_of(message.cell);
+std::uint32_t short_id(const Plan& plan, CellNo cell, int stamp) {
+  const ChannelPlan& channel = plan.channel_of(cell);
   const ClassPlan& of_class = plan.classes[channel.class_index];
-  const std::int64_t stamp = modulo(steps_in(message.date, of_class.coarse_step), channel.stamps);
-  const auto id = channel.first_id + (message.cell - channel.first_cell) * channel.stamps + stamp;
-  if (channel.size == 0) return {.id = static_cast<std::uint32_t>(id), .remote = message.masked != 0};
-  return {.id = static_cast<std::uint32_t>(id), .dlc = channel.size, .data = bytes_of(message.masked)};
+  const int index = cell - channel.first_cell;
+  return channel.first_id + (of_class.banded() ? (channel.stamps - 1 - stamp) * of_class.band_ids + index
+                                               : index * channel.stamps + stamp);
 }
 
-Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard) {
+int short_stamp(const Plan& plan, CellNo cell, const can::Frame& frame) {
+  const ChannelPlan& channel = plan.channel_of(cell);
+  const ClassPlan& of_class = plan.classes[channel.class_index];
+  const int index = static_cast<int>(frame.id) - channel.first_id;
+  return of_class.banded() ? channel.stamps - 1 - index / of_class.band_ids : index % channel.stamps;
+}
+
+int stamp_of(const Plan& plan, const Message& message) {
+  const ChannelPlan& channel = plan.channel_of(message.cell);
+  return static_cast<int>(
+      modulo(steps_in(message.date, plan.classes[channel.class_index].coarse_step), channel.stamps));
+}
+
+can::Frame short_frame(const Plan& plan, const Message& message, int stamp) {
+  const std::uint8_t size = plan.channel_of(message.cell).size;
+  const std::uint32_t id = short_id(plan, message.cell, stamp);
+  if (size == 0) return {.id = id, .remote = message.masked != 0};
+  return {.id = id, .dlc = size, .data = bytes_of(message.masked)};
+}
+
+std::optional<ShortForm> short_form(const Plan& plan, const Message& message, Nanos heard, Nanos now) {
   const Timing& timing = plan.timing;
   const ChannelPlan& channel = plan.channel_of(message.cell);
   const ClassPlan& of_class = plan.classes[channel.class_index];
+  const Nanos step = of_class.coarse_step;
   const Nanos margin = timing.watchdog + timing.reaction + timing.frame + 2 * timing.clock_error;
-  if (channel.stamps == 1) return std::min(message.date, heard) + of_class.coarse_step - margin;
-  if (heard - timing.clock_error <= short_frame_horizon(plan, message)) return kLongAgo;
-  return steps_in(message.date, of_class.coarse_step) * of_class.coarse_step +
-         std::min(channel.stamps * of_class.coarse_step - margin, of_class.last_call);
+  if (of_class.banded()) {
+    // A frame that expires must find itself in the next band, however the two clocks differ.
+    const Nanos relaying = channel.stamps > 1 ? (plan.seats() - 1) * timing.round_period : Nanos{0};
+    const Nanos age = now - std::min(message.date, heard) + margin + relaying;
+    const std::int64_t band = std::max<std::int64_t>((age + timing.frame) / step, 0);
+    if (band >= channel.stamps) return std::nullopt;
+    return ShortForm{short_frame(plan, message, static_cast<int>(band)), (band + 1) * step - age};
+  }
+  const Nanos expiry =
+      steps_in(message.date, step) * step + std::min(channel.stamps * step - margin, of_class.last_call);
+  if (expiry <= now || heard - timing.clock_error <= short_frame_horizon(plan, message)) return std::nullopt;
+  return ShortForm{short_frame(plan, message, stamp_of(plan, message)), expiry - now};
+}
+
+// A sender leaves a band early enough for each computer to pass its frame on within a round period.
+std::optional<ShortForm> heard_form(const Plan& plan, const Message& message, Nanos arrived, Nanos now) {
+  const Timing& timing = plan.timing;
+  const ChannelPlan& channel = plan.channel_of(message.cell);
+  const ClassPlan& of_class = plan.classes[channel.class_index];
+  if (!of_class.banded()) return short_form(plan, message, message.date, now);
+  const std::int64_t band = (arrived - message.date - of_class.coarse_step / 2) / of_class.coarse_step;
+  const Nanos left = arrived + timing.round_period - timing.watchdog - timing.reaction - timing.frame - now;
+  if (channel.stamps == 1 || band < 0 || band >= channel.stamps || left <= Nanos{0}) return std::nullopt;
+  return ShortForm{short_frame(plan, message, static_cast<int>(band)), left};
 }
 
 Nanos short_frame_horizon(const Plan& plan, const Message& message) {
   const ChannelPlan& channel = plan.channel_of(message.cell);
   const ClassPlan& of_class = plan.classes[channel.class_index];
-  if (channel.stamps == 1) return message.date;
+  if (of_class.banded()) return message.date;
   return (steps_in(message.date, of_class.coarse_step) - channel.stamps + 1) * of_class.coarse_step;
 }
 

@@ -4,8 +4,10 @@
 //   long, 29 bits   the cell and its lap, the submit time in fine steps, and a salt
 //
 // Stamps are vehicle time and not ages, so a frame stays true when it is repeated, by whoever repeats it.
-// Urgent messages are always long. Where identifiers are scarce, a short frame has a single stamp, which says
-// that it is less than a step old.
+// Urgent messages are always long.
+//
+// In a *banded* class, a short frame's stamp is an age all the same: band n says that it is less than n+1
+// steps old. Each band outranks the younger ones, so a backlog is shared among the class's streams.
 #pragma once
 
 #include <optional>
@@ -62,12 +64,21 @@ inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, c
       frame.dlc == 0 ? turn % 2 : low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
 }
 
-// The channel must have short identifiers.
-can::Frame short_frame(const Plan& plan, const Message& message);
-// The vehicle time by which a short frame must have left its mailbox, or its stamp would wrap or be too
-// coarse.
-// Its sender was last `heard` then.
-Nanos short_frame_expiry(const Plan& plan, const Message& message, Nanos heard);
+// These need a channel that has short identifiers.
+std::uint32_t short_id(const Plan& plan, CellNo cell, int stamp);
+int short_stamp(const Plan& plan, CellNo cell, const can::Frame& frame);
+// For a class that is not banded.
+int stamp_of(const Plan& plan, const Message& message);
+can::Frame short_frame(const Plan& plan, const Message& message, int stamp);
+
+struct ShortForm {
+  can::Frame frame;
+  Nanos left{};  // in which it must leave its mailbox, or its stamp would be false or too coarse
+};
+// Nothing, if it is too late for that. Its sender was last `heard` then. Both are vehicle times.
+std::optional<ShortForm> short_form(const Plan& plan, const Message& message, Nanos heard, Nanos now);
+// The same frame that `arrived` here from another node, so that a relay merges with its sender's own copy.
+std::optional<ShortForm> heard_form(const Plan& plan, const Message& message, Nanos arrived, Nanos now);
 // A short frame can be believed only if its sender has been heard since this vehicle time. Otherwise it might
 // be a whole wrap older, and replayed.
 Nanos short_frame_horizon(const Plan& plan, const Message& message);

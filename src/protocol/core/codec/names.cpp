@@ -20,14 +20,18 @@ class Interval {
   std::uint64_t width_;
 };
 
-// Asks the questions in the one order that both sides share.
+// Asks the questions in the one order that both sides share. A list holds what accepts had no room for, so it
+// is as likely to begin in one block as in any other.
 template <class Coder>
-void walk(const Plan& plan, Coder& coder) {
+void walk(const Plan& plan, Coder& coder, int bytes) {
   const std::size_t ranks = plan.odds.size();
   std::size_t previous = ranks;
   for (std::size_t first = 0; first < ranks && !coder.done(); first += kChannelsPerBlock) {
     const std::size_t end = std::min(first + kChannelsPerBlock, ranks);
-    if (!coder.any_below(end, plan.block_odds[first / kChannelsPerBlock])) continue;
+    const std::size_t block = first / kChannelsPerBlock;
+    const bool begins_list = bytes == kListBytes && previous == ranks;
+    const auto even = static_cast<std::uint16_t>(UINT16_MAX / (plan.block_odds.size() - block + 1));
+    if (!coder.any_below(end, begins_list ? even : plan.block_odds[block])) continue;
     bool found = false;
     for (std::size_t rank = first; rank < end; ++rank) {
       const Odds& odds = plan.odds[rank];
@@ -107,7 +111,7 @@ class Decoder {
 
 Packed pack_in(const Plan& plan, std::span<const Rank> ranks, int bytes) {
   Encoder encoder(ranks, bytes);
-  walk(plan, encoder);
+  walk(plan, encoder, bytes);
   return {{encoder.code(), static_cast<std::uint8_t>(bytes)}, encoder.count()};
 }
 
@@ -123,7 +127,7 @@ Packed pack(const Plan& plan, std::span<const Rank> ranks, int most_bytes) {
 
 std::size_t unpack(const Plan& plan, Names names, std::span<Rank> into) {
   Decoder decoder(names, into);
-  walk(plan, decoder);
+  walk(plan, decoder, names.size);
   return decoder.count();
 }
 

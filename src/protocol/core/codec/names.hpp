@@ -9,6 +9,7 @@
 namespace kestrel::protocol::core {
 
 inline constexpr std::size_t kMaxNames = 64;  // in one frame
+inline constexpr int kListBytes = 8;
 
 struct Names {
   std::uint64_t code = 0;

@@ -95,6 +95,15 @@ std::uint64_t Census::missing() const {
   return missing;
 }
 
+Position Census::first_awaited() const {
+  return std::max(tip_.position - std::min(tip_.position, recent_), era_base(tip_.id.era));
+}
+
+bool Census::lacks_awaited() const {
+  const Range newest = context_.ports.store->held_below(tip_.position).value_or(Range{});
+  return newest.end < tip_.position || newest.first > first_awaited();
+}
+
 SeatSet Census::heard(BusSet buses) const {
   SeatSet seats = 0;
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
@@ -134,7 +143,7 @@ template <class Visit>
 void Census::each_stretch(Visit visit) const {
   const SeatSet here = present(kBothBuses);
   const SeatSet syncing = punctual() | seat_bit(context_.seat);
-  const Position recent = std::max(tip_.position - std::min(tip_.position, recent_), era_base(tip_.id.era));
+  const Position recent = first_awaited();
   const Position retained_from = context_.ports.store->retained_from();
   for (Position end = tip_.position; end > retained_from;) {
     Stretch stretch{{retained_from, end}, here};

@@ -30,6 +30,8 @@ class Census {
   // This disk's ranges below `limit`, but no more than `most`.
   [[nodiscard]] Inventory inventory(Position limit, std::size_t most) const;
   [[nodiscard]] std::uint64_t missing() const;
+  // Some sender may be waiting for an entry that this disk lacks.
+  [[nodiscard]] bool lacks_awaited() const;
   // The stretch with the fewest copies that some computer on that bus lacks, if it falls to this one to send
   // it.
   [[nodiscard]] std::optional<Stretch> duty(BusId bus) const;
@@ -60,6 +62,7 @@ class Census {
     void remove(Range range);
   };
 
+  [[nodiscard]] Position first_awaited() const;
   [[nodiscard]] SeatSet heard(BusSet buses) const;
   [[nodiscard]] SeatSet present(BusSet buses) const;
   template <class Visit>

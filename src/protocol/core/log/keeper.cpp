@@ -116,7 +116,9 @@ void Keeper::on_timer(Timer timer) {
   if (timer != Timer::sync && timer != Timer::refill) return;
   take_stock();
   serve();
-  if (!census_.owes() || census_.shortfall().to_refill == 0) refill_ = {.began = context_.now};
+  const std::uint64_t left = census_.owes() ? census_.shortfall().to_refill : 0;
+  if (left == 0) refill_ = {.began = context_.now};
+  refill_.is_long |= left > 2 * gap_capacity_;
 }
 
 bool Keeper::wants_room() const {
@@ -124,7 +126,7 @@ bool Keeper::wants_room() const {
   const Nanos lasted = std::min(context_.now - refill_.began, 64 * context_.timing.sync_period);
   const bool slow = lasted > context_.timing.sync_period * 3 / 2 &&
                     2 * refill_.copied < positions_in(context_.plan, lasted);
-  return slow || census_.shortfall().to_refill > 2 * gap_capacity_;
+  return slow || refill_.is_long;
 }
 
 void Keeper::take_stock() {
@@ -137,11 +139,13 @@ void Keeper::take_stock() {
                    : refilling                                                   ? kWhileRefilling
                                                                                  : kOtherwise;
   if (context_.now < std::min(inventory_due_, last_inventory_ + wait * period)) return;
+  // A newcomer must make itself known, since the others then sync at once.
+  const bool pressing = last_inventory_ == kLongAgo || census_.lacks_awaited();
   repeats_ = missing > declared_missing_;
   declared_missing_ = missing;
   inventory_due_ = kNever;
   last_inventory_ = context_.now;
-  for (Server& server : servers_) server.send_inventory(tip_.position);
+  for (Server& server : servers_) server.send_inventory(tip_.position, pressing);
 }
 
 // The journal's timer comes round often enough for whatever else may fall due.

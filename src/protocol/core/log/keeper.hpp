@@ -38,6 +38,7 @@ class Keeper {
   struct Refill {
     Nanos began{};
     std::uint64_t copied = 0;
+    bool is_long = false;  // which it stays to its end
   };
 
   void on_request(const Header& header, const can::Event& event);

@@ -16,7 +16,8 @@ class Server {
   void on_request(const Request& request, bool prompt);
   // Returns whether that ended a parcel.
   bool on_sent(const Header& header, const can::Frame& frame);
-  void send_inventory(Position limit) { newest_below_ = limit; }
+  // Only a `pressing` one goes ahead of slow data.
+  void send_inventory(Position limit, bool pressing) { (pressing ? newest_below_ : older_below_) = limit; }
   // Begins whatever is due.
   void serve();
 

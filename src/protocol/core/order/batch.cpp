@@ -21,7 +21,7 @@ void Batch::read(Names names, NodeSet view) {
 void Batch::read_lists(int count, NodeSet view) {
   std::array<Rank, kListWindow> lists{};
   lists.fill(plan_.list);
-  read(pack_in(plan_, std::span(lists).first(count), sizeof(Word)).names, view);
+  read(pack_in(plan_, std::span(lists).first(count), kAcceptNameBytes).names, view);
 }
 
 std::uint32_t Batch::contents() const { return static_cast<std::uint32_t>(payloads_ & (kRival - 1)); }

@@ -126,6 +126,9 @@ void Outbox::submit(Rank rank, Serial serial, ByteSpan data) {
   };
   const Own own{.payload = part(0), .date = last_date_, .serial = serial, .rank = rank};
   Lane& stream = lane(rank);
+  // Without commits nothing else would drop them.
+  if (context_.now - advanced_ > context_.timing.longest_lull())
+    messages_.erase_if([&](const Own& old) { return old.rank == rank && drop_if_stale(old, last_date_); });
   if (stream.admit_at - context_.now > channel.admit_period * (channel.admit_depth - 1))
     return refuse(own, Refusal::over_rate);
   if (stream.open == channel.backlog || winding_down_) return refuse(own, Refusal::queue_full);
@@ -255,21 +258,23 @@ void Outbox::send(Own& own, bool may_be_short, BusSet buses) {
   const Message message{cell, pool_.coming_lap(cell), own.payload, date_to_send(of_class, own.date, now)};
   own.resend_at = kNever;
   own.progress = Progress::waiting;
-  own.parked = own.thrifty = false;
+  own.parked = own.thrifty = own.in_band = false;
   // A stream's frames of one form share a place, which keeps them in order. As on the bus, long ones go
-  // first.
+  // first, and then the older bands.
   Terms terms{.buses = buses, .held = !plan.urgent(own.rank)};
   terms.place = can::Frame{.id = of_class.first_long_id}.arbitration_key() + own.rank;
 
-  const Nanos left = may_be_short ? short_frame_expiry(plan, message, clock_.at(heard_)) - now : Nanos{0};
-  if (left > Nanos{0}) {
-    const can::Frame frame = short_frame(plan, message);
-    terms.expires = context_.now + left;
+  if (const auto form = may_be_short ? short_form(plan, message, clock_.at(heard_), now) : std::nullopt) {
+    const can::Frame& frame = form->frame;
+    terms.expires = context_.now + form->left;
     // This one goes long, and a life-sign frees the short form for those that follow.
     const bool seen = replays_.seen(cell, frame, context_.now);
     if (seen) context_.timers.set(Timer::life_sign, context_.now);
     if (!seen && !can::fragile(frame)) {
-      terms.place += plan.channels.size();
+      const int older_bands =
+          of_class.banded() ? plan.channels[own.rank].stamps - 1 - short_stamp(plan, cell, frame) : 0;
+      terms.place += (1 + older_bands) * plan.channels.size();
+      own.in_band = of_class.banded();
       return transmitter_.want({Kind::data, cell}, frame, terms);
     }
   }
@@ -312,7 +317,7 @@ void Outbox::on_expired(CellNo cell, bool loaded) {
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) buses |= own->carried[bus] == kLongAgo ? bus_bit(bus) : 0;
   const Own before = *own;
-  send(*own, false, !before.out() || buses == 0 ? kBothBuses : buses);
+  send(*own, before.in_band && !before.out(), !before.out() || buses == 0 ? kBothBuses : buses);
   own->exposed = before.exposed || loaded;
   own->resend_at = before.resend_at;
   if (before.out()) own->progress = Progress::out;
@@ -376,22 +381,31 @@ bool Outbox::is_stale(const Own& own, Nanos vehicle_now) {
   Nanos& sheds_until = lane(own.rank).sheds_until;
   if (age > deadline && channel.stamps != 0 && channel.class_index >= context_.plan.prompt_classes)
     sheds_until = context_.now + deadline / 2;
+  // A node that is back is correct again, and must not refuse what only its absence has held up.
+  if (channel.class_index < context_.plan.prompt_classes && context_.now - back_at_ <= deadline) return false;
   return !own.launched && age > (context_.now < sheds_until ? deadline / 16 : deadline);
 }
 
+// Returns whether the message is to be taken off the list.
+bool Outbox::drop_if_stale(const Own& own, Nanos vehicle_now) {
+  if (!is_stale(own, vehicle_now)) return false;
+  refuse(own, Refusal::queue_full);
+  take_unlaunched(own.rank, [](int /*index*/, Word /*payload*/) {});
+  --lane(own.rank).open;
+  return true;
+}
+
 void Outbox::on_advance(Counters counters) {
-  if (messages_.empty()) return;
   const bool in_step = counters == Counters::current;
-  const Plan& plan = context_.plan;
+  if (!in_step) back_at_ = context_.now;
   advanced_ = context_.now;
+  if (messages_.empty()) return;
+  const Plan& plan = context_.plan;
   const Nanos now = clock_.now();
   messages_.erase_if([&](Own& own) {
     const bool ordered = is_ordered(own, counters);
-    const bool stale = is_stale(own, now);
-    if (stale) refuse(own, Refusal::queue_full);
-    if (stale) take_unlaunched(own.rank, [](int /*index*/, Word /*payload*/) {});
-    if ((ordered || stale) && own.part == 0) --lane(own.rank).open;
-    return ordered || stale;
+    if (ordered && own.part == 0) --lane(own.rank).open;
+    return drop_if_stale(own, now) || ordered;
   });
   // A launch adds to the list.
   for (Own* next = messages_.begin(); next != messages_.end(); ++next) {

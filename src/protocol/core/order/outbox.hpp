@@ -80,6 +80,7 @@ class Outbox {
     bool recalled = false;  // once: that copy is like the computers', and merges
     bool presumed = false;  // ordered, by guessed counters: it is neither sent nor forgotten
     bool parked = false;    // until the next commit
+    bool in_band = false;   // it may move on to the next
     bool thrifty = false;   // it is waiting for one bus alone
 
     [[nodiscard]] bool queued() const { return progress < Progress::waiting; }
@@ -116,6 +117,7 @@ class Outbox {
   void put(const Own& own);
   bool is_ordered(Own& own, Counters counters);
   bool is_stale(const Own& own, Nanos vehicle_now);
+  bool drop_if_stale(const Own& own, Nanos vehicle_now);
   void send(Own& own, bool may_be_short, BusSet buses = kBothBuses);
   bool park(Own& own);
   void refuse(const Own& own, Refusal reason);
@@ -138,6 +140,7 @@ class Outbox {
   Nanos last_date_ = kLongAgo;
 
   Nanos advanced_ = kLongAgo;
+  Nanos back_at_ = kLongAgo;  // when it last caught up on a round that the group had had without it
 };
 
 }  // namespace kestrel::protocol::core

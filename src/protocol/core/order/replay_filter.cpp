@@ -20,15 +20,29 @@ ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
 ReplayFilter::Sighting& ReplayFilter::sighting(CellNo cell, const can::Frame& frame) const {
   const Rank rank = plan_.rank_of_cell[cell];
   const ChannelPlan& channel = plan_.channels[rank];
-  return sightings_[first_[rank] + (frame.extended ? cell - channel.first_cell
-                                                   : channel.cells() + frame.id - channel.first_id)];
+  const int form = frame.extended ? 0 : 1 + short_stamp(plan_, cell, frame);
+  return sightings_[first_[rank] + form * channel.cells() + cell - channel.first_cell];
 }
 
-// A long frame's date is a little early, so the short stamp may be the next one.
 void ReplayFilter::remember_short_form(Message message, Nanos at) {
-  remember(message.cell, short_frame(plan_, message), at);
-  message.date += kLongStampSlack * plan_.class_of(plan_.rank_of_cell[message.cell]).fine_step;
-  remember(message.cell, short_frame(plan_, message), at);
+  const ChannelPlan& channel = plan_.channel_of(message.cell);
+  const ClassPlan& of_class = plan_.classes[channel.class_index];
+  const auto remember_with = [&](int stamp) {
+    remember(message.cell, short_frame(plan_, message, stamp), at);
+  };
+  if (of_class.banded()) {
+    for (int band = 0; band < channel.stamps; ++band) remember_with(band);
+    return;
+  }
+  // A long frame's date is a little early, so the short stamp may be the next one.
+  remember_with(stamp_of(plan_, message));
+  message.date += kLongStampSlack * of_class.fine_step;
+  remember_with(stamp_of(plan_, message));
+}
+
+void ReplayFilter::remember_older_band(CellNo cell, const can::Frame& frame, Nanos at) {
+  if (!plan_.class_of(plan_.rank_of_cell[cell]).banded() || short_stamp(plan_, cell, frame) == 0) return;
+  if (sighting(cell, frame).print != print_of(frame)) remember(cell, frame, at);
 }
 
 bool ReplayFilter::seen(CellNo cell, const can::Frame& frame, Nanos now) const {

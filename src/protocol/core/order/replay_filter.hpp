@@ -37,6 +37,8 @@ class ReplayFilter {
 
   // A message that came in the long form may have gone out short before, unheard here.
   void remember_short_form(Message message, Nanos at);
+  // A short frame that is no news may yet be a new frame, if its message has moved on to another band.
+  void remember_older_band(CellNo cell, const can::Frame& frame, Nanos at);
 
  private:
   struct Sighting {

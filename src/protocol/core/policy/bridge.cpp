@@ -52,6 +52,25 @@ void Bridge::on_message(CellNo cell, bool news, const can::Event& event) {
     diffuser_.relay(cell, other);
 }
 
+// A sender repeats what stays unordered. The leader may have missed or doubted the last relay, so this copy
+// too must cross, and with the date that keeps it from passing for a replay.
+void Bridge::on_repeat(CellNo number, bool first_here, const can::Event& event, Nanos vehicle_time) {
+  const Plan& plan = context_.plan;
+  Cell& cell = pool_[number];
+  const Rank rank = plan.rank_of_cell[number];
+  const ClassPlan& of_class = plan.class_of(rank);
+  if (!cell.waiting() || cell.verified || plan.urgent(rank)) return;
+  if (!event.frame.extended || event.at - cell.arrived() < of_class.resend) return;
+  const IdUse& use = plan.ids[event.frame.base_id()];
+  const std::optional<Message> repeated = read_message(plan, use, event.frame);
+  if (!repeated || repeated->masked != cell.masked || repeated->lap != pool_.coming_lap(number)) return;
+  if (!first_here) cell.carried = bus_bit(event.bus);
+  cell.set_arrived(event.at);
+  // It stays late, since this computer may be two laps behind.
+  const Nanos date = date_of(plan, use, event.frame, number, vehicle_time + plan.timing.clock_error);
+  cell.set_date(std::max(cell.date(), std::min(date, vehicle_time - 2 * of_class.deadline)));
+}
+
 void Bridge::review(CellNo number) {
   const Cell& cell = pool_[number];
   if (cell.carried == kBothBuses || cell.carried == 0 || !cell.credible) return;

@@ -18,10 +18,10 @@ class Bridge {
   Bridge(Context& context, const Pool& pool, const Lines& lines, const HoldBack& hold, const Reach& reach,
          const Thrift& thrift, Diffuser& diffuser, Arena& arena);
 
-  // Call for every frame. `class_index` is past all classes for what ranks below data, and 0 for what ranks
-  // above.
+  // Call for every frame. The classes before `class_index` outrank it.
   void on_frame(const can::Event& event, int class_index);
   void on_message(CellNo cell, bool news, const can::Event& event);
+  void on_repeat(CellNo cell, bool first_here, const can::Event& event, Nanos vehicle_time);
   // Relays what a bus has passed over.
   void review(CellNo cell);
   void review_waiting();

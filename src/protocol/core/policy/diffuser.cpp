@@ -78,12 +78,15 @@ void Diffuser::relay(CellNo cell, BusId bus) {
   // stalls. Nor has it a fine date, so a late one would pass for a sign that its sender lives.
   const bool verbatim = stream && !pool_[cell].was_long && pool_[cell].waiting() &&
                         plan.timing.watchdog > Nanos{0} && learner_.lag() == 0;
-  const Nanos left = verbatim ? std::min(short_frame_expiry(plan, message, message.date) - clock_.now(),
-                                         pool_[cell].arrived() + plan.timing.round_period - context_.now)
-                              : Nanos{0};
+  std::optional<ShortForm> form;
+  if (verbatim && channel.node == context_.self) form = short_form(plan, message, message.date, clock_.now());
+  if (verbatim && channel.node != context_.self)
+    form = heard_form(plan, message, clock_.at(pool_[cell].arrived()), clock_.now());
+  const Nanos left =
+      form ? std::min(form->left, pool_[cell].arrived() + plan.timing.round_period - context_.now) : Nanos{0};
   const Nanos life = stream ? 4 * plan.timing.round_period : plan.timing.retry;
   context_.marks.hit(Mark::relay);
-  transmitter_.want(tag, left > Nanos{0} ? short_frame(plan, message) : frame_of(cell, Kind::data),
+  transmitter_.want(tag, left > Nanos{0} ? form->frame : frame_of(cell, Kind::data),
                     {.expires = context_.now + (left > Nanos{0} ? left : life), .buses = bus_bit(bus)});
 }
 

@@ -7,8 +7,10 @@ namespace {
 
 constexpr int kMostTogglesInAccept = 2;
 
+Rank first_slow(const Plan& plan) { return static_cast<Rank>(plan.list + 1 + plan.nodes); }
+
 Rank first_patient(const Plan& plan) {
-  auto rank = static_cast<Rank>(plan.list + 1 + plan.nodes);
+  Rank rank = first_slow(plan);
   while (rank < plan.channels.size() && plan.channels[rank].class_index < plan.prompt_classes) ++rank;
   return rank;
 }
@@ -51,7 +53,7 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
   const ClassPlan& of_class = plan.class_of(rank);
   // A dead sender's message is delivered on time or not at all. A living one repeats its message.
   const bool too_late = clock_.now() - cell.date() > of_class.deadline - 2 * plan.timing.round;
-  if (too_late && context_.now - detector_.heard(sender) > of_class.resend) return false;
+  if (too_late && context_.now - detector_.heard_of(sender) > of_class.resend) return false;
   const Nanos waited = context_.now - cell.arrived();
   // Whoever lacks a part gets time to say so.
   if (plan.mends(rank) && waited < plan.timing.round_period &&
@@ -70,7 +72,7 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
       rank < first_patient_ && plan.channels[rank].parts == 1 &&
       (waited > plan.wait_for_copy(rank) || bridge_.passed_over(number, missing == bus_bit(0) ? 0 : 1));
   draft.put_off |= hurried && draft.urgent;
-  return hurried && !draft.urgent;
+  return hurried && !draft.urgent && !draft.list;
 }
 
 void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
@@ -93,7 +95,26 @@ bool Proposer::requested(NodeId node) const {
     return join.age(tip_) <= Join::kRoundsValid && detector_.heard(node) < cell.date();
   const bool crossed =
       (bridge_.required() & ~cell.carried) == 0 || context_.now - cell.arrived() > context_.timing.round;
-  return join.admits(tip_) && crossed;
+  // It has listened for a while, and would have a gap at once if an older message were still to be named.
+  // Where messages have to be bridged, some always are.
+  const Nanos listen = context_.timing.listen;
+  const bool has_all =
+      context_.now - cell.arrived() > listen || bridge_.lame() != 0 || !waits_since(cell.arrived() - listen);
+  return join.admits(tip_) && crossed && has_all;
+}
+
+// Whether a message that may be proposed has been waiting since before that time.
+bool Proposer::waits_since(Nanos time) const {
+  bool found = false;
+  pool_.for_each_busy([&](Rank rank) {
+    const ChannelPlan& channel = context_.plan.channels[rank];
+    if (channel.role != Role::stream || !contains(tip_.view, channel.node)) return;
+    for (int ahead = 0; ahead < channel.window && !found; ++ahead) {
+      const Cell& cell = pool_[pool_.cell_at(rank, ahead)];
+      found = cell.waiting() && cell.credible && cell.arrived() < time;
+    }
+  });
+  return found;
 }
 
 NodeSet Proposer::toggles() const {
@@ -121,14 +142,14 @@ int Proposer::ripe_lists() const {
   return count;
 }
 
-// An objection would have outranked whatever comes after prompt data.
+// An objection would have outranked any slow data.
 int Proposer::unopposed_lists() const {
   const BusSet required = bridge_.required();
-  const int last_prompt = std::max(context_.plan.prompt_classes - 1, 0);
+  const int last_urgent = std::max(context_.plan.urgent_classes - 1, 0);
   const auto unopposed = [&](int ahead) {
     const Nanos heard_by = pool_[pool_.cell_at(context_.plan.list, ahead)].date() + context_.timing.frame;
     const auto quiet = [&](BusId bus) {
-      return !has_bus(required, bus) || bridge_.drained(bus, last_prompt, heard_by);
+      return !has_bus(required, bus) || bridge_.drained(bus, last_urgent, heard_by);
     };
     return quiet(0) && quiet(1);
   };
@@ -148,11 +169,10 @@ void Proposer::heed_objection() {
 
 Value Proposer::compose(Ballot ballot, bool backlog, bool claims_clock) {
   const Plan& plan = context_.plan;
-  const auto first_slow = static_cast<Rank>(plan.list + 1 + plan.nodes);
   // A removal does not wait for a backlog, which follows in the next round.
   const bool lean = backlog && detector_.condemned() != 0;
   heed_objection();
-  if (lean || voter_lags_ || !lists_intact()) forget_lists();
+  if (lean || voter_lags_ || !lists_intact() || prompt_lists_ >> unopposed_lists() != 0) forget_lists();
   for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
@@ -163,7 +183,7 @@ Value Proposer::compose(Ballot ballot, bool backlog, bool claims_clock) {
     add_toggles(draft);
     // While a voter must ask for each payload, batches are short, so that a removal waits for little.
     const std::size_t most = voter_lags_ ? draft.count + plan.omissions + 4 : draft.ranks.size();
-    if (!lean) add_streams(draft, first_slow, static_cast<Rank>(plan.channels.size()));
+    if (!lean) add_streams(draft, first_slow(plan), static_cast<Rank>(plan.channels.size()));
     draft.put_off |= draft.count > most;
     draft.count = std::min(draft.count, most);
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
@@ -196,7 +216,7 @@ bool Proposer::lists_intact() const {
 
 void Proposer::forget_lists() {
   std::ranges::fill(listed_, 0);
-  listed_toggles_ = thrifty_lists_ = lists_ = 0;
+  listed_toggles_ = thrifty_lists_ = prompt_lists_ = lists_ = 0;
   transmitter_.cancel(Kind::list);
 }
 
@@ -206,6 +226,7 @@ void Proposer::on_advance(int lists_named, bool voided) {
   if (voided || lists_named >= lists_) return forget_lists();
   lists_ -= lists_named;
   thrifty_lists_ >>= lists_named;
+  prompt_lists_ >>= lists_named;
   if (!lists_intact()) return forget_lists();
   std::ranges::fill(listed_, 0);
   listed_toggles_ = 0;
@@ -220,25 +241,52 @@ void Proposer::on_advance(int lists_named, bool voided) {
 void Proposer::write_lists() {
   const Plan& plan = context_.plan;
   heed_objection();
-  while (!voter_lags_ && lists_ < kListWindow && context_.now >= rests_until_) {
+  while (may_write_list()) {
     Draft draft{.list = true};
     const bool many_toggles =
         thrifty_lists_ == 0 && std::popcount(toggles() & ~listed_toggles_) > kMostTogglesInAccept;
     if (many_toggles) add_toggles(draft);
     if (!many_toggles) add_streams(draft, first_patient_, static_cast<Rank>(plan.channels.size()));
     const auto ranks = draft.all().first(std::min(draft.count, kMostInList));
-    const Packed packed = pack_in(plan, ranks, sizeof(Word));
+    const Packed packed = pack_in(plan, ranks, kListBytes);
     if (packed.count == 0 || (packed.count == draft.count && !draft.overdue && !many_toggles)) return;
 
     if (thrift_.on() && !many_toggles) thrifty_lists_ |= 1U << lists_;
-    const CellNo cell = pool_.cell_at(plan.list, lists_++);
-    const Word masked = packed.names.code ^ mask_of(cell, pool_.coming_lap(cell), sizeof(Word));
-    pool_.put(cell, masked, {}, context_.now).credible = true;
-    written_[cell % written_.size()] = masked;
-    const Header header{Kind::list, context_.seat, std::uint32_t{cell} - plan.channels[plan.list].first_cell};
-    transmitter_.want({Kind::list, cell}, make_frame(plan, header, masked, sizeof(Word)), {});
-    count_listed(ranks.first(packed.count));
+    write_list(packed.names, ranks.first(packed.count));
   }
+}
+
+// An accept that left out a prompt message would cost a further round, and a list costs a third of that.
+void Proposer::relieve_accept() {
+  const Plan& plan = context_.plan;
+  heed_objection();
+  if (unopposed_lists() < lists_) return;
+  while (may_write_list()) {
+    Draft draft{.list = true};
+    add_streams(draft, first_slow(plan), first_patient_);
+    // A byte is left for what is yet to come.
+    if (pack_in(plan, draft.all(), kAcceptNameBytes - 1).count == draft.count) return;
+    if (!thrift_.on()) add_streams(draft, first_patient_, static_cast<Rank>(plan.channels.size()));
+    const auto ranks = draft.all().first(std::min(draft.count, kMostInList));
+    const Packed packed = pack_in(plan, ranks, kListBytes);
+    prompt_lists_ |= 1U << lists_;
+    write_list(packed.names, ranks.first(packed.count));
+  }
+}
+
+bool Proposer::may_write_list() const {
+  return !voter_lags_ && lists_ < kListWindow && context_.now >= rests_until_;
+}
+
+void Proposer::write_list(Names names, std::span<const Rank> ranks) {
+  const Plan& plan = context_.plan;
+  const CellNo cell = pool_.cell_at(plan.list, lists_++);
+  const Word masked = names.code ^ mask_of(cell, pool_.coming_lap(cell), kListBytes);
+  pool_.put(cell, masked, {}, context_.now).credible = true;
+  written_[cell % written_.size()] = masked;
+  const Header header{Kind::list, context_.seat, std::uint32_t{cell} - plan.channels[plan.list].first_cell};
+  transmitter_.want({Kind::list, cell}, make_frame(plan, header, masked, kListBytes), {});
+  count_listed(ranks);
 }
 
 bool Proposer::in_a_hurry() const {

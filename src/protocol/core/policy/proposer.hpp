@@ -18,8 +18,9 @@ class Proposer {
   void on_advance(int lists_named, bool voided);
   // A computer has held up the open round to ask for a payload.
   void on_voter_ask(BusId bus) { ++voter_asks_[bus]; }
-  // Only the leader calls this.
+  // Only the leader calls these, and the second shortly before a round.
   void write_lists();
+  void relieve_accept();
 
   // The changes of view that are due.
   [[nodiscard]] NodeSet toggles() const;
@@ -53,6 +54,9 @@ class Proposer {
   [[nodiscard]] int unopposed_lists() const;
   void heed_objection();
   [[nodiscard]] bool requested(NodeId node) const;
+  [[nodiscard]] bool waits_since(Nanos time) const;
+  [[nodiscard]] bool may_write_list() const;
+  void write_list(Names names, std::span<const Rank> ranks);
   void count_listed(std::span<const Rank> ranks);
   [[nodiscard]] bool lists_intact() const;
   void forget_lists();
@@ -72,6 +76,7 @@ class Proposer {
   std::array<Word, 2 * kListWindow> written_{};  // by cell
   int lists_ = 0;
   unsigned thrifty_lists_ = 0;    // bit i: the list i ahead may name messages that only one bus has carried
+  unsigned prompt_lists_ = 0;     // and here prompt ones, which the next round must name
   Nanos rests_until_ = kLongAgo;  // from writing lists
   Nanos objection_ = kLongAgo;    // the last that it has heeded
   std::array<int, kBusCount> voter_asks_{};  // in the open round

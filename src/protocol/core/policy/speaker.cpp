@@ -5,7 +5,7 @@
 namespace kestrel::protocol::core {
 
 void Speaker::on_advance() {
-  said_ = {};
+  before_ = std::exchange(said_, {});
   highest_ = 0;
   outrun_ = false;
   insists_ = standing_ = false;
@@ -18,6 +18,11 @@ void Speaker::on_proposal() {
 
 // The tag is kept, since a vote can come before the proposal is whole here.
 bool Speaker::on_vote(Seat seat, RoundTag tag, BusId bus) {
+  // The second copy of the vote that ended the last round would pass for this one's once in 65,536 times.
+  if (Said& last = before_[seat]; last.vote == tag && !has_bus(last.vote_on, bus)) {
+    last.vote_on |= bus_bit(bus);
+    return false;
+  }
   Said& said = said_[seat];
   said.vote_on = (std::exchange(said.vote, tag) == tag ? said.vote_on : 0) | bus_bit(bus);
   count_vote(seat);

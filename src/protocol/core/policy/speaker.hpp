@@ -71,6 +71,7 @@ class Speaker {
   const Tip& tip_;
   Voter& voter_;
   std::array<Said, kMaxSeats> said_{};
+  std::array<Said, kMaxSeats> before_{};  // in the last round
   std::array<Seat, kBusCount> last_promise_{kNoSeat, kNoSeat};
   Ballot highest_ = 0;     // that anyone has promised
   bool standing_ = false;  // for the next ballot, which it owns and has not promised

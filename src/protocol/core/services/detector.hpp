@@ -41,6 +41,8 @@ class Detector {
 
   // Its latest frame of any kind.
   [[nodiscard]] Nanos heard(NodeId node) const { return members_[node].spoke; }
+  // Or the latest that another computer has vouched for.
+  [[nodiscard]] Nanos heard_of(NodeId node) const { return std::max(heard(node), members_[node].heard); }
 
   // The latest of those from any node in the view.
   [[nodiscard]] Nanos heard_a_member() const;
