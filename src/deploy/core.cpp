@@ -12,9 +12,9 @@ namespace core = protocol::core;
 
 // By core::Kind.
 constexpr auto kLabels = std::to_array<std::pair<Purpose, std::string_view>>({
-    {Purpose::repair, "ask"},          {Purpose::repair, "answer"},     {Purpose::repair, "recall"},
-    {Purpose::order, "accept"},        {Purpose::vote, "commit"},       {Purpose::vote, "vote"},
-    {Purpose::vote, "promise"},        {Purpose::order, "open"},        {Purpose::repair, "slow_ask"},
+    {Purpose::repair, "ask"},          {Purpose::repair, "answer"},     {Purpose::vote, "commit"},
+    {Purpose::vote, "vote"},           {Purpose::vote, "promise"},      {Purpose::repair, "recall"},
+    {Purpose::order, "accept"},        {Purpose::order, "open"},        {Purpose::repair, "slow_ask"},
     {Purpose::life_sign, "life_sign"}, {Purpose::life_sign, "vouch"},   {Purpose::life_sign, "poll"},
     {Purpose::order, "list"},          {Purpose::membership, "hello"},  {Purpose::membership, "founding"},
     {Purpose::transfer, "snapshot"},   {Purpose::membership, "time"},   {Purpose::membership, "time_ask"},

@@ -126,13 +126,7 @@ void Computer::on_error(const can::Event& event) {
   // Those that got the commit hold back no longer, so its repeat has to queue.
   if (!turns_.open() && diffuser_.owes() && learner_.page(tip().id.round).commit)
     hold_.release(bus_bit(event.bus));
-  // It may be cut off, and what it had to say would be stale by the time that it is back.
-  if (lines_.unheard(0) && lines_.unheard(1) && voter_.promised().ballot == 0) diffuser_.forget(kBothBuses);
-  if (lines_.away()) {
-    transmitter_.cancel(Kind::poll);
-    diffuser_.withdraw_accept(learner_.open_round());
-    cues_.repeat_accept = cues_.call = 0;
-  }
+  if (lines_.away()) transmitter_.cancel(Kind::poll);
   cues_.asked &= ~bus_bit(event.bus);
   // From a proposal on, only an urgent message or a slow frame that slipped in can be missed unnoticed.
   const bool covered =
@@ -216,6 +210,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       if (const auto accept = Accept::read(header, event.frame)) {
         diffuser_.on_carried(event);
         if (learner_.open_page().accept == accept) open_round();
+        cues_.asked &= ~bus_bit(event.bus);
         // It may be a replay, which must not upset a round that is going well.
         if (learner_.place_of(accept->round) == Learner::Place::future && voter_.promised().ballot > 0)
           speaker_.on_outrun();
@@ -292,22 +287,29 @@ bool Computer::on_promise(const Header& header, const can::Event& event) {
     if (!in_touch() && (voter_.votes() || eras_.standing().backs)) asker_.ask_for_snapshot();
     return false;
   }
+  const Learner::Page& page = learner_.open_page();
   detector_.on_voter(header.owner, event);
-  const bool was_away = lines_.away();
   lines_.on_in_step();
+  // An owner says its promise only if it has missed the others'.
+  const bool missed = header.owner == voter_.owner(promise->ballot) &&
+                      speaker_.announced(promise->ballot, event.bus) &&
+                      voter_.promised().voted != promise->ballot && turns_.follows_silence(event, false);
   const bool news = speaker_.on_promise(header.owner, *promise, event.bus);
   if (promise->voted && (!voter_.latest() || voter_.latest()->ballot < *promise->voted))
     asker_.on_vote(event.bus);
   // The next owner is now bound to a proposal that it may never have heard.
-  if (promise->voted && event.kind == can::EventKind::sent &&
-      !has_bus(learner_.open_page().accept_on, event.bus))
+  if (promise->voted && event.kind == can::EventKind::sent && !has_bus(page.accept_on, event.bus))
     diffuser_.owe_accept(Accept::of(learner_.open_round(), tip().digest, *voter_.latest()),
                          bus_bit(event.bus), Haste::round);
   if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
+  // Its accept has come too late.
+  if (speaker_.has_proposed() && speaker_.contested() && page.accept_on == 0) sit_out();
+  review_absence();
   // Its sender found both buses silent, and this computer can confirm that of one.
-  const bool confirmed = (was_away || turns_.follows_silence(event, voter_.latest().has_value())) &&
+  const bool confirmed = turns_.follows_silence(event, voter_.latest().has_value()) &&
                          has_bus(reach_.uncut(lines_.alive()), event.bus);
-  if (!speaker_.standing() && (speaker_.deposed() || (speaker_.contested() && confirmed))) suspect();
+  const bool follows = speaker_.deposed() || (speaker_.contested() && confirmed);
+  if (!speaker_.sits_out() && ((follows && !speaker_.standing()) || missed)) suspect();
   open_round();
   return news;
 }
@@ -368,7 +370,9 @@ void Computer::on_recall(Seat from, const can::Event& event) {
     for (int ahead = 0; ahead < plan.channels[rank].window; ++ahead) {
       const CellNo number = pool_.cell_at(rank, ahead);
       const Cell& cell = pool_[number];
-      const bool meant = (ahead < due_parts && Recall::knows_ticks(event.frame)) ||
+      // A recall that had to wait for this very frame was written before it came.
+      const bool overtaken = event.started - cell.arrived() < plan.timing.reaction - 2 * plan.timing.jitter;
+      const bool meant = (ahead < due_parts && Recall::knows_ticks(event.frame) && !overtaken) ||
                          Recall::names(plan.timing, event.frame, clock_.at(cell.arrived()));
       if (cell.waiting() && cell.credible && cell.carried != 0 && Recall::lacks(event.frame, rank) && meant)
         diffuser_.owe_message(number, bus_bit(event.bus), Haste::round, turns_.recalls(event.bus) % 2 != 0);

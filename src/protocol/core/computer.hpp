@@ -69,7 +69,6 @@ class Computer : public Node {
   void propose_if_ready();
   void propose();
   void consider_proposal() override;
-  void supply_owner();
   void diffuse(const Proposal& proposal);
   [[nodiscard]] bool objects_to(const Proposal& proposal) const;
   [[nodiscard]] bool would_go_unheard(bool commit) const;
@@ -80,10 +79,11 @@ class Computer : public Node {
 
   // computer_turns.cpp: what it says into a silence.
   void on_turn_timer();
-  void on_owners_turn();
+  void on_owners_turn(BusSet rejected);
   bool take_repair_turn(BusSet buses);
-  bool repeat_urgent(BusSet silent);
   void suspect();
+  void review_absence();
+  void sit_out();
   [[nodiscard]] Outstanding awaited() const;
   // The buses that have carried all the urgent messages that it has.
   [[nodiscard]] BusSet urgent_carried() const;
@@ -120,11 +120,9 @@ class Computer : public Node {
   std::optional<Proposal> considered_;
   Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
   Nanos stood_back_ = kNever;   // when it first left the open round to a computer that is level
-  Nanos last_proposed_at_ = kLongAgo;
   Nanos missed_round_ = kLongAgo;
   std::array<RoundTag, kBusCount> last_commit_tag_{};
   Cues cues_;
-  BusSet repeated_urgent_ = 0;
   bool slow_round_ = false;  // the last one outlasted its hold-back
   bool deferred_ = false;    // this round has already waited for a tick
   bool surprising_ = false;

@@ -8,7 +8,6 @@ using Haste = Diffuser::Haste;
 void Computer::enter_round() {
   const Plan& plan = context_.plan;
   const Nanos proposed_at = std::exchange(proposed_at_, kNever);
-  last_proposed_at_ = proposed_at == kNever ? kLongAgo : proposed_at;
   slow_round_ = context_.now - proposed_at > plan.timing.longest_hold;
   voter_.open({tip().id.era, learner_.open_round()}, tip().leader);
   speaker_.on_advance();
@@ -18,7 +17,6 @@ void Computer::enter_round() {
   considered_.reset();
   stood_back_ = kNever;
   cues_ = {};
-  repeated_urgent_ = 0;
   deferred_ = surprising_ = false;
   context_.timers.clear(Timer::round);
   for (BusId bus = 0; bus < kBusCount; ++bus) {
@@ -27,13 +25,18 @@ void Computer::enter_round() {
       doubts_[bus].clear();
   }
 
-  // An urgent message that was left out gets a round at once. If it is too old for that, it is set aside
-  // until its sender repeats it: the sender may have died, and a later leader would then deliver it late.
+  // An urgent message that came too late for the batch gets a round at once. The owner lacks any other that
+  // it has left out, so followers set that aside until its sender repeats it. If the sender has died, nobody
+  // needs it, and a later round would deliver it late. But a batch that an election has revived may be older
+  // than all of them.
+  const bool revived = learner_.proposal().ballot > 0 && (learner_.proposal().value.contents & kRival) == 0;
+  const Nanos passed_over =
+      revived ? context_.now - plan.classes.front().deadline
+              : std::min(proposed_at, context_.now) - 2 * plan.timing.frame - plan.timing.turn;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     Cell& cell = pool_[pool_.cell_at(rank, 0)];
     if (!pool_.proposable(rank, 0) || !contains(tip().view, plan.channels[rank].node)) continue;
-    const bool old = clock_.now() - cell.date() > plan.class_of(rank).deadline;
-    if (!leads() && old && cell.arrived() < proposed_at) cell.credible = false;
+    if (!leads() && cell.arrived() < passed_over) cell.credible = false;
     if (cell.credible) open_round();
   }
   if (bridge_.lame() != 0) thrift_.on_trouble();
@@ -110,7 +113,11 @@ void Computer::on_round_due() {
 
 void Computer::open_round() {
   if (!voter_.votes() || turns_.open()) return;
-  turns_.begin();
+  // The good bus has carried the last commit by now.
+  const Learner::Page& last = learner_.page(tip().id.round);
+  const bool overdue =
+      last.commit && context_.now - last_commit_ > context_.timing.hold + context_.timing.lag;
+  turns_.begin(overdue ? kBothBuses & ~last.commit_on : 0);
   transmitter_.cancel(Kind::open);
 }
 
@@ -135,10 +142,13 @@ void Computer::propose_if_ready() {
 }
 
 void Computer::propose() {
-  if (!may_propose() || learner_.decided() || context_.stale() || lines_.away()) return;
-  // After a stall or a cut the others have given up on its ballot, and an accept would only be in their way.
-  if (stalled() || speaker_.deposed()) return suspect();
-  if (learner_.grasp() != Learner::Grasp::nothing && learner_.proposal().ballot > voter_.promised().ballot)
+  review_absence();
+  if (!may_propose() || learner_.decided() || context_.stale() || lines_.away() || speaker_.sits_out())
+    return;
+  if (speaker_.deposed()) return suspect();
+  // A later ballot's accept is a replay unless somebody has promised that ballot.
+  if (speaker_.contested() && learner_.grasp() != Learner::Grasp::nothing &&
+      learner_.proposal().ballot > voter_.promised().ballot)
     return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
   const Proposal proposal =
@@ -163,7 +173,7 @@ bool Computer::objects_to(const Proposal& proposal) const {
 
 void Computer::consider_proposal() {
   if (learner_.open_page().accept) log_last_round();
-  if (stalled() && speaker_.owns_ballot()) diffuser_.forget(kBothBuses);
+  review_absence();
   if (learner_.grasp() == Learner::Grasp::verified && !learner_.decided() &&
       considered_ != learner_.proposal()) {
     considered_ = learner_.proposal();
@@ -185,30 +195,17 @@ void Computer::consider_proposal() {
   learner_.decide(Accept::of(learner_.open_round(), tip().digest, decision));
 }
 
-// An owner waits for a message whose tick has come, so it lacks one that it has left out. It will want that
-// for the next round.
-void Computer::supply_owner() {
-  const Plan& plan = context_.plan;
-  for (Rank rank = Plan::kLead + 1; rank < plan.list && !speaker_.owns_ballot(); ++rank) {
-    const Cell& cell = pool_[pool_.cell_at(rank, plan.channels[rank].parts - 1)];
-    const bool in_time = context_.now - cell.arrived() > plan.timing.frame + plan.timing.turn;
-    if (pool_.proposable(rank, 0) && !cell.verified && in_time && plan.channels[rank].tick != kNoTick)
-      diffuser_.owe_next(rank, cell.carried & bridge_.required());
-  }
-}
-
 // Each bus that may be the one that joins everybody gets the payloads that it lacks, and then the accept.
 void Computer::diffuse(const Proposal& proposal) {
   const Plan& plan = context_.plan;
   const Accept accept = Accept::of(learner_.open_round(), tip().digest, proposal);
-  if (proposed_at_ == kNever && proposal.ballot >= voter_.promised().ballot && learner_.lag() == 0)
-    supply_owner();
   proposed_at_ = std::min(proposed_at_, context_.now);
   cues_.call = cues_.asked = 0;
   speaker_.on_proposal();
   if (would_go_unheard(false) && voter_.owner(proposal.ballot) != context_.seat) return;
   const Batch& batch = learner_.batch();
   const BusSet required = bridge_.required();
+  const BusSet carried = learner_.open_page().accept == accept ? learner_.open_page().accept_on : 0;
   surprising_ = batch.toggles() != 0;
   // A bus that lacks more slow messages than omissions explain is cut. They must not keep it busy in the next
   // round.
@@ -221,10 +218,10 @@ void Computer::diffuse(const Proposal& proposal) {
       if (!has_bus(missing, bus)) continue;
       const bool hasty =
           plan.urgent(plan.rank_of_cell[cell]) || ++lacking[bus] <= std::max(plan.omissions, 1);
-      diffuser_.owe_message(cell, bus_bit(bus), hasty ? Haste::round : Haste::slow);
+      if (!hasty) diffuser_.owe_message(cell, bus_bit(bus), Haste::slow);
+      if (hasty && !has_bus(carried, bus)) diffuser_.owe_escort(cell, bus);
     }
   }
-  const BusSet carried = learner_.open_page().accept == accept ? learner_.open_page().accept_on : 0;
   diffuser_.owe_accept(accept, kBothBuses & ~carried, Haste::round);
 }
 

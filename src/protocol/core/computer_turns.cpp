@@ -17,21 +17,22 @@ void Computer::on_turn_timer() {
   if (!voter_.votes() || learner_.decided()) return turns_.end();
   speaker_.on_rejected(rejected);
   turns_.review(reach_.uncut(lines_.alive()));
-  if (left_behind() || lines_.away()) return;
-  if (may_propose()) return on_owners_turn();
+  if (turns_.deserted()) speaker_.step_in();
+  review_absence();
+  if (left_behind() || lines_.away() || speaker_.sits_out()) return;
+  if (diffuser_.on_silence(turns_.reached(Turn::repair))) return turns_.restart();
+  if (may_propose()) return on_owners_turn(rejected);
   speaker_.on_silence(turns_.reached(Turn::propose));
   if (take_repair_turn(turns_.take(Turn::repair))) return;
-  // Before any proposal, recall or error, nobody can have a use for the repair turn.
-  const bool clean = learner_.grasp() == Learner::Grasp::nothing && !voter_.bound() &&
-                     !turns_.after_error() && turns_.recalled() == 0;
-  if (!turns_.all_reached(clean ? Turn::repair : Turn::suspect)) return;
+  if (!turns_.all_reached(Turn::suspect)) return;
   suspect();
   propose_if_ready();
 }
 
 // An owner that lacks what is due may have been cut off, so it first calls for that. It also calls while the
 // other bus may yet bring something, since some computers may not hear that bus.
-void Computer::on_owners_turn() {
+void Computer::on_owners_turn(BusSet rejected) {
+  cues_.call |= rejected & turns_.after_recall();
   const BusSet silent = turns_.reached(Turn::suspect) | (turns_.reached(Turn::propose) & ~recalling());
   if (silent == 0) return;
   const Outstanding lacks = awaited();
@@ -53,7 +54,7 @@ BusSet Computer::urgent_carried() const {
 // Returns whether it has something to say on those buses.
 bool Computer::take_repair_turn(BusSet buses) {
   if (buses == 0) return false;
-  if (speaker_.owns_ballot() && voter_.promised().voted == voter_.promised().ballot) {
+  if (speaker_.has_proposed()) {
     // Another copy cannot win the vote of a computer that has left the ballot.
     for (BusId bus = 0; bus < kBusCount && !speaker_.contested() && learner_.open_page().accept_on != 0;
          ++bus) {
@@ -62,25 +63,22 @@ bool Computer::take_repair_turn(BusSet buses) {
     }
     return (cues_.repeat_accept & buses) != 0;
   }
-  if (!voter_.latest() && repeat_urgent(buses)) return true;
   const BusSet unasked = buses & ~cues_.asked;
   cues_.asked |= buses;
-  return unasked != 0 && asker_.on_stall(unasked);
+  return unasked != 0 && asker_.on_stall(unasked, voter_.promised().ballot > 0);
 }
 
-// A silent leader may only lack the messages that it left out of the last round. Returns whether there are
-// any.
-bool Computer::repeat_urgent(BusSet silent) {
-  silent &= ~repeated_urgent_;
-  repeated_urgent_ |= silent;
-  bool any = false;
-  for (Rank rank = Plan::kLead + 1; rank < context_.plan.list && silent != 0; ++rank) {
-    const Cell& cell = pool_[pool_.cell_at(rank, 0)];
-    if (!pool_.proposable(rank, 0) || cell.arrived() >= last_proposed_at_) continue;
-    diffuser_.owe_next(rank, silent);
-    any = true;
-  }
-  return any;
+void Computer::review_absence() {
+  if (turns_.open() && (lines_.away() || (stalled() && speaker_.owns_ballot()))) sit_out();
+  if (speaker_.needed()) asker_.on_standstill();
+}
+
+// The others have given up its ballot, or soon will. Its accept would only be in their way, and its promise
+// would bind them to a batch that they may lack.
+void Computer::sit_out() {
+  if (!speaker_.sit_out()) return;
+  diffuser_.forget(kBothBuses);
+  cues_ = {};
 }
 
 void Computer::suspect() {
@@ -94,13 +92,7 @@ void Computer::suspect() {
   if (turns_.suspicions() > 2) asker_.ask_for_snapshot();
 }
 
-// An election has shown a silence. So a new owner waits only for what it recalls, or if it lacks more than
-// its predecessor's own message.
-Outstanding Computer::awaited() const {
-  const bool recalls = recalling() != 0 || turns_.recalled() != 0;
-  const Outstanding lacks = voter_.bound() ? Outstanding{} : outstanding();
-  return voter_.promised().ballot > 0 && !recalls && lacks.due <= 1 ? Outstanding{} : lacks;
-}
+Outstanding Computer::awaited() const { return voter_.bound() ? Outstanding{} : outstanding(); }
 
 // A recall holds up a round, so there it is only for an urgent message that the owner is waiting for.
 BusSet Computer::recalling() const {
@@ -109,7 +101,7 @@ BusSet Computer::recalling() const {
   if (buses == 0 || !voter_.votes() || learner_.lag() > 0) return 0;
   buses &= lines_.watched() & lines_.usable();
   if (turns_.open()) {
-    const bool free = voter_.may_propose() && !voter_.bound() && !speaker_.contested();
+    const bool free = voter_.may_propose() && !voter_.bound();
     return free && outstanding().any() ? buses : 0;
   }
   for (BusId bus = 0; bus < kBusCount; ++bus) buses &= lines_.noisy(bus) ? ~bus_bit(bus) : kBothBuses;
@@ -118,8 +110,9 @@ BusSet Computer::recalling() const {
 }
 
 std::optional<can::Frame> Computer::next_offer(BusId bus) const {
+  if (speaker_.sits_out()) return stalled() || lines_.away() ? std::nullopt : speaker_.offer(bus);
   if (const auto frame = diffuser_.offer(bus)) return frame;
-  // Back from a cut, it leaves the round to the others until it hears that it is still in the same one.
+  // Back from a cut, it waits to hear that it is still in the same round as the others.
   if (lines_.away()) return std::nullopt;
   if (const auto frame = asker_.offer(bus)) return frame;
   if (has_bus(recalling(), bus)) return doubts_[bus].recall(context_, clock_, outstanding().streams);

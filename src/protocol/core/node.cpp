@@ -170,10 +170,12 @@ void Node::finish() {
 void Node::follow() {
   consider_proposal();
   while (learner_.decided() && (learner_.grasp() == Learner::Grasp::verified || may_skip())) {
+    if (membership_.member() && arrears_.relapses()) leave_to_catch_up();
     advance();
     learner_.turn_page();
     consider_proposal();
   }
+  if (membership_.member() && arrears_.relapses()) leave_to_catch_up();
   asker_.review();
   if (asker_.hopeless()) asker_.ask_for_snapshot();
 }
@@ -225,6 +227,13 @@ void Node::advance() {
   using Counters = Outbox::Counters;
   const bool in_step = learner_.lag() == 0 && !context_.stale();
   outbox_.on_advance(!whole ? Counters::guessed : in_step ? Counters::current : Counters::behind);
+  // The flag allows for the clocks' errors, so one that is flagged may yet be on time.
+  const auto punctual = [&](CellNo cell) {
+    const Rank rank = context_.plan.rank_of_cell[cell];
+    return context_.plan.urgent(rank) &&
+           clock_.now() - pool_[cell].date() < context_.plan.class_of(rank).deadline + context_.timing.frame;
+  };
+  if (whole && level() && std::ranges::any_of(learner_.batch().cells(), punctual)) arrears_.on_punctual();
   after_advance(entries, whole);
   if (toggled || !membership_.member()) review_standing();
 }
@@ -269,9 +278,12 @@ Nanos Node::give_up_at() const {
 }
 
 void Node::review_arrears() {
-  if (!membership_.member() || !arrears_.too_long(std::min({asker_.behind_since(), log_.gap_since(),
-                                                            last_commit_ + context_.timing.longest_lull()})))
-    return;
+  if (membership_.member() && arrears_.too_long(std::min({asker_.behind_since(), log_.gap_since(),
+                                                          last_commit_ + context_.timing.longest_lull()})))
+    leave_to_catch_up();
+}
+
+void Node::leave_to_catch_up() {
   listening_since_ = context_.now;  // some of what it has missed may be unordered still
   exclude();
   review_standing();

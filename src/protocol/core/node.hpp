@@ -149,6 +149,7 @@ class Node : public Stack {
   void review_standing();
   void review_arrears();
   [[nodiscard]] bool turn_to_go() const;
+  void leave_to_catch_up();
   void review_leaving();
   [[nodiscard]] bool free_to_go() const;
   [[nodiscard]] bool ready_to_join() const;

@@ -39,7 +39,6 @@ void Node::on_error(const can::Event& event) {
   } else {
     lines_.on_send_failed(event);
   }
-  if (lines_.noisy(event.bus) && !context_.is_computer()) asker_.forfeit(bus_bit(event.bus));
   if (lines_.away(context_.timing.hold) || context_.stale()) asker_.forfeit(kBothBuses);
   // The frame that failed may have been part of a round, or have begun one.
   const bool held = has_bus(hold_.buses(), event.bus);
@@ -230,12 +229,18 @@ void Node::on_control(const Header& header, const can::Event& event) {
       return on_commit(header, event);
     case Kind::vote:
       clock_.on_vote(event);
-      if (has_bus(hold_.buses(), event.bus) && !learner_.awaits_commit_on(event.bus))
+      // Without hold-back it knows of no round, but an error may have hidden the accept.
+      if ((has_bus(hold_.buses(), event.bus) || asker_.saw_error(event.bus)) &&
+          !learner_.awaits_commit_on(event.bus))
         asker_.on_vote(event.bus);
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::promise:
       arrears_.on_voter(header.owner);
-      asker_.on_promise();
+      // The slower bus may still be electing the owner that has proposed.
+      if (const auto promise = read_promise(tip().digest, header, event.frame);
+          !promise || learner_.grasp() == Learner::Grasp::nothing ||
+          promise->ballot > learner_.proposal().ballot)
+        asker_.on_promise();
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::open:
       return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);

@@ -20,11 +20,11 @@ using Digest = std::uint64_t;
 enum class Kind : std::uint8_t {
   ask,
   answer,
-  recall,
-  accept,
   commit,
   vote,
   promise,
+  recall,  // an owner that is late meets the promises before it can speak
+  accept,
   open,
   slow_ask,  // from here down, frames are held back during a round
   life_sign,

@@ -23,7 +23,9 @@ Learner::Place Learner::on_accept(const Accept& accept, BusSet buses) {
     return place;
   }
   if (place == Place::past) return place;
-  const bool outvoted = grasp_ == Grasp::verified && accept.ballot < proposal_.ballot && !page.commit;
+  // The later one is no replay if it has been verified, or revives this one's value.
+  const bool outvoted = grasp_ != Grasp::nothing && accept.ballot < proposal_.ballot && !page.commit &&
+                        (grasp_ == Grasp::verified || accept.proposal(tip_.digest).value == proposal_.value);
   if (place == Place::open && (decided_ || outvoted)) return place;
   page.accept = accept;
   page.accept_on = buses;

@@ -13,6 +13,8 @@ void Arrears::on_proposal() {
   const Nanos last = std::exchange(proposed_, context_.now);
   const bool cut_off = lines_.away(context_.now - last);
   const bool drowned = std::exchange(errors_, 0) > context_.plan.omissions + 1 && !cut_off;
+  const bool standstill = context_.now - last > context_.timing.longest_lull() && deaf_until_ < last;
+  if (drowned || (standstill && learner_.tip().id.round > 0)) upset_ = context_.now;
   if (cut_off || context_.now - last > context_.timing.longest_lull())
     lull_ = drowned ? Lapse{} : Lapse{.from = last, .until = context_.now, .cut_off = cut_off};
 }
@@ -46,6 +48,21 @@ bool Arrears::grace_runs_out() const {
   // The longer the lapse, the less hope of making up for it. Once the grace may be over, it must stay.
   return own_fault && context_.now - lapse_.from >= timing.catch_up &&
          context_.now - lapse_.until <= timing.catch_up * 4 / 3;
+}
+
+bool Arrears::relapses() const {
+  constexpr int kRepairedInTime = 2;
+  const Timing& timing = context_.timing;
+  if (!learner_.decided() || learner_.grasp() != Learner::Grasp::incomplete ||
+      std::cmp_less_equal(learner_.batch().missing_count(),
+                          std::max(context_.plan.omissions, kRepairedInTime)))
+    return false;
+  // Lines counts it as away until it is in step, or for a while.
+  if (lapse_.until >= punctual_ || lines_.away(context_.now - punctual_ - timing.longest_hold / 2))
+    return false;
+  // It may leave only for a fault of its own. A silence is a sign of one if nothing else has gone wrong.
+  const Nanos since = context_.now - timing.catch_up;
+  return lines_.away(timing.catch_up) || (silent_until_ > since && context_.now - upset_ > timing.exclusion);
 }
 
 // A single repair always gets its time. Without a fault of its own it gives up only on what is not coming,

@@ -24,14 +24,21 @@ class Arrears {
   // Call for every frame of another node's, and every error in one.
   void on_frame() {
     const Nanos last = std::exchange(received_, context_.now);
+    if (context_.now - last <= 3 * context_.timing.frame) return;
+    silent_until_ = context_.now;
     if (context_.now - last > context_.timing.longest_lull()) on_hearing_again(last);
   }
   void on_error() { ++errors_; }
-  void on_admitted() { lapse_ = lull_ = {}; }
+  void on_admitted() {
+    lapse_ = lull_ = {};
+    if (learner_.tip().id.round > 1) upset_ = context_.now;
+  }
   // Some round has a new proposal.
   void on_proposal();
   // Call when the learner has news of a round's end.
   void on_round();
+  // It has delivered an urgent message on time.
+  void on_punctual() { punctual_ = context_.now; }
   // That computer has spoken as a voter.
   void on_voter(Seat seat) { voters_[seat] = context_.now; }
   // Since when a majority has.
@@ -44,6 +51,9 @@ class Arrears {
   }
   // It has owed something ever `since`, which is kLongAgo if it never can deliver it.
   [[nodiscard]] bool too_long(Nanos since) const;
+  // The open round has ended, and names more that it never heard than omissions explain. So it has been away,
+  // and will be late. That is excused only if it has not been punctual since.
+  [[nodiscard]] bool relapses() const;
 
  private:
   // A time in which it heard nothing of any round.
@@ -69,8 +79,11 @@ class Arrears {
   Nanos proposed_ = kLongAgo;  // or ended
   Nanos resumed_ = kLongAgo;   // after a long time without commits
   Nanos heard_ = kLongAgo;
-  RoundId latest_;  // that it knows to have ended
-  int errors_ = 0;  // since then
+  Nanos punctual_ = kLongAgo;
+  Nanos silent_until_ = kLongAgo;  // for long enough to have missed some frames
+  Nanos upset_ = kLongAgo;         // by errors past the bound, a standstill, or joining in mid-stream
+  RoundId latest_;                 // that it knows to have ended
+  int errors_ = 0;                 // since then
 };
 
 }  // namespace kestrel::protocol::core

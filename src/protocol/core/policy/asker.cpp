@@ -10,12 +10,19 @@ constexpr std::uint16_t kOwnAsk = 0xFFFF;  // apart from the frames of any snaps
 
 }  // namespace
 
-void Asker::on_error(BusId bus) {
-  if (context_.timing.same_omission(context_.now - buses_[bus].last_error)) return;
-  ++buses_[bus].errors;
-  buses_[bus].last_error = context_.now;
-  buses_[bus].asked.reset();
-  buses_[bus].credit = std::min(buses_[bus].credit + 1, context_.plan.omissions + 1);
+// A node that comes back from a cut can cause an error that destroys no frame. A listener that sees more than
+// those and the omissions is at fault itself, or its bus is.
+void Asker::on_error(BusId index) {
+  const Plan& plan = context_.plan;
+  Bus& bus = buses_[index];
+  if (plan.timing.same_omission(context_.now - bus.last_error)) return;
+  ++bus.errors;
+  bus.last_error = context_.now;
+  bus.asked.reset();
+  Window& window = windows_[index];
+  if (context_.now - window.began >= plan.timing.window) window = {context_.now};
+  const bool excess = ++window.errors > plan.omissions + plan.crashes && !context_.is_computer();
+  bus.credit = excess ? 0 : std::min(bus.credit + 1, plan.omissions + 1);
 }
 
 void Asker::forfeit(BusSet buses) {
@@ -60,8 +67,10 @@ void Asker::on_slow_ask(const Ask& heard, BusId bus) {
   context_.timers.set(Timer::repair, context_.now + 2 * context_.timing.round);
 }
 
-bool Asker::on_stall(BusSet buses) {
-  if (learner_.grasp() == Grasp::mismatched && !discarded_) discarded_ = learner_.discard_payloads();
+bool Asker::on_stall(BusSet buses, bool elected) {
+  // An accept that nobody has voted for, and that follows no election, may be a replay.
+  const bool real = !superseded_ && (elected || buses_[0].votes + buses_[1].votes > 0);
+  if (learner_.grasp() == Grasp::mismatched && real && !discarded_) discarded_ = learner_.discard_payloads();
   bool asks = false;
   for (BusId index = 0; index < kBusCount; ++index) {
     if (!has_bus(buses, index) || !lack(index)) continue;
@@ -123,7 +132,7 @@ std::optional<can::Frame> Asker::offer(BusId bus) const {
   auto wanted = buses_[bus].credit > 0 || free ? lack(bus) : std::nullopt;
   // If it lacks more than its errors explain, it has been away.
   const bool away = learner_.grasp() == Grasp::incomplete && !buses_[bus].stalled && !needed_ &&
-                    std::cmp_greater(learner_.batch().missing_count(), buses_[0].credit + buses_[1].credit);
+                    std::cmp_greater(learner_.batch().missing_count(), buses_[bus].credit);
   if (!wanted || away || (buses_[bus].asked && buses_[bus].asked->same_thing(*wanted))) return std::nullopt;
   wanted->again = buses_[bus].again;
   return wanted->frame(context_.plan, Kind::ask);

@@ -27,7 +27,7 @@ class Asker {
   void on_ask(const Ask& ask, BusId bus);
   void on_slow_ask(const Ask& heard, BusId bus);
   // The round has stalled on those buses, so an ask there delays nobody. Returns whether it has one.
-  bool on_stall(BusSet buses);
+  bool on_stall(BusSet buses, bool elected);
   // So have the ballots after the first, so the round may need this voter. Its asks are then free.
   void on_standstill() { needed_ = true; }
   void on_advance();
@@ -39,6 +39,7 @@ class Asker {
   [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
   // Whether it may have something to say.
   [[nodiscard]] bool active() const { return lacking_ || buses_[0].credit + buses_[1].credit > 0; }
+  [[nodiscard]] bool saw_error(BusId bus) const { return buses_[bus].errors > 0; }
   [[nodiscard]] bool lacking() const { return lacking_; }
   // Since when others have ended a round that it has not.
   [[nodiscard]] Nanos behind_since() const { return behind_since_; }
@@ -56,6 +57,11 @@ class Asker {
     int errors = 0;  // since the round's last frame
   };
 
+  struct Window {
+    Nanos began = kLongAgo;
+    int errors = 0;
+  };
+
   [[nodiscard]] Ask ask(Ask::For what, std::uint16_t subject) const;
   [[nodiscard]] Ask ask_for(CellNo cell) const;
   [[nodiscard]] Ask ask_for_round() const;
@@ -67,6 +73,7 @@ class Asker {
   const Pool& pool_;
   Transmitter& transmitter_;
   std::array<Bus, kBusCount> buses_{};
+  std::array<Window, kBusCount> windows_{};
   std::array<std::optional<Ask>, Batch::kMissingKept> queued_{};
   Nanos behind_since_ = kNever;
   Nanos stuck_since_ = kNever;  // behind, in this same round

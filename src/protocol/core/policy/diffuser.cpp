@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kMostDebts = 16;
 
+constexpr int stage(Kind kind) { return kind == Kind::answer ? 0 : kind == Kind::accept ? 1 : 2; }
+
 }  // namespace
 
 Diffuser::Diffuser(Context& context, const Learner& learner, const Pool& pool, const Lines& lines,
@@ -30,8 +32,8 @@ void Diffuser::owe(Tag tag, const can::Frame& frame, BusSet buses, Haste haste) 
     List<Debt>& debts = debts_[bus];
     debts.erase_if([&](const Debt& debt) { return debt.tag == tag || debt.expires <= context_.now; });
     if (debts.full()) debts.erase(debts.begin());
-    debts.insert(std::ranges::find_if(debts, [&](const Debt& debt) { return debt.tag.kind > tag.kind; }),
-                 {frame, expires, tag});
+    const auto later = [&](const Debt& debt) { return stage(debt.tag.kind) > stage(tag.kind); };
+    debts.insert(std::ranges::find_if(debts, later), {frame, expires, tag});
   }
 }
 
@@ -48,9 +50,11 @@ void Diffuser::owe_message(CellNo cell, BusSet buses, Haste haste, bool again) {
   if (buses != 0) owe({Kind::answer, cell}, frame_of(cell, Kind::answer, again), buses, haste);
 }
 
-void Diffuser::owe_next(Rank rank, BusSet buses) {
-  for (int part = 0; part < context_.plan.channels[rank].parts; ++part)
-    owe_message(pool_.cell_at(rank, part), buses, Haste::round);
+void Diffuser::owe_escort(CellNo cell, BusId bus) {
+  const Tag tag{Kind::answer, cell};
+  if (std::ranges::count(debts_[bus], tag, &Debt::tag) > 0) return;
+  owe_message(cell, bus_bit(bus), Haste::round);
+  for (Debt& debt : debts_[bus]) debt.escort |= debt.tag == tag;
 }
 
 can::Frame Diffuser::frame_of(CellNo cell, Kind kind, bool again) const {
@@ -100,9 +104,10 @@ void Diffuser::on_ask(const Ask& ask, BusId bus, Haste haste, const std::optiona
   if (ask.what == Ask::For::cell) {
     const CellNo cell = ask.subject / 2;
     if (cell >= context_.plan.rank_of_cell.size()) return;
-    // It may hold this one, and be unable to verify it for want of another.
-    const bool named =
-        learner_.grasp() == Learner::Grasp::incomplete && pool_[cell].waiting() && pool_[cell].credible;
+    // It may hold this one, and be unable to verify it for want of another, or of the accept.
+    const bool expected = learner_.grasp() == Learner::Grasp::incomplete ||
+                          context_.plan.urgent(context_.plan.rank_of_cell[cell]);
+    const bool named = expected && pool_[cell].waiting() && pool_[cell].credible;
     if (!pool_[cell].verified && !named) return;
     // A copy that came before it had the time would be flagged late, so it offers that only for its own vote.
     if (pool_[cell].date() == kLongAgo && !voted) return;
@@ -128,7 +133,11 @@ void Diffuser::on_carried(Tag tag, BusId bus) {
 }
 
 void Diffuser::on_carried(const can::Event& event) {
-  debts_[event.bus].erase_if([&](const Debt& debt) { return debt.frame == event.frame; });
+  List<Debt>& debts = debts_[event.bus];
+  const Debt* paid = std::ranges::find(debts, event.frame, &Debt::frame);
+  if (paid == debts.end()) return;
+  const bool accept = paid->tag.kind == Kind::accept;
+  debts.erase_if([&](const Debt& debt) { return debt.frame == event.frame || (accept && debt.escort); });
 }
 
 // Round numbers wrap, so an answer that has queued for too many rounds would pass for a later round's.
@@ -138,6 +147,21 @@ void Diffuser::on_advance() {
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     for (const Kind kind : {Kind::accept, Kind::commit}) on_carried({kind, oldest}, bus);
   }
+}
+
+bool Diffuser::on_silence(BusSet buses) {
+  const Timing& timing = context_.timing;
+  bool refused = false;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    List<Debt>& debts = debts_[bus];
+    debts.erase_if([&](const Debt& debt) { return debt.expires <= context_.now; });
+    if (!has_bus(buses & lines_.usable(), bus) || debts.empty()) continue;
+    const Nanos owed = debts.begin()->expires - timing.round_period;
+    if (context_.now - owed < timing.first_turn + timing.turn) continue;
+    debts.erase(debts.begin());
+    refused = true;
+  }
+  return refused;
 }
 
 void Diffuser::withdraw_accept(RoundNo round) {

@@ -20,12 +20,12 @@ class Diffuser {
   Diffuser(Context& context, const Learner& learner, const Pool& pool, const Lines& lines,
            const VehicleClock& clock, Transmitter& transmitter, Arena& arena);
 
-  // Every part of the channel's next message, within the round.
-  void owe_next(Rank rank, BusSet buses);
   void owe_accept(const Accept& accept, BusSet buses, Haste haste);
   void owe_commit(RoundNo round, BusSet buses, Haste haste);
   // `again`: in another form, since a guardian stops a frame that keeps repeating.
   void owe_message(CellNo cell, BusSet buses, Haste haste, bool again = false);
+  // Ahead of an accept that it owes there. If another computer sends that accept, it has seen to them.
+  void owe_escort(CellNo cell, BusId bus);
   // In the message's own form and at its own priority, so that it merges with a copy that is still to come.
   void relay(CellNo cell, BusId bus);
   // The cell has a new message. A relay of the last one, if it waited one lap more, would pass for new.
@@ -36,6 +36,9 @@ class Diffuser {
   void on_carried(Tag tag, BusId bus);
   void on_advance();
   void on_carried(const can::Event& event);
+  // Those buses have been silent for a turn. If it has had a frame on offer for so long, its guardian has
+  // refused it as a repeat, and it must not stand in the way of the next. Returns whether there was one.
+  bool on_silence(BusSet buses);
   // Its ballot is lost.
   void withdraw_accept(RoundNo round);
   void forget();
@@ -57,6 +60,7 @@ class Diffuser {
     can::Frame frame;
     Nanos expires{};
     Tag tag;
+    bool escort = false;
   };
 
   void owe(Tag tag, const can::Frame& frame, BusSet buses, Haste haste);

@@ -167,10 +167,17 @@ void Proposer::heed_objection() {
   rests_until_ = context_.now + context_.timing.retry + context_.timing.round_period;
 }
 
+bool Proposer::urgent_waiting() const {
+  Draft draft;
+  add_streams(draft, Plan::kLead + 1, context_.plan.list);
+  return draft.count > 0;
+}
+
 Value Proposer::compose(Ballot ballot, bool backlog, bool claims_clock) {
   const Plan& plan = context_.plan;
   // A removal does not wait for a backlog, which follows in the next round.
-  const bool lean = backlog && detector_.condemned() != 0;
+  // Nor do urgent messages that an election has held up.
+  const bool lean = (backlog && detector_.condemned() != 0) || (ballot > 0 && urgent_waiting());
   heed_objection();
   if (lean || voter_lags_ || !lists_intact() || prompt_lists_ >> unopposed_lists() != 0) forget_lists();
   for (;;) {

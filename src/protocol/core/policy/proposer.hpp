@@ -53,6 +53,7 @@ class Proposer {
   [[nodiscard]] int ripe_lists() const;
   [[nodiscard]] int unopposed_lists() const;
   void heed_objection();
+  [[nodiscard]] bool urgent_waiting() const;
   [[nodiscard]] bool requested(NodeId node) const;
   [[nodiscard]] bool waits_since(Nanos time) const;
   [[nodiscard]] bool may_write_list() const;

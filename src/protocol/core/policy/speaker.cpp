@@ -9,6 +9,7 @@ void Speaker::on_advance() {
   highest_ = 0;
   outrun_ = false;
   insists_ = standing_ = false;
+  part_ = Part::usual;
 }
 
 void Speaker::on_proposal() {
@@ -42,6 +43,8 @@ bool Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
   Said& said = said_[seat];
   if (promise.ballot < said.promise) return false;
   const bool news = promise.ballot > said.promise || !has_bus(said.promise_on, bus);
+  // Only for want of a majority is a promise repeated, or said by the ballot's owner.
+  if (!news || voter_.owner(promise.ballot) == seat) step_in();
   said.promise_on =
       (std::exchange(said.promise, promise.ballot) == promise.ballot ? said.promise_on : 0) | bus_bit(bus);
   last_promise_[bus] = seat;
@@ -49,8 +52,9 @@ bool Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
   highest_ = std::max(highest_, promise.ballot);
   const bool suspects_too =
       standing_ || (voter_.promised().ballot > 0 && !proposed_in(voter_.promised().ballot));
-  const bool joins = voter_.owner(promise.ballot) == context_.seat ? carried(promise.ballot) : suspects_too;
-  if (joins && voter_.promise(promise.ballot)) insists_ = standing_ = false;
+  const bool joins =
+      voter_.owner(promise.ballot) == context_.seat ? standing_ || carried(promise.ballot) : suspects_too;
+  if (joins && !sits_out() && voter_.promise(promise.ballot)) insists_ = standing_ = false;
   return news;
 }
 
@@ -58,6 +62,16 @@ bool Speaker::on_promise(Seat seat, Promise promise, BusId bus) {
 bool Speaker::carried(Ballot ballot) const {
   return std::popcount<SeatSet>(voter_.promisers(ballot) & ~seat_bit(context_.seat)) >=
          context_.plan.majority() - 1;
+}
+
+int Speaker::promises_heard(BusId bus) const {
+  const Ballot ballot = voter_.promised().ballot;
+  int heard = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    const Said& said = said_[seat];
+    heard += seat != voter_.owner(ballot) && said.promise == ballot && has_bus(said.promise_on, bus) ? 1 : 0;
+  }
+  return heard;
 }
 
 void Speaker::on_rejected(BusSet buses) {
@@ -117,18 +131,13 @@ std::optional<can::Frame> Speaker::offer(BusId bus) const {
     return needed ? std::optional(vote_frame(plan, tip_.digest, context_.seat, *voter_.latest()))
                   : std::nullopt;
   }
-  if (promised.ballot == 0) return std::nullopt;
-  // It speaks last if that would bind the next owner to its own proposal, which it may have made while cut
-  // off.
+  if (promised.ballot == 0 || sits_out()) return std::nullopt;
+  // It speaks last if that would bind the next owner to its own proposal.
   const bool deposed = promised.voted && voter_.owner(*promised.voted) == context_.seat;
-  if (deposed && !insists_ && !has_bus(silent_, bus)) return std::nullopt;
-  const auto promised_here = [&](const Said& said) {
-    return said.promise == promised.ballot && has_bus(said.promise_on, bus);
-  };
-  const auto heard = std::ranges::count_if(said_, promised_here) -
-                     (promised_here(said_[voter_.owner(promised.ballot)]) ? 1 : 0);
-  const bool needed = insists_ || (!owns_ballot() && heard < plan.majority() - 1);
-  if (!needed || promised_here(own)) return std::nullopt;
+  const bool last = has_bus(silent_, bus) && promises_heard(bus) >= plan.majority() - 2;
+  if (deposed && !insists_ && !last) return std::nullopt;
+  const bool needed = insists_ || (!owns_ballot() && !announced(promised.ballot, bus));
+  if (!needed || (own.promise == promised.ballot && has_bus(own.promise_on, bus))) return std::nullopt;
   return promise_frame(plan, tip_.digest, context_.seat, promised);
 }
 

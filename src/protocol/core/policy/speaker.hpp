@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <utility>
 
 #include "protocol/core/codec/round_frames.hpp"
 #include "protocol/core/context.hpp"
@@ -38,6 +39,11 @@ class Speaker {
   void suspect();
   // It will not vote for the leader's proposal.
   void object();
+  // It has been away, and what it has to say could only hold up the others. Within the bound they are a
+  // majority, so it leaves the round to them, and only votes. Returns whether that is a change.
+  bool sit_out() { return std::exchange(part_, std::max(part_, Part::sits_out)) == Part::usual; }
+  // They turn out to need it.
+  void step_in() { part_ = sits_out() ? Part::needed : part_; }
 
   [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
   [[nodiscard]] bool owns_ballot() const {
@@ -49,10 +55,21 @@ class Speaker {
     return contested() &&
            std::popcount(voter_.promisers(highest_)) >= std::max(context_.plan.majority() - 1, 2);
   }
+  [[nodiscard]] bool has_proposed() const {
+    return owns_ballot() && voter_.promised().voted == voter_.promised().ballot;
+  }
+  // It has promised that ballot, and the bus has carried enough promises.
+  [[nodiscard]] bool announced(Ballot ballot, BusId bus) const {
+    return ballot == voter_.promised().ballot && promises_heard(bus) >= context_.plan.majority() - 1;
+  }
   [[nodiscard]] bool standing() const { return standing_; }
+  [[nodiscard]] bool needed() const { return part_ == Part::needed; }
+  [[nodiscard]] bool sits_out() const { return part_ == Part::sits_out; }
   [[nodiscard]] Ballot ballot_after(Ballot ballot) const;
 
  private:
+  enum class Part : std::uint8_t { usual, sits_out, needed };
+
   struct Said {
     RoundTag vote = 0;
     BusSet vote_on = 0;
@@ -62,6 +79,8 @@ class Speaker {
   };
 
   void count_vote(Seat seat);
+  // For the ballot that it has promised, and not from its owner.
+  [[nodiscard]] int promises_heard(BusId bus) const;
   [[nodiscard]] bool carried(Ballot ballot) const;
   [[nodiscard]] bool proposed_in(Ballot ballot) const {
     return voter_.latest() && voter_.latest()->ballot >= ballot;
@@ -78,6 +97,7 @@ class Speaker {
   bool outrun_ = false;
   bool insists_ = false;
   BusSet silent_ = 0;
+  Part part_ = Part::usual;
 };
 
 }  // namespace kestrel::protocol::core

@@ -90,7 +90,7 @@ class Transmitter {
   // Some frame of it may be sent by another node instead.
   [[nodiscard]] bool shares() const {
     return std::ranges::any_of(wants_, [](const Want& want) {
-      return want.tag.kind <= Kind::commit || want.tag.kind == Kind::vouch || want.tag.kind == Kind::open;
+      return want.tag.kind <= Kind::accept || want.tag.kind == Kind::vouch || want.tag.kind == Kind::open;
     });
   }
   // That frame is on offer, and has yet to contend.

@@ -7,15 +7,16 @@ constexpr int kTurns = static_cast<int>(Turn::suspect) + 1;
 
 }  // namespace
 
-void Turns::begin() {
+void Turns::begin(BusSet behind) {
   if (std::exchange(open_, true)) return;
   opened_ = restarted_ = context_.now - context_.delay;
   for (Bus& bus : buses_) {
     bus.progress = restarted_;
     bus.taken = bus.recalls = bus.detours = 0;
-    bus.lost = {};
-    bus.errored = bus.drained = bus.was_stuck = false;
+    if (restarted_ - bus.ended > context_.timing.hold) bus.lost = {};
+    bus.drained = false;
   }
+  discredited_ = behind;
   look_soon();
 }
 
@@ -36,15 +37,17 @@ void Turns::on_event(const can::Event& event, After after) {
   const Nanos began = error ? context_.ports.controllers.activity(event.bus).since : event.started;
   const Nanos length = std::clamp(event.at - std::max(began, bus.ended), Nanos{0}, context_.timing.frame) +
                        context_.timing.error_frame;
+  const bool spoiled = error || (bus.rejected && after == After::repair);
   bus.ended = event.at;
   bus.after = after;
   bus.rejected = false;
   bus.drained &= after == After::call;
+  // The errors that keep a round's first frame off this bus count too.
+  if (!open_ && !spoiled) bus.lost = {};
+  bus.lost += spoiled ? length : Nanos{0};
   if (!open_) return;
-  bus.lost += error ? length : Nanos{0};
   bus.detours += after == After::slow_frame || after == After::repair ? 1 : 0;
   bus.recalls += invites(bus) ? 1 : 0;
-  bus.errored = after == After::error || (bus.errored && after != After::step);
   bus.slow_frames = after == After::slow_frame ? bus.slow_frames + 1 : 0;
   if (after != After::slow_frame && after != After::repair) bus.progress = event.at;
   if (after != After::slow_frame || event.at - bus.progress < context_.timing.hold) bus.taken = 0;
@@ -59,7 +62,7 @@ BusSet Turns::look() {
     if (bus.after == After::error || bus.rejected) continue;
     const can::Activity line = context_.ports.controllers.activity(index);
     if (!line.busy || line.since > bus.ended) continue;
-    bus.rejected = bus.errored = true;
+    bus.rejected = true;
     bus.lost += context_.timing.error_frame;  // it may be an overload frame, which is no omission
     rejected |= bus_bit(index);
   }
@@ -75,15 +78,14 @@ bool Turns::follows_silence(const can::Event& event, bool proposed) const {
 }
 
 // The good bus has at most k omissions. Each costs it a frame and a few more of repair, and so does each
-// failed node. A glitch between frames looks like one more omission, so it is the time that counts, and only
-// until the next good frame.
+// failed node. A glitch between frames looks like one more omission, so it is the time that counts.
 bool Turns::faulty(BusId index) const {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
   const Bus& bus = buses_[index];
   const bool failing = bus.after == After::error || bus.rejected;
   const Nanos allowed = plan.omissions * (timing.frame + timing.error_frame) + timing.frame / 2;
-  return (failing && (bus.lost > allowed || lines_.jammed(index))) || bus.was_stuck ||
+  return bus.lost > allowed || (failing && lines_.jammed(index)) || has_bus(discredited_, index) ||
          lines_.babbled(index) || bus.detours > 3 * (plan.omissions + plan.crashes + 1);
 }
 
@@ -124,7 +126,7 @@ void Turns::review(BusSet unfaulted) {
   for (BusId index = 0; index < kBusCount; ++index) {
     lines[index] = context_.ports.controllers.activity(index);
     const bool stuck = lines[index].busy && context_.now >= stuck_at(buses_[index], lines[index]);
-    buses_[index].was_stuck |= stuck;
+    discredited_ |= stuck ? bus_bit(index) : 0;
     if (!has_bus(unfaulted, index) || stuck) continue;
     heeded_ |= bus_bit(index);
     sound |= faulty(index) ? 0 : bus_bit(index);
@@ -167,7 +169,8 @@ void Turns::restart() {
   look_soon();
 }
 
-// Once a round has had more trouble than the bound allows, it leaves the bus to others in between.
+// Once a round has had more trouble than the bound allows, it leaves the bus to others in between. Nor is
+// there a good bus any more, so each gets a fresh chance.
 void Turns::on_suspicion() {
   const Timing& timing = context_.timing;
   ++suspicions_;
@@ -175,7 +178,9 @@ void Turns::on_suspicion() {
   for (Bus& bus : buses_) {
     bus.recalls = 0;
     bus.drained = false;
+    if (beyond_bound()) bus.lost = {};
   }
+  if (beyond_bound()) discredited_ = 0;
   restart();
 }
 

@@ -8,7 +8,7 @@
 //
 // Either bus may be the one that joins everybody. So turns 0 and 1 are taken on each bus by itself, and a
 // living owner never leaves one of them silent. Turn 2 must have come on both, unless one is proved faulty.
-// A suspicion is then always right, whatever the faulty bus shows to whom.
+// A suspicion is then always right, whatever the faulty bus shows to whom. That proof lasts for the round.
 #pragma once
 
 #include <array>
@@ -26,7 +26,8 @@ class Turns {
 
   Turns(Context& context, const Lines& lines) : context_(context), lines_(lines) {}
 
-  void begin();
+  // `behind`: buses that are known not to be the good one.
+  void begin(BusSet behind);
   void end();
   void on_event(const can::Event& event, After after);
   // Sets the timer for a look() outside a round.
@@ -47,9 +48,12 @@ class Turns {
   // As reached(), but only once in each silence.
   BusSet take(Turn turn);
 
+  // Nobody has taken a step for longer than any wait for the other bus.
+  [[nodiscard]] bool deserted() const {
+    return context_.now - std::max(buses_[0].progress, buses_[1].progress) >
+           context_.timing.hold + context_.timing.lag;
+  }
   [[nodiscard]] bool open() const { return open_; }
-  // An error since the last step may have hidden the next one.
-  [[nodiscard]] bool after_error() const { return buses_[0].errored || buses_[1].errored; }
   [[nodiscard]] BusSet after_recall() const {
     return (invites(buses_[0]) ? bus_bit(0) : 0) | (invites(buses_[1]) ? bus_bit(1) : 0);
   }
@@ -77,11 +81,9 @@ class Turns {
     int slow_frames = 0;  // in a row
     int recalls = 0;      // in this ballot
 
-    int detours = 0;         // frames in this round that were no steps
-    bool was_stuck = false;  // in this round
+    int detours = 0;  // frames in this round that were no steps
     bool drained = false;
     bool rejected = false;
-    bool errored = false;
   };
 
   static bool invites(const Bus& bus) { return bus.after == After::recall || bus.after == After::call; }
@@ -98,6 +100,7 @@ class Turns {
   Nanos not_before_ = kLongAgo;
   int suspicions_ = 0;
   BusSet heeded_ = 0;
+  BusSet discredited_ = 0;  // for this round: they began it behind, or have been stuck
   bool open_ = false;
 };
 

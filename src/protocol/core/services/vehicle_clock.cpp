@@ -191,7 +191,7 @@ void VehicleClock::add_interest(Interest& interest) const {
 
 std::optional<Nanos> VehicleClock::zero() const {
   if (pulse_ != nullptr) return Nanos{0};
-  if (zero_ == Marker::kNoZero || !zero_agreed_) return std::nullopt;
+  if (zero_ == Marker::kNoZero) return std::nullopt;
   return zero_ * scale_.timing.zero_step();
 }
 

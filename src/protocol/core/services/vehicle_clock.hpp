@@ -32,7 +32,7 @@ class VehicleClock {
   [[nodiscard]] Nanos now() const { return std::max(at(context_.now), floor_); }
   // Whether it is within Timing::clock_error of every other clock of its era that is sound.
   [[nodiscard]] bool sound() const { return sound_at(context_.now); }
-  // What it read at the first view, once it has that from the source.
+  // What it read at the first view, by its own reckoning until it has that from the source.
   [[nodiscard]] std::optional<Nanos> zero() const;
   // `local` is no earlier than the last call into the stack.
   [[nodiscard]] VehicleTime vehicle_time(Nanos local) const;
