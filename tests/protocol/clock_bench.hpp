@@ -80,6 +80,7 @@ struct ClockNode final : can::Controllers, Listener {
       if (source) source->on_frame(header, event);
       return;
     }
+    clock.on_vote(event);  // one frame stands for the whole round
     if (tip.id.era == agreed.id.era && tip.id.round + 1 < agreed.id.round) install(agreed, false);
     if (tip.id.era == agreed.id.era && std::exchange(tip, agreed).id != agreed.id) {
       clock.on_advance();
@@ -216,7 +217,6 @@ class ClockBench {
     ClockNode& leader = *lives_[tip.leader];
     if (leader.tip.id != tip.id) leader.install(tip, false);
     if (leader.source->on_compose()) ++tip.clock_term;
-    each([&](ClockNode& node) { node.clock.on_vote({.at = node.context.now}); });
     ++tip.id.round;
     tip.view = only(kClockNodes) - 1;
   }

@@ -32,6 +32,18 @@ TEST(ClockError, IsThirtyMicrosecondsAtTheDefaultsAndGrowsWithJitterAndDrift) {
   EXPECT_GT(Timescale::error_for(1us, 2us, 200), 50us);
 }
 
+// Some nodes have the first view at that vote, and others only at the commit or after a repair.
+TEST(VehicleTime, CountsFromTheVoteThatDecidedTheFirstViewHoweverLateTheNodeFollows) {
+  const ClockPlan plan;
+  ClockNode founder(plan, 0, 0, std::nullopt);
+  founder.install({.id = {1, 0}}, true);
+  founder.clock.on_vote({.at = 5ms});
+  founder.context.now = 6ms;
+  founder.tip = {.id = {1, 1}, .view = only(kClockNodes) - 1};
+  founder.clock.on_advance();
+  EXPECT_LT(std::chrono::abs(founder.time().now - 1ms), kPromised);
+}
+
 TEST_P(Clocks, AgreeCloselyForLittleOfTheBus) {
   bench.run(500ms);
   EXPECT_LE(bench.spread, kPromised);

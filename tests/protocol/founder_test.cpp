@@ -11,6 +11,7 @@ namespace {
 struct HelloPlan : LogPlan {
   HelloPlan() : LogPlan(3, 0) {
     timing.hello = timing.retry;
+    timing.round_period = 2500us;
     first_id[static_cast<std::size_t>(Kind::hello)] = static_cast<std::uint16_t>(uses.size());
     for (const NodeId seat : computers) uses.push_back({Kind::hello, seat, 0, true});
     id_runs = deploy::IdRuns(uses);
@@ -34,6 +35,16 @@ struct StalledVoter : testing::Test {
     node.context.now = at;
     const can::Frame frame = Hello{.standing = {.era = 1}, .votes = votes}.frame(plan, seat);
     founder.on_hello(header_of(plan.ids[frame.base_id()], frame), {.at = at, .frame = frame});
+  }
+  // Seat 2's frames fail on bus a, and bus b works.
+  bool resigns_amid_errors_by(Nanos end) {
+    for (Nanos at = node.context.now; at < end; at += plan.timing.retry / 4) {
+      if (at % plan.timing.hello == Nanos{0}) hear(1, false, at);
+      node.lines.on_frame({.at = at, .frame = {.data = bytes_of(at.count())}, .bus = 1}, false);
+      node.lines.on_error({.at = at, .kind = can::EventKind::error});
+      if (resigns_by(at)) return true;
+    }
+    return false;
   }
   bool resigns_by(Nanos at) {
     node.context.now = at;
@@ -62,6 +73,22 @@ TEST_F(StalledVoter, WaitsForAHelloThatARoundKeepsOffTheBus) {
 }
 
 TEST_F(StalledVoter, ResignsIfNoneComes) { EXPECT_TRUE(resigns_by(kAsked + plan.timing.retry)); }
+
+TEST_F(StalledVoter, WaitsWhileErrorsOnOneBusMayHideAHelloButNotForEver) {
+  EXPECT_FALSE(resigns_amid_errors_by(kAsked + plan.timing.exclusion));
+  EXPECT_TRUE(resigns_amid_errors_by(kAsked + 2 * plan.timing.exclusion));
+}
+
+// Asks outrank hellos.
+TEST_F(StalledVoter, TakesAnAskInARoundForASignOfAVoter) {
+  founder.on_ask(2, kAsked + plan.timing.retry);
+  EXPECT_FALSE(resigns_by(kAsked + plan.timing.retry));
+}
+
+TEST_F(StalledVoter, DoesNotIfItsSenderHasSaidThatItHasNoVote) {
+  founder.on_ask(1, kAsked + plan.timing.retry);
+  EXPECT_TRUE(resigns_by(kAsked + plan.timing.retry));
+}
 
 }  // namespace
 }  // namespace kestrel::protocol::core

@@ -76,7 +76,7 @@ struct LogNode final : can::Controllers, Listener {
 
   void load(BusId bus, int mailbox, const can::Frame& frame) override { mailboxes[bus][mailbox] = frame; }
   void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos) override { load(bus, mailbox, frame); }
-  [[nodiscard]] can::Activity activity(BusId) const override { return {}; }
+  [[nodiscard]] can::Activity activity(BusId bus) const override { return activities[bus]; }
   void abort(BusId bus, int mailbox) override { mailboxes[bus][mailbox].reset(); }
 
   void on_deliver(Position first, std::span<const Entry> entries) override {
@@ -126,6 +126,7 @@ struct LogNode final : can::Controllers, Listener {
   std::optional<Keeper> keeper;
 
   std::array<std::array<std::optional<can::Frame>, 3>, kBusCount> mailboxes;
+  std::array<can::Activity, kBusCount> activities;
   BusSet buses = kBothBuses;
   bool follows = true;  // it is given each round
   Nanos sync_ends = kNever;

@@ -282,6 +282,37 @@ TEST(Outcome, IsUnknownIfAnEraEndedBeforeAnyDiskHadTheDelivery) {
   }
 }
 
+// Nobody who replays the log could get as far as that message without passing over one that was delivered.
+TEST(Outcome, IsUnknownAboveAHoleInAnEraThatHasEnded) {
+  LogBench bench(3, 1);
+  bench.run(50ms);
+  for (const Serial serial : {0, 1}) bench[kSensor].log.on_launched(kSensor, serial);
+  bench.order(kSensor);
+  bench.run(50ms);
+  for (const NodeId node : {0, 1, 2}) bench[node].follows = false;
+  bench.order(0);
+  for (const NodeId node : {0, 1, 2}) bench.skip(node);
+  bench.order(kSensor);
+  bench.begin_era();
+  bench.run(2s);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+  EXPECT_EQ(outcome(bench[kSensor], 1).word, Outcome::unknown);
+}
+
+TEST(Outcome, OfThePresentEraIsSearchedForBeforeThatOfOneThatHasEnded) {
+  LogBench bench(3, 1);
+  LogNode& sensor = bench[kSensor];
+  Receipts receipts(sensor.context, sensor.arena);
+  receipts.add(kSensor, 0);
+  receipts.orphan(7);
+  receipts.begin_era(2);
+  sensor.context.now += 1s;
+  ASSERT_EQ(receipts.search_from(), 7);
+  receipts.add(kSensor, 1);
+  receipts.orphan(era_base(2) + 3);
+  EXPECT_EQ(receipts.search_from(), era_base(2) + 3);
+}
+
 TEST(Outcome, WaitsForFailingDisksWithoutRunningOutOfRoom) {
   LogBench bench(3, 1);
   LogNode& sensor = bench[kSensor];

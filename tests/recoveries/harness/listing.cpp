@@ -61,6 +61,7 @@ void Listing::add_frame(const record::Attempt& attempt, NodeSet alive) {
 }
 
 void Listing::add_delivery(NodeId node, record::Position position, const std::string& what, bool late) {
+  if (!contains(watched_, node)) return;
   Receivers& receivers = deliveries_[{position, what}];
   receivers.all |= only(node);
   receivers.late |= late ? only(node) : 0;

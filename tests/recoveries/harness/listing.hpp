@@ -19,9 +19,13 @@ class Listing {
   void show(const std::set<std::string>& kinds, bool outline);
   // For frames that jitter decides: a run of them is one line, with no senders.
   void blur(const std::set<std::string>& kinds) { blurred_ = kinds; }
+  // Other nodes' applications are left out.
+  void watch(NodeSet nodes) { watched_ = nodes; }
   void add_frame(const record::Attempt& attempt, NodeSet alive);
   void add_delivery(NodeId node, record::Position position, const std::string& what, bool late);
-  void add_notice(NodeId node, const std::string& what) { notices_[node].push_back(what); }
+  void add_notice(NodeId node, const std::string& what) {
+    if (contains(watched_, node)) notices_[node].push_back(what);
+  }
   // Returns it, and starts the next.
   std::string take();
 
@@ -40,6 +44,7 @@ class Listing {
   std::set<std::string> kinds_{"data",   "ask",  "answer",  "recall", "accept",
                                "commit", "vote", "promise", "open"};
   std::set<std::string> blurred_;
+  NodeSet watched_ = vehicle_.all_nodes();
   bool outline_ = false;
   std::array<std::vector<std::string>, kBusCount> frames_;
   std::map<std::pair<record::Position, std::string>, Receivers> deliveries_;

@@ -1,5 +1,6 @@
 #include "player.hpp"
 
+#include "deploy/core_layout.hpp"
 #include "vehicle/scenario_file.hpp"
 
 namespace kestrel::recoveries {
@@ -15,6 +16,13 @@ constexpr NodeId kGuest = kMaxNodes - 1;
 BusSet buses_of(const Command& command) {
   const auto bus = command.option("bus");
   return bus.empty() ? kBothBuses : bus_bit(bus.front() == "b" ? 1 : 0);
+}
+
+// After which the stamp of that 29-bit data frame is current again.
+Nanos stamp_wrap(const vehicle::Vehicle& vehicle, const can::Frame& frame) {
+  const deploy::CoreLayout layout(vehicle);
+  const protocol::core::ClassPlan& of_class = layout.plan().classes[layout.plan().ids[frame.base_id()].owner];
+  return of_class.fine_step * (1 << of_class.stamp_bits);
 }
 
 }  // namespace
@@ -80,6 +88,7 @@ void Player::conduct(std::vector<Block>& blocks) {
 }
 
 void Player::start_block() {
+  block_begins_ = attempts_.size();
   engine().survey();
   for_each_node(engine().alive(), [&](NodeId node) { marks_before_[node] = engine().marks(node); });
 }
@@ -94,6 +103,9 @@ void Player::obey(const Command& command) {
   if (verb == "wait")
     return simulation_->advance(std::chrono::round<Nanos>(std::stod(command.word(1)) * 1ms));
   if (verb == "expect") return expect(command);
+  if (verb == "wind_down")
+    return for_each_node(nodes(command, "at", engine().running()),
+                         [&](NodeId node) { engine().order(node, {.order = node::Order::wind_down}); });
   if (verb == "show" || verb == "outline" || verb == "blur") return show(command);
   const auto no_effect =
       simulation_->inject(vehicle::parse_fault(vehicle::fault_text(command.words()), job_.vehicle));
@@ -103,6 +115,7 @@ void Player::obey(const Command& command) {
 void Player::show(const Command& command) {
   const std::set<std::string> kinds(command.words().begin() + 1, command.words().end());
   if (command.word(0) == "blur") return listing_.blur(kinds);
+  listing_.watch(nodes(command, "at", job_.vehicle.all_nodes()));
   listing_.show(kinds, command.word(0) == "outline");
   lists_outcomes_ = kinds.contains("outcome");
 }
@@ -150,16 +163,21 @@ void Player::replay(const Command& command) {
         [&](const record::Attempt& attempt) { return filter(command, command.word(1))(attempt.frame); });
     if (found == attempts_.rend()) throw std::runtime_error("there has been no such frame");
     saved_ = found->frame;
+    saved_at_ = engine().now();
     return;
   }
   if (!saved_) throw std::runtime_error("no frame is saved");
   first_replay_ = std::min(first_replay_, simulation_->vehicle_time());
   can::Frame frame = *saved_;
   if (command.words().back() == "garbled") frame.data[0] ^= 1;
+  if (command.words().back() == "wrapped")
+    simulation_->advance(saved_at_ + stamp_wrap(job_.vehicle, frame) - engine().now());
   wire::Wire& wire = engine().wire();
   wire.power_on(kGuest);
-  for_each_node(buses_of(command), [&](BusId bus) { wire.load(kGuest, bus, 0, frame); });
-  run_until([&] { return !contains(wire.holding(), kGuest); });
+  for (int sent = 0; sent < command.times(); ++sent) {
+    for_each_node(buses_of(command), [&](BusId bus) { wire.load(kGuest, bus, 0, frame); });
+    run_until([&] { return !contains(wire.holding(), kGuest); });
+  }
   wire.power_off(kGuest);
 }
 
@@ -175,7 +193,8 @@ void Player::until(const Command& command) {
     });
   } else if (what == "view") {
     const NodeSet members = job_.vehicle.all_nodes() & ~nodes(command, "without", 0);
-    run_until([&] { return at_each(members, [&](const Strings& s) { return s.view == members; }); });
+    const NodeSet seers = members & nodes(command, "at", members);
+    run_until([&] { return at_each(seers, [&](const Strings& s) { return s.view == members; }); });
   } else if (what == "excluded") {
     run_until([&] { return at_each(these, [](const Strings& s) { return s.view == 0; }); });
   } else if (what == "outcome") {
@@ -208,6 +227,7 @@ void Player::expect(const Command& command) {
     must_break_ = command.word(2);
     return;
   }
+  if (command.word(1) == "frame") return expect_frame(command);
   const bool never = command.word(1) == "no";
   const std::string& name = command.word(never ? 2 : 1);
   const auto mark =
@@ -221,6 +241,21 @@ void Player::expect(const Command& command) {
   const NodeSet found = named != 0 ? marked & named : marked;
   if (never ? found != 0 : found == 0 || (named & ~found) != 0)
     throw std::runtime_error(fmt::format("the mark was hit at [{}]", listing_.names(marked)));
+}
+
+void Player::expect_frame(const Command& command) {
+  const wire::FrameFilter matches = filter(command, command.word(2));
+  std::array<int, kBusCount> counts{};
+  for (const record::Attempt& attempt : std::span(attempts_).subspan(block_begins_)) {
+    if (!matches(attempt.frame)) continue;
+    ++counts[attempt.bus];
+    if (attempt.senders != nodes(command, "by", attempt.senders))
+      throw std::runtime_error("one came from " + listing_.names(attempt.senders));
+  }
+  const int count = std::ranges::max(counts);
+  const auto most = command.option("most");
+  if (count == 0 || (!most.empty() && count > std::stoi(most.front())))
+    throw std::runtime_error(fmt::format("there have been {}", count));
 }
 
 void Player::run_until(const std::function<bool()>& done) {

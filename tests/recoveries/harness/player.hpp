@@ -26,6 +26,7 @@ class Player {
   void until(const Command& command);
   void until_frame(const Command& command);
   void expect(const Command& command);
+  void expect_frame(const Command& command);
   void show(const Command& command);
   void start_block();
 
@@ -45,7 +46,9 @@ class Player {
   std::array<Strings, kMaxNodes> strings_;
   std::map<StreamId, std::vector<std::uint8_t>> submitted_;  // the latest
   std::vector<record::Attempt> attempts_;
+  std::size_t block_begins_ = 0;  // among those
   std::optional<can::Frame> saved_;
+  Nanos saved_at_{};
   Nanos first_replay_ = kNever;
   std::array<protocol::Marks, kMaxNodes> marks_before_;  // this block
   std::string must_break_;                               // a check that no protocol could pass in this script

@@ -1,0 +1,168 @@
+// What a computer does when a round has stalled, each rule on the real part that keeps it.
+#include <numeric>
+
+#include "one_computer.hpp"
+#include "protocol/core/policy/asker.hpp"
+#include "protocol/core/policy/speaker.hpp"
+#include "protocol/core/policy/turns.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+using Grasp = Learner::Grasp;
+
+class LackingVoter : public OneComputer {
+ protected:
+  // It holds everything that the open round's accept names.
+  Accept hear_accept(std::span<const Rank> ranks) {
+    const Names names = pack(plan_, ranks, kAcceptNameBytes).names;
+    Batch batch(plan_, pool_, arena_);
+    batch.read(names, tip_.view);
+    const Accept accept =
+        Accept::of(learner_.open_round(), tip_.digest, {0, {to_word(names), batch.contents()}});
+    learner_.on_accept(accept, kBothBuses);
+    return accept;
+  }
+  // Sends the ask that it offers, if any, and returns the cell that it is for.
+  std::optional<CellNo> ask() {
+    const auto frame = asker_.offer(0);
+    if (!frame) return std::nullopt;
+    const auto sent = decode<Ask>(header_of(plan_.ids[frame->base_id()], *frame).fields);
+    asker_.on_ask(sent, 0);
+    return sent.what == Ask::For::cell ? std::optional<CellNo>(sent.subject / 2) : std::nullopt;
+  }
+  void answer(CellNo cell) {
+    pool_.put(cell, 0, {}, context_.now);
+    learner_.on_message();
+  }
+  // It has one turn to ask, and every ask is answered. Returns how many payloads it gets.
+  std::size_t payloads_in_a_turn() {
+    std::size_t count = 0;
+    asker_.on_stall(kBothBuses, true);
+    for (auto cell = ask(); cell; cell = ask(), ++count) answer(*cell);
+    return count;
+  }
+  [[nodiscard]] std::array<Rank, 3> last_streams() const {
+    std::array<Rank, 3> ranks{};
+    std::iota(ranks.begin(), ranks.end(), plan_.channels.size() - ranks.size());
+    return ranks;
+  }
+  // The accept names a list, and its copy of that names a message which nobody has sent.
+  CellNo hold_a_garbled_list() {
+    const CellNo list = pool_.cell_at(plan_.list, 0);
+    const Word names = pack_in(plan_, last_streams(), sizeof(Word)).names.code;
+    pool_.put(list, names ^ mask_of(list, pool_.coming_lap(list), sizeof(Word)), {}, context_.now);
+    hear_accept({&plan_.list, 1});
+    return list;
+  }
+  // Returns what it asks for after an ask that has had no answer.
+  std::optional<CellNo> second_ask() {
+    asker_.on_stall(kBothBuses, true);
+    EXPECT_EQ(ask(), pool_.cell_at(last_streams()[0], 0));
+    asker_.on_stall(kBothBuses, true);
+    return ask();
+  }
+
+  Asker asker_{context_, learner_, pool_, transmitter_};
+};
+
+TEST_F(LackingVoter, GetsOnePayloadATurnWhileTheRoundMayNotNeedIt) {
+  hear_accept(last_streams());
+  EXPECT_EQ(payloads_in_a_turn(), 1);
+}
+
+TEST_F(LackingVoter, GetsAllItsPayloadsInOneTurnOfAStandstill) {
+  hear_accept(last_streams());
+  const std::size_t lacking = learner_.batch().missing_count();
+  ASSERT_GT(lacking, 1);
+  asker_.on_standstill();
+  EXPECT_EQ(payloads_in_a_turn(), lacking);
+  EXPECT_EQ(learner_.grasp(), Grasp::verified);
+}
+
+TEST_F(LackingVoter, TrustsItsListWhileTheRoundMayNotNeedIt) {
+  hold_a_garbled_list();
+  EXPECT_EQ(second_ask(), pool_.cell_at(last_streams()[0], 0));
+}
+
+TEST_F(LackingVoter, AsksForTheListAgainIfNobodyHasWhatItNamesInAStandstill) {
+  const CellNo list = hold_a_garbled_list();
+  asker_.on_standstill();
+  EXPECT_EQ(second_ask(), list);
+}
+
+TEST_F(LackingVoter, AsksForItsPayloadOnceNobodyHasConfirmedACommitThatFitsNoProposal) {
+  const Accept accept = hear_accept(last_streams());
+  learner_.on_commit(accept.round, commit_tag(tip_.digest + 1, accept.proposal(tip_.digest).value),
+                     kBothBuses);
+  asker_.review();
+  ASSERT_EQ(payloads_in_a_turn(), 0) << "it takes its proposal for the wrong one";
+
+  transmitter_.cancel(Kind::slow_ask);  // as when it has been sent
+  asker_.on_timer();
+  EXPECT_EQ(payloads_in_a_turn(), 1);
+}
+
+// It has proposed in ballot 0, to no avail.
+class DeposedOwner : public OneComputer {
+ protected:
+  DeposedOwner() {
+    voter_.enfranchise();
+    voter_.open({1, 1}, context_.seat);
+    voter_.propose({});
+    speaker_.on_proposal();
+    speaker_.suspect();
+  }
+
+  Voter voter_{plan_.seats(), context_.seat};
+  Speaker speaker_{context_, tip_, voter_};
+};
+
+TEST_F(DeposedOwner, SaysItsPromiseOnlyAfterASilence) {
+  speaker_.on_promise(2, {1, std::nullopt}, 0);
+  EXPECT_FALSE(speaker_.offer(0));
+  speaker_.on_silence(kBothBuses);
+  EXPECT_EQ(speaker_.offer(0), promise_frame(plan_, tip_.digest, context_.seat, {1, 0}));
+}
+
+TEST_F(DeposedOwner, SaysItWithoutOneWhenTheNextBallotHasStalledToo) {
+  speaker_.suspect();
+  EXPECT_EQ(speaker_.offer(0), promise_frame(plan_, tip_.digest, context_.seat, {1, 0}));
+}
+
+// Bus b's line stays busy after each frame that this computer has accepted.
+class BusyLine : public OneComputer {
+ protected:
+  static constexpr BusId kBus = 1;
+
+  BusyLine() { turns_.begin(0); }
+  // `lag`: by how much the frame's stamp is later than the line's, as when a driver keeps stamps in order.
+  BusSet look_after_a_frame(Nanos lag) {
+    const Nanos started = context_.now;
+    context_.now += plan_.timing.frame;
+    turns_.on_event({.at = context_.now, .started = started, .bus = kBus}, Turns::After::step);
+    bench_[0].activities[kBus] = {context_.now - lag, true};
+    return turns_.look();
+  }
+
+  Turns turns_{context_, lines_};
+};
+
+TEST_F(BusyLine, ShowsARejectionWhateverTheFramesStamp) {
+  EXPECT_EQ(look_after_a_frame(0us), bus_bit(kBus));
+  EXPECT_EQ(look_after_a_frame(1us), bus_bit(kBus));
+}
+
+TEST_F(BusyLine, ShowsNoneIfTheNextFrameHasBegun) { EXPECT_EQ(look_after_a_frame(-3us), 0); }
+
+// Bus a has been silent all along. A suspicion must wait for bus b too, unless that is proved faulty.
+TEST_F(BusyLine, DoesNotProveItsBusFaultyByMoreThanKOverloadFrames) {
+  context_.now += plan_.timing.longest_hold;
+  for (int i = 0; i <= plan_.omissions; ++i) look_after_a_frame(0us);
+  turns_.review(kBothBuses);
+  ASSERT_EQ(turns_.reached(Turn::suspect), bus_bit(other_bus(kBus)));
+  EXPECT_FALSE(turns_.all_reached(Turn::suspect));
+}
+
+}  // namespace
+}  // namespace kestrel::protocol::core
