@@ -166,7 +166,7 @@ class StaleList : public OneComputer {
     return cell;
   }
   std::vector<CellNo> proposed() {
-    batch_.read(to_names(proposer_.compose(0, false, false).names), tip_.view);
+    batch_.read(to_names(proposer_.compose(0, Proposer::Extent::all, false).names), tip_.view);
     return {batch_.cells().begin(), batch_.cells().end()};
   }
 

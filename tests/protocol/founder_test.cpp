@@ -33,7 +33,9 @@ struct StalledVoter : testing::Test {
   }
   void hear(Seat seat, bool votes, Nanos at) {
     node.context.now = at;
-    const can::Frame frame = Hello{.standing = {.era = 1}, .votes = votes}.frame(plan, seat);
+    const can::Frame frame =
+        Hello{.standing = {.era = 1}, .stance = votes ? Hello::Stance::votes : Hello::Stance::waits}.frame(
+            plan, seat);
     founder.on_hello(header_of(plan.ids[frame.base_id()], frame), {.at = at, .frame = frame});
   }
   // Seat 2's frames fail on bus a, and bus b works.

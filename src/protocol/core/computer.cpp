@@ -87,7 +87,8 @@ void Computer::on_own_timer(Timer timer) {
 // only once it has listened for them in vain.
 bool Computer::deserted() const {
   const Nanos listened = context_.now - std::max(arrears_.hearing_since(), detector_.heard_a_member());
-  return !membership_.member() && context_.now >= give_up_at() && listened > 2 * context_.timing.retry;
+  return !membership_.member() && context_.now >= give_up_at() &&
+         listened > context_.timing.life_sign + context_.timing.overdue;
 }
 
 // A follower that has been out of touch has missed some life-signs. If it is the group that has stalled, the

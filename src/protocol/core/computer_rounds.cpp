@@ -9,7 +9,9 @@ void Computer::enter_round() {
   const Plan& plan = context_.plan;
   const Nanos proposed_at = std::exchange(proposed_at_, kNever);
   slow_round_ = context_.now - proposed_at > plan.timing.longest_hold;
-  voter_.open({tip().id.era, learner_.open_round()}, tip().leader);
+  // A snapshot may have corrected a guess about the round before, and its promise in this one still stands.
+  if (const RoundId round{tip().id.era, learner_.open_round()}; round != voter_.round())
+    voter_.open(round, tip().leader);
   speaker_.on_advance();
   turns_.end();
   founder_.on_commit(last_commit_);
@@ -122,16 +124,16 @@ void Computer::open_round() {
 }
 
 // The order must not outrun all its members, so an owner that has not delivered everything stands back for
-// one that has. The pause helps gaps to fill. It is kept short, since there may be no such computer. But if
-// no member is left at all, the era is over.
+// one that has. The pause helps gaps to fill. There may be no such computer, so it then proposes changes of
+// view alone. But if no member is left at all, the era is over.
 bool Computer::may_propose() {
-  if (!voter_.may_propose()) return false;
+  if (!voter_.may_propose() || learner_.guessed()) return false;
   if (level() || tip().view == 0) return true;
   const Timing& timing = context_.timing;
   const bool member = membership_.member();
-  // Members that have waited as long as it has are about to give up too.
-  const Nanos lately = std::max(context_.now - timing.life_sign - timing.overdue,
-                                context_.now >= give_up_at() ? give_up_at() + timing.retry : kLongAgo);
+  // Members that have waited as long as it did are about to give up too.
+  const Nanos lately =
+      std::max(context_.now - timing.life_sign - timing.overdue, outside_since_ + timing.retry);
   if (!member && detector_.heard_a_member() < lately) return false;
   stood_back_ = std::min(stood_back_, context_.now);
   return voter_.bound() || context_.now - stood_back_ > (member ? 2 * timing.retry : timing.round_period);
@@ -151,10 +153,13 @@ void Computer::propose() {
       learner_.proposal().ballot > voter_.promised().ballot)
     return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
-  const Proposal proposal =
-      voter_.propose(voter_.bound() ? Value{}
-                                    : proposer_.compose(voter_.promised().ballot, slow_round_ || !in_touch(),
-                                                        time_source_.on_compose()));
+  using Extent = Proposer::Extent;
+  const Extent extent = !level() && tip().view != 0  ? Extent::views
+                        : slow_round_ || !in_touch() ? Extent::backlog
+                                                     : Extent::all;
+  const Proposal proposal = voter_.propose(
+      voter_.bound() ? Value{}
+                     : proposer_.compose(voter_.promised().ballot, extent, time_source_.on_compose()));
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
   asker_.on_accept(true);
   considered_ = proposal;

@@ -120,7 +120,8 @@ class Node : public Stack {
   std::array<Nanos, kBusCount> last_event_{};
   Kind wanted_kind_ = Kind::unused;  // under which it was itself waiting to send the frame in hand
 
-  Nanos last_commit_ = kLongAgo;  // that it followed
+  Nanos last_commit_ = kLongAgo;    // that it followed
+  Nanos outside_since_ = kLongAgo;  // of the present era's group
 
  private:
   enum class Intent : std::uint8_t { stay, leave, gone };
@@ -157,8 +158,7 @@ class Node : public Stack {
 
   Intent intent_ = Intent::stay;
   Nanos listening_since_{};
-  Nanos outside_since_ = kLongAgo;  // of the present era
-  bool followed_whole_ = false;     // the last round
+  bool followed_whole_ = false;  // the last round
 };
 
 }  // namespace kestrel::protocol::core

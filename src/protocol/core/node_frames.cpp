@@ -288,9 +288,9 @@ void Node::on_control(const Header& header, const can::Event& event) {
 void Node::on_hello(const Header& header, const can::Event& event) {
   const auto hello = Hello::read(context_.plan, header, event.frame);
   if (hello) plan_check_.on_hello();
-  if (hello && hello->votes) arrears_.on_voter(header.owner);
+  if (hello && hello->votes()) arrears_.on_voter(header.owner);
   const bool stalled = event.at - last_commit_ > context_.timing.longest_lull();
-  if (hello && hello->resigned && hello->standing.era >= tip().id.era && stalled) exclude();
+  if (hello && hello->ends(tip().id.era) && stalled) exclude();
 }
 
 void Node::on_accept(const Header& header, const can::Event& event) {
@@ -336,7 +336,9 @@ bool Node::round_under_way() const {
 // A node that keeps up has no use for another's snapshot, although the snapshot may be a round ahead of it.
 void Node::on_snapshot(const Header& header, const can::Event& event) {
   const std::optional<Tip> later = snapshots_.on_frame(header, event);
-  if (!later || later->id <= tip().id) return;
+  if (!later) return;
+  const bool corrects = later->id == tip().id && learner_.guessed() && later->digest != tip().digest;
+  if (later->id <= tip().id && !corrects) return;
   const bool next = later->id == RoundId{tip().id.era, learner_.open_round()};
   if (!next || !learner_.decided() || asker_.hopeless()) install(*later);
 }

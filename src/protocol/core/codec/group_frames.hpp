@@ -60,17 +60,27 @@ can::Frame sealed_frame(const Plan& plan, const Header& header, auto fields) {
 
 struct Hello {
   Standing standing;
-  bool votes = false;     // in the era that it last followed
-  bool resigned = false;  // from that era, having found that it cannot go on
-  int count = 0;          // so that no two in a row are the same
+  enum class Stance : std::uint8_t {
+    waits,
+    votes,           // in the era that it last followed
+    resigned,        // it has found that no era up to its own number can go on
+    follows_a_call,  // for the era of that number, which may since have been founded
+  };
+  Stance stance = Stance::waits;
+  int count = 0;  // so that no two in a row are the same
   std::uint32_t seal = 0;
   constexpr void each(auto field) {
     field(standing.era, kEraBits), field(standing.nonce, kBackingNonceBits), field(standing.backs, 1),
-        field(standing.blank, 1), field(votes, 1), field(standing.unfit, 1), field(resigned, 1),
-        field(count, 2), field(seal, 17);
+        field(standing.blank, 1), field(standing.unfit, 1), field(stance, 2), field(count, 2),
+        field(seal, 17);
   }
 
   bool operator==(const Hello&) const = default;
+  [[nodiscard]] bool votes() const { return stance == Stance::votes; }
+  [[nodiscard]] bool ends(Era era) const {
+    return stance == Stance::resigned ? era <= standing.era
+                                      : stance == Stance::follows_a_call && era < standing.era;
+  }
 
   // The identifier holds `standing.call`.
   [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat) const {

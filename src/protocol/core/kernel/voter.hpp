@@ -41,6 +41,7 @@ class Voter {
   void on_proposal(const Proposal& proposal);
   void on_vote(Seat seat, const Proposal& proposal);
 
+  [[nodiscard]] RoundId round() const { return round_; }
   [[nodiscard]] bool votes() const { return votes_; }
   [[nodiscard]] Seat owner(Ballot ballot) const { return static_cast<Seat>((leader_ + ballot) % seats_); }
   [[nodiscard]] Promise promised() const { return promises_[self_]; }

@@ -223,13 +223,13 @@ void Fetcher::move_application_to(Position position) {
 
 void Fetcher::on_nobody_has_it(Job job) {
   Hunt& hunt = hunt_of(job);
-  hunt.lacking = 0;
+  const bool most_lack_it = std::popcount(std::exchange(hunt.lacking, 0)) >= context_.plan.majority();
   hunt.laps = std::min(hunt.laps + 1, kMostLaps);
   if (job == Job::application && wanted_query_ == Query::entries) return move_application_to(hunt.nearest);
   const Nanos pause = job == Job::gap ? context_.timing.round : context_.timing.retry * hunt.laps;
   hunt.rests_until = context_.now + pause * hunt.laps;
   if (hunt.laps < kMostLaps) return;
-  if (job == Job::orphans) receipts_.give_up_orphans();
+  if (job == Job::orphans && most_lack_it) receipts_.give_up_orphans();
   if (job == Job::doubt) receipts_.give_up_doubt();
   if (job == Job::application) move_application_to(kEndOfLog);
 }

@@ -20,8 +20,9 @@ class Log {
   void on_excluded();
   // This own message may be ordered from now on, after the stream's earlier ones. Check has_room() first.
   void on_launched(StreamId stream, Serial serial);
-  // It never will be after all, nor will the stream's later ones.
-  void on_withdrawn(StreamId stream, Serial serial) { receipts_.withdraw(stream, serial); }
+  // It never will be after all, nor will the stream's later ones. False if the log is to settle it all the
+  // same.
+  bool withdraw(StreamId stream, Serial serial) { return receipts_.withdraw(stream, serial); }
   // An announcement, a request for entries or a parcel, sent or received.
   void on_frame(const Header& header, const can::Event& event);
   void on_timer(Timer timer);

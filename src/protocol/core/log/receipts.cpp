@@ -18,7 +18,10 @@ std::size_t most_receipts(const Context& context) {
 }  // namespace
 
 Receipts::Receipts(Context& context, Arena& arena)
-    : context_(context), frontier_(context.plan, arena), receipts_(arena, most_receipts(context)) {
+    : context_(context),
+      frontier_(context.plan, arena),
+      ended_frontier_(context.plan, arena),
+      receipts_(arena, most_receipts(context)) {
   static_assert(kMaxStreams < 2048);
   for (const ChannelPlan& channel : context.plan.channels) {
     if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
@@ -87,11 +90,13 @@ void Receipts::add(StreamId stream, Serial serial) {
   ++launched_;
 }
 
-void Receipts::withdraw(StreamId stream, Serial serial) {
+bool Receipts::withdraw(StreamId stream, Serial serial) {
+  const std::size_t before = receipts_.size();
   settle([&](const Receipt& receipt) {
     return receipt.stage == Stage::launched && receipt.stream == stream && receipt.serial == serial;
   });
-  --launched_;
+  launched_ -= before - receipts_.size();
+  return receipts_.size() < before;
 }
 
 void Receipts::place(Stage stage, Position from, Position position, const Entry& entry) {
@@ -107,6 +112,7 @@ void Receipts::place(Stage stage, Position from, Position position, const Entry&
 }
 
 void Receipts::orphan(Position position) {
+  delivering_ = false;
   for (Receipt& receipt : receipts_) {
     if (receipt.stage != Stage::launched) continue;
     receipt.stage = Stage::orphan;
@@ -158,7 +164,8 @@ bool Receipts::unfold(Receipt& run, const Page& page) {
   for (std::size_t i = 0; i < page.count; ++i) {
     if (page.entries[i].stream != run.stream || page.positions[i] < run.position) continue;
     run.position = page.positions[i];
-    if (!frontier_.safe(run.position)) return false;
+    if (!frontier_.safe(run.position) || (ended(run) && run.position >= ended_frontier_.position()))
+      return false;
     frontier_.raise(run.position + 1);
     context_.ports.listener.on_accept(run.stream, run.serial++, run.position, run.late);
     if (--run.count == 0) return true;
@@ -169,8 +176,7 @@ bool Receipts::unfold(Receipt& run, const Page& page) {
 
 void Receipts::on_synced(Seat seat, Range range) {
   frontier_.on_synced(seat, range);
-  if (range.first <= inquest_.unbroken_to && range.end <= era_base_)
-    inquest_.unbroken_to = std::max(inquest_.unbroken_to, range.end);
+  if (range.end <= era_base_) ended_frontier_.on_synced(seat, range);
   for (Receipt& receipt : receipts_) {
     if (!receipt.delivered()) continue;
     if (receipt.position < range.first) receipt.beyond |= seat_bit(seat);
@@ -180,26 +186,26 @@ void Receipts::on_synced(Seat seat, Range range) {
 }
 
 // A message also waits for those before it, so that losing f disks leaves no hole below an accepted message.
-// But it is not made late by them, since a hole may take long to fill. In an era that has ended a hole may be
-// there for good, and nothing above it is accepted.
+// But a member's is not made late by them, since a hole may take long to fill. In an era that has ended a
+// hole may be there for good, and nothing above it is accepted.
 void Receipts::accept() {
   const Timing& timing = context_.timing;
   const Nanos longest = timing.sync_period * 9 / 8 + timing.disk_sync;
   const auto safe = [&](const Receipt& receipt) {
     return receipt.stage == Stage::placed && std::popcount(receipt.holders) > context_.plan.crashes &&
-           (!ended(receipt) || receipt.position < inquest_.unbroken_to);
+           (!ended(receipt) || receipt.position < ended_frontier_.position());
   };
   const auto patience = [&](const Receipt& receipt) {
     return longest - (ticks() - receipt.placed_at) * kTick;
   };
   for (const Receipt& receipt : receipts_) {
-    if (safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);
+    if (delivering_ && safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);
   }
   Nanos next = kNever;
   settle([&](const Receipt& receipt) {
     if (!safe(receipt)) return false;
     if (receipt.position > frontier_.position()) {
-      next = std::min(next, context_.now + patience(receipt));
+      if (delivering_) next = std::min(next, context_.now + patience(receipt));
       return false;
     }
     context_.ports.listener.on_accept(receipt.stream, receipt.serial, receipt.position, receipt.late);
@@ -217,8 +223,10 @@ void Receipts::accept() {
 }
 
 void Receipts::begin_era(Era era) {
+  give_up_if([&](const Receipt& open) { return ended(open); });  // the disks tell only of the last one
   era_base_ = era_base(era);
-  inquest_ = {.closes = context_.now + inquest_time(context_.timing), .unbroken_to = frontier_.position()};
+  inquest_ = {.closes = context_.now + inquest_time(context_.timing)};
+  ended_frontier_.raise(frontier_.position());
   frontier_.raise(era_base_);
   waiting_since_ = context_.now;
   accept();

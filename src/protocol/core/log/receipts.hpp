@@ -17,10 +17,11 @@ class Receipts {
   [[nodiscard]] bool crowded() const { return receipts_.size() + reserve() >= receipts_.capacity(); }
   [[nodiscard]] bool empty() const { return receipts_.empty(); }
   void add(StreamId stream, Serial serial);
-  void withdraw(StreamId stream, Serial serial);
+  bool withdraw(StreamId stream, Serial serial);
 
   // The application has been given these entries.
   void on_delivered(Position first, std::span<const Entry> entries) {
+    delivering_ = true;
     for (std::size_t i = 0; launched_ > 0 && i < entries.size(); ++i) {
       if (own_[entries[i].stream % own_.size()]) place(Stage::launched, 0, first + i, entries[i]);
     }
@@ -86,7 +87,6 @@ class Receipts {
   // What the disks say of the era that has ended.
   struct Inquest {
     Nanos closes = kLongAgo;
-    Position unbroken_to = 0;
     Position logged_to = 0;
     SeatSet witnesses = 0;
   };
@@ -113,12 +113,14 @@ class Receipts {
 
   Context& context_;
   Frontier frontier_;
-  List<Receipt> receipts_;  // in the order of their launches
-  std::bitset<2048> own_;   // by stream; a view falls on the last
+  Frontier ended_frontier_;  // of the era before
+  List<Receipt> receipts_;   // in the order of their launches
+  std::bitset<2048> own_;    // by stream; a view falls on the last
   std::size_t launched_ = 0;
   Nanos waiting_since_{};
   Position era_base_ = 0;
   Inquest inquest_;
+  bool delivering_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -103,9 +103,9 @@ void Outbox::wind_down() {
     messages_.erase_if([&](const Own& own) {
       if (own.rank != stream.rank || &own < first) return false;
       if (own.launched) transmitter_.cancel({Kind::data, cell_of(own)});
-      if (own.part > 0) return true;
-      if (own.launched) log_.on_withdrawn(context_.plan.channels[own.rank].stream, own.serial);
-      refuse(own, Refusal::queue_full);
+      if (own.part == 0 &&
+          (!own.launched || log_.withdraw(context_.plan.channels[own.rank].stream, own.serial)))
+        refuse(own, Refusal::queue_full);
       return true;
     });
   }

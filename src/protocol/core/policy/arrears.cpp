@@ -20,6 +20,8 @@ void Arrears::on_proposal() {
 }
 
 void Arrears::on_round() {
+  const auto quiet = [&](BusId bus) { return has_bus(lines_.alive(), bus) && !lines_.past_bound(bus); };
+  if (!quiet(0) && !quiet(1)) drowned_ = context_.now;
   on_proposal();
   if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;
   const RoundId latest{learner_.tip().id.era, learner_.tip().id.round + learner_.lag()};
@@ -70,7 +72,8 @@ bool Arrears::relapses() const {
 bool Arrears::too_long(Nanos since) const {
   if (since == kLongAgo) return true;
   if (grace_runs_out()) return since < context_.now - 2 * context_.timing.round;
-  return std::max({since, resumed_, lines_.last_jam()}) < context_.now - 4 * context_.timing.exclusion;
+  return std::max({since, resumed_, lines_.last_jam(), drowned_}) <
+         context_.now - 4 * context_.timing.exclusion;
 }
 
 }  // namespace kestrel::protocol::core

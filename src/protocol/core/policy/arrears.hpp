@@ -78,6 +78,7 @@ class Arrears {
   Nanos deaf_until_ = kLongAgo;
   Nanos proposed_ = kLongAgo;  // or ended
   Nanos resumed_ = kLongAgo;   // after a long time without commits
+  Nanos drowned_ = kLongAgo;   // errors were past the bound on every bus
   Nanos heard_ = kLongAgo;
   Nanos punctual_ = kLongAgo;
   Nanos silent_until_ = kLongAgo;  // for long enough to have missed some frames

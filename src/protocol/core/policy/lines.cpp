@@ -19,7 +19,6 @@ Lines::Lines(Context& context, Arena& arena) : context_(context) {
 
 void Lines::count_error(const can::Event& event) {
   Line& line = lines_[event.bus];
-  if (!event.unacknowledged) last_disturbance_ = event.at;
   line.good_run = 0;
   line.troubled = true;
   if (context_.timing.same_omission(event.at - last_error(line))) return;
@@ -28,6 +27,7 @@ void Lines::count_error(const can::Event& event) {
 }
 
 void Lines::on_error(const can::Event& event) {
+  last_disturbance_ = event.at;
   count_error(event);
   if (++lines_[event.bus].burst > 2) on_jammed(event);
 }

@@ -173,18 +173,19 @@ bool Proposer::urgent_waiting() const {
   return draft.count > 0;
 }
 
-Value Proposer::compose(Ballot ballot, bool backlog, bool claims_clock) {
+Value Proposer::compose(Ballot ballot, Extent extent, bool claims_clock) {
   const Plan& plan = context_.plan;
   // A removal does not wait for a backlog, which follows in the next round.
   // Nor do urgent messages that an election has held up.
-  const bool lean = (backlog && detector_.condemned() != 0) || (ballot > 0 && urgent_waiting());
+  const bool lean = extent == Extent::views || (extent == Extent::backlog && detector_.condemned() != 0) ||
+                    (ballot > 0 && urgent_waiting());
   heed_objection();
   if (lean || voter_lags_ || !lists_intact() || prompt_lists_ >> unopposed_lists() != 0) forget_lists();
   for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
     draft.add(Plan::kLead, claims_clock ? plan.seats() : 0);
-    add_streams(draft, Plan::kLead + 1, plan.list);
+    if (extent != Extent::views) add_streams(draft, Plan::kLead + 1, plan.list);
     draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());
     draft.add(plan.list, unopposed_lists());
     add_toggles(draft);

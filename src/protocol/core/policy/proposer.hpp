@@ -12,8 +12,12 @@ class Proposer {
   Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge, const Detector& detector,
            const VehicleClock& clock, const Thrift& thrift, Transmitter& transmitter, Arena& arena);
 
-  // `backlog`: rounds are slow, as when a voter has to ask for each message that a batch names.
-  Value compose(Ballot ballot, bool backlog, bool claims_clock);
+  enum class Extent : std::uint8_t {
+    all,
+    backlog,  // rounds are slow, as when a voter has to ask for each message that a batch names
+    views,    // this computer would not deliver a message
+  };
+  Value compose(Ballot ballot, Extent extent, bool claims_clock);
   // `voided`: lists that the round did not name count no longer.
   void on_advance(int lists_named, bool voided);
   // A computer has held up the open round to ask for a payload.

@@ -126,7 +126,10 @@ Nanos Detector::soonest_poll() const {
 
 Nanos Detector::heard_a_member() const {
   Nanos latest = kLongAgo;
-  for_each_node(tip_.view, [&](NodeId node) { latest = std::max(latest, members_[node].spoke); });
+  for_each_node(tip_.view, [&](NodeId node) {
+    const Member& member = members_[node];
+    if (member.spoke > member.requested) latest = std::max(latest, member.spoke);
+  });
   return latest;
 }
 

@@ -44,7 +44,7 @@ class Detector {
   // Or the latest that another computer has vouched for.
   [[nodiscard]] Nanos heard_of(NodeId node) const { return std::max(heard(node), members_[node].heard); }
 
-  // The latest of those from any node in the view.
+  // The latest of those from any node in the view that has not since asked to be removed.
   [[nodiscard]] Nanos heard_a_member() const;
   [[nodiscard]] NodeSet condemned() const { return condemned_ & tip_.view; }
   [[nodiscard]] bool polling() const { return polled_ != 0; }

@@ -3,6 +3,7 @@
 namespace kestrel::protocol::core {
 
 void Founder::start() {
+  started_ = context_.now;
   eras_.start(keeper_.synced_era(), keeper_.blank(), draw());
   on_commit(kLongAgo);
 }
@@ -22,7 +23,7 @@ void Founder::on_commit(Nanos until) {
   if (said_at_ != kLongAgo) transmitter_.cancel(Kind::hello);
   needed_since_ = kNever;
   said_at_ = kLongAgo;
-  resigned_ = false;
+  resigned_ = backed_ = false;
   // A voter leaves it to the round's own recovery, until it hears from a computer that has lost its vote.
   context_.timers.set(Timer::hello, voter_.votes() ? working_until_ + context_.timing.retry * 4
                                                    : std::max(context_.now, stranded_from()));
@@ -36,13 +37,14 @@ void Founder::on_hello(const Header& header, const can::Event& event) {
   if (!read) return;
   const Hello& hello = *read;
   if (heard_[seat].at <= working_until_) last_news_ = event.at;
-  heard_[seat] = {event.at, hello.votes ? event.at + 2 * context_.timing.hello : kLongAgo};
+  heard_[seat] = {event.at, hello.votes() ? event.at + 2 * context_.timing.hello : kLongAgo};
   if (seat == context_.seat) return;
   eras_.on_standing(seat, hello.standing);
   // A voter that finds the group stalled must learn who else can vote, even if they have got further.
-  context_.timers.set_by(Timer::hello, hello.votes ? context_.now : std::max(context_.now, stranded_from()));
+  context_.timers.set_by(Timer::hello,
+                         hello.votes() ? context_.now : std::max(context_.now, stranded_from()));
   if (context_.now < stranded_from()) return;
-  if (hello.resigned && hello.standing.era >= tip_.id.era) resign();
+  if (hello.ends(tip_.id.era)) resign();
   const bool calls = hello.standing.backs && eras_.founder(hello.standing.era) == seat;
   if (calls && eras_.back(hello.standing.era, draw())) on_backed();
 }
@@ -63,7 +65,7 @@ void Founder::resign() {
 }
 
 void Founder::on_backed() {
-  resigned_ = true;
+  resigned_ = backed_ = true;
   backed_at_ = context_.now;
   if (eras_.needs_disk()) keeper_.record_era(eras_.standing().era);
 }
@@ -98,20 +100,32 @@ bool Founder::era_is_over() const {
   const Plan& plan = context_.plan;
   const SeatSet seats = present();
   int voters = 0;
-  int unheard = 0;
+  SeatSet unheard = 0;
   for (Seat seat = 0; seat < plan.seats(); ++seat) {
     const bool votes = seat == context_.seat ? voter_.votes() : context_.now < heard_[seat].votes_until;
     voters += votes;
-    unheard += !votes && (seats & seat_bit(seat)) == 0;
+    unheard |= votes ? 0 : seat_bit(seat) & ~seats;
   }
   if (context_.now < stranded_from() || voters >= plan.majority() || !eras_.quorum(seats)) return false;
-  // The others may have the vote that is missing. They get time to answer its hello, and errors on either bus
-  // may hide the answer. But one bus may be noisy for good.
-  const bool asked = heard_[context_.seat].at > working_until_;
-  const Nanos disturbed = std::min(lines_.last_disturbance(), last_news_ + plan.timing.exclusion);
-  const Nanos listened = context_.now - std::max({last_news_, lines_.last_jam(), disturbed});
-  return voters + unheard < plan.majority() ||
-         (asked && listened >= plan.timing.retry / 4 + plan.timing.round);
+  return voters + std::popcount(unheard) < plan.majority() || are_gone(unheard);
+}
+
+// They may have the vote that is missing. So they get time to answer its hello, after the frames of a round,
+// which outrank theirs. They must also have let a whole hello period pass on buses without a burst, unless
+// one bus seems to be noisy for good.
+bool Founder::are_gone(SeatSet seats) const {
+  const Timing& timing = context_.timing;
+  const Nanos disturbed = std::min(lines_.last_disturbance(), last_news_ + timing.exclusion);
+  const Nanos answered_by =
+      std::max({last_news_, lines_.last_jam(), disturbed}) + timing.retry / 4 + timing.round;
+  Nanos silent_since =
+      std::max(started_, lines_.past_bound(0) || lines_.past_bound(1) ? disturbed : kLongAgo);
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    if ((seats & seat_bit(seat)) != 0)
+      silent_since = std::max(silent_since, heard_[seat].votes_until - timing.retry / 2);
+  }
+  return heard_[context_.seat].at > working_until_ &&
+         context_.now >= std::max(answered_by, silent_since + timing.hello * 3 / 2);
 }
 
 // The lowest seat calls first. The others follow in turn, in case it cannot reach a majority.
@@ -134,7 +148,11 @@ void Founder::consider_calling() {
 }
 
 void Founder::say_hello() {
-  Hello hello{eras_.standing(), voter_.votes(), resigned_};
+  using enum Hello::Stance;
+  Hello hello{eras_.standing(), voter_.votes() ? votes
+                                : backed_      ? follows_a_call
+                                : resigned_    ? Hello::Stance::resigned
+                                               : waits};
   if (hello == said_ && context_.now - said_at_ < context_.timing.hello) return;
   said_ = hello;
   said_at_ = context_.now;

@@ -49,6 +49,7 @@ class Founder {
   [[nodiscard]] SeatSet present() const;
   [[nodiscard]] Nonce draw();
   [[nodiscard]] bool era_is_over() const;
+  [[nodiscard]] bool are_gone(SeatSet seats) const;
   void resign();
   void on_backed();
   void consider_calling();
@@ -63,6 +64,7 @@ class Founder {
   const Lines& lines_;
   Transmitter& transmitter_;
   std::array<Heard, kMaxSeats> heard_{};
+  Nanos started_{};
   Nanos working_until_ = kLongAgo;
   Nanos last_news_ = kLongAgo;  // when the latest computer joined in the hellos
   Nanos needed_since_ = kNever;
@@ -71,6 +73,7 @@ class Founder {
   Hello said_;
   int count_ = 0;
   bool resigned_ = false;
+  bool backed_ = false;  // a call, since it last heard of a round
 };
 
 }  // namespace kestrel::protocol::core
