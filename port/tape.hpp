@@ -104,6 +104,7 @@ class Outputs : public can::Controllers, public protocol::Listener {
     for (const std::uint8_t byte : entry.bytes()) add(byte);
   }
   void on_fetch_done() override { add(9); }
+  void on_provisional(Position from) override { add(10, from); }
 
   [[nodiscard]] std::uint64_t digest_with(Nanos next_timer) const { return digest_ ^ next_timer.count(); }
 

@@ -91,6 +91,7 @@ class Forwarder final : public node::Application {
   void on_fetched(node::Position position, const node::Entry& entry) override {
     call("on_fetched", convert(position, entry));
   }
+  void on_provisional(node::Position from) override { call("on_provisional", from); }
   void on_fetch_done() override { call("on_fetch_done"); }
   void on_surge(int class_index, double factor) override {
     call("on_surge", node_->host().vehicle().classes[class_index].name, factor);

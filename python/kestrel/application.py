@@ -72,6 +72,9 @@ class Application:
     def on_fetched(self, entry: Message | View) -> None:
         """One answer to replay or fetch_latest."""
 
+    def on_provisional(self, position: int) -> None:
+        """The replay under way is not final: from this position on, another may give another answer."""
+
     def on_fetch_done(self) -> None:
         """The last answer has come."""
 

@@ -59,6 +59,7 @@ class Runner final : node::Host, public protocol::Listener {
   void on_fetched(node::Position position, const protocol::Entry& entry) override {
     application_.on_fetched(position, node::Entry::from(entry));
   }
+  void on_provisional(node::Position from) override { application_.on_provisional(from); }
   void on_fetch_done() override;
   void on_left() override;
   void on_wrong_plan() override { application_.on_wrong_plan(); }

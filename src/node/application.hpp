@@ -142,6 +142,9 @@ class Application {
 
   virtual void on_bus_health(BusId /*bus*/, bool /*working*/) {}
   virtual void on_fetched(Position /*position*/, const Entry& /*entry*/) {}
+  // The replay under way is not final: from this position on, it may lack entries that another will have, or
+  // have some that are yet lost. It comes before on_fetch_done, but maybe after the entries in question.
+  virtual void on_provisional(Position /*from*/) {}
   virtual void on_fetch_done() {}
 
   // The scenario asks for this class to be submitted `factor` times as fast; 1 ends that.

@@ -106,6 +106,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   void on_excluded() override;
   void on_bus_health(BusId bus, bool working) override;
   void on_fetched(Position position, const protocol::Entry& entry) override;
+  void on_provisional(Position from) override;
   void on_fetch_done() override;
   void on_left() override;
   void on_wrong_plan() override;

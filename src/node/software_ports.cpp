@@ -138,6 +138,8 @@ void Software::on_fetched(Position position, const protocol::Entry& entry) {
   application().on_fetched(position, Entry::from(entry));
 }
 
+void Software::on_provisional(Position from) { application().on_provisional(from); }
+
 void Software::on_fetch_done() {
   fetching_ = false;
   application().on_fetch_done();

@@ -73,6 +73,8 @@ class Listener {
   // Answers to Stack::replay (rising positions) and Stack::fetch_latest (one entry a stream).
   virtual void on_fetched(Position position, const Entry& entry) = 0;
   virtual void on_fetch_done() = 0;
+  // Before on_fetch_done: from this position on, another replay may give another answer.
+  virtual void on_provisional(Position /*from*/) {}
   // The end of Stack::leave. The node may be switched off.
   virtual void on_left() {}
   // The node cannot join, since the group that it hears has another plan.

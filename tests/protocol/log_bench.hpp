@@ -90,6 +90,7 @@ struct LogNode final : can::Controllers, Listener {
   void on_excluded() override {}
   void on_bus_health(BusId, bool working) override { buses_given_up += working ? 0 : 1; }
   void on_fetched(Position position, const Entry& entry) override { fetched.emplace_back(position, entry); }
+  void on_provisional(Position from) override { provisional_from = from; }
   void on_fetch_done() override { ++fetches_done; }
 
   void on_frame(const can::Event& event) {
@@ -133,6 +134,7 @@ struct LogNode final : can::Controllers, Listener {
   std::vector<std::pair<Position, Entry>> delivered;
   std::vector<std::pair<Position, Entry>> fetched;
   std::multimap<Serial, Outcome> outcomes;
+  std::optional<Position> provisional_from;
   int fetches_done = 0;
   int buses_given_up = 0;
 };

@@ -18,6 +18,11 @@ bool Fetcher::begin(Query query, Range range) {
   wanted_ = range;
   wanted_query_ = query;
   hunt_of(Job::application) = {};
+  survey_.reset();
+  if (query == Query::entries && range.first < range.end) {
+    survey_.emplace(context_.plan, tip_, range.first);
+    if (range.end > tip_.position) on_verdict(Survey::Verdict::give_up);
+  }
   review();
   return true;
 }
@@ -32,6 +37,7 @@ std::optional<Fetcher::Need> Fetcher::need_of(Job job) const {
   } else if (job == Job::application) {
     if (!wanted_) return std::nullopt;
     need.request = {wanted_->first, wanted_query_, context_.self, 0, page_of(*wanted_)};
+    if (surveying_) need.request = {survey_->final_to(), Query::entries, context_.self};
   } else if (job == Job::orphans) {
     const auto from = receipts_.search_from();
     if (!from || *from >= tip_.position) return std::nullopt;
@@ -103,7 +109,7 @@ void Fetcher::ask(Job job, Need need) {
   Request& request = need.request;
   if (hunt.from != request.from) hunt = {.from = request.from};
   const auto untried = static_cast<SeatSet>(need.servers & ~hunt.lacking);
-  if (job == Job::application && request.count == 0) return move_application_to(kEndOfLog);
+  if (job == Job::application && !surveying_ && request.count == 0) return move_application_to(kEndOfLog);
   if (untried == 0) return on_nobody_has_it(job);
   if (own_disk_ != nullptr && (untried & seat_bit(context_.seat)) != 0) {
     request.server = context_.seat;
@@ -177,9 +183,7 @@ void Fetcher::on_frame(const Header& header, const can::Event& event) {
   if (const auto page = parcel ? Page::read(context_.plan, *parcel) : std::nullopt) {
     if (asked.job == Job::gap && page->query == Query::entries)
       delivery_.take(page->from, page->held(), true);
-    const bool answers = from_server && page->query == asked.request.query &&
-                         page->from == asked.request.from &&
-                         (page->query != Query::outcomes || page->client == context_.self);
+    const bool answers = from_server && page->answers(asked.request);
     const auto gap = delivery_.gap();
     if (answers || (asked.job == Job::gap && (!gap || gap->first != asked.request.from))) drop_request();
     if (answers) on_page(asked.job, asked.request, *page);
@@ -199,6 +203,8 @@ void Fetcher::on_page(Job job, const Request& request, const Page& page) {
     receipts_.on_outcomes(request.server, page);
   } else if (job == Job::doubt) {
     receipts_.on_synced(request.server, page.synced);
+  } else if (surveying_) {
+    if (const auto verdict = survey_->on_answer(request.server, page, wanted_->first)) on_verdict(*verdict);
   } else {
     hand_over(page);
   }
@@ -215,16 +221,34 @@ void Fetcher::hand_over(const Page& page) {
 
 void Fetcher::move_application_to(Position position) {
   if (!wanted_) return;
-  wanted_->first = position;
+  wanted_->first = std::min(position, wanted_->end);
   if (position < wanted_->end) return;
+  surveying_ = survey_ && survey_->final_to() < wanted_->end;
+  if (surveying_) return;
   wanted_.reset();
   context_.ports.listener.on_fetch_done();
+}
+
+void Fetcher::on_verdict(Survey::Verdict verdict) {
+  using enum Survey::Verdict;
+  const Position final_to = survey_->final_to();
+  Hunt& hunt = hunt_of(Job::application);
+  hunt = {.from = final_to};
+  if (verdict == wait) hunt.rests_until = context_.now + context_.timing.sync_period / 2;
+  surveying_ = verdict == go_on || verdict == wait;
+  if (verdict == give_up) {
+    survey_.reset();
+    context_.ports.listener.on_provisional(final_to);
+  }
+  move_application_to(std::max(wanted_->first, final_to));
 }
 
 void Fetcher::on_nobody_has_it(Job job) {
   Hunt& hunt = hunt_of(job);
   const bool most_lack_it = std::popcount(std::exchange(hunt.lacking, 0)) >= context_.plan.majority();
   hunt.laps = std::min(hunt.laps + 1, kMostLaps);
+  if (job == Job::application && survey_)
+    return on_verdict(surveying_ ? survey_->end_lap(wanted_->first) : Survey::Verdict::go_on);
   if (job == Job::application && wanted_query_ == Query::entries) return move_application_to(hunt.nearest);
   const Nanos pause = job == Job::gap ? context_.timing.round : context_.timing.retry * hunt.laps;
   hunt.rests_until = context_.now + pause * hunt.laps;

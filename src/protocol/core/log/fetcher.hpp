@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/core/log/delivery.hpp"
+#include "protocol/core/log/survey.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -57,6 +58,7 @@ class Fetcher {
   void hand_over(const Page& page);
   void on_nobody_has_it(Job job);
   void move_application_to(Position position);
+  void on_verdict(Survey::Verdict verdict);
 
   Context& context_;
   const Tip& tip_;
@@ -69,6 +71,8 @@ class Fetcher {
   std::array<ParcelReceiver, kBusCount> receivers_{};
   std::array<Seat, kBusCount> followed_{};  // whose parcel each receiver holds
   std::optional<Range> wanted_;             // by the application
+  std::optional<Survey> survey_;            // of its replay, until that has turned out provisional
+  bool surveying_ = false;                  // at a hole or at the end, so the replay waits
   Query wanted_query_ = Query::entries;
   Seat server_ = kNoSeat;  // the last to answer, or the next to try
   SeatSet silent_ = 0;     // they have not answered, nor been heard since

@@ -18,7 +18,7 @@ Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter
       census_(context, tip, arena),
       journal_(context, tip, transmitter, census_),
       probation_(context, tip, arena),
-      reader_(context, census_),
+      reader_(context, tip, census_),
       servers_{Server(context, lines, transmitter, census_, reader_, arena, 0),
                Server(context, lines, transmitter, census_, reader_, arena, 1)},
       receivers_(arena.take<ParcelReceiver>(context.plan.computers.size() * kBusCount * 2)),

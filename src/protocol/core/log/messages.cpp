@@ -149,6 +149,13 @@ Request Request::read(const Header& header, const can::Frame& frame) {
   return {word_of(frame.data), id.query, id.client, id.server, id.count};
 }
 
+// Clients that want the same entries share a page. A survey takes only one that was written for it.
+bool Page::answers(const Request& request) const {
+  if (query != request.query || from != request.from) return false;
+  if (query != Query::entries) return query != Query::outcomes || client == request.client;
+  return request.count > 0 ? !holding : holding && client == request.client;
+}
+
 BitWriter Page::write(const Plan& plan) const {
   BitWriter to;
   to.put(static_cast<Word>(query), 2);
@@ -159,6 +166,12 @@ BitWriter Page::write(const Plan& plan) const {
     to.put(client, 6);
     to.put_number(synced.first);
     to.put_number(synced.end - synced.first);
+  } else if (holding) {
+    to.put(1, 1);  // any other page without entries ends here
+    to.put(client, 6);
+    to.put_number(holding->synced_to - from);
+    to.put_number(holding->vacant_to - from);
+    to.put(holding->life, 16);
   }
   EntryCoder coder(plan, query);
   for (std::size_t i = 0; i < count; ++i) {
@@ -180,6 +193,10 @@ std::optional<Page> Page::read(const Plan& plan, BitReader from) {
     page.client = static_cast<NodeId>(from.get(6));
     page.synced.first = from.get_number();
     page.synced.end = page.synced.first + from.get_number();
+  } else if (page.query == Query::entries && page.count == 0 && from.get(1) == 1) {
+    page.client = static_cast<NodeId>(from.get(6));
+    page.holding = Holding{page.from + from.get_number(), page.from + from.get_number(),
+                           static_cast<std::uint16_t>(from.get(16))};
   }
   EntryCoder coder(plan, page.query);
   for (std::size_t i = 0; i < page.count; ++i) {

@@ -41,7 +41,7 @@ struct Announcement {
 };
 
 enum class Query : std::uint8_t {
-  entries,   // `count` of them, from a position
+  entries,   // `count` of them, from a position. A Survey asks for none.
   outcomes,  // the client's own entries from a position, up to the first view without it
   latest,    // each stream's last entry, from a stream's number
   inventory  // never asked for
@@ -60,6 +60,13 @@ struct Request {
   bool operator==(const Request&) const = default;
 };
 
+// The answer to a Survey, about the positions from the page's `from` on. A stretch may be empty.
+struct Holding {
+  Position synced_to = 0;  // a crash would leave them
+  Position vacant_to = 0;  // the disk lacks them, and its computer has left their era
+  std::uint16_t life = 0;  // differs after a restart
+};
+
 // An answer, or part of a refill. A long message takes the room of an entry for each of its parts, and its
 // bytes stay in the parcel or the store that the page was read from.
 struct Page {
@@ -68,12 +75,13 @@ struct Page {
   static constexpr std::size_t kMostScattered = 16;  // for queries other than `entries`
 
   Query query = Query::entries;
-  NodeId client = 0;  // of `outcomes`
+  NodeId client = 0;  // of `outcomes`, or with a `holding`
   Position from = 0;
   // Where to ask next. If the server lacks `from`: for `entries` the next that it holds, and otherwise
   // `from`.
   Position next = 0;
   Range synced;  // for `outcomes`
+  std::optional<Holding> holding{};
   std::size_t count = 0;
   std::array<Entry, kMostEntries> entries{};
   std::array<Position, kMostScattered> positions{};
@@ -83,6 +91,7 @@ struct Page {
     positions[count] = position;
     entries[count++] = entry;
   }
+  [[nodiscard]] bool answers(const Request& request) const;
   [[nodiscard]] BitWriter write(const Plan& plan) const;
   static std::optional<Page> read(const Plan& plan, BitReader from);
 };

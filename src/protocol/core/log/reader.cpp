@@ -24,6 +24,18 @@ void Reader::read_entries(Page& page, std::size_t count) {
   }
   page.next =
       page.count > 0 ? page.from + page.count : store.held_from(page.from).value_or(Range{kEndOfLog}).first;
+  if (count == 0) page.holding = holding_at(page.from);
+}
+
+Holding Reader::holding_at(Position position) const {
+  const Store& store = *context_.ports.store;
+  const Range held = store.held_from(position).value_or(Range{kEndOfLog, kEndOfLog});
+  const Range synced = store.synced_below(held.end).value_or(Range{});
+  // What retention has dropped was no hole.
+  const bool knows = tip_.known() && position >= store.retained_from();
+  return {covers(synced, position) ? synced.end : position,
+          knows ? std::clamp(era_base(tip_.id.era), position, held.first) : position,
+          static_cast<std::uint16_t>(context_.ports.entropy)};
 }
 
 void Reader::find_outcomes(Page& page) {
