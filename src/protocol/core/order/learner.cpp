@@ -41,6 +41,8 @@ Learner::Place Learner::on_commit(int round, RoundTag tag, BusSet buses) {
     return place;
   }
   if (place == Place::past || (place == Place::open && decided_)) return place;
+  // A computer that is behind answers for rounds so old that their numbers are about to come round again.
+  if (place == Place::future && tip_.known() && ended_[round] == tag) return Place::past;
   page.commit = tag;
   page.commit_on = buses;
   latest_ = round;
@@ -172,6 +174,7 @@ std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
   tip_.digest = hash(tip_.digest, proposal_.value.names, proposal_.value.contents, batch_.lists());
   ++tip_.id.round;
   if (removed != 0) tip_.last_removal = tip_.id.round;
+  ended_[tip_.id.round % kRoundsNamed] = pages_[tip_.id.round % kRoundsNamed].commit.value_or(0);
   pages_[(tip_.id.round - kRoundsKept) % kRoundsNamed] = {};
   lag_ = std::max(lag_ - 1, 0);
   grasp_ = Grasp::nothing;

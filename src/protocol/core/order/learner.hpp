@@ -81,6 +81,7 @@ class Learner {
   Pool& pool_;
   Tip tip_;
   std::array<Page, kRoundsNamed> pages_{};
+  std::array<RoundTag, kRoundsNamed> ended_{};  // the commit of the last round that had each number
   Batch batch_;
   Proposal proposal_;
   std::optional<Accept> verified_;  // the last that was, in case a stale frame has taken its place
