@@ -25,7 +25,7 @@ Contenders::Contenders(const Rounds& rounds, Faults faults)
   omission_ = std::max(recovery.omission(),
                        rounds.on_ticks ? Nanos{0} : timing_.frame + timing_.error_frame + timing_.hold);
   // A failure costs a recovery at first. Then come polls and a round, or what it asks for when it is back.
-  const Nanos polls = (faults.omissions + 2) * rounds.worst_frame(0) + rounds.length();
+  const Nanos polls = (plan.polls() + plan.seats() - 1) * rounds.worst_frame(1) + rounds.length();
   failures_ = faults.crashes * (recovery.failed_node() + std::max(polls, recovery.catching_up())) +
               recovery.other_bus() + recovery.second_round();
 
@@ -34,7 +34,7 @@ Contenders::Contenders(const Rounds& rounds, Faults faults)
     Flow flow = rounds.urgent[rank - 1];
     flow.cost = std::min(flow.cost, rounds.usual_frame(plan.channels[rank].size, true));
     add_stream(rank, flow, rounds.vehicle.deadline(stream));
-    if (silence_[stream.sender] < timing_.life_sign) signless_ |= only(stream.sender);
+    if (silence_[stream.sender] <= plan.life_sign(stream.sender)) signless_ |= only(stream.sender);
   }
   add_rounds();
   list_services();
@@ -86,12 +86,12 @@ void Contenders::add_stream(Rank rank, const Flow& flow, Nanos latest) {
 
 // Nothing keeps them from falling due together. A busy node sends one now and then.
 void Contenders::add_life_signs(std::vector<Flow>& flows) const {
-  Flow quiet{.cost = rounds_.usual_frame(0), .period = timing_.life_sign, .offset = {}, .burst = 0};
-  Flow busy = quiet;
-  busy.period = 2 * timing_.exclusion;
-  for_each_node(core::all_nodes(rounds_.plan) & ~signless_,
-                [&](NodeId node) { ++(silence_[node] < timing_.life_sign ? busy : quiet).burst; });
-  flows.insert(flows.end(), {quiet, busy});
+  for_each_node(core::all_nodes(rounds_.plan) & ~signless_, [&](NodeId node) {
+    const Nanos period = rounds_.plan.life_sign(node);
+    flows.push_back({.cost = rounds_.usual_frame(0),
+                     .period = silence_[node] <= period ? 2 * timing_.exclusion : period,
+                     .offset = {}});
+  });
 }
 
 Contention Contenders::against(const Flow& own, Nanos span, Nanos afterwards, Setbacks setbacks) const {

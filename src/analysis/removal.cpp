@@ -5,44 +5,56 @@
 #include "analysis/contenders.hpp"
 
 namespace kestrel::analysis {
+namespace {
+
+// How long so much bus time takes at the priority of a poll, or kNever.
+Nanos queued(const Contenders& contenders, const protocol::core::Timing& timing, Nanos work) {
+  const Flow own{.cost = timing.bit, .period = 4 * timing.life_sign, .offset = {}};
+  Contention contention = contenders.against(own, timing.life_sign / 4, Nanos{0});
+  contention.blocking += work;
+  return worst_response(contention).total;
+}
+
+}  // namespace
 
 StreamBound removal_bound(const Rounds& rounds, Faults faults) {
   const Plan& plan = rounds.plan;
   const protocol::core::Timing& timing = plan.timing;
-  // A node that was last heard on one bus may have no other, so a burst there is waited out. With f = 0 the
-  // failure is beyond the bound already, and no burst is added to it.
-  const Nanos burst = faults.buses == Buses::any && faults.crashes > 0 ? timing.life_sign : Nanos{0};
+  const bool two_buses = faults.buses == Buses::any;
+  // With f = 0 the failure is beyond the bound already, and no burst is added to it.
+  const bool bursts = two_buses && faults.crashes > 0;
+  const Nanos poll = rounds.worst_frame(std::clamp(faults.crashes, 1, 8));
   // The failure that is being found out is long past.
   faults.crashes = std::max(faults.crashes - 1, 0);
   const Contenders contenders(rounds, faults);
   if (!contenders.bounded()) return {};
 
-  // The other bus is polled too, until it has missed three frames.
-  const Nanos other_bus = faults.buses == Buses::any ? 3 * timing.frame : Nanos{0};
-  // Each poll is loaded when the last has gone, so a slower frame comes in between. After them comes a round,
-  // or a tick that is near brings one. The call for a dead sender's message takes no longer than its frame
+  // A slower frame comes between two of the leader's polls. Every other computer polls once, and the leader
+  // again if it has missed one of those. A dead bus has shown itself by then.
+  const Nanos polls =
+      plan.polls() * (poll + timing.frame) + (plan.seats() - 1) * poll + faults.omissions * timing.repoll;
+  // Or a tick that is near brings one. The call for a dead sender's message takes no longer than its frame
   // would.
-  const Nanos work = (plan.omissions + 2) * (rounds.worst_frame(0) + timing.frame) + other_bus;
   const Nanos round = std::max(rounds.deferral(), timing.frame + rounds.length());
-  const Flow own{.cost = timing.bit, .period = 2 * timing.life_sign, .offset = {}};
-  Contention contention = contenders.against(own, timing.life_sign / 4, Nanos{0});
-  contention.blocking += work + round;
-  const Response response = worst_response(contention);
-  if (response.total == kNever) return {};
+  const Nanos to_view = queued(contenders, timing, polls + round);
+  if (to_view == kNever) return {};
+  // The wait for the other bus runs from the first poll.
+  const Nanos with_burst =
+      bursts ? queued(contenders, timing, poll) + timing.burst + queued(contenders, timing, round) : to_view;
 
-  const Nanos followers = faults.crashes > 0 ? timing.overdue / 2 + plan.seats() * timing.frame : Nanos{0};
-  // A computer that missed its last message takes the relay from the other bus for a sign of life.
-  const Nanos relay = faults.buses == Buses::any ? timing.round_period + timing.round : Nanos{0};
+  // A computer that missed the node's last message can take a repeat for a sign of life, or vouch for it. One
+  // that heard it polls on time, unless it fails too.
+  const bool misled = faults.crashes > 0;
+  const int place = two_buses || misled || faults.omissions > 0 ? plan.seats() - 1 : 0;
+  const Nanos repeat = timing.round_period + timing.round + (two_buses ? timing.life_sign : Nanos{0});
   const std::vector<Term> terms{
       {"a stalled node's last frames", timing.watchdog + timing.frame},
-      {"a relay of its last message", relay},
+      {"a repeat of its last message, or a vouch", misled ? repeat : Nanos{0}},
       {"a life-sign period", timing.life_sign},
-      {"until it is overdue", timing.overdue + followers},
-      {"a burst on the only bus where it was last heard", burst},
-      {"polls", work},
-      {"other nodes' life-signs, and urgent rounds", response.higher},
-      {"omissions", response.errors},
-      {"blocking and other failures", response.blocking + response.own - work - round},
+      {"until it is overdue", timing.overdue + timing.turn_to_poll(place)},
+      {"polls", polls},
+      {"life-signs, urgent rounds, omissions and other failures", to_view - polls - round},
+      {"a burst on the other bus", std::max(with_burst - to_view, Nanos{0})},
       {"its round, or the wait for a tick", round}};
   return {total(terms), terms};
 }

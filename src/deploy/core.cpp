@@ -70,7 +70,7 @@ class CoreDeployment final : public Deployment {
     }
     const core::Owner owner = core::share_of(use.kind).owner;
     if (owner == core::Owner::seat) label.node = plan().computers[use.owner];
-    if (owner == core::Owner::node && use.kind != core::Kind::poll) label.node = use.owner;
+    if (owner == core::Owner::node) label.node = use.owner;
     return label;
   }
 

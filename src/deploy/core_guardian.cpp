@@ -50,6 +50,7 @@ std::optional<Allowance> allowance_for(const Plan& plan, Kind kind, bool compute
     case Kind::catch_up:
     case Kind::fetch:
       return Allowance{t.frame, 4, 1, t.retry};
+    case Kind::vouch:
     case Kind::poll:
       return computer ? std::optional(Allowance{t.frame / 4, 4 * polls, polls, t.hold}) : std::nullopt;
     case Kind::open:
@@ -73,9 +74,8 @@ std::vector<can::GuardianRule> core_guardian(const Plan& plan, NodeId node) {
     const int count = id_count(plan, kind);
     if (!allowance || count == 0) continue;
     const IdShare share = share_of(kind);
-    // Computers poll any node, and relay any node's request to join.
-    const bool any_owner =
-        share.owner == Owner::shared || kind == Kind::poll || (kind == Kind::join && computer);
+    // Computers relay any node's request to join.
+    const bool any_owner = share.owner == Owner::shared || (kind == Kind::join && computer);
     const int owner = share.owner == Owner::seat ? seat : node;
     rules.push_back(any_owner ? rule(plan.id_of(kind), count, *allowance)
                               : rule(plan.id_of(kind) + owner * share.each(), share.each(), *allowance));

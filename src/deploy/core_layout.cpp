@@ -140,7 +140,11 @@ void CoreLayout::add_channels(const Vehicle& vehicle) {
   add_channel({.role = Role::list, .size = sizeof(Word), .window = kListWindow});
   for (NodeId node = 0; node < plan_.nodes; ++node) {
     const auto size = static_cast<std::uint8_t>(Join::size(vehicle.nodes[node].is_computer()));
-    add_channel({.role = Role::member, .node = node, .class_index = last_class, .size = size});
+    add_channel({.admit_period = life_sign_period(vehicle, plan_.timing, node),
+                 .role = Role::member,
+                 .node = node,
+                 .class_index = last_class,
+                 .size = size});
   }
   for (; next != order.end(); ++next) add_stream(vehicle, *next);
   if (rank_of_cell_.size() > kMaxCells) {
@@ -297,7 +301,7 @@ double CoreLayout::lookalikes(const Stream& stream, const ChannelPlan& channel, 
 
 // Between two frames of a node, as a rule, if only life-signs and the classes before `end_class` count.
 Nanos CoreLayout::longest_silence(const Vehicle& vehicle, NodeId node, int end_class) const {
-  Nanos silence = plan_.timing.life_sign;
+  Nanos silence = life_sign_period(vehicle, plan_.timing, node);
   for (const Stream& stream : vehicle.streams) {
     if (stream.sender == node && stream.class_index < end_class)
       silence = std::min(silence, stream.period * (stream.min_gap ? 2 : 1) + stream.jitter);
@@ -309,7 +313,8 @@ Nanos CoreLayout::longest_silence(const Vehicle& vehicle, NodeId node, int end_c
 bool CoreLayout::saves_life_signs(const Vehicle& vehicle, const Stream& stream, int end_class) const {
   return crowded_ && stream.class_index >= plan_.prompt_classes &&
          stream.class_index < plan_.vouching_classes &&
-         longest_silence(vehicle, stream.sender, end_class) == plan_.timing.life_sign;
+         longest_silence(vehicle, stream.sender, end_class) ==
+             life_sign_period(vehicle, plan_.timing, stream.sender);
 }
 
 // Returns how many identifiers are left.

@@ -21,12 +21,30 @@ constexpr int kUrgentBits = 5000;
 constexpr int kErrorFrameBits = 24;
 constexpr int kUsualErrorBits = 17;  // after an error in a frame's last bits
 
-NodeSet speaking_within(const Vehicle& vehicle, Nanos gap) {
-  NodeSet nodes = 0;
+// Where it costs next to nothing, a node is heard this often. That leaves time for every fault of the bound.
+Nanos brisk_period(const Vehicle& vehicle) { return vehicle.bound.removal * 3 / 10; }
+
+// The shortest life-sign period for which that node's messages stand in, if they are on time.
+Nanos free_period(const Vehicle& vehicle, NodeId node) {
+  Nanos period = kNever;
   for (const Stream& stream : vehicle.streams) {
-    if (!stream.min_gap && stream.period + stream.jitter < gap) nodes |= only(stream.sender);
+    const bool counts = vehicle.hardware.guardian || is_urgent_class(vehicle, stream.class_index);
+    if (stream.sender != node || stream.min_gap || !counts) continue;
+    period = std::min(period, stream.period + stream.jitter + vehicle.deadline(stream));
   }
-  return nodes;
+  return period;
+}
+
+// Life-signs may take a sixth of what messages and rounds leave of a bus.
+Nanos affordable_period(const Vehicle& vehicle, const Timing& timing, Nanos longest) {
+  const double rounds = Seconds(timing.round + timing.frame) / mean_round_gap(vehicle, timing);
+  const double share = (1 - vehicle.application_load() - rounds) / 6;
+  for (Nanos period = brisk_period(vehicle); period < longest; period += vehicle.bound.removal / 40) {
+    int quiet = 0;
+    for_each_node(vehicle.all_nodes(), [&](NodeId node) { quiet += free_period(vehicle, node) > period; });
+    if (quiet * can::worst_bits(0) * vehicle.bit_time() <= share * period) return period;
+  }
+  return longest;
 }
 
 }  // namespace
@@ -83,12 +101,10 @@ Timing core_timing(const Vehicle& vehicle) {
   t.overdue = std::min(600 * tick, vehicle.bound.removal / 10);
   const Nanos polls = (std::min(vehicle.bound.omissions, 8) + 2) * (t.frame + can::worst_bits(0) * bit);
   const Nanos reserve = t.watchdog + t.frame + t.overdue * 3 / 2 + polls + 2400 * tick;
-  t.life_sign = std::max(vehicle.bound.removal - reserve, vehicle.bound.removal / 2);
-  // Where every node speaks more often anyway, a period that leaves room for all of the bound's faults is
-  // free.
-  if (const Nanos brisk = vehicle.bound.removal * 3 / 5;
-      speaking_within(vehicle, brisk) == vehicle.all_nodes())
-    t.life_sign = std::min(t.life_sign, brisk);
+  t.life_sign =
+      affordable_period(vehicle, t, std::max(vehicle.bound.removal - reserve, vehicle.bound.removal / 2));
+  t.repoll = 2 * t.hold;
+  t.burst = 6000 * tick;
   t.catch_up = vehicle.bound.removal * 3 / 5;
 
   t.exclusion = std::max<Nanos>(50ms, 10000 * tick);
@@ -98,6 +114,10 @@ Timing core_timing(const Vehicle& vehicle) {
   t.listen = std::min<Nanos>(12000 * tick, 40ms);
   t.gather = std::ssize(vehicle.nodes) * t.frame + 3 * t.retry;
   return t;
+}
+
+Nanos life_sign_period(const Vehicle& vehicle, const Timing& timing, NodeId node) {
+  return std::min(std::max(free_period(vehicle, node), brisk_period(vehicle)), timing.life_sign);
 }
 
 std::vector<ClassPlan> core_classes(const Vehicle& vehicle, const Timing& timing) {

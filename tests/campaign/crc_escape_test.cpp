@@ -34,6 +34,8 @@ bool is_guarded(Kind kind) {
     case Kind::recall:  // these only ask for something true to be said again
     case Kind::catch_up:
     case Kind::fetch:
+    case Kind::poll:  // no one of these condemns a member, and more follow
+    case Kind::vouch:
       return true;
     default:
       return protocol::core::is_parcel_kind(kind);
@@ -124,7 +126,7 @@ TEST(CrcEscape, EveryControlFrameWithoutAPayloadIsSoundAndReadsBack) {
   const deploy::CoreLayout layout(escape_cases().back().job.vehicle);
   const Plan& plan = layout.plan();
   int salted = 0;
-  for (const Kind kind : {Kind::ask, Kind::slow_ask, Kind::vouch, Kind::time_ask}) {
+  for (const Kind kind : {Kind::ask, Kind::slow_ask, Kind::time_ask}) {
     const std::uint32_t count = share_of(kind).extended << protocol::core::kFieldBits;
     for (std::uint32_t fields = 0; fields < count; fields += 7) {
       const can::Frame frame = make_frame(plan, {kind, 0, fields, true});

@@ -174,8 +174,10 @@ class StaleList : public OneComputer {
   Diffuser diffuser_{context_, learner_, pool_, lines_, clock_, transmitter_, arena_};
   Reach reach_{context_, tip_, arena_};
   Bridge bridge_{context_, pool_, lines_, hold_, reach_, thrift_, diffuser_, arena_};
-  Detector detector_{context_, tip_, lines_, clock_, transmitter_, arena_};
-  Proposer proposer_{context_, tip_, pool_, bridge_, detector_, clock_, thrift_, transmitter_, arena_};
+  Presence presence_{context_, tip_, arena_};
+  Detector detector_{context_, tip_, lines_, presence_, transmitter_, arena_};
+  Proposer proposer_{context_,  tip_,   pool_,   bridge_,      presence_,
+                     detector_, clock_, thrift_, transmitter_, arena_};
   Batch batch_{plan_, pool_, arena_};
   const Rank last_ = static_cast<Rank>(plan_.channels.size() - 1);
   const CellNo list_ = pool_.cell_at(plan_.list, 0);

@@ -27,8 +27,9 @@ Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       diffuser_(context_, learner_, pool_, lines_, clock_, transmitter_, arena),
       reach_(context_, tip(), arena),
       bridge_(context_, pool_, lines_, hold_, reach_, thrift_, diffuser_, arena),
-      detector_(context_, tip(), lines_, clock_, transmitter_, arena),
-      proposer_(context_, tip(), pool_, bridge_, detector_, clock_, thrift_, transmitter_, arena),
+      presence_(context_, tip(), arena),
+      detector_(context_, tip(), lines_, presence_, transmitter_, arena),
+      proposer_(context_, tip(), pool_, bridge_, presence_, detector_, clock_, thrift_, transmitter_, arena),
       founder_(context_, tip(), voter_, eras_, keeper_, lines_, transmitter_),
       snapshot_server_(context_, tip(), pool_, transmitter_, arena),
       time_source_(context_, tip(), clock_, transmitter_) {}
@@ -59,7 +60,7 @@ void Computer::on_own_timer(Timer timer) {
     case Timer::round:
       return on_round_due();
     case Timer::poll:
-      return detector_.on_timer(polls_not_before(), hold_.until() + context_.timing.frame);
+      return review_members();
     case Timer::snapshot:
       return learner_.guessed() ? snapshot_server_.forget_asks() : snapshot_server_.on_timer(!in_touch());
     case Timer::marker:
@@ -86,23 +87,33 @@ void Computer::on_own_timer(Timer timer) {
 // A computer that has left keeps its vote, which those that are still members may need. The era is over
 // only once it has listened for them in vain.
 bool Computer::deserted() const {
-  const Nanos listened = context_.now - std::max(arrears_.hearing_since(), detector_.heard_a_member());
+  const Nanos listened = context_.now - std::max(arrears_.hearing_since(), presence_.heard_a_member());
   return !membership_.member() && context_.now >= give_up_at() &&
          listened > context_.timing.life_sign + context_.timing.overdue;
 }
 
-// A follower that has been out of touch has missed some life-signs. If it is the group that has stalled, the
-// polls go on, so that the first batch can carry their verdicts.
+// One that has been out of touch has missed life-signs, and must not make everybody reply at once. If it is
+// the group that has stalled, the polls go on, so that the first batch can carry their verdicts.
 Nanos Computer::polls_not_before() const {
   const Timing& timing = context_.timing;
-  const bool stalled = !in_touch() || turns_.suspicions() > context_.plan.crashes;
-  // On the small side of a cut it would condemn correct members, and might lead once that heals. After a long
-  // stall, either the others have gone on without it or nobody had a majority.
-  const bool cut_off =
-      context_.now - last_commit_ < 2 * timing.longest_lull() && !detector_.hears_a_majority();
-  const bool apart = stalled && (!voter_.votes() || left_behind() || cut_off || !detector_.hears_the_group());
-  if (apart || lines_.away(timing.round_period)) return context_.now + timing.round;
+  const bool apart = !in_touch() && (left_behind() || !detector_.hears_the_group());
+  if (apart || !voter_.votes() || lines_.away(timing.round_period)) return context_.now + timing.round;
   return leads() ? kLongAgo : std::min(missed_round_ + timing.life_sign, context_.now + timing.round_period);
+}
+
+void Computer::review_members() {
+  const NodeSet before = detector_.condemned();
+  detector_.review(polls_not_before(), hold_.until() + context_.timing.frame);
+  if ((detector_.condemned() & ~before) == 0) return;
+  if (leads()) proposer_.write_lists();
+  if (proposer_.in_a_hurry()) schedule_round(context_.now);
+}
+
+void Computer::on_reply(NodeId node, const can::Event& event) {
+  presence_.on_frame(node, event);
+  if (!detector_.polling()) return;
+  detector_.on_reply(node, event);
+  review_members();
 }
 
 // Whatever it meant to say into a silence is out of date once the round has moved.
@@ -117,17 +128,18 @@ void Computer::on_stray(const can::Event& event) { on_turn_event(event, After::s
 
 void Computer::on_error(const can::Event& event) {
   Node::on_error(event);
-  detector_.on_error(event.bus);
-  if (event.kind == can::EventKind::send_failed) {
-    time_source_.on_send_failed(event);
-    detector_.on_send_failed(event);
-  }
+  presence_.on_error(event.bus);
+  if (event.kind == can::EventKind::send_failed) time_source_.on_send_failed(event);
+  if (detector_.polling()) review_members();
   const bool received = event.kind == can::EventKind::error;
   on_turn_event(event, After::error);
   // Those that got the commit hold back no longer, so its repeat has to queue.
   if (!turns_.open() && diffuser_.owes() && learner_.page(tip().id.round).commit)
     hold_.release(bus_bit(event.bus));
-  if (lines_.away()) transmitter_.cancel(Kind::poll);
+  if (lines_.away()) {
+    detector_.forget();
+    review_members();
+  }
   cues_.asked &= ~bus_bit(event.bus);
   // From a proposal on, only an urgent message or a slow frame that slipped in can be missed unnoticed.
   const bool covered =
@@ -146,7 +158,11 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const bool relayed = wanted_kind_ == Kind::answer || diffuser_.relaying(number, event.bus);
   diffuser_.on_carried({Kind::answer, number}, event.bus);
   if (channel.role != Role::stream) {
-    if (channel.role == Role::member) detector_.on_request(channel.node, event.at);
+    if (channel.role == Role::member) presence_.on_request(channel.node, event.at);
+    if (channel.role == Role::member && !relayed) presence_.on_outsider(channel.node, event);
+    // A node that reaches no majority is neither admitted nor helped across.
+    if (channel.role == Role::member && cell.carried == bus_bit(event.bus) && presence_.minor(event.bus))
+      cell.credible &= contains(tip().view, channel.node);
     if (news && channel.role == Role::list) diffuser_.withdraw_relays(number);
     const bool gathered = tip().view != 0 || proposer_.toggles() == all_nodes(plan);
     if (gathered && leads()) proposer_.write_lists();
@@ -163,13 +179,16 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const bool answer = plan.ids[event.frame.base_id()].kind == Kind::answer;
   if (news && !event.frame.extended && clock_.sound())
     cell.credible &=
-        clock_.at(detector_.heard(channel.node)) > short_frame_horizon(plan, pool_.message(number));
+        clock_.at(presence_.spoke(channel.node)) > short_frame_horizon(plan, pool_.message(number));
   const bool shows_life = !answer && cell.waiting() &&
-                          (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed) &&
-                          cell.arrived() + plan.timing.round > event.at;
+                          (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed);
+  // Any computer may repeat an urgent message, but only once it has heard it.
+  const bool first_hand = !relayed && (news || !plan.urgent(rank) || event.started < cell.arrived());
   const BusSet own_buses = thrift_.applies(channel.class_index) ? kBothBuses : bus_bit(event.bus);
   if (shows_life)
-    detector_.on_message(channel.node, event.at, relayed ? 0 : own_buses, shown_alive(number, event));
+    presence_.on_message(channel.node, cell.arrived(), first_hand ? own_buses : 0,
+                         std::min(shown_alive(number, event), cell.arrived()));
+  if (contains(detector_.suspects(), channel.node)) review_members();
   if (!answer && !relayed) reach_.on_frame(channel.node, event, channel.class_index < plan.prompt_classes);
   bridge_.on_frame(event, answer ? 0 : channel.class_index);
   if (!news && !answer && !leads() && clock_.sound())
@@ -196,7 +215,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
   const Plan& plan = context_.plan;
   bridge_.on_frame(event, plan.classes_above(header.kind));
   speaker_.on_frame(event.bus);
-  if (share_of(header.kind).owner == Owner::seat) detector_.on_computer(header.owner);
+  if (share_of(header.kind).owner == Owner::seat) presence_.on_computer(plan.computers[header.owner], event);
   Node::on_control(header, event);
   After after = after_frame(header.kind, event.frame);
   switch (header.kind) {
@@ -228,7 +247,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     case Kind::vote:
       if (left_behind() || learner_.lag() > 1) speaker_.on_outrun();
       if (speaker_.on_vote(header.owner, tag_in(event.frame), event.bus))
-        detector_.on_voter(header.owner, event);
+        on_reply(plan.computers[header.owner], event);
       break;
     case Kind::promise:
       // One that tells nothing new must not put off the turns of those that it is waiting for.
@@ -241,15 +260,16 @@ void Computer::on_control(const Header& header, const can::Event& event) {
       break;
     case Kind::life_sign:
       reach_.on_frame(header.owner, event, !thrift_.excuses_life_sign(event.at));
-      detector_.on_life_sign(header.owner, event, thrift_.excuses_life_sign(event.at));
+      if (presence_.on_life_sign(header.owner, event, thrift_.excuses_life_sign(event.at)))
+        on_reply(header.owner, event);
       break;
     case Kind::poll:
       detector_.on_poll(header.owner, event);
-      if (leads()) proposer_.write_lists();
-      if (proposer_.in_a_hurry() || detector_.needs_a_round()) schedule_round(context_.now);
+      review_members();
       break;
     case Kind::vouch:
-      detector_.on_vouch(header, event);
+      detector_.on_vouch(event);
+      review_members();
       break;
     case Kind::hello:
       founder_.on_hello(header, event);
@@ -289,7 +309,7 @@ bool Computer::on_promise(const Header& header, const can::Event& event) {
     return false;
   }
   const Learner::Page& page = learner_.open_page();
-  detector_.on_voter(header.owner, event);
+  on_reply(context_.plan.computers[header.owner], event);
   lines_.on_in_step();
   // An owner says its promise only if it has missed the others'.
   const bool missed = header.owner == voter_.owner(promise->ballot) &&
@@ -337,10 +357,8 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
     plan_check_.on_greeting(ask.asker - 1);
     founder_.on_greeting();
   }
-  if (ask.asker != 0 && ask.asker <= context_.plan.seats()) {
-    detector_.on_computer(ask.asker - 1);
-    if (header.kind == Kind::ask) founder_.on_ask(ask.asker - 1, event.at);
-  }
+  if (header.kind == Kind::ask && ask.asker != 0 && ask.asker <= context_.plan.seats())
+    founder_.on_ask(ask.asker - 1, event.at);
   if (ask.what != Ask::For::snapshot) {
     const bool hasty = header.kind == Kind::ask && is_current(ask);
     if (hasty && ask.what == Ask::For::cell && ask.asker != 0) proposer_.on_voter_ask(event.bus);
@@ -411,8 +429,11 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
   }
   if (batch.lead() != 0) context_.marks.hit(Mark::leader_change);
   if ((batch.toggles() & ~tip().view) != 0) context_.marks.hit(Mark::removal);
-  if (batch.toggles() != 0 || batch.lead() != 0)
-    detector_.on_view(batch.toggles() & tip().view, batch.lead());
+  if (batch.toggles() != 0 || batch.lead() != 0) {
+    presence_.on_lead_moved(batch.lead());
+    presence_.on_admitted(batch.toggles() & tip().view);
+    context_.timers.set(Timer::poll, context_.now);
+  }
   if (whole) {
     on_admissions(batch.toggles() & tip().view);
   } else {
@@ -423,7 +444,6 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
                            batch.cells(), [&](CellNo cell) { return plan.rank_of_cell[cell] == plan.list; })),
                        batch.toggles() != 0 || batch.lead() != 0);
   time_source_.on_advance();
-  detector_.on_decision();
   diffuser_.on_advance();
   enter_round();
 }
@@ -465,7 +485,8 @@ void Computer::after_install() {
   diffuser_.forget();
   time_source_.on_install();
   proposer_.on_advance(0, true);
-  detector_.on_view(0, 0);
+  detector_.forget();
+  context_.timers.set(Timer::poll, context_.now);
   enter_round();
 }
 

@@ -51,6 +51,8 @@ class Computer : public Node {
   [[nodiscard]] Era recorded_era() const override { return eras_.standing().era; }
   [[nodiscard]] bool on_probation() const override { return keeper_.on_probation(); }
   [[nodiscard]] bool deserted() const;
+  void review_members();
+  void on_reply(NodeId node, const can::Event& event);
   void on_turn_event(const can::Event& event, Turns::After after);
   bool on_promise(const Header& header, const can::Event& event);
   void on_ask(const Header& header, const can::Event& event);
@@ -110,6 +112,7 @@ class Computer : public Node {
   Diffuser diffuser_;
   Reach reach_;
   Bridge bridge_;
+  Presence presence_;
   Detector detector_;
   Proposer proposer_;
   Founder founder_;
@@ -118,13 +121,13 @@ class Computer : public Node {
   std::array<Doubts, kBusCount> doubts_{};
   std::optional<Round> unlogged_;
   std::optional<Proposal> considered_;
-  Nanos proposed_at_ = kNever;  // when the open round's first proposal was verified here
-  Nanos stood_back_ = kNever;   // when it first left the open round to a computer that is level
+  Nanos proposed_at_ = kNever;   // when the open round's first proposal was verified here
+  Nanos stood_back_ = kNever;    // when it first left the open round to a computer that is level
+  Nanos slow_round_ = kLongAgo;  // when one last outlasted its hold-back, or followed a stall
   Nanos missed_round_ = kLongAgo;
   std::array<RoundTag, kBusCount> last_commit_tag_{};
   Cues cues_;
-  bool slow_round_ = false;  // the last one outlasted its hold-back
-  bool deferred_ = false;    // this round has already waited for a tick
+  bool deferred_ = false;  // this round has already waited for a tick
   bool surprising_ = false;
 };
 

@@ -8,7 +8,7 @@ using Haste = Diffuser::Haste;
 void Computer::enter_round() {
   const Plan& plan = context_.plan;
   const Nanos proposed_at = std::exchange(proposed_at_, kNever);
-  slow_round_ = context_.now - proposed_at > plan.timing.longest_hold;
+  if (context_.now - proposed_at > plan.timing.longest_hold) slow_round_ = context_.now;
   // A snapshot may have corrected a guess about the round before, and its promise in this one still stands.
   if (const RoundId round{tip().id.era, learner_.open_round()}; round != voter_.round())
     voter_.open(round, tip().leader);
@@ -134,7 +134,7 @@ bool Computer::may_propose() {
   // Members that have waited as long as it did are about to give up too.
   const Nanos lately =
       std::max(context_.now - timing.life_sign - timing.overdue, outside_since_ + timing.retry);
-  if (!member && detector_.heard_a_member() < lately) return false;
+  if (!member && presence_.heard_a_member() < lately) return false;
   stood_back_ = std::min(stood_back_, context_.now);
   return voter_.bound() || context_.now - stood_back_ > (member ? 2 * timing.retry : timing.round_period);
 }
@@ -153,10 +153,10 @@ void Computer::propose() {
       learner_.proposal().ballot > voter_.promised().ballot)
     return;
   if (voter_.bound()) context_.marks.hit(Mark::reproposal);
+  if (!in_touch()) slow_round_ = context_.now;
+  const bool backlog = context_.now - slow_round_ < 2 * context_.timing.round_period;
   using Extent = Proposer::Extent;
-  const Extent extent = !level() && tip().view != 0  ? Extent::views
-                        : slow_round_ || !in_touch() ? Extent::backlog
-                                                     : Extent::all;
+  const Extent extent = !level() && tip().view != 0 ? Extent::views : backlog ? Extent::backlog : Extent::all;
   const Proposal proposal = voter_.propose(
       voter_.bound() ? Value{}
                      : proposer_.compose(voter_.promised().ballot, extent, time_source_.on_compose()));
@@ -167,13 +167,9 @@ void Computer::propose() {
   diffuse(proposal);
 }
 
-// A leader that was briefly cut off may have polled a node that everyone else could hear.
+// A leader that reaches no majority can lead through a bridge, and would never remove itself.
 bool Computer::objects_to(const Proposal& proposal) const {
-  NodeSet alive = proposal.ballot == 0 ? detector_.alive(learner_.batch().toggles() & tip().view) : 0;
-  for_each_node(alive, [&](NodeId node) {
-    if (pool_[pool_.cell_at(context_.plan.member(node), 0)].waiting()) alive &= ~only(node);
-  });
-  return alive != 0;
+  return proposal.ballot == 0 && contains(detector_.condemned(), context_.plan.computers[tip().leader]);
 }
 
 void Computer::consider_proposal() {

@@ -86,7 +86,6 @@ void Computer::suspect() {
   speaker_.suspect();
   turns_.on_suspicion();
   cues_ = {};
-  if (turns_.beyond_bound()) detector_.on_stall();
   if (voter_.votes() && turns_.suspicions() > 1 && learner_.lag() == 0) asker_.on_standstill();
   // It may be the one that is behind, in a round that the others have long ended.
   if (turns_.suspicions() > 2) asker_.ask_for_snapshot();

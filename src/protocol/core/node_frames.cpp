@@ -250,7 +250,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
       outbox_.on_heard(event.at);
       return membership_.on_life_sign_sent(event);
     case Kind::poll:
-      if (header.owner == context_.self) membership_.on_poll();
+      if (contains(named_in(event.frame), context_.self)) membership_.on_poll(event.bus);
       return;
     case Kind::list:
       on_list(header, event);

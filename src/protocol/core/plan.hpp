@@ -1,6 +1,7 @@
 // The constant tables that lay the protocol out for one vehicle. Every node has the same plan.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -159,7 +160,7 @@ inline constexpr std::uint8_t kNoTick = 0xFF;
 using Spacing = std::chrono::duration<std::uint32_t, std::nano>;
 
 struct ChannelPlan {
-  Nanos admit_period{};  // one submit a period, with `admit_depth` saved up
+  Nanos admit_period{};  // one submit a period, with `admit_depth` saved up; or one life-sign
   Spacing spacing{};     // the least time between two submits, as declared, or less
 
   StreamId stream = 0;
@@ -218,20 +219,26 @@ struct Timing {
   Nanos round_period{};  // most time from a commit to the next round, unless a tick is near
   Nanos watchdog{};      // how long the guardian lets a stalled node's mailboxes send
   Nanos clock_error{};   // between two members' vehicle clocks
-  Nanos life_sign{};
-  Nanos overdue{};    // the leader polls this long after a life-sign was due
-  Nanos listen{};     // before a node that has just started asks to be admitted
-  Nanos gather{};     // how long an era's first round waits for requests
-  Nanos catch_up{};   // how long a member may owe its application deliveries
-  Nanos no_quorum{};  // without a commit, before submits are refused
-  Nanos exclusion{};  // without a commit, before a member gives up
-  Nanos retry{};      // of whatever a node outside the group asks for
-  Nanos hello{};      // between a computer's, while there is no era
+  Nanos life_sign{};     // the period of the quietest members
+  Nanos overdue{};       // the leader polls this long after a life-sign was due
+  Nanos repoll{};        // between polls that have not yet brought a verdict
+  Nanos burst{};         // how long a verdict waits for a bus that destroys its frames
+  Nanos listen{};        // before a node that has just started asks to be admitted
+  Nanos gather{};        // how long an era's first round waits for requests
+  Nanos catch_up{};      // how long a member may owe its application deliveries
+  Nanos no_quorum{};     // without a commit, before submits are refused
+  Nanos exclusion{};     // without a commit, before a member gives up
+  Nanos retry{};         // of whatever a node outside the group asks for
+  Nanos hello{};         // between a computer's, while there is no era
   Nanos sync_period{};
   Nanos disk_sync{};
 
   // An error in an error frame belongs to the same omission as the one so long before it.
   [[nodiscard]] constexpr bool same_omission(Nanos apart) const { return apart < 2 * error_frame; }
+  // The leader polls first. Each of the others waits a little longer, in case the leader has failed too.
+  [[nodiscard]] constexpr Nanos turn_to_poll(int place) const {
+    return place == 0 ? Nanos{0} : overdue / 2 + place * frame;
+  }
   // The most time between two commits of a working group, even if a round keeps clear of a tick.
   [[nodiscard]] constexpr Nanos longest_lull() const { return round_period + 2 * round + 6 * frame; }
 };
@@ -261,7 +268,11 @@ struct Plan {
   static constexpr Rank kLead = 0;
   [[nodiscard]] int seats() const { return static_cast<int>(computers.size()); }
   [[nodiscard]] int majority() const { return majority_of(seats()); }
+  // A member misses k at most, and replies to the next. The last shows that it has not.
+  [[nodiscard]] int polls() const { return std::clamp(omissions, 1, 0xF0) + 2; }
   [[nodiscard]] Rank member(NodeId node) const { return static_cast<Rank>(list + 1 + node); }
+  // The longest that a member stays silent. It is `timing.life_sign` at most.
+  [[nodiscard]] Nanos life_sign(NodeId node) const { return channels[member(node)].admit_period; }
   [[nodiscard]] bool urgent(Rank rank) const { return rank > kLead && rank < list; }
   // A long message of a more urgent class is sent too quickly to need it.
   [[nodiscard]] bool mends(Rank rank) const {

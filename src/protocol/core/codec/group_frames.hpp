@@ -123,14 +123,20 @@ struct Founding {
 };
 using Foundings = std::array<Founding, kMaxSeats>;  // by seat
 
-// "I heard this node at this time", for a computer that shares no bus with it.
-struct Vouch {
-  static constexpr int kStampBits = 12;
-  std::uint32_t stamp = 0;
-  NodeId node = 0;
-  constexpr void each(auto field) { field(stamp, kStampBits), field(node, 6); }
+// A poll or a vouch names a set of nodes: a byte for each, or a bit for each if that is no longer.
+inline can::Frame roll_frame(const Plan& plan, Header header, NodeSet nodes) {
+  const int count = std::popcount(nodes);
+  if (count >= int{sizeof(NodeSet)}) return make_frame(plan, header, nodes, sizeof(NodeSet));
+  Word list = 0;
+  for_each_node(nodes, [&](NodeId node) { list = list << 8 | node; });
+  return make_frame(plan, header, list, count);
+}
 
-  static constexpr Nanos step(const Timing& timing) { return timing.life_sign / 128; }
-};
+constexpr NodeSet named_in(const can::Frame& roll) {
+  if (roll.dlc == sizeof(NodeSet)) return word_of(roll.data);
+  NodeSet nodes = 0;
+  for (int index = 0; index < roll.dlc; ++index) nodes |= only(roll.data[index] % kMaxNodes);
+  return nodes;
+}
 
 }  // namespace kestrel::protocol::core

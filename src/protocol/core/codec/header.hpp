@@ -51,8 +51,6 @@ constexpr IdShare share_of(Kind kind) {
       return {Owner::seat, 2 * kListWindow};
     case Kind::mend:
       return {Owner::shared, 0, 8};
-    case Kind::vouch:
-      return {Owner::shared, 0, 4};
     case Kind::time_ask:
       return {Owner::shared, 0, 1};
     case Kind::hello:
@@ -62,12 +60,13 @@ constexpr IdShare share_of(Kind kind) {
     case Kind::pressing_snapshot:
       return {Owner::seat, 0, 4};
     case Kind::life_sign:
-    case Kind::poll:
       return {Owner::node, 1};
     case Kind::join:
       return {Owner::node, 0, 1};
     case Kind::recall:
     case Kind::vote:
+    case Kind::vouch:
+    case Kind::poll:
     case Kind::disk:
     case Kind::time:
       return {Owner::seat, 1};

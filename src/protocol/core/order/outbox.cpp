@@ -197,7 +197,7 @@ bool Outbox::in_reserve(const Own& own) const {
 
 // It goes a little before the life-sign is due, since it has to queue for the bus.
 void Outbox::review_reserve(Own& own) {
-  const Nanos needed = std::max(heard_, released_) + context_.timing.life_sign * 3 / 4;
+  const Nanos needed = std::max(heard_, released_) + context_.plan.life_sign(context_.self) * 3 / 4;
   const Nanos age = clock_.now() - own.date;
   own.resend_at = std::min(needed, context_.now + context_.plan.reserve(own.rank) - age);
   if (own.resend_at <= context_.now) send_queued(own);

@@ -7,6 +7,7 @@ constexpr int kMostStrikes = 3;
 constexpr unsigned kGoodRun = 16;
 constexpr int kNearBusOff = 192;
 constexpr unsigned kMissedToGiveUp = 16;
+constexpr int kToleratedBurst = 50;
 
 }  // namespace
 
@@ -19,17 +20,20 @@ Lines::Lines(Context& context, Arena& arena) : context_(context) {
 
 void Lines::count_error(const can::Event& event) {
   Line& line = lines_[event.bus];
-  line.good_run = 0;
+  if (std::exchange(line.good_run, 0) >= kGoodRun) line.destroyed = 0;
   line.troubled = true;
   if (context_.timing.same_omission(event.at - last_error(line))) return;
+  line.destroyed += event.unacknowledged ? 0 : 1;
   line.errors[line.oldest_error] = event.at;
   line.oldest_error = (line.oldest_error + 1) % line.errors.size();
 }
 
 void Lines::on_error(const can::Event& event) {
   last_disturbance_ = event.at;
+  Line& line = lines_[event.bus];
+  if (line.burst > 0 && !context_.timing.same_omission(event.at - last_error(line))) line.in_burst = event.at;
   count_error(event);
-  if (++lines_[event.bus].burst > 2) on_jammed(event);
+  if (++line.burst > 2) on_jammed(event);
 }
 
 void Lines::on_jammed(const can::Event& event) {
@@ -47,8 +51,8 @@ void Lines::on_send_failed(const can::Event& event) {
   if (excess <= 0 && event.transmit_errors < kNearBusOff) return;
   const Line& other = lines_[other_bus(event.bus)];
   const bool other_works = other.failures == 0 && !other.down && !other.off;
-  if (other_works && (line.missed >= kMissedToDistrust || line.strikes >= kMostStrikes))
-    return give_up(event.bus);
+  const bool left_behind = line.missed >= kMissedToDistrust && !bursting(event.bus);
+  if (other_works && (left_behind || line.strikes >= kMostStrikes)) return give_up(event.bus);
   // The higher its error counter, the more of a burst it leaves for other senders to use up.
   const int level = std::min(event.transmit_errors / 32, 8);
   rest(event.bus, context_.now + context_.timing.frame * (4 + level * level) / 4);
@@ -97,7 +101,7 @@ void Lines::rest(BusId bus, Nanos until) {
 
 void Lines::give_up_silent() {
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (usable_ == kBothBuses && lines_[bus].missed >= kMissedToGiveUp) give_up(bus);
+    if (usable_ == kBothBuses && lines_[bus].missed >= kMissedToGiveUp && !bursting(bus)) give_up(bus);
   }
 }
 
@@ -125,13 +129,18 @@ bool Lines::past_bound(BusId bus) const {
   return context_.now - lines_[bus].errors[lines_[bus].oldest_error] < context_.timing.window;
 }
 
-bool Lines::bursting(BusId bus) const {
-  const Line& line = lines_[bus];
-  return line.burst > 1 && context_.now - last_error(line) < context_.timing.round_period;
+bool Lines::wrecked(BusId bus) const {
+  return noisy(bus) && lines_[bus].destroyed > kToleratedBurst + context_.plan.omissions;
 }
 
-bool Lines::recovering(BusId bus) const {
-  return past_bound(bus) && context_.now - last_error(lines_[bus]) < 2 * context_.timing.round_period;
+bool Lines::bursting(BusId bus) const {
+  const Line& line = lines_[bus];
+  return line.burst > 1 && context_.now - line.in_burst < context_.timing.round_period && !wrecked(bus);
+}
+
+bool Lines::failed(BusId bus) const {
+  const Line& line = lines_[bus];
+  return (line.down && !bursting(bus)) || line.off || wrecked(bus) || babbled(bus) || stuck(bus);
 }
 
 BusSet Lines::watched() const {

@@ -59,10 +59,8 @@ class Lines {
   }
   // More than k of its own frames have failed there, one after another.
   [[nodiscard]] bool unheard(BusId bus) const { return lines_[bus].failures > context_.plan.omissions; }
-  // Others' frames are failing there, one after another.
-  [[nodiscard]] bool bursting(BusId bus) const;
-  // A burst may have left a backlog there.
-  [[nodiscard]] bool recovering(BusId bus) const;
+  // No burst that a member must outlive explains its state, so it is nobody's only bus.
+  [[nodiscard]] bool failed(BusId bus) const;
   // Not given up. Never empty.
   [[nodiscard]] BusSet alive() const;
   // Of those, the ones that are neither noisy nor stuck. Never empty.
@@ -82,11 +80,13 @@ class Lines {
     std::span<Nanos> errors;  // the last k+1, as a ring
     std::size_t oldest_error = 0;
     Nanos heard = kLongAgo;
+    Nanos in_burst = kLongAgo;  // when another's frame last failed, straight after one that had
     Nanos rests_until = kNever;
     Digest last_frame = 0;
     int repeats = 0;
     unsigned missed = 0;     // frames on the other bus since this one carried any
     unsigned good_run = 0;   // frames since the last error
+    int destroyed = 0;       // frames, since its last good run
     int burst = 0;           // others' frames that have failed since then
     int failures = 0;        // of its own, since its last success
     int unacknowledged = 0;  // of those, since it last heard a frame
@@ -100,6 +100,11 @@ class Lines {
   static Nanos last_error(const Line& line) {
     return line.errors[(line.oldest_error + line.errors.size() - 1) % line.errors.size()];
   }
+  // It has destroyed more frames than the longest burst that a member must outlive.
+  [[nodiscard]] bool wrecked(BusId bus) const;
+  // Others' frames are failing there, in what may be such a burst. It ends only when frames have used it up,
+  // and one sender alone would go bus-off, so nobody gives up that bus meanwhile.
+  [[nodiscard]] bool bursting(BusId bus) const;
   void count_error(const can::Event& event);
   void on_jammed(const can::Event& event);
   void recover(BusId bus, bool own);

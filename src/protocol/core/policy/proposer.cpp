@@ -18,12 +18,13 @@ Rank first_patient(const Plan& plan) {
 }  // namespace
 
 Proposer::Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge,
-                   const Detector& detector, const VehicleClock& clock, const Thrift& thrift,
-                   Transmitter& transmitter, Arena& arena)
+                   const Presence& presence, const Detector& detector, const VehicleClock& clock,
+                   const Thrift& thrift, Transmitter& transmitter, Arena& arena)
     : context_(context),
       tip_(tip),
       pool_(pool),
       bridge_(bridge),
+      presence_(presence),
       detector_(detector),
       clock_(clock),
       thrift_(thrift),
@@ -92,7 +93,7 @@ bool Proposer::requested(NodeId node) const {
     return false;
   const auto join = Join::read(cell.masked, context_.plan.channels[context_.plan.member(node)].size);
   if (contains(tip_.view, node))
-    return join.age(tip_) <= Join::kRoundsValid && detector_.heard(node) < cell.date();
+    return join.age(tip_) <= Join::kRoundsValid && presence_.spoke(node) < cell.date();
   const bool crossed =
       (bridge_.required() & ~cell.carried) == 0 || context_.now - cell.arrived() > context_.timing.round;
   // It has listened for a while, and would have a gap at once if an older message were still to be named.
@@ -177,26 +178,33 @@ Value Proposer::compose(Ballot ballot, Extent extent, bool claims_clock) {
   const Plan& plan = context_.plan;
   // A removal does not wait for a backlog, which follows in the next round.
   // Nor do urgent messages that an election has held up.
-  const bool lean = extent == Extent::views || (extent == Extent::backlog && detector_.condemned() != 0) ||
-                    (ballot > 0 && urgent_waiting());
+  const bool removing = extent == Extent::backlog && detector_.suspects() != 0;
+  const bool lean = extent == Extent::views || removing || (ballot > 0 && urgent_waiting());
   heed_objection();
-  if (lean || voter_lags_ || !lists_intact() || prompt_lists_ >> unopposed_lists() != 0) forget_lists();
+  if ((lean && listed_toggles_ == 0) || voter_lags_ || !lists_intact() ||
+      prompt_lists_ >> unopposed_lists() != 0)
+    forget_lists();
   for (;;) {
     Draft draft;
     draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
     draft.add(Plan::kLead, claims_clock ? plan.seats() : 0);
     if (extent != Extent::views) add_streams(draft, Plan::kLead + 1, plan.list);
     draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());
-    draft.add(plan.list, unopposed_lists());
-    add_toggles(draft);
+    const int lists = unopposed_lists();
+    draft.add(plan.list, lists);
+    // A change of view would void the lists that are still on their way with a greater one.
+    if (listed_toggles_ == 0 || lists == lists_) add_toggles(draft);
     // While a voter must ask for each payload, batches are short, so that a removal waits for little.
-    const std::size_t most = voter_lags_ ? draft.count + plan.omissions + 4 : draft.ranks.size();
-    if (!lean) add_streams(draft, first_slow(plan), static_cast<Rank>(plan.channels.size()));
-    draft.put_off |= draft.count > most;
+    const std::size_t most = lean          ? draft.count
+                             : voter_lags_ ? draft.count + plan.omissions + 4
+                                           : draft.ranks.size();
+    add_streams(draft, first_slow(plan), static_cast<Rank>(plan.channels.size()));
+    // The next round follows at once, unless the polls need the bus first.
+    draft.put_off |=
+        extent == Extent::views || (draft.count > most && !(removing && detector_.condemned() == 0));
     draft.count = std::min(draft.count, most);
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
-    crowded_ =
-        lean || draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
+    crowded_ = draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
     batch_.read(packed.names, tip_.view);
     const auto proposable = [&](CellNo cell) { return pool_[cell].waiting() && pool_[cell].credible; };
     if (lists_ == 0 || (batch_.readable() && std::ranges::all_of(batch_.cells(), proposable)))
@@ -298,7 +306,7 @@ void Proposer::write_list(Names names, std::span<const Rank> ranks) {
 }
 
 bool Proposer::in_a_hurry() const {
-  if (context_.seat != tip_.leader) return detector_.condemned() != 0;
+  if (context_.seat != tip_.leader) return !detector_.leader_knows();
   return lists_ready() && (crowded_ || (listed_toggles_ | toggles()) != 0);
 }
 

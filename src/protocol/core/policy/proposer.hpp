@@ -9,8 +9,9 @@ namespace kestrel::protocol::core {
 
 class Proposer {
  public:
-  Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge, const Detector& detector,
-           const VehicleClock& clock, const Thrift& thrift, Transmitter& transmitter, Arena& arena);
+  Proposer(Context& context, const Tip& tip, Pool& pool, const Bridge& bridge, const Presence& presence,
+           const Detector& detector, const VehicleClock& clock, const Thrift& thrift,
+           Transmitter& transmitter, Arena& arena);
 
   enum class Extent : std::uint8_t {
     all,
@@ -70,6 +71,7 @@ class Proposer {
   const Tip& tip_;
   Pool& pool_;
   const Bridge& bridge_;
+  const Presence& presence_;
   const Detector& detector_;
   const VehicleClock& clock_;
   const Thrift& thrift_;

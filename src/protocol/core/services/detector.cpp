@@ -5,272 +5,244 @@
 namespace kestrel::protocol::core {
 namespace {
 
-constexpr Tag tag_of(Kind kind, NodeId node, BusId bus) {
-  return {kind, static_cast<std::uint16_t>(2 * node + bus)};
-}
+// After so many on a bus, a member has had its chance, and every computer says where it stands.
+constexpr int kPollsBeforeStand = 2;
 
 }  // namespace
 
-Detector::Detector(Context& context, const Tip& tip, const Lines& lines, const VehicleClock& clock,
+Detector::Detector(Context& context, const Tip& tip, const Lines& lines, Presence& presence,
                    Transmitter& transmitter, Arena& arena)
     : context_(context),
       tip_(tip),
       lines_(lines),
-      clock_(clock),
+      presence_(presence),
       transmitter_(transmitter),
-      members_(arena.take<Member>(context.plan.nodes)) {}
-
-void Detector::on_message(NodeId node, Nanos at, BusSet first_hand, Nanos alive) {
-  Member& member = members_[node];
-  member.spoke = at;
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (has_bus(first_hand, bus)) member.heard_on[bus] = std::max(member.heard_on[bus], alive);
-  }
-  on_heard(node, alive);
-}
-
-// One in the same form as the last is a repeat, unless the one between may have gone unheard on this bus.
-void Detector::on_life_sign(NodeId node, const can::Event& event, bool one_bus) {
-  auto& seen = signs_[event.bus];
-  if (contains(seen[event.frame.remote], node)) return;
-  seen[event.frame.remote] |= only(node);
-  seen[!event.frame.remote] &= ~only(node);
-  for (NodeSet& nodes : signs_[other_bus(event.bus)]) nodes &= one_bus ? ~only(node) : ~NodeSet{0};
-  on_message(node, event.at, one_bus ? kBothBuses : bus_bit(event.bus), event.at);
-}
-
-// A leader that has lost the lead has probably failed. Polling it early costs two frames, and leaves time for
-// whatever else goes wrong.
-Nanos Detector::expiry(const Member& member, Nanos heard) const {
-  const Timing& timing = context_.timing;
-  const bool suspect = heard < member.deposed + timing.round_period;
-  return std::min(heard + timing.life_sign, suspect ? member.deposed + timing.life_sign * 3 / 5 : kNever);
-}
-
-void Detector::on_voter(Seat seat, const can::Event& event) {
-  const NodeId node = context_.plan.computers[seat];
-  members_[node].heard_on[event.bus] = event.at;
-  on_heard(node, event.at);
-}
+      cases_(arena.take<Case>(context.plan.nodes)) {}
 
 void Detector::start() {
-  for (Member& member : members_) member.heard = context_.now;
+  for (Case& one : cases_) one.vouched = context_.now;
 }
 
-void Detector::on_heard(NodeId node, Nanos at) {
-  Member& member = members_[node];
-  member.heard = std::max(member.heard, at);
-  if (contains(polled_, node) && context_.now < expiry(member, member.heard)) acquit(node);
+void Detector::on_reply(NodeId node, const can::Event& event) {
+  if (!contains(suspects_ | accused_[0] | accused_[1], node) || presence_.minor(event.bus)) return;
+  clear(only(node));
 }
 
-void Detector::acquit(NodeId node) {
-  members_[node].begin_anew();
-  unproved_ &= ~only(node);
-  polled_ &= ~only(node);
-  condemned_ &= ~only(node);
-  for (BusId bus = 0; bus < kBusCount; ++bus) transmitter_.cancel(tag_of(Kind::poll, node, bus));
-  context_.timers.set_by(Timer::poll, std::max(poll_at(node), context_.now));
+void Detector::forget() { clear(accused_[0] | accused_[1]); }
+
+void Detector::clear(NodeSet nodes) {
+  for_each_node(
+      nodes, [&](NodeId node) { cases_[node] = {.cleared = context_.now, .vouched = cases_[node].vouched}; });
+  suspects_ &= ~nodes;
+  for (Poll& poll : last_poll_) poll.nodes &= ~nodes;
+  for (Poll& poll : sent_) poll.nodes &= ~nodes;
+  for (NodeSet& accused : accused_) accused &= ~nodes;
+  condemned_ &= ~nodes;
 }
 
-// It stands while the polls that would renew it are under way, so that no batch goes without it meanwhile.
-void Detector::review_verdict(NodeId node) {
-  Member& member = members_[node];
-  if (context_.now - member.condemned > 3 * context_.timing.round_period) return acquit(node);
-  if (member.polled == member.condemned) member.begin_anew();
-}
-
-// A newcomer may have failed since its request.
-void Detector::on_view(NodeSet newcomers, int lead) {
-  const Plan& plan = context_.plan;
-  for_each_node(polled_ & ~tip_.view, [&](NodeId node) { acquit(node); });
-  for_each_node(newcomers, [&](NodeId node) {
-    for (auto& seen : signs_) seen = {seen[0] & ~only(node), seen[1] & ~only(node)};
-    Member& member = members_[node];
-    const Nanos heard = std::max(member.requested, context_.now - plan.timing.life_sign);
-    member = {.heard = heard, .spoke = member.spoke, .heard_on = {heard, heard}};
-  });
-  for (int back = 1; back <= std::min(lead, plan.seats() - 1); ++back)
-    members_[plan.computers[(tip_.leader + plan.seats() - back) % plan.seats()]].deposed = context_.now;
-  context_.timers.set(Timer::poll, context_.now);
-}
-
-int Detector::place() const {
-  return context_.seat - tip_.leader + (context_.seat < tip_.leader ? context_.plan.seats() : 0);
-}
-
-// The leader polls first. Each of the others waits a little longer, in case the leader has failed too.
-Nanos Detector::wait() const {
-  return place() == 0 ? Nanos{0} : context_.timing.overdue / 2 + place() * context_.timing.frame;
-}
-
-Nanos Detector::poll_at(NodeId node) const {
+// A poll counts only if a reply to the one before could have beaten it to the bus.
+void Detector::on_poll(Seat from, const can::Event& event) {
   const Timing& timing = context_.timing;
-  const Member& member = members_[node];
-  const bool follows = context_.seat != tip_.leader;
-  // What a follower hears only through bridges, it leaves to the leader.
-  const Nanos first_hand = std::max(member.heard_on[0], member.heard_on[1]);
-  if (follows && member.heard - first_hand > timing.life_sign) return kNever;
-  if (follows && context_.now - member.heard > 2 * timing.life_sign) return kNever;
-  // A verdict must be renewed, since the node may have been beyond a cut that has healed.
-  if (contains(condemned_, node)) return member.condemned + 2 * timing.round_period;
-  return std::max(expiry(member, member.heard) + timing.overdue, member.polled + timing.hold) + wait();
+  if (context_.stale()) return;
+  if (event.kind == can::EventKind::sent) {
+    sent_[event.bus] = {named_in(event.frame), event.at};
+    owes_poll_ &= ~bus_bit(event.bus);
+  }
+  const Nanos to_reply = std::max(timing.reaction - timing.jitter, timing.first_turn);
+  NodeSet named = 0;
+  for_each_node(named_in(event.frame) & tip_.view & ~only(context_.self), [&](NodeId node) {
+    Case& one = cases_[node];
+    if (event.started < one.cleared + timing.turn) return;  // it was too late to withdraw
+    named |= only(node);
+    if (!contains(accused_[0] | accused_[1], node)) one.opened = event.at;
+    if (event.started >= one.counted[event.bus] + to_reply && !polled_enough(node, event.bus)) {
+      one.counted[event.bus] = event.at;
+      ++one.polls[event.bus];
+    }
+  });
+  accused_[event.bus] |= named;
+  last_poll_[from] = {named, event.at};
+  const NodeSet silent = had_their_chance(named, event.bus);
+  presence_.on_silent(silent, event.bus);
+  // A member that two computers miss has had its chance too.
+  NodeSet seconded = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
+    seconded |= seat != from ? last_poll_[seat].nodes & named : 0;
+  if (from != context_.seat) take_a_stand(silent | seconded, event.bus);
+}
+
+NodeSet Detector::had_their_chance(NodeSet nodes, BusId bus) const {
+  for_each_node(nodes, [&](NodeId node) {
+    nodes &= cases_[node].polls[bus] < kPollsBeforeStand ? ~only(node) : nodes;
+  });
+  return nodes;
+}
+
+// It joins in the polls for those that it misses too, and vouches for those that it hears on the other bus.
+void Detector::take_a_stand(NodeSet nodes, BusId bus) {
+  if (nodes == 0) return;
+  const NodeSet missed = missing(nodes);
+  for (BusId each = 0; each < kBusCount; ++each) {
+    const bool lately = context_.now - sent_[each].at < context_.timing.repoll;
+    if ((missed & ~(lately ? sent_[each].nodes : 0)) != 0) owes_poll_ |= bus_bit(each);
+  }
+  const NodeSet bridged = presence_.overdue(tip_.view, bus) & ~missing(tip_.view, other_bus(bus));
+  if ((nodes & bridged) == 0) return;
+  context_.marks.hit(Mark::vouch);
+  transmitter_.want({Kind::vouch, bus}, roll_frame(context_.plan, {Kind::vouch, context_.seat}, bridged),
+                    {.expires = context_.now + context_.timing.round_period, .buses = bus_bit(bus)});
+}
+
+// The voucher times those members, and polls them if they fail. Whoever cannot hear them rests for a period.
+void Detector::on_vouch(const can::Event& event) {
+  const NodeSet nodes = named_in(event.frame) & tip_.view;
+  transmitter_.cancel({Kind::vouch, event.bus});
+  for_each_node(presence_.overdue(presence_.overdue(nodes, 0), 1),
+                [&](NodeId node) { cases_[node].vouched = event.at; });
+  clear(nodes);
+}
+
+// A member that seemed to be on one bus and does not reply there was heard through relays, and may be so on
+// the other too.
+NodeSet Detector::missing(NodeSet nodes, BusId bus) const {
+  if (presence_.minor(bus)) return nodes & ~only(context_.self);
+  const BusId other = other_bus(bus);
+  const NodeSet silent = had_their_chance(nodes & accused_[other], other);
+  return presence_.overdue(nodes, bus) | (nodes & accused_[bus]) |
+         (silent & ~presence_.overdue(silent, other));
+}
+
+Nanos Detector::wait() const {
+  const int seats = context_.plan.seats();
+  return context_.timing.turn_to_poll((context_.seat + seats - tip_.leader) % seats);
+}
+
+Nanos Detector::first_poll(NodeId node, const Times& minor_from) const {
+  Nanos missed = cases_[node].vouched + context_.timing.life_sign;
+  for (BusId bus = 0; bus < kBusCount; ++bus)
+    missed = std::max(missed, std::min(presence_.due(node, bus), minor_from[bus]));
+  return missed + context_.timing.overdue + wait();
 }
 
 Nanos Detector::soonest_poll() const {
+  const Times minor_from{presence_.soonest_minor(0), presence_.soonest_minor(1)};
   Nanos first = kNever;
   for_each_node(tip_.view & ~only(context_.self),
-                [&](NodeId node) { first = std::min(first, expiry(members_[node], members_[node].heard)); });
-  return std::max(context_.timers.at(Timer::poll),
-                  std::min(first + context_.timing.overdue + wait(), kNever));
-}
-
-Nanos Detector::heard_a_member() const {
-  Nanos latest = kLongAgo;
-  for_each_node(tip_.view, [&](NodeId node) {
-    const Member& member = members_[node];
-    if (member.spoke > member.requested) latest = std::max(latest, member.spoke);
-  });
-  return latest;
+                [&](NodeId node) { first = std::min(first, first_poll(node, minor_from)); });
+  return std::max(context_.timers.at(Timer::poll), first);
 }
 
 bool Detector::hears_the_group() const {
-  const Timing& timing = context_.timing;
   int overdue = 0;
   for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
-    overdue += context_.now - members_[node].heard >= timing.life_sign + timing.overdue;
+    overdue += context_.now >= first_poll(node, {kNever, kNever});
   });
   return overdue <= std::max(context_.plan.crashes, context_.plan.majority());
 }
 
-// In a stalled round every voter speaks this often.
-bool Detector::hears_a_majority() const { return majority_spoke(context_.now - 4 * context_.timing.hold); }
-
-bool Detector::majority_spoke(Nanos since) const {
-  int active = 0;
-  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-    active += seat == context_.seat || active_[seat] > since;
-  return active >= context_.plan.majority();
+bool Detector::majority_polled(NodeId node) const {
+  return std::ranges::count_if(last_poll_, [&](const Poll& poll) { return contains(poll.nodes, node); }) >=
+         context_.plan.majority();
 }
 
-void Detector::on_timer(Nanos not_before, Nanos held_until) {
-  not_before = std::max(not_before, listens_until_);
-  if (not_before > context_.now) return context_.timers.set(Timer::poll, not_before);
-  Nanos next = context_.now + context_.timing.life_sign;
-  for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
-    Nanos at = poll_at(node);
-    // A life-sign that was held back gets its chance, but round after round must not put the poll off.
-    if (at != kNever) at = std::clamp(held_until, at, at + context_.timing.overdue);
-    if (at <= context_.now) {
-      if (contains(condemned_, node)) review_verdict(node);
-      polled_ |= only(node);
-      for (BusId bus = 0; bus < kBusCount; ++bus) poll(node, bus);
-      at = poll_at(node);
-    }
-    next = std::min(next, at > context_.now ? at : context_.now + context_.timing.overdue);
-  });
-  context_.timers.set(Timer::poll, next);
+// The last poll must follow the majority's. Among many errors a healthy node may be backing off, or
+// error-passive and passed by less urgent frames, so it gets two more.
+bool Detector::polled_enough(NodeId node, BusId bus) const {
+  return cases_[node].polls[bus] >=
+         context_.plan.polls() + (lines_.noisy(bus) ? 2 : 0) - (majority_polled(node) ? 0 : 1);
 }
 
-// A poll that every living node sends at once is acknowledged by none, so the followers stand back in turn.
-void Detector::on_send_failed(const can::Event& event) {
-  if (place() == 0 || context_.plan.ids[event.frame.base_id()].kind != Kind::poll) return;
-  transmitter_.cancel(Kind::poll);
-  listens_until_ = context_.now + place() * context_.timing.frame;
-  context_.timers.set(Timer::poll, listens_until_);
+// Either bus may be the member's only one, so a burst there is waited out.
+bool Detector::proved(NodeId node) const {
+  const bool waited = context_.now - cases_[node].opened >= context_.timing.burst;
+  int done = 0;
+  int excused = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    done += polled_enough(node, bus);
+    excused += !polled_enough(node, bus) && (waited || lines_.failed(bus));
+  }
+  return majority_polled(node) && done > 0 && done + excused == kBusCount;
 }
 
-void Detector::poll(NodeId node, BusId bus) {
-  const Tag tag = tag_of(Kind::poll, node, bus);
-  if (lines_.down(bus) || transmitter_.pending(tag)) return;
-  // While it waits for a bus that seems to work, further polls here show whether that one does.
-  if (members_[node].polls[bus] >= polls_needed(bus) && !lines_.keeps_up(other_bus(bus)) &&
-      has_bus(buses_to_poll(members_[node]), other_bus(bus)))
-    return;
-  transmitter_.want(tag, make_frame(context_.plan, {Kind::poll, node}),
-                    {.expires = context_.now + context_.timing.round_period, .buses = bus_bit(bus)});
-}
-
-// Among many errors a healthy node may be backing off, or error-passive and passed by less urgent frames.
-int Detector::polls_needed(BusId bus) const {
-  return (context_.plan.omissions + 2) + (lines_.noisy(bus) ? 2 : 0);
-}
-
-bool Detector::heard_only_on(const Member& member, BusId bus) const {
-  return member.heard_on[bus] - member.heard_on[other_bus(bus)] > context_.timing.life_sign / 4;
-}
-
-// A node that was last heard on one bus alone may have no other, so a burst there is waited out. If others
-// too depend on that bus, the burst was an outage, which leaves time to wait for its backlog as well.
-BusSet Detector::buses_to_poll(const Member& member) const {
-  const BusId last = member.heard_on[1] > member.heard_on[0] ? 1 : 0;
-  const bool only_there = heard_only_on(member, last);
-  int dependants = 0;
-  if (only_there && lines_.recovering(last))
-    for_each_node(tip_.view, [&](NodeId node) { dependants += heard_only_on(members_[node], last) ? 1 : 0; });
-  const bool waits = only_there && (lines_.bursting(last) || dependants > 1) &&
-                     context_.now - member.heard < 2 * context_.timing.life_sign;
-  return lines_.trusted() |
-         (waits || (only_there && !lines_.down(last) && lines_.keeps_up(last)) ? bus_bit(last) : 0);
-}
-
-void Detector::on_poll(NodeId node, const can::Event& event) {
+void Detector::review(Nanos not_before, Nanos held_until) {
   const Timing& timing = context_.timing;
-  Member& member = members_[node];
-  if (node == context_.self || !contains(tip_.view, node) || context_.stale()) return;
-  if (event.at < expiry(member, member.heard)) {
-    // The poller has missed a frame of it. If the node is alive and has this bus, its reply goes first.
-    const Nanos heard = std::ranges::max(member.heard_on);
-    if (event.at >= expiry(member, heard) || !clock_.sound()) return;
-    const Vouch vouch{static_cast<std::uint32_t>(clock_.at(heard) / Vouch::step(timing)), node};
-    context_.marks.hit(Mark::vouch);
-    return transmitter_.want(
-        tag_of(Kind::vouch, node, event.bus),
-        make_frame(context_.plan, {Kind::vouch, 0, static_cast<std::uint32_t>(encode(vouch)), true}),
-        {.expires = context_.now + timing.round_period, .buses = bus_bit(event.bus), .held = false});
+  const Nanos now = context_.now;
+  NodeSet polled = 0;
+  Nanos last_poll = kLongAgo;
+  for (Poll& poll : last_poll_) {
+    if (now - poll.at > 3 * timing.round_period) poll.nodes = 0;
+    polled |= poll.nodes;
+    last_poll = std::max(last_poll, poll.at);
   }
-  if (event.at - std::exchange(member.polled, event.at) > 2 * timing.round_period) member.begin_anew();
-  polled_ |= only(node);
-  member.accused = std::min(member.accused, event.at);
-  transmitter_.cancel(tag_of(Kind::poll, node, event.bus));
-  // After a stall it may be on the small side of a cut again, and a removal that it proposed there could bind
-  // the others. So the last two polls count only once it has heard a majority since the first.
-  const bool waits = context_.now < wary_until_ && member.polls[event.bus] + 2 >= polls_needed(event.bus) &&
-                     decided_ < member.accused && !majority_spoke(member.accused);
-  unproved_ = waits ? unproved_ | only(node) : unproved_ & ~only(node);
-  if (waits) return;
-  member.polls[event.bus] = static_cast<std::uint8_t>(std::min(member.polls[event.bus] + 1, 0xFF));
-  const BusSet buses = buses_to_poll(member);
-  bool enough = true;
-  for (BusId bus = 0; bus < kBusCount; ++bus)
-    enough &= !has_bus(buses, bus) || member.polls[bus] >= std::min(polls_needed(bus), 0xFF);
-  if (enough) {
-    condemned_ |= only(node);
-    member.condemned = event.at;
-    for (BusId bus = 0; bus < kBusCount; ++bus) transmitter_.cancel(tag_of(Kind::poll, node, bus));
-  } else if (event.kind == can::EventKind::sent) {
-    poll(node, event.bus);
-  }
-}
+  clear((accused_[0] | accused_[1]) & ~(polled & tip_.view));
+  const NodeSet accused = accused_[0] | accused_[1];
+  const NodeSet missed = missing(tip_.view);
+  for_each_node(accused & missed, [&](NodeId node) { condemned_ |= proved(node) ? only(node) : 0; });
+  for_each_node(condemned_,
+                [&](NodeId node) { condemned_ &= majority_polled(node) ? ~NodeSet{0} : ~only(node); });
 
-void Detector::on_vouch(const Header& header, const can::Event& event) {
-  const auto vouch = decode<Vouch>(header.fields);
-  if (vouch.node >= context_.plan.nodes) return;
-  transmitter_.cancel(tag_of(Kind::vouch, vouch.node, event.bus));
-  const Nanos step = Vouch::step(context_.timing);
-  const Nanos now = clock_.at(event.at);
-  const Nanos heard =
-      latest_with((now + context_.timing.clock_error) / step, vouch.stamp, Vouch::kStampBits) * step;
-  on_heard(vouch.node, event.at - std::max(now - heard, Nanos{0}));
-}
-
-NodeSet Detector::alive(NodeSet nodes) const {
-  NodeSet found = 0;
-  for_each_node(nodes, [&](NodeId node) {
-    const Member& member = members_[node];
-    const Nanos heard = std::max(member.heard_on[0], member.heard_on[1]);
-    if (context_.now < expiry(member, heard)) found |= only(node);
+  // Polls go on while a case is open: for those that have missed them, and since the member may come back.
+  const NodeSet before = std::exchange(suspects_, accused & missed);
+  const Nanos pause = (suspects_ & ~condemned_) != 0 ? timing.repoll : timing.round_period;
+  Nanos next = suspects_ != 0 ? std::max(last_poll + pause + wait(), not_before) : kNever;
+  bool due = next <= now;
+  if (accused != 0) next = due ? now + pause : std::min(next, now + pause);
+  for_each_node(suspects_ & ~condemned_, [&](NodeId node) {
+    if (const Nanos waited = cases_[node].opened + timing.burst; waited > now) next = std::min(next, waited);
   });
-  return found;
+  const Times minor_from{presence_.soonest_minor(0), presence_.soonest_minor(1)};
+  for_each_node(tip_.view & ~suspects_ & ~only(context_.self), [&](NodeId node) {
+    // A life-sign that was held back gets its chance, but round after round must not put the poll off.
+    const Nanos first = first_poll(node, minor_from);
+    const Nanos at = std::max(std::clamp(held_until, first, first + timing.overdue), not_before);
+    next = std::min(next, at > now ? at : now + timing.overdue);
+    if (at > now || !contains(missed, node)) return;
+    suspects_ |= only(node);
+    due = true;
+  });
+  for_each_node(suspects_ & ~before, [&](NodeId node) { cases_[node].suspected = now; });
+  for (BusId bus = 0; bus < kBusCount; ++bus) send_poll(bus, due);
+  context_.timers.set(Timer::poll, std::min(next, now + timing.life_sign));
+}
+
+// The leader polls on until the bus has had enough, and so does a follower that the leader has not joined.
+// They leave the bus to the others while a case lacks only their polls.
+bool Detector::polls_on(BusId bus) const {
+  const NodeSet open = suspects_ & ~condemned_;
+  const NodeSet own =
+      leads() ? open : open & last_poll_[context_.seat].nodes & ~last_poll_[tip_.leader].nodes;
+  bool short_of_polls = false;
+  bool yields = false;
+  for_each_node(own, [&](NodeId node) {
+    const bool enough = polled_enough(node, bus);
+    short_of_polls |= !enough;
+    yields |= enough && !majority_polled(node);
+  });
+  return short_of_polls && !yields;
+}
+
+void Detector::send_poll(BusId bus, bool due) {
+  const Tag tag{Kind::poll, bus};
+  if (suspects_ == 0) owes_poll_ = 0;
+  if (lines_.down(bus) || !(due || has_bus(owes_poll_, bus) || polls_on(bus)))
+    return transmitter_.cancel(tag);
+  // Before a bus counts as minor, the computers that it seems to lack show where they are.
+  NodeSet nodes = suspects_;
+  for (BusId each = 0; each < kBusCount; ++each) {
+    const bool decides = presence_.minor(each) && presence_.overdue(suspects_, each) != suspects_;
+    nodes |= decides ? presence_.beyond(each) & tip_.view : 0;
+  }
+  // Rounds that follow one another without a break must not put a verdict off for ever.
+  bool starved = false;
+  for_each_node(suspects_ & ~condemned_, [&](NodeId node) {
+    starved |= context_.now - cases_[node].suspected > context_.timing.round_period &&
+               !(polled_enough(node, bus) && majority_polled(node));
+  });
+  const std::pair poll(nodes, starved);
+  if (std::exchange(queued_[bus], poll) == poll && transmitter_.pending(tag)) return;
+  transmitter_.want(
+      tag, roll_frame(context_.plan, {Kind::poll, context_.seat}, nodes),
+      {.expires = context_.now + context_.timing.round_period, .buses = bus_bit(bus), .held = !starved});
 }
 
 }  // namespace kestrel::protocol::core

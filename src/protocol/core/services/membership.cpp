@@ -43,12 +43,11 @@ bool Membership::on_admitted() {
   transmitter_.cancel({Kind::join, cell()});
   // Nodes that join together must not send their life-signs together. But the request was its last sign of
   // life, so one more may have to come before its place in the period.
-  const Nanos period = context_.timing.life_sign;
   heard_ = context_.now;
   // Likewise those that busy nodes send now and then.
   outranked_ = context_.now - context_.timing.exclusion * context_.self / context_.plan.nodes;
-  phase_ = context_.now + period * (context_.self + 1) / (context_.plan.nodes + 1);
-  context_.timers.set(Timer::life_sign, phase_ <= requested_ + period
+  phase_ = context_.now + period() * (context_.self + 1) / (context_.plan.nodes + 1);
+  context_.timers.set(Timer::life_sign, phase_ <= requested_ + period()
                                             ? phase_
                                             : std::max(context_.now, phase_ - (context_.now - requested_)));
   return true;
@@ -62,7 +61,7 @@ void Membership::on_heard(Nanos at, bool urgent) {
   if (urgent) outranked_ = at;
   if (outranked_ < doubted_) return;
   // A sign of life only ever puts the next one off, so the node need not wake for it.
-  const Nanos next = std::min(at + timing.life_sign, outranked_ + 2 * timing.exclusion);
+  const Nanos next = std::min(at + period(), outranked_ + 2 * timing.exclusion);
   context_.timers.set(Timer::life_sign, std::max(next, context_.timers.at(Timer::life_sign)));
 }
 
@@ -71,25 +70,30 @@ void Membership::on_life_sign_due() {
   heard_ = outranked_ = context_.now;
   // A poll covers the loss of one that takes a single bus.
   const bool thrifty = thrift_.on() && !transmitter_.pending({Kind::life_sign});
-  send_life_sign({.buses = thrifty ? Thrift::bus_for(context_.self) : kBothBuses});
-  context_.timers.set(Timer::life_sign,
-                      phase_ > context_.now ? phase_ : context_.now + context_.timing.life_sign);
+  transmitter_.want({Kind::life_sign}, life_sign(signed_[1] > signed_[0] ? 1 : 0),
+                    {.buses = thrifty ? Thrift::bus_for(context_.self) : kBothBuses});
+  context_.timers.set(Timer::life_sign, phase_ > context_.now ? phase_ : context_.now + period());
 }
 
-void Membership::on_poll() {
-  if (member_) send_life_sign({.held = false});
+// A reply takes only the bus of its poll, so that each bus's polls and replies keep in step.
+void Membership::on_poll(BusId bus) {
+  const Tag tag{Kind::life_sign, static_cast<std::uint16_t>(1 + bus)};
+  if (!member_ || transmitter_.pending(tag)) return;
+  transmitter_.cancel({Kind::life_sign}, bus_bit(bus));
+  transmitter_.want(tag, life_sign(bus),
+                    {.expires = context_.now + period(), .buses = bus_bit(bus), .held = false});
 }
 
 void Membership::on_life_sign_sent(const can::Event& event) {
   signed_[event.bus] = event.at;
-  remote_ = !event.frame.remote;
+  remote_[event.bus] = !event.frame.remote;
 }
 
 // Data and remote frames alternate, so that a babbler's repeats show no life.
-void Membership::send_life_sign(Terms terms) {
+can::Frame Membership::life_sign(BusId bus) const {
   can::Frame frame = make_frame(context_.plan, {Kind::life_sign, context_.self});
-  frame.remote = remote_;
-  transmitter_.want({Kind::life_sign}, frame, terms);
+  frame.remote = remote_[bus];
+  return frame;
 }
 
 }  // namespace kestrel::protocol::core

@@ -24,7 +24,7 @@ class Membership {
   void on_new_computer() { doubted_ = context_.now; }
   void on_life_sign_due();
   // Somebody has missed it, or may have.
-  void on_poll();
+  void on_poll(BusId bus);
   void on_life_sign_sent(const can::Event& event);
 
   [[nodiscard]] bool member() const { return member_; }
@@ -34,11 +34,12 @@ class Membership {
   [[nodiscard]] Nanos last_life_sign(BusId bus) const { return signed_[bus]; }
 
  private:
+  [[nodiscard]] Nanos period() const { return context_.plan.life_sign(context_.self); }
   [[nodiscard]] can::Frame frame(const Join& join) const;
   [[nodiscard]] CellNo cell() const {
     return context_.plan.channels[context_.plan.member(context_.self)].first_cell;
   }
-  void send_life_sign(Terms terms);
+  [[nodiscard]] can::Frame life_sign(BusId bus) const;
 
   Context& context_;
   const Tip& tip_;
@@ -55,7 +56,7 @@ class Membership {
   Nanos requested_ = kNever;  // if this nonce has been sent
   std::array<Nanos, kBusCount> signed_{kLongAgo, kLongAgo};
   bool member_ = false;
-  bool remote_ = false;  // the form of its next life-sign
+  std::array<bool, kBusCount> remote_{};  // the form of its next life-sign there
 };
 
 }  // namespace kestrel::protocol::core
