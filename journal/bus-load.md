@@ -54,3 +54,4 @@ Letting the short form last for half the deadline, not 85%, brought the collapse
 `streams-1000` still misses its 50 ms class by up to 15 ms when two computers restart, since each gets a snapshot of 40 frames.
 `station` names about as many control messages in a round as an accept holds, so a fifth of its rounds are for what was left over.
 In `disk_swaps` it lost 181 accepted messages in 1 of 6 seeds, down from up to 600 in 6 of 8, and control was late in 3.
+See [Sharing a backlog](backlog.md) and [The pace of a refill](refill-pace.md).

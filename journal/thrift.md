@@ -56,3 +56,4 @@ also serves as the question "does anyone lack these?". It costs about 2% of each
 `station` has 42% of each bus in control messages, which cannot wait for a list. It beats its measured idle time 2.8 times
 over, and only draws level with the yardstick, since the protocol adds 46% to its load and not a quarter. Each rejoin also
 stops its refill for about 50 ms. So it still loses up to 600 entries in 6 of 8 seeds of `disk_swaps`.
+[The pace of a refill](refill-pace.md) has what was done about that.

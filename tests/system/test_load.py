@@ -1,6 +1,7 @@
 """Vehicles that nearly fill a bus keep their deadlines, and come out of an overload (journal/bus-load.md)."""
 
 import json
+import re
 
 import cases
 import pytest
@@ -48,3 +49,31 @@ def test_a_backlog_that_has_outlived_its_short_frames_drains(kestrel, root, tmp_
     summary = run(kestrel, tmp_path / "run", root / "vehicles/loop-rates.toml", scenario)
     assert summary["refused"] > 0 and summary["share_judged"] > 0.4
     assert summary["violations"] == 0
+
+
+def test_a_leader_believes_its_own_short_frames(kestrel, tmp_path):
+    vehicle = cases.make_vehicle("cubesat")
+    stream = {"class": "bulk", "bytes": 8, "period_ms": 50}
+    vehicle["stream"] = [stream | {"name": f"s{i}", "sender": f"n{i}"} for i in range(3)]
+    (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
+    summary = run(kestrel, tmp_path / "run", tmp_path / "vehicle.toml", "--duration", 1)
+    assert summary["marks"]["resend"] == 0
+
+
+def test_two_buses_carry_a_backlog_that_one_could_not(kestrel, tmp_path):
+    (tmp_path / "vehicle.toml").write_text(cases.to_toml(cases.make_vehicle("station", load=0.72)))
+    summary = run(kestrel, tmp_path / "run", tmp_path / "vehicle.toml", "--duration", 2)
+    assert summary["marks"]["thrift"] > 0 and summary["marks"]["refill"] == 0
+    assert summary["refused"] == 0 and summary["max_latency_us"]["bulk"] < 200_000
+
+
+def test_the_first_messages_after_an_admission_are_short(kestrel, tmp_path):
+    vehicle = cases.make_vehicle("cubesat")
+    stream = {"class": "control", "bytes": 8, "period_ms": 100, "offset_ms": 0}
+    vehicle["stream"] = [stream | {"name": f"s{i}", "sender": f"n{i % 5}"} for i in range(50)]
+    (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
+    options = "--duration", 0.05, "--in-process", "--trace", "--out", tmp_path / "run"
+    trace = kestrel("run", tmp_path / "vehicle.toml", *options).stdout
+    identifiers = re.findall(r"([0-9A-F]+)#\w+ +data", trace)
+    assert len(identifiers) >= 20
+    assert sum(len(identifier) > 3 for identifier in identifiers) < len(identifiers) / 5

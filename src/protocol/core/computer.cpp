@@ -80,7 +80,8 @@ void Computer::on_own_timer(Timer timer) {
     default:
       Node::on_own_timer(timer);
       if (timer >= Timer::sync) keeper_.on_timer(timer);
-      if (timer == Timer::sync && keeper_.wants_room() && in_touch()) thrift_.call();
+      if (timer == Timer::sync && leads() && in_touch()) bridge_.review_backlog();
+      if (timer == Timer::sync && wants_thrift() && in_touch()) thrift_.call();
   }
 }
 
@@ -177,9 +178,11 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   if (news && cell.carried == bus_bit(event.bus) && cell.arrived() == event.at)
     diffuser_.withdraw_relays(number);
   const bool answer = plan.ids[event.frame.base_id()].kind == Kind::answer;
-  if (news && !event.frame.extended && clock_.sound())
+  // Its own message is no replay, and bears its true date, which would put the horizon too late.
+  const bool own = channel.node == context_.self && membership_.member();
+  if (news && !own && !event.frame.extended && clock_.sound())
     cell.credible &=
-        clock_.at(presence_.spoke(channel.node)) > short_frame_horizon(plan, pool_.message(number));
+        clock_.at(presence_.spoke_or_asked(channel.node)) > short_frame_horizon(plan, pool_.message(number));
   const bool shows_life = !answer && cell.waiting() &&
                           (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed);
   // Any computer may repeat an urgent message, but only once it has heard it.
@@ -365,7 +368,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
     return diffuser_.on_ask(ask, event.bus, hasty ? Haste::round : Haste::slow,
                             voter_.votes() ? voter_.latest() : std::nullopt);
   }
-  if (keeper_.wants_room()) thrift_.call_again();
+  if (wants_thrift()) thrift_.call_again();
   // A voter that has only missed a commit can go on at once, and without a gap.
   if (ask.asker != 0 && turns_.suspicions() > 1)
     diffuser_.on_ask({Ask::For::accept, ask.subject}, event.bus, Haste::round, std::nullopt);

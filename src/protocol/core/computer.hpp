@@ -102,6 +102,9 @@ class Computer : public Node {
     const ChannelPlan& channel = context_.plan.channel_of(cell);
     return channel.role == Role::stream && thrift_.excuses(channel.class_index, pool_[cell].arrived());
   }
+  [[nodiscard]] bool wants_thrift() const {
+    return keeper_.wants_room() || (leads() && context_.now < bridge_.backlogged_until());
+  }
   [[nodiscard]] bool leads() const { return voter_.votes() && tip().leader == context_.seat; }
 
   Voter voter_;

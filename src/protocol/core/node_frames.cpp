@@ -260,6 +260,8 @@ void Node::on_control(const Header& header, const can::Event& event) {
       return thrift_.on_frame(header, event);
     case Kind::join:
       replays_.on_outranked(header.owner, event.at);
+      // So its first messages can be short.
+      if (header.owner == context_.self && event.kind == can::EventKind::sent) outbox_.on_heard(event.at);
       return on_list_or_join(plan.channels[plan.member(header.owner)].first_cell, event);
     case Kind::snapshot:
     case Kind::pressing_snapshot:

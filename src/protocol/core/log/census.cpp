@@ -143,6 +143,7 @@ template <class Visit>
 void Census::each_stretch(Visit visit) const {
   const SeatSet here = present(kBothBuses);
   const SeatSet syncing = punctual() | seat_bit(context_.seat);
+  const SeatSet strangers = unknown();
   const Position recent = first_awaited();
   const Position retained_from = context_.ports.store->retained_from();
   for (Position end = tip_.position; end > retained_from;) {
@@ -160,7 +161,8 @@ void Census::each_stretch(Visit visit) const {
         if (within(debt)) stretch.holders &= ~seat_bit(seat);
       }
     }
-    const auto expected = static_cast<SeatSet>(announced | (stretch.holders & syncing));
+    // One that lacked an awaited entry would have made itself known.
+    const auto expected = static_cast<SeatSet>(announced | ((stretch.holders | strangers) & syncing));
     stretch.awaited = within({recent, kEndOfLog}) && std::popcount(expected) <= context_.plan.crashes;
     if (stretch.holders != here) visit(stretch);
     end = stretch.range.first;

@@ -35,6 +35,16 @@ bool Bridge::drained(BusId bus, int class_index, Nanos time) const {
   return !line.busy && idle_means_drained(bus, std::max(line.since, time), context_.now);
 }
 
+// What relieves a backlog also hides its cause, so it is taken to last.
+void Bridge::review_backlog() {
+  const Timing& timing = context_.timing;
+  const auto& classes = context_.plan.classes;
+  const Nanos span = std::clamp(classes.back().deadline / 3, timing.exclusion, 2 * timing.exclusion);
+  const int last = static_cast<int>(classes.size()) - 1;
+  if (!drained(0, last, context_.now - span) && !drained(1, last, context_.now - span))
+    backlogged_until_ = context_.now + 10 * span;
+}
+
 // A list or a request to join outranks all slow data.
 bool Bridge::passed_over(CellNo number, BusId bus) const {
   const ChannelPlan& channel = context_.plan.channel_of(number);

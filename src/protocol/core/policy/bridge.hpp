@@ -25,6 +25,8 @@ class Bridge {
   // Relays what a bus has passed over.
   void review(CellNo cell);
   void review_waiting();
+  // Notes if neither bus has been rid of slow data for a third of the longest deadline, or thereabouts.
+  void review_backlog();
 
   // The buses that a message should have crossed before it is named. Only proof leaves a bus out: a guess
   // that wronged the good one would fill a round with payloads that most nodes lack.
@@ -35,6 +37,7 @@ class Bridge {
   [[nodiscard]] bool passed_over(CellNo cell, BusId bus) const;
   // Since `time`, that bus has at some point had no frame of that class waiting, nor any that outranks it.
   [[nodiscard]] bool drained(BusId bus, int class_index, Nanos time) const;
+  [[nodiscard]] Nanos backlogged_until() const { return backlogged_until_; }
   // Some living sender does not get through on a bus.
   [[nodiscard]] BusSet lame() const;
 
@@ -57,6 +60,7 @@ class Bridge {
   const Thrift& thrift_;
   Diffuser& diffuser_;
   std::array<Bus, kBusCount> buses_;
+  Nanos backlogged_until_ = kLongAgo;
 };
 
 }  // namespace kestrel::protocol::core

@@ -33,6 +33,9 @@ class Presence {
 
   // Its latest message or life-sign.
   [[nodiscard]] Nanos spoke(NodeId node) const { return nodes_[node].spoke; }
+  [[nodiscard]] Nanos spoke_or_asked(NodeId node) const {
+    return std::max(spoke(node), nodes_[node].requested);
+  }
   // Or its latest vote.
   [[nodiscard]] Nanos heard(NodeId node) const {
     return std::max(spoke(node), std::ranges::max(nodes_[node].heard));

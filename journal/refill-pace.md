@@ -1,0 +1,53 @@
+# The pace of a refill
+
+**Problem.** `station` still lost up to 37 accepted messages in `disk_swaps`. Its refill had 11.8% of each bus, where the test
+assumes what would be 14.9% at our cost for an entry.
+
+## What the interface allows
+
+Let T be the time in which the spare capacity could copy the log. There are two readings.
+
+- **Whole disks.** At most f are lost at once, and each counts until T has passed. All 2f+1 then take 2T to go, and an entry needs
+  one copy in that time. Half the pace is enough.
+- **Entries, fewest copies first.** Disks may go faster, as long as no entry would have lost its last copy. This needs the whole pace.
+  `disk_swaps`, `disk-refill-48` and `kestrel check` read it so, and so do we. The test asks for 60 to 85% of its yardstick.
+
+"Spare" has three yardsticks: the idle time that a run measures; what is left if the protocol adds a quarter (`tests/outside`);
+and what the application leaves, which no protocol has.
+
+Seconds to copy one second of log, from the restart on, with random payloads. The first two columns are measured, on one seed.
+
+| | before the last change | now | measured idle time | a quarter added | application alone |
+| --- | --- | --- | --- | --- | --- |
+| Kestrel-9 | 1.54 | 1.18 | 2.42 | 1.99 | 0.91 |
+| hot-senders | 1.99 | 1.36 | 5.09 | 2.06 | 0.92 |
+| loop-rates | 1.95 | 1.37 | 4.19 | 2.07 | 0.92 |
+| streams-1000 | 1.94 | 1.22 | 5.07 | 2.07 | 0.92 |
+| cubesat | 1.19 | 1.13 | 1.32 | 1.86 | 0.88 |
+| station | 1.99 | 1.66 | 3.06 | 1.92 | 0.89 |
+| 48 nodes, only urgent and prompt messages | 2.33 | 2.33 | 1.97 | 1.89 | 0.89 |
+
+## Changes
+
+| | effect |
+| --- | --- |
+| Prompt names that would overflow the accept go in a list, just before the round. | `station`: 480 rounds a second to 404, two points of load |
+| A list may begin in any block of names at equal cost. It used to pay for every prompt stream that it did not name. | 1.4 points on `small-frames`, 0.7 on `streams-1000` |
+| A stream gets one stamp more if its stamps and its laps would come round together. | `station` with constant payloads: 97.4% to 93.1% |
+| Thrift lasts to the end. It had stopped with 200 ms of log left, since "slow" was an average from the start. | the table's first two columns |
+| The objection outranks prompt data, so a list is unopposed after one more frame. | Lists no longer stall while a computer restarts. |
+| Only an inventory that a sender may be waiting for goes ahead of data. | 2.5 ms less for each restart on `station` |
+
+| worked out and not built | gain | why not |
+| --- | --- | --- |
+| Two more bytes of names in a 29-bit accept | about as much as the lists | 22 µs more in an urgent round |
+| A Rice code for a page's streams, and fuller pages | 3% | |
+| Thrift for prompt classes | `station` to about 1.1 | A list, an objection and a change of leader add up to 9.9 ms of a 10 ms deadline. |
+
+**Wrong guesses.** Keeping the thrift of a merely slow refill to its end made 9 of 200 runs of `unknown-at-shutdown` miss a deadline.
+Sending an inventory ahead of data whenever another's was unknown fed on itself, since the answers starved: 2.4% of a full bus.
+
+## Left
+
+A vehicle with no class beyond the prompt ones gains nothing from thrift. It has 80 to 85% of the pace of its measured idle time:
+enough for the first reading, and not for the second.
