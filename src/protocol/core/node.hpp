@@ -130,6 +130,7 @@ class Node : public Stack {
   void on_frame(const can::Event& event);
   bool on_message(const IdUse& use, const can::Event& event);
   void on_new_message(const Message& message, const IdUse& use, const can::Event& event, bool replayed);
+  void remember(const Message& message, const IdUse& use, const can::Event& event, bool news);
   void on_list(const Header& header, const can::Event& event);
   void on_list_or_join(CellNo cell, const can::Event& event);
   void on_accept(const Header& header, const can::Event& event);

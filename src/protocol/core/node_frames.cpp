@@ -105,16 +105,13 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
   // Only proposers need to know others' frames.
   const NodeId sender = plan.channels[rank].node;
   const bool remembers = context_.is_computer() || sender == context_.self;
-  const bool filtered = remembers && use.kind == Kind::data;
-  if (news)
-    on_new_message(*message, use, event, filtered && replays_.seen(message->cell, event.frame, event.at));
-  if (filtered && (news || (last_lap && use.extended)))
-    replays_.remember(message->cell, event.frame, event.at);
-  if (filtered && !news && !use.extended) replays_.remember_older_band(message->cell, event.frame, event.at);
-  if (remembers && news && use.extended && plan.channels[rank].first_id != 0 &&
-      cell.masked == message->masked)
-    replays_.remember_short_form(pool_.message(message->cell), event.at);
-  if (filtered && news && plan.urgent(rank) && cell.credible) replays_.on_outranked(sender, event.at);
+  if (news) {
+    on_new_message(
+        *message, use, event,
+        remembers && use.kind == Kind::data && replays_.seen(message->cell, event.frame, event.at));
+  }
+  if (remembers && (news || (last_lap && use.extended))) remember(*message, use, event, news);
+  if (remembers && !news && !use.extended) replays_.remember_older_band(message->cell, event.frame, event.at);
   if (cell.masked == message->masked) cell.carried |= bus_bit(event.bus);
 
   if (!plan.urgent(rank)) {
@@ -140,6 +137,24 @@ bool Node::on_message(const IdUse& use, const can::Event& event) {
                              : Novelty::repeat,
                 event);
   return news && learner_.on_message();
+}
+
+void Node::remember(const Message& message, const IdUse& use, const can::Event& event, bool news) {
+  const Plan& plan = context_.plan;
+  const Rank rank = plan.rank_of_cell[message.cell];
+  const Cell& cell = pool_[message.cell];
+  const bool held = news && cell.masked == message.masked;
+  if (held && use.extended && plan.channels[rank].first_id != 0)
+    replays_.remember_short_form(pool_.message(message.cell), event.at);
+  if (use.kind != Kind::data) return;
+  replays_.remember(message.cell, event.frame, event.at);
+  if (held && cell.credible) {
+    if (plan.urgent(rank)) replays_.on_outranked(plan.channels[rank].node, event.at);
+  } else if (use.extended && clock_.sound()) {
+    const Nanos latest = clock_.at(event.at) + context_.timing.clock_error;
+    if (latest - date_of(plan, use, event.frame, message.cell, latest) >= shelf_life(plan.class_of(rank)))
+      replays_.remember_stale(event.frame);
+  }
 }
 
 void Node::on_new_message(const Message& message, const IdUse& use, const can::Event& event, bool replayed) {

@@ -429,6 +429,16 @@ void Outbox::on_advance(Counters counters) {
   arm();
 }
 
+// It cannot be ordered before that one, and its copies could use up what the guardian allows the stream.
+bool Outbox::follows_unsent(const Own& own) const {
+  const auto unsent = [&](const Own& earlier) {
+    return earlier.rank == own.rank && earlier.progress == Progress::waiting &&
+           transmitter_.pending({Kind::data, cell_of(earlier)});
+  };
+  const Own* first = messages_.begin();
+  return std::any_of(first, &own - own.part, unsent);
+}
+
 void Outbox::on_timer(Nanos round_ends) {
   for (Own& own : messages_) {
     if (own.resend_at <= context_.now && in_reserve(own)) review_reserve(own);
@@ -439,6 +449,8 @@ void Outbox::on_timer(Nanos round_ends) {
     } else if (context_.now - advanced_ > patience &&
                (!context_.plan.urgent(own.rank) || own.resends > context_.plan.omissions)) {
       own.resend_at = context_.now + patience;  // another copy does not help while nothing is ordered
+    } else if (follows_unsent(own)) {
+      own.resend_at = context_.now + patience;
     } else {
       resend(own);
     }

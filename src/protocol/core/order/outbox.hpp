@@ -104,6 +104,7 @@ class Outbox {
   [[nodiscard]] std::span<Own> parts_of(Own& own) const;
   [[nodiscard]] bool fits_window(Rank rank) const;
   [[nodiscard]] bool may_be_out(const Own& own) const;
+  [[nodiscard]] bool follows_unsent(const Own& own) const;
   void launch(Own& first);
   void launch_part(Own& own);
   void take_unlaunched(Rank rank, auto visit);

@@ -4,7 +4,8 @@
 // memory.
 //
 // An urgent frame is often repeated at once. Its stamp tells a later replay, except when it has wrapped, so
-// for these the filter remembers when each was first heard.
+// for these the filter remembers when each was first heard. It also remembers the last few frames that came
+// with an old stamp, since a computer that babbles may replay what it once relayed of a stream that goes on.
 #pragma once
 
 #include <span>
@@ -34,6 +35,7 @@ class ReplayFilter {
     const std::uint32_t print = print_of(frame);
     if (print != last.print || !plan_.urgent(plan_.rank_of_cell[cell])) last = {at, print};
   }
+  void remember_stale(const can::Frame& frame);
 
   // A message that came in the long form may have gone out short before, unheard here.
   void remember_short_form(Message message, Nanos at);
@@ -57,6 +59,7 @@ class ReplayFilter {
   const Plan& plan_;
   NodeSet senders_;
   Nanos deaf_until_ = kLongAgo;
+  std::array<std::uint32_t, 8> stale_{};  // the latest first
   std::span<Nanos> outranked_;
   std::span<std::uint16_t> first_;  // by rank
   std::span<Sighting> sightings_;   // one for each short identifier, and one for each cell's long frames

@@ -29,8 +29,8 @@ void Lines::count_error(const can::Event& event) {
 }
 
 void Lines::on_error(const can::Event& event) {
-  last_disturbance_ = event.at;
   Line& line = lines_[event.bus];
+  if (event.at - line.heard > context_.timing.round_period) last_disturbance_ = event.at;
   if (line.burst > 0 && !context_.timing.same_omission(event.at - last_error(line))) line.in_burst = event.at;
   count_error(event);
   if (++line.burst > 2) on_jammed(event);

@@ -115,11 +115,8 @@ bool Founder::era_is_over() const {
 // one bus seems to be noisy for good.
 bool Founder::are_gone(SeatSet seats) const {
   const Timing& timing = context_.timing;
-  const Nanos disturbed = std::min(lines_.last_disturbance(), last_news_ + timing.exclusion);
-  const Nanos answered_by =
-      std::max({last_news_, lines_.last_jam(), disturbed}) + timing.retry / 4 + timing.round;
-  Nanos silent_since =
-      std::max(started_, lines_.past_bound(0) || lines_.past_bound(1) ? disturbed : kLongAgo);
+  const Nanos answered_by = std::max(last_news_, lines_.last_jam()) + timing.retry / 4 + timing.round;
+  Nanos silent_since = std::max(started_, std::min(lines_.last_disturbance(), last_news_ + timing.exclusion));
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     if ((seats & seat_bit(seat)) != 0)
       silent_since = std::max(silent_since, heard_[seat].votes_until - timing.retry / 2);
