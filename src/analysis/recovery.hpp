@@ -29,6 +29,7 @@ class Recovery {
 
  private:
   [[nodiscard]] Nanos ask_and_answer() const;
+  [[nodiscard]] Nanos election() const;
 
   const Rounds& rounds_;
   const protocol::core::Timing& timing_;

@@ -56,6 +56,18 @@ Digest fingerprint(const Plan& plan, Vehicle vehicle) {
   return XXH3_64bits(text.data(), text.size());
 }
 
+// One accept can name all that a round finds waiting, so no class gains by waiting for a list.
+bool is_sparse(const Vehicle& vehicle, const protocol::core::Timing& timing) {
+  constexpr int kAlwaysFit = 8;
+  std::int64_t waiting = 0;
+  for (const Stream& stream : vehicle.streams) {
+    if (can::frames_for(stream.bytes) > 1) return false;
+    const Nanos gap = stream.min_gap.value_or(stream.period);
+    waiting += stream.burst * (1 + (timing.longest_lull() + stream.jitter) / gap);
+  }
+  return waiting <= kAlwaysFit;
+}
+
 }  // namespace
 
 Nanos longest_mending(const Plan& plan) {
@@ -90,8 +102,9 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
   plan_.ticks = ticks_ = core_ticks(vehicle);
   for (int index = 0; index < std::ssize(classes_); ++index) {
     plan_.urgent_classes += is_urgent_class(vehicle, index) ? 1 : 0;
+    const bool soon = classes_[index].deadline < 6 * plan_.timing.round_period;
     plan_.prompt_classes +=
-        is_urgent_class(vehicle, index) || classes_[index].deadline < 6 * plan_.timing.round_period ? 1 : 0;
+        is_urgent_class(vehicle, index) || soon || is_sparse(vehicle, plan_.timing) ? 1 : 0;
   }
   // Without a watchdog, a stalled node's slow frame can leave its mailbox long after the node has stopped.
   plan_.vouching_classes =

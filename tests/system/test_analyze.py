@@ -78,3 +78,12 @@ def test_every_class_of_kestrel_9_is_proved_without_faults(kestrel, root, tmp_pa
 def test_one_omission_costs_kestrel_9_no_election_whenever_the_other_bus_fails(kestrel, root, tmp_path):
     found = kestrel("adversary", kestrel_9_without_crashes(root, tmp_path, 1), "--climbs", 2, "--steps", 300)
     assert float(found.stdout.split()[2]) < 1400
+
+
+def test_the_first_dbc_example_is_proved_and_the_adversary_stays_within_its_bound(kestrel, root, tmp_path):
+    vehicle = tmp_path / "coolant.toml"
+    vehicle.write_text(kestrel("import", root / "examples/signals/coolant.dbc").stdout)
+    result = json.loads(kestrel("analyze", vehicle, "--json").stdout)
+    assert result["schedulable"]
+    found = kestrel("adversary", vehicle, "--climbs", 2, "--steps", 150)
+    assert 0 < float(found.stdout.split()[2]) <= max(stream["worst_us"] for stream in result["streams"])

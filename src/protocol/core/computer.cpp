@@ -15,6 +15,12 @@ constexpr After after_frame(Kind kind, const can::Frame& frame) {
   return kind < kFirstHeld ? After::repair : After::slow_frame;
 }
 
+bool asks_for_urgent(const Plan& plan, const Ask& ask) {
+  const std::size_t cell = ask.subject / 2;
+  return ask.what == Ask::For::cell && cell < plan.rank_of_cell.size() &&
+         plan.urgent(plan.rank_of_cell[cell]);
+}
+
 }  // namespace
 
 Computer::Computer(const Plan& plan, NodeId self, Ports ports, Arena& arena)
@@ -120,6 +126,8 @@ void Computer::on_reply(NodeId node, const can::Event& event) {
 // Whatever it meant to say into a silence is out of date once the round has moved.
 void Computer::on_turn_event(const can::Event& event, After after) {
   turns_.on_event(event, after);
+  // The others no longer hold back, so they have ended the round while it was cut off.
+  if (after == After::slow_frame && speaker_.sits_out() && lines_.away()) hold_.release(bus_bit(event.bus));
   if (after == After::slow_frame || after == After::error) return;
   cues_.repeat_accept &= ~bus_bit(event.bus);
   cues_.call &= ~bus_bit(event.bus);
@@ -224,6 +232,7 @@ void Computer::on_control(const Header& header, const can::Event& event) {
   switch (header.kind) {
     case Kind::ask:
     case Kind::slow_ask:
+      if (header.kind == Kind::ask && asker_.has_asked(event.bus)) cues_.asked |= bus_bit(event.bus);
       on_ask(header, event);
       break;
     case Kind::recall:
@@ -363,7 +372,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   if (header.kind == Kind::ask && ask.asker != 0 && ask.asker <= context_.plan.seats())
     founder_.on_ask(ask.asker - 1, event.at);
   if (ask.what != Ask::For::snapshot) {
-    const bool hasty = header.kind == Kind::ask && is_current(ask);
+    const bool hasty = (header.kind == Kind::ask || asks_for_urgent(context_.plan, ask)) && is_current(ask);
     if (hasty && ask.what == Ask::For::cell && ask.asker != 0) proposer_.on_voter_ask(event.bus);
     return diffuser_.on_ask(ask, event.bus, hasty ? Haste::round : Haste::slow,
                             voter_.votes() ? voter_.latest() : std::nullopt);

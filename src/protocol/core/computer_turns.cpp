@@ -16,6 +16,7 @@ void Computer::on_turn_timer() {
   if (!turns_.open()) return;
   if (!voter_.votes() || learner_.decided()) return turns_.end();
   speaker_.on_rejected(rejected);
+  cues_.asked &= ~rejected;
   turns_.review(reach_.uncut(lines_.alive()));
   if (turns_.deserted()) speaker_.step_in();
   review_absence();
@@ -71,13 +72,16 @@ bool Computer::take_repair_turn(BusSet buses) {
 void Computer::review_absence() {
   if (turns_.open() && (lines_.away() || (stalled() && speaker_.owns_ballot()))) sit_out();
   if (speaker_.needed()) asker_.on_standstill();
+  if (!speaker_.sits_out()) return;
+  diffuser_.forget(kBothBuses);
+  turns_.acquit();
 }
 
 // The others have given up its ballot, or soon will. Its accept would only be in their way, and its promise
 // would bind them to a batch that they may lack.
 void Computer::sit_out() {
   if (!speaker_.sit_out()) return;
-  diffuser_.forget(kBothBuses);
+  if (lines_.away()) asker_.on_cut_off();
   cues_ = {};
 }
 
@@ -86,7 +90,9 @@ void Computer::suspect() {
   speaker_.suspect();
   turns_.on_suspicion();
   cues_ = {};
-  if (voter_.votes() && turns_.suspicions() > 1 && learner_.lag() == 0) asker_.on_standstill();
+  // Dead owners explain f suspicions, and the others may then be a majority without it.
+  const bool standstill = turns_.suspicions() > std::max(context_.plan.crashes, 1);
+  if (voter_.votes() && standstill && learner_.lag() == 0) asker_.on_standstill();
   // It may be the one that is behind, in a round that the others have long ended.
   if (turns_.suspicions() > 2) asker_.ask_for_snapshot();
 }

@@ -138,6 +138,7 @@ class Node : public Stack {
   void on_hello(const Header& header, const can::Event& event);
   void on_snapshot(const Header& header, const can::Event& event);
   [[nodiscard]] bool round_under_way() const;
+  [[nodiscard]] bool supersedes(const Header& header, const can::Event& event) const;
 
   // node.cpp
   void follow();

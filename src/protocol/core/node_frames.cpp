@@ -251,11 +251,7 @@ void Node::on_control(const Header& header, const can::Event& event) {
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::promise:
       arrears_.on_voter(header.owner);
-      // The slower bus may still be electing the owner that has proposed.
-      if (const auto promise = read_promise(tip().digest, header, event.frame);
-          !promise || learner_.grasp() == Learner::Grasp::nothing ||
-          promise->ballot > learner_.proposal().ballot)
-        asker_.on_promise();
+      if (supersedes(header, event)) asker_.on_promise();
       return hold_.extend(hold_.buses() & here, event.at);
     case Kind::open:
       return hold_.extend(header.fields == learner_.open_round() % kRoundsOpened ? kBothBuses : 0, event.at);
@@ -299,6 +295,14 @@ void Node::on_control(const Header& header, const can::Event& event) {
     default:
       return log_.on_frame(header, event);
   }
+}
+
+// Whether that promise shows that the open round's proposal has been given up. The slower bus may still be
+// electing its owner, and a computer that has been away may be in an earlier round.
+bool Node::supersedes(const Header& header, const can::Event& event) const {
+  const auto promise = read_promise(tip().digest, header, event.frame);
+  if (!promise) return !in_touch();
+  return learner_.grasp() == Learner::Grasp::nothing || promise->ballot > learner_.proposal().ballot;
 }
 
 // A stalled era is over once a computer has resigned from it, however long the next takes to found.

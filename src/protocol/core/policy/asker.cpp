@@ -93,6 +93,7 @@ void Asker::on_advance() {
   }
 
   stuck_since_ = kNever;
+  unsure_ = false;
   if (learner_.lag() == 0) behind_since_ = kNever;
   discarded_ = superseded_ = needed_ = false;
 }
@@ -130,9 +131,10 @@ std::optional<Ask> Asker::lack(BusId bus) const {
 std::optional<can::Frame> Asker::offer(BusId bus) const {
   const bool free = needed_ && learner_.grasp() != Grasp::verified;
   auto wanted = buses_[bus].credit > 0 || free ? lack(bus) : std::nullopt;
-  // If it lacks more than its errors explain, it has been away.
+  // If it lacks more than its errors and the bound explain, it has been away.
   const bool away = learner_.grasp() == Grasp::incomplete && !buses_[bus].stalled && !needed_ &&
-                    std::cmp_greater(learner_.batch().missing_count(), buses_[bus].credit);
+                    std::cmp_greater(learner_.batch().missing_count(),
+                                     std::min(buses_[bus].credit, std::max(context_.plan.omissions, 1)));
   if (!wanted || away || (buses_[bus].asked && buses_[bus].asked->same_thing(*wanted))) return std::nullopt;
   wanted->again = buses_[bus].again;
   return wanted->frame(context_.plan, Kind::ask);
@@ -145,7 +147,7 @@ void Asker::review() {
   if (behind) stuck_since_ = std::min(stuck_since_, context_.now);
   if (learner_.decided() && learner_.grasp() == Grasp::mismatched && !discarded_)
     discarded_ = learner_.discard_payloads();
-  lacking_ = behind || learner_.grasp() == Grasp::incomplete;
+  lacking_ = behind || unsure_ || learner_.grasp() == Grasp::incomplete;
   if (behind) {
     context_.timers.set_by(Timer::repair, context_.now + 2 * context_.timing.round);
   } else {
@@ -165,7 +167,7 @@ void Asker::ask_slowly() {
     std::ranges::transform(missing, wanted.begin(), [&](CellNo cell) {
       return is_list(cell) || !only_lists ? std::optional(ask_for(cell)) : std::nullopt;
     });
-  } else if (learner_.lag() > 0) {
+  } else if (learner_.lag() > 0 || unsure_) {
     wanted[0] = ask_for_round();
   }
   const auto among = [](const auto& asks, const Ask& one) {

@@ -30,6 +30,8 @@ class Asker {
   bool on_stall(BusSet buses, bool elected);
   // So have the ballots after the first, so the round may need this voter. Its asks are then free.
   void on_standstill() { needed_ = true; }
+  // It has been cut off in mid-round, which the others may have ended.
+  void on_cut_off() { lacking_ = unsure_ = true; }
   void on_advance();
   // Call when the learner's state has changed.
   void review();
@@ -40,6 +42,8 @@ class Asker {
   // Whether it may have something to say.
   [[nodiscard]] bool active() const { return lacking_ || buses_[0].credit + buses_[1].credit > 0; }
   [[nodiscard]] bool saw_error(BusId bus) const { return buses_[bus].errors > 0; }
+  // That bus has carried its ask, and no error since.
+  [[nodiscard]] bool has_asked(BusId bus) const { return buses_[bus].asked.has_value(); }
   [[nodiscard]] bool lacking() const { return lacking_; }
   // Since when others have ended a round that it has not.
   [[nodiscard]] Nanos behind_since() const { return behind_since_; }
@@ -82,6 +86,7 @@ class Asker {
   bool superseded_ = false;  // an election has begun since the last accept
   bool needed_ = false;
   bool lacking_ = false;
+  bool unsure_ = false;  // whether the open round is still open
   bool again_ = false;
   bool discarded_ = false;
 };

@@ -21,9 +21,21 @@ struct Notice {
   }
 };
 
+// On a bus that is nearly idle thrift frees next to nothing, and could only delay a message.
+bool nearly_idle(const Plan& plan) {
+  const Timing& timing = plan.timing;
+  Nanos busy = plan.nodes * timing.frame / 3;  // in a life-sign period
+  for (const ChannelPlan& channel : plan.channels) {
+    if (channel.role == Role::stream)
+      busy += channel.parts * timing.frame * timing.life_sign.count() / channel.admit_period.count();
+  }
+  return busy < timing.life_sign / 10;
+}
+
 }  // namespace
 
 int first_thrifty_class(const Plan& plan) {
+  if (nearly_idle(plan)) return static_cast<int>(plan.classes.size());
   int index = plan.prompt_classes;
   while (index < std::ssize(plan.classes) &&
          plan.classes[index].deadline < kLeastDeadline * plan.timing.round_period)

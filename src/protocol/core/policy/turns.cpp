@@ -4,6 +4,7 @@ namespace kestrel::protocol::core {
 namespace {
 
 constexpr int kTurns = static_cast<int>(Turn::suspect) + 1;
+constexpr int kMostIntruders = 3;  // in a row: a slow frame that slips in, and the replies to a poll
 
 }  // namespace
 
@@ -31,20 +32,30 @@ void Turns::look_soon() {
   context_.timers.set_by(Timer::turn, context_.now - context_.delay + context_.timing.first_turn);
 }
 
+// An error that destroys a frame counts as the longest that an omission can be. One at its very start may be
+// a glitch on an idle bus, and a rejection may be an overload frame, so those count as what they have cost.
+Nanos Turns::time_lost(const can::Event& event, After after) const {
+  const Timing& timing = context_.timing;
+  const Bus& bus = buses_[event.bus];
+  if (after == After::error) {
+    const Nanos began = std::max(context_.ports.controllers.activity(event.bus).since, bus.ended);
+    const Nanos length = std::max(event.at - began, Nanos{0});
+    return (length < timing.error_frame ? length : timing.frame) + timing.error_frame;
+  }
+  // A promise that is said again is a step, but it is much shorter than a message.
+  const Nanos length = std::min(event.at - event.started, timing.frame);
+  return bus.rejected && (after != After::step || length < timing.frame / 2) ? length : Nanos{0};
+}
+
 void Turns::on_event(const can::Event& event, After after) {
   Bus& bus = buses_[event.bus];
-  const bool error = after == After::error;
-  const Nanos began = error ? context_.ports.controllers.activity(event.bus).since : event.started;
-  const Nanos length = std::clamp(event.at - std::max(began, bus.ended), Nanos{0}, context_.timing.frame) +
-                       context_.timing.error_frame;
-  const bool spoiled = error || (bus.rejected && after == After::repair);
+  const Nanos lost = time_lost(event, after);
   bus.ended = event.at;
   bus.after = after;
   bus.rejected = false;
   bus.drained &= after == After::call;
   // The errors that keep a round's first frame off this bus count too.
-  if (!open_ && !spoiled) bus.lost = {};
-  bus.lost += spoiled ? length : Nanos{0};
+  bus.lost = open_ || lost > Nanos{0} ? bus.lost + lost : Nanos{0};
   if (!open_) return;
   bus.detours += after == After::slow_frame || after == After::repair ? 1 : 0;
   bus.recalls += invites(bus) ? 1 : 0;
@@ -78,15 +89,16 @@ bool Turns::follows_silence(const can::Event& event, bool proposed) const {
 }
 
 // The good bus has at most k omissions. Each costs it a frame and a few more of repair, and so does each
-// failed node. A glitch between frames looks like one more omission, so it is the time that counts.
+// failed node. There is room for a glitch as well.
 bool Turns::faulty(BusId index) const {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
   const Bus& bus = buses_[index];
   const bool failing = bus.after == After::error || bus.rejected;
-  const Nanos allowed = plan.omissions * (timing.frame + timing.error_frame) + timing.frame / 2;
+  const Nanos allowed = plan.omissions * (timing.frame + timing.error_frame) + 2 * timing.frame / 3;
   return bus.lost > allowed || (failing && lines_.jammed(index)) || has_bus(discredited_, index) ||
-         lines_.babbled(index) || bus.detours > 3 * (plan.omissions + plan.crashes + 1);
+         lines_.babbled(index) || bus.slow_frames > kMostIntruders ||
+         bus.detours > 3 * (plan.omissions + plan.crashes + 1);
 }
 
 // When a busy line has outlasted any frame, or any error frame.
@@ -178,10 +190,14 @@ void Turns::on_suspicion() {
   for (Bus& bus : buses_) {
     bus.recalls = 0;
     bus.drained = false;
-    if (beyond_bound()) bus.lost = {};
   }
-  if (beyond_bound()) discredited_ = 0;
+  if (beyond_bound()) acquit();
   restart();
+}
+
+void Turns::acquit() {
+  for (Bus& bus : buses_) bus.lost = {};
+  discredited_ = 0;
 }
 
 }  // namespace kestrel::protocol::core

@@ -39,6 +39,8 @@ class Turns {
   // This computer is about to speak, which starts the count again.
   void restart();
   void on_suspicion();
+  // What it holds against either bus is no proof after all.
+  void acquit();
 
   // The buses on which that turn has come.
   [[nodiscard]] BusSet reached(Turn turn) const;
@@ -87,6 +89,7 @@ class Turns {
   };
 
   static bool invites(const Bus& bus) { return bus.after == After::recall || bus.after == After::call; }
+  [[nodiscard]] Nanos time_lost(const can::Event& event, After after) const;
   [[nodiscard]] bool faulty(BusId index) const;
   [[nodiscard]] Nanos stuck_at(const Bus& bus, const can::Activity& line) const;
   Nanos count_turns(Bus& bus, const can::Activity& line);
