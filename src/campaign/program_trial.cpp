@@ -16,8 +16,22 @@ bool has_programs(const vehicle::Vehicle& vehicle) {
   return std::ranges::any_of(vehicle.nodes, [](const vehicle::Node& node) { return !node.program.empty(); });
 }
 
-Json run_on_processes(const sim::Job& job, const fs::path& scratch,
-                      const std::function<Json(const verify::Verdict&)>& digest) {
+std::optional<sim::Job> earlier_run(const sim::Job& job) {
+  constexpr int kBitTimes = 80'000;  // for a few syncs
+  if (has_programs(job.vehicle) || std::ranges::none_of(job.vehicle.nodes, &vehicle::Node::retired))
+    return std::nullopt;
+  sim::Job earlier{job.vehicle, {}, job.protocol};
+  std::vector<vehicle::Stream>& streams = earlier.vehicle.streams;
+  if (streams.size() > 1 && !streams.back().retired) streams.pop_back();
+  for (vehicle::Stream& stream : streams) stream.retired = false;
+  for (vehicle::Node& node : earlier.vehicle.nodes) node.retired = false;
+  earlier.scenario.seed = job.scenario.seed;
+  earlier.scenario.duration = kBitTimes * job.vehicle.bit_time();
+  return earlier;
+}
+
+Json run_in_folder(const sim::Job& job, const fs::path& scratch,
+                   const std::function<Json(const verify::Verdict&)>& digest) {
   // The replay shows what the programs print.
   link::checked(std::freopen("/dev/null", "w", stdout) != nullptr ? 0 : -1, "/dev/null");
   // A program built with a sanitizer reserves far more than the limit on a run of generated traffic.
@@ -30,6 +44,11 @@ Json run_on_processes(const sim::Job& job, const fs::path& scratch,
   const fs::path result = fs::path(folder) / "trial.json";
   sim::RunOptions options;
   options.folder = folder;
+  if (const auto earlier = earlier_run(job)) {
+    options.nodes = sim::Nodes::in_process;
+    sim::run(*earlier, options);  // the resumed run's verdict covers it
+    options.resume = true;
+  }
   options.on_verdict = [&](const verify::Verdict& verdict) {
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };

@@ -1,4 +1,4 @@
-// A run of a campaign whose vehicle names programs, and so needs processes and a folder.
+// A run of a campaign that needs a folder: its vehicle names programs, or it resumes an earlier run.
 #pragma once
 
 #include <filesystem>
@@ -11,9 +11,13 @@ namespace kestrel::campaign {
 
 bool has_programs(const vehicle::Vehicle& vehicle);
 
+// The run that this job resumes, if its traffic is generated and it has a retired node. That one has no
+// faults, has everything that is now retired, and lacks the last stream.
+std::optional<sim::Job> earlier_run(const sim::Job& job);
+
 // For a child process: runs the job in a folder under `scratch`, which it then removes, and returns what
 // `digest` makes of the verdict. Throws if the run ends without one.
-Json run_on_processes(const sim::Job& job, const std::filesystem::path& scratch,
-                      const std::function<Json(const verify::Verdict&)>& digest);
+Json run_in_folder(const sim::Job& job, const std::filesystem::path& scratch,
+                   const std::function<Json(const verify::Verdict&)>& digest);
 
 }  // namespace kestrel::campaign

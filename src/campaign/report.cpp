@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "campaign/junit_report.hpp"
+#include "campaign/program_trial.hpp"
 #include "campaign/shrink.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
@@ -78,11 +79,17 @@ Json write_example(const Suite& suite, const Failure& failure, const fs::path& f
   const fs::path place = fs::path("failures") /
                          fmt::format("{}-{}-{}", failure.promise, failure.check, suite.name_of(failure.run));
   fs::create_directories(folder / place);
-  vehicle::write_text(folder / place / "vehicle.toml", to_toml(job.vehicle));
-  vehicle::write_text(folder / place / "scenario.toml",
-                      fmt::format("# {} with protocol {}\n{}", failure.group(), job.protocol,
-                                  to_toml(job.scenario, job.vehicle)));
+  const auto write = [&](const std::string& prefix, const sim::Job& part) {
+    vehicle::write_text(folder / place / (prefix + "vehicle.toml"), to_toml(part.vehicle));
+    vehicle::write_text(folder / place / (prefix + "scenario.toml"),
+                        fmt::format("# {} with protocol {}\n{}", failure.group(), part.protocol,
+                                    to_toml(part.scenario, part.vehicle)));
+  };
+  const auto earlier = earlier_run(job);
+  if (earlier) write("earlier-", *earlier);
+  write("", job);
   return {{"folder", place.string()},
+          {"resumed", earlier.has_value()},
           {"what", what},
           {"faults", job.scenario.faults.size()},
           {"nodes", job.vehicle.nodes.size()},
@@ -130,12 +137,20 @@ void print_counts(std::string_view title, const Counts& counts) {
   }
 }
 
-std::string replay_command(const Suite& suite, const fs::path& place) {
-  std::vector<std::string> words{
-      "kestrel", "run", place / "vehicle.toml", place / "scenario.toml", "--protocol", suite.spec().protocol};
-  if (!suite.runs_programs()) words.emplace_back("--in-process");
-  words.insert(words.end(), {"--out", place / "run"});
-  return vehicle::shell_command(words);
+std::string replay_command(const Suite& suite, const fs::path& folder, const Json& example) {
+  const fs::path place = folder / example["folder"].get<std::string>();
+  const auto command = [&](const std::string& prefix) {
+    std::vector<std::string> words{"kestrel",
+                                   "run",
+                                   place / (prefix + "vehicle.toml"),
+                                   place / (prefix + "scenario.toml"),
+                                   "--protocol",
+                                   suite.spec().protocol};
+    if (!suite.runs_programs()) words.emplace_back("--in-process");
+    words.insert(words.end(), {"--out", place / "run"});
+    return vehicle::shell_command(words);
+  };
+  return example["resumed"] ? fmt::format("{}; {} --resume", command("earlier-"), command("")) : command("");
 }
 
 std::string describe_check(const Suite& suite, const std::string& name, const Json& group,
@@ -151,7 +166,7 @@ std::string describe_check(const Suite& suite, const std::string& name, const Js
     text += fmt::format("  {}\n    {} faults, {} nodes and {} streams. Replay:\n    {}\n",
                         example["what"].get<std::string>(), example["faults"].get<int>(),
                         example["nodes"].get<int>(), example["streams"].get<int>(),
-                        replay_command(suite, folder / example["folder"].get<std::string>()));
+                        replay_command(suite, folder, example));
   }
   return text;
 }

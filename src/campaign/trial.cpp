@@ -83,15 +83,15 @@ bool is_proved(const sim::Job& job) {
 void require_programs_to_start(sim::Job job, const std::filesystem::path& scratch) {
   job.scenario = {};
   job.scenario.duration = 1ms;
-  const Isolated outcome = isolate(
-      [&] { return run_on_processes(job, scratch, [](const auto&) { return Json(); }); }, patience(job));
+  const Isolated outcome =
+      isolate([&] { return run_in_folder(job, scratch, [](const auto&) { return Json(); }); }, patience(job));
   if (!outcome.result) throw vehicle::InputError("the vehicle does not start:\n" + outcome.words);
 }
 
 Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch) {
   const auto run = [&] {
-    return has_programs(job.vehicle) ? run_on_processes(job, scratch, tally_of)
-                                     : Json(tally_of(sim::run_in_memory(job)));
+    return has_programs(job.vehicle) || earlier_run(job) ? run_in_folder(job, scratch, tally_of)
+                                                         : Json(tally_of(sim::run_in_memory(job)));
   };
   const Isolated outcome = isolate(run, patience(job));
   Tally tally;
@@ -101,6 +101,7 @@ Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch) {
     tally.failures.push_back({0, "program", outcome.cause, outcome.words, 0});
   }
   tally.runs = 1;
+  if (earlier_run(job)) ++tally.faults["resumed"];
   tally.failed_runs = tally.failures.empty() ? 0 : 1;
   for (const vehicle::Fault& fault : job.scenario.faults) ++tally.faults[std::string(name_of(fault.kind))];
   return tally;
