@@ -30,9 +30,9 @@ disk::LogOptions log_options(const vehicle::Vehicle& vehicle) {
 }
 
 // The vehicle as another revision of its file has it. One more urgent stream moves every later identifier.
-vehicle::Vehicle revised(vehicle::Vehicle vehicle, NodeId node) {
+vehicle::Vehicle revised(vehicle::Vehicle vehicle) {
   vehicle.streams.push_back({.name = "revision",
-                             .sender = node,
+                             .sender = vehicle.streams.empty() ? NodeId{0} : vehicle.streams.front().sender,
                              .bytes = 8,
                              .period = std::chrono::seconds(1),
                              .offset = {},
@@ -140,7 +140,7 @@ void Software::start(const Turn& turn) {
   protocol::Ports ports{*this, *this, disk_.get(), pulsed ? this : nullptr, entropy};
   if (turn.battery.set_at != kNever)
     ports.battery_offset = turn.battery.time - clock_.local(turn.battery.set_at);
-  if (turn.wrong_plan) wrong_deployment_ = deploy::deploy(revised(vehicle(), node_), setup_.protocol);
+  if (turn.wrong_plan) wrong_deployment_ = deploy::deploy(revised(vehicle()), setup_.protocol);
   stack_ = (wrong_deployment_ ? *wrong_deployment_ : deployment_).make_stack(node_, ports);
   if (!pulsed && stack_->has_clock()) {
     application_clock_.follow(*stack_);

@@ -50,7 +50,7 @@ struct StalledVoter : testing::Test {
   }
   bool resigns_by(Nanos at) {
     node.context.now = at;
-    founder.on_timer();
+    founder.on_timer(true);
     return founder.resigned();
   }
 

@@ -92,6 +92,7 @@ struct LogNode final : can::Controllers, Listener {
   void on_fetched(Position position, const Entry& entry) override { fetched.emplace_back(position, entry); }
   void on_provisional(Position from) override { provisional_from = from; }
   void on_fetch_done() override { ++fetches_done; }
+  void on_wrong_plan() override { ++plans_refused; }
 
   void on_frame(const can::Event& event) {
     transmitter.on_frame(event);
@@ -136,6 +137,7 @@ struct LogNode final : can::Controllers, Listener {
   std::multimap<Serial, Outcome> outcomes;
   std::optional<Position> provisional_from;
   int fetches_done = 0;
+  int plans_refused = 0;
   int buses_given_up = 0;
 };
 

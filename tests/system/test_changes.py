@@ -1,6 +1,8 @@
 """A vehicle changes over its life: nodes leave on purpose, and nodes come with the wrong plan."""
 
 import json
+import re
+import tomllib
 
 import pytest
 
@@ -102,6 +104,45 @@ def test_a_node_with_another_plan_is_refused_and_harms_nobody(fly, root, tmp_pat
     assert summary["plans_refused"] == [node] and f"REFUSED: {node}" in result.stdout
     assert not views(history, node, 2) and views(history, node, 3)
     assert summary["late_between_correct"] == 0
+
+
+@pytest.mark.parametrize("absence", [None, "pause", "link_down", "split"])
+def test_nodes_that_stay_on_while_the_computers_get_a_new_plan_only_greet(fly, root, tmp_path, absence):
+    vehicle = tmp_path / "vehicle.toml"
+    vehicle.write_text((root / "vehicles/kestrel-9.toml").read_text() + "\n[hardware]\nguardian = false\n")
+    nodes = tomllib.loads(vehicle.read_text())["node"]
+    computers = [node["name"] for node in nodes if node["role"] == "computer"]
+    reflashed, absent = computers[:3], [*computers[3:], "imu-a"]
+    faults = [f'{{kind = "wrong_plan", node = "{node}", at_ms = 100}}' for node in reflashed]
+    meanwhile = "at_ms = 99, for_ms = 150"
+    if absence == "split":
+        faults.append(f'{{kind = "split", bus = "both", side = {absent}, {meanwhile}}}')
+    elif absence:
+        buses = 'bus = "both", ' if absence == "link_down" else ""
+        faults += [f'{{kind = "{absence}", node = "{node}", {buses}{meanwhile}}}' for node in absent]
+    summary, history, result = fly(", ".join(faults), "--trace", "--duration", 0.5, vehicle=vehicle)
+
+    founded = views(history, reflashed[0], 2)[0]["t"]
+    left_on = {node["name"] for node in nodes} - set(reflashed)
+    for line in result.stdout.splitlines():
+        if frame := re.match(r" *([\d.]+) +[\d.]+ [ab] (\S+) +\S+ +(\S+)", line):
+            start, content, senders = frame.groups()
+            # Beyond a cut, the new group does not hear them.
+            if float(start) > (249_000 if absence else founded) and left_on & set(senders.split(",")):
+                assert re.fullmatch(r"[0-9A-F]{8}#R", content), line
+    assert set(summary["plans_refused"]) == left_on
+
+
+def test_a_member_that_misses_the_greetings_of_a_new_plan_sends_it_no_data(fly, six, tmp_path):
+    vehicle = tmp_path / "vehicle.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\nguardian = false\n")
+    faults = [f'{{kind = "wrong_plan", node = "{node}", at_ms = 100}}' for node in ("fc-a", "fc-b")]
+    faults.append('{kind = "link_down", node = "camera", bus = "both", at_ms = 100, for_ms = 25}')
+    _, history, result = fly(", ".join(faults), "--trace", "--duration", 0.2, vehicle=vehicle)
+    founded = views(history, "fc-a", 2)[0]["t"]
+    sent = re.findall(r"^ *([\d.]+) +[\d.]+ [ab] \S+ +(\S+) +camera\b", result.stdout, re.M)
+    later = {kind for start, kind in sent if float(start) > founded}
+    assert "life_sign" in later and "data" not in later
 
 
 def test_a_node_that_cannot_send_does_not_blame_its_plan(fly, six):

@@ -73,8 +73,9 @@ void Computer::on_own_timer(Timer timer) {
       return time_source_.on_timer();
     case Timer::hello:
       if (deserted()) voter_.retire();
+      plan_check_.on_alike(context_.seat);
       if (!plan_check_.may_found()) asker_.ask_for_snapshot();
-      if (const auto foundings = founder_.on_timer()) {
+      if (const auto foundings = founder_.on_timer(plan_check_.sure() || membership_.member())) {
         context_.marks.hit(Mark::cold_start);
         const Founding& own = (*foundings)[context_.seat];
         eras_.on_founded(own.era, own.backing);
@@ -366,7 +367,7 @@ void Computer::on_ask(const Header& header, const can::Event& event) {
   if (event.kind == can::EventKind::sent || !read) return;
   const Ask& ask = *read;
   if (event.frame.remote && ask.asker != 0) {
-    plan_check_.on_greeting(ask.asker - 1);
+    plan_check_.on_alike(ask.asker - 1);
     founder_.on_greeting();
   }
   if (header.kind == Kind::ask && ask.asker != 0 && ask.asker <= context_.plan.seats())

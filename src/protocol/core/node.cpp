@@ -20,7 +20,7 @@ Node::Node(const Plan& plan, NodeId self, Ports ports, Arena& arena)
       membership_(context_, learner_.tip(), pool_, thrift_, transmitter_),
       snapshots_(plan, arena),
       arrears_(context_, learner_, lines_),
-      plan_check_(context_, transmitter_) {}
+      plan_check_(context_, learner_.tip(), transmitter_) {}
 
 void Node::start(Nanos now) {
   context_.now = listening_since_ = now;
@@ -162,6 +162,7 @@ Node::Chance Node::chance(BusId bus) const {
 }
 
 void Node::finish() {
+  plan_check_.review(membership_.member(), lines_.last_jam());
   transmitter_.flush();
   next_timer_ = context_.timers.next();
   clock_changes_ = clock_.changes();
@@ -195,6 +196,7 @@ void Node::advance() {
   if (!whole && membership_.member()) replays_.on_deaf(context_.now);
   last_commit_ = context_.now - context_.delay;
   followed_whole_ = whole;
+  plan_check_.on_group();
   arrears_.on_round();
 
   asker_.on_advance();
@@ -240,7 +242,7 @@ void Node::advance() {
 
 void Node::install(const Tip& later, bool own) {
   context_.marks.hit(Mark::snapshot);
-  plan_check_.on_snapshot();
+  plan_check_.on_group();
   const bool stays = later.id.era == tip().id.era && contains(later.view, context_.self);
   if (!stays) exclude();
   if (later.id.era != tip().id.era) outside_since_ = context_.now;

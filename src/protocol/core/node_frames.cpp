@@ -59,8 +59,13 @@ void Node::on_frame(const can::Event& event) {
   lines_.on_frame(event, !one_bus);
   wanted_kind_ = transmitter_.on_frame(event).value_or(Tag{}).kind;
   hold_.on_frame(event.bus, use.kind >= kFirstHeld && context_.plan.topic_of(use) != kUrgentTopic);
-  if (lines_.unheard(event.bus)) plan_check_.on_error();
+  if (lines_.unheard(event.bus)) {
+    plan_check_.on_error();
+    // Only a frame of its own shows that it is heard again, and another plan's commits would prompt none.
+    if (!plan_check_.may_found()) asker_.ask_for_snapshot();
+  }
   plan_check_.on_frame(use, event);
+  if (is_greeting(event.frame) && plan_check_.outnumbered()) exclude();
   if (!is_ours(use, event.frame)) {
     on_stray(event);
   } else if (use.kind == Kind::data || use.kind == Kind::answer) {
@@ -308,7 +313,7 @@ bool Node::supersedes(const Header& header, const can::Event& event) const {
 // A stalled era is over once a computer has resigned from it, however long the next takes to found.
 void Node::on_hello(const Header& header, const can::Event& event) {
   const auto hello = Hello::read(context_.plan, header, event.frame);
-  if (hello) plan_check_.on_hello();
+  if (hello) plan_check_.on_hello(header.owner, *hello);
   if (hello && hello->votes()) arrears_.on_voter(header.owner);
   const bool stalled = event.at - last_commit_ > context_.timing.longest_lull();
   if (hello && hello->ends(tip().id.era) && stalled) exclude();

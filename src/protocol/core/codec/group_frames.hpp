@@ -67,11 +67,12 @@ struct Hello {
     follows_a_call,  // for the era of that number, which may since have been founded
   };
   Stance stance = Stance::waits;
-  int count = 0;  // so that no two in a row are the same
+  bool sure = false;  // that no group has another plan
+  int count = 0;      // so that no two in a row are the same
   std::uint32_t seal = 0;
   constexpr void each(auto field) {
     field(standing.era, kEraBits), field(standing.nonce, kBackingNonceBits), field(standing.backs, 1),
-        field(standing.blank, 1), field(standing.unfit, 1), field(stance, 2), field(count, 2),
+        field(standing.blank, 1), field(standing.unfit, 1), field(stance, 2), field(sure, 1), field(count, 1),
         field(seal, 17);
   }
 

@@ -209,7 +209,8 @@ void Asker::ask_for_snapshot() {
   if (context_.now - snapshot_asked_ < context_.timing.retry) return;
   snapshot_asked_ = context_.now;
   const RoundNo round = learner_.open_round() - (learner_.guessed() ? 1 : 0);
-  Ask wanted = ask(Ask::For::snapshot, learner_.tip().known() ? Ask::subject_of(round) : Ask::kNoTip);
+  Ask wanted =
+      ask(Ask::For::snapshot, transmitter_.scope() == Scope::all ? Ask::subject_of(round) : Ask::kNoTip);
   wanted.again = again_ = !again_;
   transmitter_.want({Kind::snapshot, kOwnAsk}, wanted.frame(context_.plan, Kind::slow_ask),
                     {.expires = context_.now + context_.timing.retry});

@@ -73,6 +73,13 @@ void Transmitter::offer(BusId bus, const std::optional<can::Frame>& frame, bool 
   dirty_ = true;
 }
 
+void Transmitter::change_scope(Scope scope) {
+  for (BusId bus = 0; bus < kBusCount; ++bus) offer(bus, std::nullopt, false);
+  scope_ = scope;
+  hushed_until_ = kLongAgo;
+  dirty_ = true;
+}
+
 std::optional<Tag> Transmitter::tick_off(const can::Event& event) {
   Want* want = std::ranges::find_if(wants_, [&](const Want& candidate) {
     return candidate.frame.id == event.frame.id && candidate.frame == event.frame &&
@@ -120,6 +127,15 @@ std::optional<Transmitter::Expired> Transmitter::take_expired() {
   return expired;
 }
 
+bool Transmitter::greeting_barred(const can::Event& event) const {
+  return std::ranges::any_of(wants_, [&](const Want& want) {
+    const auto mailbox = std::ranges::find(mailboxes_[event.bus], want.number, &Mailbox::want);
+    return is_greeting(want.frame) && want.place < event.frame.arbitration_key() &&
+           mailbox != mailboxes_[event.bus].end() &&
+           mailbox->loaded + context_.timing.reaction < event.started;
+  });
+}
+
 bool Transmitter::holds_back() const {
   return std::ranges::any_of(wants_,
                              [&](const Want& want) { return want.held && (want.buses & held_) != 0; });
@@ -162,7 +178,7 @@ void Transmitter::refill(BusId bus) {
   unsigned kept = 0;
   for (Want& want : wants_) {
     if (!has_bus(want.buses & usable_, bus) || (want.held && has_bus(held_, bus))) continue;
-    if (scope_ != Scope::all && !in_scope(want)) continue;
+    if (scope_ != Scope::all ? !in_scope(want) : data_held_ && want.tag.kind == Kind::data) continue;
     want.displaced |= chosen >= mailboxes.size();
     overflow_ |= want.displaced;
     if (chosen++ >= mailboxes.size()) continue;

@@ -43,10 +43,17 @@ class Transmitter {
   // A `patient` offer stays until it is sent or another call replaces it. No frame withdraws the last.
   void offer(BusId bus, const std::optional<can::Frame>& frame, bool patient);
   // Frames beyond the scope wait.
-  void confine(Scope scope) { dirty_ |= std::exchange(scope_, scope) != scope; }
+  void confine(Scope scope) {
+    if (scope != scope_) change_scope(scope);
+  }
   [[nodiscard]] Scope scope() const { return scope_; }
+  [[nodiscard]] bool greets() const { return std::ranges::any_of(wants_, is_greeting, &Want::frame); }
+  // A greeting was in a mailbox when that frame began, and outranks it. So a guardian has stopped it.
+  [[nodiscard]] bool greeting_barred(const can::Event& event) const;
   // Greetings wait too. Nothing marks that time, so they go with the first call after it.
   void hush_until(Nanos until) { hushed_until_ = until; }
+  // The node's own messages wait.
+  void hold_data(bool held) { dirty_ |= std::exchange(data_held_, held) != held; }
   void hold(BusSet buses) { dirty_ |= std::exchange(held_, buses) != buses && !wants_.empty(); }
 
   // Call for every frame, whoever sent it: an identical one is as good as ours. Returns its tag if it was
@@ -126,6 +133,7 @@ class Transmitter {
 
   [[nodiscard]] Want* find(Tag tag) const { return std::ranges::find(wants_, tag, &Want::tag); }
   std::optional<Tag> tick_off(const can::Event& event);
+  void change_scope(Scope scope);
   void refill();
   void refill(BusId bus);
   [[nodiscard]] bool in_scope(const Want& want) const;
@@ -143,6 +151,7 @@ class Transmitter {
   BusSet usable_ = kBothBuses;
   Nanos hushed_until_ = kLongAgo;
   Scope scope_ = Scope::all;
+  bool data_held_ = false;
   bool dirty_ = false;
   bool overflow_ = false;
   bool moved_ = false;

@@ -88,9 +88,9 @@ SeatSet Founder::present() const {
   return seats;
 }
 
-std::optional<Foundings> Founder::on_timer() {
+std::optional<Foundings> Founder::on_timer(bool sure) {
   consider_calling();
-  say_hello();
+  say_hello(sure);
   context_.timers.set(Timer::hello, context_.now + context_.timing.retry / 4);
   return found();
 }
@@ -144,12 +144,13 @@ void Founder::consider_calling() {
   if (eras_.call(seats, draw())) on_backed();
 }
 
-void Founder::say_hello() {
+void Founder::say_hello(bool sure) {
   using enum Hello::Stance;
   Hello hello{eras_.standing(), voter_.votes() ? votes
                                 : backed_      ? follows_a_call
                                 : resigned_    ? Hello::Stance::resigned
                                                : waits};
+  hello.sure = sure;
   if (hello == said_ && context_.now - said_at_ < context_.timing.hello) return;
   said_ = hello;
   said_at_ = context_.now;

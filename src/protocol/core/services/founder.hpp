@@ -33,8 +33,8 @@ class Founder {
   void on_promise(Seat seat, Nanos at);
   void on_ask(Seat seat, Nanos at);
   void on_synced();
-  // Returns the news, if it has now founded an era.
-  std::optional<Foundings> on_timer();
+  // Returns the news, if it has now founded an era. `sure` is for its hello.
+  std::optional<Foundings> on_timer(bool sure);
 
   // It has given up its vote, because the era cannot go on.
   [[nodiscard]] bool resigned() const { return resigned_; }
@@ -53,7 +53,7 @@ class Founder {
   void resign();
   void on_backed();
   void consider_calling();
-  void say_hello();
+  void say_hello(bool sure);
   [[nodiscard]] std::optional<Foundings> found() const;
 
   Context& context_;

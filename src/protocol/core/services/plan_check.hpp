@@ -1,51 +1,71 @@
-// Keeps a node that has another vehicle's plan from being misread, and lets it find that out.
+// Keeps nodes that have different plans from misreading each other, and lets one find that out.
 //
-// At first it sends nothing but greetings, which no plan can take for anything else. A computer adds hellos
-// once it knows that a majority of computers have its plan, so that no group has another. A snapshot, whose
-// hash covers the whole fingerprint, lifts all limits.
+// A node sends nothing but greetings, which no plan can take for anything else, unless it is *sure* that no
+// group has another plan. It is sure while it is a member, and for the exclusion time after it has followed a
+// round, taken a snapshot, or heard a majority of computers with its plan. A computer also says hello on the
+// word of one that is sure. Until its first snapshot, whose hash covers the whole fingerprint, that is all.
 #pragma once
 
+#include "protocol/core/codec/group_frames.hpp"
 #include "protocol/core/policy/transmitter.hpp"
 
 namespace kestrel::protocol::core {
 
 class PlanCheck {
  public:
-  PlanCheck(Context& context, Transmitter& transmitter) : context_(context), transmitter_(transmitter) {
+  PlanCheck(Context& context, const Tip& tip, Transmitter& transmitter)
+      : context_(context), tip_(tip), transmitter_(transmitter) {
     transmitter.confine(Scope::greetings);
-    if (context.is_computer()) on_greeting(context.seat);
   }
 
-  // That computer has the same plan.
-  void on_greeting(int seat) {
-    if (seat < context_.plan.seats()) alike_ |= seat_bit(static_cast<Seat>(seat));
-    if (std::popcount(alike_) >= context_.plan.majority()) widen(Scope::hellos);
-  }
-  // Its sender has the same plan, and knows that a majority has.
-  void on_hello() {
-    widen(Scope::hellos);
+  // It has followed a round, or taken a snapshot.
+  void on_group() {
+    unlike_ = 0;
     busy_since_ = kNever;
+    sure_at_ = context_.now;
+    data_until_ = context_.now + context_.timing.gather;
+    transmitter_.confine(Scope::all);
   }
-  void on_snapshot() { widen(Scope::all); }
+  // A computer with the same plan has spoken.
+  void on_alike(int seat);
+  void on_hello(Seat seat, const Hello& hello);
   // Faults may be why no snapshot comes, as when the node's own frames fail where it hears the group.
   void on_error() { busy_since_ = kNever; }
   void on_frame(const IdUse& use, const can::Event& event) {
-    if (transmitter_.scope() != Scope::all && event.kind == can::EventKind::received)
-      look_at(use, event.frame);
+    if (is_greeting(event.frame)) on_greeting(use, event.frame);
+    if (transmitter_.scope() != Scope::all && event.kind == can::EventKind::received) look_at(use, event);
+  }
+  // Call before the node sends. A new group takes no data until it has gathered, so a member that has missed
+  // the greetings is silent by then. Without rounds, nothing could be ordered anyway.
+  void review(bool member, Nanos last_jam) {
+    transmitter_.hold_data(context_.now >= data_until_);
+    if (!member) lapse(last_jam);
   }
 
+  // A majority of computers have greeted with another plan, and so its own group is over.
+  [[nodiscard]] bool outnumbered() const { return std::popcount(unlike_) >= context_.plan.majority(); }
+  [[nodiscard]] bool sure() const { return context_.now - sure_at_ < context_.timing.exclusion; }
   [[nodiscard]] bool may_found() const { return transmitter_.scope() >= Scope::hellos; }
 
  private:
-  void widen(Scope scope) { transmitter_.confine(std::max(scope, transmitter_.scope())); }
-  void look_at(const IdUse& use, const can::Frame& frame);
+  void widen();
+  void lapse(Nanos last_jam);
+  void on_greeting(const IdUse& use, const can::Frame& frame);
+  void look_at(const IdUse& use, const can::Event& event);
 
   Context& context_;
+  const Tip& tip_;
   Transmitter& transmitter_;
   can::Frame last_{};
   Nanos last_at_ = kLongAgo;
+  Nanos sure_at_ = kLongAgo;
+  Nanos data_until_ = kLongAgo;
+  Nanos told_at_ = kLongAgo;  // by a computer that was sure
+  Nanos alike_since_ = kLongAgo;
   Nanos busy_since_ = kNever;  // a group has been at work without a break, and has sent no snapshot that fits
+  Nanos starved_since_ = kNever;  // its greeting has been waiting for a bus
   SeatSet alike_ = 0;
+  SeatSet unlike_ = 0;
   bool reported_ = false;
 };
 

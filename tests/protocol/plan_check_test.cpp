@@ -1,0 +1,35 @@
+#include "protocol/core/services/plan_check.hpp"
+
+#include <gtest/gtest.h>
+
+#include "log_bench.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+// A sensor whose greeting waits in a mailbox, on a bus where a group is at work.
+class Greeter : public testing::Test {
+ protected:
+  int refusals_after_hearing(std::uint32_t id) {
+    PlanCheck check(node.context, node.tip, node.transmitter);
+    node.transmitter.want({Kind::snapshot}, {0x100U << can::kExtensionBits, true, true}, {});
+    for (Nanos& now = node.context.now; now < 1s; now += 1ms) {
+      node.transmitter.flush();
+      const can::Frame frame{id, false, false, 8, bytes_of(now.count())};
+      check.on_frame({Kind::data}, {now + 500us, now + 400us, frame, can::EventKind::received, 0});
+    }
+    return node.plans_refused;
+  }
+
+  LogPlan plan{3, 1};
+  LogNode node{plan, 3, nullptr};
+};
+
+TEST_F(Greeter, DoesNotBlameItsPlanWhileFramesThatOutrankItFillTheBus) {
+  EXPECT_EQ(refusals_after_hearing(0x010), 0);
+}
+
+TEST_F(Greeter, BlamesItsPlanWhenItsGuardianStopsTheGreeting) { EXPECT_EQ(refusals_after_hearing(0x200), 1); }
+
+}  // namespace
+}  // namespace kestrel::protocol::core
