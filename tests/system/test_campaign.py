@@ -105,3 +105,10 @@ def test_a_relay_that_waits_two_laps_is_not_ordered_again(kestrel, tmp_path):
     ).stdout
     assert " of 1 runs failed" in report
     assert "BROKEN agreement" not in report and "BROKEN durability" not in report
+
+
+def test_some_seeds_resume_a_changed_vehicle(kestrel, tmp_path):
+    kestrel("campaign", "--seeds", 60, "--duration", 0.1, "--no-shrink", "--out", tmp_path, status=None)
+    found = summary(tmp_path)
+    assert found["faults"]["resumed"] > 0
+    assert not [group for group in found["failures"] if group.startswith(("program", "agreement", "durab"))]

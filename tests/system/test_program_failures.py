@@ -193,3 +193,33 @@ def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
 
     delivered = flows("history", run, "--node", "Valve")
     assert min(delivered - flows("log", run)) < max(delivered)
+
+
+def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
+    kestrel, run_breaking, root, environment, tmp_path
+):
+    source = (root / "examples/signals/meter.py").read_text()
+    telling = source.replace("self.node.check_state(", "print(self.litres); self.node.check_state(")
+    telling = telling.replace("self.provisional = True", "self.provisional = True; print('provisional')")
+    (tmp_path / "meter.py").write_text(telling)
+    (tmp_path / "meter.py").chmod(0o755)
+    vehicle = kestrel("import", root / "examples/signals/coolant.dbc").stdout
+    (tmp_path / "v.toml").write_text(
+        re.sub(r'^name = "(Valve|computer-.)"', r'\g<0>\nprogram = ["./meter.py"]', vehicle, flags=re.M)
+    )
+    faults = [f'{{kind = "disk_full", node = "computer-{n}", at_ms = 100, for_ms = 110}}' for n in (2, 3)]
+    faults += [
+        f'{{kind = "crash", node = "computer-{n}", at_ms = 200, restart_after_ms = {away}}}'
+        for n, away in ((1, 300), (2, 20), (3, 20))
+    ]
+    (tmp_path / "s.toml").write_text(f"duration_s = 1.5\nfault = [{', '.join(faults)}]")
+    run_breaking({"accept-without-disks"}, tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
+
+    run = tmp_path / "run"
+    assert summary(run)["program_failures"] == []
+    logs = [(run / f"logs/{node}.log").read_text() for node in ("Valve", "computer-1", "computer-2")]
+    assert "provisional" in logs[0] and "provisional" in logs[2]
+    logged = map(json.loads, kestrel("log", run).stdout.splitlines())
+    flows = [bytes.fromhex(line["data"]) for line in logged if line.get("stream") == "Flow"]
+    litres = sum(int.from_bytes(data[:2], "little") for data in flows) / 100
+    assert [float(log.split()[-1]) for log in logs] == [pytest.approx(litres)] * 3
