@@ -19,5 +19,8 @@ With only those rules, 1 seed of 1,500 still had a message misread: its sender w
 a member. So data now stops once a node has followed no round for the time that a founding takes to gather. Its other frames go on,
 since a member that fell silent in every standstill would be removed.
 
+On six nodes, over 12 seeds, a rejoin after a cut, a pause or a crashed quorum takes as long as before. After a paused quorum it takes
+30 ms in place of 23.
+
 **Wrong guess.** A greeting that never reaches the bus was first taken for a starved one, which is no reason to blame the plan. But a
 guardian with the old tables stops it too. A frame of lower priority that passes the waiting greeting tells the two apart.

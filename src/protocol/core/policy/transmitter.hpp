@@ -119,9 +119,10 @@ class Transmitter {
     BusSet buses = 0;  // still to go on
     bool sent = false;
     bool held = false;
-    bool loaded = false;
-    bool displaced = false;  // from a mailbox, where an attempt may have begun
+    bool loaded : 1 = false;
+    bool displaced : 1 = false;  // from a mailbox, where an attempt may have begun
   };
+  static_assert(sizeof(Want) == 40, "a sensor has dozens");
   struct Mailbox {
     Nanos loaded{};
     std::uint32_t want = 0;  // its number; 0 if the mailbox is empty
