@@ -97,7 +97,7 @@ void Computer::on_own_timer(Timer timer) {
 bool Computer::deserted() const {
   const Nanos listened = context_.now - std::max(arrears_.hearing_since(), presence_.heard_a_member());
   return !membership_.member() && context_.now >= give_up_at() &&
-         listened > context_.timing.life_sign + context_.timing.overdue;
+         listened > 2 * context_.timing.life_sign + context_.timing.overdue;
 }
 
 // One that has been out of touch has missed life-signs, and must not make everybody reply at once. If it is
@@ -252,10 +252,8 @@ void Computer::on_control(const Header& header, const can::Event& event) {
     case Kind::commit:
       time_source_.on_commit(event);
       diffuser_.on_carried(event);
-      // Some era is at work, unless this is a babbler's replay.
-      if (std::exchange(last_commit_tag_[event.bus], tag_in(event.frame)) != tag_in(event.frame) &&
-          !in_touch())
-        founder_.on_commit(event.at);
+      if (arrears_.heard() == context_.now && !in_touch())
+        founder_.on_commit(event.at);  // some era is at work
       break;
     case Kind::vote:
       if (left_behind() || learner_.lag() > 1) speaker_.on_outrun();

@@ -128,7 +128,6 @@ class Computer : public Node {
   Nanos stood_back_ = kNever;    // when it first left the open round to a computer that is level
   Nanos slow_round_ = kLongAgo;  // when one last outlasted its hold-back, or followed a stall
   Nanos missed_round_ = kLongAgo;
-  std::array<RoundTag, kBusCount> last_commit_tag_{};
   Cues cues_;
   bool deferred_ = false;  // this round has already waited for a tick
   bool surprising_ = false;

@@ -338,7 +338,7 @@ void Node::on_commit(const Header& header, const can::Event& event) {
   const RoundTag tag = tag_in(event.frame);
   const bool news = learner_.page(round).commit != tag;
   const Learner::Place place = learner_.on_commit(round, tag, bus_bit(event.bus));
-  if (news) arrears_.on_round();
+  if (arrears_.is_fresh(tag) && news) arrears_.on_round();
   follow();
   review_arrears();
   clock_.on_commit(event);

@@ -107,7 +107,7 @@ bool Learner::discard_payloads() {
   return !narrowed;
 }
 
-// A commit that fits no proposal may be a replay.
+// A commit that fits no proposal may be a replay, or left over from an earlier lap of the rounds' numbers.
 void Learner::doubt_lag() {
   if (decided_) return;
   lag_ = 0;

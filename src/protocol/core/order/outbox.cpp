@@ -441,6 +441,10 @@ bool Outbox::follows_unsent(const Own& own) const {
 
 void Outbox::on_timer(Nanos round_ends) {
   for (Own& own : messages_) {
+    if (own.resend_at <= context_.now && !in_reserve(own) && follows_unsent(own))
+      own.resend_at = context_.now + context_.plan.class_of(own.rank).resend;
+  }
+  for (Own& own : messages_) {
     if (own.resend_at <= context_.now && in_reserve(own)) review_reserve(own);
     if (own.resend_at > context_.now || park(own)) continue;
     const Nanos patience = context_.plan.class_of(own.rank).resend;
@@ -449,8 +453,6 @@ void Outbox::on_timer(Nanos round_ends) {
     } else if (context_.now - advanced_ > patience &&
                (!context_.plan.urgent(own.rank) || own.resends > context_.plan.omissions)) {
       own.resend_at = context_.now + patience;  // another copy does not help while nothing is ordered
-    } else if (follows_unsent(own)) {
-      own.resend_at = context_.now + patience;
     } else {
       resend(own);
     }

@@ -45,16 +45,9 @@ void ReplayFilter::remember_older_band(CellNo cell, const can::Frame& frame, Nan
   if (sighting(cell, frame).print != print_of(frame)) remember(cell, frame, at);
 }
 
-void ReplayFilter::remember_stale(const can::Frame& frame) {
-  const std::uint32_t print = print_of(frame);
-  const auto known = std::find(stale_.begin(), stale_.end() - 1, print);
-  std::copy_backward(stale_.begin(), known, known + 1);
-  stale_.front() = print;
-}
-
 bool ReplayFilter::seen(CellNo cell, const can::Frame& frame, Nanos now) const {
   const std::uint32_t print = print_of(frame);
-  if (frame.extended && std::ranges::count(stale_, print) != 0) return true;
+  if (frame.extended && stale_.has(print)) return true;
   const Sighting& last = sighting(cell, frame);
   if (const Rank rank = plan_.rank_of_cell[cell]; plan_.urgent(rank))
     return now - last.at > shelf_life(plan_.class_of(rank)) && last.print == print;

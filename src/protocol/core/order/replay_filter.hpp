@@ -35,7 +35,7 @@ class ReplayFilter {
     const std::uint32_t print = print_of(frame);
     if (print != last.print || !plan_.urgent(plan_.rank_of_cell[cell])) last = {at, print};
   }
-  void remember_stale(const can::Frame& frame);
+  void remember_stale(const can::Frame& frame) { stale_.add(print_of(frame)); }
 
   // A message that came in the long form may have gone out short before, unheard here.
   void remember_short_form(Message message, Nanos at);
@@ -59,7 +59,7 @@ class ReplayFilter {
   const Plan& plan_;
   NodeSet senders_;
   Nanos deaf_until_ = kLongAgo;
-  std::array<std::uint32_t, 8> stale_{};  // the latest first
+  Latest<std::uint32_t, 8> stale_;
   std::span<Nanos> outranked_;
   std::span<std::uint16_t> first_;  // by rank
   std::span<Sighting> sightings_;   // one for each short identifier, and one for each cell's long frames

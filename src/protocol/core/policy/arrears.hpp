@@ -35,6 +35,8 @@ class Arrears {
   }
   // Some round has a new proposal.
   void on_proposal();
+  // Call for every commit. One that keeps coming is a babbler's, and shows no group at work.
+  bool is_fresh(RoundTag commit) { return !commits_.add(commit); }
   // Call when the learner has news of a round's end.
   void on_round();
   // It has delivered an urgent message on time.
@@ -72,6 +74,7 @@ class Arrears {
   const Learner& learner_;
   const Lines& lines_;
   std::array<Nanos, kMaxSeats> voters_{};
+  Latest<RoundTag, 4> commits_;
   Lapse lapse_;
   Lapse lull_;  // the latest, which is a lapse if a round turns out to have ended in it
   Nanos received_ = kLongAgo;

@@ -85,6 +85,12 @@ bool Asker::on_stall(BusSet buses, bool elected) {
   return asks;
 }
 
+void Asker::on_standstill() {
+  needed_ = true;
+  discarded_ = false;
+  if (learner_.lag() == 0) learner_.doubt_lag();
+}
+
 void Asker::on_advance() {
   // An error's credit lasts until the frame that it may have cost has been named.
   for (Bus& bus : buses_) {
@@ -159,7 +165,9 @@ void Asker::review() {
 // Keeps the queue in line with what is lacking. Each thing is asked for once, until the timer says again.
 void Asker::ask_slowly() {
   std::array<std::optional<Ask>, Batch::kMissingKept> wanted{};
-  if (learner_.decided()) {
+  if (learner_.lag() > Learner::kRoundsKept) {
+    // Nobody keeps that round, and its asks would only hold up the snapshot.
+  } else if (learner_.decided()) {
     // Lists come first. Once it has them it may turn out to need no payloads, or too many.
     const auto missing = learner_.batch().missing();
     const auto is_list = [&](CellNo cell) { return context_.plan.rank_of_cell[cell] == context_.plan.list; };

@@ -28,8 +28,9 @@ class Asker {
   void on_slow_ask(const Ask& heard, BusId bus);
   // The round has stalled on those buses, so an ask there delays nobody. Returns whether it has one.
   bool on_stall(BusSet buses, bool elected);
-  // So have the ballots after the first, so the round may need this voter. Its asks are then free.
-  void on_standstill() { needed_ = true; }
+  // So have the ballots after the first, so the round may need this voter. Its asks are then free, and
+  // it doubts afresh whatever it cannot verify.
+  void on_standstill();
   // It has been cut off in mid-round, which the others may have ended.
   void on_cut_off() { lacking_ = unsure_ = true; }
   void on_advance();

@@ -45,7 +45,8 @@ void Founder::on_hello(const Header& header, const can::Event& event) {
                          hello.votes() ? context_.now : std::max(context_.now, stranded_from()));
   if (context_.now < stranded_from()) return;
   if (hello.ends(tip_.id.era)) resign();
-  const bool calls = hello.standing.backs && eras_.founder(hello.standing.era) == seat;
+  const bool calls = hello.stance == Hello::Stance::follows_a_call && hello.standing.backs &&
+                     eras_.founder(hello.standing.era) == seat;
   if (calls && eras_.back(hello.standing.era, draw())) on_backed();
 }
 

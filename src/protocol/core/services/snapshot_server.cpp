@@ -24,7 +24,7 @@ void SnapshotServer::on_frame(const Header& header, const can::Event& event, boo
   const auto id = decode<Snapshot::Id>(header.fields);
   const BusSet here = bus_bit(event.bus);
   busy_until_ = event.at + (whole ? Nanos{0} : context_.timing.longest_lull());
-  if (whole) owed_since_ = kNever;
+  if (whole && header.kind == Kind::pressing_snapshot) owed_since_ = kNever;
   // Receivers take one at a time, and the lower seat's wins the bus.
   for (std::uint16_t index = 0; header.owner < context_.seat && index < words_.size(); ++index) {
     if (transmitter_.pending({Kind::snapshot, index})) asked_on_ |= here;

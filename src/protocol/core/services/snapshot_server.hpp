@@ -50,7 +50,7 @@ class SnapshotServer {
   Nanos announce_until_ = kLongAgo;
   Nanos busy_until_ = kLongAgo;
   Nanos last_asked_ = kLongAgo;
-  Nanos owed_since_ = kNever;  // nodes have kept asking, and no snapshot has got to its end
+  Nanos owed_since_ = kNever;  // nodes have kept asking, with no pressing snapshot between
   BusSet asked_on_ = 0;
 };
 
