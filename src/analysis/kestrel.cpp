@@ -32,6 +32,7 @@ Analysis analyze_kestrel(const vehicle::Vehicle& vehicle, Buses buses) {
       "A babbler, or a node whose link comes back while it is sending, counts as an omission too.",
       "A failed node's last message is relayed from one bus to the other at most once.",
       "With f = 0, the removal is of one node, and no burst on the other bus comes with it.",
+      "At most two members answer a poll within one round.",
       "Urgent classes: worst-case stuffing, and streams keep to their declared offsets and jitter.",
       "Other classes and removal: stuffing and the length of names are statistical, and no node is catching "
       "up from the log, or on a long message that began while it was away."};

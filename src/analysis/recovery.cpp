@@ -42,13 +42,13 @@ Nanos Recovery::failed_node() const {
 
 // A living owner never waits for it. But a message or the accept can end there a moment sooner, and computers
 // then send it again on the good bus. And a suspicion waits until that bus is silent or proved faulty: it may
-// still have the whole tick to carry, k errors with their repairs, a glitch and one more error.
+// still have the whole tick to carry, k + 1 errors with two other frames each, and a glitch.
 Nanos Recovery::other_bus() const {
   if (faults_.buses == Buses::one_out) return Nanos{0};
   const Nanos copies = rounds_.gap + timing_.frame + rounds_.reply(8);
   const Nanos spoiled = timing_.frame + timing_.error_frame;
   const Nanos suspicion =
-      frames_ + faults_.omissions * (spoiled + ask_and_answer()) + spoiled + 2 * timing_.frame / 3;
+      frames_ + (faults_.omissions + 1) * (spoiled + 2 * timing_.frame) + 2 * timing_.frame / 3;
   return copies + (faults_.crashes > 0 ? suspicion : Nanos{0});
 }
 

@@ -68,9 +68,7 @@ class UrgentAnalysis {
   }
 
   // These are not held back, and a poll can come just before the round without any fault.
-  [[nodiscard]] Nanos replies_to_poll() const {
-    return rounds_.worst_frame(0) + rounds_.worst_frame(0, true);
-  }
+  [[nodiscard]] Nanos replies_to_poll() const { return 2 * rounds_.worst_frame(0); }
 
   [[nodiscard]] std::vector<Term> terms_within(Nanos start, Nanos length, int rounds) const {
     Nanos frames{0};
@@ -84,7 +82,7 @@ class UrgentAnalysis {
     const auto windows = static_cast<int>((length - Nanos{1}) / timing_.window + 1);
     return {{"reaction to the submit", timing_.reaction},
             {"a slower frame on the bus", timing_.frame + slip(start)},
-            {"a life-sign and a vouch that answer a poll", replies_to_poll()},
+            {"life-signs that answer a poll", replies_to_poll()},
             {"urgent frames", frames},
             {"an earlier round", earlier_round()},
             {"accept, votes and commit", rounds_.length() - can::kIntermissionBits * timing_.bit},

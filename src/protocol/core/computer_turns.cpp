@@ -64,6 +64,7 @@ bool Computer::take_repair_turn(BusSet buses) {
     }
     return (cues_.repeat_accept & buses) != 0;
   }
+  if (speaker_.needed()) asker_.on_standstill();
   const BusSet unasked = buses & ~cues_.asked;
   cues_.asked |= buses;
   return unasked != 0 && asker_.on_stall(unasked, voter_.promised().ballot > 0);
@@ -71,7 +72,6 @@ bool Computer::take_repair_turn(BusSet buses) {
 
 void Computer::review_absence() {
   if (turns_.open() && (lines_.away() || (stalled() && speaker_.owns_ballot()))) sit_out();
-  if (speaker_.needed()) asker_.on_standstill();
   if (!speaker_.sits_out()) return;
   diffuser_.forget(kBothBuses);
   turns_.acquit();

@@ -13,7 +13,8 @@ void Turns::begin(BusSet behind) {
   opened_ = restarted_ = context_.now - context_.delay;
   for (Bus& bus : buses_) {
     bus.progress = restarted_;
-    bus.taken = bus.recalls = bus.detours = 0;
+    bus.taken = bus.recalls = 0;
+    bus.detour = {};
     if (restarted_ - bus.ended > context_.timing.hold) bus.lost = {};
     bus.drained = false;
   }
@@ -43,7 +44,7 @@ Nanos Turns::time_lost(const can::Event& event, After after) const {
     return (length < timing.error_frame ? length : timing.frame) + timing.error_frame;
   }
   // A promise that is said again is a step, but it is much shorter than a message.
-  const Nanos length = std::min(event.at - event.started, timing.frame);
+  const Nanos length = length_of(event);
   return bus.rejected && (after != After::step || length < timing.frame / 2) ? length : Nanos{0};
 }
 
@@ -57,7 +58,11 @@ void Turns::on_event(const can::Event& event, After after) {
   // The errors that keep a round's first frame off this bus count too.
   bus.lost = open_ || lost > Nanos{0} ? bus.lost + lost : Nanos{0};
   if (!open_) return;
-  bus.detours += after == After::slow_frame || after == After::repair ? 1 : 0;
+  if (after == After::step) bus.detour = {};
+  if (after == After::slow_frame || after == After::repair) bus.detour += length_of(event);
+  // Each omission can put two frames between steps, and so can a slip, a poll or a failed node.
+  if (bus.detour > 2 * (context_.plan.omissions + 1) * context_.timing.frame)
+    discredited_ |= bus_bit(event.bus);
   bus.recalls += invites(bus) ? 1 : 0;
   bus.slow_frames = after == After::slow_frame ? bus.slow_frames + 1 : 0;
   if (after != After::slow_frame && after != After::repair) bus.progress = event.at;
@@ -88,8 +93,7 @@ bool Turns::follows_silence(const can::Event& event, bool proposed) const {
                       timing.reaction + (proposed ? -timing.jitter : timing.turn);
 }
 
-// The good bus has at most k omissions. Each costs it a frame and a few more of repair, and so does each
-// failed node. There is room for a glitch as well.
+// The good bus has at most k omissions. There is room for a glitch as well.
 bool Turns::faulty(BusId index) const {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
@@ -97,8 +101,7 @@ bool Turns::faulty(BusId index) const {
   const bool failing = bus.after == After::error || bus.rejected;
   const Nanos allowed = plan.omissions * (timing.frame + timing.error_frame) + 2 * timing.frame / 3;
   return bus.lost > allowed || (failing && lines_.jammed(index)) || has_bus(discredited_, index) ||
-         lines_.babbled(index) || bus.slow_frames > kMostIntruders ||
-         bus.detours > 3 * (plan.omissions + plan.crashes + 1);
+         lines_.babbled(index) || bus.slow_frames > kMostIntruders;
 }
 
 // When a busy line has outlasted any frame, or any error frame.

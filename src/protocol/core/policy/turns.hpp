@@ -77,18 +77,20 @@ class Turns {
     Nanos ended = kLongAgo;  // its last event
     Nanos progress{};        // the last that was no detour
     Nanos lost{};            // to errors, in this round
+    Nanos detour{};          // taken by other frames since the last step
     After after = After::slow_frame;
     int reached = 0;  // turns, in this silence
     int taken = 0;
     int slow_frames = 0;  // in a row
     int recalls = 0;      // in this ballot
-
-    int detours = 0;  // frames in this round that were no steps
     bool drained = false;
     bool rejected = false;
   };
 
   static bool invites(const Bus& bus) { return bus.after == After::recall || bus.after == After::call; }
+  [[nodiscard]] Nanos length_of(const can::Event& event) const {
+    return std::min(event.at - event.started, context_.timing.frame);
+  }
   [[nodiscard]] Nanos time_lost(const can::Event& event, After after) const;
   [[nodiscard]] bool faulty(BusId index) const;
   [[nodiscard]] Nanos stuck_at(const Bus& bus, const can::Activity& line) const;
@@ -103,7 +105,7 @@ class Turns {
   Nanos not_before_ = kLongAgo;
   int suspicions_ = 0;
   BusSet heeded_ = 0;
-  BusSet discredited_ = 0;  // for this round: they began it behind, or have been stuck
+  BusSet discredited_ = 0;  // for this round: they began it behind, or have been stuck or crowded
   bool open_ = false;
 };
 
