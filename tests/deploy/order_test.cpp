@@ -165,8 +165,8 @@ class StaleList : public OneComputer {
     cell.carried = kBothBuses;
     return cell;
   }
-  std::vector<CellNo> proposed() {
-    batch_.read(to_names(proposer_.compose(0, Proposer::Extent::all, false).names), tip_.view);
+  std::vector<CellNo> proposed(Proposer::Extent extent = Proposer::Extent::all) {
+    batch_.read(to_names(proposer_.compose(0, extent, false).names), tip_.view);
     return {batch_.cells().begin(), batch_.cells().end()};
   }
 
@@ -197,6 +197,14 @@ TEST_F(StaleList, ThatNamesAPayloadWhichIsNowInDoubtIsNotProposed) {
   ASSERT_THAT(proposed(), Contains(named));
   pool_[named].credible = false;
   EXPECT_THAT(proposed(), Not(Contains(named)));
+}
+
+using Composing = StaleList;
+
+TEST_F(Composing, AnOwnerThatWouldNotDeliverNamesNoMessageOfAnyClass) {
+  hear(Plan::kLead + 1);
+  ASSERT_THAT(proposed(), Contains(pool_.cell_at(Plan::kLead + 1, 0)));
+  EXPECT_THAT(proposed(Proposer::Extent::views), testing::IsEmpty());
 }
 
 using LongStamp = OneComputer;

@@ -79,10 +79,13 @@ class Outsider : public OneComputer {
   Outsider() {
     computer_.start(context_.now);
     learner_.install({.id = {1, 5}, .view = vehicle_.all_nodes() & ~only(context_.self), .leader = 1});
+    hear_snapshot(tip_);
+  }
+  void hear_snapshot(const Tip& tip) {
     std::vector<Word> words(Snapshot::size(plan_));
-    Snapshot::write(plan_, tip_, pool_, words);
+    Snapshot::write(plan_, tip, pool_, words);
     for (std::uint16_t index = 0; index < words.size(); ++index)
-      hear(snapshot_frame(plan_, 1, {.index = index}, words[index]));
+      hear(snapshot_frame(plan_, 1, {index, static_cast<std::uint16_t>(tip.id.round)}, words[index]));
   }
   void hear(const can::Frame& frame) {
     wait(plan_.timing.frame);
@@ -100,6 +103,18 @@ class Outsider : public OneComputer {
     hear(accept.frame(plan_));
     hear(commit_frame(plan_, accept.round, commit_tag(tip_.digest, proposal.value)));
     ASSERT_EQ(computer_.marks().counts[static_cast<std::size_t>(Mark::skipped_round)], 1);
+  }
+  void skip_round_on_a_list_of(Rank rank) {
+    const CellNo list = pool_.cell_at(plan_.list, 0);
+    const Word names = pack_in(plan_, {&rank, 1}, sizeof(Word)).names.code;
+    hear(make_frame(plan_, {Kind::list, 1}, names ^ mask_of(list, false, sizeof(Word)), sizeof(Word)));
+    skip_round_that_names(plan_.list);
+  }
+  [[nodiscard]] Tip true_state() const {
+    Tip after = tip_;
+    ++after.id.round;
+    after.digest = 7;
+    return after;
   }
   bool serves() {
     hear(kFromAListener.frame(plan_, Kind::slow_ask));
@@ -120,11 +135,27 @@ TEST_F(Outsider, ServesTheStateAfterARoundWhoseNamesTheCommitHasConfirmed) {
 }
 
 TEST_F(Outsider, ServesNoStateThatRestsOnAListWhichNothingHasConfirmed) {
-  const CellNo list = pool_.cell_at(plan_.list, 0);
-  const Word names = pack_in(plan_, {&last_, 1}, sizeof(Word)).names.code;
-  hear(make_frame(plan_, {Kind::list, 1}, names ^ mask_of(list, false, sizeof(Word)), sizeof(Word)));
-  skip_round_that_names(plan_.list);
+  skip_round_on_a_list_of(last_);
   EXPECT_FALSE(serves());
+}
+
+TEST_F(Outsider, TakesASnapshotOfTheRoundThatItHasGuessed) {
+  skip_round_on_a_list_of(last_);
+  hear_snapshot(true_state());
+  EXPECT_TRUE(serves());
+}
+
+TEST_F(Outsider, TakesNoSnapshotOfARoundThatItIsSureOf) {
+  skip_round_that_names(last_);
+  const Status before = computer_.status();
+  hear_snapshot(true_state());
+  EXPECT_EQ(computer_.status().holdings, before.holdings);
+}
+
+// A correction leaves the kernel in its round, so two computers would own one ballot.
+TEST_F(Outsider, KeepsItsLeaderWhateverAGarbledListSays) {
+  skip_round_on_a_list_of(Plan::kLead);
+  EXPECT_EQ(computer_.status().leader, plan_.computers[tip_.leader]);
 }
 
 }  // namespace

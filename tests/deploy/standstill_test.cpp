@@ -2,9 +2,11 @@
 #include <numeric>
 
 #include "one_computer.hpp"
+#include "protocol/core/policy/arrears.hpp"
 #include "protocol/core/policy/asker.hpp"
 #include "protocol/core/policy/speaker.hpp"
 #include "protocol/core/policy/turns.hpp"
+#include "protocol/core/services/presence.hpp"
 
 namespace kestrel::protocol::core {
 namespace {
@@ -101,6 +103,54 @@ TEST_F(LackingVoter, AsksForItsPayloadOnceNobodyHasConfirmedACommitThatFitsNoPro
   transmitter_.cancel(Kind::slow_ask);  // as when it has been sent
   asker_.on_timer();
   EXPECT_EQ(payloads_in_a_turn(), 1);
+}
+
+// A server ignores an ask from a node that is as far as itself.
+TEST_F(LackingVoter, AsksForASnapshotAsIfItHadNotEndedARoundThatItHasGuessed) {
+  hold_a_garbled_list();
+  learner_.advance(kNever);
+  asker_.ask_for_snapshot();
+  transmitter_.flush();
+  const can::Frame frame = bench_[0].mailboxes[0][0].value();
+  EXPECT_EQ(decode<Ask>(header_of(plan_.ids[frame.base_id()], frame).fields).subject, tip_.id.round);
+}
+
+// It has been behind from the start, while the group ends round after round.
+class BehindMember : public OneComputer {
+ protected:
+  bool gives_up_amid_errors_on(BusSet buses) {
+    for (; context_.now < 5 * plan_.timing.exclusion; context_.now += plan_.timing.round) {
+      for (BusId bus = 0; bus < kBusCount; ++bus) {
+        if (has_bus(buses, bus))
+          lines_.on_error({.at = context_.now, .kind = can::EventKind::error, .bus = bus});
+        lines_.on_frame({.at = context_.now, .frame = {.data = bytes_of(context_.now.count())}, .bus = bus},
+                        true);
+      }
+      arrears_.on_frame();
+      arrears_.on_round();
+    }
+    return arrears_.too_long(Nanos{0});
+  }
+
+  Arrears arrears_{context_, learner_, lines_};
+};
+
+TEST_F(BehindMember, GivesUpInTheEndWhileOneBusIsWithinTheBound) {
+  EXPECT_TRUE(gives_up_amid_errors_on(bus_bit(0)));
+}
+
+TEST_F(BehindMember, StaysWhileNeitherIs) { EXPECT_FALSE(gives_up_amid_errors_on(kBothBuses)); }
+
+using Deserted = OneComputer;
+
+TEST_F(Deserted, ANodeThatHasAskedToBeRemovedIsNoMemberToWaitFor) {
+  constexpr NodeId kOther = 1;
+  Presence presence(context_, tip_, arena_);
+  context_.now = 1s;
+  presence.on_message(kOther, context_.now, kBothBuses, context_.now);
+  ASSERT_EQ(presence.heard_a_member(), context_.now);
+  presence.on_request(kOther, context_.now + 1ms);
+  EXPECT_LT(presence.heard_a_member(), context_.now);
 }
 
 // It has proposed in ballot 0, to no avail.

@@ -99,6 +99,14 @@ TEST_F(WindDown, RefusesAMessageWhoseFramesHaveAllExpiredUnloaded) {
   EXPECT_THAT(refused(), ElementsAre(0));
 }
 
+TEST_F(WindDown, LeavesAMessageToTheLogOnceDeliveriesHaveStopped) {
+  submit(0);
+  log_.on_excluded();
+  outbox_.wind_down();
+  log_.stop();
+  EXPECT_EQ(bench_[0].outcomes.count(0), 1);
+}
+
 class LongWindDown : public WindDown {
  protected:
   LongWindDown() : WindDown(64) {}

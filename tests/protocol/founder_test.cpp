@@ -32,10 +32,11 @@ struct StalledVoter : testing::Test {
     hear(0, true, kAsked);
   }
   void hear(Seat seat, bool votes, Nanos at) {
+    hear(seat, {.standing = {.era = 1}, .stance = votes ? Hello::Stance::votes : Hello::Stance::waits}, at);
+  }
+  void hear(Seat seat, const Hello& hello, Nanos at) {
     node.context.now = at;
-    const can::Frame frame =
-        Hello{.standing = {.era = 1}, .stance = votes ? Hello::Stance::votes : Hello::Stance::waits}.frame(
-            plan, seat);
+    const can::Frame frame = hello.frame(plan, seat);
     founder.on_hello(header_of(plan.ids[frame.base_id()], frame), {.at = at, .frame = frame});
   }
   // Seat 2's frames fail on bus a, and bus b works.
@@ -90,6 +91,43 @@ TEST_F(StalledVoter, TakesAnAskInARoundForASignOfAVoter) {
 TEST_F(StalledVoter, DoesNotIfItsSenderHasSaidThatItHasNoVote) {
   founder.on_ask(1, kAsked + plan.timing.retry);
   EXPECT_TRUE(resigns_by(kAsked + plan.timing.retry));
+}
+
+TEST_F(StalledVoter, WaitsForAHelloThatASingleErrorMayHaveHidden) {
+  const Nanos error = kAsked + plan.timing.retry;
+  node.lines.on_error({.at = error, .kind = can::EventKind::error});
+  EXPECT_FALSE(resigns_by(error + plan.timing.retry / 4));
+  EXPECT_TRUE(resigns_by(error + plan.timing.retry / 2));
+}
+
+TEST_F(StalledVoter, ListensForAWholeHelloPeriodAfterABurst) {
+  for (int error = 0; error <= plan.omissions; ++error)
+    node.lines.on_error({.at = kAsked + error * plan.timing.frame, .kind = can::EventKind::error});
+  EXPECT_FALSE(resigns_by(kAsked + plan.timing.hello));
+  hear(1, false, kAsked + plan.timing.hello);
+  EXPECT_TRUE(resigns_by(kAsked + 2 * plan.timing.hello));
+}
+
+TEST_F(StalledVoter, ListensForAWholeHelloPeriodAfterTheMissingVotersLastPromise) {
+  founder.on_promise(2, kAsked);
+  EXPECT_FALSE(resigns_by(kAsked + plan.timing.hello));
+  hear(1, false, kAsked + plan.timing.hello);
+  EXPECT_TRUE(resigns_by(kAsked + 2 * plan.timing.hello));
+}
+
+TEST_F(StalledVoter, ListensForAWholeHelloPeriodAfterItsOwnStart) {
+  founder.start();
+  EXPECT_FALSE(resigns_by(kAsked + plan.timing.hello));
+  hear(1, false, kAsked + plan.timing.hello);
+  EXPECT_TRUE(resigns_by(kAsked + 2 * plan.timing.hello));
+}
+
+TEST_F(StalledVoter, ResignsForOneThatFollowsACallOnlyIfThatIsForALaterEra) {
+  node.tip.id.era = 1;
+  hear(1, {.standing = {.era = 1}, .stance = Hello::Stance::follows_a_call}, kAsked);
+  EXPECT_FALSE(founder.resigned());
+  hear(1, {.standing = {.era = 2}, .stance = Hello::Stance::follows_a_call}, kAsked);
+  EXPECT_TRUE(founder.resigned());
 }
 
 }  // namespace

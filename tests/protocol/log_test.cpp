@@ -109,8 +109,8 @@ TEST(Accept, IsInTimeOnAFullBusWhenOnlyOneOfTheDisksThatAreLeftHasTheMessage) {
   EXPECT_LE(longest, 50ms);
 }
 
-TEST(Accept, WaitsForWhatWasOrderedBeforeButIsNotMadeLateByIt) {
-  LogBench bench(3, 1);
+// The sensor's message is ordered just after an entry that only one disk will have.
+void order_above_a_hole(LogBench& bench) {
   bench.run(100ms);
   bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
   bench[0].store->inject(disk::DiskFault::failing_sync);
@@ -119,10 +119,39 @@ TEST(Accept, WaitsForWhatWasOrderedBeforeButIsNotMadeLateByIt) {
   bench.skip(1);
   bench[kSensor].log.on_launched(kSensor, 0);
   bench.order(kSensor);
+}
+
+TEST(Accept, WaitsForWhatWasOrderedBeforeButIsNotMadeLateByIt) {
+  LogBench bench(3, 1);
+  order_above_a_hole(bench);
   bench.run(41ms);
   EXPECT_TRUE(bench[kSensor].outcomes.empty());
   bench.run(2ms);
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
+TEST(Accept, WaitsAsLongAsItTakesForWhatWasOrderedBeforeOnceTheSenderIsExcluded) {
+  LogBench bench(3, 1);
+  order_above_a_hole(bench);
+  bench[kSensor].log.on_excluded();
+  bench.run(200ms);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty());
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  bench.run(1s);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
+TEST(Accept, DoesNotComeAboveAnEntryThatOneDiskHadWhenTheEraEndedHoweverManyErasFollow) {
+  for (const int eras : {1, 2}) {
+    LogBench bench(3, 1);
+    order_above_a_hole(bench);
+    for (int era = 0; era < eras; ++era) {
+      bench.begin_era();
+      bench.run(20ms);
+    }
+    bench.run(2s);
+    EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::unknown) << eras;
+  }
 }
 
 TEST(Accept, DoesNotComeForAMessageOnOneDiskWhenLaterOnesAreSafe) {
@@ -238,6 +267,24 @@ TEST(Outcome, IsUnknownIfNoDiskHoldsWhatTheSenderMissed) {
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::unknown);
 }
 
+TEST(Outcome, IsNotGivenUpOnTheWordOfAMinorityOfDisks) {
+  LogBench bench(3, 1);
+  bench.fault = [&](NodeId node, const can::Frame& frame) {
+    return node == 0 && is_parcel_kind(bench.kind_of(frame)) ? 0 : 1;
+  };
+  bench[kSensor].log.on_launched(kSensor, 0);
+  for (const NodeId node : {NodeId{0}, kSensor}) bench[node].follows = false;
+  bench.order(kSensor);
+  bench[kSensor].log.on_excluded();
+  for (const NodeId node : {NodeId{0}, kSensor}) bench.skip(node);
+  bench.set_view(only(0));
+  bench.run(2s);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty());
+  bench.set_view(kComputers);
+  bench.run(2s);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
 // The sensor delivers its first message, misses the round of its second, and its third is never ordered.
 void expect_outcomes_across_an_era(LogBench& bench, Nanos within) {
   LogNode& sensor = bench[kSensor];
@@ -297,6 +344,28 @@ TEST(Outcome, IsUnknownAboveAHoleInAnEraThatHasEnded) {
   bench.run(2s);
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
   EXPECT_EQ(outcome(bench[kSensor], 1).word, Outcome::unknown);
+}
+
+TEST(Outcome, OfARunIsNotAcceptedAboveAHoleInAnEraThatHasEnded) {
+  LogBench bench(3, 1);
+  LogNode& sensor = bench[kSensor];
+  Receipts receipts(sensor.context, sensor.arena);
+  receipts.begin_era(1);
+  const Entry entry{{}, kSensor, 8};
+  // More than it has receipts for, from position 1 on.
+  for (Serial serial = 0; serial < 1000; ++serial) {
+    receipts.add(kSensor, serial);
+    receipts.on_delivered(serial + 1, {&entry, 1});
+  }
+  receipts.begin_era(2);
+  Page page{.from = 1, .next = 2, .count = 1};
+  page.positions[0] = 1;
+  page.entries[0] = entry;
+  for (const Position first : {1, 0}) {
+    page.synced = {first, 2};
+    for (const Seat seat : {0, 1}) receipts.on_outcomes(seat, page);
+    EXPECT_EQ(sensor.outcomes.size(), first == 0 ? 1 : 0);
+  }
 }
 
 TEST(Outcome, OfThePresentEraIsSearchedForBeforeThatOfOneThatHasEnded) {

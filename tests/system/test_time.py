@@ -71,3 +71,19 @@ def test_the_analysis_counts_time_frames_only_where_they_are_sent(kestrel, root,
         streams = json.loads(kestrel("analyze", vehicle, "--json", status=None).stdout)["streams"]
         slowest[source] = max(stream["worst_us"] for stream in streams)
     assert slowest["pulse"] < slowest["bus"]
+
+
+LONE_COMPUTER = """name = "lone"
+bitrate = 1_000_000
+bound = {omissions = 2, window_ms = 10, crashes = 0}
+classes = {control = 10}
+node = [{name = "computer", role = "computer"}, {name = "sensor", role = "device"}]
+stream = [{name = "reading", sender = "sensor", class = "control", bytes = 8, period_ms = 100, offset_ms = 50}]
+"""
+
+
+def test_time_counts_from_the_first_view_although_a_lone_computer_hears_no_vote(kestrel, tmp_path):
+    (tmp_path / "vehicle.toml").write_text(LONE_COMPUTER)
+    kestrel("run", tmp_path / "vehicle.toml", "--duration", 0.1, "--in-process", "--out", tmp_path / "run")
+    events = map(json.loads, kestrel("history", tmp_path / "run").stdout.splitlines())
+    assert [event["t"] for event in events if event["ev"] == "submit"] == [pytest.approx(50_000, abs=100)]

@@ -162,6 +162,7 @@ void Computer::propose() {
                      : proposer_.compose(voter_.promised().ballot, extent, time_source_.on_compose()));
   learner_.on_accept(Accept::of(learner_.open_round(), tip().digest, proposal), 0);
   asker_.on_accept(true);
+  clock_.on_vote({.at = context_.now});  // a lone computer's own vote decides
   considered_ = proposal;
   turns_.restart();
   diffuse(proposal);

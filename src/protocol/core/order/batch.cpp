@@ -32,7 +32,8 @@ void Batch::add(Names names, NodeSet view, bool from_list) {
     const ChannelPlan& channel = plan_.channels[rank];
     switch (channel.role) {
       case Role::lead:
-        ++lead_;
+        // Only a garbled list names it, and a node that skips a round must still know who owns each ballot.
+        if (!from_list) ++lead_;
         break;
       case Role::stream:
         take(rank);
