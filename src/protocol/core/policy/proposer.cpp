@@ -181,7 +181,8 @@ Value Proposer::compose(Ballot ballot, Extent extent, bool claims_clock) {
   const bool removing = extent == Extent::backlog && detector_.suspects() != 0;
   const bool lean = extent == Extent::views || removing || (ballot > 0 && urgent_waiting());
   heed_objection();
-  if ((lean && listed_toggles_ == 0) || voter_lags_ || !lists_intact() ||
+  // Lists that change the view may name messages too.
+  if (extent == Extent::views || (lean && listed_toggles_ == 0) || voter_lags_ || !lists_intact() ||
       prompt_lists_ >> unopposed_lists() != 0)
     forget_lists();
   for (;;) {
