@@ -207,6 +207,21 @@ TEST_F(Composing, AnOwnerThatWouldNotDeliverNamesNoMessageOfAnyClass) {
   EXPECT_THAT(proposed(Proposer::Extent::views), testing::IsEmpty());
 }
 
+using UrgentFrame = OneComputer;
+
+TEST_F(UrgentFrame, MayBeRepeatedAtOnceButIsAReplayOnceItsStampCannotBeTrue) {
+  constexpr Rank kUrgent = Plan::kLead + 1;
+  ReplayFilter replays(plan_, vehicle_.all_nodes(), arena_);
+  const CellNo cell = pool_.cell_at(kUrgent, 0);
+  const can::Frame frame = long_frame(plan_, {cell}, Kind::data);
+  const Nanos fresh_until = shelf_life(plan_.class_of(kUrgent));
+  for (const Nanos at : {Nanos{0}, fresh_until}) {
+    EXPECT_FALSE(replays.seen(cell, frame, at));
+    replays.remember(cell, frame, at);
+  }
+  EXPECT_TRUE(replays.seen(cell, frame, fresh_until + 1ns));
+}
+
 using LongStamp = OneComputer;
 
 // A fragile prefix spoils a whole run of stamps, so every cell is tried with every value of the top bits.

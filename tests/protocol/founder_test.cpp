@@ -123,5 +123,12 @@ TEST_F(StalledVoter, ResignsForOneThatFollowsACallOnlyIfThatIsForALaterEra) {
   EXPECT_TRUE(founder.resigned());
 }
 
+TEST_F(StalledVoter, DoesNotWaitForErrorsOnABusWhereOtherFramesGetThrough) {
+  const Nanos error = kAsked + plan.timing.retry;
+  node.lines.on_frame({.at = error - plan.timing.frame}, false);
+  node.lines.on_error({.at = error, .kind = can::EventKind::error});
+  EXPECT_TRUE(resigns_by(error));
+}
+
 }  // namespace
 }  // namespace kestrel::protocol::core

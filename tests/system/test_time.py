@@ -78,7 +78,7 @@ bitrate = 1_000_000
 bound = {omissions = 2, window_ms = 10, crashes = 0}
 classes = {control = 10}
 node = [{name = "computer", role = "computer"}, {name = "sensor", role = "device"}]
-stream = [{name = "reading", sender = "sensor", class = "control", bytes = 8, period_ms = 100, offset_ms = 50}]
+stream = [{name = "value", sender = "sensor", class = "control", bytes = 8, period_ms = 100, offset_ms = 50}]
 """
 
 

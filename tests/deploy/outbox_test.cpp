@@ -1,4 +1,5 @@
-// Before a stop, a sender refuses exactly what no round can ever order.
+// What a sender does with frames that have not gone out: when it repeats later ones, and what it refuses
+// before a stop.
 #include <gmock/gmock.h>
 
 #include "one_computer.hpp"
@@ -11,7 +12,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 // No frame enters a mailbox until the test says so.
-class WindDown : public OneComputer {
+class Sender : public OneComputer {
  protected:
   static vehicle::Vehicle with_a_stream_of(int bytes) {
     vehicle::Vehicle vehicle = kestrel_9();
@@ -22,7 +23,7 @@ class WindDown : public OneComputer {
     stream.period = 1s;
     return vehicle;
   }
-  explicit WindDown(int bytes = 8) : OneComputer(with_a_stream_of(bytes)) {
+  explicit Sender(int bytes = 8) : OneComputer(with_a_stream_of(bytes)) {
     log_.on_admitted(0);
     outbox_.open();
   }
@@ -33,6 +34,19 @@ class WindDown : public OneComputer {
     for (; const auto expired = transmitter_.take_expired(); ++count)
       outbox_.on_expired(expired->tag.index, expired->loaded);
     ASSERT_GT(count, 0);
+  }
+  // Bus a carries the stream's frame that is so far ahead.
+  void carry(int frame) {
+    const CellNo cell = pool_.cell_at(rank_, frame);
+    ASSERT_TRUE(sends(frame));
+    transmitter_.cancel({Kind::data, cell});
+    outbox_.on_carried(cell, {.at = context_.now});
+  }
+  // Rounds order none of its messages, until a resend is due.
+  void be_passed_over() {
+    context_.now += plan_.class_of(rank_).resend;
+    outbox_.on_advance(Outbox::Counters::current);
+    outbox_.on_timer(context_.now);
   }
   // Keeps its messages out of the mailboxes from now on.
   void crowd_out() {
@@ -57,6 +71,21 @@ class WindDown : public OneComputer {
   Outbox outbox_{context_, pool_, replays_, thrift_, transmitter_, clock_, log_, arena_};
   Rank rank_ = plan_.rank_of_stream.back();
 };
+
+// Its copies could use up what the guardian allows the stream.
+TEST_F(Sender, RepeatsNoMessageWhileAnEarlierOneHasNotGoneOut) {
+  submit(0);
+  submit(1);
+  carry(1);
+  be_passed_over();
+  EXPECT_FALSE(sends(1));
+  carry(0);
+  pool_.consume(rank_);
+  be_passed_over();
+  EXPECT_TRUE(sends(0)) << "it is the stream's next by now";
+}
+
+using WindDown = Sender;
 
 TEST_F(WindDown, RefusesWhatHasNeverBeenInAMailboxAndWhateverIsSubmittedLater) {
   submit(0);
@@ -107,17 +136,11 @@ TEST_F(WindDown, LeavesAMessageToTheLogOnceDeliveriesHaveStopped) {
   EXPECT_EQ(bench_[0].outcomes.count(0), 1);
 }
 
-class LongWindDown : public WindDown {
+class LongWindDown : public Sender {
  protected:
-  LongWindDown() : WindDown(64) {}
-  // Bus a carries the next so many parts.
-  void carry(int parts) {
-    for (int part = 0; part < parts; ++part) {
-      const CellNo cell = pool_.cell_at(rank_, part);
-      ASSERT_TRUE(sends(part));
-      transmitter_.cancel({Kind::data, cell});
-      outbox_.on_carried(cell, {.at = context_.now});
-    }
+  LongWindDown() : Sender(64) {}
+  void carry_parts(int count) {
+    for (int part = 0; part < count; ++part) carry(part);
   }
 
   int parts_ = plan_.channels[rank_].parts;
@@ -125,7 +148,7 @@ class LongWindDown : public WindDown {
 
 TEST_F(LongWindDown, RefusesAMessageOnceIfAnyPartHasNeverBeenInAMailbox) {
   submit(0);
-  carry(parts_ - 1);
+  carry_parts(parts_ - 1);
   outbox_.wind_down();
   EXPECT_THAT(refused(), ElementsAre(0));
   EXPECT_TRUE(transmitter_.empty());
@@ -134,7 +157,7 @@ TEST_F(LongWindDown, RefusesAMessageOnceIfAnyPartHasNeverBeenInAMailbox) {
 
 TEST_F(LongWindDown, KeepsAMessageWhoseLastPartHasBeenInOne) {
   submit(0);
-  carry(parts_ - 1);
+  carry_parts(parts_ - 1);
   transmitter_.flush();
   submit(1);
   outbox_.wind_down();
@@ -144,7 +167,7 @@ TEST_F(LongWindDown, KeepsAMessageWhoseLastPartHasBeenInOne) {
 
 TEST_F(LongWindDown, KeepsAMessageOfWhichAPartIsWaitingToBeSentAgain) {
   submit(0);
-  carry(parts_);
+  carry_parts(parts_);
   outbox_.repeat(pool_.cell_at(rank_, 0));
   outbox_.wind_down();
   EXPECT_THAT(refused(), IsEmpty());
