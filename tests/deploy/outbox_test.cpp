@@ -80,9 +80,9 @@ TEST_F(Sender, RepeatsNoMessageWhileAnEarlierOneHasNotGoneOut) {
   be_passed_over();
   EXPECT_FALSE(sends(1));
   carry(0);
-  pool_.consume(rank_);
   be_passed_over();
-  EXPECT_TRUE(sends(0)) << "it is the stream's next by now";
+  EXPECT_TRUE(sends(0));
+  EXPECT_TRUE(sends(1));
 }
 
 using WindDown = Sender;

@@ -123,6 +123,16 @@ TEST_F(StalledVoter, ResignsForOneThatFollowsACallOnlyIfThatIsForALaterEra) {
   EXPECT_TRUE(founder.resigned());
 }
 
+TEST_F(StalledVoter, BacksNoCallThatItsFounderHasGivenUp) {
+  node.tip.id.era = 1;
+  const Standing call{.era = 2, .backs = true};
+  ASSERT_EQ(eras.founder(call.era), 1);
+  hear(1, {.standing = call, .stance = Hello::Stance::waits}, kAsked);
+  EXPECT_TRUE(voter.votes());
+  hear(1, {.standing = call, .stance = Hello::Stance::follows_a_call}, kAsked);
+  EXPECT_EQ(eras.standing().era, call.era);
+}
+
 TEST_F(StalledVoter, DoesNotWaitForErrorsOnABusWhereOtherFramesGetThrough) {
   const Nanos error = kAsked + plan.timing.retry;
   node.lines.on_frame({.at = error - plan.timing.frame}, false);

@@ -177,6 +177,7 @@ void Player::replay(const Command& command) {
   for (int sent = 0; sent < command.times(); ++sent) {
     for_each_node(buses_of(command), [&](BusId bus) { wire.load(kGuest, bus, 0, frame); });
     run_until([&] { return !contains(wire.holding(), kGuest); });
+    for (const std::string& gap : command.option("gap_ms")) simulation_->advance(std::stoi(gap) * 1ms);
   }
   wire.power_off(kGuest);
 }
