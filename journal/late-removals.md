@@ -1,5 +1,7 @@
 # Late removals
 
+[Polls by a majority](polls-by-a-majority.md) has since replaced many of these rules.
+
 **Problem.** In 31 of 2,000 campaign seeds a failed node stayed in a view for longer than promised. We read the frames of
 each, and gave every cause that recurred a rule.
 

@@ -42,11 +42,13 @@ StreamBound removal_bound(const Rounds& rounds, Faults faults) {
   const Nanos with_burst =
       bursts ? queued(contenders, timing, poll) + timing.burst + queued(contenders, timing, round) : to_view;
 
-  // A computer that missed the node's last message can take a repeat for a sign of life, or vouch for it. One
-  // that heard it polls on time, unless it fails too.
-  const bool misled = faults.crashes > 0;
-  const int place = two_buses || misled || faults.omissions > 0 ? plan.seats() - 1 : 0;
-  const Nanos repeat = timing.round_period + timing.round + (two_buses ? timing.life_sign : Nanos{0});
+  // A computer that missed the node's last message can take a repeat for a sign of life. One that heard it
+  // polls on time, unless it fails too, or the repeat came on the other bus and earned a vouch. If the
+  // voucher then fails, the others have rested for a period.
+  const bool misled = two_buses || faults.crashes > 0;
+  const int place = misled || faults.omissions > 0 ? plan.seats() - 1 : 0;
+  const Nanos repeat =
+      timing.round_period + timing.round + (two_buses && faults.crashes > 0 ? timing.life_sign : Nanos{0});
   const std::vector<Term> terms{
       {"a stalled node's last frames", timing.watchdog + timing.frame},
       {"a repeat of its last message, or a vouch", misled ? repeat : Nanos{0}},

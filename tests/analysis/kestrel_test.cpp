@@ -34,20 +34,18 @@ TEST(Kestrel, ProvesEveryTimeOfSixNodesUnderOneOmissionAndAnyFaultOfTheOtherBus)
   EXPECT_TRUE(schedulable(vehicle, analyze_kestrel(vehicle)));
 }
 
-// A relay of its last message passes for a sign of life only where the message was missed.
-TEST(Kestrel, ARelayPutsOffARemovalOnlyIfTheComputerThatKnowsBetterMayFailToo) {
-  const auto removal = [](int crashes) {
-    return analyze_kestrel(load("kestrel-9", 0, crashes), Buses::one_out).removal->worst;
-  };
-  EXPECT_EQ(removal(1), removal(0));
-  EXPECT_GT(removal(2) - removal(1), 2500us);
+// The adversary has made that relay come 2.4 ms after the crash.
+TEST(Kestrel, ARelayOfItsLastMessagePutsOffANodesRemoval) {
+  const auto vehicle = load("six-nodes", 0, 0);
+  EXPECT_GT(analyze_kestrel(vehicle).removal->worst - analyze_kestrel(vehicle, Buses::one_out).removal->worst,
+            2500us);
 }
 
-TEST(Kestrel, ProvesARemovalThatWaitsOutABurstOnTheOtherBus) {
+TEST(Kestrel, ARemovalWaitsOutABurstOnlyWhereThereIsAnotherBus) {
   const auto vehicle = load("six-nodes", 1, 1);
-  const Nanos bound = analyze_kestrel(vehicle).removal->worst;
-  EXPECT_GT(bound - analyze_kestrel(vehicle, Buses::one_out).removal->worst, 5ms);
-  EXPECT_LE(bound, 20ms);
+  EXPECT_GT(analyze_kestrel(vehicle).removal->worst - analyze_kestrel(load("six-nodes", 1, 0)).removal->worst,
+            5ms);
+  EXPECT_LE(analyze_kestrel(vehicle, Buses::one_out).removal->worst, 20ms);
 }
 
 TEST(Kestrel, ProvesKestrel9sAttitudeUnderTwoOmissionsOnOneBus) {

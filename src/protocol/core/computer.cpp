@@ -168,11 +168,12 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const bool relayed = wanted_kind_ == Kind::answer || diffuser_.relaying(number, event.bus);
   diffuser_.on_carried({Kind::answer, number}, event.bus);
   if (channel.role != Role::stream) {
-    if (channel.role == Role::member) presence_.on_request(channel.node, event.at);
-    if (channel.role == Role::member && !relayed) presence_.on_outsider(channel.node, event);
-    // A node that reaches no majority is neither admitted nor helped across.
-    if (channel.role == Role::member && cell.carried == bus_bit(event.bus) && presence_.minor(event.bus))
-      cell.credible &= contains(tip().view, channel.node);
+    if (channel.role == Role::member) {
+      presence_.on_request(channel.node, event, relayed);
+      // A node that reaches no majority is neither admitted nor helped across.
+      if (cell.carried == bus_bit(event.bus) && presence_.shuts_out(event.bus))
+        cell.credible &= contains(tip().view, channel.node);
+    }
     if (news && channel.role == Role::list) diffuser_.withdraw_relays(number);
     const bool gathered = tip().view != 0 || proposer_.toggles() == all_nodes(plan);
     if (gathered && leads()) proposer_.write_lists();
@@ -195,7 +196,8 @@ void Computer::after_message(CellNo number, Novelty novelty, const can::Event& e
   const bool shows_life = !answer && cell.waiting() &&
                           (cell.credible || !event.frame.extended || !tip().known()) && (news || !relayed);
   // Any computer may repeat an urgent message, but only once it has heard it.
-  const bool first_hand = !relayed && (news || !plan.urgent(rank) || event.started < cell.arrived());
+  const bool first_hand = !relayed && event.kind == can::EventKind::received &&
+                          (news || !plan.urgent(rank) || event.started < cell.arrived());
   const BusSet own_buses = thrift_.applies(channel.class_index) ? kBothBuses : bus_bit(event.bus);
   if (shows_life)
     presence_.on_message(channel.node, cell.arrived(), first_hand ? own_buses : 0,

@@ -72,7 +72,6 @@ class Computer : public Node {
   void propose();
   void consider_proposal() override;
   void diffuse(const Proposal& proposal);
-  [[nodiscard]] bool objects_to(const Proposal& proposal) const;
   [[nodiscard]] bool would_go_unheard(bool commit) const;
   [[nodiscard]] Nanos next_tick(const Tick& tick, Nanos from) const;
   [[nodiscard]] Nanos clear_of_ticks() const;

@@ -168,11 +168,6 @@ void Computer::propose() {
   diffuse(proposal);
 }
 
-// A leader that reaches no majority can lead through a bridge, and would never remove itself.
-bool Computer::objects_to(const Proposal& proposal) const {
-  return proposal.ballot == 0 && contains(detector_.condemned(), context_.plan.computers[tip().leader]);
-}
-
 void Computer::consider_proposal() {
   if (learner_.open_page().accept) log_last_round();
   review_absence();
@@ -181,15 +176,9 @@ void Computer::consider_proposal() {
     considered_ = learner_.proposal();
     const bool later = !voter_.latest() || considered_->ballot > voter_.latest()->ballot;
     if (later) {
-      // It withholds its vote by promising the next ballot, whose owner may yet be bound to this proposal.
-      const bool objects = objects_to(*considered_);
       open_round();
-      if (objects && voter_.promised().ballot == 0) {
-        speaker_.object();
-        turns_.on_suspicion();
-      }
       voter_.on_proposal(*considered_);
-      if (!objects) diffuse(*considered_);
+      diffuse(*considered_);
     }
   }
   if (!voter_.decision() || learner_.decided()) return;

@@ -95,11 +95,6 @@ Ballot Speaker::ballot_after(Ballot ballot) const {
   return std::min(ballot, kMostBallots - 2);
 }
 
-void Speaker::object() {
-  voter_.promise(ballot_after(0));
-  context_.marks.hit(Mark::suspicion);
-}
-
 // It moves on only from a ballot that had its chance, so ballots do not climb while there is no quorum.
 void Speaker::suspect() {
   const Ballot own = voter_.promised().ballot;

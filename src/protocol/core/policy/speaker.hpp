@@ -37,8 +37,6 @@ class Speaker {
   void on_unaware(BusId bus);
   // The ballot that it has promised has gone quiet.
   void suspect();
-  // It will not vote for the leader's proposal.
-  void object();
   // It has been away, and what it has to say could only hold up the others. Within the bound they are a
   // majority, so it leaves the round to them, and only votes. Returns whether that is a change.
   bool sit_out() { return std::exchange(part_, std::max(part_, Part::sits_out)) == Part::usual; }

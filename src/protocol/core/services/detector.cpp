@@ -3,12 +3,6 @@
 #include "protocol/core/codec/group_frames.hpp"
 
 namespace kestrel::protocol::core {
-namespace {
-
-// After so many on a bus, a member has had its chance, and every computer says where it stands.
-constexpr int kPollsBeforeStand = 2;
-
-}  // namespace
 
 Detector::Detector(Context& context, const Tip& tip, const Lines& lines, Presence& presence,
                    Transmitter& transmitter, Arena& arena)
@@ -35,7 +29,6 @@ void Detector::clear(NodeSet nodes) {
       nodes, [&](NodeId node) { cases_[node] = {.cleared = context_.now, .vouched = cases_[node].vouched}; });
   suspects_ &= ~nodes;
   for (Poll& poll : last_poll_) poll.nodes &= ~nodes;
-  for (Poll& poll : sent_) poll.nodes &= ~nodes;
   for (NodeSet& accused : accused_) accused &= ~nodes;
   condemned_ &= ~nodes;
 }
@@ -44,16 +37,15 @@ void Detector::clear(NodeSet nodes) {
 void Detector::on_poll(Seat from, const can::Event& event) {
   const Timing& timing = context_.timing;
   if (context_.stale()) return;
-  if (event.kind == can::EventKind::sent) {
-    sent_[event.bus] = {named_in(event.frame), event.at};
-    owes_poll_ &= ~bus_bit(event.bus);
-  }
+  // After a pause, its sender may have missed the others' polls.
+  const bool anew = event.started - std::exchange(polled_at_[event.bus], event.at) >= timing.repoll / 2;
   const Nanos to_reply = std::max(timing.reaction - timing.jitter, timing.first_turn);
   NodeSet named = 0;
   for_each_node(named_in(event.frame) & tip_.view & ~only(context_.self), [&](NodeId node) {
     Case& one = cases_[node];
     if (event.started < one.cleared + timing.turn) return;  // it was too late to withdraw
     named |= only(node);
+    one.pollers[event.bus] = (anew ? 0 : one.pollers[event.bus]) | seat_bit(from);
     if (!contains(accused_[0] | accused_[1], node)) one.opened = event.at;
     if (event.started >= one.counted[event.bus] + to_reply && !polled_enough(node, event.bus)) {
       one.counted[event.bus] = event.at;
@@ -62,42 +54,32 @@ void Detector::on_poll(Seat from, const can::Event& event) {
   });
   accused_[event.bus] |= named;
   last_poll_[from] = {named, event.at};
-  const NodeSet silent = had_their_chance(named, event.bus);
-  presence_.on_silent(silent, event.bus);
-  // A member that two computers miss has had its chance too.
-  NodeSet seconded = 0;
-  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-    seconded |= seat != from ? last_poll_[seat].nodes & named : 0;
-  if (from != context_.seat) take_a_stand(silent | seconded, event.bus);
-}
-
-NodeSet Detector::had_their_chance(NodeSet nodes, BusId bus) const {
-  for_each_node(nodes, [&](NodeId node) {
-    nodes &= cases_[node].polls[bus] < kPollsBeforeStand ? ~only(node) : nodes;
-  });
-  return nodes;
-}
-
-// It joins in the polls for those that it misses too, and vouches for those that it hears on the other bus.
-void Detector::take_a_stand(NodeSet nodes, BusId bus) {
-  if (nodes == 0) return;
-  const NodeSet missed = missing(nodes);
-  for (BusId each = 0; each < kBusCount; ++each) {
-    const bool lately = context_.now - sent_[each].at < context_.timing.repoll;
-    if ((missed & ~(lately ? sent_[each].nodes : 0)) != 0) owes_poll_ |= bus_bit(each);
-  }
-  const NodeSet bridged = presence_.overdue(tip_.view, bus) & ~missing(tip_.view, other_bus(bus));
-  if ((nodes & bridged) == 0) return;
+  if (from == context_.seat) vouches_for_ &= ~named;
+  presence_.on_silent(had_their_chance(named, event.bus), event.bus);
+  const NodeSet bridged = presence_.overdue(tip_.view, event.bus) & ~missing(tip_.view, other_bus(event.bus));
+  if (from == context_.seat || had_their_chance(named & bridged, event.bus) == 0) return;
   context_.marks.hit(Mark::vouch);
-  transmitter_.want({Kind::vouch, bus}, roll_frame(context_.plan, {Kind::vouch, context_.seat}, bridged),
-                    {.expires = context_.now + context_.timing.round_period, .buses = bus_bit(bus)});
+  vouches_for_ |= bridged;
+  transmitter_.want({Kind::vouch, event.bus},
+                    roll_frame(context_.plan, {Kind::vouch, context_.seat}, bridged),
+                    {.expires = context_.now + timing.round_period, .buses = bus_bit(event.bus)});
+}
+
+// Two polls have gone there without a reply, so every computer says where it stands.
+NodeSet Detector::had_their_chance(NodeSet nodes, BusId bus) const {
+  NodeSet found = 0;
+  for_each_node(nodes, [&](NodeId node) {
+    const Case& one = cases_[node];
+    found |= one.polls[bus] >= 2 || std::popcount(one.pollers[bus]) >= 2 ? only(node) : 0;
+  });
+  return found;
 }
 
 // The voucher times those members, and polls them if they fail. Whoever cannot hear them rests for a period.
 void Detector::on_vouch(const can::Event& event) {
   const NodeSet nodes = named_in(event.frame) & tip_.view;
   transmitter_.cancel({Kind::vouch, event.bus});
-  for_each_node(presence_.overdue(presence_.overdue(nodes, 0), 1),
+  for_each_node(presence_.overdue(presence_.overdue(nodes & ~vouches_for_, 0), 1),
                 [&](NodeId node) { cases_[node].vouched = event.at; });
   clear(nodes);
 }
@@ -221,11 +203,19 @@ bool Detector::polls_on(BusId bus) const {
   return short_of_polls && !yields;
 }
 
+// It polls once for those that it misses too, unless a majority has done so on that bus.
+bool Detector::joins_in(BusId bus) const {
+  bool needed = false;
+  for_each_node(had_their_chance(suspects_, 0) | had_their_chance(suspects_, 1), [&](NodeId node) {
+    const SeatSet pollers = cases_[node].pollers[bus];
+    needed |= (pollers & seat_bit(context_.seat)) == 0 && std::popcount(pollers) < context_.plan.majority();
+  });
+  return needed;
+}
+
 void Detector::send_poll(BusId bus, bool due) {
   const Tag tag{Kind::poll, bus};
-  if (suspects_ == 0) owes_poll_ = 0;
-  if (lines_.down(bus) || !(due || has_bus(owes_poll_, bus) || polls_on(bus)))
-    return transmitter_.cancel(tag);
+  if (lines_.down(bus) || !(due || joins_in(bus) || polls_on(bus))) return transmitter_.cancel(tag);
   // Before a bus counts as minor, the computers that it seems to lack show where they are.
   NodeSet nodes = suspects_;
   for (BusId each = 0; each < kBusCount; ++each) {
@@ -238,11 +228,11 @@ void Detector::send_poll(BusId bus, bool due) {
     starved |= context_.now - cases_[node].suspected > context_.timing.round_period &&
                !(polled_enough(node, bus) && majority_polled(node));
   });
-  const std::pair poll(nodes, starved);
+  const Queued poll{nodes, !starved};
   if (std::exchange(queued_[bus], poll) == poll && transmitter_.pending(tag)) return;
   transmitter_.want(
       tag, roll_frame(context_.plan, {Kind::poll, context_.seat}, nodes),
-      {.expires = context_.now + context_.timing.round_period, .buses = bus_bit(bus), .held = !starved});
+      {.expires = context_.now + context_.timing.round_period, .buses = bus_bit(bus), .held = poll.held});
 }
 
 }  // namespace kestrel::protocol::core

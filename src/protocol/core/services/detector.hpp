@@ -54,10 +54,16 @@ class Detector {
     Nanos opened = kLongAgo;                                   // by the first poll since
     std::array<Nanos, kBusCount> counted{kLongAgo, kLongAgo};  // the end of the last poll that counted
     std::array<std::uint8_t, kBusCount> polls{};
+    std::array<SeatSet, kBusCount> pollers{};  // since the last pause
   };
   struct Poll {
     NodeSet nodes = 0;
     Nanos at = kLongAgo;
+  };
+  struct Queued {
+    NodeSet nodes = 0;
+    bool held = true;
+    bool operator==(const Queued&) const = default;
   };
   using Times = std::array<Nanos, kBusCount>;
 
@@ -67,13 +73,13 @@ class Detector {
   [[nodiscard]] NodeSet had_their_chance(NodeSet nodes, BusId bus) const;
   [[nodiscard]] bool leads() const { return tip_.leader == context_.seat; }
   [[nodiscard]] bool polls_on(BusId bus) const;
+  [[nodiscard]] bool joins_in(BusId bus) const;
   [[nodiscard]] Nanos wait() const;
   [[nodiscard]] Nanos first_poll(NodeId node, const Times& minor_from) const;
   [[nodiscard]] bool majority_polled(NodeId node) const;
   [[nodiscard]] bool polled_enough(NodeId node, BusId bus) const;
   [[nodiscard]] bool proved(NodeId node) const;
   void clear(NodeSet nodes);
-  void take_a_stand(NodeSet nodes, BusId bus);
   void send_poll(BusId bus, bool due);
 
   Context& context_;
@@ -83,13 +89,12 @@ class Detector {
   Transmitter& transmitter_;
   std::span<Case> cases_;
   std::array<Poll, kMaxSeats> last_poll_{};  // of each computer
-  std::array<Poll, kBusCount> sent_{};       // its own last on each bus
-  std::array<std::pair<NodeSet, bool>, kBusCount>
-      queued_{};                              // the one that is waiting there, and whether in a hurry
+  Times polled_at_{kLongAgo, kLongAgo};
+  std::array<Queued, kBusCount> queued_{};
   std::array<NodeSet, kBusCount> accused_{};  // polled there, without a reply so far
   NodeSet suspects_ = 0;
   NodeSet condemned_ = 0;
-  BusSet owes_poll_ = 0;
+  NodeSet vouches_for_ = 0;  // it times these until it has polled them, whoever else vouches
 };
 
 }  // namespace kestrel::protocol::core

@@ -12,7 +12,13 @@ void Presence::on_computer(NodeId node, const can::Event& event) {
   const auto found = std::ranges::find(computers, node);
   if (found == computers.end()) return;
   in_person_[found - computers.begin()][event.bus] = event.at;
-  on_outsider(node, event);
+  if (!contains(tip_.view, node)) on_frame(node, event);
+}
+
+void Presence::on_request(NodeId node, const can::Event& event, bool relayed) {
+  nodes_[node].requested = event.at;
+  if (!relayed && !contains(tip_.view, node)) on_frame(node, event);
+  if (minor(event.bus)) minor_at_[event.bus] = event.at;
 }
 
 void Presence::on_silent(NodeSet nodes, BusId bus) {

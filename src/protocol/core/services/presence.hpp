@@ -18,15 +18,12 @@ class Presence {
   bool on_life_sign(NodeId node, const can::Event& event, bool one_bus);
   // A frame that is no relay and no replay.
   void on_frame(NodeId node, const can::Event& event) { nodes_[node].heard[event.bus] = event.at; }
-  // A frame that may be a replay. It keeps no member in the view.
-  void on_outsider(NodeId node, const can::Event& event) {
-    if (!contains(tip_.view, node)) on_frame(node, event);
-  }
-  // A frame that bears a computer's name, and that nobody relays.
+  // A frame that bears a computer's name, and that nobody relays. It may be a replay, so it keeps no member
+  // in the view.
   void on_computer(NodeId node, const can::Event& event);
   // They have not replied to polls there.
   void on_silent(NodeSet nodes, BusId bus);
-  void on_request(NodeId node, Nanos at) { nodes_[node].requested = at; }
+  void on_request(NodeId node, const can::Event& event, bool relayed);
   void on_error(BusId bus) { signs_[bus] = {}; }
   void on_admitted(NodeSet nodes);
   void on_lead_moved(int seats);
@@ -51,6 +48,10 @@ class Presence {
   [[nodiscard]] NodeSet beyond(BusId bus) const;
   // Such a node reaches no majority, so what it says there is no sign of health. Never both buses.
   [[nodiscard]] bool minor(BusId bus) const;
+  // It was minor at one of the latest requests to join. A moment in which it seems not to be admits nobody.
+  [[nodiscard]] bool shuts_out(BusId bus) const {
+    return context_.now - minor_at_[bus] < context_.timing.exclusion;
+  }
   // The bus cannot be minor before this.
   [[nodiscard]] Nanos soonest_minor(BusId bus) const;
 
@@ -65,6 +66,7 @@ class Presence {
   const Tip& tip_;
   std::span<Sightings> nodes_;
   std::array<std::array<Nanos, kBusCount>, kMaxSeats> in_person_;  // by seat
+  std::array<Nanos, kBusCount> minor_at_{kLongAgo, kLongAgo};
   std::array<std::array<NodeSet, 2>, kBusCount> signs_{};  // by whether their last life-sign was remote
 };
 

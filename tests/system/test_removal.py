@@ -1,0 +1,41 @@
+"""Membership on loaded vehicles, in processes of their own. Any broken promise fails a run."""
+
+import json
+import tomllib
+
+import pytest
+
+
+def run(kestrel, tmp_path, vehicle, duration_s, faults):
+    scenario = tmp_path / "scenario.toml"
+    tables = ("[[fault]]\n" + "".join(f"{k} = {json.dumps(v)}\n" for k, v in f.items()) for f in faults)
+    scenario.write_text(f"duration_s = {duration_s}\nseed = 1\n" + "".join(tables))
+    kestrel("run", vehicle, scenario, "--out", tmp_path / "run")
+    return json.loads((tmp_path / "run/summary.json").read_text())
+
+
+def test_dozens_of_nodes_that_are_cut_off_together_leave_the_view_in_time(kestrel, root, tmp_path):
+    vehicle = root / "vehicles/kestrel-9.toml"
+    side = [node["name"] for node in tomllib.loads(vehicle.read_text())["node"][8:]]
+    cut = {"kind": "split", "bus": "both", "side": side, "at_ms": 100, "for_ms": 40, "every_ms": 400.37}
+    summary = run(kestrel, tmp_path, vehicle, 1.5, [cut])
+    assert 15_000 < summary["max_removal_us"] < 20_000
+
+
+@pytest.mark.parametrize("name, node", [("six-nodes", "camera"), ("kestrel-9", "sun-1")])
+def test_a_burst_on_the_bus_that_a_node_is_just_left_with_removes_nobody(kestrel, root, tmp_path, name, node):
+    again = {"every_ms": 100.7}
+    faults = [
+        {"kind": "link_down", "node": node, "bus": "a", "at_ms": 100, "for_ms": 60} | again,
+        {"kind": "burst", "bus": "b", "frames": 50, "at_ms": 102} | again,
+    ]
+    summary = run(kestrel, tmp_path, root / f"vehicles/{name}.toml", 3, faults)
+    assert summary["marks"].get("removal", 0) == 0 and summary["marks"]["backoff"] > 0
+
+
+def test_computers_that_vouch_for_a_dead_node_do_not_wait_for_each_other(kestrel, root, tmp_path):
+    """Two of them take a relay of its last message for a sign of life. They once took 35.6 ms."""
+    files = root / "vehicles/kestrel-9.toml", root / "tests/system/two_vouchers.toml"
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    assert 0 < summary["max_removal_us"] < 23_000
