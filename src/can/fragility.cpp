@@ -154,11 +154,12 @@ class Search {
     lost_start_ = content_.sum_before(content_.start() + 1 + leading_ones_);
   }
 
-  bool run() {
+  // Returns whether the frame is fragile, or has more stuff bits than that.
+  bool run(unsigned most_stuff_bits) {
     // The lengths that a header can announce are multiples of 4 bits apart, so only one kind of edit can fit
     // a lost start of frame.
     if (leading_ones_ != 2) targets_.add(times_x(lost_start_));
-    if (scan()) return true;
+    if (scan() || stuff_bits_ > most_stuff_bits) return true;
     if (leading_ones_ == 2 && targets_.has(lost_start_)) return true;
     for (unsigned i = 0; i < late_endings_; ++i) {
       if (targets_.has(times_x(content_.sum_before(late_ends_[i])))) return true;
@@ -246,6 +247,8 @@ class Search {
 
 }  // namespace
 
-bool fragile(const Frame& frame) { return Search(frame).run(); }
+bool fragile(const Frame& frame) { return !sturdy(frame, kMaxFrameBits); }
+
+bool sturdy(const Frame& frame, int most_stuff_bits) { return !Search(frame).run(most_stuff_bits); }
 
 }  // namespace kestrel::can

@@ -215,6 +215,9 @@ TEST_P(LayoutOf, NamesUnpackToWhatWasPackedAndAFrameHoldsAtLeastOne) {
     const core::Packed packed = core::pack(plan_, batch, bytes);
     ASSERT_LE(packed.names.size, bytes);
     ASSERT_TRUE(packed.count > 0 || bytes < 8);
+    const bool all_fitted = packed.count == batch.size();
+    for (int fewer = 0; all_fitted && bytes < 8 && fewer < packed.names.size; ++fewer)
+      ASSERT_LT(core::pack_in(plan_, batch, fewer).count, batch.size());
     std::vector<core::Rank> unpacked(core::kMaxNames);
     unpacked.resize(core::unpack(plan_, packed.names, unpacked));
     batch.resize(packed.count);

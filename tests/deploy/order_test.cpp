@@ -222,6 +222,25 @@ TEST_F(UrgentFrame, MayBeRepeatedAtOnceButIsAReplayOnceItsStampCannotBeTrue) {
   EXPECT_TRUE(replays.seen(cell, frame, fresh_until + 1ns));
 }
 
+// Lists are kept decoded. Each of these replaces the last, and some name more than a leader would.
+TEST_F(StaleList, IsReadAsItNowStandsHoweverLong) {
+  int overlong = 0;
+  for (Word code = 0; code < 2000; ++code) {
+    const Word payload = hash(0, code) | (code % 2 == 0 ? ~Word{0} << 52 : 0);
+    pool_.put(list_, payload ^ mask_of(list_, pool_.coming_lap(list_), kListBytes), {}, {});
+    std::vector<Rank> ranks(kMaxNames);
+    ranks.resize(unpack(plan_, {payload, kListBytes}, ranks));
+    overlong += pool_.listed(list_).whole() ? 0 : 1;
+    std::erase(ranks, plan_.list);
+    batch_.read(ranks, tip_.view);
+    std::vector<CellNo> expected{list_};
+    expected.insert(expected.end(), batch_.cells().begin(), batch_.cells().end());
+    batch_.read_lists(1, tip_.view);
+    ASSERT_THAT(batch_.cells(), testing::ElementsAreArray(expected));
+  }
+  EXPECT_GT(overlong, 0);
+}
+
 using LongStamp = OneComputer;
 
 // A fragile prefix spoils a whole run of stamps, so every cell is tried with every value of the top bits.

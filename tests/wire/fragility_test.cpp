@@ -113,6 +113,17 @@ TEST(Fragility, TheEscapesListedAreThoseThatTheWholeWireAllows) {
   }
 }
 
+TEST(Fragility, ASturdyFrameIsSoundAndWithinItsStuffBits) {
+  Frames frames;
+  for (int i = 0; i < 20'000; ++i) {
+    const can::Frame frame = frames.draw(i % 5 < 3, i % 9, static_cast<Payload>(i % 4));
+    const int stuffed =
+        can::wire_length(frame) + can::kIntermissionBits - can::unstuffed_bits(frame.size(), frame.extended);
+    ASSERT_EQ(can::sturdy(frame, stuffed), !can::fragile(frame)) << frame;
+    ASSERT_TRUE(stuffed == 0 || !can::sturdy(frame, stuffed - 1)) << frame;
+  }
+}
+
 TEST(Fragility, FewFramesAreCalledFragile) {
   constexpr int kFrames = 20'000;
   Frames frames;

@@ -437,7 +437,7 @@ void Computer::after_advance(std::span<const Entry> entries, bool whole) {
     if (!would_go_unheard(true))
       diffuser_.owe_commit(tip().id.round, kBothBuses & ~page.commit_on, Haste::round);
     for (const CellNo cell : batch.cells()) {
-      if (!thrifty(cell)) bridge_.review(cell);
+      if (pool_[cell].carried != kBothBuses && !thrifty(cell)) bridge_.review(cell);
     }
   }
   if (batch.lead() != 0) context_.marks.hit(Mark::leader_change);

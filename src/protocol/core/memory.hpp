@@ -45,14 +45,15 @@ class List {
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] bool full() const { return size_ == room_.size(); }
 
+  // These move whole items. The standard algorithms call memmove, which a small C library does by the byte.
   void insert(T* before, const T& item) {
-    std::move_backward(before, end(), end() + 1);
+    for (T* hole = end(); hole != before; --hole) *hole = hole[-1];
     *before = item;
     ++size_;
   }
-  void push(const T& item) { room_[size_++] = item; }
+  [[gnu::always_inline]] void push(const T& item) { room_[size_++] = item; }
   void erase(T* item) {
-    std::move(item + 1, end(), item);
+    for (; item + 1 != end(); ++item) *item = item[1];
     --size_;
   }
   // Visits each item once, in order. std::remove_if would put many copies of the predicate in flash.

@@ -203,7 +203,9 @@ void Node::on_list(const Header& header, const can::Event& event) {
   const bool overtaken =
       header.owner != tip().leader && cell.waiting() && cell.masked != word_of(event.frame.data) &&
       event.at - cell.arrived() < context_.timing.retry && learner_.grasp() == Learner::Grasp::nothing;
-  if (!overtaken) on_list_or_join(number, event);
+  if (overtaken) return;
+  on_list_or_join(number, event);
+  pool_.listed(number);
 }
 
 void Node::on_list_or_join(CellNo number, const can::Event& event) {

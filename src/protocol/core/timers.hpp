@@ -41,22 +41,26 @@ class Timers {
 
   void set(Timer timer, Nanos at) {
     const Nanos was = std::exchange(at_[static_cast<std::size_t>(timer)], at);
-    next_ = at > next_ && was == next_ ? std::ranges::min(at_) : std::min(next_, at);
+    if (timer == Timer::hold || timer == Timer::turn) return;
+    steady_ =
+        at > steady_ && was == steady_ ? next_except<Timer::hold, Timer::turn>() : std::min(steady_, at);
   }
   void set_by(Timer timer, Nanos at) { set(timer, std::min(at, this->at(timer))); }
   void clear(Timer timer) { set(timer, kNever); }
 
   [[nodiscard]] Nanos at(Timer timer) const { return at_[static_cast<std::size_t>(timer)]; }
-  [[nodiscard]] Nanos next() const { return next_; }
+  [[nodiscard]] Nanos next() const { return std::min(steady_, std::min(at(Timer::hold), at(Timer::turn))); }
   template <Timer... Ignored>
   [[nodiscard]] Nanos next_except() const {
-    auto times = at_;
-    ((times[static_cast<std::size_t>(Ignored)] = kNever), ...);
-    return std::ranges::min(times);
+    Nanos first = kNever;
+    for (std::size_t i = 0; i < at_.size(); ++i) {
+      if (at_[i] < first && ((static_cast<Timer>(i) != Ignored) && ...)) first = at_[i];
+    }
+    return first;
   }
   // Clears and returns a timer that is due.
   std::optional<Timer> take(Nanos now) {
-    if (next_ > now) return std::nullopt;
+    if (next() > now) return std::nullopt;
     const auto timer =
         static_cast<Timer>(std::ranges::find_if(at_, [now](Nanos at) { return at <= now; }) - at_.begin());
     clear(timer);
@@ -65,7 +69,7 @@ class Timers {
 
  private:
   std::array<Nanos, static_cast<std::size_t>(Timer::count)> at_{};
-  Nanos next_ = kNever;
+  Nanos steady_ = kNever;  // the first, but for the two that nearly every frame moves
 };
 
 }  // namespace kestrel::protocol::core

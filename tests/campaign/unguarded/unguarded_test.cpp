@@ -3,9 +3,14 @@
 #include <gmock/gmock.h>
 
 #include "../rehearsal.hpp"
+#include "can/bits.hpp"
 #include "can/fragility.hpp"
 
 bool kestrel::can::fragile(const Frame& /*frame*/) { return false; }
+bool kestrel::can::sturdy(const Frame& frame, int most_stuff_bits) {
+  return wire_length(frame) + kIntermissionBits <=
+         unstuffed_bits(frame.size(), frame.extended) + most_stuff_bits;
+}
 
 namespace kestrel::campaign {
 namespace {

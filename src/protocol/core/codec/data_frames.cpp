@@ -104,7 +104,6 @@ can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::
   const ClassPlan& of_class = plan.classes[channel.class_index];
   const std::uint32_t first = kind == Kind::answer ? of_class.first_answer_id : of_class.first_long_id;
   const std::uint32_t turn = 2U * (message.cell - of_class.first_cell) + (message.lap ? 1 : 0);
-  const int most_bits = can::unstuffed_bits(channel.size, true) - can::kIntermissionBits + kMostStuffBits;
   const std::int64_t stamp = steps_in(message.date, of_class.fine_step);
   // Each salt fails about one time in thirty. When all do, the stamp before is just as true.
   const auto form = [&](std::uint32_t attempt) {
@@ -116,10 +115,10 @@ can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::
     return can::Frame{(first << can::kExtensionBits) + fields, true, false, channel.size,
                       bytes_of(low_bits(message.masked ^ pattern_of(salt), 8 * channel.size))};
   };
-  for (const bool choosy : {true, false}) {
+  for (const int most_stuff_bits : {kMostStuffBits, can::kMaxFrameBits}) {
     for (std::uint32_t attempt = 0; attempt < kLongStampSlack << kSaltBits; ++attempt) {
       const can::Frame frame = form(attempt);
-      if ((!choosy || can::wire_length(frame) <= most_bits) && !can::fragile(frame)) return frame;
+      if (can::sturdy(frame, most_stuff_bits)) return frame;
     }
   }
   // Only the identifier's fixed part can be at fault now, and the layout gives out no such identifier.

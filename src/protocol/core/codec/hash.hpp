@@ -5,15 +5,19 @@
 
 namespace kestrel::protocol::core {
 
-// GCC takes this for a few instructions. On a 32-bit processor each copy is 70 bytes.
+[[gnu::always_inline]] constexpr std::uint64_t mix_inline(std::uint64_t digest, std::uint64_t word) {
+  digest = (digest ^ word) * 0x9E3779B97F4A7C15U;
+  digest = (digest ^ digest >> 32) * 0xD6E8FEB86659FD93U;
+  return digest ^ digest >> 32;
+}
+
+// GCC takes that for a few instructions. On a 32-bit processor each copy is 70 bytes.
 #ifdef __OPTIMIZE_SIZE__
 [[gnu::noinline]]
 #endif
 constexpr std::uint64_t
 mix(std::uint64_t digest, std::uint64_t word) {
-  digest = (digest ^ word) * 0x9E3779B97F4A7C15U;
-  digest = (digest ^ digest >> 32) * 0xD6E8FEB86659FD93U;
-  return digest ^ digest >> 32;
+  return mix_inline(digest, word);
 }
 
 template <class... Words>

@@ -8,7 +8,8 @@
 
 namespace kestrel::protocol::core {
 
-inline constexpr std::size_t kMaxNames = 64;  // in one frame
+inline constexpr std::size_t kMaxNames = 64;    // in one frame
+inline constexpr std::size_t kMostInList = 28;  // that a leader writes
 inline constexpr int kListBytes = 8;
 
 struct Names {
@@ -20,6 +21,7 @@ struct Names {
 struct Packed {
   Names names;
   std::size_t count = 0;  // how many of the leading ranks fitted
+  int spare_bytes = 0;    // by an estimate, which rounding can make wrong
 };
 
 // As many as fit.

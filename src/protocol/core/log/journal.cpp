@@ -99,7 +99,7 @@ void Journal::announce() {
   if (!tip_.known() || failing_) return;
   const Store& store = *context_.ports.store;
   const Position base = era_base(tip_.id.era);
-  const Position reach = std::min<Position>(awaited_positions(context_.plan), Announcement::kReach / 2);
+  const Position reach = std::min<Position>(awaited_, Announcement::kReach / 2);
   const bool soon = next_sync_ - last_sync_ <= context_.timing.sync_period / 2;
   announce_ended_era(soon);
   Position limit = tip_.position;

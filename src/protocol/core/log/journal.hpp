@@ -11,7 +11,11 @@ namespace kestrel::protocol::core {
 class Journal {
  public:
   Journal(Context& context, const Tip& tip, Transmitter& transmitter, const Census& census)
-      : context_(context), tip_(tip), transmitter_(transmitter), census_(census) {}
+      : context_(context),
+        tip_(tip),
+        transmitter_(transmitter),
+        census_(census),
+        awaited_(awaited_positions(context.plan)) {}
 
   void start();
   void record_era(Era era);
@@ -42,6 +46,7 @@ class Journal {
   const Tip& tip_;
   Transmitter& transmitter_;
   const Census& census_;
+  Position awaited_;
   Nanos next_sync_ = kNever;
   Nanos last_sync_ = kLongAgo;
   Nanos sync_before_last_ = kLongAgo;

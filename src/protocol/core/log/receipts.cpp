@@ -21,12 +21,7 @@ Receipts::Receipts(Context& context, Arena& arena)
     : context_(context),
       frontier_(context.plan, arena),
       ended_frontier_(context.plan, arena),
-      receipts_(arena, most_receipts(context)) {
-  static_assert(kMaxStreams < 2048);
-  for (const ChannelPlan& channel : context.plan.channels) {
-    if (channel.role == Role::stream && channel.node == context.self) own_[channel.stream] = true;
-  }
-}
+      receipts_(arena, most_receipts(context)) {}
 
 bool Receipts::has_spare_room(StreamId stream) const {
   return context_.plan.stream(stream).class_index == 0 ? !receipts_.full() : !crowded();

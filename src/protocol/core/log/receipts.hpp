@@ -1,7 +1,6 @@
 // A node's own messages, from their launch to their one outcome.
 #pragma once
 
-#include <bitset>
 #include <optional>
 
 #include "protocol/core/log/frontier.hpp"
@@ -23,7 +22,7 @@ class Receipts {
   void on_delivered(Position first, std::span<const Entry> entries) {
     delivering_ = true;
     for (std::size_t i = 0; launched_ > 0 && i < entries.size(); ++i) {
-      if (own_[entries[i].stream % own_.size()]) place(Stage::launched, 0, first + i, entries[i]);
+      if (is_own(entries[i])) place(Stage::launched, 0, first + i, entries[i]);
     }
   }
   // Deliveries have stopped at `position`. Whatever is still to be ordered becomes an orphan.
@@ -91,6 +90,9 @@ class Receipts {
     SeatSet witnesses = 0;
   };
 
+  [[nodiscard]] bool is_own(const Entry& entry) const {
+    return !entry.is_view() && context_.plan.stream(entry.stream).node == context_.self;
+  }
   [[nodiscard]] bool ended(const Receipt& receipt) const {
     return receipt.stage != Stage::launched && receipt.position < era_base_;
   }
@@ -115,7 +117,6 @@ class Receipts {
   Frontier frontier_;
   Frontier ended_frontier_;  // of the era before
   List<Receipt> receipts_;   // in the order of their launches
-  std::bitset<2048> own_;    // by stream; a view falls on the last
   std::size_t launched_ = 0;
   Nanos waiting_since_{};
   Position era_base_ = 0;

@@ -16,11 +16,12 @@ class Batch {
   Batch(const Plan& plan, const Pool& pool, Arena& arena);
 
   void read(Names names, NodeSet view);
+  void read(std::span<const Rank> ranks, NodeSet view);
   // As if an accept named the next so many lists, and nothing else.
   void read_lists(int count, NodeSet view);
 
   // The parts of messages in the order of their delivery, with the lists and the requests to join among them.
-  [[nodiscard]] std::span<const CellNo> cells() const { return {cells_.begin(), cells_.end()}; }
+  [[nodiscard]] std::span<const CellNo> cells() const { return cells_.first(size_); }
   // Whether it held every list, and so knows all that is named.
   [[nodiscard]] bool readable() const { return readable_; }
   [[nodiscard]] std::size_t missing_count() const { return missing_count_; }
@@ -36,12 +37,16 @@ class Batch {
   [[nodiscard]] bool claims_clock() const { return lead_ >= plan_.seats(); }
 
  private:
-  void add(Names names, NodeSet view, bool from_list);
+  void add(std::span<const Rank> ranks, NodeSet view, bool from_list);
+  void add_list(NodeSet view);
+  std::span<const Rank> take_short_messages(std::span<const Rank> ranks);
   bool take(Rank rank);
+  void weigh();
 
   const Plan& plan_;
   const Pool& pool_;
-  List<CellNo> cells_;
+  std::span<CellNo> cells_;
+  std::size_t size_ = 0;
   std::span<std::uint8_t> taken_;  // by rank; zero between calls
   std::array<CellNo, kMissingKept> missing_{};
   std::size_t missing_count_ = 0;

@@ -86,7 +86,8 @@ void Learner::inspect() {
   } else {
     grasp_ = Grasp::verified;
     verified_ = page.accept;
-    for (const CellNo cell : batch_.cells()) pool_[cell].verified = true;
+    const std::span<Cell> cells = pool_.cells();
+    for (const CellNo cell : batch_.cells()) cells[cell].verified = true;
   }
   if (page.commit) check_decided();
 }
@@ -123,16 +124,13 @@ void Learner::discard_lists() {
   inspect();
 }
 
-// Of the channel's next message, which begins in that cell. A long one is joined at the front of `room`.
-inline Entry Learner::entry_of(const ChannelPlan& channel, CellNo first, Nanos latest_vehicle_time,
-                               std::span<std::uint8_t>& room) const {
-  const Nanos due = latest_vehicle_time - context_.plan.classes[channel.class_index].deadline;
-  if (channel.parts == 1)
-    return {bytes_of(pool_.payload(first)), channel.stream, channel.size, pool_[first].date() < due};
+// Of the channel's next message, which is long. Its parts are joined at the front of `room`.
+Entry Learner::long_entry(Rank rank, Nanos due, std::span<std::uint8_t>& room) const {
+  const ChannelPlan& channel = context_.plan.channels[rank];
   const ByteSpan joined = room.first(channel.bytes());
   bool late = true;  // every part bears the message's stamp, so any one can prove it on time
   for (int part = 0; part < channel.parts; ++part) {
-    const CellNo cell = pool_.cell_at(context_.plan.rank_of_cell[first], part);
+    const CellNo cell = pool_.cell_at(rank, part);
     std::ranges::copy(bytes_of(pool_.payload(cell)), room.begin());
     room = room.subspan(channel.size);
     late &= pool_[cell].date() < due;
@@ -140,23 +138,39 @@ inline Entry Learner::entry_of(const ChannelPlan& channel, CellNo first, Nanos l
   return Entry::message(channel.stream, joined, late);
 }
 
-std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
+// Makes the batch's entries, and moves its channels on.
+[[gnu::noinline]] void Learner::consume(Nanos latest_vehicle_time, bool whole) {
   const Plan& plan = context_.plan;
-  const bool whole = grasp_ == Grasp::verified;
-  guessed_ = !whole && batch_.lists() != 0;
   entries_.clear();
   std::span<std::uint8_t> room = joined_;
   int parts_left = 0;
   for (const CellNo number : batch_.cells()) {
     const Rank rank = plan.rank_of_cell[number];
     const ChannelPlan& channel = plan.channels[rank];
-    if (parts_left-- == 0) {
+    Cell& cell = pool_[number];
+    if (parts_left > 0) {
+      --parts_left;
+    } else if (channel.role == Role::stream) {
+      const Nanos due = latest_vehicle_time - plan.classes[channel.class_index].deadline;
       parts_left = channel.parts - 1;
-      if (channel.role == Role::stream) entries_.push(entry_of(channel, number, latest_vehicle_time, room));
+      if (parts_left > 0) {
+        entries_.push(long_entry(rank, due, room));
+      } else {
+        const bool late = cell.date() < due;
+        entries_.push({bytes_of(cell.masked ^ mask_of(number, pool_.next_lap(rank), channel.size)),
+                       channel.stream, channel.size, late});
+      }
     }
-    pool_[number].verified = whole;
-    pool_.consume(rank);
+    cell.verified = whole;
+    pool_.consume(rank, cell);
   }
+}
+
+std::span<const Entry> Learner::advance(Nanos latest_vehicle_time) {
+  const Plan& plan = context_.plan;
+  const bool whole = grasp_ == Grasp::verified;
+  guessed_ = !whole && batch_.lists() != 0;
+  consume(latest_vehicle_time, whole);
 
   const NodeSet removed = batch_.toggles() & tip_.view;
   for (Rank rank = 0; removed != 0 && rank < plan.channels.size(); ++rank) {

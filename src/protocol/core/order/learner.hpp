@@ -73,8 +73,8 @@ class Learner {
 
  private:
   void inspect();
-  [[nodiscard]] Entry entry_of(const ChannelPlan& channel, CellNo first, Nanos latest_vehicle_time,
-                               std::span<std::uint8_t>& room) const;
+  [[nodiscard]] Entry long_entry(Rank rank, Nanos due, std::span<std::uint8_t>& room) const;
+  void consume(Nanos latest_vehicle_time, bool whole);
   void check_decided();
 
   Context& context_;

@@ -1,5 +1,7 @@
 #include "protocol/core/order/pool.hpp"
 
+#include <utility>
+
 #include "protocol/core/codec/hash.hpp"
 
 namespace kestrel::protocol::core {
@@ -9,14 +11,31 @@ Pool::Pool(const Plan& plan, Arena& arena)
       cells_(arena.take<Cell>(plan.rank_of_cell.size())),
       next_(arena.take<std::uint8_t>(plan.channels.size())),
       floor_(arena.take<Nanos>(plan.rank_of_stream.size())),
-      busy_(arena.take<std::uint64_t>((plan.channels.size() + 63) / 64)) {}
+      busy_(arena.take<std::uint32_t>((plan.channels.size() + 31) / 32)) {}
 
-bool Pool::any_waiting(Rank rank) const {
-  const ChannelPlan& channel = plan_.channels[rank];
-  for (int ahead = 0; ahead < std::max<int>(channel.window, 1); ++ahead) {
-    if (cells_[cell_at(rank, ahead)].waiting()) return true;
+const Pool::Listed& Pool::listed(CellNo cell) const {
+  Listed& list = listed_[cell % listed_.size()];
+  if (const Word now = payload(cell); std::exchange(list.payload, now) != now)
+    list.count = unpack(plan_, {now, kListBytes}, list.room);
+  return list;
+}
+
+std::size_t Pool::next_busy(std::size_t rank, std::size_t end) const {
+  while (rank < end) {
+    const std::uint32_t stirred = busy_[rank / 32] >> rank % 32;
+    if (stirred == 0) {
+      rank += 32 - rank % 32;
+      continue;
+    }
+    rank += std::countr_zero(stirred);
+    const Window cells = window(static_cast<Rank>(rank));
+    for (int ahead = 0; ahead < cells.size(); ++ahead) {
+      if (cells_[cells[ahead]].waiting()) return rank;
+    }
+    busy_[rank / 32] &= ~(1U << rank % 32);
+    ++rank;
   }
-  return false;
+  return rank;
 }
 
 std::uint64_t Pool::digest() const {
@@ -33,12 +52,12 @@ std::uint64_t Pool::digest() const {
 }
 
 void Pool::void_window(Rank rank) {
-  const int window = plan_.channels[rank].window;
-  for (int ahead = 0; ahead < window; ++ahead) {
+  const int size = plan_.channels[rank].window;
+  for (int ahead = 0; ahead < size; ++ahead) {
     cells_[cell_at(rank, 0)].verified = false;
     consume(rank);
   }
-  for (int ahead = 0; ahead < window; ++ahead) cells_[cell_at(rank, ahead)].credible = false;
+  for (int ahead = 0; ahead < size; ++ahead) cells_[cell_at(rank, ahead)].credible = false;
 }
 
 void Pool::disown(Rank rank, Nanos arrived, Nanos date) {

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "protocol/core/codec/data_frames.hpp"
+#include "protocol/core/codec/names.hpp"
 #include "protocol/core/memory.hpp"
 
 namespace kestrel::protocol::core {
@@ -22,24 +23,40 @@ class Cell {
   void set_arrived(Nanos at) { arrived_ = at.count(); }
 
   Word masked = 0;
-  State state : 2 = State::empty;
-  BusSet carried : 2 = 0;
 
+  // Each time comes first in its word, where it is quickest to read.
  private:
   static constexpr int kTimeBits = 60;
   static constexpr std::int64_t kUndated = -(std::int64_t{1} << (kTimeBits - 1));
   std::int64_t date_ : kTimeBits = 0;
 
  public:
+  State state : 2 = State::empty;
+  BusSet carried : 2 = 0;
+
+ private:
+  std::int64_t arrived_ : kTimeBits = 0;
+
+ public:
   bool credible : 1 = false;  // nothing suggests a replay, so it may be proposed
   bool verified : 1 = false;  // by a proposal's hash, so nothing replaces it before its round ends
   bool was_long : 1 = false;
   bool disputed : 1 = false;  // another payload has come for it too
-
- private:
-  std::int64_t arrived_ : kTimeBits = 0;
 };
 static_assert(sizeof(Cell) == 24);
+
+// A channel's cells, counted from that of its next message. Loops take one, and look the channel up once.
+struct Window {
+  [[gnu::always_inline]] CellNo operator[](int ahead) const {
+    return static_cast<CellNo>(first + ((next + ahead) & mask));
+  }
+  // Of the cells that may be in flight.
+  [[nodiscard, gnu::always_inline]] int size() const { return mask / 2 + 1; }
+
+  int first = 0;
+  int next = 0;
+  int mask = 0;
+};
 
 class Pool {
  public:
@@ -47,24 +64,30 @@ class Pool {
 
   // Sequence numbers, modulo twice the channel's cells.
   [[nodiscard]] int next(Rank rank) const { return next_[rank]; }
+  [[nodiscard]] std::span<const std::uint8_t> counters() const { return next_; }
   [[nodiscard]] int ahead(Rank rank, int sequence) const {
     return (sequence - next_[rank]) & (2 * plan_.channels[rank].cells() - 1);
   }
-  [[nodiscard]] CellNo cell_at(Rank rank, int ahead) const {
+  [[nodiscard, gnu::always_inline]] Window window(Rank rank) const {
     const ChannelPlan& channel = plan_.channels[rank];
-    return static_cast<CellNo>(channel.first_cell + ((next_[rank] + ahead) & (channel.cells() - 1)));
+    return {channel.first_cell, next_[rank], std::max(2 * channel.window - 1, 0)};
   }
+  [[nodiscard]] CellNo cell_at(Rank rank, int ahead) const { return window(rank)[ahead]; }
   // How far the cell's next message is from its channel's next, and the lap of that message.
   [[nodiscard]] int distance(CellNo cell) const {
     const Rank rank = plan_.rank_of_cell[cell];
     const ChannelPlan& channel = plan_.channels[rank];
     return (cell - channel.first_cell - next_[rank]) & (channel.cells() - 1);
   }
+  [[nodiscard, gnu::always_inline]] bool next_lap(Rank rank) const {
+    return (next_[rank] & plan_.channels[rank].cells()) != 0;
+  }
   [[nodiscard]] bool coming_lap(CellNo cell) const {
     const Rank rank = plan_.rank_of_cell[cell];
     return ((next_[rank] + distance(cell)) & plan_.channels[rank].cells()) != 0;
   }
   [[nodiscard]] Cell& operator[](CellNo cell) const { return cells_[cell]; }
+  [[nodiscard]] std::span<Cell> cells() const { return cells_; }
   [[nodiscard]] Message message(CellNo cell) const {
     return {cell, coming_lap(cell) == cells_[cell].waiting(), cells_[cell].masked, cells_[cell].date()};
   }
@@ -72,12 +95,25 @@ class Pool {
   [[nodiscard]] Word payload(CellNo cell) const {
     return cells_[cell].masked ^ mask_of(cell, coming_lap(cell), plan_.channel_of(cell).size);
   }
+  // What that cell of the list channel names. The last few are kept, so that a list is decoded when it
+  // arrives, and not while a round waits.
+  struct Listed {
+    Word payload = 0;
+    std::uint32_t count = 0;
+    std::array<Rank, kMostInList + 2> room{};
+
+    // No leader writes a list that does not fit.
+    [[nodiscard]] bool whole() const { return count < room.size(); }
+    [[nodiscard]] std::span<const Rank> ranks() const { return {room.data(), count}; }
+  };
+  const Listed& listed(CellNo cell) const;
   // Whether a bus has carried every part of the message that begins so far ahead, and each may be proposed.
   [[nodiscard]] bool proposable(Rank rank, int ahead) const {
-    const ChannelPlan& channel = plan_.channels[rank];
-    if (ahead + channel.parts > channel.window) return false;
-    for (int part = channel.parts; part-- > 0;) {
-      const Cell& cell = cells_[cell_at(rank, ahead + part)];
+    const Window cells = window(rank);
+    const int end = ahead + plan_.channels[rank].parts;
+    if (end > cells.size()) return false;
+    for (; ahead < end; ++ahead) {
+      const Cell& cell = cells_[cells[ahead]];
       if (!cell.waiting() || !cell.credible || cell.carried == 0) return false;
     }
     return true;
@@ -92,8 +128,7 @@ class Pool {
 
   // The cell then holds that message, waiting, and with no flag set.
   Cell& put(CellNo number, Word masked, Nanos date, Nanos arrived) {
-    const Rank rank = plan_.rank_of_cell[number];
-    busy_[rank / 64] |= std::uint64_t{1} << rank % 64;
+    stir(plan_.rank_of_cell[number]);
     Cell cell;
     cell.masked = masked;
     cell.state = Cell::State::waiting;
@@ -101,15 +136,16 @@ class Pool {
     cell.set_arrived(arrived);
     return cells_[number] = cell;
   }
-  // The channel's next message has been ordered.
-  void consume(Rank rank) {
-    Cell& cell = cells_[cell_at(rank, 0)];
+  // The channel's next message, which is in that cell, has been ordered.
+  [[gnu::always_inline]] void consume(Rank rank, Cell& cell) {
     const ChannelPlan& channel = plan_.channels[rank];
-    if (cell.waiting() && cell.verified && channel.role == Role::stream) floor_[channel.stream] = cell.date();
-    cell.state = cell.waiting() ? Cell::State::ordered : Cell::State::empty;
-    next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * plan_.channels[rank].cells() - 1));
+    const bool waiting = cell.waiting();
+    if (waiting && cell.verified && channel.role == Role::stream) floor_[channel.stream] = cell.date();
+    cell.state = waiting ? Cell::State::ordered : Cell::State::empty;
+    next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * channel.cells() - 1));
     stir(rank);
   }
+  void consume(Rank rank) { consume(rank, cells_[cell_at(rank, 0)]); }
   // Passes over everything that may be in flight, so that no late copy is taken for a new message.
   void void_window(Rank rank);
   // Nothing of the channel that came before `arrived`, or bears a date before `date`, may be proposed.
@@ -121,31 +157,29 @@ class Pool {
     stir(rank);
   }
 
-  // Visits, in rising order, the channels that have a message waiting.
+  // Visits, in rising order, the channels from `first` and before `end` that have a message waiting.
+  template <class Visit>
+  void for_each_busy(std::size_t first, std::size_t end, Visit visit) const {
+    for (std::size_t rank = next_busy(first, end); rank < end; rank = next_busy(rank + 1, end))
+      visit(static_cast<Rank>(rank));
+  }
   template <class Visit>
   void for_each_busy(Visit visit) const {
-    for (std::size_t word = 0; word < busy_.size(); ++word) {
-      for (std::uint64_t rest = busy_[word]; rest != 0; rest &= rest - 1) {
-        const auto rank = static_cast<Rank>(64 * word + std::countr_zero(rest));
-        if (any_waiting(rank)) {
-          visit(rank);
-        } else {
-          busy_[word] &= ~(std::uint64_t{1} << rank % 64);
-        }
-      }
-    }
+    for_each_busy(0, next_.size(), visit);
   }
 
  private:
-  [[nodiscard]] bool any_waiting(Rank rank) const;
+  // No lower than `end`, if there is none.
+  [[nodiscard]] std::size_t next_busy(std::size_t rank, std::size_t end) const;
   // A message may have entered the channel's window: it has arrived, or the window has moved.
-  void stir(Rank rank) { busy_[rank / 64] |= std::uint64_t{1} << rank % 64; }
+  [[gnu::always_inline]] void stir(Rank rank) { busy_[rank / 32] |= 1U << rank % 32; }
 
   const Plan& plan_;
   std::span<Cell> cells_;
   std::span<std::uint8_t> next_;
   std::span<Nanos> floor_;  // by stream
-  std::span<std::uint64_t> busy_;
+  std::span<std::uint32_t> busy_;
+  mutable std::array<Listed, kListWindow> listed_{};
   bool complete_ = false;
 };
 

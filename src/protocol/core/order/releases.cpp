@@ -6,6 +6,9 @@ Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos 
   // One that is released during the next frame would get the bus before an accept.
   const Nanos latest = now + plan.timing.clock_error + plan.timing.frame;
   Outstanding found;
+  // Neighbouring streams mostly share a tick, and a 64-bit division is slow.
+  std::uint8_t last_tick = kNoTick;
+  Nanos release{};
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     const ChannelPlan& channel = plan.channels[rank];
     if (!contains(view, channel.node)) continue;
@@ -19,7 +22,8 @@ Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos 
       continue;
     }
     const Tick& tick = plan.ticks[channel.tick];
-    const Nanos release = latest - (latest - zero + tick.period - tick.offset % tick.period) % tick.period;
+    if (std::exchange(last_tick, channel.tick) != channel.tick)
+      release = latest - (latest - zero + tick.period - tick.offset % tick.period) % tick.period;
     const bool recent = latest - release < plan.class_of(rank).deadline;
     if (recent && waiting == 0 && date < release - plan.timing.frame) {
       ++found.due;

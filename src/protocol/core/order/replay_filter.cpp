@@ -6,22 +6,20 @@ ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
     : plan_(plan),
       senders_(senders),
       outranked_(arena.take<Nanos>(std::popcount(senders))),
-      first_(arena.take<std::uint16_t>(plan.channels.size())) {
+      first_(arena.take<std::uint16_t>(plan.rank_of_stream.size())) {
   std::size_t count = 0;
-  for (Rank rank = 0; rank < plan.channels.size(); ++rank) {
-    const ChannelPlan& channel = plan.channels[rank];
+  for (const ChannelPlan& channel : plan.channels) {
     if (channel.role != Role::stream || !contains(senders, channel.node)) continue;
-    if (!first_.empty()) first_[rank] = static_cast<std::uint16_t>(count);
+    if (!first_.empty()) first_[channel.stream] = static_cast<std::uint16_t>(count);
     count += channel.cells() + channel.short_ids();
   }
   sightings_ = arena.take<Sighting>(count);
 }
 
 ReplayFilter::Sighting& ReplayFilter::sighting(CellNo cell, const can::Frame& frame) const {
-  const Rank rank = plan_.rank_of_cell[cell];
-  const ChannelPlan& channel = plan_.channels[rank];
+  const ChannelPlan& channel = plan_.channel_of(cell);
   const int form = frame.extended ? 0 : 1 + short_stamp(plan_, cell, frame);
-  return sightings_[first_[rank] + form * channel.cells() + cell - channel.first_cell];
+  return sightings_[first_[channel.stream] + form * channel.cells() + cell - channel.first_cell];
 }
 
 void ReplayFilter::remember_short_form(Message message, Nanos at) {

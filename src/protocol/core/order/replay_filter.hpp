@@ -61,7 +61,7 @@ class ReplayFilter {
   Nanos deaf_until_ = kLongAgo;
   Latest<std::uint32_t, 8> stale_;
   std::span<Nanos> outranked_;
-  std::span<std::uint16_t> first_;  // by rank
+  std::span<std::uint16_t> first_;  // by stream
   std::span<Sighting> sightings_;   // one for each short identifier, and one for each cell's long frames
 };
 

@@ -106,9 +106,10 @@ void Bridge::review(CellNo number) {
 
 void Bridge::review_waiting() {
   pool_.for_each_busy([&](Rank rank) {
-    for (int ahead = 0; ahead < std::max<int>(context_.plan.channels[rank].window, 1); ++ahead) {
-      const CellNo cell = pool_.cell_at(rank, ahead);
-      if (pool_[cell].waiting()) review(cell);
+    const Window cells = pool_.window(rank);
+    for (int ahead = 0; ahead < cells.size(); ++ahead) {
+      const Cell& cell = pool_[cells[ahead]];
+      if (cell.waiting() && cell.carried != kBothBuses) review(cells[ahead]);
     }
   });
 }

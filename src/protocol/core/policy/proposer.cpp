@@ -37,28 +37,27 @@ void Proposer::Draft::add(Rank rank, int times) {
   for (; times > 0 && count < ranks.size(); --times) ranks[count++] = rank;
 }
 
-bool Proposer::ripe(Rank rank, int ahead, Draft& draft) const {
+bool Proposer::ripe(Rank rank, int ahead, Nanos vehicle_now, Draft& draft) const {
   if (!pool_.proposable(rank, ahead)) return false;
+  if (context_.plan.urgent(rank)) return true;
   for (int part = context_.plan.channels[rank].parts; part-- > 0;) {
-    if (!ripe(pool_.cell_at(rank, ahead + part), draft)) return false;
+    if (!ripe(pool_.cell_at(rank, ahead + part), vehicle_now, draft)) return false;
   }
   return true;
 }
 
-bool Proposer::ripe(CellNo number, Draft& draft) const {
+bool Proposer::ripe(CellNo number, Nanos vehicle_now, Draft& draft) const {
   const Plan& plan = context_.plan;
   const Cell& cell = pool_[number];
   const Rank rank = plan.rank_of_cell[number];
-  if (plan.urgent(rank)) return true;
   const NodeId sender = plan.channels[rank].node;
   const ClassPlan& of_class = plan.class_of(rank);
   // A dead sender's message is delivered on time or not at all. A living one repeats its message.
-  const bool too_late = clock_.now() - cell.date() > of_class.deadline - 2 * plan.timing.round;
+  const bool too_late = vehicle_now - cell.date() > of_class.deadline - 2 * plan.timing.round;
   if (too_late && context_.now - detector_.heard_of(sender) > of_class.resend) return false;
   const Nanos waited = context_.now - cell.arrived();
   // Whoever lacks a part gets time to say so.
-  if (plan.mends(rank) && waited < plan.timing.round_period &&
-      clock_.now() - cell.date() < of_class.last_call)
+  if (plan.mends(rank) && waited < plan.timing.round_period && vehicle_now - cell.date() < of_class.last_call)
     return false;
   draft.overdue |= waited > of_class.linger;
   if (thrift_.applies(plan.channels[rank].class_index)) return draft.list;
@@ -77,12 +76,13 @@ bool Proposer::ripe(CellNo number, Draft& draft) const {
 }
 
 void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
-  pool_.for_each_busy([&](Rank rank) {
+  const Nanos vehicle_now = clock_.now();
+  pool_.for_each_busy(first, end, [&](Rank rank) {
     const ChannelPlan& channel = context_.plan.channels[rank];
-    if (rank < first || rank >= end || draft.count == draft.ranks.size()) return;
+    if (draft.count == draft.ranks.size()) return;
     if (!contains(tip_.view & ~listed_toggles_, channel.node)) return;
     int count = listed_[rank];
-    while (ripe(rank, count * channel.parts, draft)) ++count;
+    while (ripe(rank, count * channel.parts, vehicle_now, draft)) ++count;
     draft.add(rank, count - listed_[rank]);
   });
 }
@@ -121,9 +121,8 @@ bool Proposer::waits_since(Nanos time) const {
 NodeSet Proposer::toggles() const {
   const Plan& plan = context_.plan;
   NodeSet nodes = detector_.condemned();
-  pool_.for_each_busy([&](Rank rank) {
-    const ChannelPlan& channel = plan.channels[rank];
-    if (channel.role == Role::member && requested(channel.node)) nodes |= only(channel.node);
+  pool_.for_each_busy(plan.member(0), first_slow(plan), [&](Rank rank) {
+    if (const NodeId node = plan.channels[rank].node; requested(node)) nodes |= only(node);
   });
   return nodes;
 }
@@ -206,7 +205,7 @@ Value Proposer::compose(Ballot ballot, Extent extent, bool claims_clock) {
     draft.count = std::min(draft.count, most);
     const Packed packed = pack(plan, draft.all(), kAcceptNameBytes);
     crowded_ = draft.put_off || (packed.count < draft.count && draft.ranks[packed.count] < first_patient_);
-    batch_.read(packed.names, tip_.view);
+    batch_.read(draft.all().first(packed.count), tip_.view);
     const auto proposable = [&](CellNo cell) { return pool_[cell].waiting() && pool_[cell].credible; };
     if (lists_ == 0 || (batch_.readable() && std::ranges::all_of(batch_.cells(), proposable)))
       return {to_word(packed.names), batch_.contents() | (ballot > 0 ? kRival : 0)};
@@ -247,11 +246,8 @@ void Proposer::on_advance(int lists_named, bool voided) {
   if (!lists_intact()) return forget_lists();
   std::ranges::fill(listed_, 0);
   listed_toggles_ = 0;
-  for (int ahead = 0; ahead < lists_; ++ahead) {
-    std::array<Rank, kMaxNames> ranks;
-    const Names names{pool_.payload(pool_.cell_at(context_.plan.list, ahead)), sizeof(Word)};
-    count_listed(std::span(ranks).first(unpack(context_.plan, names, ranks)));
-  }
+  for (int ahead = 0; ahead < lists_; ++ahead)
+    count_listed(pool_.listed(pool_.cell_at(context_.plan.list, ahead)).ranks());
 }
 
 // A list is worth its frame when it is full, when a message has lingered, or when the view changes by much.

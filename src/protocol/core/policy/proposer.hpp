@@ -36,7 +36,6 @@ class Proposer {
 
  private:
   static constexpr std::size_t kMostInAccept = 40;
-  static constexpr std::size_t kMostInList = 28;
   static_assert(kMostInAccept + kListWindow * (kMostInList + 1) <= kMaxBatch);
 
   struct Draft {
@@ -53,8 +52,8 @@ class Proposer {
 
   void add_streams(Draft& draft, Rank first, Rank end) const;
   void add_toggles(Draft& draft) const;
-  [[nodiscard]] bool ripe(Rank rank, int ahead, Draft& draft) const;
-  [[nodiscard]] bool ripe(CellNo cell, Draft& draft) const;
+  [[nodiscard]] bool ripe(Rank rank, int ahead, Nanos vehicle_now, Draft& draft) const;
+  [[nodiscard]] bool ripe(CellNo cell, Nanos vehicle_now, Draft& draft) const;
   [[nodiscard]] int ripe_lists() const;
   [[nodiscard]] int unopposed_lists() const;
   void heed_objection();

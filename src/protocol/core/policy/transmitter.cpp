@@ -172,7 +172,7 @@ void Transmitter::refill(BusId bus) {
   }
 
   const std::span<Mailbox> mailboxes = mailboxes_[bus];
-  std::array<Want*, can::kMaxMailboxes> to_load{};
+  std::array<Want*, can::kMaxMailboxes> to_load;
   std::size_t chosen = 0;
   std::size_t loads = 0;
   unsigned kept = 0;

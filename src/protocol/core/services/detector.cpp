@@ -56,8 +56,12 @@ void Detector::on_poll(Seat from, const can::Event& event) {
   last_poll_[from] = {named, event.at};
   if (from == context_.seat) vouches_for_ &= ~named;
   presence_.on_silent(had_their_chance(named, event.bus), event.bus);
-  const NodeSet bridged = presence_.overdue(tip_.view, event.bus) & ~missing(tip_.view, other_bus(event.bus));
-  if (from == context_.seat || had_their_chance(named & bridged, event.bus) == 0) return;
+  const auto bridged_of = [&](NodeSet nodes) {
+    const NodeSet overdue = presence_.overdue(nodes, event.bus);
+    return overdue & ~missing(overdue, other_bus(event.bus));
+  };
+  if (from == context_.seat || bridged_of(had_their_chance(named, event.bus)) == 0) return;
+  const NodeSet bridged = bridged_of(tip_.view);
   context_.marks.hit(Mark::vouch);
   vouches_for_ |= bridged;
   transmitter_.want({Kind::vouch, event.bus},
@@ -87,6 +91,7 @@ void Detector::on_vouch(const can::Event& event) {
 // A member that seemed to be on one bus and does not reply there was heard through relays, and may be so on
 // the other too.
 NodeSet Detector::missing(NodeSet nodes, BusId bus) const {
+  if (nodes == 0) return 0;
   if (presence_.minor(bus)) return nodes & ~only(context_.self);
   const BusId other = other_bus(bus);
   const NodeSet silent = had_their_chance(nodes & accused_[other], other);
@@ -99,26 +104,31 @@ Nanos Detector::wait() const {
   return context_.timing.turn_to_poll((context_.seat + seats - tip_.leader) % seats);
 }
 
-Nanos Detector::first_poll(NodeId node, const Times& minor_from) const {
-  Nanos missed = cases_[node].vouched + context_.timing.life_sign;
-  for (BusId bus = 0; bus < kBusCount; ++bus)
-    missed = std::max(missed, std::min(presence_.due(node, bus), minor_from[bus]));
-  return missed + context_.timing.overdue + wait();
+Detector::Lateness Detector::lateness(NodeSet nodes, Nanos by, const Times& minor_from) const {
+  const Nanos grace = context_.timing.overdue + wait();
+  const Nanos limit = by - grace;
+  Lateness found;
+  for_each_node(nodes & ~only(context_.self), [&](NodeId node) {
+    const Nanos missed = std::max(std::min(presence_.due(node, 0), minor_from[0]),
+                                  std::min(presence_.due(node, 1), minor_from[1]));
+    if (missed >= found.next) return;
+    const Nanos unvouched = std::max(missed, cases_[node].vouched + context_.timing.life_sign);
+    if (unvouched <= limit) {
+      found.nodes |= only(node);
+    } else {
+      found.next = std::min(found.next, unvouched);
+    }
+  });
+  if (found.next != kNever) found.next += grace;
+  return found;
 }
 
 Nanos Detector::soonest_poll() const {
-  const Times minor_from{presence_.soonest_minor(0), presence_.soonest_minor(1)};
-  Nanos first = kNever;
-  for_each_node(tip_.view & ~only(context_.self),
-                [&](NodeId node) { first = std::min(first, first_poll(node, minor_from)); });
-  return std::max(context_.timers.at(Timer::poll), first);
+  return std::max(context_.timers.at(Timer::poll), lateness(tip_.view, kLongAgo, soonest_minor()).next);
 }
 
 bool Detector::hears_the_group() const {
-  int overdue = 0;
-  for_each_node(tip_.view & ~only(context_.self), [&](NodeId node) {
-    overdue += context_.now >= first_poll(node, {kNever, kNever});
-  });
+  const int overdue = std::popcount(lateness(tip_.view, context_.now, {kNever, kNever}).nodes);
   return overdue <= std::max(context_.plan.crashes, context_.plan.majority());
 }
 
@@ -158,13 +168,13 @@ void Detector::review(Nanos not_before, Nanos held_until) {
   }
   clear((accused_[0] | accused_[1]) & ~(polled & tip_.view));
   const NodeSet accused = accused_[0] | accused_[1];
-  const NodeSet missed = missing(tip_.view);
-  for_each_node(accused & missed, [&](NodeId node) { condemned_ |= proved(node) ? only(node) : 0; });
+  const NodeSet missed = missing(accused & tip_.view);
+  for_each_node(missed, [&](NodeId node) { condemned_ |= proved(node) ? only(node) : 0; });
   for_each_node(condemned_,
                 [&](NodeId node) { condemned_ &= majority_polled(node) ? ~NodeSet{0} : ~only(node); });
 
   // Polls go on while a case is open: for those that have missed them, and since the member may come back.
-  const NodeSet before = std::exchange(suspects_, accused & missed);
+  const NodeSet before = std::exchange(suspects_, missed);
   const Nanos pause = (suspects_ & ~condemned_) != 0 ? timing.repoll : timing.round_period;
   Nanos next = suspects_ != 0 ? std::max(last_poll + pause + wait(), not_before) : kNever;
   bool due = next <= now;
@@ -172,16 +182,15 @@ void Detector::review(Nanos not_before, Nanos held_until) {
   for_each_node(suspects_ & ~condemned_, [&](NodeId node) {
     if (const Nanos waited = cases_[node].opened + timing.burst; waited > now) next = std::min(next, waited);
   });
-  const Times minor_from{presence_.soonest_minor(0), presence_.soonest_minor(1)};
-  for_each_node(tip_.view & ~suspects_ & ~only(context_.self), [&](NodeId node) {
-    // A life-sign that was held back gets its chance, but round after round must not put the poll off.
-    const Nanos first = first_poll(node, minor_from);
-    const Nanos at = std::max(std::clamp(held_until, first, first + timing.overdue), not_before);
-    next = std::min(next, at > now ? at : now + timing.overdue);
-    if (at > now || !contains(missed, node)) return;
-    suspects_ |= only(node);
-    due = true;
-  });
+  // A life-sign that was held back gets its chance, but round after round must not put the poll off.
+  const Nanos by = not_before > now ? kLongAgo : held_until > now ? now - timing.overdue : now;
+  const auto [late, first] = lateness(tip_.view & ~suspects_, by, soonest_minor());
+  if (first != kNever)
+    next = std::min(next, std::max(std::clamp(held_until, first, first + timing.overdue), not_before));
+  if (late != 0) next = std::min(next, now + timing.overdue);
+  const NodeSet fresh = missing(late);
+  suspects_ |= fresh;
+  due |= fresh != 0;
   for_each_node(suspects_ & ~before, [&](NodeId node) { cases_[node].suspected = now; });
   for (BusId bus = 0; bus < kBusCount; ++bus) send_poll(bus, due);
   context_.timers.set(Timer::poll, std::min(next, now + timing.life_sign));

@@ -66,6 +66,10 @@ class Detector {
     bool operator==(const Queued&) const = default;
   };
   using Times = std::array<Nanos, kBusCount>;
+  struct Lateness {
+    NodeSet nodes = 0;    // whose first poll is due by the time in question
+    Nanos next = kNever;  // the earliest first poll of the others
+  };
 
   // Of those members, the ones that it has no good sign of there, or on either bus.
   [[nodiscard]] NodeSet missing(NodeSet nodes, BusId bus) const;
@@ -75,7 +79,10 @@ class Detector {
   [[nodiscard]] bool polls_on(BusId bus) const;
   [[nodiscard]] bool joins_in(BusId bus) const;
   [[nodiscard]] Nanos wait() const;
-  [[nodiscard]] Nanos first_poll(NodeId node, const Times& minor_from) const;
+  [[nodiscard]] Times soonest_minor() const {
+    return {presence_.soonest_minor(0), presence_.soonest_minor(1)};
+  }
+  [[nodiscard]] Lateness lateness(NodeSet nodes, Nanos by, const Times& minor_from) const;
   [[nodiscard]] bool majority_polled(NodeId node) const;
   [[nodiscard]] bool polled_enough(NodeId node, BusId bus) const;
   [[nodiscard]] bool proved(NodeId node) const;

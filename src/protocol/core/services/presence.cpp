@@ -89,10 +89,11 @@ NodeSet Presence::beyond(BusId bus) const {
   NodeSet nodes = 0;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     const NodeId node = context_.plan.computers[seat];
+    if (seat == context_.seat || context_.now < due(node, bus)) continue;
     const bool on_the_other = context_.now - in_person_[seat][other] < context_.timing.exclusion;
     if (on_the_other || !contains(tip_.view, node)) nodes |= only(node);
   }
-  return overdue(nodes, bus);
+  return nodes;
 }
 
 bool Presence::minor(BusId bus) const {

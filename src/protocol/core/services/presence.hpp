@@ -40,7 +40,7 @@ class Presence {
   // The latest message or life-sign from any node in the view that has not since asked to be removed.
   [[nodiscard]] Nanos heard_a_member() const;
   // When its next sign of life is due there.
-  [[nodiscard]] Nanos due(NodeId node, BusId bus) const {
+  [[nodiscard, gnu::always_inline]] Nanos due(NodeId node, BusId bus) const {
     return nodes_[node].heard[bus] + context_.plan.life_sign(node);
   }
   [[nodiscard]] NodeSet overdue(NodeSet nodes, BusId bus) const;

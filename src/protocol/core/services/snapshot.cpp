@@ -1,5 +1,7 @@
 #include "protocol/core/services/snapshot.hpp"
 
+#include "protocol/core/log/parcel.hpp"
+
 namespace kestrel::protocol::core {
 namespace {
 
@@ -27,24 +29,14 @@ void each_field(const Plan& plan, Tip& tip, Field field) {
 
 int counter_bits(const ChannelPlan& channel) { return std::bit_width(2U * channel.window); }
 
-class Bits {
- public:
-  explicit Bits(std::span<Word> words) : words_(words) {}
-
-  Word put(Word value, int bits) {
-    for (int i = 0; i < bits; ++i, ++at_) words_[at_ / 64] |= (value >> i & 1U) << at_ % 64;
-    return value;
-  }
-  Word get(int bits) {
-    Word value = 0;
-    for (int i = 0; i < bits; ++i, ++at_) value |= (words_[at_ / 64] >> at_ % 64 & 1U) << i;
-    return value;
-  }
-
- private:
-  std::span<Word> words_;
-  std::size_t at_ = 0;
-};
+// As a BitReader reads it.
+void put_bits(std::span<Word> words, std::size_t& at, Word value, int bits) {
+  const Word field = low_bits(value, bits);
+  const std::size_t used = at % 64;
+  words[at / 64] |= field << used;
+  if (used + bits > 64) words[at / 64 + 1] |= field >> (64 - used);
+  at += bits;
+}
 
 Word checksum(const Plan& plan, std::span<const Word> words) {
   Word sum = plan.fingerprint;
@@ -67,10 +59,10 @@ std::size_t Snapshot::size(const Plan& plan) {
 
 void Snapshot::write(const Plan& plan, Tip tip, const Pool& pool, std::span<Word> words) {
   std::ranges::fill(words, 0);
-  Bits bits(words);
-  each_field(plan, tip, [&](Word value, int width) { return bits.put(value, width); });
+  std::size_t at = 0;
+  each_field(plan, tip, [&](Word value, int width) { return put_bits(words, at, value, width), value; });
   for (Rank rank = 0; rank < plan.channels.size(); ++rank)
-    bits.put(pool.next(rank), counter_bits(plan.channels[rank]));
+    put_bits(words, at, pool.next(rank), counter_bits(plan.channels[rank]));
   words.back() = checksum(plan, words);
   for (std::size_t i = 0; i < words.size(); ++i) words[i] ^= mask(i);
 }
@@ -90,14 +82,14 @@ std::optional<Tip> SnapshotReceiver::on_frame(const Header& header, const can::E
   if (!whole(event.bus) || bus.words.back() != checksum(plan_, bus.words)) return std::nullopt;
   completed_ = event.bus;
   Tip tip;
-  Bits bits(bus.words);
+  BitReader bits(bus.words);
   each_field(plan_, tip, [&](Word /*value*/, int width) { return bits.get(width); });
   return tip;
 }
 
 void SnapshotReceiver::install(Pool& pool) const {
   Tip tip;
-  Bits bits(buses_[completed_].words);
+  BitReader bits(buses_[completed_].words);
   each_field(plan_, tip, [&](Word /*value*/, int width) { return bits.get(width); });
   for (Rank rank = 0; rank < plan_.channels.size(); ++rank)
     pool.install(rank, static_cast<int>(bits.get(counter_bits(plan_.channels[rank]))));
