@@ -149,7 +149,7 @@ TEST_F(Deserted, ANodeThatHasAskedToBeRemovedIsNoMemberToWaitFor) {
   context_.now = 1s;
   presence.on_message(kOther, context_.now, kBothBuses, context_.now);
   ASSERT_EQ(presence.heard_a_member(), context_.now);
-  presence.on_request(kOther, context_.now + 1ms);
+  presence.on_request(kOther, {.at = context_.now + 1ms}, true);
   EXPECT_LT(presence.heard_a_member(), context_.now);
 }
 
