@@ -1,0 +1,84 @@
+# Standstills, and the eras that they cost
+
+**Problem.** Four of 20,000 campaign runs restarted the group although a quorum was there, which leaves a hole in the
+positions. Some 30 excluded a correct node, and 98 rejoined one late. We had put these down to cuts that move quickly.
+
+That guess was wrong. We printed each computer's state once a millisecond beside the decoded frames, for every such seed.
+Nearly all were deadlocks among connected voters, which the 50 ms limit on a standstill had been clearing by a restart.
+The limit hid them: a deadlock looked like a lost quorum.
+
+## What we found
+
+Each row came from one to four seeds, out of 400,000 run.
+
+| the group stood still because | rule now |
+| --- | --- |
+| One voter repeated its promise more often than the others' turn came, and each repeat counted as progress. | Only news is a step. |
+| A needed voter lacked a dozen payloads, and could ask for one a ballot. | After two suspicions a voter asks freely. |
+| It held a garbled list, a payload from a computer of an older era, or a commit from 16 rounds before. | At each ballot it doubts whatever it cannot verify. |
+| A babbler replayed a commit, and every voter took itself to be the one left behind. | A commit that keeps coming shows no group at work. |
+| A deposed owner waited for a silence to say its promise, and refill frames left none. | It insists like any other. |
+| Voters in different rounds asked each other for snapshots, which were held back, or displaced by the staler one. | Each distinct state gets its turn, ahead of prompt data. |
+| A snapshot of 27 frames expired, or was begun again, before its end. | Its life follows from its length. |
+| A node skipped a round on a wrong list, and served that state to others. One sender then dropped two messages as ordered. | A guess is not served or proposed from, and a snapshot of the same round corrects it. |
+
+| an era ended because | rule now |
+| --- | --- |
+| Members gave up while a majority of voters was audibly at work. | They stay, for ten times as long. |
+| A computer took 1.3 ms of silence for a voter's absence, during a burst or a run of asks. | The voter must have been silent for one and a half hello periods, on buses that carry something. |
+| A computer that woke from a pause backed the call that had founded the running era, and said `resigned`. | A hello tells a resignation from a backing. |
+| A caller that had since heard commits still said that it backed its call. | Only a call that its founder still follows is backed. |
+
+## Options, in failing runs of 60,000
+
+| how long to wait for an unheard voter | needless eras | late removals |
+| --- | --- | --- |
+| 1.3 ms after the last new hello | 3 | 489 |
+| 6 ms, begun again by any error | 0 | 911 |
+| 6 ms of that voter's silence, begun again by any error past the bound | 2 | 791 |
+| the same, counting only other nodes' frames (a dead bus fails one's own for ever) | 1 | 678 |
+| **the same, only on a bus where nothing gets through** | 0 | 459 |
+
+The rows are from two ranges of seeds, and other fixes came between them. A node that is being driven bus-off causes errors
+without hiding anybody, which is what the last row allows for.
+
+| accepting above a hole in the log | holes below an accept | late accepts within the bound |
+| --- | --- | --- |
+| after 42 ms, by anybody | 4 | 108 |
+| after 600 ms | 2 | 249, and one run whose receipts overflowed |
+| **after 42 ms, by a member only, and never in an era that has ended** | 1 | 101 |
+
+The hole that is left needs most disks to fail for long, then to work, and the one disk with the old entries to be lost
+during their refill. New messages must by then be accepted in 50 ms, so waiting for the hole would break another promise.
+
+## Founding
+
+An era used to begin with a snapshot: 6 frames on a small vehicle and 30 with 900 streams, below joins and clock frames in
+priority. At 250 kbit/s the founder proposed before its backers had it, and one run founded three eras in 170 ms. All of that
+state follows from the era's number and the call's nonce, so one frame a seat now carries it. The price is a 19-bit seal in
+place of 64 bits.
+
+## Joining without a clock
+
+Under heavy noise the four frames that give a node the time can fail for 200 ms. Letting it join after 100 ms first made ten
+runs end a message as `unknown`: a member that had never had the time stamped it with a date that nobody believed. We took
+the change out, and put it back with a refusal of such submits.
+
+## Replays after a wrap
+
+Two of 60,000 runs delivered a message twice, or one that nobody had submitted. A babbler had repeated an urgent frame for
+three seconds, until its stamp came round. No earlier campaign had shown it, and the docs listed it as a limit.
+
+| option | |
+| --- | --- |
+| Wider stamps | Each bit doubles the class's identifiers, and any width wraps. |
+| Believe a frame only if its sender was heard lately | A second babble, after a short recovery, defeats it. |
+| **Remember when each cell's last frame was first heard** | Failed once in 60,000, when a computer replayed its relay of a stream that went on. |
+| **Also remember the last eight frames that came with an old stamp** | None since. A single replay, exactly a wrap later, would still pass. |
+
+## Outcomes at the end of a run
+
+On a slow, full bus a message with an 8 s deadline could still be waiting when the run stopped, and ended `unknown`. An abort
+proves nothing, but a frame that has never been in a mailbox is certainly unsent, and rules out its stream's later ones. So
+nodes are warned 250 ms ahead and refuse those. One more case was a livelock with the guardian: copies of a stream's later
+messages used up its allowance, and the oldest never went.
