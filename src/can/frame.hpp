@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <span>
 
@@ -35,7 +36,11 @@ struct Frame {
     if (!extended) return id << 21 | rtr << 20;
     return base_id() << 21 | 3U << 19 | (id & 0x3FFFFU) << 1 | rtr;
   }
-  bool operator==(const Frame&) const = default;
+  // The default would call memcmp for the data.
+  constexpr bool operator==(const Frame& other) const {
+    return id == other.id && extended == other.extended && remote == other.remote && dlc == other.dlc &&
+           std::bit_cast<std::uint64_t>(data) == std::bit_cast<std::uint64_t>(other.data);
+  }
 };
 
 // Bit times for a frame and its intermission, without stuffing and with the most there can be.

@@ -27,7 +27,10 @@ static_assert(kLabels.size() == core::kControlKinds + 1);
 
 template <class Stack>
 struct Lazy final : Stack {
-  using Stack::Stack;
+  Lazy(const core::Plan& plan, NodeId self, protocol::Ports ports, core::Arena& arena)
+      : Stack(plan, self, ports, arena) {
+    this->message_memory_ = std::as_bytes(this->pool_.cells());
+  }
   [[nodiscard]] protocol::Interest interest(bool callbacks) const override {
     return this->least_interest(callbacks);
   }
@@ -86,6 +89,12 @@ class CoreDeployment final : public Deployment {
     const auto message = may_be_part ? core::read_message(plan(), use, frame) : std::nullopt;
     return message && plan().mends(plan().rank_of_cell[message->cell]) ? core::kPartTopic
                                                                        : plan().topic_of(use);
+  }
+  [[nodiscard]] std::uint32_t message_offset(const can::Frame& frame) const override {
+    const core::IdUse& use = plan().ids[frame.base_id()];
+    if (use.kind != core::Kind::data || use.extended != frame.extended) return 0;
+    const core::CellNo cell = core::read_message(plan(), use, frame).value_or(core::Message{}).cell;
+    return cell * sizeof(core::Cell) + sizeof(core::Cell) / 2;
   }
   [[nodiscard]] bool alarms(const can::Frame& frame) const override {
     const core::Kind kind = plan().ids[frame.base_id()].kind;

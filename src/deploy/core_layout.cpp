@@ -130,6 +130,8 @@ CoreLayout::CoreLayout(const Vehicle& vehicle) {
   plan_.odds = odds_;
   plan_.block_odds = block_odds_;
   plan_.fingerprint = fingerprint(plan_, vehicle);
+  ids_.resize(IdTable::kIds);
+  plan_.ids.expanded = ids_;
 }
 
 // Streams go by class, then fastest first. Urgent ones that are released together are neighbours.

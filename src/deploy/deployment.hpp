@@ -37,6 +37,8 @@ class Deployment {
   [[nodiscard]] virtual bool checks_plan() const { return false; }
   // Its bit in a protocol::TopicSet.
   [[nodiscard]] virtual int topic(const can::Frame& /*frame*/) const { return 0; }
+  // Where in Stack::message_memory the frame's message goes. A wrong answer only costs time.
+  [[nodiscard]] virtual std::uint32_t message_offset(const can::Frame& /*frame*/) const { return 0; }
   // A node that loads such a frame may have found what every node will, so all are woken with it.
   [[nodiscard]] virtual bool alarms(const can::Frame& /*frame*/) const { return false; }
   // For how long a lost frame, an error or a fault may make a node act, at the least.

@@ -16,6 +16,7 @@ constexpr std::uint64_t kPowerLossDraw = 0x746F'726E'00;
 constexpr std::uint64_t kFlipDraw = 0x666C'6970'00;
 constexpr std::uint64_t kEntropyDraw = 0x6E6F'6973'6500;
 constexpr int kMostTimersAnInstant = 100'000;
+constexpr std::uint64_t kReportsAhead = 12;
 
 // The retention time as a count of positions, at the fastest that the streams may go.
 disk::LogOptions log_options(const vehicle::Vehicle& vehicle) {
@@ -156,7 +157,16 @@ void Software::start(const Turn& turn) {
 void Software::run(const Turn& turn, EventRing log) {
   const NodeSet me = only(node_);
   const std::uint64_t mask = log.size() - 1;
-  for (std::uint64_t i = turn.log_from; i != turn.log_end; ++i) {
+  // All the nodes' messages together outgrow a core's cache, so each is sent for a few frames ahead.
+  const std::span<const std::byte> messages = stack_->message_memory();
+  const std::uint64_t end = turn.log_end;
+  const auto send_for = [&](std::uint64_t i) {
+    const std::size_t offset = log[i & mask].message_offset;
+    if (offset < messages.size()) __builtin_prefetch(&messages[offset], 1);
+  };
+  for (std::uint64_t i = turn.log_from; i != std::min(turn.log_from + kReportsAhead, end); ++i) send_for(i);
+  for (std::uint64_t i = turn.log_from; i != end; ++i) {
+    send_for(i + kReportsAhead);
     const wire::Report& report = log[i & mask];
     if (((report.receivers | report.senders) & me) == 0) continue;
     const Nanos at = report.event.at;

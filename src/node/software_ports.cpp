@@ -101,11 +101,13 @@ void Software::on_deliver(Position first, std::span<const protocol::Entry> entri
   entries_.resize(entries_.size() + entries.size());
   const std::span<record::HistoryEntry> recorded = std::span(entries_).last(entries.size());
   for (std::size_t i = 0; i < entries.size(); ++i) {
-    const Entry given = given_[i] = Entry::from(entries[i]);
-    recorded[i] = {given.data, given.stream, given.size, given.late};
-    if (given.long_bytes.empty()) continue;
-    record::set_payload(recorded[i], given.long_bytes);
-    record::pack_body(bodies_, given.long_bytes);
+    const protocol::Entry& entry = entries[i];
+    // In place, since a processor stalls on copying what it has just written field by field.
+    new (&given_[i]) Entry(Entry::from(entry));
+    recorded[i] = {entry.data, entry.stream, static_cast<std::uint8_t>(entry.size), entry.late};
+    if (!entry.is_long()) continue;
+    record::set_payload(recorded[i], entry.bytes());
+    record::pack_body(bodies_, entry.bytes());
   }
   application().on_entries(first, std::span(given_).first(entries.size()));
 }

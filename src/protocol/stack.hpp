@@ -231,6 +231,8 @@ class Stack {
   [[nodiscard]] virtual Interest interest(bool /*callbacks*/) const {
     return Interest::everything(next_timer_);
   }
+  // Where it keeps the messages that it has heard, for a host that would have them in its cache in time.
+  [[nodiscard]] std::span<const std::byte> message_memory() const { return message_memory_; }
   [[nodiscard]] virtual Status status() const = 0;
   // What vehicle time is, or will be, at `local`. It never steps back. Not every protocol has a clock.
   [[nodiscard]] virtual bool has_clock() const { return false; }
@@ -244,6 +246,7 @@ class Stack {
   ~Stack() = default;
   Nanos next_timer_ = kNever;
   std::uint32_t clock_changes_ = 0;
+  std::span<const std::byte> message_memory_;
   Marks marks_{};
 };
 

@@ -91,7 +91,8 @@ NodeSet Engine::take_reports(NodeSet holders) {
 
   std::vector<wire::Report>& reports = wire_.output().reports;
   NodeSet due = 0;
-  for (const wire::Report& report : reports) {
+  for (wire::Report& report : reports) {
+    report.message_offset = deployment_.message_offset(report.event.frame);
     const NodeSet reached = report.receivers | report.senders;
     const NodeSet missed = alive_ & ~reached;
     if (missed != 0 && report.event.kind == can::EventKind::received) wakes_.note_loss(missed, now_);

@@ -24,6 +24,7 @@ struct Report {
   NodeSet receivers = 0;
   NodeSet senders = 0;
   Edge edge = Edge::none;
+  std::uint32_t message_offset = 0;  // for the owner to fill in: see Deployment::message_offset
 };
 
 enum class Error : std::uint8_t { none, bit, stuff, crc, form, ack };

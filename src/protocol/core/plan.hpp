@@ -119,8 +119,10 @@ struct IdTable {
 
   std::span<const IdRun> runs;
   std::span<const std::uint16_t> run_of_block;  // that holds the block's last identifier
+  std::span<const IdUse> expanded{};            // by identifier, on a host that has the room
 
   [[nodiscard]] constexpr IdUse operator[](std::uint32_t id) const {
+    if (!expanded.empty()) return expanded[id];
     const IdRun* run = &runs[run_of_block[id / kIdsPerBlock]];
     while (run->first_id > id) --run;
     return run->at(id);

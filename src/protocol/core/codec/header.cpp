@@ -5,21 +5,10 @@
 namespace kestrel::protocol::core {
 namespace {
 
-// XORed onto the fields. The first salt, which nearly always serves, leaves their order alone.
-constexpr std::uint32_t field_mask(std::uint32_t salt) { return low_bits(Word{salt} * 0x9E37U, kFieldBits); }
-
 // Its bits are far from any run of five, so that only the header can make a frame fragile.
 constexpr Word kInertData = 0x5555555555555555U;
 
 }  // namespace
-
-Header header_of(const IdUse& use, const can::Frame& frame) {
-  if (!use.extended) return {use.kind, use.owner, use.index, false};
-  const auto salt = static_cast<std::uint32_t>(low_bits(frame.id, kSaltBits));
-  const auto fields =
-      static_cast<std::uint32_t>(low_bits(frame.id >> kSaltBits, kFieldBits)) ^ field_mask(salt);
-  return {use.kind, use.owner, std::uint32_t{use.index} << kFieldBits | fields, true};
-}
 
 can::Frame make_frame(const Plan& plan, Header header, Word data, int size) {
   const IdShare share = share_of(header.kind);

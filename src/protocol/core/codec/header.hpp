@@ -104,7 +104,17 @@ constexpr bool is_ours(const IdUse& use, const can::Frame& frame) {
   return use.kind != Kind::unused && use.extended == frame.extended && frame.dlc <= (frame.remote ? 0 : 8);
 }
 
-Header header_of(const IdUse& use, const can::Frame& frame);
+// XORed onto the fields. The first salt, which nearly always serves, leaves their order alone.
+constexpr std::uint32_t field_mask(std::uint32_t salt) { return low_bits(Word{salt} * 0x9E37U, kFieldBits); }
+
+constexpr Header header_of(const IdUse& use, const can::Frame& frame) {
+  if (!use.extended) return {use.kind, use.owner, use.index, false};
+  const auto salt = static_cast<std::uint32_t>(low_bits(frame.id, kSaltBits));
+  const auto fields =
+      static_cast<std::uint32_t>(low_bits(frame.id >> kSaltBits, kFieldBits)) ^ field_mask(salt);
+  return {use.kind, use.owner, std::uint32_t{use.index} << kFieldBits | fields, true};
+}
+
 // A 29-bit header is salted so that no two flipped bits within it pass the CRC. An 11-bit one is too short
 // for that to happen. docs/corruption.md has the rest of the argument.
 can::Frame make_frame(const Plan& plan, Header header, Word data = 0, int size = 0);

@@ -129,12 +129,12 @@ class Pool {
   // The cell then holds that message, waiting, and with no flag set.
   Cell& put(CellNo number, Word masked, Nanos date, Nanos arrived) {
     stir(plan_.rank_of_cell[number]);
-    Cell cell;
+    Cell& cell = cells_[number] = {};
     cell.masked = masked;
     cell.state = Cell::State::waiting;
     cell.set_date(date);
     cell.set_arrived(arrived);
-    return cells_[number] = cell;
+    return cell;
   }
   // The channel's next message, which is in that cell, has been ordered.
   [[gnu::always_inline]] void consume(Rank rank, Cell& cell) {
