@@ -27,9 +27,12 @@ static_assert(kLabels.size() == core::kControlKinds + 1);
 
 template <class Stack>
 struct Lazy final : Stack {
-  Lazy(const core::Plan& plan, NodeId self, protocol::Ports ports, core::Arena& arena)
-      : Stack(plan, self, ports, arena) {
-    this->message_memory_ = std::as_bytes(this->pool_.cells());
+  using Stack::Stack;
+  [[nodiscard]] std::span<const std::byte> message_memory() const override {
+    return std::as_bytes(this->pool_.cells());
+  }
+  [[nodiscard]] std::uint64_t holdings() const override {
+    return this->tip().known() ? core::hash(this->tip().digest, this->pool_.digest()) : 0;
   }
   [[nodiscard]] protocol::Interest interest(bool callbacks) const override {
     return this->least_interest(callbacks);

@@ -116,6 +116,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
     if (const Nanos time = application_clock_.read(now_).now; time != kLongAgo)
       node_state_.battery = {now_, time};
     if (turn.survey) node_state_.status = stack_->status();
+    if (turn.compare) node_state_.holdings = stack_->holdings();
   }
   if (turn.survey) node_state_.marks = stack_->marks();
   return {&node_state_, commands_, events_, deliveries_, entries_, claims_, bodies_};

@@ -53,6 +53,7 @@ struct Turn {
   std::uint16_t flips = 0;  // disk bytes to invert (start, disk_fault)
   Order order = Order::run;
   bool survey = false;                               // fill in Reply::status and Reply::marks
+  bool compare = false;                              // fill in NodeState::holdings, which takes long
   bool eager = false;                                // ask for the next turn at any event or timer
   bool wrong_plan = false;                           // start
   vehicle::DiskFate disk = vehicle::DiskFate::kept;  // start
@@ -97,6 +98,7 @@ struct NodeState {
   Battery battery;
   protocol::Status status;
   protocol::Marks marks;
+  std::uint64_t holdings = 0;
 };
 
 // Valid until the node's next turn.

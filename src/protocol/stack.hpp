@@ -170,7 +170,7 @@ struct Interest {
   Nanos at = kNever;
   TopicSet topics = 0;            // any frame on these topics, received or sent
   TopicSet topics_if_loaded = 0;  // counts only while one of the node's mailboxes holds a frame
-  // Counts from when some node gets a frame that this one does not, until its Status::holdings are again
+  // Counts from when some node gets a frame that this one does not, until its Stack::holdings are again
   // those of every computer.
   TopicSet topics_after_loss = 0;
   std::uint8_t buses = 0;  // any frame at all on bus i
@@ -199,8 +199,6 @@ struct Status {
   NodeId successor = kNoNode;  // whom it would turn to next
   std::uint64_t term = 0;      // of two nodes that disagree on the leader, the higher term is right
   Shortfall shortfall{};       // computers only
-  // A digest of how far it has followed the order, and of what it has heard that is yet to be ordered.
-  std::uint64_t holdings = 0;
 };
 
 class Stack {
@@ -232,7 +230,9 @@ class Stack {
     return Interest::everything(next_timer_);
   }
   // Where it keeps the messages that it has heard, for a host that would have them in its cache in time.
-  [[nodiscard]] std::span<const std::byte> message_memory() const { return message_memory_; }
+  [[nodiscard]] virtual std::span<const std::byte> message_memory() const { return {}; }
+  // A digest of how far it has followed the order, and of what it has heard that is yet to be ordered.
+  [[nodiscard]] virtual std::uint64_t holdings() const { return 0; }
   [[nodiscard]] virtual Status status() const = 0;
   // What vehicle time is, or will be, at `local`. It never steps back. Not every protocol has a clock.
   [[nodiscard]] virtual bool has_clock() const { return false; }
@@ -246,7 +246,6 @@ class Stack {
   ~Stack() = default;
   Nanos next_timer_ = kNever;
   std::uint32_t clock_changes_ = 0;
-  std::span<const std::byte> message_memory_;
   Marks marks_{};
 };
 

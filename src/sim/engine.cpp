@@ -217,6 +217,7 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
     seat.status = reply.node_state->status;
     seat.marks = reply.node_state->marks;
   }
+  if (turn.compare) seat.holdings = reply.node_state->holdings;
   if (reply.node_state->overslept != kNever) [[unlikely]]
     note_late_wake({node, reply.node_state->overslept, now_}, reply.commands);
   for (const node::Command& command : reply.commands) schedule(command);
@@ -304,12 +305,12 @@ NodeSet Engine::note_trouble() {
 void Engine::review_losses() {
   const NodeSet candidates = wakes_.long_since_lossy(now_) & running();
   if (candidates == 0) return;
-  survey(candidates | computers_);
+  serve((candidates | computers_) & running(), {.survey = true, .compare = true});
   NodeSet level = candidates;
   for_each_node(running() & computers_, [&](NodeId computer) {
     if (!status(computer).member) return;
     for_each_node(level, [&](NodeId node) {
-      if (status(node).holdings != status(computer).holdings) level &= ~only(node);
+      if (seats_[node].holdings != seats_[computer].holdings) level &= ~only(node);
     });
   });
   wakes_.forget_losses(level);

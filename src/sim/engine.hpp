@@ -126,6 +126,7 @@ class Engine {
     Nanos caught_up{};
     protocol::Position next_position = 0;
     protocol::Status status;
+    std::uint64_t holdings = 0;
     protocol::Marks marks;
     bool leaving = false;
     int stalls = 0;

@@ -61,12 +61,9 @@ struct Probe final : deploy::Deployment {
       return wanted;
     }
     [[nodiscard]] protocol::Status status() const override {
-      return {.member = true,
-              .view = 7,
-              .leader = 1,
-              .successor = 2,
-              .holdings = node_ == 1 ? probe_.holdings_of_b : 0};
+      return {.member = true, .view = 7, .leader = 1, .successor = 2};
     }
+    [[nodiscard]] std::uint64_t holdings() const override { return node_ == 1 ? probe_.holdings_of_b : 0; }
 
    private:
     Notes& notes() { return probe_.notes[node_]; }

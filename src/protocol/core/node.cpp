@@ -359,7 +359,6 @@ Status Node::status() const {
   status.leader = plan.computers[tip().leader];
   status.successor = plan.computers[(tip().leader + 1) % plan.seats()];
   status.term = Position{tip().id.era} << kRoundBits | tip().id.round;
-  status.holdings = hash(tip().digest, pool_.digest());
   return status;
 }
 
