@@ -62,6 +62,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
     return stack_->interest(callbacks);
   }
   [[nodiscard]] protocol::Status status() const override { return stack_->status(); }
+  [[nodiscard]] std::uint64_t holdings() const override { return stack_->holdings(); }
   [[nodiscard]] bool has_clock() const override { return stack_->has_clock(); }
   [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override {
     return stack_->vehicle_time(local);

@@ -18,6 +18,7 @@ class BusyPeriod {
  public:
   BusyPeriod(const Contention& contention, std::span<const Flow> flows, Nanos start)
       : contention_(contention), flows_(flows) {
+    first_.reserve(flows.size());
     for (const Flow& flow : flows) first_.push_back(first_release(flow, start));
   }
 

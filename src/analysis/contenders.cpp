@@ -86,16 +86,18 @@ void Contenders::add_stream(Rank rank, const Flow& flow, Nanos latest) {
 
 // Nothing keeps them from falling due together. A busy node sends one now and then.
 void Contenders::add_life_signs(std::vector<Flow>& flows) const {
+  const Nanos cost = rounds_.usual_frame(0);
   for_each_node(core::all_nodes(rounds_.plan) & ~signless_, [&](NodeId node) {
     const Nanos period = rounds_.plan.life_sign(node);
-    flows.push_back({.cost = rounds_.usual_frame(0),
-                     .period = silence_[node] <= period ? 2 * timing_.exclusion : period,
-                     .offset = {}});
+    flows.push_back(
+        {.cost = cost, .period = silence_[node] <= period ? 2 * timing_.exclusion : period, .offset = {}});
   });
 }
 
 Contention Contenders::against(const Flow& own, Nanos span, Nanos afterwards, Setbacks setbacks) const {
-  Contention contention{.own = own, .higher = higher_, .errors = {}, .bit = timing_.bit};
+  Contention contention{.own = own, .higher = {}, .errors = {}, .bit = timing_.bit};
+  contention.higher.reserve(2 * higher_.size() + kMaxNodes);
+  contention.higher = higher_;
   add_life_signs(contention.higher);
   contention.errors = {omission_, timing_.window, afterwards, {}, faults_.omissions};
   // A flow can strike once more in each of several waits than in one as long as they all, if there is time.

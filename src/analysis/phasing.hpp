@@ -17,7 +17,9 @@ Nanos first_release(const Flow& flow, Nanos start);
 
 // How many releases come in the first `length` after the start, if the first is at `first`.
 inline std::int64_t releases(const Flow& flow, Nanos first, Nanos length) {
-  return length <= first ? 0 : (length - first - Nanos{1}) / flow.period + 1;
+  if (length <= first) return 0;
+  // Most flows come once in a busy period, and dividing is slow.
+  return length - first <= flow.period ? 1 : (length - first - Nanos{1}) / flow.period + 1;
 }
 
 }  // namespace kestrel::analysis

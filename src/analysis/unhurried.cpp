@@ -23,6 +23,7 @@ Unhurried::Unhurried(const Rounds& rounds, Faults faults)
       timing_(plan_.timing),
       faults_(faults),
       contenders_(rounds, faults),
+      first_thrifty_class_(core::first_thrifty_class(plan_)),
       backlogged_(!contenders_.bounded()) {
   // The round that a message just misses is in its wait for the bus already.
   Nanos missed = kNever;
@@ -87,7 +88,7 @@ Setbacks Unhurried::setbacks(Rank rank) const {
   Setbacks found{faults_.crashes, faults_.crashes * of_class.resend};
   // Under thrift its only copy may take the bus that fails. Its sender then repeats it; or it is listed, a
   // member objects, and the leader rests while it is relayed.
-  if (faults_.buses == Buses::any && plan_.channels[rank].class_index >= core::first_thrifty_class(plan_)) {
+  if (faults_.buses == Buses::any && plan_.channels[rank].class_index >= first_thrifty_class_) {
     ++found.count;
     found.waiting +=
         std::max(of_class.resend, of_class.linger + period_ + timing_.retry + timing_.round_period);
@@ -115,20 +116,23 @@ bool Unhurried::fills_window(Rank rank, Nanos latency) const {
 }
 
 Response Unhurried::queueing(Rank rank, const Flow& own, bool windowed, Setbacks lost) const {
+  if (backlogged_) return {};
   Contention contention = contenders_.against(own, plan_.class_of(rank).deadline,
                                               ordering(rank) + wait_for_other_bus(rank), lost);
   // A slower frame can go ahead of the reply to a recall. A long message is sent again whole.
   contention.blocking += faults_.omissions * timing_.frame + lost.count * resent_;
-  // More urgent traffic flows on while it waits for its window, so it loses only what that leaves over.
-  const Seconds turn = (plan_.class_of(rank).linger + cycle_) / window_of(plan_.channels[rank]);
-  const Nanos unused = std::chrono::ceil<Nanos>((1 - contenders_.load()) * turn) - own.cost;
-  contention.own_gap = windowed ? std::max(unused, Nanos{0}) : Nanos{0};
+  if (windowed) {
+    // More urgent traffic flows on while it waits for its window, so it loses only what that leaves over.
+    const Seconds turn = (plan_.class_of(rank).linger + cycle_) / window_of(plan_.channels[rank]);
+    const Nanos unused = std::chrono::ceil<Nanos>((1 - contenders_.load()) * turn) - own.cost;
+    contention.own_gap = std::max(unused, Nanos{0});
+  }
   if (rounds_.leaves_gaps()) {
     std::ranges::copy(gaps_[plan_.channels[rank].node], std::back_inserter(contention.higher));
     contention.own_gap = std::max(contention.own_gap, timing_.frame);
     contention.blocking += timing_.frame;  // after its life-sign
   }
-  return backlogged_ ? Response{} : worst_response(contention);
+  return worst_response(contention);
 }
 
 StreamBound Unhurried::bound(Rank rank, const Response& queued, bool windowed, Setbacks lost) const {

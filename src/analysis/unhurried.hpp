@@ -29,6 +29,7 @@ class Unhurried {
   const protocol::core::Timing& timing_;
   Faults faults_;
   Contenders contenders_;
+  int first_thrifty_class_;
   Nanos period_{};   // from one commit to the next
   Nanos cycle_{};    // from an arrival at the leader to the commit of the next accept
   Nanos listing_{};  // from the commit at which a list is written to the one that orders it
