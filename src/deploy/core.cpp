@@ -31,9 +31,7 @@ struct Lazy final : Stack {
   [[nodiscard]] std::span<const std::byte> message_memory() const override {
     return std::as_bytes(this->pool_.cells());
   }
-  [[nodiscard]] std::uint64_t holdings() const override {
-    return this->tip().known() ? core::hash(this->tip().digest, this->pool_.digest()) : 0;
-  }
+  [[nodiscard]] std::uint64_t holdings() const override { return this->digest_of_holdings(); }
   [[nodiscard]] protocol::Interest interest(bool callbacks) const override {
     return this->least_interest(callbacks);
   }

@@ -147,9 +147,9 @@ TEST_F(Outsider, TakesASnapshotOfTheRoundThatItHasGuessed) {
 
 TEST_F(Outsider, TakesNoSnapshotOfARoundThatItIsSureOf) {
   skip_round_that_names(last_);
-  const Status before = computer_.status();
+  const Digest before = computer_.digest_of_holdings();
   hear_snapshot(true_state());
-  EXPECT_EQ(computer_.status().holdings, before.holdings);
+  EXPECT_EQ(computer_.digest_of_holdings(), before);
 }
 
 // A correction leaves the kernel in its round, so two computers would own one ballot.

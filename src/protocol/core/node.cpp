@@ -351,6 +351,8 @@ Interest Node::least_interest(bool callbacks) const {
   return interest;
 }
 
+Digest Node::digest_of_holdings() const { return tip().known() ? hash(tip().digest, pool_.digest()) : 0; }
+
 Status Node::status() const {
   Status status{
       .member = membership_.member(), .settled = outbox_.empty() && log_.settled(), .view = tip().view};

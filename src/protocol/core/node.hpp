@@ -40,6 +40,8 @@ class Node : public Stack {
   void stop(Nanos now) final;
   // For a simulator to give as its interest(). It is not virtual, so that firmware does not link it.
   [[nodiscard]] Interest least_interest(bool callbacks) const;
+  // Likewise, as its holdings().
+  [[nodiscard]] Digest digest_of_holdings() const;
   [[nodiscard]] Status status() const override;
   [[nodiscard]] bool has_clock() const final { return true; }
   [[nodiscard]] VehicleTime vehicle_time(Nanos local) const final { return clock_.vehicle_time(local); }
