@@ -4,6 +4,7 @@
 
 #include "can/fragility.hpp"
 #include "one_computer.hpp"
+#include "protocol/core/codec/group_frames.hpp"
 #include "protocol/core/order/outbox.hpp"
 #include "protocol/core/policy/proposer.hpp"
 #include "protocol/core/policy/speaker.hpp"
@@ -205,6 +206,20 @@ TEST_F(Composing, AnOwnerThatWouldNotDeliverNamesNoMessageOfAnyClass) {
   hear(Plan::kLead + 1);
   ASSERT_THAT(proposed(), Contains(pool_.cell_at(Plan::kLead + 1, 0)));
   EXPECT_THAT(proposed(Proposer::Extent::views), testing::IsEmpty());
+}
+
+TEST_F(Composing, NorOneInAListThatComesBeforeAListOfChangesOfView) {
+  for (NodeId node = 1; node < plan_.nodes; ++node) {
+    const Join request{.stamp = Join::stamp_of(tip_.id)};
+    const Word word = Join::whiten(encode(request), contains(vehicle_.computers(), node));
+    pool_.put(pool_.cell_at(plan_.member(node), 0), word, context_.now, context_.now).credible = true;
+  }
+  proposer_.write_lists();
+  const CellNo second = pool_.cell_at(plan_.list, 1);
+  ASSERT_TRUE(pool_[second].waiting());
+  pool_[second].carried = kBothBuses;
+  ASSERT_THAT(proposed(), Contains(pool_.cell_at(last_, 0)));
+  EXPECT_THAT(proposed(Proposer::Extent::views), Not(Contains(pool_.cell_at(last_, 0))));
 }
 
 using UrgentFrame = OneComputer;
