@@ -53,7 +53,8 @@ std::shared_ptr<protocol::Stack> host(const core::Plan& plan, NodeId node, proto
 
 class CoreDeployment final : public Deployment {
  public:
-  explicit CoreDeployment(const vehicle::Vehicle& vehicle) : layout_(vehicle) {}
+  explicit CoreDeployment(const vehicle::Vehicle& vehicle)
+      : layout_(vehicle), computers_(vehicle.computers()) {}
 
   [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
                                                             protocol::Ports ports) const override {
@@ -101,15 +102,18 @@ class CoreDeployment final : public Deployment {
     const core::Kind kind = plan().ids[frame.base_id()].kind;
     return kind == core::Kind::ask || kind == core::Kind::slow_ask || kind == core::Kind::mend;
   }
-  // A frame that one node lost matters until a round has named it.
-  [[nodiscard]] Nanos loss_horizon() const override {
-    return plan().timing.exclusion * 3 / 4 + longest_mending_;
+  [[nodiscard]] NodeSet addressees(const can::Frame& frame) const override {
+    const bool poll = plan().ids[frame.base_id()].kind == core::Kind::poll;
+    return poll ? core::named_in(frame) | computers_ : ~NodeSet{0};
   }
+  // A frame that one node lost matters until a round has named it.
+  [[nodiscard]] Nanos loss_horizon() const override { return plan().timing.round_period + longest_mending_; }
 
  private:
   [[nodiscard]] const core::Plan& plan() const { return layout_.plan(); }
 
   CoreLayout layout_;
+  NodeSet computers_;
   Nanos longest_mending_ = longest_mending(layout_.plan());
 };
 

@@ -41,6 +41,8 @@ class Deployment {
   [[nodiscard]] virtual std::uint32_t message_offset(const can::Frame& /*frame*/) const { return 0; }
   // A node that loads such a frame may have found what every node will, so all are woken with it.
   [[nodiscard]] virtual bool alarms(const can::Frame& /*frame*/) const { return false; }
+  // Of the nodes whose Interest has its topic, only these may act on it.
+  [[nodiscard]] virtual NodeSet addressees(const can::Frame& /*frame*/) const { return ~NodeSet{0}; }
   // For how long a lost frame, an error or a fault may make a node act, at the least.
   [[nodiscard]] virtual Nanos loss_horizon() const { return Nanos{0}; }
 };

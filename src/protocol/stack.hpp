@@ -173,6 +173,7 @@ struct Interest {
   // Counts from when some node gets a frame that this one does not, until its Stack::holdings are again
   // those of every computer.
   TopicSet topics_after_loss = 0;
+  NodeSet senders = 0;     // any frame from these nodes
   std::uint8_t buses = 0;  // any frame at all on bus i
   bool sent = false;       // any of its own frames
   bool errors = false;

@@ -82,15 +82,15 @@ void Engine::run_until(Nanos end, Witness& witness) {
 }
 
 NodeSet Engine::take_reports(NodeSet holders) {
+  NodeSet due = 0;
   for (const wire::Report& edge : wire_.output().edges) {
-    wakes_.on_edge(edge);
+    if (wakes_.on_edge(edge)) due |= note_trouble();
     if ((edge.receivers & stalled_) != 0) queue_for_stalled(edge);
     ring_[log_end_++ & (ring_.size() - 1)] = edge;
   }
   wire_.output().edges.clear();
 
   std::vector<wire::Report>& reports = wire_.output().reports;
-  NodeSet due = 0;
   for (wire::Report& report : reports) {
     report.message_offset = deployment_.message_offset(report.event.frame);
     const NodeSet reached = report.receivers | report.senders;
@@ -98,7 +98,8 @@ NodeSet Engine::take_reports(NodeSet holders) {
     if (missed != 0 && report.event.kind == can::EventKind::received) wakes_.note_loss(missed, now_);
     if ((reached & computers_) != 0 && report.event.kind != can::EventKind::received) due |= note_trouble();
     if ((reached & stalled_) != 0) queue_for_stalled(report);
-    due |= wakes_.woken_by(report, deployment_.topic(report.event.frame), holders);
+    const can::Frame& frame = report.event.frame;
+    due |= wakes_.woken_by(report, deployment_.topic(frame), holders, deployment_.addressees(frame));
     recent_.add(report);
     ring_[log_end_++ & (ring_.size() - 1)] = report;
   }

@@ -22,6 +22,7 @@ void WakeIndex::set(NodeId node, const protocol::Interest& interest) {
   toggle(old.topics ^ interest.topics, &Keen::always);
   toggle(old.topics_if_loaded ^ interest.topics_if_loaded, &Keen::if_loaded);
   toggle(old.topics_after_loss ^ interest.topics_after_loss, &Keen::after_loss);
+  for_each_node(old.senders ^ interest.senders, [&](NodeId sender) { followers_[sender] ^= only(node); });
   toggle(old.vigil.topics ^ interest.vigil.topics, &Keen::vigil);
   assign(vigilant_, node, interest.vigil.began != kNever);
   for (BusId bus = 0; bus < kBusCount; ++bus) assign(buses_[bus], node, (interest.buses >> bus & 1) != 0);
@@ -46,15 +47,18 @@ void WakeIndex::retime_vigil(NodeId node) {
 }
 
 // An overload frame, which follows its frame with no gap, counts as silence: the node may want to look.
-void WakeIndex::on_edge(const wire::Report& edge) {
+bool WakeIndex::on_edge(const wire::Report& edge) {
+  bool flagged = false;
   const BusId bus = edge.event.bus;
   for_each_node(edge.receivers, [&](NodeId node) {
     const bool busy = edge.edge == wire::Edge::busy && edge.event.started > idle_since_[node][bus];
     if (edge.edge == wire::Edge::idle && contains(line_busy_[bus], node))
       idle_since_[node][bus] = edge.event.started;
     assign(line_busy_[bus], node, busy);
+    flagged |= edge.edge == wire::Edge::busy && !busy;
     if (contains(vigilant_, node)) retime_vigil(node);
   });
+  return flagged;
 }
 
 void WakeIndex::retime(NodeId node) {
@@ -75,7 +79,7 @@ NodeSet WakeIndex::long_since_lossy(Nanos now) const {
   return nodes;
 }
 
-NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loaded) {
+NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loaded, NodeSet addressed) {
   const NodeSet reached = report.receivers | report.senders;
   if (report.event.kind == can::EventKind::error) return reached & errors_;
   if (report.event.kind != can::EventKind::received) return reached;
@@ -90,7 +94,8 @@ NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loade
     vigil.not_before = report.event.at;
     retime_vigil(node);
   });
-  const NodeSet keen = on.always | (on.if_loaded & loaded) | (on.after_loss & lossy_) | buses_[bus];
+  NodeSet keen = (on.always & addressed) | (on.if_loaded & loaded) | (on.after_loss & lossy_) | buses_[bus];
+  for_each_node(report.senders, [&](NodeId sender) { keen |= followers_[sender]; });
   return (reached & keen) | (report.senders & sent_);
 }
 

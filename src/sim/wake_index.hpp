@@ -20,9 +20,10 @@ class WakeIndex {
   [[nodiscard]] NodeSet long_since_lossy(Nanos now) const;
   void forget_losses(NodeSet nodes) { lossy_ &= ~nodes; }
 
-  void on_edge(const wire::Report& edge);
+  // Returns whether some node's line has stayed busy after a frame, for an error or overload flag.
+  bool on_edge(const wire::Report& edge);
   // Also begins the vigils that wait for the event.
-  NodeSet woken_by(const wire::Report& report, int topic, NodeSet loaded);
+  NodeSet woken_by(const wire::Report& report, int topic, NodeSet loaded, NodeSet addressed = ~NodeSet{0});
   [[nodiscard]] Nanos next_time();
   // Each node is named once, and then not until it is set again.
   NodeSet due(Nanos now);
@@ -49,6 +50,7 @@ class WakeIndex {
   std::array<protocol::Interest, kMaxNodes> interests_{};
   std::array<Keen, 64> topics_{};
   std::array<NodeSet, kBusCount> buses_{};
+  std::array<NodeSet, kMaxNodes> followers_{};  // by sender
   NodeSet sent_ = 0;
   NodeSet errors_ = 0;
   NodeSet vigilant_ = 0;

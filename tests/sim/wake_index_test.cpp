@@ -53,5 +53,30 @@ TEST_F(Vigil, AnOverloadFrameCountsAsSilence) {
   EXPECT_EQ(index_.next_time(), 130us);
 }
 
+TEST(WakeIndex, TellsAFlagAfterAFrameFromTheNextFrame) {
+  WakeIndex index(1, 0ns);
+  const auto busy_from = [&](Nanos at) {
+    return index.on_edge({.event = {.at = at, .started = at}, .receivers = 1, .edge = wire::Edge::busy});
+  };
+  EXPECT_FALSE(busy_from(10us));
+  index.woken_by({.event = {.at = 100us}, .receivers = 1}, 0, 0);
+  EXPECT_FALSE(busy_from(103us));
+  index.woken_by({.event = {.at = 200us}, .receivers = 1}, 0, 0);
+  EXPECT_TRUE(busy_from(200us));
+}
+
+TEST(WakeIndex, WakesForASenderOrForAFrameAddressedToTheNode) {
+  WakeIndex index(3, 0ns);
+  index.set(0, {.topics = 1, .senders = only(2)});
+  const auto woken = [&](NodeId sender, int topic, NodeSet addressed) {
+    return index.woken_by({.receivers = 1, .senders = only(sender)}, topic, 0, addressed);
+  };
+  EXPECT_EQ(woken(1, 0, only(0)), 1U);
+  EXPECT_EQ(woken(1, 0, only(2)), 0U);
+  EXPECT_EQ(woken(2, 1, 0), 1U);
+  index.clear(0);
+  EXPECT_EQ(woken(2, 1, 0), 0U);
+}
+
 }  // namespace
 }  // namespace kestrel::sim

@@ -2,6 +2,8 @@
 // computer_turns.cpp.
 #include "protocol/core/computer.hpp"
 
+#include "can/bits.hpp"
+
 namespace kestrel::protocol::core {
 
 using After = Turns::After;
@@ -509,12 +511,16 @@ Interest Computer::least_interest(bool callbacks) const {
   const bool listens = !leads() && turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
                        learner_.grasp() == Learner::Grasp::nothing && !learner_.open_page().commit;
   const bool busy = (turns_.open() && !listens) || next_offer(0) || next_offer(1) || doubts ||
-                    transmitter_.shares() || bridge_.lame() != 0 || detector_.polling() || !voter_.votes();
+                    transmitter_.shares() || detector_.polling() || !voter_.votes();
   const Timing& timing = context_.timing;
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::least_interest(callbacks);
   interest.alarm = surprising_ && turns_.open();
-  // Life-signs and slow data only inform it.
-  interest.topics |= ~(topics_of(Kind::life_sign, Kind::data) | (listens ? kUrgentData : 0));
+  // These only inform it.
+  TopicSet informing = topics_of(Kind::life_sign, Kind::data, Kind::disk);
+  if (listens) informing |= kUrgentData;
+  if (listens && transmitter_.empty()) informing |= topics_of(Kind::list, Kind::time);
+  interest.topics |= ~informing;
+  interest.senders = bridge_.limping();
   if (listens && !busy) {
     interest.vigil = {turns_.open() ? turns_.progress() : kNever,
                       context_.timers.at(Timer::turn),
@@ -525,7 +531,10 @@ Interest Computer::least_interest(bool callbacks) const {
   }
   if (!busy && context_.timers.at(Timer::poll) < interest.at)
     interest.at = std::min(interest.at, detector_.soonest_poll());
-  if (!turns_.open()) interest.at = std::min(interest.at, context_.timers.at(Timer::turn));
+  // Between rounds it only looks for an error flag, which the host takes for trouble. A coarse stamp may pass
+  // for one.
+  if (!turns_.open() && timing.jitter >= can::kIntermissionBits * timing.bit)
+    interest.at = std::min(interest.at, context_.timers.at(Timer::turn));
   if (!transmitter_.empty() && !proposer_.lists_ready()) interest.sent = true;
   return interest;
 }

@@ -327,12 +327,15 @@ Interest Node::least_interest(bool callbacks) const {
   const Timers& timers = context_.timers;
   const bool being_removed =
       learner_.grasp() != Learner::Grasp::nothing && contains(learner_.batch().toggles(), context_.self);
-  if (!membership_.member() || being_removed || intent_ != Intent::stay || asker_.active() ||
-      transmitter_.offering() || log_.gap_since() != kNever)
+  if (!membership_.member() || being_removed || intent_ != Intent::stay || asker_.lacking() ||
+      asker_.offer(0) || asker_.offer(1) || transmitter_.offering() || log_.gap_since() != kNever)
     return Interest::everything(timers.next());
+  const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
   Interest interest{
-      .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing>(),
-                      std::max(timers.at(Timer::standing), give_up_at()), outbox_.soonest_resend()}),
+      .at = std::min(
+          {timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing, Timer::resend>(),
+           std::max(timers.at(Timer::standing), give_up_at()),
+           outbox_.soonest_resend(soon_after_commit ? context_.now : hold_.until(), hold_.least_until())}),
       .topics = ~kRoutine,
       .topics_if_loaded =
           transmitter_.yields() ? kUrgentData | topics_above(kFirstHeld) : topics_of(Kind::commit),
@@ -341,10 +344,14 @@ Interest Node::least_interest(bool callbacks) const {
       .errors = true};
   // Any frame ends a bus's rest.
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
+  if (!transmitter_.empty()) interest.at = std::min(interest.at, plan_check_.data_until());
   if (outbox_.has_parts()) interest.buses = kBothBuses;
   if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
   if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
     interest.topics |= topics_of(Kind::commit);
+  if (asker_.active()) interest.topics_after_loss |= topics_of(Kind::vote);
+  if (asker_.active() && (asker_.saw_error(0) || asker_.saw_error(1)))
+    interest.topics |= topics_of(Kind::accept, Kind::vote, Kind::commit);
   if (thrift_.possible()) interest.topics |= topics_of(Kind::list, Kind::commit);
   log_.add_interest(interest, callbacks);
   clock_.add_interest(interest);

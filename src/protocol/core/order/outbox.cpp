@@ -480,10 +480,13 @@ bool Outbox::acts_when_sent() const {
   return std::ranges::any_of(messages_, [&](const Own& own) { return own.queued() && !in_reserve(own); });
 }
 
-Nanos Outbox::soonest_resend() const {
+Nanos Outbox::soonest_resend(Nanos round_ends, Nanos next_ends) const {
   Nanos at = kNever;
   for (const Own& own : messages_) {
-    if (own.resend_at == kNever) at = std::min(at, context_.now + context_.plan.class_of(own.rank).resend);
+    const bool sent = own.resend_at != kNever;
+    const Nanos due = sent ? own.resend_at : context_.now + context_.plan.class_of(own.rank).resend;
+    const bool waits = context_.plan.urgent(own.rank) && !in_reserve(own);
+    at = std::min(at, waits ? std::max(due, sent ? round_ends : next_ends) : due);
   }
   return at;
 }

@@ -50,8 +50,9 @@ class Outbox {
   // Any copy of a part, even a relay, may let the next one go.
   [[nodiscard]] bool has_parts() const;
   [[nodiscard]] bool acts_when_sent() const;
-  // The soonest that a frame still to go could set the resend timer for.
-  [[nodiscard]] Nanos soonest_resend() const;
+  // The soonest that the resend timer could send anything. An urgent message waits for the end of the round:
+  // `round_ends` is that of the present one, and `next_ends` the soonest for one that has yet to go.
+  [[nodiscard]] Nanos soonest_resend(Nanos round_ends, Nanos next_ends) const;
 
  private:
   // Of its latest frame.

@@ -121,6 +121,13 @@ BusSet Bridge::lame() const {
   return buses;
 }
 
+NodeSet Bridge::limping() const {
+  NodeSet senders = 0;
+  for_each_node(lame() != 0 ? all_nodes(context_.plan) : 0,
+                [&](NodeId node) { senders |= misses(node, 0) || misses(node, 1) ? only(node) : 0; });
+  return senders;
+}
+
 bool Bridge::misses(NodeId sender, BusId bus) const {
   return has_bus(lame(), bus) && context_.now - buses_[bus].skipped[sender] < context_.timing.exclusion;
 }

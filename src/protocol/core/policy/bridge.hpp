@@ -40,6 +40,8 @@ class Bridge {
   [[nodiscard]] Nanos backlogged_until() const { return backlogged_until_; }
   // Some living sender does not get through on a bus.
   [[nodiscard]] BusSet lame() const;
+  // The senders whose messages it relays as they come.
+  [[nodiscard]] NodeSet limping() const;
 
  private:
   struct Bus {

@@ -18,6 +18,18 @@ void HoldBack::extend(BusSet buses, Nanos from, Nanos length) {
   update();
 }
 
+Nanos HoldBack::least_until() const {
+  const Timing& timing = context_.timing;
+  const Nanos now = context_.now - timing.jitter;
+  Nanos until = now + std::min(after_frame(), timing.longest_hold);
+  for (const Bus& bus : buses_) {
+    const bool resting =
+        bus.until - bus.since >= timing.longest_hold && now - bus.until < timing.longest_hold;
+    if (bus.until >= now || resting) until = std::min(until, bus.since + timing.longest_hold);
+  }
+  return until;
+}
+
 void HoldBack::release(BusSet buses) {
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (has_bus(buses, bus)) buses_[bus] = {context_.now, std::min(buses_[bus].until, context_.now)};

@@ -13,9 +13,7 @@ class HoldBack {
   HoldBack(Context& context, Transmitter& transmitter) : context_(context), transmitter_(transmitter) {}
 
   // After a frame of a round. The next may have to wait for the other bus.
-  void extend(BusSet buses, Nanos from) {
-    extend(buses, from, context_.timing.hold + context_.timing.lag + 4 * context_.timing.frame);
-  }
+  void extend(BusSet buses, Nanos from) { extend(buses, from, after_frame()); }
   void on_error(const can::Event& event) { extend(bus_bit(event.bus), event.at, context_.timing.hold); }
   void release(BusSet buses);
   // A round has ended, so no break is due.
@@ -33,6 +31,8 @@ class HoldBack {
     return has_bus(held_, bus) && context_.now - buses_[bus].since > timing.reaction + timing.frame;
   }
   [[nodiscard]] Nanos until() const { return std::max(buses_[0].until, buses_[1].until); }
+  // What until() will be at the least after the next frame of a round, if no commit comes first.
+  [[nodiscard]] Nanos least_until() const;
   [[nodiscard]] Nanos released(BusId bus) const { return has_bus(held_, bus) ? kNever : buses_[bus].until; }
 
  private:
@@ -42,6 +42,9 @@ class HoldBack {
     bool intruded = false;
   };
 
+  [[nodiscard]] Nanos after_frame() const {
+    return context_.timing.hold + context_.timing.lag + 4 * context_.timing.frame;
+  }
   void extend(BusSet buses, Nanos from, Nanos length);
   void update();
 

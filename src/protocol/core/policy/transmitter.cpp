@@ -137,8 +137,8 @@ bool Transmitter::greeting_barred(const can::Event& event) const {
 }
 
 bool Transmitter::holds_back() const {
-  return std::ranges::any_of(wants_,
-                             [&](const Want& want) { return want.held && (want.buses & held_) != 0; });
+  return std::ranges::any_of(
+      wants_, [&](const Want& want) { return want.held && (want.buses & held_ & usable_) != 0; });
 }
 
 void Transmitter::note_expiry() {

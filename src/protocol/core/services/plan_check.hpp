@@ -45,6 +45,8 @@ class PlanCheck {
   // A majority of computers have greeted with another plan, and so its own group is over.
   [[nodiscard]] bool outnumbered() const { return std::popcount(unlike_) >= context_.plan.majority(); }
   [[nodiscard]] bool sure() const { return context_.now - sure_at_ < context_.timing.exclusion; }
+  // From then, unless a round ends first, the next call holds its messages back.
+  [[nodiscard]] Nanos data_until() const { return data_until_; }
   [[nodiscard]] bool may_found() const { return transmitter_.scope() >= Scope::hellos; }
 
  private:
