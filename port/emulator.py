@@ -2,7 +2,7 @@
 
 import subprocess
 from collections import Counter
-from functools import cache
+from functools import cache, lru_cache
 from pathlib import Path
 
 import unicorn
@@ -11,6 +11,7 @@ from unicorn import arm_const as arm
 RETURN, FLASH, RAM, ARENA, STACK, CALL, END = 0x100, 0x1000, 0x100000, 0x200000, 0x380000, 0x390000, 0x400000
 STACK_BYTES = 0x10000
 ARENA_BYTES = STACK - STACK_BYTES - ARENA
+FLASH_LINE_BYTES, CACHED_LINES = 16, 64
 PAINT = b"\xa5"
 ARGUMENTS = (arm.UC_ARM_REG_R0, arm.UC_ARM_REG_R1, arm.UC_ARM_REG_R2, arm.UC_ARM_REG_R3)
 
@@ -60,6 +61,14 @@ class Processor:
     def visits(self) -> Counter[int]:
         """How often the last call ran the instruction at each address."""
         return Counter(address for block in self.blocks for address in self.addresses_in(block))
+
+    def flash_reads(self) -> int:
+        """How many lines of code the last call had to fetch, through a cache that began empty."""
+        fetch = lru_cache(CACHED_LINES)(lambda line: line)
+        for start, size in self.blocks:
+            for line in range(start // FLASH_LINE_BYTES, (start + size - 1) // FLASH_LINE_BYTES + 1):
+                fetch(line)
+        return fetch.cache_info().misses
 
     def stack_used(self) -> int:
         return len(self.core.mem_read(STACK - STACK_BYTES, STACK_BYTES).lstrip(PAINT))

@@ -13,6 +13,7 @@ import sys
 import tempfile
 import tomllib
 from collections import Counter, defaultdict
+from collections.abc import Container
 from concurrent.futures import Executor, ProcessPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
@@ -39,6 +40,8 @@ FOLDERS = ("src/can", "src/protocol/core")
 HEAP_OR_EXCEPTIONS = "malloc|sbrk|_Zn[wa]|__cxa_throw"
 VOTING = "Computer|Voter|Eras|Speaker|Proposer"
 CLOCK_HZ = 168e6
+WAIT_STATES = 5
+URGENT_STEPS = ("urgent data", "accept", "vote")
 
 
 @dataclass
@@ -47,6 +50,7 @@ class Replay:
 
     counts: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))  # by kind of step
     longest: dict[str, Counter[int]] = field(default_factory=dict)  # visits to each address, by kind of step
+    flash_reads: dict[str, int] = field(default_factory=dict)  # in those longest steps
     member_s: float = 0
     arena_bytes: int = 0
     stack_bytes: int = 0
@@ -94,6 +98,7 @@ def replay(record: list[str | Path], node: int, firmware: Path) -> Replay:
         result.counts[step].append(count := processor.instructions())
         if step not in result.longest or count > result.longest[step].total():
             result.longest[step] = processor.visits()
+            result.flash_reads[step] = processor.flash_reads()
         result.member_s += (int(now_ns) - before_ns) / 1e9 if step != "joining" else 0
         before_ns = int(now_ns)
     result.stack_bytes = processor.stack_used()
@@ -131,17 +136,33 @@ def profile(firmware: Path, replays: list[Replay], step: str) -> dict[str, int]:
     return dict(functions.most_common())
 
 
+def longest_of(replays: list[Replay], steps: Container[str]) -> dict[str, int]:
+    count, reads = max(
+        (
+            (each.longest[s].total(), each.flash_reads[s])
+            for each in replays
+            for s in each.longest
+            if s in steps
+        ),
+        default=(0, 0),
+    )
+    return {"instructions": count, "with_wait_states": count + WAIT_STATES * reads}
+
+
 def cost(firmware: Path, calm: Replay, faulty: Replay) -> dict[str, object]:
     text, data, bss = map(int, output("arm-none-eabi-size", firmware).split()[6:9])
     stack_bytes = max(calm.stack_bytes, faulty.stack_bytes)
+    steps = instructions([calm, faulty])
     return {
+        "longest_urgent_step": longest_of([calm, faulty], URGENT_STEPS),
+        "longest_step_as_a_member": longest_of([calm, faulty], steps.keys() - {"joining"}),
         "flash_bytes": text + data,
         "ram_bytes": data + bss + calm.arena_bytes + stack_bytes,
         "arena_bytes": calm.arena_bytes,
         "stack_bytes": stack_bytes,
         "processor_share": calm.processor_share(),
         "processor_share_under_faults": faulty.processor_share(),
-        "instructions": instructions([calm, faulty]),
+        "instructions": steps,
         "instructions_without_faults": instructions([calm]),
     }
 

@@ -35,6 +35,23 @@ def test_long_messages_need_no_heap_and_act_as_in_the_simulator(root, binary):
     assert all(cost["instructions"]["other submit"]["calls"] > 5 for cost in measured.values())
 
 
+# Instructions, which the emulator counts exactly. These are a little above today's, and far above the aim.
+@pytest.mark.parametrize(
+    "node, step, most",
+    [("imu-a", "accept", 7500), ("fc-a", "urgent data", 40_000), ("fc-a", "joining", 200_000)],
+)
+def test_the_longest_steps_do_not_grow_back(costs, node, step, most):
+    assert costs[node]["instructions_without_faults"][step]["most"] < most
+
+
+def test_the_longest_urgent_step_is_the_longest_of_its_three_kinds(costs):
+    for cost in costs.values():
+        longest = cost["longest_urgent_step"]
+        kinds = ("urgent data", "accept", "vote")
+        assert longest["instructions"] == max(cost["instructions"][step]["most"] for step in kinds)
+        assert longest["instructions"] < longest["with_wait_states"] < 6 * longest["instructions"]
+
+
 def test_a_sensor_fits_its_ram(costs):
     assert costs["imu-a"]["ram_bytes"] < 32 * 1024
 

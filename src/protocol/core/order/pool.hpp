@@ -107,17 +107,18 @@ class Pool {
     [[nodiscard]] std::span<const Rank> ranks() const { return {room.data(), count}; }
   };
   const Listed& listed(CellNo cell) const;
-  // Whether a bus has carried every part of the message that begins so far ahead, and each may be proposed.
-  [[nodiscard]] bool proposable(Rank rank, int ahead) const {
+  // How many messages in a row, from the one that begins so far ahead, may be proposed: a bus has carried
+  // every part, and none is in doubt.
+  [[nodiscard]] int count_proposable(Rank rank, int ahead) const {
     const Window cells = window(rank);
-    const int end = ahead + plan_.channels[rank].parts;
-    if (end > cells.size()) return false;
-    for (; ahead < end; ++ahead) {
-      const Cell& cell = cells_[cells[ahead]];
-      if (!cell.waiting() || !cell.credible || cell.carried == 0) return false;
+    int end = ahead;
+    for (; end < cells.size(); ++end) {
+      const Cell& cell = cells_[cells[end]];
+      if (!cell.waiting() || !cell.credible || cell.carried == 0) break;
     }
-    return true;
+    return (end - ahead) / plan_.channels[rank].parts;
   }
+  [[nodiscard]] bool proposable(Rank rank, int ahead) const { return count_proposable(rank, ahead) > 0; }
   // No message of the channel has an earlier date than the last that was ordered.
   [[nodiscard]] Nanos floor(Rank rank) const { return floor_[plan_.channels[rank].stream]; }
   // It has followed this era from its start, so an empty cell has never been used.

@@ -12,11 +12,10 @@ Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos 
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     const ChannelPlan& channel = plan.channels[rank];
     if (!contains(view, channel.node)) continue;
-    const Cell& ordered = pool[pool.cell_at(rank, -1)];
-    Nanos date = ordered.state == Cell::State::ordered && ordered.verified ? ordered.date() : kLongAgo;
-    int waiting = 0;
-    for (; pool.proposable(rank, waiting); waiting += channel.parts)
-      date = pool[pool.cell_at(rank, waiting)].date();
+    const int waiting = pool.count_proposable(rank, 0);
+    const Cell& last = pool[pool.cell_at(rank, waiting > 0 ? (waiting - 1) * channel.parts : -1)];
+    const bool dated = waiting > 0 || (last.state == Cell::State::ordered && last.verified);
+    const Nanos date = dated ? last.date() : kLongAgo;
     if (channel.tick == kNoTick) {
       if (date + channel.spacing <= latest) found.streams |= Recall::bit_of(rank);
       continue;
@@ -24,8 +23,8 @@ Outstanding outstanding(const Plan& plan, const Pool& pool, NodeSet view, Nanos 
     const Tick& tick = plan.ticks[channel.tick];
     if (std::exchange(last_tick, channel.tick) != channel.tick)
       release = latest - (latest - zero + tick.period - tick.offset % tick.period) % tick.period;
-    const bool recent = latest - release < plan.class_of(rank).deadline;
-    if (recent && waiting == 0 && date < release - plan.timing.frame) {
+    if (waiting == 0 && date < release - plan.timing.frame &&
+        latest - release < plan.class_of(rank).deadline) {
       ++found.due;
       found.streams |= Recall::bit_of(rank);
     }

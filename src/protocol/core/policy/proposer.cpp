@@ -37,13 +37,19 @@ void Proposer::Draft::add(Rank rank, int times) {
   for (; times > 0 && count < ranks.size(); --times) ranks[count++] = rank;
 }
 
-bool Proposer::ripe(Rank rank, int ahead, Nanos vehicle_now, Draft& draft) const {
-  if (!pool_.proposable(rank, ahead)) return false;
-  if (context_.plan.urgent(rank)) return true;
-  for (int part = context_.plan.channels[rank].parts; part-- > 0;) {
-    if (!ripe(pool_.cell_at(rank, ahead + part), vehicle_now, draft)) return false;
+// How many of the stream's messages are ripe, past those that are listed.
+int Proposer::ripe_messages(Rank rank, Nanos vehicle_now, Draft& draft) const {
+  const int parts = context_.plan.channels[rank].parts;
+  const int first = listed_[rank] * parts;
+  const int proposable = pool_.count_proposable(rank, first);
+  if (context_.plan.urgent(rank)) return proposable;
+  const Window cells = pool_.window(rank);
+  for (int count = 0; count < proposable; ++count) {
+    for (int part = parts; part-- > 0;) {
+      if (!ripe(cells[first + count * parts + part], vehicle_now, draft)) return count;
+    }
   }
-  return true;
+  return proposable;
 }
 
 bool Proposer::ripe(CellNo number, Nanos vehicle_now, Draft& draft) const {
@@ -81,48 +87,50 @@ void Proposer::add_streams(Draft& draft, Rank first, Rank end) const {
     const ChannelPlan& channel = context_.plan.channels[rank];
     if (draft.count == draft.ranks.size()) return;
     if (!contains(tip_.view & ~listed_toggles_, channel.node)) return;
-    int count = listed_[rank];
-    while (ripe(rank, count * channel.parts, vehicle_now, draft)) ++count;
-    draft.add(rank, count - listed_[rank]);
+    draft.add(rank, ripe_messages(rank, vehicle_now, draft));
   });
 }
 
-bool Proposer::requested(NodeId node) const {
+// `oldest` keeps the result of oldest_waiting() for the next request.
+bool Proposer::requested(NodeId node, std::optional<Nanos>& oldest) const {
   const Cell& cell = pool_[pool_.cell_at(context_.plan.member(node), 0)];
   if (!cell.waiting() || !cell.credible || context_.now - cell.date() > 4 * context_.timing.retry)
     return false;
   const auto join = Join::read(cell.masked, context_.plan.channels[context_.plan.member(node)].size);
   if (contains(tip_.view, node))
     return join.age(tip_) <= Join::kRoundsValid && presence_.spoke(node) < cell.date();
-  const bool crossed =
-      (bridge_.required() & ~cell.carried) == 0 || context_.now - cell.arrived() > context_.timing.round;
+  const Nanos waited = context_.now - cell.arrived();
+  const bool crossed = cell.carried == kBothBuses || waited > context_.timing.round ||
+                       (bridge_.required() & ~cell.carried) == 0;
+  if (!crossed || !join.admits(tip_)) return false;
   // It has listened for a while, and would have a gap at once if an older message were still to be named.
   // Where messages have to be bridged, some always are.
-  const Nanos listen = context_.timing.listen;
-  const bool has_all =
-      context_.now - cell.arrived() > listen || bridge_.lame() != 0 || !waits_since(cell.arrived() - listen);
-  return join.admits(tip_) && crossed && has_all;
+  if (waited > context_.timing.listen || bridge_.lame() != 0) return true;
+  if (!oldest) oldest = oldest_waiting();
+  return *oldest >= cell.arrived() - context_.timing.listen;
 }
 
-// Whether a message that may be proposed has been waiting since before that time.
-bool Proposer::waits_since(Nanos time) const {
-  bool found = false;
+// When the oldest message that may be proposed arrived.
+Nanos Proposer::oldest_waiting() const {
+  Nanos oldest = kNever;
   pool_.for_each_busy([&](Rank rank) {
     const ChannelPlan& channel = context_.plan.channels[rank];
     if (channel.role != Role::stream || !contains(tip_.view, channel.node)) return;
-    for (int ahead = 0; ahead < channel.window && !found; ++ahead) {
-      const Cell& cell = pool_[pool_.cell_at(rank, ahead)];
-      found = cell.waiting() && cell.credible && cell.arrived() < time;
+    const Window cells = pool_.window(rank);
+    for (int ahead = 0; ahead < cells.size(); ++ahead) {
+      const Cell& cell = pool_[cells[ahead]];
+      if (cell.waiting() && cell.credible) oldest = std::min(oldest, cell.arrived());
     }
   });
-  return found;
+  return oldest;
 }
 
 NodeSet Proposer::toggles() const {
   const Plan& plan = context_.plan;
   NodeSet nodes = detector_.condemned();
+  std::optional<Nanos> oldest;
   pool_.for_each_busy(plan.member(0), first_slow(plan), [&](Rank rank) {
-    if (const NodeId node = plan.channels[rank].node; requested(node)) nodes |= only(node);
+    if (const NodeId node = plan.channels[rank].node; requested(node, oldest)) nodes |= only(node);
   });
   return nodes;
 }

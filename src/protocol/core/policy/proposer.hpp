@@ -52,14 +52,14 @@ class Proposer {
 
   void add_streams(Draft& draft, Rank first, Rank end) const;
   void add_toggles(Draft& draft) const;
-  [[nodiscard]] bool ripe(Rank rank, int ahead, Nanos vehicle_now, Draft& draft) const;
+  [[nodiscard]] int ripe_messages(Rank rank, Nanos vehicle_now, Draft& draft) const;
   [[nodiscard]] bool ripe(CellNo cell, Nanos vehicle_now, Draft& draft) const;
   [[nodiscard]] int ripe_lists() const;
   [[nodiscard]] int unopposed_lists() const;
   void heed_objection();
   [[nodiscard]] bool urgent_waiting() const;
-  [[nodiscard]] bool requested(NodeId node) const;
-  [[nodiscard]] bool waits_since(Nanos time) const;
+  [[nodiscard]] bool requested(NodeId node, std::optional<Nanos>& oldest) const;
+  [[nodiscard]] Nanos oldest_waiting() const;
   [[nodiscard]] bool may_write_list() const;
   void write_list(Names names, std::span<const Rank> ranks);
   void count_listed(std::span<const Rank> ranks);

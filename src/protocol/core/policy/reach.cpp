@@ -26,6 +26,7 @@ bool Reach::lacks_anybody(BusId bus) const {
 // It is still needed if the other lacks anybody.
 BusSet Reach::uncut(BusSet buses) const {
   constexpr int kMostAbsent = 2;
+  if ((absent_[0] | absent_[1]) == 0) return buses;
   BusSet whole = buses;
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     if (std::popcount(absent_from(bus)) > kMostAbsent && !lacks_anybody(other_bus(bus)))
