@@ -1,6 +1,7 @@
 #include "deploy/core.hpp"
 
 #include <algorithm>
+#include <atomic>
 
 #include "deploy/core_guardian.hpp"
 #include "protocol/core/computer.hpp"
@@ -37,8 +38,10 @@ struct Lazy final : Stack {
   }
 };
 
+// `need`: in bytes, and 0 until a first call has found it.
 template <class Stack>
-std::shared_ptr<protocol::Stack> host(const core::Plan& plan, NodeId node, protocol::Ports ports) {
+std::shared_ptr<protocol::Stack> host(const core::Plan& plan, NodeId node, protocol::Ports ports,
+                                      std::atomic<std::size_t>& need) {
   struct Hosted {
     Hosted(const core::Plan& on_plan, NodeId self, protocol::Ports on_ports, std::size_t bytes)
         : memory(bytes), arena(memory), stack(on_plan, self, on_ports, arena) {}
@@ -47,7 +50,8 @@ std::shared_ptr<protocol::Stack> host(const core::Plan& plan, NodeId node, proto
     core::Arena arena;
     Lazy<Stack> stack;
   };
-  const auto hosted = std::make_shared<Hosted>(plan, node, ports, Hosted(plan, node, ports, 0).arena.used());
+  if (need == 0) need = Hosted(plan, node, ports, 0).arena.used();
+  const auto hosted = std::make_shared<Hosted>(plan, node, ports, need.load());
   return {hosted, &hosted->stack};
 }
 
@@ -58,8 +62,8 @@ class CoreDeployment final : public Deployment {
 
   [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
                                                             protocol::Ports ports) const override {
-    return ports.store != nullptr ? host<core::Computer>(plan(), node, ports)
-                                  : host<core::Node>(plan(), node, ports);
+    return ports.store != nullptr ? host<core::Computer>(plan(), node, ports, computer_bytes_[node])
+                                  : host<core::Node>(plan(), node, ports, node_bytes_[node]);
   }
 
   [[nodiscard]] FrameLabel label(const can::Frame& frame) const override {
@@ -115,6 +119,9 @@ class CoreDeployment final : public Deployment {
   CoreLayout layout_;
   NodeSet computers_;
   Nanos longest_mending_ = longest_mending(layout_.plan());
+  // Threads share a deployment.
+  mutable std::array<std::atomic<std::size_t>, kMaxNodes> computer_bytes_{};
+  mutable std::array<std::atomic<std::size_t>, kMaxNodes> node_bytes_{};
 };
 
 }  // namespace

@@ -1,8 +1,6 @@
 // What each node has put on the wire lately, in this life or an earlier one, for a babbler to repeat.
 #pragma once
 
-#include <array>
-#include <deque>
 #include <vector>
 
 #include "wire/report.hpp"
@@ -12,39 +10,34 @@ namespace kestrel::sim {
 class RecentFrames {
  public:
   // `reach`: how many controller events back it remembers.
-  explicit RecentFrames(std::uint64_t reach) : reach_(reach) {}
+  explicit RecentFrames(std::size_t reach) : ring_(reach) {}
 
   // Nobody need have received the frame.
   void add(const wire::Report& report) {
-    ++events_;
     const can::EventKind kind = report.event.kind;
-    if (kind != can::EventKind::received && kind != can::EventKind::send_failed) return;
-    for_each_node(report.senders, [&](NodeId node) {
-      std::deque<Sent>& sent = sent_[node];
-      sent.push_back({events_, report.event.frame});
-      while (!recent(sent.front())) sent.pop_front();
-    });
+    const bool attempt = kind == can::EventKind::received || kind == can::EventKind::send_failed;
+    ring_[next_] = {attempt ? report.senders : 0, report.event.frame};
+    if (++next_ == ring_.size()) next_ = 0;
   }
 
   // The newest first.
   [[nodiscard]] std::vector<can::Frame> of(NodeId node) const {
     std::vector<can::Frame> frames;
-    for (auto sent = sent_[node].rbegin(); sent != sent_[node].rend() && recent(*sent); ++sent)
-      frames.push_back(sent->frame);
+    for (std::size_t age = 1; age <= ring_.size(); ++age) {
+      const Sent& sent = ring_[(next_ + ring_.size() - age) % ring_.size()];
+      if (contains(sent.senders, node)) frames.push_back(sent.frame);
+    }
     return frames;
   }
 
  private:
   struct Sent {
-    std::uint64_t event = 0;
+    NodeSet senders = 0;
     can::Frame frame;
   };
 
-  [[nodiscard]] bool recent(const Sent& sent) const { return events_ - sent.event < reach_; }
-
-  std::uint64_t reach_;
-  std::uint64_t events_ = 0;
-  std::array<std::deque<Sent>, kMaxNodes> sent_;
+  std::vector<Sent> ring_;
+  std::size_t next_ = 0;
 };
 
 }  // namespace kestrel::sim

@@ -15,14 +15,16 @@ class Guardian {
 
   void set_rules(std::span<const can::GuardianRule> rules) {
     rules_.assign(rules.begin(), rules.end());
+    last_keys_.resize(rules.size());
+    std::ranges::transform(rules, last_keys_.begin(), &can::GuardianRule::last_key);
     reset();
   }
   // Every bucket is full again.
   void reset() { buckets_.assign(rules_.size(), {}); }
 
   [[nodiscard]] int rule_for(std::uint32_t key) const {
-    const auto rule = std::ranges::lower_bound(rules_, key, {}, &can::GuardianRule::last_key);
-    return rule != rules_.end() && rule->first_key <= key ? static_cast<int>(rule - rules_.begin()) : kNoRule;
+    const auto rule = static_cast<int>(std::ranges::lower_bound(last_keys_, key) - last_keys_.begin());
+    return rule < std::ssize(rules_) && rules_[rule].first_key <= key ? rule : kNoRule;
   }
 
   [[nodiscard]] Nanos allowed_from(int rule, const can::Frame& frame) const {
@@ -51,6 +53,7 @@ class Guardian {
   };
 
   std::vector<can::GuardianRule> rules_;
+  std::vector<std::uint32_t> last_keys_;  // apart, so that a search touches few cache lines
   std::vector<Bucket> buckets_;
 };
 

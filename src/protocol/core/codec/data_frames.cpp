@@ -10,7 +10,10 @@ constexpr std::int64_t steps_in(Nanos time, Nanos step) {
   return time / step - (time % step < Nanos{0} ? 1 : 0);
 }
 
-constexpr std::int64_t modulo(std::int64_t value, int base) { return (value % base + base) % base; }
+constexpr std::int64_t modulo(std::int64_t value, int base) {
+  const std::int64_t rest = value % base;
+  return rest < 0 ? rest + base : rest;
+}
 
 // The pattern's top bits, which differ from salt to salt. So no run of stamps begins with a fragile prefix.
 constexpr Word stamp_pattern(const ClassPlan& of_class, std::uint32_t salt) {
