@@ -8,6 +8,7 @@ using Haste = Diffuser::Haste;
 void Computer::enter_round() {
   const Plan& plan = context_.plan;
   const Nanos proposed_at = std::exchange(proposed_at_, kNever);
+  const Nanos considered_at = std::min(std::exchange(considered_at_, kNever), context_.now);
   if (context_.now - proposed_at > plan.timing.longest_hold) slow_round_ = context_.now;
   // A snapshot may have corrected a guess about the round before, and its promise in this one still stands.
   if (const RoundId round{tip().id.era, learner_.open_round()}; round != voter_.round())
@@ -34,7 +35,7 @@ void Computer::enter_round() {
   const bool revived = learner_.proposal().ballot > 0 && (learner_.proposal().value.contents & kRival) == 0;
   const Nanos passed_over =
       revived ? context_.now - plan.classes.front().deadline
-              : std::min(proposed_at, context_.now) - 2 * plan.timing.frame - plan.timing.turn;
+              : considered_at - 2 * plan.timing.frame - plan.timing.turn;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     Cell& cell = pool_[pool_.cell_at(rank, 0)];
     if (!pool_.proposable(rank, 0) || !contains(tip().view, plan.channels[rank].node)) continue;
@@ -191,6 +192,7 @@ void Computer::diffuse(const Proposal& proposal) {
   const Plan& plan = context_.plan;
   const Accept accept = Accept::of(learner_.open_round(), tip().digest, proposal);
   proposed_at_ = std::min(proposed_at_, context_.now);
+  considered_at_ = context_.now;
   cues_.call = cues_.asked = 0;
   speaker_.on_proposal();
   if (would_go_unheard(false) && voter_.owner(proposal.ballot) != context_.seat) return;

@@ -146,6 +146,10 @@ void Turns::review(BusSet unfaulted) {
     heeded_ |= bus_bit(index);
     sound |= faulty(index) ? 0 : bus_bit(index);
   }
+  // A cut of its own shows it errors on the good bus too, but no jam.
+  for (BusId index = 0; index < kBusCount && sound == 0; ++index) {
+    if (lines_.jammed(index) && !lines_.jammed(other_bus(index))) sound = heeded_ & bus_bit(other_bus(index));
+  }
   if (sound != 0) heeded_ = sound;
   Nanos next = context_.now + context_.timing.hold;
   for (BusId index = 0; index < kBusCount; ++index) {
