@@ -71,3 +71,11 @@ def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(kestrel, 
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert summary["unknown"] == 0
     assert summary["accepted"] > 0.95 * summary["submitted"]
+
+
+@pytest.mark.parametrize(
+    "name", ["leader-back-between-promises", "only-the-sender-has-it", "orphan-at-the-old-leader"]
+)
+def test_what_the_adversary_once_made_late_is_on_time(kestrel, root, tmp_path, name):
+    files = root / "vehicles/kestrel-9.toml", root / f"tests/adversary/kestrel-9/{name}.toml"
+    assert run(kestrel, tmp_path, *files)["late_between_correct"] == 0

@@ -338,8 +338,9 @@ bool Computer::on_promise(const Header& header, const can::Event& event) {
     diffuser_.owe_accept(Accept::of(learner_.open_round(), tip().digest, *voter_.latest()),
                          bus_bit(event.bus), Haste::round);
   if (leads() && speaker_.owns_ballot() && speaker_.contested()) asker_.forfeit(kBothBuses);
-  // Its accept has come too late.
-  if (speaker_.has_proposed() && speaker_.contested() && page.accept_on == 0) sit_out();
+  // Its accept has come too late, or it has missed the messages that the others are waiting to vote on.
+  const bool late = speaker_.has_proposed() ? page.accept_on == 0 : outstanding().due > 0;
+  if (speaker_.owns_ballot() && speaker_.contested() && late) sit_out();
   review_absence();
   // Its sender found both buses silent, and this computer can confirm that of one.
   const bool confirmed = turns_.follows_silence(event, voter_.latest().has_value()) &&

@@ -123,10 +123,10 @@ class Computer : public Node {
   std::array<Doubts, kBusCount> doubts_{};
   std::optional<Round> unlogged_;
   std::optional<Proposal> considered_;
-  Nanos proposed_at_ = kNever;   // when the open round's first proposal was verified here
-  Nanos considered_at_ = kNever;       // and its latest
-  Nanos stood_back_ = kNever;    // when it first left the open round to a computer that is level
-  Nanos slow_round_ = kLongAgo;  // when one last outlasted its hold-back, or followed a stall
+  Nanos proposed_at_ = kNever;    // when the open round's first proposal was verified here
+  Nanos considered_at_ = kNever;  // and its latest
+  Nanos stood_back_ = kNever;     // when it first left the open round to a computer that is level
+  Nanos slow_round_ = kLongAgo;   // when one last outlasted its hold-back, or followed a stall
   Nanos missed_round_ = kLongAgo;
   Cues cues_;
   bool deferred_ = false;  // this round has already waited for a tick

@@ -33,9 +33,8 @@ void Computer::enter_round() {
   // needs it, and a later round would deliver it late. But a batch that an election has revived may be older
   // than all of them.
   const bool revived = learner_.proposal().ballot > 0 && (learner_.proposal().value.contents & kRival) == 0;
-  const Nanos passed_over =
-      revived ? context_.now - plan.classes.front().deadline
-              : considered_at - 2 * plan.timing.frame - plan.timing.turn;
+  const Nanos passed_over = revived ? context_.now - plan.classes.front().deadline
+                                    : considered_at - 2 * plan.timing.frame - plan.timing.turn;
   for (Rank rank = Plan::kLead + 1; rank < plan.list; ++rank) {
     Cell& cell = pool_[pool_.cell_at(rank, 0)];
     if (!pool_.proposable(rank, 0) || !contains(tip().view, plan.channels[rank].node)) continue;

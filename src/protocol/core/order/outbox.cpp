@@ -341,8 +341,10 @@ void Outbox::on_recall(const can::Event& event) {
     if (event.at - carried > context_.timing.round_period) continue;
     const bool urgent = context_.plan.urgent(own.rank);
     if (urgent && !Recall::lacks(event.frame, own.rank)) continue;
-    // An owner that was cut off saw no error, and knows only what is due. A recall may predate the last frame.
-    const bool due = urgent && context_.plan.channels[own.rank].tick != kNoTick && Recall::knows_ticks(event.frame) &&
+    // An owner that was cut off saw no error, and knows only what is due. A recall may predate the last
+    // frame.
+    const bool due = urgent && context_.plan.channels[own.rank].tick != kNoTick &&
+                     Recall::knows_ticks(event.frame) &&
                      (Recall::times_in(event.frame) == 0 || event.at - carried > context_.timing.frame);
     if (!due && !Recall::names(context_.timing, event.frame, clock_.at(carried))) continue;
     context_.marks.hit(Mark::recall);
