@@ -43,6 +43,7 @@ TEST(Kestrel, ARelayOfItsLastMessagePutsOffANodesRemoval) {
 
 TEST(Kestrel, ARemovalWaitsOutABurstOnlyWhereThereIsAnotherBus) {
   const auto vehicle = load("six-nodes", 1, 1);
+  EXPECT_GT(analyze_kestrel(vehicle).removal->worst, 15900us) << "the adversary has found that";
   EXPECT_GT(analyze_kestrel(vehicle).removal->worst - analyze_kestrel(load("six-nodes", 1, 0)).removal->worst,
             5ms);
   EXPECT_LE(analyze_kestrel(vehicle, Buses::one_out).removal->worst, 20ms);

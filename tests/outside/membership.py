@@ -66,8 +66,9 @@ def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]
 def check_rejoins(history: History, bound: Bound) -> None:
     health = bound.health
     for node, outside in health.outside.items():
-        # It was back even if it left again at once, which is a breach of Membership.
-        outside &= ~Spans((stint.times[0], stint.times[0] + 1) for stint in history.stints[node])
+        # It was back even if it left again at once, but not if it was removed before it knew of its joining.
+        joins = (stint.times[0] for stint in history.stints[node] if stint.left >= stint.times[0])
+        outside &= ~Spans((t, t + 1) for t in joins)
         excused = health.incorrect[node] | health.no_quorum
         waiting = outside & ~excused & Spans([(0, history.end)])
         for start, end in waiting.pairs:

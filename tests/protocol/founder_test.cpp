@@ -93,6 +93,14 @@ TEST_F(StalledVoter, DoesNotIfItsSenderHasSaidThatItHasNoVote) {
   EXPECT_TRUE(resigns_by(kAsked + plan.timing.retry));
 }
 
+TEST_F(StalledVoter, WaitsForAHelloThatASingleErrorMayHaveHidden) {
+  const Nanos error = kAsked + plan.timing.retry;
+  node.lines.on_error({.at = error, .kind = can::EventKind::error});
+  EXPECT_FALSE(resigns_by(error + plan.timing.retry / 4));
+  hear(1, false, error + plan.timing.hello);
+  EXPECT_TRUE(resigns_by(error + plan.timing.hello * 3 / 2));
+}
+
 TEST_F(StalledVoter, ListensForAWholeHelloPeriodAfterABurst) {
   for (int error = 0; error <= plan.omissions; ++error)
     node.lines.on_error({.at = kAsked + error * plan.timing.frame, .kind = can::EventKind::error});

@@ -616,6 +616,16 @@ def test_a_healthy_node_is_back_in_200_ms(story, back, broken):
     expect(story.write(), broken, "rejoin-time")
 
 
+@edge("told", 205, 205.001)
+def test_a_joining_view_that_comes_after_the_next_removal_is_no_rejoin(story, told, broken):
+    story.crash("w", 100, restart=150).view(110, without="w").view(204).view(205, without="w")
+    story.exclude("w", 206).view(380).write()
+    for line in story.lines:
+        if line["ev"] in ("view", "deliver") and line["node"] == "w" and 204_000 <= line["t"] < 205_000:
+            line["t"] = round(told * 1000)
+    assert ("rejoin-time" in story.checks()) == broken
+
+
 @edge("back", 380, 380.001)
 def test_outages_do_not_count_towards_rejoining(story, back, broken):
     story.fault("noise", 200, 230, bus="both", frame_error_rate=0.9)

@@ -72,6 +72,7 @@ def test_lazy_and_eager_waking_agree_under_random_faults(binary, options):
     command = [Path(binary).with_name("compare_waking"), *options.split()]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     assert result.returncode == 0 and result.stdout.startswith("0 of"), result.stdout + result.stderr
+    assert ", and 0 had a late wake" in result.stdout
 
 
 def test_a_slow_host_changes_nothing(kestrel, binary, six, tmp_path):

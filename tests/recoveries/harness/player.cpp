@@ -253,10 +253,12 @@ void Player::expect_frame(const Command& command) {
     if (attempt.senders != nodes(command, "by", attempt.senders))
       throw std::runtime_error("one came from " + listing_.names(attempt.senders));
   }
-  const int count = std::ranges::max(counts);
+  const auto [fewest, count] = std::ranges::minmax(counts);
+  const auto least = command.option("least");
   const auto most = command.option("most");
-  if (count == 0 || (!most.empty() && count > std::stoi(most.front())))
-    throw std::runtime_error(fmt::format("there have been {}", count));
+  if (count == 0 || (!least.empty() && fewest < std::stoi(least.front())) ||
+      (!most.empty() && count > std::stoi(most.front())))
+    throw std::runtime_error(fmt::format("the buses have had {}", fmt::join(counts, " and ")));
 }
 
 void Player::run_until(const std::function<bool()>& done) {
