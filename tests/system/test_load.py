@@ -77,3 +77,14 @@ def test_the_first_messages_after_an_admission_are_short(kestrel, tmp_path):
     identifiers = re.findall(r"([0-9A-F]+)#\w+ +data", trace)
     assert len(identifiers) >= 20
     assert sum(len(identifier) > 3 for identifier in identifiers) < len(identifiers) / 5
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_member_that_noise_keeps_behind_to_the_end_reports_it(kestrel, root, tmp_path, seed):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        'duration_s = 1\nfault = [{ kind = "noise", bus = "both", frame_error_rate = 0.25, at_ms = 100 }]\n'
+    )
+    summary = run(kestrel, tmp_path / "run", root / "vehicles/streams-1000.toml", scenario, "--seed", seed)
+    verdicts = {name.lower(): promise["verdict"] for name, promise in summary["promises"].items()}
+    assert (verdicts["agreement"], verdicts["order"], verdicts["durability"]) == ("held", "held", "held")

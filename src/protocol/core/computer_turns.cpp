@@ -119,7 +119,7 @@ std::optional<can::Frame> Computer::next_offer(BusId bus) const {
   if (const auto frame = diffuser_.offer(bus)) return frame;
   // Back from a cut, it waits to hear that it is still in the same round as the others.
   if (lines_.away()) return std::nullopt;
-  if (const auto frame = asker_.offer(bus)) return frame;
+  if (const auto frame = Node::next_offer(bus)) return frame;
   if (has_bus(recalling(), bus)) return doubts_[bus].recall(context_, clock_, outstanding().streams);
   if (has_bus(cues_.call, bus))
     return Recall::call(context_.plan, context_.seat, outstanding().streams, turns_.recalls(bus));

@@ -131,11 +131,17 @@ void Node::review_leaving() {
 void Node::wind_down(Nanos now) {
   context_.now = now;
   outbox_.wind_down();
+  // Its outcomes are quicker to fetch than all that it has missed.
+  if (behind_since() < now - context_.timing.exclusion) {
+    exclude();
+    review_standing();
+  }
   finish();
 }
 
 void Node::stop(Nanos now) {
   context_.now = now;
+  if (behind_since() < now) exclude();  // its application must know that it has missed something
   outbox_.close();
   log_.stop();
 }

@@ -75,7 +75,7 @@ class Node : public Stack {
   // The learner may have verified the open round's proposal.
   virtual void consider_proposal() {}
   [[nodiscard]] virtual std::optional<can::Frame> next_offer(BusId bus) const {
-    return lines_.away() ? std::nullopt : asker_.offer(bus);
+    return lines_.away() || left_behind(context_.timing.exclusion) ? std::nullopt : asker_.offer(bus);
   }
   [[nodiscard]] virtual Chance chance(BusId bus) const;
   [[nodiscard]] virtual Era recorded_era() const { return 0; }
@@ -92,9 +92,11 @@ class Node : public Stack {
     return learner_.lag() == 0 && context_.now - last_commit_ < context_.timing.longest_lull();
   }
   // The group is ending rounds that it cannot follow.
-  [[nodiscard]] bool left_behind() const {
-    const Nanos lull = context_.timing.longest_lull();
-    return context_.now - arrears_.heard() < lull && arrears_.heard() - last_commit_ > lull;
+  [[nodiscard]] bool left_behind() const { return left_behind(context_.timing.longest_lull()); }
+  // Or was, no longer ago than this.
+  [[nodiscard]] bool left_behind(Nanos lately) const {
+    return context_.now - arrears_.heard() < lately &&
+           arrears_.heard() - last_commit_ > context_.timing.longest_lull();
   }
   // It is a member, and its application has had every position up to its tip.
   [[nodiscard]] bool level() const { return membership_.member() && log_.gap_since() == kNever; }
@@ -148,6 +150,10 @@ class Node : public Stack {
   [[nodiscard]] bool left_out() const {
     return learner_.lag() == 0 && context_.now - last_commit_ < context_.timing.hold &&
            learner_.grasp() == Learner::Grasp::nothing;
+  }
+  // Since when it has owed its application a delivery, or kNever.
+  [[nodiscard]] Nanos behind_since() const {
+    return std::min({asker_.behind_since(), log_.gap_since(), left_behind() ? last_commit_ : kNever});
   }
   [[nodiscard]] bool may_skip() const;
   void advance();
