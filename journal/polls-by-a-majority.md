@@ -52,5 +52,5 @@ that keep moving, still make removals late on a nearly full bus.
 - Removals in quick succession made seven rounds within one short cut. Answers from a computer that was behind then passed for
   future rounds, and correct members left. A commit is now compared with the last one that had its number.
 - The adversary beat the first analysis, 35.6 ms against 34.5: two vouchers each rested on the other's vouch. We had also
-  argued that a relay could no longer put a removal off, and the same run showed that it can. That term is back, and costs
-  most small vehicles their proof at f = 1 under the whole bound, by under 2 ms.
+  argued that a relay could no longer put a removal off, and the same run showed that it can. That term is back, and a relay
+  now takes its dated form after 2 ms. Some small vehicles still miss their proof at f = 1 under the whole bound, by about 1 ms.

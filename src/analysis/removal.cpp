@@ -48,7 +48,7 @@ StreamBound removal_bound(const Rounds& rounds, Faults faults) {
   const bool misled = two_buses || faults.crashes > 0;
   const int place = misled || faults.omissions > 0 ? plan.seats() - 1 : 0;
   const Nanos repeat =
-      timing.round_period + timing.round + (two_buses && faults.crashes > 0 ? timing.life_sign : Nanos{0});
+      timing.relay + timing.round + (two_buses && faults.crashes > 0 ? timing.life_sign : Nanos{0});
   const std::vector<Term> terms{
       {"a stalled node's last frames", timing.watchdog + timing.frame},
       {"a repeat of its last message, or a vouch", misled ? repeat : Nanos{0}},

@@ -103,6 +103,7 @@ Timing core_timing(const Vehicle& vehicle) {
   const Nanos reserve = t.watchdog + t.frame + t.overdue * 3 / 2 + polls + 2400 * tick;
   t.life_sign =
       affordable_period(vehicle, t, std::max(vehicle.bound.removal - reserve, vehicle.bound.removal / 2));
+  t.relay = std::min(t.round_period, 2000 * tick);
   t.repoll = 2 * t.hold;
   t.burst = 6000 * tick;
   t.catch_up = vehicle.bound.removal * 3 / 5;

@@ -39,3 +39,11 @@ def test_computers_that_vouch_for_a_dead_node_do_not_wait_for_each_other(kestrel
     kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert 0 < summary["max_removal_us"] < 23_000
+
+
+def test_nine_computers_that_miss_twenty_members_reach_a_verdict_and_stop_polling(kestrel, root, tmp_path):
+    """They once polled in turn for good, and nothing else got the bus."""
+    files = root / "tests/system/poll_storm_vehicle.toml", root / "tests/system/poll_storm.toml"
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
+    promises = json.loads((tmp_path / "run/summary.json").read_text())["promises"]
+    assert promises["no_silent_failure"]["verdict"] == "held"

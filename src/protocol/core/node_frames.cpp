@@ -86,8 +86,7 @@ Nanos Node::shown_alive(CellNo number, const can::Event& event) const {
   const bool may_be_repeat = plan.urgent(rank) || !lines_.down(other_bus(event.bus));
   if (!event.frame.extended || !may_be_repeat) return event.at;
   if (!clock_.sound()) return kLongAgo;
-  const Nanos allowance =
-      std::min(plan.class_of(rank).fine_step, plan.timing.round_period) + plan.timing.round;
+  const Nanos allowance = std::min(plan.class_of(rank).fine_step, plan.timing.relay) + plan.timing.round;
   return event.at - std::max(clock_.at(event.at) - pool_[number].date() - allowance, Nanos{0});
 }
 

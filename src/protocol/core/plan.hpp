@@ -223,6 +223,7 @@ struct Timing {
   Nanos clock_error{};   // between two members' vehicle clocks
   Nanos life_sign{};     // the period of the quietest members
   Nanos overdue{};       // the leader polls this long after a life-sign was due
+  Nanos relay{};         // a relay can pass for a sign of life this long after its original, and a round more
   Nanos repoll{};        // between polls that have not yet brought a verdict
   Nanos burst{};         // how long a verdict waits for a bus that destroys its frames
   Nanos listen{};        // before a node that has just started asks to be admitted

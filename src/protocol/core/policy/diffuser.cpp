@@ -87,7 +87,7 @@ void Diffuser::relay(CellNo cell, BusId bus) {
   if (verbatim && channel.node != context_.self)
     form = heard_form(plan, message, clock_.at(pool_[cell].arrived()), clock_.now());
   const Nanos left =
-      form ? std::min(form->left, pool_[cell].arrived() + plan.timing.round_period - context_.now) : Nanos{0};
+      form ? std::min(form->left, pool_[cell].arrived() + plan.timing.relay - context_.now) : Nanos{0};
   const Nanos life = stream ? 4 * plan.timing.round_period : plan.timing.retry;
   context_.marks.hit(Mark::relay);
   transmitter_.want(tag, left > Nanos{0} ? form->frame : frame_of(cell, Kind::data),
