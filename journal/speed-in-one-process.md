@@ -51,8 +51,8 @@ These were not built, since the profile bounds what they could give.
 | Syncs and the record on other threads | Syncs already are, and on one core a thread saves no work. The record and the checker have 3% of the instructions. |
 | One learner and pool for all nodes that hold the same | 19% of the instructions are in following the order, and 17% in taking messages. Dates and `late` flags depend on each node's clock, and it would not be the firmware's code. |
 
-All of them together would bring the run to about the speed of 0.1.0. Twice that needs fewer events for each node that only
-listens, as with acceptance filters in its controllers, and that changes the protocol.
+By these shares, all of them with profile-guided optimisation might just reach the speed of 0.1.0. Twice that seems to need
+fewer events for each node that only listens, as with acceptance filters in its controllers, and that changes the protocol.
 
 ## The other interfaces
 
