@@ -97,8 +97,9 @@ bool Proposer::requested(NodeId node, std::optional<Nanos>& oldest) const {
   if (!cell.waiting() || !cell.credible || context_.now - cell.date() > 4 * context_.timing.retry)
     return false;
   const auto join = Join::read(cell.masked, context_.plan.channels[context_.plan.member(node)].size);
+  // A request to be admitted may be relayed after the admission, and must not undo it.
   if (contains(tip_.view, node))
-    return join.age(tip_) <= Join::kRoundsValid && presence_.spoke(node) < cell.date();
+    return !join.ready && join.age(tip_) <= Join::kRoundsValid && presence_.spoke(node) < cell.date();
   const Nanos waited = context_.now - cell.arrived();
   const bool crossed = cell.carried == kBothBuses || waited > context_.timing.round ||
                        (bridge_.required() & ~cell.carried) == 0;
