@@ -110,6 +110,14 @@ class CoreDeployment final : public Deployment {
     const bool poll = plan().ids[frame.base_id()].kind == core::Kind::poll;
     return poll ? core::named_in(frame) | computers_ : ~NodeSet{0};
   }
+  [[nodiscard]] protocol::Rounds rounds() const override {
+    const core::Timing& timing = plan().timing;
+    return {.opening = core::kUrgentData | core::topics_of(core::Kind::accept),
+            .closing = core::topics_of(core::Kind::commit),
+            .repairing = core::topics_of(core::Kind::ask, core::Kind::slow_ask, core::Kind::recall,
+                                         core::Kind::answer, core::Kind::promise),
+            .hold = std::min(timing.hold + timing.lag + 3 * timing.frame, timing.longest_hold / 2)};
+  }
   // A frame that one node lost matters until a round has named it.
   [[nodiscard]] Nanos loss_horizon() const override { return plan().timing.round_period + longest_mending_; }
 

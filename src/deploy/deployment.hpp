@@ -43,6 +43,7 @@ class Deployment {
   [[nodiscard]] virtual bool alarms(const can::Frame& /*frame*/) const { return false; }
   // Of the nodes whose Interest has its topic, only these may act on it.
   [[nodiscard]] virtual NodeSet addressees(const can::Frame& /*frame*/) const { return ~NodeSet{0}; }
+  [[nodiscard]] virtual protocol::Rounds rounds() const { return {}; }
   // For how long a lost frame, an error or a fault may make a node act, at the least.
   [[nodiscard]] virtual Nanos loss_horizon() const { return Nanos{0}; }
 };

@@ -60,7 +60,7 @@ void check_node_state(const node::NodeState& node_state, const Asked& asked) {
   const node::Turn& turn = asked.turn;
   const protocol::Interest& interest = node_state.interest;
   const bool last_turn = turn.order == node::Order::lose_power || turn.order == node::Order::stop;
-  require(last_turn || std::min(interest.at, interest.vigil.not_before) > turn.until,
+  require(last_turn || std::min({interest.at, interest.unless_held, interest.vigil.not_before}) > turn.until,
           "a wake-up in the past");
   for (const Nanos time : {interest.vigil.began, interest.vigil.silence, interest.vigil.patience})
     require(is_time(time), "a malformed vigil");
@@ -69,8 +69,9 @@ void check_node_state(const node::NodeState& node_state, const Asked& asked) {
           "a late wake at an impossible time");
   require(is_time(node_state.battery.set_at) && is_time(node_state.battery.time),
           "an impossible battery clock");
-  require(is_bool(interest.sent) && is_bool(interest.errors) && is_bool(interest.alarm) &&
-              is_bool(node_state.status.member) && is_bool(node_state.status.settled),
+  require(is_bool(interest.sent) && is_bool(interest.errors) && is_bool(interest.holds_submits) &&
+              is_bool(interest.alarm) && is_bool(node_state.status.member) &&
+              is_bool(node_state.status.settled),
           "a malformed flag");
 }
 

@@ -327,15 +327,16 @@ protocol::Interest Software::interest(bool eager) const {
   if (application_clock_.may_leap())
     wanted = protocol::Interest::everything(stack_->next_timer(), wanted.alarm);
   const Nanos application_wake = application_due() == kNever ? kNever : application_clock_.wake(now_);
-  for (Nanos* time : {&wanted.at, &wanted.vigil.not_before}) {
+  for (Nanos* time : {&wanted.at, &wanted.unless_held, &wanted.vigil.not_before}) {
     *time = clock_.bus(*time);
     if (*time > now_ && application_wake > now_) continue;
     // That time has passed since the stack was last called, so it may act on whatever comes next.
     wanted = protocol::Interest::everything(jitter_.fires(clock_.bus(stack_->next_timer())), wanted.alarm);
     break;
   }
-  wanted.at =
-      std::min({wanted.at, sync_ends_, application_wake > now_ ? application_wake : application_due()});
+  wanted.at = std::min(wanted.at, sync_ends_);
+  Nanos& for_application = wanted.holds_submits ? wanted.unless_held : wanted.at;
+  for_application = std::min(for_application, application_wake > now_ ? application_wake : application_due());
   wanted.vigil.began = clock_.bus(wanted.vigil.began);
   // Stamps are early by up to the jitter, and the node's clock may run fast.
   for (Nanos* length : {&wanted.vigil.silence, &wanted.vigil.patience})

@@ -161,6 +161,15 @@ struct Vigil {
   BusSet buses = 0;
 };
 
+// Once both buses have carried a frame on an `opening` topic, every node holds its slow frames back until the
+// next on a `closing` one, or for `hold` at the least.
+struct Rounds {
+  TopicSet opening = 0;
+  TopicSet closing = 0;
+  TopicSet repairing = 0;  // old frames may follow these, and open nothing
+  Nanos hold{};
+};
+
 // When the stack may next command a controller or a disk. Until then a host may put off feeding it, and later
 // feed it the events and timers in between with their true times. Feeding it at once gives the same result.
 // send_failed, state, overrun and flushed events and on_synced are always fed at once, and so is everything
@@ -168,6 +177,7 @@ struct Vigil {
 // repeats the run or records a pause.
 struct Interest {
   Nanos at = kNever;
+  Nanos unless_held = kNever;     // like `at`, but if a round is then under way it acts only once that ends
   TopicSet topics = 0;            // any frame on these topics, received or sent
   TopicSet topics_if_loaded = 0;  // counts only while one of the node's mailboxes holds a frame
   // Counts from when some node gets a frame that this one does not, until its Stack::holdings are again
@@ -177,7 +187,8 @@ struct Interest {
   std::uint8_t buses = 0;  // any frame at all on bus i
   bool sent = false;       // any of its own frames
   bool errors = false;
-  bool alarm = false;  // the last frame may make other nodes act, whatever their Interest says
+  bool holds_submits = false;  // whatever is submitted during a round waits for its end
+  bool alarm = false;          // the last frame may make other nodes act, whatever their Interest says
   Vigil vigil{};
 
   static constexpr Interest everything(Nanos at, bool alarm = false) {

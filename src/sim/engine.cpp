@@ -34,7 +34,7 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
              .every_bit = options_.every_bit,
              .watchers = computers_,
              .forgetful = forgetful_ ? vehicle_.all_nodes() : 0}),
-      wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon()),
+      wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon(), deployment.rounds()),
       ring_(crew.event_ring()),
       recent_(ring_.size()) {
   counters_.late_wakes = options_.late_wakes.size();
@@ -300,6 +300,7 @@ void Engine::tidy() {
 // Returns those that need a turn to hear of it.
 NodeSet Engine::note_trouble() {
   const bool known = std::exchange(troubled_until_, now_ + deployment_.loss_horizon()) > now_;
+  wakes_.distrust_rounds(troubled_until_);
   return known || troubled_until_ == now_ ? 0 : computers_;
 }
 

@@ -10,7 +10,8 @@ void assign(NodeSet& set, NodeId node, bool member) { set = (set & ~only(node)) 
 
 }  // namespace
 
-WakeIndex::WakeIndex(int nodes, Nanos loss_horizon) : nodes_(nodes), loss_horizon_(loss_horizon) {
+WakeIndex::WakeIndex(int nodes, Nanos loss_horizon, protocol::Rounds rounds)
+    : nodes_(nodes), loss_horizon_(loss_horizon), rounds_(rounds) {
   times_.fill(kNever);
 }
 
@@ -29,7 +30,8 @@ void WakeIndex::set(NodeId node, const protocol::Interest& interest) {
   assign(sent_, node, interest.sent);
   assign(errors_, node, interest.errors);
   old = interest;
-  timers_[node] = {interest.at};
+  timers_[node] = {interest.at, interest.unless_held};
+  assign(held_, node, false);
   if (contains(vigilant_, node)) retime_vigil(node);
   retime(node);
 }
@@ -79,10 +81,29 @@ NodeSet WakeIndex::long_since_lossy(Nanos now) const {
   return nodes;
 }
 
+void WakeIndex::distrust_rounds(Nanos until) {
+  distrusted_until_ = until;
+  held_until_ = kLongAgo;
+}
+
+void WakeIndex::follow_round(const can::Event& event, int topic) {
+  if ((rounds_.repairing >> topic & 1) != 0) {
+    distrust_rounds(event.at + loss_horizon_);
+  } else if ((rounds_.closing >> topic & 1) != 0) {
+    opened_.fill(kNever);
+    held_until_ = kLongAgo;
+  } else if ((rounds_.opening >> topic & 1) != 0) {
+    opened_[event.bus] = std::min(opened_[event.bus], event.at);
+    const auto [first, last] = std::ranges::minmax(opened_);
+    if (last != kNever && first >= distrusted_until_) held_until_ = first + rounds_.hold;
+  }
+}
+
 NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loaded, NodeSet addressed) {
   const NodeSet reached = report.receivers | report.senders;
   if (report.event.kind == can::EventKind::error) return reached & errors_;
   if (report.event.kind != can::EventKind::received) return reached;
+  follow_round(report.event, topic);
   const Keen& on = topics_[topic];
   const BusId bus = report.event.bus;
   for_each_node(std::exchange(line_busy_[bus], line_busy_[bus] & ~reached) & reached,
@@ -105,11 +126,13 @@ Nanos WakeIndex::next_time() {
     for (int node = 0; node < nodes_; ++node) earliest_ = std::min(earliest_, times_[node]);
     earliest_stale_ = false;
   }
-  return earliest_;
+  return held_ != 0 ? std::min(earliest_, held_until_) : earliest_;
 }
 
 NodeSet WakeIndex::due(Nanos now) {
-  if (earliest_ > now) return 0;
+  const bool held = now < held_until_;
+  const NodeSet released = held ? 0 : std::exchange(held_, 0);
+  if (earliest_ > now) return released;
   NodeSet reached = 0;
   Nanos earliest = kNever;
   for (int node = 0; node < nodes_; ++node) {
@@ -122,11 +145,17 @@ NodeSet WakeIndex::due(Nanos now) {
   earliest_ = earliest;
   earliest_stale_ = false;
   for_each_node(reached, [&](NodeId node) {
-    timers_[node] = {};
-    assign(vigilant_, node, false);
+    Timers& timers = timers_[node];
+    const bool waits = held && !contains(lossy_, node) && std::min(timers.at, timers.vigil) > now;
+    assign(held_, node, waits);
+    timers.unless_held = kNever;
+    if (!waits) {
+      timers = {};
+      assign(vigilant_, node, false);
+    }
     retime(node);
   });
-  return reached;
+  return released | (reached & ~held_);
 }
 
 }  // namespace kestrel::sim

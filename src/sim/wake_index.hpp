@@ -11,7 +11,7 @@ namespace kestrel::sim {
 
 class WakeIndex {
  public:
-  WakeIndex(int nodes, Nanos loss_horizon);
+  WakeIndex(int nodes, Nanos loss_horizon, protocol::Rounds rounds = {});
 
   void set(NodeId node, const protocol::Interest& interest);
   void clear(NodeId node) { set(node, {}); }
@@ -19,6 +19,8 @@ class WakeIndex {
   // Those that are alert for a loss, and have had none for the horizon.
   [[nodiscard]] NodeSet long_since_lossy(Nanos now) const;
   void forget_losses(NodeSet nodes) { lossy_ &= ~nodes; }
+  // Until then, nodes may disagree on whether a round is under way.
+  void distrust_rounds(Nanos until);
 
   // Returns whether some node's line has stayed busy after a frame, for an error or overload flag.
   bool on_edge(const wire::Report& edge);
@@ -37,16 +39,23 @@ class WakeIndex {
   };
   struct Timers {
     Nanos at = kNever;
+    Nanos unless_held = kNever;
     Nanos vigil = kNever;
 
-    [[nodiscard]] Nanos earliest() const { return std::min(at, vigil); }
+    [[nodiscard]] Nanos earliest() const { return std::min({at, unless_held, vigil}); }
   };
 
+  void follow_round(const can::Event& event, int topic);
   void retime_vigil(NodeId node);
   void retime(NodeId node);
 
   int nodes_;
   Nanos loss_horizon_;
+  protocol::Rounds rounds_;
+  std::array<Nanos, kBusCount> opened_{kNever, kNever};  // by the first frame since the last round closed
+  Nanos held_until_ = kLongAgo;
+  Nanos distrusted_until_ = kLongAgo;
+  NodeSet held_ = 0;  // due as soon as the hold ends
   std::array<protocol::Interest, kMaxNodes> interests_{};
   std::array<Keen, 64> topics_{};
   std::array<NodeSet, kBusCount> buses_{};

@@ -338,16 +338,20 @@ Interest Node::least_interest(bool callbacks) const {
     return Interest::everything(timers.next());
   const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
   Interest interest{
-      .at = std::min(
-          {timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing, Timer::resend>(),
-           std::max(timers.at(Timer::standing), give_up_at()),
-           outbox_.soonest_resend(soon_after_commit ? context_.now : hold_.until(), hold_.least_until())}),
+      .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing,
+                                         Timer::resend, Timer::life_sign, Timer::time>(),
+                      std::max(timers.at(Timer::standing), give_up_at()),
+                      outbox_.soonest_urgent_resend(soon_after_commit ? context_.now : hold_.until(),
+                                                    hold_.least_until())}),
+      .unless_held =
+          std::min({timers.at(Timer::life_sign), timers.at(Timer::time), outbox_.soonest_slow_resend()}),
       .topics = ~kRoutine,
       .topics_if_loaded =
           transmitter_.yields() ? kUrgentData | topics_above(kFirstHeld) : topics_of(Kind::commit),
       .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
       .sent = transmitter_.acts_when_sent() || outbox_.acts_when_sent(),
-      .errors = true};
+      .errors = true,
+      .holds_submits = !outbox_.sends_urgent()};
   // Any frame ends a bus's rest.
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
   if (!transmitter_.empty()) interest.at = std::min(interest.at, plan_check_.data_until());

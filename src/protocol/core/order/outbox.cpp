@@ -486,13 +486,25 @@ bool Outbox::acts_when_sent() const {
   return std::ranges::any_of(messages_, [&](const Own& own) { return own.queued() && !in_reserve(own); });
 }
 
-Nanos Outbox::soonest_resend(Nanos round_ends, Nanos next_ends) const {
+// For a frame that is still to go, the soonest that it could be.
+Nanos Outbox::resend_due(const Own& own) const {
+  return own.resend_at != kNever ? own.resend_at : context_.now + context_.plan.class_of(own.rank).resend;
+}
+
+Nanos Outbox::soonest_slow_resend() const {
   Nanos at = kNever;
   for (const Own& own : messages_) {
-    const bool sent = own.resend_at != kNever;
-    const Nanos due = sent ? own.resend_at : context_.now + context_.plan.class_of(own.rank).resend;
-    const bool waits = context_.plan.urgent(own.rank) && !in_reserve(own);
-    at = std::min(at, waits ? std::max(due, sent ? round_ends : next_ends) : due);
+    if (!context_.plan.urgent(own.rank)) at = std::min(at, resend_due(own));
+  }
+  return at;
+}
+
+Nanos Outbox::soonest_urgent_resend(Nanos round_ends, Nanos next_ends) const {
+  Nanos at = kNever;
+  for (const Own& own : messages_) {
+    if (!context_.plan.urgent(own.rank)) continue;
+    const Nanos waits_until = in_reserve(own) ? kLongAgo : own.resend_at != kNever ? round_ends : next_ends;
+    at = std::min(at, std::max(resend_due(own), waits_until));
   }
   return at;
 }

@@ -50,9 +50,13 @@ class Outbox {
   // Any copy of a part, even a relay, may let the next one go.
   [[nodiscard]] bool has_parts() const;
   [[nodiscard]] bool acts_when_sent() const;
+  [[nodiscard]] bool sends_urgent() const {
+    return !lanes_.empty() && context_.plan.urgent(lanes_.front().rank);
+  }
   // The soonest that the resend timer could send anything. An urgent message waits for the end of the round:
   // `round_ends` is that of the present one, and `next_ends` the soonest for one that has yet to go.
-  [[nodiscard]] Nanos soonest_resend(Nanos round_ends, Nanos next_ends) const;
+  [[nodiscard]] Nanos soonest_slow_resend() const;
+  [[nodiscard]] Nanos soonest_urgent_resend(Nanos round_ends, Nanos next_ends) const;
 
  private:
   // Of its latest frame.
@@ -110,6 +114,7 @@ class Outbox {
   void launch_part(Own& own);
   void take_unlaunched(Rank rank, auto visit);
   void send_queued(Own& own);
+  [[nodiscard]] Nanos resend_due(const Own& own) const;
   [[nodiscard]] bool in_reserve(const Own& own) const;
   void review_reserve(Own& own);
   void release_reserve();
