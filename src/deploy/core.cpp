@@ -89,6 +89,8 @@ class CoreDeployment final : public Deployment {
   [[nodiscard]] Nanos watchdog() const override { return plan().timing.watchdog; }
   [[nodiscard]] bool checks_plan() const override { return true; }
   [[nodiscard]] int topic(const can::Frame& frame) const override {
+    // Another plan's greeting may have any identifier.
+    if (core::is_greeting(frame)) return static_cast<int>(core::Kind::slow_ask);
     const core::IdUse& use = plan().ids[frame.base_id()];
     const bool may_be_part =
         longest_mending_ > Nanos{0} && use.kind == core::Kind::data && use.extended == frame.extended;
@@ -104,7 +106,8 @@ class CoreDeployment final : public Deployment {
   }
   [[nodiscard]] bool alarms(const can::Frame& frame) const override {
     const core::Kind kind = plan().ids[frame.base_id()].kind;
-    return kind == core::Kind::ask || kind == core::Kind::slow_ask || kind == core::Kind::mend;
+    return kind == core::Kind::ask || kind == core::Kind::slow_ask || kind == core::Kind::mend ||
+           kind == core::Kind::thrift;
   }
   [[nodiscard]] NodeSet addressees(const can::Frame& frame) const override {
     const bool poll = plan().ids[frame.base_id()].kind == core::Kind::poll;

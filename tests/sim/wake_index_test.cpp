@@ -78,5 +78,52 @@ TEST(WakeIndex, WakesForASenderOrForAFrameAddressedToTheNode) {
   EXPECT_EQ(woken(2, 1, 0), 0U);
 }
 
+class Held : public testing::Test {
+ protected:
+  enum Topic : std::uint8_t { opening, closing, repairing };
+
+  Held() { index_.set(0, {.unless_held = 200us}); }
+  void frame(Nanos at, BusId bus, Topic topic) {
+    index_.woken_by({.event = {.at = at, .bus = bus}, .receivers = 1}, topic, 0);
+  }
+  void open() {
+    frame(100us, 0, opening);
+    frame(110us, 1, opening);
+  }
+
+  WakeIndex index_{1, 1ms, {.opening = 1, .closing = 2, .repairing = 4, .hold = 500us}};
+};
+
+TEST_F(Held, ATimerWaitsForTheEndOfTheRound) {
+  open();
+  EXPECT_EQ(index_.due(200us), 0U);
+  frame(300us, 1, closing);
+  EXPECT_EQ(index_.due(300us), 1U);
+}
+
+TEST_F(Held, ATimerWaitsNoLongerThanTheHold) {
+  open();
+  EXPECT_EQ(index_.due(200us), 0U);
+  EXPECT_EQ(index_.next_time(), 600us);
+  EXPECT_EQ(index_.due(600us), 1U);
+}
+
+TEST_F(Held, OneBusOpensNoRound) {
+  frame(100us, 0, opening);
+  EXPECT_EQ(index_.due(200us), 1U);
+}
+
+TEST_F(Held, NothingWaitsAfterARepair) {
+  frame(50us, 0, repairing);
+  open();
+  EXPECT_EQ(index_.due(200us), 1U);
+}
+
+TEST_F(Held, ANodeThatHasLostAFrameDoesNotWait) {
+  index_.note_loss(1, 50us);
+  open();
+  EXPECT_EQ(index_.due(200us), 1U);
+}
+
 }  // namespace
 }  // namespace kestrel::sim

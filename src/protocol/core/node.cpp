@@ -362,7 +362,11 @@ Interest Node::least_interest(bool callbacks) const {
   if (asker_.active()) interest.topics_after_loss |= topics_of(Kind::vote);
   if (asker_.active() && (asker_.saw_error(0) || asker_.saw_error(1)))
     interest.topics |= topics_of(Kind::accept, Kind::vote, Kind::commit);
-  if (thrift_.possible()) interest.topics |= topics_of(Kind::list, Kind::commit);
+  if (thrift_.possible()) {
+    // A listener that has seen what the computers have objects only when they do, and that wakes it.
+    const bool alike = !context_.is_computer() && thrift_.has_both_buses();
+    (alike ? interest.topics_after_loss : interest.topics) |= topics_of(Kind::list, Kind::commit);
+  }
   log_.add_interest(interest, callbacks);
   clock_.add_interest(interest);
   return interest;

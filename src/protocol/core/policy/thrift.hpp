@@ -45,6 +45,7 @@ class Thrift {
   }
   // Lists must be checked.
   [[nodiscard]] bool possible() const { return context_.now < excused_until_; }
+  [[nodiscard]] bool has_both_buses() const { return (lines_.usable() & lines_.trusted()) == kBothBuses; }
   // Where to send the frames of the stream or node with that number.
   [[nodiscard]] static BusSet bus_for(int number) { return bus_bit(static_cast<BusId>(number % kBusCount)); }
 
@@ -55,7 +56,6 @@ class Thrift {
   }
   [[nodiscard]] Nanos validity() const { return rest() + context_.timing.sync_period; }
   [[nodiscard]] bool suspended() const { return context_.now < objected_ + 2 * rest(); }
-  [[nodiscard]] bool has_both_buses() const { return (lines_.usable() & lines_.trusted()) == kBothBuses; }
   void object();
   void suspend();
   void send(Tag tag);
