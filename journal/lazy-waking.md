@@ -108,4 +108,5 @@ The profile is flat: a listener spends about 120 instructions on stamping an eve
 offers, stamping fewer starts and a cheaper inverse of the clock took 7% of the instructions. Five computers each need a
 turn for the accept, the vote and the commit, so the next large step is probably in the protocol's shape, not in waking.
 
-What happens when a declaration is wrong all the same is in [Late wakes](late-wakes.md).
+What happens when a declaration is wrong all the same is in [Late wakes](late-wakes.md). The next cuts are in
+[Fewer turns](fewer-turns.md).
