@@ -10,13 +10,13 @@ namespace {
 // A sensor whose greeting waits in a mailbox, on a bus where a group is at work.
 class Greeter : public testing::Test {
  protected:
-  int refusals_after_hearing(std::uint32_t id) {
+  int refusals_after_hearing(std::uint32_t id, Kind kind = Kind::commit) {
     PlanCheck check(node.context, node.tip, node.transmitter);
     node.transmitter.want({Kind::snapshot}, {0x100U << can::kExtensionBits, true, true}, {});
     for (Nanos& now = node.context.now; now < 1s; now += 1ms) {
       node.transmitter.flush();
       const can::Frame frame{id, false, false, 8, bytes_of(now.count())};
-      check.on_frame({Kind::data}, {now + 500us, now + 400us, frame, can::EventKind::received, 0});
+      check.on_frame({kind}, {now + 500us, now + 400us, frame, can::EventKind::received, 0});
     }
     return node.plans_refused;
   }
@@ -30,6 +30,10 @@ TEST_F(Greeter, DoesNotBlameItsPlanWhileFramesThatOutrankItFillTheBus) {
 }
 
 TEST_F(Greeter, BlamesItsPlanWhenItsGuardianStopsTheGreeting) { EXPECT_EQ(refusals_after_hearing(0x200), 1); }
+
+TEST_F(Greeter, DoesNotBlameItsPlanWhereItHearsDataButNoRounds) {
+  EXPECT_EQ(refusals_after_hearing(0x200, Kind::data), 0);
+}
 
 }  // namespace
 }  // namespace kestrel::protocol::core

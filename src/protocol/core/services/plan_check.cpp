@@ -50,9 +50,10 @@ void PlanCheck::on_greeting(const IdUse& use, const can::Frame& frame) {
 void PlanCheck::look_at(const IdUse& use, const can::Event& event) {
   const can::Frame& frame = event.frame;
   if (transmitter_.greeting_barred(event)) starved_since_ = kNever;
-  // Nodes outside a group send none of these, and a babbler only repeats itself.
-  const bool of_a_group = !is_ours(use, frame) || use.kind == Kind::data || use.kind == Kind::commit ||
-                          use.kind == Kind::life_sign;
+  // Only a group that ends rounds sends these, and a babbler only repeats itself. Data and life-signs also
+  // come from members on the small side of a cut, where no computer could answer.
+  const bool of_a_group =
+      !is_ours(use, frame) || use.kind == Kind::accept || use.kind == Kind::commit || use.kind == Kind::vote;
   if (!of_a_group || std::exchange(last_, frame) == frame) return;
   const Timing& timing = context_.timing;
   const Nanos now = context_.now;
