@@ -11,6 +11,7 @@ void Node::on_event(Nanos now, const can::Event& event) {
       arrears_.on_frame();
       [[fallthrough]];
     case can::EventKind::sent:
+      arrears_.on_traffic(hold_.until());
       return on_frame(event);
     case can::EventKind::error:
     case can::EventKind::send_failed:
@@ -34,6 +35,7 @@ void Node::on_error(const can::Event& event) {
   if (received) {
     lines_.on_error(event);
     arrears_.on_error();
+    arrears_.on_traffic(hold_.until());
     plan_check_.on_error();
     if (has_bus(lines_.watched(), event.bus)) asker_.on_error(event.bus);
   } else {

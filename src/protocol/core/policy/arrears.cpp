@@ -62,9 +62,9 @@ bool Arrears::relapses() const {
   // Lines counts it as away until it is in step, or for a while.
   if (lapse_.until >= punctual_ || lines_.away(context_.now - punctual_ - timing.longest_hold / 2))
     return false;
-  // It may leave only for a fault of its own. A silence is a sign of one if nothing else has gone wrong.
-  const Nanos since = context_.now - timing.catch_up;
-  return lines_.away(timing.catch_up) || (silent_until_ > since && context_.now - upset_ > timing.exclusion);
+  // It may leave only for a fault of its own, and can tell one only while nothing else has gone wrong.
+  if (context_.now - std::max(upset_, lines_.last_jam()) < timing.exclusion) return false;
+  return lines_.away(timing.catch_up) || context_.now - silent_until_ < timing.catch_up;
 }
 
 // A single repair always gets its time. Without a fault of its own it gives up only on what is not coming,

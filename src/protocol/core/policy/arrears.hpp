@@ -24,11 +24,16 @@ class Arrears {
   // Call for every frame of another node's, and every error in one.
   void on_frame() {
     const Nanos last = std::exchange(received_, context_.now);
-    if (context_.now - last <= 3 * context_.timing.frame) return;
-    silent_until_ = context_.now;
     if (context_.now - last > context_.timing.longest_lull()) on_hearing_again(last);
   }
-  void on_error() { ++errors_; }
+  void on_error() {
+    if (++errors_ > context_.plan.omissions + context_.plan.crashes + 1) upset_ = context_.now;
+  }
+  // Call for those, and for its own frames too. Until `held`, hold-back explains a silence.
+  void on_traffic(Nanos held) {
+    const Nanos last = std::max(std::exchange(traffic_, context_.now), held);
+    if (context_.now - last > 3 * context_.timing.frame) silent_until_ = context_.now;
+  }
   void on_admitted() {
     lapse_ = lull_ = {};
     if (learner_.tip().id.round > 1) upset_ = context_.now;
@@ -84,6 +89,7 @@ class Arrears {
   Nanos drowned_ = kLongAgo;   // errors were past the bound on every bus
   Nanos heard_ = kLongAgo;
   Nanos punctual_ = kLongAgo;
+  Nanos traffic_ = kLongAgo;
   Nanos silent_until_ = kLongAgo;  // for long enough to have missed some frames
   Nanos upset_ = kLongAgo;         // by errors past the bound, a standstill, or joining in mid-stream
   RoundId latest_;                 // that it knows to have ended
