@@ -40,7 +40,19 @@ round without errors. The last saved 26 µs, but two computers could disagree ab
 
 ## Result
 
-RESULT
+Kestrel-9, in ms: the median and the worst of 15 to 20 climbs of 400 steps. The seeds differ between rows.
+
+| | k=1, f=2, whole bound | k=2, f=2, one bus out | k=2, f=2, whole bound |
+| --- | --- | --- | --- |
+| before | 1.98, 3.26 | 1.78, 5.05 | |
+| sitting out, and leaving on any sign of a cut | 1.83, 2.12 | 1.80, 4.05 | 1.89, 2.22 |
+| leaving only while nothing else has gone wrong | 1.84, 11.8 | 1.79, 2.24 | 2.08, 14.4 |
+
+The second row removed a correct node in about one campaign run in 4,000, which is the worse breach. The third has a tail
+again. Both come of a node having to guess that it was away. A cure would have the leader name a slow message only once no
+member objects, as it does under thrift, or have a returning node ask for what went by. Neither was built.
+
+Of 41 campaign seeds in which an urgent message was late, 10 still were at the second row. Half of those have 7 or 9 computers.
 
 ## Why 2 ms is still not proved with a failed node
 

@@ -29,6 +29,7 @@ Analysis analyze_kestrel(const vehicle::Vehicle& vehicle, Buses buses) {
   analysis.frames_per_second = unhurried.contenders().frames_per_second();
   analysis.assumptions = {
       "At most f nodes fail or come back while one message or removal is under way, each of them once.",
+      "A node that was cut off before that has already got all that it missed.",
       "A babbler, or a node whose link comes back while it is sending, counts as an omission too.",
       "A failed node's last message is relayed from one bus to the other at most once.",
       "With f = 0, the removal is of one node, and no burst on the other bus comes with it.",
