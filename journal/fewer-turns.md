@@ -27,7 +27,22 @@ Turns a second on `mission.toml`, by cause. The core changed meanwhile, so the c
 | Thrift's lists and commits | | 1,700 fewer, and 10,000 in `storm.toml` | A listener objects only when a computer does, and that wakes it. |
 | All | 44,600 | 29,300 | `storm.toml` takes 48,500. |
 
-No eager history changed: the fingerprint of 150 seeds was the same before and after.
+No eager history changed: the fingerprint of 150 seeds was the same before and after. Of 3,700 fresh seeds none differs from
+its eager history, and one had a late wake. So did one of 100 relentless seeds. Neither was traced.
+
+## Speed
+
+Neither twice a65fdfd nor its equal was reached. Wall seconds, three alternating runs each on an idle 32-core AMD EPYC machine:
+
+| | a65fdfd | 332e0d2 |
+| --- | --- | --- |
+| One vehicle for 10 s, one core | 2.89, 2.81, 2.88 | 4.44, 4.17, 4.22 |
+| 20 vehicles for 4 s, 4 cores | 6.85, 6.58, 6.92 | 9.62, 9.56, 9.98 |
+| 20 paced vehicles for 10 s, 20 cores: the worst one's p99 lag, in ms | 2.5, 7.2, 3.0 | 31.7, 27.8, 36.0 |
+| The median one's | 1.8, 1.7, 2.1 | 5.8, 6.3, 6.8 |
+
+On a busy machine, six alternating runs of one vehicle took 5.5 to 7.0 s at cbe0350 (median 6.3), 4.2 to 5.6 s now (4.9) and
+3.2 to 4.0 s at a65fdfd (3.4). That includes the gains [in one process](speed-in-one-process.md).
 
 ## What failed
 
@@ -52,7 +67,8 @@ About 17,000 of the turns give a command.
 | Stop offering a round's frames to a stuck bus | 2,800 | They are real commands, so the protocol must change. |
 | Put off the load of a frame that cannot win the next arbitration | small | It delays a turn and saves none. |
 | Cheaper hand-overs | | [Batons and one futex for all](hand-over.md) were slower already. The switch itself is two thirds of the kernel's time. |
+| Huge pages for the program's text, or for its heap | medians of 4.6 and 4.8 s against 4.9 s | Tried by preloading, and within the noise. |
 | Processes that share one address space | most of the switch | A killed node could leave the others' heap broken, so it would be no process per node. |
 
-Even with all of these, a65fdfd's 23,700 turns would be matched and not halved. With processes, the kernel now takes 40% of
+Even with all of these, a65fdfd's 23,700 turns would be about matched, and not halved. With processes, the kernel now takes 40% of
 the time, and the program itself 53%.
