@@ -126,6 +126,7 @@ std::vector<ClassPlan> core_classes(const Vehicle& vehicle, const Timing& timing
   for (int index = 0; index < std::ssize(vehicle.classes); ++index) {
     const Nanos deadline = vehicle.classes[index].deadline;
     ClassPlan plan{.deadline = deadline,
+                   .drift = std::chrono::ceil<Nanos>(deadline * vehicle.hardware.clock_ppm / 1e6),
                    .fine_step = deadline / (is_urgent_class(vehicle, index) ? 256 : 32)};
     if (is_urgent_class(vehicle, index)) {
       plan.resend = timing.hold;

@@ -48,10 +48,10 @@ std::string literal(const core::Odds& odds) {
   return braced(first, after, alone, again);
 }
 std::string literal(const core::ClassPlan& of_class) {
-  const auto& [deadline, coarse_step, fine_step, last_call, linger, reserve, resend, first_cell, cells,
+  const auto& [deadline, drift, coarse_step, fine_step, last_call, linger, reserve, resend, first_cell, cells,
                first_long_id, first_answer_id, band_ids, stamp_bits] = of_class;
-  return braced(deadline, coarse_step, fine_step, last_call, linger, reserve, resend, first_cell, cells,
-                first_long_id, first_answer_id, band_ids, stamp_bits);
+  return braced(deadline, drift, coarse_step, fine_step, last_call, linger, reserve, resend, first_cell,
+                cells, first_long_id, first_answer_id, band_ids, stamp_bits);
 }
 std::string literal(const core::ChannelPlan& channel) {
   const auto& [admit_period, spacing, stream, first_id, first_cell, admit_depth, backlog, role, node,

@@ -274,6 +274,36 @@ TEST_F(LongStamp, IsSoundAndWithinItsSlackWhateverItsTopBits) {
   }
 }
 
+// Vehicle time runs at the rate of one crystal, and deadlines are in true time.
+class LongDeadline : public OneComputer {
+ protected:
+  // Orders a message of the slowest class, which is that far short of its deadline in vehicle time.
+  bool flagged_late(Nanos to_spare) {
+    Rank rank = 0;
+    while (plan_.channels[rank].role != Role::stream || plan_.channels[rank].class_index != slowest_) ++rank;
+    const Nanos date = 1s;
+    pool_.put(pool_.cell_at(rank, 0), 0, date, date);
+    const Names names = pack(plan_, std::array{rank}, kAcceptNameBytes).names;
+    Batch batch(plan_, pool_, arena_);
+    batch.read(names, tip_.view);
+    const Proposal proposal{0, {to_word(names), batch.contents()}};
+    const Accept accept = Accept::of(learner_.open_round(), tip_.digest, proposal);
+    learner_.on_accept(accept, kBothBuses);
+    learner_.on_commit(accept.round, commit_tag(tip_.digest, proposal.value), kBothBuses);
+    const auto entries = learner_.advance(date + deadline_ - to_spare);
+    EXPECT_EQ(entries.size(), 1);
+    return !entries.empty() && entries.front().late;
+  }
+
+  const int slowest_ = static_cast<int>(vehicle_.classes.size()) - 1;
+  const Nanos deadline_ = vehicle_.classes.back().deadline;
+  const Nanos drift_ = std::chrono::round<Nanos>(deadline_ * vehicle_.hardware.clock_ppm / 1e6);
+};
+
+TEST_F(LongDeadline, IsMissedIfASlowCrystalCanHideThat) { EXPECT_TRUE(flagged_late(drift_ / 2)); }
+
+TEST_F(LongDeadline, IsMetIfNoCrystalIsSlowEnough) { EXPECT_FALSE(flagged_late(2 * drift_)); }
+
 // Identifiers hold only the low bits of a round or ballot, and an old frame may come back at any time.
 class Wrap : public OneComputer {
  protected:

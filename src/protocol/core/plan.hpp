@@ -131,6 +131,7 @@ struct IdTable {
 
 struct ClassPlan {
   Nanos deadline{};
+  Nanos drift{};        // what the slowest crystal loses in that time
   Nanos coarse_step{};  // the unit of a short frame's stamp
   Nanos fine_step{};    // and of a long frame's
   Nanos last_call{};    // the age past which one more round may make a message late

@@ -251,7 +251,9 @@ void Fetcher::on_nobody_has_it(Job job) {
     return on_verdict(surveying_ ? survey_->end_lap(wanted_->first) : Survey::Verdict::go_on);
   if (job == Job::application && wanted_query_ == Query::entries) return move_application_to(hunt.nearest);
   const Nanos pause = job == Job::gap ? context_.timing.round : context_.timing.retry * hunt.laps;
-  hunt.rests_until = context_.now + pause * hunt.laps;
+  // An orphan waits for the disks, and questions about it must leave the bus to their refill.
+  const Nanos least = job == Job::orphans ? 2 * context_.timing.sync_period : Nanos{};
+  hunt.rests_until = context_.now + std::max(pause * hunt.laps, least);
   if (hunt.laps < kMostLaps) return;
   if (job == Job::orphans && most_lack_it) receipts_.give_up_orphans();
   if (job == Job::doubt) receipts_.give_up_doubt();

@@ -151,7 +151,8 @@ Entry Learner::long_entry(Rank rank, Nanos due, std::span<std::uint8_t>& room) c
     if (parts_left > 0) {
       --parts_left;
     } else if (channel.role == Role::stream) {
-      const Nanos due = latest_vehicle_time - plan.classes[channel.class_index].deadline;
+      const ClassPlan& of_class = plan.classes[channel.class_index];
+      const Nanos due = latest_vehicle_time - (of_class.deadline - of_class.drift);
       parts_left = channel.parts - 1;
       if (parts_left > 0) {
         entries_.push(long_entry(rank, due, room));
