@@ -72,7 +72,10 @@ void VehicleClock::on_frame(const Header& header, const can::Event& event) {
     buses_[event.bus].asked_at = event.at;
     transmitter_.cancel({Kind::time_ask}, bus_bit(event.bus));
   } else if (event.frame.dlc == Marker::kSize) {
-    remember(event, word_of(event.frame.data));
+    // A controller may send a frame twice, and the Reading is about the first copy.
+    const Word marker = word_of(event.frame.data);
+    if (std::ranges::count(buses_[event.bus].landmarks, marker, &Landmark::marker) == 0)
+      remember(event, marker);
   } else if (event.frame.dlc == Reading::kSize && header.owner != context_.seat) {
     on_reading(header.owner, event);
   }
