@@ -51,3 +51,9 @@ Sending an inventory ahead of data whenever another's was unknown fed on itself,
 
 A vehicle with no class beyond the prompt ones gains nothing from thrift. It has 80 to 85% of the pace of its measured idle time:
 enough for the first reading, and not for the second.
+
+## Questions that starved the refill
+
+Senders whose outcomes waited for a refill asked for them again every few milliseconds, and questions outrank the refill. So
+the answer never came, and the messages ended `unknown`: in 6 of 12 seeds of `questions-starve-the-refill`. After a lap in which
+no computer knows, a sender now rests for two sync periods, since no answer can change sooner than a sync. Then none of the 12 does.

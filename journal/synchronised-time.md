@@ -68,3 +68,24 @@ Wrong guesses:
 - **A commit shows that the source still leads.** It may be a late repeat. Only the time at which it composed the round is safe.
 - **A longer filter reaches 3 µs.** With 32 samples in place of 12 the worst is still 3.8 µs. Crystals at opposite ends of
   their tolerance use all the room that the proof gives the filter.
+
+## A marker that confirmed itself
+
+**Problem.** In one campaign run of 100,000 (seed 2004573), a restarted computer's clock was 119.6 µs off and claimed 30. That
+is the length of one marker. The trace showed the source sending one marker twice in a row, on both buses, with no error. The
+reading fitted both copies. A newcomer wants two samples that agree, and took the second copy on one bus as confirmation of the
+second copy on the other.
+
+**Wrong guess.** We had argued that a copy at another time cannot fit in with the next sample. That holds for the next marker,
+but not for the same marker on the other bus, where whatever doubled it does so too.
+
+| option | cost |
+| --- | --- |
+| Confirm only by a marker with another count | Every newcomer waits for the second marker, about 0.7 ms in that trace. Not built. |
+| **Remember only the first copy of a marker** | Four comparisons a marker. The source already reads its clock at the first. |
+
+A node that misses the first copy on both buses, while the source sees no error, could still be misled. We did not trace why
+the controller sent it twice; a more urgent frame of the source's followed directly.
+
+The `late` flag had a small error of the same family. It compared vehicle time with a deadline in true time, and a slow crystal
+hid 11 µs of lateness in a 500 ms deadline (seed 1026786). Each class now takes off what a crystal can lose in its deadline.
