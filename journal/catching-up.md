@@ -54,7 +54,7 @@ grace. Or it could fetch everything up to its removal first, but that delays its
 get a correct member removed. Objecting in every ballot would need an owner that prefers a majority which has not voted.
 
 A gap can also starve. In the moving-cut test (seed 13, at ac6d1b9) one entry was held only by two computers that were cut off
-and removed every 19 ms, on a bus that was 90% full. The member asked 25 times in 236 ms, mostly of two computers that had
+and removed every 19 ms, on a bus that was 90% full. The member asked 28 times in 236 ms, mostly of two computers that had
 already said that they lacked it, since any silence resets that knowledge. Then it excluded itself. A later change to the plan
 moved every hash, and with it the timing, so that seed now passes, as do 62 others. The cause is still there. The next thing to
 try is to ask a computer again only once its own log has grown past that position.
