@@ -57,3 +57,21 @@ enough for the first reading, and not for the second.
 Senders whose outcomes waited for a refill asked for them again every few milliseconds, and questions outrank the refill. So
 the answer never came, and the messages ended `unknown`: in 6 of 12 seeds of `questions-starve-the-refill`. After a lap in which
 no computer knows, a sender now rests for two sync periods, since no answer can change sooner than a sync. Then none of the 12 does.
+
+## Still too slow beside crashes
+
+`cubesat.crashes.41004` of `tests/outside` loses 38 accepted messages, with three computers and f = 1. These are the positions below
+4,800 on each disk, from runs stopped early:
+
+| ms | event | n0 | n1 | n2 |
+| --- | --- | --- | --- | --- |
+| 920 | n0's disk is emptied | none | all | all |
+| 1,180 | | 0–719, from 4,213 | all | all |
+| 1,780 | n1 has crashed twice | 0–2,111, from 3,829 | all | all |
+| 2,190 | n1's disk went back to an old copy at 1,785 | lacks 2,448–2,639, 2,896–2,974, 3,253–3,444 | see below | all |
+
+Then n2's disk is emptied. Stopping a run lets the refill go on for a moment, so the table overstates what had been copied: the
+entries that were lost are 3,119 to 3,156. At that stop n1 held 0–1,752 and 2,064–3,828. Nothing was copied wrongly. n0's refill
+ran at about 3,000 entries a second, with both buses 95% full, and had not ended 1.27 s after the disk was emptied, by when both
+checkers count that disk as whole. Between 1,180 and 1,780 ms the end that works from the newest entries down gained only 384,
+and the other 1,392. Our guess is that it served n1's fresh gaps, which have fewer copies. This is not fixed.
