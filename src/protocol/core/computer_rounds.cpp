@@ -53,7 +53,7 @@ void Computer::enter_round() {
 
 // The others allow for the leader's accept to win the bus, and then speak up one by one.
 void Computer::schedule_round(Nanos at) {
-  const int place = (context_.seat + context_.plan.seats() - tip().leader) % context_.plan.seats();
+  const int place = context_.place_after(tip().leader);
   const Nanos wait = place == 0 ? Nanos{0}
                                 : (tip().view == 0 ? context_.timing.round_period : Nanos{0}) +
                                       (2 + place) * context_.timing.frame;

@@ -35,6 +35,8 @@ struct Context {
   // After a stall it learns from what is in its queues, but it is too late to reply.
   [[nodiscard]] bool stale() const { return delay > timing.hold; }
   [[nodiscard]] bool is_computer() const { return seat != kNoSeat; }
+  // Computers take their turns in this order, in which the leader's own place is 0.
+  [[nodiscard]] int place_after(Seat leader) const { return (seat + plan.seats() - leader) % plan.seats(); }
 
   Nanos now{};    // on the node's own clock, as all times are unless they are called vehicle time
   Nanos delay{};  // for which the event in hand has waited

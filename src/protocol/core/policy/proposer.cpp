@@ -195,7 +195,7 @@ Value Proposer::compose(Ballot ballot, Extent extent, bool claims_clock) {
     forget_lists();
   for (;;) {
     Draft draft;
-    draft.add(Plan::kLead, (context_.seat + plan.seats() - tip_.leader) % plan.seats());
+    draft.add(Plan::kLead, context_.place_after(tip_.leader));
     draft.add(Plan::kLead, claims_clock ? plan.seats() : 0);
     if (extent != Extent::views) add_streams(draft, Plan::kLead + 1, plan.list);
     draft.urgent = draft.count > 0 && plan.urgent(draft.all().back());

@@ -99,10 +99,7 @@ NodeSet Detector::missing(NodeSet nodes, BusId bus) const {
          (silent & ~presence_.overdue(silent, other));
 }
 
-Nanos Detector::wait() const {
-  const int seats = context_.plan.seats();
-  return context_.timing.turn_to_poll((context_.seat + seats - tip_.leader) % seats);
-}
+Nanos Detector::wait() const { return context_.timing.turn_to_poll(context_.place_after(tip_.leader)); }
 
 Detector::Lateness Detector::lateness(NodeSet nodes, Nanos by, const Times& minor_from) const {
   const Nanos grace = context_.timing.overdue + wait();

@@ -12,9 +12,8 @@ void SnapshotServer::on_ask(const Ask& ask, BusId bus, bool stalled) {
   if (context_.now - std::exchange(last_asked_, context_.now) > timing.exclusion / 2) owed_since_ = kNever;
   owed_since_ = std::min(owed_since_, context_.now);
   asked_for_ |= seat_bit(ask.asker != 0 ? ask.asker - 1 : tip_.leader);
-  const int seats = context_.plan.seats();
   const bool seems_behind = stalled && ask.subject != Ask::kNoTip && ahead < Ask::kNoTip / 4;
-  const int place = (context_.seat + seats - tip_.leader) % seats + (seems_behind ? seats : 0);
+  const int place = context_.place_after(tip_.leader) + (seems_behind ? context_.plan.seats() : 0);
   context_.timers.set_by(Timer::snapshot,
                          context_.now + place * (stalled ? 2 * timing.frame : timing.retry / 2));
 }

@@ -153,7 +153,7 @@ void TimeSource::on_ask(std::uint32_t ask, BusId bus_id) {
   const bool babbled = std::exchange(bus.last_ask, ask) == ask && recent;
   if (babbled || answering || !may_answer()) return;
   if (clock_.source_) return send_markers(bus_id, kMarkersInAnswer);
-  const int place = 1 + (context_.seat + context_.plan.seats() - tip_.leader) % context_.plan.seats();
+  const int place = 1 + context_.place_after(tip_.leader);
   bus.answer_at = std::min(bus.answer_at, context_.now + place * 2 * context_.timing.frame);
   set_timer();
 }
