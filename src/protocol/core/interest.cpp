@@ -1,0 +1,91 @@
+// When a simulator must wake a node. Firmware links none of this.
+#include "can/bits.hpp"
+#include "protocol/core/computer.hpp"
+
+namespace kestrel::protocol::core {
+
+// A frame of any other kind wakes every node, so only the handlers of these need say when they may act.
+constexpr TopicSet kRoutine =
+    kUrgentData | kPartData |
+    topics_of(Kind::data, Kind::answer, Kind::accept, Kind::vote, Kind::commit, Kind::open, Kind::list,
+              Kind::life_sign, Kind::time, Kind::disk, Kind::catch_up, Kind::recent, Kind::fetch,
+              Kind::fetched, Kind::rescue, Kind::refill);
+
+Interest Node::least_interest(bool callbacks) const {
+  const Timers& timers = context_.timers;
+  const bool being_removed =
+      learner_.grasp() != Learner::Grasp::nothing && contains(learner_.batch().toggles(), context_.self);
+  if (!membership_.member() || being_removed || intent_ != Intent::stay || asker_.lacking() ||
+      asker_.offer(0) || asker_.offer(1) || transmitter_.offering() || log_.gap_since() != kNever)
+    return Interest::everything(timers.next());
+  const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
+  Interest interest{
+      .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing,
+                                         Timer::resend, Timer::life_sign, Timer::time>(),
+                      std::max(timers.at(Timer::standing), give_up_at()),
+                      outbox_.soonest_urgent_resend(soon_after_commit ? context_.now : hold_.until(),
+                                                    hold_.least_until())}),
+      .unless_held =
+          std::min({timers.at(Timer::life_sign), timers.at(Timer::time), outbox_.soonest_slow_resend()}),
+      .topics = ~kRoutine,
+      .topics_if_loaded =
+          transmitter_.yields() ? kUrgentData | topics_above(kFirstHeld) : topics_of(Kind::commit),
+      .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
+      .sent = transmitter_.acts_when_sent() || outbox_.acts_when_sent(),
+      .errors = true,
+      .holds_submits = !outbox_.sends_urgent()};
+  // Any frame ends a bus's rest.
+  if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
+  if (!transmitter_.empty()) interest.at = std::min(interest.at, plan_check_.data_until());
+  if (outbox_.has_parts()) interest.buses = kBothBuses;
+  if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
+  if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
+    interest.topics |= topics_of(Kind::commit);
+  if (asker_.active()) interest.topics_after_loss |= topics_of(Kind::vote);
+  if (asker_.active() && (asker_.saw_error(0) || asker_.saw_error(1)))
+    interest.topics |= topics_of(Kind::accept, Kind::vote, Kind::commit);
+  if (thrift_.possible()) {
+    // A listener that has seen what the computers have objects only when they do, and that wakes it.
+    const bool alike = !context_.is_computer() && thrift_.has_both_buses();
+    (alike ? interest.topics_after_loss : interest.topics) |= topics_of(Kind::list, Kind::commit);
+  }
+  log_.add_interest(interest, callbacks);
+  clock_.add_interest(interest);
+  return interest;
+}
+
+Interest Computer::least_interest(bool callbacks) const {
+  const bool doubts = doubts_[0].any() || doubts_[1].any();
+  // Until the leader has proposed, or has let its turn pass in silence, a follower only listens.
+  const bool listens = !leads() && turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
+                       learner_.grasp() == Learner::Grasp::nothing && !learner_.open_page().commit;
+  const bool busy = (turns_.open() && !listens) || next_offer(0) || next_offer(1) || doubts ||
+                    transmitter_.shares() || detector_.polling() || !voter_.votes();
+  const Timing& timing = context_.timing;
+  Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::least_interest(callbacks);
+  interest.alarm = surprising_ && turns_.open();
+  // These only inform it.
+  TopicSet informing = topics_of(Kind::life_sign, Kind::data, Kind::disk);
+  if (listens) informing |= kUrgentData;
+  if (listens && transmitter_.empty()) informing |= topics_of(Kind::list, Kind::time);
+  interest.topics |= ~informing;
+  interest.senders = bridge_.limping();
+  if (listens && !busy) {
+    interest.vigil = {turns_.open() ? turns_.progress() : kNever,
+                      context_.timers.at(Timer::turn),
+                      kUrgentData,
+                      timing.first_turn + timing.turn,
+                      timing.hold + 2 * timing.frame,
+                      static_cast<BusSet>(lines_.usable() | lines_.watched())};
+  }
+  if (!busy && context_.timers.at(Timer::poll) < interest.at)
+    interest.at = std::min(interest.at, detector_.soonest_poll());
+  // Between rounds it only looks for an error flag, which the host takes for trouble. A coarse stamp may pass
+  // for one.
+  if (!turns_.open() && timing.jitter >= can::kIntermissionBits * timing.bit)
+    interest.at = std::min(interest.at, context_.timers.at(Timer::turn));
+  if (!transmitter_.empty() && !proposer_.lists_ready()) interest.sent = true;
+  return interest;
+}
+
+}  // namespace kestrel::protocol::core
