@@ -84,6 +84,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   require(next.bound == earlier.bound, "[bound] has changed");
   require(next.hardware == earlier.hardware, "[hardware] has changed");
   Vehicle merged = earlier;
+  merged.proof = next.proof;
   carry_classes(merged, earlier, next);
   carry_nodes(merged, next);
   carry_streams(merged, next);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -40,6 +41,24 @@ struct Bound {
   // How long after its fault a node may still be removed. A shorter removal time does not shorten it.
   [[nodiscard]] Nanos grace() const { return std::max(removal, kDefaultRemoval); }
   bool operator==(const Bound&) const = default;
+};
+
+enum class FaultModel : std::uint8_t {
+  all,      // every fault of the bound
+  crashes,  // k omissions on the two buses together, crashes and restarts, and one bus that dies or sticks
+};
+inline constexpr auto kFaultModelNames = std::to_array<std::string_view>({"all", "crashes"});
+constexpr std::string_view name_of(FaultModel model) {
+  return kFaultModelNames.at(static_cast<std::size_t>(model));
+}
+
+// The part of the bound that the vehicle is meant to be proved for. No run is judged by it.
+struct Proof {
+  int omissions = 0;
+  int crashes = 0;  // failed nodes in the view at once. The bound's f computers may still be outside it.
+  FaultModel faults = FaultModel::all;
+
+  bool operator==(const Proof&) const = default;
 };
 
 enum class TimeSource : std::uint8_t { bus, pulse };
@@ -112,6 +131,7 @@ struct Vehicle {
   List<MessageClass> classes;  // most urgent first
   List<Node> nodes;
   List<Stream> streams;
+  std::optional<Proof> proof{};
 
   [[nodiscard]] Nanos bit_time() const { return Nanos{(1'000'000'000 + bitrate / 2) / bitrate}; }
   [[nodiscard]] Nanos deadline(const Stream& stream) const { return classes[stream.class_index].deadline; }

@@ -18,12 +18,13 @@ using namespace std::chrono_literals;
 constexpr auto kTimeSources = std::to_array<std::string_view>({"bus", "pulse"});
 constexpr Nanos kMostJitter = std::chrono::microseconds(40);  // less than the shortest frame
 constexpr std::size_t kMaxClasses = 64;
+constexpr int kMostOmissions = 1000;
 constexpr int kLongestRemovalBits = 20'000;
 
 Bound read_bound(const TomlTable& table, int bitrate) {
   table.allow_only({"omissions", "window_ms", "crashes", "removal_ms"});
   Bound bound;
-  bound.omissions = table.integer("omissions", 0, 1000).value_or(bound.omissions);
+  bound.omissions = table.integer("omissions", 0, kMostOmissions).value_or(bound.omissions);
   bound.window = table.time("window_ms", 1ms, 100us).value_or(bound.window);
   bound.crashes = table.integer("crashes", 0, kMaxComputers / 2).value_or(bound.crashes);
   bound.removal = table.time("removal_ms", 1ms, 100us).value_or(bound.removal);
@@ -32,6 +33,20 @@ Bound read_bound(const TomlTable& table, int bitrate) {
                                          toml_time(longest, 1ms), kLongestRemovalBits, bitrate));
   }
   return bound;
+}
+
+Proof read_proof(const TomlTable& table, const Bound& bound) {
+  table.allow_only({"omissions", "crashes", "faults"});
+  const auto part_of = [&](std::string_view key, int declared) {
+    const int value = table.integer(key, 0, kMostOmissions).value_or(declared);
+    if (value > declared) {
+      table.fail(key, fmt::format("[proof] must be part of [bound]: {} is {} here, but {} there", key, value,
+                                  declared));
+    }
+    return value;
+  };
+  return {part_of("omissions", bound.omissions), part_of("crashes", bound.crashes),
+          static_cast<FaultModel>(table.choice("faults", kFaultModelNames).value_or(0))};
 }
 
 Hardware read_hardware(const TomlTable& table) {
@@ -212,11 +227,12 @@ std::optional<std::string> node_name_flaw(std::string_view name) {
 Vehicle parse_vehicle(std::string_view text, std::string_view source) {
   const toml::table document = parse_toml(text, source);
   const TomlTable root(document, "a vehicle file");
-  root.allow_only({"name", "bitrate", "bound", "hardware", "classes", "node", "stream"});
+  root.allow_only({"name", "bitrate", "bound", "proof", "hardware", "classes", "node", "stream"});
   Vehicle vehicle;
   vehicle.name = checked_name(root, "name", root.text("name").value_or("vehicle"));
   vehicle.bitrate = root.integer("bitrate", kMinBitrate, kMaxBitrate).value_or(vehicle.bitrate);
   vehicle.bound = read_bound(root.table("bound"), vehicle.bitrate);
+  if (root.find("proof") != nullptr) vehicle.proof = read_proof(root.table("proof"), vehicle.bound);
   vehicle.hardware = read_hardware(root.table("hardware"));
   vehicle.classes = read_classes(root);
   for (const TomlTable& table : root.tables("node")) add_node(vehicle, table);
@@ -245,6 +261,10 @@ std::string to_toml(const Vehicle& vehicle) {
                      toml_time(vehicle.bound.window, 1ms), vehicle.bound.crashes);
   if (vehicle.bound.removal != kDefaultRemoval)
     out += fmt::format("removal_ms = {}\n", toml_time(vehicle.bound.removal, 1ms));
+  if (const auto& proof = vehicle.proof) {
+    out += fmt::format("\n[proof]\nomissions = {}\ncrashes = {}\nfaults = {}\n", proof->omissions,
+                       proof->crashes, toml_string(name_of(proof->faults)));
+  }
   out += to_toml(vehicle.hardware) + "\n[classes]\n";
   for (const MessageClass& each : vehicle.classes) {
     out += fmt::format("{} = {}\n", toml_key(each.name), toml_time(each.deadline, 1ms));

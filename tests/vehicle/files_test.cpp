@@ -55,6 +55,7 @@ TEST(VehicleFile, EveryFieldSurvivesWriting) {
   Vehicle vehicle =
       parse_vehicle(kSmall + "offset_ms = 0\njitter_ms = 0.000001\nmin_gap_ms = 4.1\nburst = 2\n");
   vehicle.hardware = {33us, 8, 5, 12.5, 1500us, false, 60s, 750ns, false};
+  vehicle.proof = {1, 0, FaultModel::crashes};
   vehicle.nodes[1].program = {"/bin/x", "a \\ b"};
   EXPECT_EQ(vehicle.streams[0].jitter, 1ns);
   EXPECT_EQ(parse_vehicle(to_toml(vehicle)), vehicle);
