@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/bus_address.hpp"
+#include "fleet/roll.hpp"
 #include "link/acceptor.hpp"
 
 namespace kestrel::cli {
@@ -47,6 +48,11 @@ class StatusCommand final : public Command {
   }
 
   int run() override {
+    if (fleet::is_fleet(address_)) {
+      const std::vector<fleet::Line> lines = fleet::call_roll(address_);
+      fmt::print("{}", json_ ? fleet::roll_json(lines) : fleet::roll_text(lines));
+      return kExitOk;
+    }
     const std::string text = link::ask(address_, {.role = link::Role::status, .token = bus_token()});
     if (json_) {
       fmt::print("{}\n", text);
@@ -62,7 +68,9 @@ class StatusCommand final : public Command {
 };
 
 const bool kListed = list<StatusCommand>(
-    "status", "Show a running vehicle's view, leader, load and error counters", "kestrel status runs/bench");
+    "status",
+    "Show a running vehicle's view, leader, load and error counters, or a line for each of a fleet's",
+    "kestrel status runs/bench");
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -4,9 +4,10 @@
 #include <sys/mman.h>
 #include <sys/wait.h>
 
+#include <charconv>
 #include <numeric>
-#include <thread>
 
+#include "fleet/roll.hpp"
 #include "fleet/scheduler.hpp"
 #include "junit/junit.hpp"
 #include "link/launcher.hpp"
@@ -33,12 +34,16 @@ class Fleet {
     std::iota(items_.begin(), items_.end(), 0);
     if (spec.shard) {
       ledger_.emplace(spec.folder, merged_.job, *spec.shard);
+      // Shards may share a folder, so each is reached through its own ledger.
+      desk_.emplace(ledger_->path());
       items_ = ledger_->pending();
       merged_.results = ledger_->results();
     } else {
       clear_earlier_fleet();
     }
     if (!spec.junit.empty()) junit::prepare(spec.junit);
+    // A vehicle that is never started must not seem to have an earlier fleet's result.
+    for (const std::uint64_t item : items_) std::filesystem::remove(folder_of(item) / "summary.json");
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
@@ -54,14 +59,17 @@ class Fleet {
 
   int run() {
     sim::catch_interrupts(pids_);
-    for (std::size_t next = 0; (next < items_.size() && !sim::interrupted()) || running_ > 0;) {
-      if (next < items_.size() && running_ < spec_.at_once && !sim::interrupted()) {
-        start(next++);
+    while (more_to_start() || !running_.empty()) {
+      std::chrono::milliseconds rest{};
+      if (more_to_start() && std::ssize(running_) < spec_.at_once) {
+        start(started_++);
       } else if (!reap_one()) {
         if (scheduler_) scheduler_->turn();
+        notice_failures();
         if (line_.due()) show_progress();
-        std::this_thread::sleep_for(std::chrono::milliseconds(10));
+        rest = std::chrono::milliseconds(10);
       }
+      answer_requests(rest);
     }
     line_.clear();
     const bool whole = !spec_.shard || spec_.shard->count == 1;
@@ -71,14 +79,18 @@ class Fleet {
   }
 
  private:
+  [[nodiscard]] bool more_to_start() const { return started_ < items_.size() && !sim::interrupted(); }
+  [[nodiscard]] std::filesystem::path folder_of(std::uint64_t item) const {
+    return spec_.folder / folder_name(item);
+  }
+
   // Otherwise a smaller fleet would seem to include the rest of a larger one.
   void clear_earlier_fleet() {
     shard::claim_folder(spec_.folder);
-    lock_.emplace(spec_.folder);
+    desk_.emplace(spec_.folder);
     std::filesystem::remove(spec_.folder / "summary.json");
-    for (std::size_t item = items_.size(); std::filesystem::exists(spec_.folder / folder_name(item));
-         ++item) {
-      sim::remove_run(spec_.folder / folder_name(item));
+    for (std::size_t item = items_.size(); std::filesystem::exists(folder_of(item)); ++item) {
+      sim::remove_run(folder_of(item));
     }
   }
 
@@ -89,7 +101,7 @@ class Fleet {
       sim::catch_interrupts();
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
       Member member = spec_.member(item);
-      member.options.folder = spec_.folder / folder_name(item);
+      member.options.folder = folder_of(item);
       member.options.progress = &progress_[index];
       if (scheduler_) {
         sim::keep_to_core(core);
@@ -98,7 +110,7 @@ class Fleet {
       }
       return sim::run(member.job, member.options);
     });
-    ++running_;
+    running_.insert(index);
   }
 
   bool reap_one() {
@@ -108,19 +120,62 @@ class Fleet {
     if (pid <= 0 || place == pids_.end()) return false;
     *place = 0;
     if (scheduler_) scheduler_->remove(progress_[place - pids_.begin()]);
-    --running_;
+    running_.erase(place - pids_.begin());
     ++finished_;
     const std::uint64_t item = items_[place - pids_.begin()];
     const int exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : -1;
     if (exit_status != 0 && exit_status != 1 && exit_status != sim::kExitInterrupted) {
       merged_.missing.push_back(folder_name(item));
+      announce(item, "ended with no result");
       return true;
     }
-    const auto summary =
-        shard::Json::parse(vehicle::read_text(spec_.folder / folder_name(item) / "summary.json"));
+    const auto summary = shard::Json::parse(vehicle::read_text(folder_of(item) / "summary.json"));
     merged_.results[item] = summary;
+    if (const Line line = finished_line(item, summary); line.failed()) announce(item, line.verdict());
     if (ledger_ && !summary.at("counters").contains("interrupted")) ledger_->record(item, summary);
     return true;
+  }
+
+  // From shared memory, since a vehicle may be waiting for a core, or for a program that hangs.
+  [[nodiscard]] Line line_of(std::size_t index) const {
+    return running_line(items_[index], spec_.member(static_cast<int>(items_[index])).job, progress_[index]);
+  }
+
+  void answer_requests(std::chrono::milliseconds patience) {
+    desk_->attend(patience);
+    while (auto client = desk_->next(link::Role::status, link::Role::status)) {
+      Roll roll;
+      for (const std::size_t index : running_) roll.running.push_back(line_of(index));
+      if (more_to_start()) roll.waiting.assign(items_.begin() + std::ptrdiff_t(started_), items_.end());
+      client->answer({.text = shard::Json(roll).dump()});
+    }
+    const link::Welcome refusal{.error =
+                                    "this is a fleet; each vehicle has a folder in it, such as vehicle-001"};
+    while (auto client = desk_->next(link::Role::node, link::Role::launcher)) client->answer(refusal);
+    while (auto client = desk_->next(link::Role::inject, link::Role::inject)) client->answer(refusal);
+  }
+
+  void notice_failures() {
+    for (const std::size_t index : running_) {
+      const bool failed = progress_[index].broken != 0 || progress_[index].program_failed;
+      if (!failed || failed_.contains(items_[index])) continue;
+      const Line line = line_of(index);
+      announce(line.item, fmt::format("{}, by {:.3f} s", line.verdict(), line.time_s));
+    }
+  }
+
+  // Once for each vehicle, on a line that stays.
+  void announce(std::uint64_t item, const std::string& what) {
+    if (!failed_.insert(item).second) return;
+    line_.clear();
+    fmt::print(stderr, "kestrel: {}: {}\n", folder_of(item).string(), what);
+  }
+
+  // Short, so that a terminal can rewrite the progress line.
+  [[nodiscard]] std::string failed_vehicles() const {
+    if (failed_.empty()) return "";
+    return fmt::format("; FAILED {}{}", folder_name(*failed_.begin()),
+                       failed_.size() > 1 ? fmt::format(" and {} more", failed_.size() - 1) : "");
   }
 
   void show_progress() {
@@ -136,8 +191,9 @@ class Fleet {
       violations += progress_[index].violations;
     }
     line_.show(fmt::format(
-        "{} running, {} done; slowest at {:.1f} s, {:.1f} vehicle-s/s; {} accepted, {} violations", running_,
-        finished_, Seconds(slowest).count(), Seconds(total).count() / wall_s(), accepted, violations));
+        "{} running, {} done; slowest at {:.1f} s, {:.1f} vehicle-s/s; {} accepted, {} violations{}",
+        running_.size(), finished_, Seconds(slowest).count(), Seconds(total).count() / wall_s(), accepted,
+        violations, failed_vehicles()));
   }
 
   [[nodiscard]] double wall_s() const { return Seconds(link::WallClock::now() - spec_.began).count(); }
@@ -147,17 +203,28 @@ class Fleet {
   std::vector<pid_t> pids_;           // by index in items_; 0 unless it is running
   std::span<sim::Progress> progress_;
   std::optional<shard::Ledger> ledger_;
-  std::optional<link::Acceptor> lock_;
+  std::optional<link::Acceptor> desk_;  // it also keeps a second fleet out
   std::optional<Scheduler> scheduler_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;
-  int running_ = 0;
+  std::size_t started_ = 0;
+  std::set<std::size_t> running_;   // by index in items_
+  std::set<std::uint64_t> failed_;  // items
   int finished_ = 0;
 };
 
 }  // namespace
 
 std::string folder_name(std::uint64_t item) { return fmt::format("vehicle-{:03}", item + 1); }
+
+std::optional<std::uint64_t> item_named(std::string_view name) {
+  constexpr std::string_view kPrefix = "vehicle-";
+  if (name.starts_with(kPrefix)) name.remove_prefix(kPrefix.size());
+  std::uint64_t number = 0;
+  const char* end = name.data() + name.size();
+  if (std::from_chars(name.data(), end, number).ptr != end || number == 0) return std::nullopt;
+  return number - 1;
+}
 
 int run(const Spec& spec) { return Fleet(spec).run(); }
 

@@ -25,6 +25,8 @@ struct Spec {
 };
 
 std::string folder_name(std::uint64_t item);
+// From "vehicle-007" or "7".
+std::optional<std::uint64_t> item_named(std::string_view name);
 
 // Returns the exit status.
 int run(const Spec& spec);

@@ -53,6 +53,7 @@ class ProcessCrew final : public Crew {
   void post(NodeId node, const node::Turn& turn) override;
   std::optional<node::Reply> collect(NodeId node) override;
   std::vector<record::ProgramFailure> finish() override;
+  [[nodiscard]] bool program_failed() const override { return !exits_.failures().empty(); }
 
  private:
   struct Seat {

@@ -8,7 +8,6 @@
 #include <cstring>
 #include <fstream>
 #include <optional>
-#include <set>
 #include <sstream>
 
 #include "vehicle/input_error.hpp"
@@ -69,15 +68,6 @@ Contents read_ledger(const fs::path& path, bool header_only = false) {
   return contents;
 }
 
-std::set<fs::path> ledgers_in(const fs::path& folder) {
-  if (!fs::is_directory(folder)) throw InputError(fmt::format("{}: no such folder", folder.string()));
-  std::set<fs::path> found;
-  for (const fs::path& path : fs::directory_iterator(folder)) {
-    if (path.filename().string().starts_with("shard-") && path.extension() == ".jsonl") found.insert(path);
-  }
-  return found;
-}
-
 void expect_same(const Header& found, const Header& wanted, const fs::path& path) {
   if (found.job.program != wanted.job.program) {
     throw InputError(fmt::format("{} was written by another build of kestrel; give each build its own folder",
@@ -119,6 +109,20 @@ void claim_folder(const fs::path& folder) {
   }
   if (!std::ofstream(folder / kMarker))
     throw InputError(fmt::format("{}: {}", folder.string(), std::strerror(errno)));
+}
+
+bool is_claimed(const fs::path& folder) {
+  std::error_code unreadable;
+  return fs::exists(folder / kMarker, unreadable);
+}
+
+std::set<fs::path> ledgers_in(const fs::path& folder) {
+  if (!fs::is_directory(folder)) throw InputError(fmt::format("{}: no such folder", folder.string()));
+  std::set<fs::path> found;
+  for (const fs::path& path : fs::directory_iterator(folder)) {
+    if (path.filename().string().starts_with("shard-") && path.extension() == ".jsonl") found.insert(path);
+  }
+  return found;
 }
 
 Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earlier)

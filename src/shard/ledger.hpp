@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -48,6 +49,7 @@ class Ledger {
   // Starts or resumes. Throws InputError if the folder holds another job, or is not ours to write.
   Ledger(const std::filesystem::path& folder, const Job& job, Shard shard, Earlier earlier = Earlier::resume);
 
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   // This shard's items that had no result when the ledger was opened, rising.
   [[nodiscard]] const std::vector<std::uint64_t>& pending() const { return pending_; }
   [[nodiscard]] const std::map<std::uint64_t, Json>& results() const { return results_; }
@@ -73,5 +75,8 @@ struct Merged {
 Merged merge(std::span<const std::filesystem::path> folders);
 // Throws InputError unless the folder is new, empty, or was claimed before.
 void claim_folder(const std::filesystem::path& folder);
+bool is_claimed(const std::filesystem::path& folder);
+// Throws InputError if there is no such folder.
+std::set<std::filesystem::path> ledgers_in(const std::filesystem::path& folder);
 
 }  // namespace kestrel::shard

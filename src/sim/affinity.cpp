@@ -61,10 +61,11 @@ void CoreGrant::grant(int core) {
   if (core_.exchange(core) == kWait && core != kWait) ::syscall(SYS_futex, &core_, FUTEX_WAKE, 1);
 }
 
-int CoreGrant::await() {
-  for (;; ::syscall(SYS_futex, &core_, FUTEX_WAIT, kWait, nullptr)) {
-    if (const int core = core_; core != kWait) return core;
-  }
+std::optional<int> CoreGrant::await(std::chrono::milliseconds patience) {
+  const timespec limit{patience.count() / 1000, patience.count() % 1000 * 1'000'000};
+  if (core_ == kWait) ::syscall(SYS_futex, &core_, FUTEX_WAIT, kWait, &limit);
+  const int core = core_;
+  return core == kWait ? std::nullopt : std::optional(core);
 }
 
 }  // namespace kestrel::sim

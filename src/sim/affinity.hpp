@@ -26,7 +26,8 @@ class CoreGrant {
 
   void grant(int core);
   [[nodiscard]] bool granted() const { return core_ != kWait; }
-  int await();
+  // Empty if none has been granted in that time.
+  std::optional<int> await(std::chrono::milliseconds patience);
 
  private:
   std::atomic<int> core_;

@@ -23,6 +23,8 @@ constexpr Nanos kUnpacedVisits = 10ms;
 // A node that holds up the bus cannot be asked how it stands, so `status` then goes by the last survey.
 constexpr Nanos kSurveys = 500ms;
 constexpr Nanos kSurveysWhenDebugging = 1ms;
+// While it waits for its turn on a core.
+constexpr auto kAnswerPeriod = 150ms;
 // A machine comes back by the wall clock, and must not find that the bus has raced to the end meanwhile.
 constexpr Nanos kMostMadeUpWhileAway = 20ms;
 
@@ -171,12 +173,18 @@ class BusProcess {
     if (debugged) pacer_.start_again();
     // Until the run is under way, a program that is slow to start is no news.
     if (!debugged && !simulation_->under_way()) return;
+    if (options_.progress != nullptr) options_.progress->holding_up = only(node);
     acceptor_.attend({});
     answer_while_held(acceptor_, *simulation_, job_, {node, waited});
   }
 
   void wait_for_core() {
-    const int core = options_.progress->core.await();
+    std::optional<int> granted;
+    while (!(granted = options_.progress->core.await(kAnswerPeriod))) {
+      acceptor_.attend({});
+      if (simulation_->under_way()) answer_requests(acceptor_, *simulation_, job_);
+    }
+    const int core = *granted;
     if (core == ::sched_getcpu()) return;
     keep_to_core(core);
     move_to_core(::getppid(), core);  // the launcher
@@ -185,10 +193,8 @@ class BusProcess {
 
   void show_progress(Nanos elapsed) {
     const verify::Verdict& so_far = checker_.so_far();
-    if (Progress* progress = options_.progress) {
-      progress->elapsed_ns = elapsed.count();
-      progress->accepted = so_far.tally.accepted;
-      progress->violations = so_far.violations();
+    if (options_.progress != nullptr) {
+      publish(*options_.progress, *simulation_, elapsed, so_far);
     } else if (line_.due() && job_.trace == nullptr) {
       line_.show(fmt::format(
           "{:.1f} of {:g} s at {:.1f}x real time: {} accepted, {} refused, {} late, {} violations",

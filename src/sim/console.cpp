@@ -85,6 +85,22 @@ void answer_requests(link::Acceptor& acceptor, Simulation& simulation, const Job
   }
 }
 
+void publish(Progress& progress, Simulation& simulation, Nanos elapsed, const verify::Verdict& so_far) {
+  std::uint32_t broken = 0;
+  for (int promise = 0; const verify::Finding& finding : so_far.findings)
+    broken |= (finding.claimed && finding.breaches != 0 ? 1U : 0U) << promise++;
+  const protocol::Status group = simulation.engine().group_status();
+  progress.elapsed_ns = elapsed.count();
+  progress.accepted = so_far.tally.accepted;
+  progress.violations = so_far.violations();
+  progress.broken = broken;
+  progress.program_failed = simulation.program_failed();
+  progress.view = group.view;
+  progress.leader = group.leader;
+  progress.holding_up = 0;
+  progress.under_way = true;
+}
+
 void answer_while_held(link::Acceptor& acceptor, Simulation& simulation, const Job& job, Hold hold) {
   while (std::optional<link::Client> client = acceptor.next(link::Role::status, link::Role::status)) {
     Json report = status(simulation, job);

@@ -2,12 +2,15 @@
 #pragma once
 
 #include "link/acceptor.hpp"
-#include "sim/simulation.hpp"
+#include "sim/live_run.hpp"
 
 namespace kestrel::sim {
 
 // Answers whoever has greeted the bus with either request.
 void answer_requests(link::Acceptor& acceptor, Simulation& simulation, const Job& job);
+
+// What a fleet's `status` and progress line show of this vehicle. It asks no node.
+void publish(Progress& progress, Simulation& simulation, Nanos elapsed, const verify::Verdict& so_far);
 
 struct Hold {
   NodeId node = 0;

@@ -24,6 +24,12 @@ struct Progress {
   std::atomic<std::int64_t> lag_ns;
   std::atomic<std::uint64_t> accepted;
   std::atomic<std::uint64_t> violations;
+  std::atomic<std::uint32_t> broken;  // a bit for each verify::Promise
+  std::atomic<bool> program_failed;
+  std::atomic<bool> under_way;  // the rest means nothing until then
+  std::atomic<NodeSet> view;
+  std::atomic<NodeId> leader;
+  std::atomic<NodeSet> holding_up;  // the node for which the bus has long been waiting, if any
   CoreGrant core;
 };
 

@@ -53,6 +53,9 @@ class Simulation {
   // Nothing has happened but what the job says, so the same job would do the same again.
   [[nodiscard]] bool undisturbed() const { return !resume_ && !disturbed_ && !injector_.had_news(); }
   [[nodiscard]] bool under_way() const { return began_ != kNever; }
+  [[nodiscard]] bool program_failed() const {
+    return crew_.program_failed() || !recorder_.checks().failures().empty();
+  }
   // Over the last half second to second.
   [[nodiscard]] double recent_load(BusId bus);
   [[nodiscard]] Engine& engine() { return engine_; }

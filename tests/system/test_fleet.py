@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 
 import pytest
@@ -75,3 +76,86 @@ def test_no_process_outlives_a_fleet(binary, six, tmp_path, how):
         run.process.send_signal(how)
         run.wait(130 if how == signal.SIGINT else -9)
         eventually(lambda: not any(map(process_state, pids)), "every process gone")
+
+
+def roll(kestrel, folder):
+    """By vehicle number. Empty until the fleet has begun."""
+    result = kestrel("status", folder, "--json", status=None, timeout=30)
+    lines = json.loads(result.stdout)["vehicles"] if result.returncode == 0 else []
+    return {int(line["folder"][-3:]): line for line in lines}
+
+
+def await_states(kestrel, folder, *states):
+    eventually(lambda: tuple(line["state"] for line in roll(kestrel, folder).values()) == states, states)
+
+
+def endless(binary, vehicle, folder, *options, log="log", env=None):
+    arguments = ["fleet", vehicle, "--duration", 3600, "--realtime", "--out", folder, *options]
+    return Running(binary, arguments, folder, folder.parent / log, env=env)
+
+
+def injected(kestrel, folder):
+    lines = map(json.loads, kestrel("history", folder).stdout.splitlines())
+    return [line["kind"] for line in lines if line["ev"] == "fault" and line["kind"] != "omission"]
+
+
+def test_status_has_a_line_for_each_vehicle_and_waits_for_none(kestrel, binary, six, tmp_path):
+    folder = tmp_path / "fleet"
+    with endless(binary, six, folder, "--vehicles", 5, "--at-once", 2) as run:
+        await_states(kestrel, folder, "running", "running", "waiting", "waiting", "waiting")
+        os.kill(pids_of(folder / "vehicle-001")["bus"], signal.SIGTERM)
+        os.kill(pids_of(folder / "vehicle-002")["bus"], signal.SIGKILL)
+        await_states(kestrel, folder, "finished", "no_result", "running", "running", "waiting")
+        stopped = pids_of(folder / "vehicle-003")["bus"]
+        os.kill(stopped, signal.SIGSTOP)
+        eventually(lambda: roll(kestrel, folder)[4]["members"] == 6, "a whole view")
+        lines = kestrel("status", folder, timeout=30).stdout.splitlines()
+        os.kill(stopped, signal.SIGCONT)
+        assert [line.split()[0] for line in lines] == [f"vehicle-00{n}" for n in range(1, 6)]
+        assert "view 6 of 6, leader fc-" in lines[3]
+        assert "not running" in kestrel("inject", folder, "--vehicle", "3,5", "restart", status=2).stderr
+        run.interrupt()
+    await_states(kestrel, folder, "finished", "no_result", "finished", "finished")
+    assert "vehicle-002: ended with no result" in run.output()
+
+
+def test_inject_strikes_the_vehicles_that_it_names(kestrel, binary, six, tmp_path):
+    folder = tmp_path / "fleet"
+    with endless(binary, six, folder, "--vehicles", 3) as run:
+        eventually(lambda: roll(kestrel, folder), "a fleet")
+        assert (
+            kestrel("inject", folder, "--vehicle", "all", "bus_down", "bus=b").stdout.count("injected") == 3
+        )
+        assert kestrel("inject", folder, "crash", "node=imu", "--vehicle", 2).stdout.startswith("vehicle-002")
+        assert "vehicle-001" in kestrel("inject", folder, "crash", "node=imu", status=2).stderr
+        assert "no vehicle" in kestrel("inject", folder, "--vehicle", 4, "restart", status=2).stderr
+        assert "nobody" in kestrel("inject", folder, "--vehicle", 1, "crash", "node=nobody", status=2).stderr
+        assert "fleet" in kestrel("node", folder, "imu", status=2).stderr
+        eventually(lambda: roll(kestrel, folder)[2]["members"] == 5, "a removal")
+        run.interrupt()
+    found = [injected(kestrel, folder / f"vehicle-00{n}") for n in (1, 2, 3)]
+    assert found == [["bus_down"], ["bus_down", "crash"], ["bus_down"]]
+
+
+def test_the_vehicle_that_fails_is_named_while_it_runs(kestrel, binary, six, heater, environment, tmp_path):
+    folder, hasty = tmp_path / "fleet", tmp_path / "hasty.toml"
+    hasty.write_text(re.sub(r"(?m)^attitude = .*", "attitude = 0.2", six.read_text()))
+    wrong = heater("def on_view(self, view): self.node.check(False, 'wrong')")
+    files = "--vehicle-file", f"2={hasty}", "--vehicle-file", f"3={wrong}"
+    with endless(binary, six, folder, "--vehicles", 3, *files, env=environment) as run:
+        for news in "vehicle-002: BROKEN: ", "vehicle-003: PROGRAM FAILED", "FAILED vehicle-002 and 1 more":
+            eventually(lambda: news in run.output(), news, patience=120)
+        live = roll(kestrel, folder)
+        run.process.terminate()
+        run.wait(1)
+    for lines in live, roll(kestrel, folder):
+        found = [("timeliness" in line["broken"], line["program_failed"]) for line in lines.values()]
+        assert found == [(False, False), (True, False), (False, True)]
+
+
+def test_status_joins_the_shards_that_share_a_folder(kestrel, binary, six, tmp_path):
+    folder, options = tmp_path / "fleet", ("--vehicles", 4, "--at-once", 1, "--shard")
+    with endless(binary, six, folder, *options, "1/2"), endless(
+        binary, six, folder, *options, "2/2", log="2"
+    ):
+        await_states(kestrel, folder, "running", "running", "waiting", "waiting")

@@ -1,0 +1,78 @@
+#include "fleet/injection.hpp"
+
+#include <fmt/format.h>
+
+#include <future>
+#include <thread>
+
+#include "fleet/roll.hpp"
+#include "link/acceptor.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::fleet {
+namespace {
+
+using vehicle::InputError;
+using Items = std::set<std::uint64_t>;
+
+bool is_live(const Line& line) { return line.under_way() || line.state == State::starting; }
+
+Items targets(std::span<const Line> lines, std::span<const std::string> chosen) {
+  Items items;
+  for (const std::string& word : chosen) {
+    if (word == "all") {
+      for (const Line& line : lines) {
+        if (is_live(line)) items.insert(line.item);
+      }
+      continue;
+    }
+    const auto line = std::ranges::find(lines, item_named(word), &Line::item);
+    if (line == lines.end()) throw InputError(fmt::format("--vehicle: the fleet has no vehicle {:?}", word));
+    if (!is_live(*line))
+      throw InputError(fmt::format("{} is not running: {}", folder_name(line->item), name_of(line->state)));
+    items.insert(line->item);
+  }
+  if (items.empty()) throw InputError("no vehicle of the fleet is running");
+  return items;
+}
+
+// One that has only just been started may not be listening yet.
+void await_start(const std::filesystem::path& folder, const Items& items) {
+  const auto starting = [&](const Line& line) {
+    return line.state == State::starting && items.contains(line.item);
+  };
+  while (std::ranges::any_of(call_roll(folder), starting))
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+}
+
+}  // namespace
+
+bool inject(const std::filesystem::path& folder, std::span<const std::string> chosen,
+            const std::string& fault) {
+  const std::vector<Line> lines = call_roll(folder);
+  if (chosen.empty()) {
+    throw InputError(
+        fmt::format("{} is a fleet: add --vehicle N or --vehicle all, or name a folder such as {}",
+                    folder.string(), (folder / folder_name(lines[0].item)).string()));
+  }
+  const Items items = targets(lines, chosen);
+  await_start(folder, items);
+  // All at once, so that a vehicle that is held up does not delay the others' faults.
+  std::map<std::uint64_t, std::future<std::string>> answers;
+  for (const std::uint64_t item : items) {
+    answers[item] = std::async(std::launch::async, link::ask, (folder / folder_name(item)).string(),
+                               link::Hello{.role = link::Role::inject, .text = fault});
+  }
+  bool all_took_it = true;
+  for (auto& [item, answer] : answers) {
+    try {
+      fmt::print("{}: {}\n", folder_name(item), answer.get());
+    } catch (const InputError& error) {
+      fmt::print(stderr, "kestrel: {}\n", error.what());
+      all_took_it = false;
+    }
+  }
+  return all_took_it;
+}
+
+}  // namespace kestrel::fleet

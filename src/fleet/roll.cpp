@@ -1,0 +1,133 @@
+#include "fleet/roll.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "link/acceptor.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::fleet {
+namespace {
+
+namespace fs = std::filesystem;
+using shard::Json;
+
+// Empty if no fleet process listens there, or if it ends meanwhile.
+Roll ask_for_roll(const fs::path& desk) {
+  try {
+    return Json::parse(link::greet_bus(desk, {.role = link::Role::status}).second.text);
+  } catch (const link::LinkError& error) {
+    if (link::is<link::Unreachable>(error) || link::is<link::Closed>(error)) return {};
+    throw vehicle::InputError(fmt::format("{}: {}", desk.string(), error.what()));
+  }
+}
+
+Line line_from_folder(std::uint64_t item, const fs::path& folder) {
+  try {
+    return finished_line(item, Json::parse(std::ifstream(folder / "summary.json")));
+  } catch (const Json::exception&) {
+    return {item, State::no_result};
+  }
+}
+
+}  // namespace
+
+std::string name_of(State state) { return Json(state); }
+
+std::string Line::verdict() const {
+  std::vector<std::string> parts;
+  if (!broken.empty()) parts.push_back(fmt::format("BROKEN: {}", fmt::join(broken, ", ")));
+  if (program_failed) parts.emplace_back("PROGRAM FAILED");
+  return parts.empty() ? "ok" : fmt::to_string(fmt::join(parts, "; "));
+}
+
+Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& progress) {
+  if (!progress.under_way) return {item, State::starting};
+  const auto name = [&](std::size_t node) {
+    return node < job.vehicle.nodes.size() ? job.vehicle.nodes[node].name : "";
+  };
+  const NodeSet holding_up = progress.holding_up;
+  Line line{.item = item,
+            .state = holding_up != 0 ? State::held : State::running,
+            .time_s = Seconds(Nanos{progress.elapsed_ns}).count(),
+            .accepted = progress.accepted,
+            .violations = progress.violations,
+            .program_failed = progress.program_failed,
+            .members = std::popcount(progress.view.load()),
+            .nodes = static_cast<int>(job.vehicle.nodes.size()),
+            .leader = name(progress.leader),
+            .held_by = name(std::countr_zero(holding_up))};
+  for (int bit = 0; const std::string_view promise : verify::kPromiseNames) {
+    if ((progress.broken >> bit++ & 1) != 0) line.broken.emplace_back(promise);
+  }
+  return line;
+}
+
+Line finished_line(std::uint64_t item, const Json& summary) {
+  Line line{.item = item,
+            .state = State::finished,
+            .time_s = summary.at("simulated_s"),
+            .accepted = summary.at("accepted"),
+            .violations = summary.at("violations"),
+            .program_failed = !summary.at("program_failures").empty()};
+  for (const std::string_view promise : verify::kPromiseNames) {
+    if (summary.at("promises").at(promise).at("verdict") == "broken") line.broken.emplace_back(promise);
+  }
+  return line;
+}
+
+bool is_fleet(const fs::path& folder) { return shard::is_claimed(folder); }
+
+std::vector<Line> call_roll(const fs::path& folder) {
+  std::map<std::uint64_t, Line> by_item;
+  std::set<fs::path> desks = shard::ledgers_in(folder);
+  desks.insert(folder);
+  for (const fs::path& desk : desks) {
+    const Roll roll = ask_for_roll(desk);
+    for (const Line& line : roll.running) by_item[line.item] = line;
+    for (const std::uint64_t item : roll.waiting) by_item[item] = {item, State::waiting};
+  }
+  for (const fs::path& path : fs::directory_iterator(folder)) {
+    const std::optional<std::uint64_t> item = item_named(path.filename().string());
+    if (item && path.filename() == folder_name(*item) && !by_item.contains(*item))
+      by_item[*item] = line_from_folder(*item, path);
+  }
+  if (by_item.empty())
+    throw vehicle::InputError(fmt::format("{}: no run or fleet is using that folder", folder.string()));
+  std::vector<Line> lines;
+  lines.reserve(by_item.size());
+  for (auto& [item, line] : by_item) lines.push_back(std::move(line));
+  return lines;
+}
+
+std::string roll_text(std::span<const Line> lines) {
+  std::string text;
+  for (const Line& line : lines) {
+    const std::string name = folder_name(line.item);
+    if (!line.under_way() && line.state != State::finished) {
+      text += fmt::format("{}  {}\n", name, name_of(line.state));
+      continue;
+    }
+    const std::string group = line.under_way()
+                                  ? fmt::format("view {} of {}, leader {}", line.members, line.nodes,
+                                                line.leader.empty() ? "none" : line.leader)
+                                  : "";
+    text += fmt::format("{}  {:<8} {:>9.3f} s {:>9} accepted  {:<28}  {}{}\n", name, name_of(line.state),
+                        line.time_s, line.accepted, group, line.verdict(),
+                        line.held_by.empty() ? "" : fmt::format("; {} holds up the bus", line.held_by));
+  }
+  return text;
+}
+
+std::string roll_json(std::span<const Line> lines) {
+  Json vehicles = Json::array();
+  for (const Line& line : lines) {
+    Json& one = vehicles.emplace_back(line);
+    one.erase("item");
+    one["folder"] = folder_name(line.item);
+  }
+  return Json{{"vehicles", vehicles}}.dump() + '\n';
+}
+
+}  // namespace kestrel::fleet

@@ -1,0 +1,55 @@
+// How each vehicle of a fleet stands, for `kestrel status` and the fleet's own progress.
+#pragma once
+
+#include "fleet/fleet.hpp"
+
+namespace kestrel::fleet {
+
+enum class State : std::uint8_t { waiting, starting, running, held, finished, no_result };
+NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
+                                     {State::starting, "starting"},
+                                     {State::running, "running"},
+                                     {State::held, "held"},
+                                     {State::finished, "finished"},
+                                     {State::no_result, "no_result"}})
+
+std::string name_of(State state);
+
+struct Line {
+  std::uint64_t item = 0;
+  State state = State::waiting;
+  double time_s = 0;
+  std::uint64_t accepted = 0;
+  std::uint64_t violations = 0;
+  std::vector<std::string> broken{};  // promises
+  bool program_failed = false;
+  // Only while it is under way.
+  int members = 0;
+  int nodes = 0;
+  std::string leader{};
+  std::string held_by{};
+
+  [[nodiscard]] bool under_way() const { return state == State::running || state == State::held; }
+  [[nodiscard]] bool failed() const { return !broken.empty() || program_failed; }
+  [[nodiscard]] std::string verdict() const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, item, state, time_s, accepted, violations, broken, program_failed,
+                                   members, nodes, leader, held_by)
+
+Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& progress);
+Line finished_line(std::uint64_t item, const shard::Json& summary);
+
+// A fleet process's answer to `status`. The other vehicles have ended, and their folders say how.
+struct Roll {
+  std::vector<Line> running;
+  std::vector<std::uint64_t> waiting;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, running, waiting)
+
+bool is_fleet(const std::filesystem::path& folder);
+// Asks no vehicle, and works after the fleet's end too. Throws InputError if the folder has no vehicles.
+std::vector<Line> call_roll(const std::filesystem::path& folder);
+std::string roll_text(std::span<const Line> lines);
+std::string roll_json(std::span<const Line> lines);
+
+}  // namespace kestrel::fleet
