@@ -18,10 +18,15 @@ using enum Case::Outcome;
 
 constexpr auto kElementNames = std::to_array({"", "failure", "error", "skipped"});
 
-// XML 1.0 has no way to hold these, such as the escapes of coloured output.
-std::string without_controls(std::string text) {
+// XML 1.0 cannot hold invalid UTF-8, U+FFFE, U+FFFF or controls, such as the escapes of coloured output.
+std::string xml_text(const std::string& bytes) {
+  std::string text = json::parse(json(bytes).dump(-1, ' ', false, json::error_handler_t::replace));
   const auto is_control = [](unsigned char byte) { return byte < ' ' && byte != '\n' && byte != '\t'; };
   std::ranges::replace_if(text, is_control, '?');
+  for (const std::string_view banned : {"\uFFFE", "\uFFFF"}) {
+    for (std::size_t at = 0; (at = text.find(banned, at)) != std::string::npos;)
+      text.replace(at, banned.size(), "\uFFFD");
+  }
   return text;
 }
 
@@ -49,7 +54,7 @@ Case case_of_programs(const json& failures, const std::string& replay) {
 
 void add_suite(pugi::xml_node root, const Suite& suite) {
   pugi::xml_node element = root.append_child("testsuite");
-  element.append_attribute("name") = without_controls(suite.name).c_str();
+  element.append_attribute("name") = xml_text(suite.name).c_str();
   element.append_attribute("tests") = suite.cases.size();
   for (const auto& [name, outcome] :
        {std::pair{"failures", failure}, {"errors", error}, {"skipped", skipped}})
@@ -58,11 +63,11 @@ void add_suite(pugi::xml_node root, const Suite& suite) {
   for (const Case& one : suite.cases) {
     pugi::xml_node test = element.append_child("testcase");
     test.append_attribute("classname") = element.attribute("name").value();
-    test.append_attribute("name") = one.name.c_str();
+    test.append_attribute("name") = xml_text(one.name).c_str();
     if (one.outcome == passed) continue;
     pugi::xml_node outcome = test.append_child(kElementNames.at(static_cast<std::size_t>(one.outcome)));
-    outcome.append_attribute("message") = without_controls(one.message).c_str();
-    outcome.text() = without_controls(one.details).c_str();
+    outcome.append_attribute("message") = xml_text(one.message).c_str();
+    outcome.text() = xml_text(one.details).c_str();
   }
 }
 

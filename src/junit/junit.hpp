@@ -30,7 +30,7 @@ Suite unfinished_suite(std::string name);
 
 // Removes any earlier result. Throws vehicle::InputError if the file could not be written later.
 void prepare(const std::filesystem::path& file);
-// The texts must be UTF-8.
+// The texts may hold any bytes. What XML cannot is replaced.
 void write(const std::filesystem::path& file, std::span<const Suite> suites);
 
 }  // namespace kestrel::junit

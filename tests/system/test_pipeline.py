@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+from xml.etree import ElementTree
 
 import pytest
 from junitparser import Error, Failure, JUnitXml, Skipped
@@ -27,6 +28,25 @@ def test_junit_of_a_run_keeps_the_programs_text(kestrel, heater, environment, tm
     assert len(outcomes(file)) == 8 and kinds(file, Failure) == {("heater", "program")}
     (failure,) = outcomes(file)["heater", "program"]
     assert failure.message.endswith("<b> & ?[31m ]]> é") and "Replay with: kestrel run" in failure.text
+
+
+@pytest.mark.parametrize("command", ["run", "fleet --vehicles 1", "campaign --seeds 1 --no-shrink"])
+@pytest.mark.parametrize(
+    "deed",
+    [
+        r"os.write(2, b'odd \xff \x00\x08 \xef\xbf\xbe \xed\xa0\x80 \xe2\x82\n'); os.abort()",
+        r"self.node.check(False, 'odd \ufffe\uffff\x00\x0b')",
+        r"raise ValueError('odd \ufffe' + '€' * 5000)",
+        r"raise ValueError('odd \uffff.' + '€' * 5000)",
+    ],
+)
+def test_junit_is_well_formed_whatever_a_program_printed(
+    kestrel, heater, environment, tmp_path, command, deed
+):
+    vehicle = heater(f"def on_view(self, view): {deed}")
+    options = "--duration", 0.05, "--out", tmp_path / "out", "--junit", tmp_path / "junit.xml"
+    kestrel(*command.split(), vehicle, *options, env=environment, status=1, errors="replace")
+    assert "odd" in ElementTree.parse(tmp_path / "junit.xml").findtext(".//*[@name='program']/failure")
 
 
 def test_junit_shows_a_broken_promise_and_skips_those_not_claimed(kestrel, root, tmp_path):
