@@ -13,6 +13,15 @@ the tests compare it with canmatrix on random payloads, for a made-up file and f
 the sum is done in whole numbers and divided once, which gives 0.1. Values are `long double`, so a 64-bit counter keeps
 every bit.
 
+**Sixty-four bits.** That was not enough. Start values, offsets and limits were doubles, labels and `when` were signed,
+a label went to its value and back, and any scaled value left as a double. Now programs and the history work from the
+raw value. `__float128` everywhere would have been less code, but C++ programs could no longer print a value. Giving
+Python a `Decimal` for wide signals would break `value * 0.5`, so it gets a `float` that remembers its fraction.
+
+**Encodings** are not guessed: nearly every GBK file is also valid Windows-1252. `--encoding` converts the whole file
+before it is split, since half of a Shift-JIS character can be a backslash. Without it each string is still tried as
+UTF-8 first, because files that were edited in two tools hold both.
+
 **Limits are not enforced.** Only the bits limit a value. Files that state `[0|1]` for wide signals would otherwise be
 unusable.
 

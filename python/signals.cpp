@@ -7,28 +7,49 @@ namespace py = pybind11;
 namespace kestrel::python {
 namespace {
 
+using vehicle::number_text;
 using vehicle::Signal;
 using vehicle::SignalValue;
 
-py::object to_python(const Signal& signal, SignalValue value) {
-  if (!signal.is_whole()) return py::float_(static_cast<double>(value));
-  return value < 0 ? py::int_(static_cast<std::int64_t>(value)) : py::int_(static_cast<std::uint64_t>(value));
+py::object helper(const char* name) { return py::module_::import("kestrel.signals").attr(name); }
+
+// Large numbers go by their digits, since a double would round those of over 53 bits.
+py::object limit_to_python(SignalValue limit) {
+  const auto nearest = static_cast<double>(limit);
+  return nearest == limit ? py::object(py::float_(nearest)) : py::int_(py::str(number_text(limit)));
 }
 
-SignalValue from_label(const Signal& signal, const std::string& label) {
-  const auto found =
-      std::ranges::find_if(signal.labels, [&](const auto& each) { return each.second == label; });
+py::object value_to_python(const Signal& signal, SignalValue raw) {
+  if (signal.is_wide())
+    return helper("wide_value")(number_text(raw), number_text(signal.scale), number_text(signal.offset));
+  if (signal.is_whole()) return py::int_(py::str(signal.text_of(raw)));
+  return py::float_(static_cast<double>(signal.value_of(raw)));
+}
+
+SignalValue raw_of_label(const Signal& signal, const std::string& label) {
+  const auto found = std::ranges::find_if(
+      signal.labels, [&](const auto& each) { return each.second == label && signal.holds_raw(each.first); });
   if (found == signal.labels.end())
     throw std::invalid_argument("signal " + signal.name + " has no label \"" + label + '"');
-  return signal.value_of(found->first);
+  return found->first;
 }
 
-// Whole numbers go by their digits, since a double would round those of over 53 bits.
-SignalValue from_python(const vehicle::Stream& stream, const Signal& signal, py::handle value) {
-  if (py::isinstance<py::str>(value)) return from_label(signal, value.cast<std::string>());
-  if (py::hasattr(value, "__index__"))
-    return std::strtold(py::str(value.attr("__index__")()).cast<std::string>().c_str(), nullptr);
-  if (py::hasattr(value, "__float__")) return value.cast<double>();
+SignalValue raw_of_wide(const Signal& signal, py::handle value) {
+  const py::str digits = helper("wide_raw")(value, number_text(signal.scale), number_text(signal.offset));
+  const auto raw = vehicle::parse_raw(digits.cast<std::string>());
+  if (!raw || !signal.holds_raw(*raw)) throw signal.misfit(py::str(value).cast<std::string>());
+  return *raw;
+}
+
+SignalValue raw_from_python(const vehicle::Stream& stream, const Signal& signal, py::handle value) {
+  if (py::isinstance<py::str>(value)) return raw_of_label(signal, value.cast<std::string>());
+  const bool is_whole = py::hasattr(value, "__index__");
+  const bool is_number = is_whole || py::hasattr(value, "__float__");
+  if (is_number && signal.is_wide()) return raw_of_wide(signal, value);
+  if (is_whole)
+    return signal.raw_of(
+        std::strtold(py::str(value.attr("__index__")()).cast<std::string>().c_str(), nullptr));
+  if (is_number) return signal.raw_of(value.cast<double>());
   throw py::type_error(stream.name + ": signal " + signal.name + " takes a number or a label, not " +
                        py::repr(value).cast<std::string>());
 }
@@ -36,14 +57,15 @@ SignalValue from_python(const vehicle::Stream& stream, const Signal& signal, py:
 }  // namespace
 
 py::dict describe_signals(const vehicle::Stream& stream) {
-  const py::object type = py::module_::import("kestrel.signals").attr("Signal");
+  const py::object type = helper("Signal");
   py::dict signals;
   for (const Signal& signal : stream.signals) {
     py::dict labels;
     for (const auto& [raw, label] : signal.labels) {
-      if (signal.holds_raw(raw)) labels[to_python(signal, signal.value_of(raw))] = label;
+      if (signal.holds_raw(raw)) labels[value_to_python(signal, raw)] = label;
     }
-    signals[py::str(signal.name)] = type(signal.unit, signal.scale, signal.minimum, signal.maximum, labels);
+    signals[py::str(signal.name)] = type(signal.unit, signal.scale, limit_to_python(signal.minimum),
+                                         limit_to_python(signal.maximum), labels);
   }
   return signals;
 }
@@ -51,19 +73,20 @@ py::dict describe_signals(const vehicle::Stream& stream) {
 py::dict decode_signals(const vehicle::Stream& stream, std::string_view data) {
   const std::span bytes(reinterpret_cast<const std::uint8_t*>(data.data()), data.size());
   py::dict values;
-  for (const auto [signal, value] : vehicle::decode(stream.signals, bytes))
-    values[py::str(signal->name)] = to_python(*signal, value);
+  for (const auto [signal, raw] : vehicle::decode_raw(stream.signals, bytes))
+    values[py::str(signal->name)] = value_to_python(*signal, raw);
   return values;
 }
 
 std::vector<std::uint8_t> encode_signals(const vehicle::Stream& stream, const py::dict& values) try {
-  vehicle::SignalValues numbers;
+  vehicle::SignalValues raws;
   for (const auto& [key, value] : values) {
     const auto name = py::str(key).cast<std::string>();
     const Signal* signal = vehicle::find_signal(stream.signals, name);
-    numbers[name] = signal == nullptr ? 0 : from_python(stream, *signal, value);  // encode() refuses the name
+    // encode_raw() refuses an unknown name.
+    raws[name] = signal == nullptr ? 0 : raw_from_python(stream, *signal, value);
   }
-  return vehicle::encode(stream.signals, stream.bytes, numbers);
+  return vehicle::encode_raw(stream.signals, stream.bytes, raws);
 } catch (const std::invalid_argument& error) {
   throw py::value_error(stream.name + ": " + error.what());
 }

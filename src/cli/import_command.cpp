@@ -44,6 +44,8 @@ class ImportCommand : public Command {
              "NAME,...: 3 to 9 nodes that order and store messages; otherwise three are added"},
             {"--default-sender", &options_.default_sender, "The node for messages that name no sender"},
             {"--bitrate", &options_.bitrate, "In bit/s; otherwise the file's Baudrate, or 1000000"},
+            {"--encoding", &encoding_,
+             "The file's, such as GBK, CP932 (Shift-JIS) or UTF-16; otherwise UTF-8 or Windows-1252"},
             {"--name", &options_.name, "The vehicle's name"}};
   }
 
@@ -55,7 +57,9 @@ class ImportCommand : public Command {
     if (bitrate < vehicle::kMinBitrate || bitrate > vehicle::kMaxBitrate) {
       throw InputError("--bitrate must be from 125000 to 1000000");
     }
-    const dbc::Import result = dbc::import_vehicle(vehicle::read_text(file_), file_.string(), options_);
+    const std::string dbc =
+        encoding_.empty() ? vehicle::read_text(file_) : vehicle::read_text(file_, encoding_);
+    const dbc::Import result = dbc::import_vehicle(dbc, file_.string(), options_);
 
     const std::size_t streams = result.vehicle.streams.size();
     const std::string summary =
@@ -85,6 +89,7 @@ class ImportCommand : public Command {
   }
 
   std::filesystem::path file_;
+  std::string encoding_;
   std::optional<double> period_ms_;
   std::vector<std::string> classes_;
   dbc::ImportOptions options_;

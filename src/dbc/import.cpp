@@ -8,6 +8,7 @@
 #include "can/frame.hpp"
 #include "dbc/signals.hpp"
 #include "dbc/timing.hpp"
+#include "vehicle/text_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::dbc {
@@ -212,11 +213,24 @@ class Importer {
 }  // namespace
 
 Import import_vehicle(std::string_view text, std::string_view source, const ImportOptions& options) {
+  constexpr std::string_view kAdvice = "name another with --encoding, such as GBK, or CP932 for Shift-JIS";
+  const vehicle::Decoded as_utf8 = vehicle::to_utf8(text, "UTF-8");
   Import result;
   try {
-    result = Importer(parse_database(text), options).run();
+    Database database = parse_database(text);
+    if (!as_utf8.is_whole) {
+      database.remarks.push_back(
+          {as_utf8.last_line(), false,
+           fmt::format("this is not UTF-8, so the encoding Windows-1252 is assumed; {}", kAdvice)});
+    }
+    result = Importer(database, options).run();
   } catch (const Mistake& mistake) {
-    throw InputError(fmt::format("{}:{}: {}", source, mistake.line, mistake.cause));
+    if (as_utf8.is_whole) throw InputError(fmt::format("{}:{}: {}", source, mistake.line, mistake.cause));
+    // Half of a character may look like a backslash or a bracket, and derail any later line.
+    throw InputError(
+        fmt::format("{}:{}: the file is not UTF-8, and cannot be read in the assumed encoding, Windows-1252 "
+                    "({}); {}",
+                    source, mistake.line, mistake.cause, kAdvice));
   }
   // The vehicle reader is the one judge of names and ranges.
   if (result.vehicle.application_load() <= 1)

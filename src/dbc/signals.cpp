@@ -9,6 +9,7 @@
 namespace kestrel::dbc {
 namespace {
 
+using vehicle::parse_raw;
 using vehicle::SignalType;
 using vehicle::SignalValue;
 
@@ -30,16 +31,18 @@ void read_multiplex_mark(const Statement& statement, Signal& signal) {
   signal.is_multiplexer = mark == "m" || mark.ends_with('M');
   if (signal.is_multiplexer) mark.remove_suffix(1);
   if (mark.empty()) return;
-  const std::int64_t raw = parse_integer(mark.substr(1)).value_or(-1);
-  statement.expect(mark.starts_with('m') && raw >= 0, "M, m0 or m0M before the colon");
-  signal.layout.when = {{raw, raw}};
+  const auto raw = parse_raw(mark.substr(1));
+  statement.expect(mark.starts_with('m') && raw, "M, m0 or m0M before the colon");
+  signal.layout.when = {{*raw, *raw}};
 }
 
-// Tools write the limits of a double with too few digits, which puts them just out of its range.
-double limit(const Statement& statement, std::size_t index, std::string_view what) {
-  const double value = std::strtod(std::string(statement.words[index]).c_str(), nullptr);
-  return std::isinf(value) ? std::copysign(std::numeric_limits<double>::max(), value)
-                           : statement.real(index, what);
+// A limit with an exponent is a double, which tools write with too few digits: even just out of its range.
+SignalValue limit(const Statement& statement, std::size_t index, std::string_view what) {
+  const std::string word(statement.words[index]);
+  const double nearest = std::strtod(word.c_str(), nullptr);
+  if (std::isinf(nearest)) return std::copysign(std::numeric_limits<double>::max(), nearest);
+  const SignalValue exact = statement.number(index, what);
+  return word.find_first_of("eE") == std::string::npos ? exact : nearest;
 }
 
 // Returns the index of the first receiver.
@@ -59,34 +62,47 @@ std::size_t read_layout(const Statement& statement, Signal& signal) {
   layout.bits = static_cast<int>(statement.count(at + 1, "length"));
   layout.byte_order = format[0] == '0' ? vehicle::ByteOrder::big : vehicle::ByteOrder::little;
   layout.type = format[1] == '-' ? SignalType::signed_integer : SignalType::unsigned_integer;
-  layout.scale = statement.real(at + 3, "scale");
-  layout.offset = statement.real(at + 4, "offset");
+  layout.scale = static_cast<double>(statement.number(at + 3, "scale"));
+  layout.offset = statement.number(at + 4, "offset");
   layout.minimum = limit(statement, at + 5, "minimum");
   layout.maximum = limit(statement, at + 6, "maximum");
   layout.unit = statement.text(at + 7, "unit");
   return at + 8;
 }
 
-// Files often give a signed signal's raw value as its bit pattern, such as 255 for -1.
-SignalValue as_raw(const vehicle::Signal& signal, SignalValue written) {
-  const SignalValue count = std::ldexp(SignalValue{1}, signal.bits);
-  const bool pattern = signal.type == SignalType::signed_integer && written >= count / 2 && written < count;
-  return pattern ? written - count : written;
+// As vehicle::signal_flaw, or that no value of a sound multiplexer selects it.
+std::optional<std::string> flaw_of(const vehicle::Signal& signal, std::span<const vehicle::Signal> signals,
+                                   int bytes) {
+  if (auto flaw = signal_flaw(signal, signals, bytes)) return flaw;
+  if (signal.when.empty()) return std::nullopt;
+  const vehicle::Signal& multiplexer = *find_signal(signals, signal.multiplexer);
+  if (signal_flaw(multiplexer, signals, bytes)) return std::nullopt;
+  const vehicle::RawRange held = multiplexer.raw_range();
+  const auto overlaps = [&](const auto& range) {
+    return range.first <= held.last && range.last >= held.first;
+  };
+  if (std::ranges::any_of(signal.when, overlaps)) return std::nullopt;
+  return fmt::format("its multiplexer {} can never be {}", signal.multiplexer,
+                     vehicle::number_text(signal.when[0].first));
 }
 
-void sign_labels(vehicle::Signal& signal) {
-  for (const auto& [written, label] : std::exchange(signal.labels, {})) {
-    const auto raw = static_cast<std::int64_t>(as_raw(signal, written));
-    signal.labels.emplace(signal.labels.contains(raw) ? written : raw, label);
+void check_labels(const Signal& source, const vehicle::Signal& signal, std::vector<Remark>& remarks) {
+  std::vector<std::string> strays;
+  for (const auto& [raw, label] : signal.labels) {
+    if (!signal.holds_raw(raw)) strays.push_back(vehicle::number_text(raw));
   }
+  if (strays.empty()) return;
+  remarks.push_back({source.line, false,
+                     fmt::format("{} has labels for raw values that it cannot hold: {}", signal.name,
+                                 fmt::join(strays, ", "))});
 }
 
 void take_start_value(const Signal& source, vehicle::Signal& signal, std::vector<Remark>& remarks) {
   const Attribute start = source.attributes.get(kSignalStartValue);
   if (start.value.empty()) return;
-  const auto written = parse_real(start.value);
-  if (written && signal.holds_raw(as_raw(signal, *written))) {
-    signal.initial_raw = static_cast<double>(as_raw(signal, *written));
+  const auto written = vehicle::parse_number(start.value);
+  if (written && signal.holds_raw(signal.signed_raw(*written))) {
+    signal.initial_raw = signal.signed_raw(*written);
     return;
   }
   remarks.push_back({start.line, false,
@@ -140,9 +156,9 @@ void read_multiplexing(const Statement& statement, Signal& signal) {
     const std::string earlier = std::exchange(signal.layout.multiplexer, multiplexer);
     statement.expect(earlier.empty() || earlier == multiplexer, "one multiplexer for a signal");
     for (const std::string_view range : std::span(statement.words).subspan(4)) {
-      const std::size_t dash = range.find('-');
-      const auto first = parse_integer(range.substr(0, dash));
-      const auto last = parse_integer(range.substr(dash + 1));
+      const std::size_t dash = range.find('-', 1);
+      const auto first = parse_raw(range.substr(0, dash));
+      const auto last = parse_raw(range.substr(dash + 1));
       statement.expect(first && last && *first <= *last, kForm);
       signal.layout.when.push_back({*first, *last});
     }
@@ -154,8 +170,8 @@ void read_labels(const Statement& statement, std::size_t first, Signal& signal,
   const auto& words = statement.words;
   for (std::size_t index = first; index < words.size(); index += 2) {
     try {
-      const auto raw = parse_integer(words[index]);
-      statement.expect(raw && index + 1 < words.size(), "a whole number below 2^63 and its label");
+      const auto raw = parse_raw(words[index]);
+      statement.expect(raw && index + 1 < words.size(), "a whole number of up to 64 bits and its label");
       const std::string label = statement.text(index + 1, "label");
       statement.expect(signal.layout.labels.emplace(*raw, label).first->second == label,
                        "one label for a value");
@@ -187,10 +203,11 @@ std::vector<vehicle::Signal> usable_signals(const Message& message, std::vector<
       if (multiplexer != nullptr) signals.back().multiplexer = long_name(*multiplexer);
     }
   }
+  vehicle::sign_bit_patterns(signals);
   // A multiplexer that is dropped takes its signals with it, so go round until nothing changes.
   for (std::size_t before = 0; std::exchange(before, signals.size()) != signals.size();) {
     for (auto index = std::ssize(signals) - 1; index >= 0; --index) {
-      const auto flaw = vehicle::signal_flaw(signals[index], signals, static_cast<int>(message.bytes));
+      const auto flaw = flaw_of(signals[index], signals, static_cast<int>(message.bytes));
       if (!flaw) continue;
       drop(*sources[index], *flaw);
       signals.erase(signals.begin() + index);
@@ -198,7 +215,7 @@ std::vector<vehicle::Signal> usable_signals(const Message& message, std::vector<
     }
   }
   for (std::size_t index = 0; index < signals.size(); ++index) {
-    sign_labels(signals[index]);
+    check_labels(*sources[index], signals[index], remarks);
     take_start_value(*sources[index], signals[index], remarks);
   }
   return signals;

@@ -1,28 +1,16 @@
 #include "dbc/statement.hpp"
 
 #include <fmt/format.h>
-#include <iconv.h>
 
 #include <charconv>
 #include <cmath>
-#include <memory>
 #include <utility>
 
+#include "vehicle/text_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::dbc {
 namespace {
-
-std::optional<std::string> to_utf8(std::string bytes, const char* encoding) {
-  const std::unique_ptr<void, int (*)(iconv_t)> converter(iconv_open("UTF-8", encoding), iconv_close);
-  std::string text(3 * bytes.size(), '\0');
-  char* in = bytes.data();
-  char* out = text.data();
-  std::size_t in_left = bytes.size();
-  std::size_t out_left = text.size();
-  if (iconv(converter.get(), &in, &in_left, &out, &out_left) != 0) return std::nullopt;
-  return text.substr(0, text.size() - out_left);
-}
 
 template <class Number>
 std::optional<Number> parse(std::string_view word) {
@@ -44,9 +32,10 @@ std::string Statement::text(std::size_t index, std::string_view what) const {
   std::string bytes(words[index]);
   for (std::size_t at = 0; (at = bytes.find("\\\"", at)) != std::string::npos;) bytes.erase(at++, 1);
   for (const char* encoding : {"UTF-8", "CP1252"}) {
-    if (auto converted = to_utf8(bytes, encoding)) return *converted;
+    if (auto decoded = vehicle::to_utf8(bytes, encoding); decoded.is_whole) return std::move(decoded.text);
   }
-  throw Mistake{line, fmt::format("the {} {} is neither UTF-8 nor Windows-1252", what, shown(bytes))};
+  throw Mistake{line, fmt::format("the {} {} is neither UTF-8 nor Windows-1252, and needs --encoding", what,
+                                  shown(bytes))};
 }
 
 std::string Statement::name(std::size_t index, std::string_view what) const {
@@ -62,8 +51,8 @@ std::uint32_t Statement::count(std::size_t index, std::string_view what) const {
   throw Mistake{line, fmt::format("the {} {} is not a decimal number below 2^32", what, shown(words[index]))};
 }
 
-double Statement::real(std::size_t index, std::string_view what) const {
-  if (const auto value = parse_real(words[index])) return *value;
+vehicle::SignalValue Statement::number(std::size_t index, std::string_view what) const {
+  if (const auto value = vehicle::parse_number(words[index])) return *value;
   throw Mistake{line, fmt::format("the {} {} is not a number", what, shown(words[index]))};
 }
 

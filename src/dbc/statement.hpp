@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "vehicle/signal.hpp"
+
 namespace kestrel::dbc {
 
 // Something in the file that the vehicle lacks, or has in another form.
@@ -32,7 +34,7 @@ struct Statement {
   [[nodiscard]] std::string text(std::size_t index, std::string_view what) const;
   [[nodiscard]] std::string name(std::size_t index, std::string_view what) const;
   [[nodiscard]] std::uint32_t count(std::size_t index, std::string_view what) const;
-  [[nodiscard]] double real(std::size_t index, std::string_view what) const;
+  [[nodiscard]] vehicle::SignalValue number(std::size_t index, std::string_view what) const;
   void expect(bool holds, std::string_view form) const;
 };
 

@@ -57,15 +57,13 @@ void LineFormat::append_signals(std::string& out, StreamId stream, std::span<con
   const auto& [layouts, names] = signals_.at(stream);
   if (layouts.empty()) return;
   out += R"(,"signals":{)";
-  for (const auto [signal, value] : vehicle::decode(layouts, data)) {
+  for (const auto [signal, raw] : vehicle::decode_raw(layouts, data)) {
     if (out.back() != '{') out += ',';
     out.append(names[signal - layouts.data()]) += ':';
-    if (!signal->is_whole()) {
-      out += nlohmann::json(static_cast<double>(value)).dump();  // null unless it is finite
-    } else if (value < 0) {
-      append_number(out, "", static_cast<std::int64_t>(value));
+    if (signal->is_whole() || signal->is_wide()) {
+      out += signal->text_of(raw);
     } else {
-      append_number(out, "", static_cast<std::uint64_t>(value));
+      out += nlohmann::json(static_cast<double>(signal->value_of(raw))).dump();  // null unless it is finite
     }
   }
   out += '}';

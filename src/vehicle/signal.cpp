@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
 #include <cmath>
 #include <stdexcept>
 #include <utility>
@@ -85,15 +86,47 @@ std::optional<std::string> multiplexing_flaw(const Signal& signal, std::span<con
   return std::nullopt;
 }
 
-SignalValue raw_for(const Signal& signal, SignalValue value) {
-  SignalValue raw = (value - signal.offset) / signal.scale;
-  if (signal.type != SignalType::ieee_float) raw = std::round(raw);
-  if (signal.holds_raw(raw)) return raw;
-  const auto [low, high] =
-      std::minmax({signal.value_of(lowest_raw(signal)), signal.value_of(highest_raw(signal))});
-  throw std::invalid_argument(fmt::format("signal {} holds {} to {}, not {}", signal.name,
-                                          static_cast<double>(low), static_cast<double>(high),
-                                          static_cast<double>(value)));
+bool is_64_bit_whole(SignalValue number) {
+  return number == std::trunc(number) && number >= INT64_MIN && number <= UINT64_MAX;
+}
+
+// value = (raw * scale + offset) / power. A scale of 0.1 means a tenth, not the double nearest to it, so that
+// 401 * 0.1 - 40 is 0.1.
+struct Scaling {
+  SignalValue scale;
+  SignalValue offset;
+  SignalValue power = 1;
+  int decimals = 0;
+};
+
+Scaling scaling_of(const Signal& signal) {
+  const auto shifted = [](SignalValue number, double power) -> std::optional<SignalValue> {
+    if (number == std::trunc(number)) return number * power;
+    const double whole = std::round(static_cast<double>(number) * power);
+    return whole / power == number ? std::optional(whole) : std::nullopt;
+  };
+  double power = 1;
+  for (int decimals = 0; decimals <= std::numeric_limits<double>::digits10; ++decimals, power *= 10) {
+    const auto scale = shifted(signal.scale, power);
+    const auto offset = shifted(signal.offset, power);
+    if (scale && offset) return {*scale, *offset, power, decimals};
+  }
+  return {signal.scale, signal.offset};
+}
+
+std::vector<RawRange> signed_ranges(const Signal& multiplexer, const std::vector<RawRange>& written) {
+  if (multiplexer.type != SignalType::signed_integer) return written;
+  const SignalValue count = raw_count(multiplexer);
+  std::vector<RawRange> ranges;
+  for (const auto [first, last] : written) {
+    if (last < count / 2 || first >= count) {
+      ranges.push_back({first, last});
+      continue;
+    }
+    if (first < count / 2) ranges.push_back({first, count / 2 - 1});
+    ranges.push_back({std::max(first, count / 2) - count, std::min(last, count - 1) - count});
+  }
+  return ranges;
 }
 
 // A message being filled in, which knows the signal that took each bit.
@@ -144,16 +177,83 @@ bool Signal::holds_raw(SignalValue raw) const {
                                         : in_range && raw == std::trunc(raw);
 }
 
-// A scale of 0.1 means a tenth, not the double nearest to it, so that 401 * 0.1 - 40 is 0.1.
+bool Signal::is_wide() const {
+  return type != SignalType::ieee_float && raw_count(*this) + std::abs(offset / scale) > 0x1p48;
+}
+
+RawRange Signal::raw_range() const { return {lowest_raw(*this), highest_raw(*this)}; }
+
+SignalValue Signal::signed_raw(SignalValue written) const {
+  const SignalValue count = raw_count(*this);
+  const bool is_pattern = type == SignalType::signed_integer && written >= count / 2 && written < count;
+  return is_pattern ? written - count : written;
+}
+
+// The product may need more than 64 bits although the sum does not. fma is exact, but slow.
 SignalValue Signal::value_of(SignalValue raw) const {
-  double power = 1;
-  for (int decimals = 0; decimals <= std::numeric_limits<double>::digits10; ++decimals, power *= 10) {
-    const double whole_scale = std::round(scale * power);
-    const double whole_offset = std::round(offset * power);
-    if (whole_scale / power == scale && whole_offset / power == offset)
-      return (raw * whole_scale + whole_offset) / power;
+  const Scaling by = scaling_of(*this);
+  return (is_wide() ? std::fma(raw, by.scale, by.offset) : raw * by.scale + by.offset) / by.power;
+}
+
+std::string Signal::text_of(SignalValue raw) const {
+  if (!is_wide()) return number_text(value_of(raw));
+  const Scaling by = scaling_of(*this);
+  const auto fits = [](SignalValue part, double limit) {
+    return part == std::trunc(part) && std::abs(part) < limit;
+  };
+  if (!fits(by.scale, 0x1p62) || !fits(by.offset, 0x1p126)) return fmt::to_string(value_of(raw));
+  const auto sum =
+      static_cast<__int128_t>(raw) * static_cast<__int128_t>(by.scale) + static_cast<__int128_t>(by.offset);
+  std::string digits = fmt::format("{:0{}}", sum < 0 ? -sum : sum, by.decimals + 1);
+  if (by.decimals > 0) digits.insert(digits.size() - by.decimals, ".");
+  return sum < 0 ? '-' + digits : digits;
+}
+
+SignalValue Signal::raw_of(SignalValue value) const {
+  const Scaling by = scaling_of(*this);
+  SignalValue raw = (value * by.power - by.offset) / by.scale;
+  if (type != SignalType::ieee_float) raw = std::round(raw);
+  if (!holds_raw(raw)) throw misfit(number_text(value));
+  return raw;
+}
+
+std::invalid_argument Signal::misfit(std::string_view value) const {
+  auto [low, high] = raw_range();
+  if (scale < 0) std::swap(low, high);
+  return std::invalid_argument(
+      fmt::format("signal {} holds {} to {}, not {}", name, text_of(low), text_of(high), value));
+}
+
+std::optional<SignalValue> parse_raw(std::string_view text) {
+  const auto number = parse_number(text);
+  return number && is_64_bit_whole(*number) ? number : std::nullopt;
+}
+
+std::optional<SignalValue> parse_number(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double nearest = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), nearest);
+  if (error != std::errc{} || end != text.end() || !std::isfinite(nearest)) return std::nullopt;
+  const SignalValue exact = std::strtold(std::string(text).c_str(), nullptr);
+  return std::abs(exact) >= 0x1p53 && std::abs(exact) < 0x1p64 ? std::round(exact) : nearest;
+}
+
+std::string number_text(SignalValue number) {
+  if (!is_64_bit_whole(number)) return fmt::to_string(static_cast<double>(number));
+  return number < 0 ? fmt::to_string(static_cast<std::int64_t>(number))
+                    : fmt::to_string(static_cast<std::uint64_t>(number));
+}
+
+void sign_bit_patterns(std::span<Signal> signals) {
+  for (Signal& signal : signals) {
+    for (const auto& [written, label] : std::exchange(signal.labels, {})) {
+      const SignalValue raw = signal.signed_raw(written);
+      signal.labels.emplace(signal.labels.contains(raw) ? written : raw, label);
+    }
+    if (signal.when.empty()) continue;
+    if (const Signal* multiplexer = find_signal(signals, signal.multiplexer))
+      signal.when = signed_ranges(*multiplexer, signal.when);
   }
-  return raw * scale + offset;
 }
 
 const Signal* find_signal(std::span<const Signal> signals, std::string_view name) {
@@ -171,42 +271,57 @@ std::optional<std::string> signal_flaw(const Signal& signal, std::span<const Sig
     return fmt::format("it does not lie within the message's {} bytes", bytes);
   if (signal.scale == 0) return "its scale is 0";
   if (!signal.holds_raw(signal.initial_raw))
-    return fmt::format("its initial raw value {} does not fit", signal.initial_raw);
+    return fmt::format("its initial raw value {} does not fit", number_text(signal.initial_raw));
   return multiplexing_flaw(signal, signals);
 }
 
-std::vector<Reading> decode(std::span<const Signal> signals, Data data) {
+std::vector<Reading> decode_raw(std::span<const Signal> signals, Data data) {
   const auto raw_of = [&](const Signal& signal) {
     return std::cmp_less(data.size(), bytes_needed(signal)) ? std::nanl("") : read_raw(signal, data);
   };
   std::vector<Reading> readings;
   for (const Signal& signal : signals) {
     if (std::cmp_less_equal(bytes_needed(signal), data.size()) && is_present(signal, signals, raw_of))
-      readings.push_back({&signal, signal.value_of(read_raw(signal, data))});
+      readings.push_back({&signal, read_raw(signal, data)});
   }
   return readings;
 }
 
-std::vector<std::uint8_t> encode(std::span<const Signal> signals, int bytes, const SignalValues& values) {
-  const auto raw_of = [&](const Signal& signal) -> SignalValue {
-    const auto given = values.find(signal.name);
-    return given == values.end() ? signal.initial_raw : raw_for(signal, given->second);
+std::vector<Reading> decode(std::span<const Signal> signals, Data data) {
+  std::vector<Reading> readings = decode_raw(signals, data);
+  for (auto& [signal, value] : readings) value = signal->value_of(value);
+  return readings;
+}
+
+std::vector<std::uint8_t> encode_raw(std::span<const Signal> signals, int bytes, const SignalValues& raws) {
+  const auto raw_of = [&](const Signal& signal) {
+    const auto given = raws.find(signal.name);
+    return given == raws.end() ? signal.initial_raw : given->second;
   };
   Packer packer(bytes);
-  for (const auto& [name, value] : values) {
+  for (const auto& [name, raw] : raws) {
     const Signal* signal = find_signal(signals, name);
     if (signal == nullptr) throw std::invalid_argument(fmt::format("there is no signal {}", name));
+    if (!signal->holds_raw(raw)) throw signal->misfit("raw " + number_text(raw));
     if (!is_present(*signal, signals, raw_of)) {
       throw std::invalid_argument(
           fmt::format("signal {} is not selected by its multiplexer {}", name, signal->multiplexer));
     }
-    packer.put(*signal, raw_of(*signal));
+    packer.put(*signal, raw);
   }
   for (const Signal& signal : signals) {
     if (packer.has_room(signal) && is_present(signal, signals, raw_of))
       packer.put(signal, signal.initial_raw);
   }
   return packer.data();
+}
+
+std::vector<std::uint8_t> encode(std::span<const Signal> signals, int bytes, const SignalValues& values) {
+  SignalValues raws = values;
+  for (auto& [name, value] : raws) {
+    if (const Signal* signal = find_signal(signals, name)) value = signal->raw_of(value);
+  }
+  return encode_raw(signals, bytes, raws);
 }
 
 }  // namespace kestrel::vehicle

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,8 +24,8 @@ enum class ByteOrder : std::uint8_t { little, big };
 enum class SignalType : std::uint8_t { unsigned_integer, signed_integer, ieee_float };
 
 struct RawRange {
-  std::int64_t first = 0;
-  std::int64_t last = 0;
+  SignalValue first = 0;
+  SignalValue last = 0;
 
   bool operator==(const RawRange&) const = default;
 };
@@ -38,21 +39,31 @@ struct Signal {
   ByteOrder byte_order = ByteOrder::little;
   SignalType type = SignalType::unsigned_integer;
   double scale = 1;
-  double offset = 0;
+  SignalValue offset = 0;
   // For information only: many files state limits that their own values break.
-  double minimum = 0;
-  double maximum = 0;
+  SignalValue minimum = 0;
+  SignalValue maximum = 0;
   std::string unit{};
-  double initial_raw = 0;                        // sent when a program gives no value
-  std::map<std::int64_t, std::string> labels{};  // by raw value
+  SignalValue initial_raw = 0;                  // sent when a program gives no value
+  std::map<SignalValue, std::string> labels{};  // by raw value
   // If named, this signal is present only while that one is, with a raw value in `when`.
   std::string multiplexer{};
   std::vector<RawRange> when{};
 
   // Every value that it can take is a whole number, which 64 bits hold.
   [[nodiscard]] bool is_whole() const;
+  // A whole raw value, with steps so fine that a double might not tell two of its values apart.
+  [[nodiscard]] bool is_wide() const;
+  [[nodiscard]] RawRange raw_range() const;
   [[nodiscard]] bool holds_raw(SignalValue raw) const;
+  // Files often give a signed signal's raw value as its bit pattern, such as 255 for -1.
+  [[nodiscard]] SignalValue signed_raw(SignalValue written) const;
   [[nodiscard]] SignalValue value_of(SignalValue raw) const;
+  // That value in decimal, with every digit if the signal is wide.
+  [[nodiscard]] std::string text_of(SignalValue raw) const;
+  // Of the nearest step. Throws misfit().
+  [[nodiscard]] SignalValue raw_of(SignalValue value) const;
+  [[nodiscard]] std::invalid_argument misfit(std::string_view value) const;
   bool operator==(const Signal&) const = default;
 };
 
@@ -62,6 +73,15 @@ struct Reading {
 };
 using SignalValues = std::map<std::string, SignalValue, std::less<>>;
 
+// Nothing unless the whole text is a whole number that 64 bits hold, signed or not.
+std::optional<SignalValue> parse_raw(std::string_view text);
+// That, however it is spelt, or else the nearest double, if finite.
+std::optional<SignalValue> parse_number(std::string_view text);
+// What parse_number reads back.
+std::string number_text(SignalValue number);
+
+// Applies signed_raw to every label and `when`.
+void sign_bit_patterns(std::span<Signal> signals);
 // Null if there is none.
 const Signal* find_signal(std::span<const Signal> signals, std::string_view name);
 // Why `signal`, one of `signals`, cannot be in a message of that many bytes, if so.
@@ -72,5 +92,8 @@ std::vector<Reading> decode(std::span<const Signal> signals, std::span<const std
 // Each value is rounded to the signal's nearest step. Throws std::invalid_argument, naming the signal, if it
 // is unknown, does not fit, is not selected by its multiplexer or contradicts another on shared bits.
 std::vector<std::uint8_t> encode(std::span<const Signal> signals, int bytes, const SignalValues& values);
+// The same with raw values, which keep every bit whatever the scale.
+std::vector<Reading> decode_raw(std::span<const Signal> signals, std::span<const std::uint8_t> data);
+std::vector<std::uint8_t> encode_raw(std::span<const Signal> signals, int bytes, const SignalValues& raws);
 
 }  // namespace kestrel::vehicle

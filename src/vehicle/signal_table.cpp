@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <charconv>
 #include <cmath>
 
 namespace kestrel::vehicle {
@@ -11,14 +10,18 @@ namespace {
 
 constexpr auto kByteOrderNames = std::to_array<std::string_view>({"little", "big"});
 constexpr auto kTypeNames = std::to_array<std::string_view>({"unsigned", "signed", "float"});
-constexpr double kLargest = std::numeric_limits<double>::max();
 
-std::map<std::int64_t, std::string> read_labels(const TomlTable& table) {
-  std::map<std::int64_t, std::string> labels;
+// TOML's integers end at 2^63 - 1, so a larger one is written in quotes.
+std::optional<SignalValue> whole_number(const toml::node& node) {
+  if (const auto* text = node.as_string()) return parse_raw(text->get());
+  return node.value_exact<std::int64_t>();
+}
+
+std::map<SignalValue, std::string> read_labels(const TomlTable& table) {
+  std::map<SignalValue, std::string> labels;
   for (const std::string& key : table.keys_in_file_order()) {
-    std::int64_t raw = 0;
-    const auto [end, error] = std::from_chars(key.data(), key.data() + key.size(), raw);
-    if (error != std::errc{} || *end != '\0' || !labels.emplace(raw, *table.text(key)).second)
+    const auto raw = parse_raw(key);
+    if (!raw || !labels.emplace(*raw, *table.text(key)).second)
       table.fail(key, "labels takes each raw value once, as in {0 = \"off\", 1 = \"on\"}");
   }
   return labels;
@@ -27,8 +30,8 @@ std::map<std::int64_t, std::string> read_labels(const TomlTable& table) {
 std::optional<RawRange> read_range(const toml::node& item) {
   const toml::array* pair = item.as_array();
   if (pair != nullptr && pair->size() != 2) return std::nullopt;
-  const auto first = (pair != nullptr ? pair->front() : item).value_exact<std::int64_t>();
-  const auto last = (pair != nullptr ? pair->back() : item).value_exact<std::int64_t>();
+  const auto first = whole_number(pair != nullptr ? pair->front() : item);
+  const auto last = whole_number(pair != nullptr ? pair->back() : item);
   return first && last && *first <= *last ? std::optional(RawRange{*first, *last}) : std::nullopt;
 }
 
@@ -49,15 +52,18 @@ Signal read_signal(const TomlTable& table) {
   table.allow_only({"name", "start_bit", "bits", "byte_order", "type", "scale", "offset", "min", "max",
                     "unit", "initial_raw", "labels", "multiplexer", "when"});
   table.require({"name", "start_bit", "bits"});
-  const auto real = [&](std::string_view key, double absent) {
-    return table.number(key, -kLargest, kLargest).value_or(absent);
+  const auto real = [&](std::string_view key, SignalValue absent) -> SignalValue {
+    constexpr double kLargest = std::numeric_limits<double>::max();
+    if (table.find(key) == nullptr) return absent;
+    const auto whole = whole_number(*table.find(key));
+    return whole ? *whole : *table.number(key, -kLargest, kLargest);
   };
   return {.name = checked_name(table, "name", *table.text("name")),
           .start_bit = *table.integer("start_bit", 0, 65535),
           .bits = *table.integer("bits", 1, kMaxSignalBits),
           .byte_order = static_cast<ByteOrder>(table.choice("byte_order", kByteOrderNames).value_or(0)),
           .type = static_cast<SignalType>(table.choice("type", kTypeNames).value_or(0)),
-          .scale = real("scale", 1),
+          .scale = static_cast<double>(real("scale", 1)),
           .offset = real("offset", 0),
           .minimum = real("min", 0),
           .maximum = real("max", 0),
@@ -68,10 +74,10 @@ Signal read_signal(const TomlTable& table) {
           .when = read_when(table)};
 }
 
-// toml++ will not take an integer past 2^53 for a real number.
-std::string toml_real(double value) {
-  const std::string text = fmt::to_string(value);
-  return std::abs(value) < 0x1p53 || text.find('e') != std::string::npos ? text : text + ".0";
+std::string toml_number(SignalValue number) {
+  const std::string text = number_text(number);
+  const bool too_large = number > INT64_MAX && number <= UINT64_MAX;
+  return too_large ? toml_string(text) : text;
 }
 
 std::string to_toml(const Signal& signal) {
@@ -86,21 +92,22 @@ std::string to_toml(const Signal& signal) {
   };
   add_choice("byte_order", signal.byte_order, kByteOrderNames);
   add_choice("type", signal.type, kTypeNames);
-  add(signal.scale != 1, "scale", toml_real(signal.scale));
-  add(signal.offset != 0, "offset", toml_real(signal.offset));
-  add(signal.minimum != 0, "min", toml_real(signal.minimum));
-  add(signal.maximum != 0, "max", toml_real(signal.maximum));
+  add(signal.scale != 1, "scale", toml_number(signal.scale));
+  add(signal.offset != 0, "offset", toml_number(signal.offset));
+  add(signal.minimum != 0, "min", toml_number(signal.minimum));
+  add(signal.maximum != 0, "max", toml_number(signal.maximum));
   add(!signal.unit.empty(), "unit", toml_string(signal.unit));
-  add(signal.initial_raw != 0, "initial_raw", toml_real(signal.initial_raw));
+  add(signal.initial_raw != 0, "initial_raw", toml_number(signal.initial_raw));
   add(!signal.multiplexer.empty(), "multiplexer", toml_string(signal.multiplexer));
 
   std::vector<std::string> ranges;
   for (const auto [first, last] : signal.when)
-    ranges.push_back(first == last ? fmt::to_string(first) : fmt::format("[{}, {}]", first, last));
+    ranges.push_back(first == last ? toml_number(first)
+                                   : fmt::format("[{}, {}]", toml_number(first), toml_number(last)));
   add(!ranges.empty(), "when", fmt::format("[{}]", fmt::join(ranges, ", ")));
   std::vector<std::string> labels;
   for (const auto& [raw, label] : signal.labels)
-    labels.push_back(fmt::format("{} = {}", raw, toml_string(label)));
+    labels.push_back(fmt::format("{} = {}", number_text(raw), toml_string(label)));
   add(!labels.empty(), "labels", fmt::format("{{{}}}", fmt::join(labels, ", ")));
   return out;
 }
@@ -116,6 +123,7 @@ std::vector<Signal> read_signals(const TomlTable& stream, int bytes) {
     if (const auto flaw = signal_flaw(signals[index], signals, bytes))
       tables[index].fail("name", fmt::format("signal {}: {}", toml_string(signals[index].name), *flaw));
   }
+  sign_bit_patterns(signals);
   return signals;
 }
 

@@ -1,8 +1,10 @@
 #include "vehicle/text_file.hpp"
 
 #include <fmt/format.h>
+#include <iconv.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstdio>
@@ -21,9 +23,7 @@ using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
   throw InputError(fmt::format("{}: {}", file.string(), cause));
 }
 
-}  // namespace
-
-std::string read_text(const std::filesystem::path& file) {
+std::string read_bytes(const std::filesystem::path& file) {
   const File input(std::fopen(file.c_str(), "rbe"), std::fclose);
   if (!input) fail(file, std::strerror(errno));
   std::string text;
@@ -33,11 +33,46 @@ std::string read_text(const std::filesystem::path& file) {
     if (text.size() > kMaxBytes) fail(file, "larger than the limit of 64 MiB");
   }
   if (std::ferror(input.get()) != 0) fail(file, std::strerror(errno));
+  return text;
+}
+
+std::string as_text(const std::filesystem::path& file, std::string text) {
   if (text.substr(0, 64).find('\0') != std::string::npos) {
     fail(file, "this is UTF-16 or not text at all; save it as UTF-8");
   }
   if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
   return text;
+}
+
+}  // namespace
+
+int Decoded::last_line() const {
+  return 1 + static_cast<int>(std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r')));
+}
+
+Decoded to_utf8(std::string_view bytes, const std::string& encoding) {
+  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
+  if (reinterpret_cast<std::intptr_t>(converter) == -1)
+    throw InputError(fmt::format("unknown encoding {:?}; `iconv --list` has the names", encoding));
+  std::string text(4 * bytes.size(), '\0');
+  char* in = const_cast<char*>(bytes.data());  // iconv only reads it
+  char* out = text.data();
+  std::size_t in_left = bytes.size();
+  std::size_t out_left = text.size();
+  iconv(converter, &in, &in_left, &out, &out_left);
+  iconv(converter, nullptr, nullptr, &out, &out_left);  // a letter may be waiting for its accent
+  iconv_close(converter);
+  text.resize(text.size() - out_left);
+  return {std::move(text), in_left == 0};
+}
+
+std::string read_text(const std::filesystem::path& file) { return as_text(file, read_bytes(file)); }
+
+std::string read_text(const std::filesystem::path& file, const std::string& encoding) {
+  Decoded decoded = to_utf8(read_bytes(file), encoding);
+  if (decoded.is_whole) return as_text(file, std::move(decoded.text));
+  throw InputError(fmt::format("{}:{}: this line is not in the encoding {}", file.string(),
+                               decoded.last_line(), encoding));
 }
 
 void write_text(const std::filesystem::path& file, std::string_view text) {

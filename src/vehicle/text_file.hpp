@@ -7,8 +7,19 @@
 
 namespace kestrel::vehicle {
 
+// As much of some bytes as was valid in their encoding, in UTF-8.
+struct Decoded {
+  std::string text;
+  bool is_whole = false;
+
+  [[nodiscard]] int last_line() const;
+};
+Decoded to_utf8(std::string_view bytes, const std::string& encoding);
+
 // Without its byte-order mark. At most 64 MiB; UTF-16 is refused by name.
 std::string read_text(const std::filesystem::path& file);
+// Likewise, from an encoding as iconv names it. The text is UTF-8.
+std::string read_text(const std::filesystem::path& file, const std::string& encoding);
 // Replaces the file in one step, so that a reader or a crash never sees half of it.
 void write_text(const std::filesystem::path& file, std::string_view text);
 // Returns once the content of a file, or the names in a folder, would outlast a power loss.

@@ -62,8 +62,80 @@ def test_default_cycle_time_skips_event_messages(imported):
 def test_encoding_and_line_ends_do_not_matter(imported, ending):
     text = HEAD + 'BO_ 1 T: 1 Engine\n SG_ t : 0|8@1+ (1,0) [0|0] "°C" Dash\nBO_ 2 Long: 64 Dash\n' + CYCLE
     vehicle, remarks = imported(text.replace("\n", ending).encode("cp1252"))
-    assert (vehicle, remarks) == imported(text.encode("utf-8-sig"))
+    (assumed,) = [line for line in remarks.splitlines(keepends=True) if "Windows-1252 is assumed" in line]
+    assert "in.dbc:9: " in assumed and "--encoding" in assumed
+    assert (vehicle, remarks.replace(assumed, "")) == imported(text.encode("utf-8-sig"))
     assert vehicle["stream"][0]["signals"][0]["unit"] == "°C"
+
+
+def labelled(labels):
+    pairs = " ".join(f'{raw} "{label}"' for raw, label in enumerate(labels.split()))
+    return f"{HEAD}BO_ 1 Door: 1 Engine\n{signal('state')}\n{CYCLE}VAL_ 1 state {pairs};\n"
+
+
+@pytest.mark.parametrize(
+    "encoding, labels",
+    [
+        ("gbk", "关闭 打开 故障"),
+        ("shift_jis", "停止 可能 異常"),  # the last byte of 能 is a backslash
+        ("cp932", "停止 可能 ①"),
+        ("big5", "許 功"),
+        ("cp1251", "вкл выкл"),
+        ("utf-16", "关闭 été"),
+    ],
+)
+def test_a_named_encoding_gives_the_same_as_utf_8(imported, encoding, labels):
+    vehicle, remarks = imported(labelled(labels).encode(encoding), "--encoding", encoding)
+    assert (vehicle, remarks) == imported(labelled(labels).encode())
+    assert list(vehicle["stream"][0]["signals"][0]["labels"].values()) == labels.split()
+
+
+@pytest.mark.parametrize(
+    "encoding, options, status, cause",
+    [
+        ("gbk", [], 0, ":12: this is not UTF-8, so the encoding Windows-1252 is assumed; name another with"),
+        ("shift_jis", [], 2, ":12: the file is not UTF-8, and cannot be read in the assumed encoding"),
+        ("shift_jis", ["--encoding", "utf-8"], 2, ":12: this line is not in the encoding utf-8"),
+        ("shift_jis", ["--encoding", "klingon"], 2, 'unknown encoding "klingon"'),
+    ],
+)
+def test_a_wrong_encoding_is_named_as_the_cause(imported, encoding, options, status, cause):
+    assert cause in imported(labelled("停止 可能 異常").encode(encoding), *options, status=status)[1]
+
+
+@pytest.mark.parametrize(
+    "mark, ranges, when",
+    [
+        ("m1", "", [1]),
+        ("m2", "", [-2]),
+        ("m-1", "", [-1]),
+        ("m1", "1-3", [1, [-2, -1]]),
+        ("m3", "3-9, 0-0", [-1, 0]),
+        ("m0", "-2--1", [[-2, -1]]),
+    ],
+)
+def test_a_signed_multiplexer_selects_by_bit_pattern(imported, mark, ranges, when):
+    body = f"BO_ 1 Cells: 2 Engine\n{signal('page M', '0|2@1-')}\n{signal(f'cell {mark}', '8|8@1+')}\n{CYCLE}"
+    vehicle, _ = imported(body + (f"SG_MUL_VAL_ 1 cell page {ranges};" if ranges else ""))
+    assert vehicle["stream"][0]["signals"][1]["when"] == when
+
+
+@pytest.mark.parametrize(
+    "sign, written, raw",
+    [
+        *(("+", raw, raw) for raw in (2**53 + 1, 2**63 - 1, 2**63 + 1, 2**64 - 1)),
+        ("-", 1 - 2**63, 1 - 2**63),
+        ("-", 2**63 + 1, 1 - 2**63),
+        ("-", 2**64 - 1, -1),
+    ],
+)
+def test_raw_values_of_64_bits_are_exact(imported, sign, written, raw):
+    body = f'BO_ 1 Wide: 9 Engine\n SG_ key M : 0|64@1{sign} (1,{raw}) [{raw}|{raw}] "" Dash\n'
+    body += f'{signal(f"tail m{written}", "64|8@1+")}\n{CYCLE}'
+    body += f'BA_ "GenSigStartValue" SG_ 1 key {written};\nVAL_ 1 key {written} "it";'
+    key, tail = imported(body)[0]["stream"][0]["signals"]
+    numbers = *(key[name] for name in ("initial_raw", "offset", "min", "max")), *key["labels"], *tail["when"]
+    assert [str(number) for number in numbers] == [str(raw)] * 6
 
 
 @pytest.mark.parametrize(
@@ -215,6 +287,8 @@ def test_long_names_replace_short_ones_everywhere(imported, computer):
         (signal("comma").replace("(1,0)", "(0,5,0)"), ":9: Flow loses the signal comma: expected SG_"),
         (signal("orphan m1"), "Flow loses the signal orphan: the file does not say which"),
         (signal("page M", "0|0@1+") + "\n" + signal("heat m1"), "heat: its multiplexer page is missing"),
+        (signal("page M", "0|2@1-") + "\n" + signal("heat m4"), "heat: its multiplexer page can never be 4"),
+        (signal("s") + '\nVAL_ 1 s 256 "big";', "s has labels for raw values that it cannot hold: 256"),
         (signal("twin") + "\n" + signal("twin"), ":10: Flow loses the signal twin"),
         (signal("s").replace("Dash", "Radio"), 'the receiver "Radio" is not in BU_'),
         (signal("s") + '\nBA_ "GenSigStartValue" SG_ 1 s 256;', "s cannot hold its GenSigStartValue"),
@@ -234,7 +308,7 @@ def test_long_names_replace_short_ones_everywhere(imported, computer):
         ("BO_ 2 B: 8 bus", "node bus becomes node-bus"),
         ("BO_ 2048 B: 8 Dash\nBO_ 2147485696 C: 8 Dash", "C is left out: line 9 has the same identifier"),
     ],
-    ids=range(19),
+    ids=range(21),
 )
 def test_whatever_is_lost_or_changed_is_named(imported, extra, remark):
     vehicle, remarks = imported(f"BO_ 1 Flow: 8 Engine\n{extra}\n{CYCLE}")

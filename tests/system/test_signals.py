@@ -6,6 +6,7 @@ import os
 import sys
 import textwrap
 import tomllib
+from decimal import Decimal
 
 import can
 import canmatrix.formats
@@ -186,14 +187,14 @@ def test_a_wrong_name_or_option_is_refused(kestrel, folder, command, cause):
 def with_valve(kestrel, binary, folder, tmp_path):
     """Runs this class body on Valve, and returns what it passed to note()."""
 
-    def run(body):
+    def run(body, vehicle=None):
         (tmp_path / "valve.py").write_text(
             f"import json, kestrel\nnotes = open({str(tmp_path / 'notes')!r}, 'w', buffering=1)\n"
             "def note(value): print(json.dumps(value), file=notes)\n"
             f"class Valve(kestrel.Application):{textwrap.indent(textwrap.dedent(body), '    ')}\n"
             "kestrel.run(Valve())\n"
         )
-        vehicle = (folder / "vehicle.toml").read_text()
+        vehicle = vehicle or (folder / "vehicle.toml").read_text()
         (tmp_path / "vehicle.toml").write_text(
             vehicle.replace('e = "Valve"', 'e = "Valve"\nprogram = ["valve.py"]')
         )
@@ -251,3 +252,49 @@ def test_a_program_sends_by_name_and_is_told_what_does_not_fit(kestrel, folder, 
         for name, each in matrix.decode(canmatrix.ArbitrationId(frame.arbitration_id), frame.data).items()
     }
     assert sent == {"count": 2**64 - 3, "mode": -1, "level": 4.5}
+
+
+def sent_and_decoded(kestrel, with_valve, tmp_path, dbc, values):
+    """Valve submits each of `values`, and then what it decoded from them. Gives the history's deliveries."""
+    (tmp_path / "own.dbc").write_text("BU_: Valve\nBO_ 1 Own: 8 Valve\n" + dbc)
+    notes = with_valve(
+        f"""
+        def on_start(self):
+            from decimal import Decimal
+            self.waiting = {values}
+            self.echoes = len(self.waiting)
+            self.node.set_timer(20 * kestrel.MS)
+        def on_timer(self):
+            self.node.submit("Own", self.waiting.pop(0))
+            if self.waiting:
+                self.node.set_timer(self.node.now_ns + 20 * kestrel.MS)
+        def on_deliver(self, message):
+            note(self.node.decode(message))
+            self.echoes -= 1
+            if self.echoes >= 0:
+                self.waiting.append(self.node.decode(message))
+        """,
+        kestrel("import", tmp_path / "own.dbc", "--default-period", 10).stdout,
+    )
+    history = kestrel("history", tmp_path / "run", "--event", "deliver", "--node", "Valve")
+    assert notes == [line["signals"] for line in lines(history)]
+    exact = [json.loads(line, parse_float=Decimal) for line in history.stdout.splitlines()]
+    return [(int.from_bytes(bytes.fromhex(line["data"]), "little"), line["signals"]) for line in exact]
+
+
+def test_a_signed_multiplexers_upper_half_is_sent_and_decoded(kestrel, with_valve, tmp_path):
+    dbc = ' SG_ page M : 0|2@1- (1,0) [0|0] "" Valve\n SG_ cell m2 : 8|16@1+ (0.001,0) [0|0] "V" Valve\n'
+    values = [{"page": "third", "cell": 3.3}, {"page": -2, "cell": 3.3}]
+    got = sent_and_decoded(kestrel, with_valve, tmp_path, dbc + 'VAL_ 1 page 2 "third";', values)
+    assert got == [(0x0CE402, {"page": -2, "cell": Decimal("3.3")})] * 4
+
+
+@pytest.mark.parametrize("scale, offset", [("1", "0"), ("3", "-9007199254740993"), ("0.001", "-40.5")])
+def test_all_64_bits_survive_a_program_and_the_history(kestrel, with_valve, tmp_path, scale, offset):
+    raws = [2**64 - 1, 2**64 - 3, 2**63 + 1, 2**53 + 1, 7]
+    values = [raw * Decimal(scale) + Decimal(offset) for raw in raws]
+    dbc = f' SG_ n : 0|64@1+ ({scale},{offset}) [0|0] "" Valve\n'
+    dbc += f'BA_ "GenSigStartValue" SG_ 1 n {raws[0]};\nVAL_ 1 n {raws[1]} "label";'
+    given = [{}, {"n": "label"}, *({"n": value} for value in values[2:])]
+    got = sent_and_decoded(kestrel, with_valve, tmp_path, dbc, given)
+    assert got == [(raw, {"n": value}) for raw, value in zip(raws, values)] * 2

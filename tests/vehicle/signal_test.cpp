@@ -61,6 +61,29 @@ TEST(Signals, SixtyFourBitsKeepEveryBit) {
   EXPECT_TRUE(signals[0].is_whole());
 }
 
+TEST(Signals, RawValuesOfSixtyFourBitsAreReadAndWrittenExactly) {
+  const Vehicle vehicle = with_stream(R"(signals = [
+      {name = "u", start_bit = 0, bits = 64, initial_raw = "18446744073709551615", max = 9007199254740993},
+      {name = "x", start_bit = 0, bits = 1, multiplexer = "u", when = ["18446744073709551614"]}])");
+  EXPECT_EQ(parse_vehicle(to_toml(vehicle)), vehicle);
+  const auto& signals = vehicle.streams[0].signals;
+  EXPECT_EQ(signals[0].maximum, 9007199254740993);
+  EXPECT_EQ(encode(signals, 8, {}), Bytes(8, 255));
+  EXPECT_FALSE(decoded(signals, Bytes(8, 255)).contains("x"));
+  EXPECT_TRUE(decoded(signals, encode(signals, 8, {{"u", UINT64_MAX - 1}})).contains("x"));
+  EXPECT_THAT(
+      [&] {
+        encode(signals, 8, {{"u", -1}});
+      },
+      ThrowsMessage<std::invalid_argument>(HasSubstr("holds 0 to 18446744073709551615, not -1")));
+}
+
+TEST(Signals, AVehicleFileMaySelectByASignedMultiplexersBitPattern) {
+  const auto signals = signals_of(R"({name = "page", start_bit = 0, bits = 2, type = "signed"},
+      {name = "cell", start_bit = 8, bits = 8, multiplexer = "page", when = [2]})");
+  EXPECT_EQ(decoded(signals, {2, 9}), (SignalValues{{"page", -2}, {"cell", 9}}));
+}
+
 TEST(Signals, TheLastByteOfALongMessageIsReached) {
   const std::vector<Signal> signals{
       {.name = "f", .start_bit = 2016, .bits = 32, .type = SignalType::ieee_float}};
