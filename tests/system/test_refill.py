@@ -13,6 +13,13 @@ AWAY_MS = 100
 COPY_MS_PER_MS = 0.65 * 1.2 / (2 * 0.1875)
 
 
+def run_script(kestrel, folder, vehicle, script, seed):
+    files = folder / "vehicle.toml", folder / "scenario.toml"
+    for file, document in zip(files, (vehicle, cases.make_scenario(vehicle, script, seed))):
+        file.write_text(cases.to_toml(document))
+    kestrel("run", *files, "--in-process", "--out", folder / "run")
+
+
 @pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates"])
 def test_the_oldest_entries_are_copied_before_the_last_disk_goes(kestrel, root, tmp_path, name):
     vehicle = root / f"vehicles/{name}.toml"
@@ -30,11 +37,7 @@ def test_the_oldest_entries_are_copied_before_the_last_disk_goes(kestrel, root, 
 
 @pytest.mark.parametrize("seed", [2, 7303, 7305])
 def test_a_vehicle_of_mostly_prompt_messages_refills_in_time(kestrel, tmp_path, seed):
-    vehicle = cases.make_vehicle("station")
-    files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
-    for file, document in zip(files, (vehicle, cases.make_scenario(vehicle, "disk_swaps", seed))):
-        file.write_text(cases.to_toml(document))
-    kestrel("run", *files, "--in-process", "--out", tmp_path / "run")
+    run_script(kestrel, tmp_path, cases.make_vehicle("station"), "disk_swaps", seed)
 
 
 def test_a_refill_keeps_its_room_to_the_end(kestrel, root, tmp_path):
@@ -72,3 +75,8 @@ def test_a_crash_and_then_f_lost_disks_leave_no_member_without_its_outcome(kestr
     kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
     promises = json.loads((tmp_path / "run/summary.json").read_text())["promises"]
     assert promises["no_silent_failure"]["verdict"] == "held"
+
+
+def test_last_copies_go_first_although_a_newcomer_has_others_to_send(kestrel, tmp_path):
+    """One disk is in mid-refill when a second goes back to an old copy, and the third is emptied next."""
+    run_script(kestrel, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)

@@ -157,10 +157,14 @@ void Census::each_stretch(Visit visit) const {
     SeatSet announced = 0;
     for (Seat seat = 0; seat < peers_.size(); ++seat) {
       if (within(peers_[seat].announced)) announced |= seat_bit(seat);
+      if (end <= peers_[seat].announced.end) stretch.absent |= seat_bit(seat) & known_ & ~here;
       for (const Range& debt : peers_[seat].owed()) {
-        if (within(debt)) stretch.holders &= ~seat_bit(seat);
+        if (!within(debt)) continue;
+        stretch.holders &= ~seat_bit(seat);
+        stretch.absent &= ~seat_bit(seat);
       }
     }
+    std::ranges::for_each(under_way_, within);
     // One that lacked an awaited entry would have made itself known.
     const auto expected = static_cast<SeatSet>(announced | ((stretch.holders | strangers) & syncing));
     stretch.awaited = within({recent, kEndOfLog}) && std::popcount(expected) <= context_.plan.crashes;
@@ -172,19 +176,27 @@ void Census::each_stretch(Visit visit) const {
 std::optional<Stretch> Census::duty(BusId bus) const {
   if (!owes()) return std::nullopt;
   const SeatSet on_bus = present(bus_bit(bus));
-  const auto need = [](const Stretch& stretch) { return stretch.awaited ? 0 : stretch.copies(); };
+  // An absent disk may come back empty, so its copy only breaks a tie. So does a page on the other bus, which
+  // may be stuck there.
+  const auto need = [&](const Stretch& stretch) {
+    if (stretch.awaited) return std::tuple(0, 0, false);
+    return std::tuple(stretch.copies(), std::popcount(stretch.absent),
+                      covers(under_way_[other_bus(bus)], stretch.range.first));
+  };
   // The buses work towards each other, bus a from the top down.
   std::optional<Stretch> neediest;
   each_stretch([&](const Stretch& stretch) {
     if ((on_bus & ~stretch.holders) == 0) return;
-    if (neediest && neediest->range.first == stretch.range.end && neediest->holders == stretch.holders &&
-        neediest->awaited == stretch.awaited) {
+    const bool tie = neediest && need(stretch) == need(*neediest);
+    if (tie && neediest->range.first == stretch.range.end && neediest->holders == stretch.holders) {
       neediest->range.first = stretch.range.first;
-    } else if (!neediest || need(stretch) < need(*neediest) + bus) {
+    } else if (tie ? bus != 0 : !neediest || need(stretch) < need(*neediest)) {
       neediest = stretch;
     }
   });
   if (!neediest) return std::nullopt;
+  // Without every inventory it would take entries for scarcer than they are, and keep scarce ones waiting.
+  if (!neediest->awaited && (unknown() & punctual()) != 0) return std::nullopt;
   // The fullest disk sends, since it sees the most of what is needed.
   const SeatSet senders = neediest->holders & on_bus & punctual();
   const auto standing = [&](Seat seat) {
@@ -196,6 +208,15 @@ std::optional<Stretch> Census::duty(BusId bus) const {
       return std::nullopt;
   }
   return neediest;
+}
+
+std::optional<int> Census::copies_under_way(BusId bus) const {
+  std::optional<int> fewest;
+  each_stretch([&](const Stretch& stretch) {
+    if (covers(under_way_[bus], stretch.range.first))
+      fewest = std::min(fewest.value_or(kMaxSeats), stretch.copies());
+  });
+  return fewest;
 }
 
 bool Census::fullest() const {

@@ -12,6 +12,7 @@ namespace kestrel::protocol::core {
 struct Stretch {
   Range range;
   SeatSet holders = 0;   // of the computers that are present
+  SeatSet absent = 0;    // other computers that held them when they were last heard
   bool awaited = false;  // its senders cannot be told `accept` until it has been copied
 
   [[nodiscard]] int copies() const { return std::popcount(holders); }
@@ -24,6 +25,8 @@ class Census {
   void on_announcement(Seat seat, BusId bus, const Announcement& announcement);
   void on_inventory(Seat seat, BusId bus, const Inventory& inventory);
   void on_removed(NodeSet nodes);
+  // This computer's page of the refill on that bus. It is empty if there is none.
+  void on_sending(BusId bus, Range range) { under_way_[bus] = range; }
   // Whoever is on that bus has taken these entries. If not, its next inventory will say so.
   void on_copied(BusId bus, Range range);
 
@@ -35,6 +38,8 @@ class Census {
   // The stretch with the fewest copies that some computer on that bus lacks, if it falls to this one to send
   // it.
   [[nodiscard]] std::optional<Stretch> duty(BusId bus) const;
+  // The fewest that any entry of that page has, of those that somebody still lacks.
+  [[nodiscard]] std::optional<int> copies_under_way(BusId bus) const;
   // No computer that is present has a fuller disk.
   [[nodiscard]] bool fullest() const;
   [[nodiscard]] bool owes() const;
@@ -71,8 +76,9 @@ class Census {
   Context& context_;
   const Tip& tip_;
   std::span<Peer> peers_;  // by seat, its own included
-  Position recent_;        // positions whose senders may still be waiting
-  SeatSet known_ = 0;      // it has had their inventories
+  std::array<Range, kBusCount> under_way_{};
+  Position recent_;    // positions whose senders may still be waiting
+  SeatSet known_ = 0;  // it has had their inventories
 };
 
 }  // namespace kestrel::protocol::core

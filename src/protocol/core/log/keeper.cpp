@@ -21,7 +21,7 @@ Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter
       reader_(context, tip, census_),
       servers_{Server(context, lines, transmitter, census_, reader_, arena, 0),
                Server(context, lines, transmitter, census_, reader_, arena, 1)},
-      receivers_(arena.take<ParcelReceiver>(context.plan.computers.size() * kBusCount * 2)),
+      receivers_(arena.take<ParcelReceiver>(context.plan.computers.size() * kBusCount * kLanes)),
       gap_capacity_(gap_capacity(context.plan)) {
   asked_by_.fill(kLongAgo);
   log.use(reader_);
@@ -75,8 +75,8 @@ void Keeper::on_request(const Header& header, const can::Event& event) {
 
 // Its own parcels come through here too, which is how it learns that they have gone.
 void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
-  const std::size_t lane = header.kind == Kind::recent ? 0 : 1;
-  ParcelReceiver& receiver = receivers_[(header.owner * kBusCount + event.bus) * 2 + lane];
+  ParcelReceiver& receiver =
+      receivers_[(header.owner * kBusCount + event.bus) * kLanes + lane_of(header.kind)];
   const bool fitted = receiver.add(context_.plan, header, event.frame);
   const auto parcel = fitted ? receiver.take(context_.plan, header.owner) : std::nullopt;
   if (parcel) {

@@ -56,7 +56,7 @@ class Keeper {
   Probation probation_;
   Reader reader_;
   std::array<Server, kBusCount> servers_;
-  std::span<ParcelReceiver> receivers_;  // by seat, bus, and whether ahead of slow data
+  std::span<ParcelReceiver> receivers_;  // by seat, bus and lane
   Position gap_capacity_;
   std::array<Nanos, kMaxSeats> asked_by_{};  // for its inventory
   NodeSet view_ = 0;

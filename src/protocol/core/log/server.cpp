@@ -8,8 +8,8 @@ Server::Server(Context& context, const Lines& lines, Transmitter& transmitter, C
       lines_(lines),
       census_(census),
       reader_(reader),
-      ahead_(context, transmitter, bus),
-      behind_(context, transmitter, bus),
+      senders_{ParcelSender(context, transmitter, bus), ParcelSender(context, transmitter, bus),
+               ParcelSender(context, transmitter, bus)},
       waiting_(arena, context.plan.nodes),
       bus_(bus) {}
 
@@ -20,21 +20,31 @@ void Server::on_request(const Request& request, bool prompt) {
 }
 
 bool Server::on_sent(const Header& header, const can::Frame& frame) {
-  ParcelSender& sender = header.kind == Kind::recent ? ahead_ : behind_;
+  ParcelSender& sender = sender_of(header.kind);
   sender.on_sent(frame);
   return !sender.busy();
 }
 
 void Server::serve() {
-  for (ParcelSender* sender : {&ahead_, &behind_}) {
-    if (context_.now - sender->moved() >= 2 * context_.timing.exclusion) sender->abandon();
+  for (ParcelSender& sender : senders_) {
+    if (context_.now - sender.moved() >= 2 * context_.timing.exclusion) sender.abandon();
   }
-  if (!ahead_.busy() && !answer(true)) send_newest_holes();
-  // A page of the refill might wait behind another computer's for long, so a client does not wait for it.
-  if (behind_.kind() != Kind::fetched) answer(false);
-  if (!behind_.busy()) send_older_holes();
-  if ((ahead_.busy() && behind_.busy()) || !has_bus(lines_.usable(), bus_)) return;
-  if (const auto stretch = census_.duty(bus_)) copy(*stretch);
+  if (!sender_of(Kind::recent).busy() && !answer(true)) send_newest_holes();
+  if (!sender_of(Kind::fetched).busy() && !answer(false)) send_older_holes();
+  review_refill();
+}
+
+// A page under way is finished, unless it is no longer needed or scarcer entries are in danger.
+void Server::review_refill() {
+  ParcelSender& sender = sender_of(Kind::refill);
+  const auto stretch = has_bus(lines_.usable(), bus_) ? census_.duty(bus_) : std::nullopt;
+  if (sender.busy()) {
+    const auto copies = census_.copies_under_way(bus_);
+    if (!copies || (stretch && stretch->copies() < std::min(*copies, context_.plan.crashes + 1)))
+      sender.abandon();
+  }
+  if (!sender.busy()) census_.on_sending(bus_, {});
+  if (stretch) copy(*stretch);
 }
 
 bool Server::answer(bool prompt) {
@@ -47,7 +57,8 @@ bool Server::answer(bool prompt) {
         prompt && other.prompt && covers({page.from, page.from + page.count}, other.request.from);
     return shares || other.request.client == request.client;
   });
-  (prompt ? ahead_ : behind_).send(prompt ? Kind::recent : Kind::fetched, page.write(context_.plan));
+  const Kind kind = prompt ? Kind::recent : Kind::fetched;
+  sender_of(kind).send(kind, page.write(context_.plan));
   return true;
 }
 
@@ -55,7 +66,7 @@ void Server::send_newest_holes() {
   if (!newest_below_) return;
   const Inventory inventory =
       census_.inventory(*std::exchange(newest_below_, std::nullopt), Inventory::kMostRecent);
-  ahead_.send(Kind::recent, inventory.write());
+  sender_of(Kind::recent).send(Kind::recent, inventory.write());
   if (inventory.cut_short) older_start_ = inventory.window.first;
 }
 
@@ -68,12 +79,14 @@ void Server::send_older_holes() {
   if (!older_below_) return;
   Inventory inventory = census_.inventory(*std::exchange(older_below_, std::nullopt), Inventory::kMostRanges);
   inventory.asks = 0;
-  behind_.send(Kind::fetched, inventory.write());
+  sender_of(Kind::fetched).send(Kind::fetched, inventory.write());
   if (inventory.cut_short) older_below_ = inventory.window.first;
 }
 
 void Server::copy(const Stretch& stretch) {
-  ParcelSender& sender = stretch.awaited ? ahead_ : behind_;
+  const Kind slow_kind = stretch.copies() <= context_.plan.crashes ? Kind::rescue : Kind::refill;
+  const Kind kind = stretch.awaited ? Kind::recent : slow_kind;
+  ParcelSender& sender = sender_of(kind);
   if (sender.busy()) return;
   const Range range = stretch.range;
   const std::size_t most = stretch.awaited ? Page::kMostRecent : Page::kMostEntries;
@@ -87,9 +100,8 @@ void Server::copy(const Stretch& stretch) {
   }
   // Its own disk has turned out to be damaged there.
   if (page.count == 0) return census_.on_copied(bus_, {from, std::min(page.next, range.end)});
-  const bool scarce = stretch.copies() <= context_.plan.crashes;
-  const Kind slow_kind = scarce ? Kind::rescue : Kind::refill;
-  sender.send(stretch.awaited ? Kind::recent : slow_kind, page.write(context_.plan));
+  if (!stretch.awaited) census_.on_sending(bus_, {from, page.next});
+  sender.send(kind, page.write(context_.plan));
 }
 
 }  // namespace kestrel::protocol::core

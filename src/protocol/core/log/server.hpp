@@ -1,12 +1,16 @@
-// What a computer sends from its disk on one bus. It has two parcels under way at most:
+// What a computer sends from its disk on one bus. It has one parcel under way in each lane:
 //
 //   ahead of slow data   a member's gap, its newest holes, and entries whose senders are waiting for a copy
-//   behind all data      other fetches, its older holes, and then the refill
+//   behind all data      other fetches, and its older holes
+//   last                 the refill, which another computer's may keep waiting for long
 #pragma once
 
 #include "protocol/core/log/reader.hpp"
 
 namespace kestrel::protocol::core {
+
+inline constexpr std::size_t kLanes = 3;
+constexpr std::size_t lane_of(Kind kind) { return kind == Kind::recent ? 0 : kind == Kind::fetched ? 1 : 2; }
 
 class Server {
  public:
@@ -30,14 +34,15 @@ class Server {
   bool answer(bool prompt);
   void send_newest_holes();
   void send_older_holes();
+  void review_refill();
   void copy(const Stretch& stretch);
+  [[nodiscard]] ParcelSender& sender_of(Kind kind) { return senders_[lane_of(kind)]; }
 
   Context& context_;
   const Lines& lines_;
   Census& census_;
   Reader& reader_;
-  ParcelSender ahead_;
-  ParcelSender behind_;
+  std::array<ParcelSender, kLanes> senders_;
   List<Waiting> waiting_;  // one for each client
   // Where each part of an inventory that is still to be sent ends.
   std::optional<Position> newest_below_;
