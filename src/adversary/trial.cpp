@@ -38,8 +38,8 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   if (target.class_index) {
     trial.worst = verdict.latency[*target.class_index].worst_within_bound;
     trial.from = verdict.latency[*target.class_index].worst_within_bound_from;
-  } else if (verdict.max_removal > Nanos{0}) {
-    trial.worst = verdict.max_removal;
+  } else if (verdict.max_owed_removal > Nanos{0}) {
+    trial.worst = verdict.max_owed_removal;
     const auto first = std::ranges::find_if(tape.faults, [](const record::Fault& fault) {
       return fault.node != kNoNode && fault.kind != record::FaultKind::omission;
     });

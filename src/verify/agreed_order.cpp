@@ -112,7 +112,9 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   slot.entry = entry;
   slot.first_node = node;
   slot.first_at = at;
-  if (position > used_ && used_ != 0) unknowns_.on_jump(position, at);
+  if (position > used_ && used_ != 0 && !context_.situation.timeline().throughout(used_at_, at).group_stands)
+    unknowns_.on_restart(position, at);
+  if (position >= used_) used_at_ = at;
   if (position < used_) unknowns_.on_gap_closed(position + 1);
   used_ = std::max(used_, position + 1);
   if (position < settled_) durability_.on_delivered(position, entry);
@@ -125,11 +127,14 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
 }
 
 void AgreedOrder::on_view(const record::Delivery& delivery, Position position, const HistoryEntry& view) {
-  membership_.on_view(delivery.at, delivery.nodes, view.members());
+  membership_.on_view(delivery.nodes, view.members());
   if (position >= view_end_) {
     view_end_ = position + 1;
     for_each_node(view.members(), [&](NodeId node) { last_view_with_[node] = position; });
-    membership_.on_new_view(delivery.at, lowest(delivery.nodes), position, view);
+    NodeSet departing = 0;
+    for_each_node(context_.situation.health().leaving,
+                  [&](NodeId node) { departing |= submits_.any_open(node) ? 0 : only(node); });
+    membership_.on_new_view(delivery.at, lowest(delivery.nodes), position, view, departing);
     limits_.on_new_view(view.members(), entries());
     context_.situation.on_new_view(view.members());
   }
@@ -144,7 +149,7 @@ void AgreedOrder::on_outcome(const record::Event& event, Message& message) {
 }
 
 void AgreedOrder::on_accept(const record::Event& event, Message& message) {
-  durability_.on_accept(event, message.content());
+  durability_.on_accept(event, message.content(), message.submitted);
   if (!highest_accept_ || event.position > highest_accept_->position) highest_accept_ = event;
   if (!message.delivered()) {
     message.position = event.position;
@@ -179,7 +184,9 @@ void AgreedOrder::judge_early_accepts(Nanos before) {
     const record::Event& accept = early_accepts_.front().event;
     const Slot* slot = find(accept.position);
     const bool filled = slot != nullptr && slot->filled();
-    if (!filled && !had_correct_member(early_accepts_.front().submitted)) continue;
+    const Nanos submitted = early_accepts_.front().submitted;
+    const bool quorum_lost = !context_.situation.timeline().throughout(submitted, accept.at).group_stands;
+    if (!filled && quorum_lost && !had_correct_member(submitted)) continue;
     context_.breach(Promise::durability, "accepted-undelivered", accept.at, [&]() -> Description {
       return {"no member delivered this message at its position", context_.line(accept)};
     });
@@ -208,7 +215,7 @@ void AgreedOrder::settle_hole(Position position, const Slot& slot) {
   const Nanos from = std::min(settled_at_, slot.first_at);  // a stalled node may have delivered the last one
   if (!context_.situation.timeline().throughout(from, slot.first_at).group_stands) return;
   context_.breach(Promise::order, "hole", slot.first_at, [&]() -> Description {
-    return {fmt::format("positions jumped from {} although the group had not restarted", settled_ - 1),
+    return {fmt::format("positions jumped from {} although the group had kept its quorum", settled_ - 1),
             context_.line(slot.first_at, slot.first_node, position, slot.entry)};
   });
 }
@@ -241,6 +248,7 @@ void AgreedOrder::sweep() {
   timeliness_.settle_refusals(now);
   judge_early_accepts(now - kEarlyAcceptWait);
   settle(now);
+  timeliness_.settle_slow_accepts(now);
   forget_pages();
 }
 
@@ -268,6 +276,7 @@ void AgreedOrder::finish(const RecoveredLog& log) {
   timeliness_.settle_refusals(kNever);
   judge_early_accepts(kNever);
   settle(kNever);
+  timeliness_.settle_slow_accepts(kNever);
   const Nanos end = context_.situation.now();
   const NodeSet stayed = context_.situation.timeline().throughout(end, end).bound_by_deadlines();
   if (context_.verdict.finished) for_each_node(stayed, [&](NodeId node) { judge_final_position(node); });

@@ -63,6 +63,7 @@ class AgreedOrder final : public Deliveries {
   std::map<record::Position, std::unique_ptr<Page>> pages_;
   std::pair<record::Position, Page*> last_page_{};
   record::Position used_ = 0;                           // one past the highest delivered
+  Nanos used_at_ = kLongAgo;                            // when that was first delivered
   record::Position settled_ = 0;                        // positions below this have been judged
   Nanos settled_at_ = kLongAgo;                         // when the last of them was first delivered
   record::Position view_end_ = 0;                       // one past the latest view

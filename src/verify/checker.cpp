@@ -4,6 +4,7 @@
 
 #include "verify/agreed_order.hpp"
 #include "verify/clocks.hpp"
+#include "verify/leavers.hpp"
 #include "verify/local_orders.hpp"
 
 namespace kestrel::verify {
@@ -62,27 +63,12 @@ struct Checker::State {
     }
   }
 
-  void on_own_fault(const record::Fault& fault) {
-    using vehicle::FaultKind;
-    if (fault.kind == FaultKind::plan_refused) context.verdict.plans_refused |= only(fault.node);
-    if (fault.kind == FaultKind::left) left |= only(fault.node);
-    if (fault.kind == FaultKind::restart) left &= ~only(fault.node);
-    if (fault.kind != FaultKind::crash) return;
-    if (contains(left, fault.node) && submits.any_open(fault.node)) {
-      context.breach(Promise::no_silent_failure, "left-early", fault.at, [&]() -> CheckContext::Description {
-        return {fmt::format("{} left before all its messages had their outcomes", context.name(fault.node)),
-                context.line(fault)};
-      });
-    }
-    submits.on_crash(only(fault.node));
-  }
-
   CheckContext context;
   Submits submits{context};
   Membership membership{context};
+  Leavers leavers{context, submits};
   std::unique_ptr<Deliveries> deliveries;
   LoadMeter load;
-  NodeSet left = 0;  // on purpose, so switching them off excuses nothing
   Nanos next_sweep = kSweepEvery;
   Nanos progress{};
 };
@@ -101,6 +87,7 @@ void Checker::on_life(Nanos at, NodeId node, std::uint32_t life) {
   state_->context.lives[node] = life;
   state_->submits.on_life(node);
   state_->deliveries->on_left(node);
+  state_->membership.on_left(node);
   state_->context.situation.on_start(node);
   state_->membership.update();
 }
@@ -112,19 +99,24 @@ void Checker::on_event(const record::Event& event) {
     state_->context.rates.on_submit(event, situation.health());
     state_->submits.on_submit(event);
   } else if (event.kind == record::EventKind::excluded) {
-    const bool by_choice =
-        contains(situation.health().leaving, event.node) && !state_->submits.any_open(event.node);
-    state_->membership.on_excluded(event, by_choice);
+    if (contains(state_->leavers.leaving(), event.node)) {
+      state_->leavers.on_excluded(event);
+    } else {
+      state_->membership.on_excluded(event);
+    }
+    state_->membership.on_left(event.node);
     state_->deliveries->on_left(event.node);
     situation.on_excluded(event.node);
     state_->membership.update();
   } else if (Message* message = state_->submits.on_outcome(event)) {
+    state_->leavers.on_outcome(event, *message);
     state_->deliveries->on_outcome(event, *message);
   }
 }
 
 void Checker::on_delivery(const record::Delivery& delivery) {
   state_->advance(delivery.at);
+  state_->leavers.on_delivery(delivery);
   state_->deliveries->on_delivery(delivery);
 }
 
@@ -133,7 +125,11 @@ void Checker::on_fault(const record::Fault& fault) {
   state_->advance(fault.at);
   CheckContext& context = state_->context;
   if (fault.kind == FaultKind::omission) ++context.verdict.tally.omissions;
-  if (fault.node != kNoNode) state_->on_own_fault(fault);
+  state_->leavers.on_fault(fault);
+  if (fault.node != kNoNode) {
+    if (fault.kind == FaultKind::plan_refused) context.verdict.plans_refused |= only(fault.node);
+    if (fault.kind == FaultKind::crash) state_->submits.on_crash(only(fault.node));
+  }
   if (fault.kind == FaultKind::power_cycle) state_->submits.on_crash(context.vehicle.all_nodes());
 
   context.verdict.finished = false;  // a run that goes on after its end has been resumed

@@ -1,8 +1,19 @@
 #include "verify/durability.hpp"
 
 namespace kestrel::verify {
+namespace {
 
-void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content) {
+constexpr Nanos kSampleEvery = std::chrono::milliseconds(10);
+
+}  // namespace
+
+void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content,
+                           Nanos submitted) {
+  if (const std::optional<Nanos> retention = context_.vehicle.hardware.disk_retention) {
+    if (young_.empty() || submitted >= young_.rbegin()->first + kSampleEvery)
+      young_[submitted] = accept.position;
+    young_.erase(young_.begin(), young_.lower_bound(accept.at - *retention));
+  }
   if (accepted_.add(accept.position, content)) return;
   context_.breach(Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
     return {"another message was already accepted at this position", context_.line(accept)};
@@ -18,12 +29,19 @@ void Durability::report(Promise promise, const char* check, const BlockDigests::
   });
 }
 
+record::Position Durability::first_promised(const RecoveredLog& log) const {
+  const std::optional<Nanos> retention = context_.vehicle.hardware.disk_retention;
+  if (!retention) return 0;
+  const auto oldest = young_.lower_bound(context_.situation.now() - *retention);
+  return oldest == young_.end() ? log.retained_from : std::min(log.retained_from, oldest->second);
+}
+
 void Durability::finish(const RecoveredLog& log) {
   context_.verdict[Promise::durability].checked = static_cast<bool>(log.scan);
   if (!log.scan) return;
   BlockDigests::Discrepancy conflicts;
   BlockDigests::Discrepancy holes;
-  const record::Position promised_from = context_.vehicle.hardware.disk_retention ? log.retained_from : 0;
+  const record::Position promised_from = first_promised(log);
   std::optional<record::Position> previous;
   std::optional<record::Position> skipped;
   log.scan([&](record::Position position, const record::HistoryEntry& entry) {

@@ -1,6 +1,8 @@
 // Every accepted message is on the disks at its position, and the disks hold nothing else there.
 #pragma once
 
+#include <map>
+
 #include "verify/block_digests.hpp"
 #include "verify/check_context.hpp"
 #include "verify/recovered_log.hpp"
@@ -14,15 +16,19 @@ class Durability {
   void on_delivered(record::Position position, const record::HistoryEntry& entry) {
     delivered_.add(position, entry);
   }
-  void on_accept(const record::Event& accept, const record::HistoryEntry& content);
+  void on_accept(const record::Event& accept, const record::HistoryEntry& content, Nanos submitted);
   void finish(const RecoveredLog& log);
 
  private:
+  // Where the log must begin at the latest.
+  [[nodiscard]] record::Position first_promised(const RecoveredLog& log) const;
   void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found, const char* what);
 
   CheckContext& context_;
   BlockDigests accepted_;
   BlockDigests delivered_;
+  // A sample of the accepted messages that the retention limit does not yet let go, by time of submit.
+  std::map<Nanos, record::Position> young_;
 };
 
 }  // namespace kestrel::verify

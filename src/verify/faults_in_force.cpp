@@ -120,14 +120,14 @@ std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
 }
 
 // A node's own pause does not count: the disks are there for it to ask when it wakes.
-void FaultsInForce::find_short_of_disks(Health& health) const {
-  const NodeSet unfit = health.crashed | health.paused | health.babbling | health.bad_disks;
+void FaultsInForce::find_reach(Health& health) const {
+  const NodeSet answering = computers_ & ~(health.crashed | health.paused | health.babbling);
   const std::array by_bus{segments(0, all_), segments(1, all_)};
   for_each_node(all_, [&](NodeId node) {
     const NodeSet on_a = neighbours(only(node), by_bus[0]);
     const NodeSet on_b = neighbours(only(node), by_bus[1]);
     for (BusSet jammed = 0; const NodeSet reached : {on_a | on_b, on_b, on_a, only(node)})
-      health.short_of_disks[jammed++] |= majority(~reached | unfit, computers_) ? only(node) : 0;
+      health.in_reach[jammed++][node] = reached & answering;
   });
 }
 
@@ -150,7 +150,7 @@ Health FaultsInForce::health_at(Nanos now) {
       health.bad_disks |= node_of(fault);
   }
   health.noisy = noisy_buses();
-  find_short_of_disks(health);
+  find_reach(health);
 
   const NodeSet awake = all_ & ~health.crashed & ~health.paused;
   const std::array by_bus{segments(0, awake), segments(1, awake)};

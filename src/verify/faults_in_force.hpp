@@ -24,8 +24,8 @@ struct Health {
   BusSet broken = 0;          // down or cut
   BusSet noisy = 0;           // losing over half their frames
   BusSet babbled = 0;         // with or without a guardian
-  // Those that cannot reach or write most disks, for each set of buses that may be jammed.
-  std::array<NodeSet, kBothBuses + 1> short_of_disks{};
+  // For each set of buses that may be jammed, and each node: the computers that could answer it.
+  std::array<std::array<NodeSet, kMaxNodes>, kBothBuses + 1> in_reach{};
 };
 
 constexpr bool majority(NodeSet nodes, NodeSet computers) {
@@ -47,7 +47,7 @@ class FaultsInForce {
 
  private:
   [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet able) const;
-  void find_short_of_disks(Health& health) const;
+  void find_reach(Health& health) const;
   [[nodiscard]] NodeSet unplugged(BusId bus) const;
   [[nodiscard]] BusSet noisy_buses() const;
 

@@ -27,7 +27,7 @@ void LocalOrders::on_delivery(const record::Delivery& delivery) {
   }
   for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
     if (entry.is_view()) {
-      membership_.on_view(delivery.at, delivery.nodes, entry.members());
+      membership_.on_view(delivery.nodes, entry.members());
       // Views are not ordered here, so the latest that a correct node installed stands for all.
       if (entry.members() != situation.view() && (delivery.nodes & situation.health().correct) != 0) {
         ++context_.verdict.tally.views;

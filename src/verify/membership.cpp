@@ -1,22 +1,20 @@
 #include "verify/membership.hpp"
 
-#include <utility>
-
 namespace kestrel::verify {
 
 using namespace std::chrono_literals;
 
 Membership::Membership(CheckContext& context) : context_(context) { update(); }
 
-Membership::Onset Membership::onset() const {
-  return {std::max(context_.situation.now(), 0ns), context_.situation.clock()};
+Membership::Onset Membership::onset(const PausingClock& clock) const {
+  return {std::max(context_.situation.now(), 0ns), clock.time};
 }
 
 void Membership::on_fault(const record::Fault& fault) {
   if (fault.kind != vehicle::FaultKind::omission) {
     last_fault_ = fault;
     // Without a quorum every node counts as cut off, but this one's own fault is what it will be removed for.
-    if (fault.node != kNoNode && failures_[fault.node].onset.clock == onset().clock)
+    if (fault.node != kNoNode && failures_[fault.node].onset.clock == context_.situation.removal_clock().time)
       failed_ &= ~only(fault.node);
   }
   update();
@@ -27,30 +25,38 @@ void Membership::update() {
   for_each_node(situation.health().failed & ~failed_, [&](NodeId node) {
     // One fault that ends at the instant when another begins, as at a restart with the wrong plan, is no
     // break.
-    if (failures_[node].ended != situation.now()) failures_[node] = {onset(), last_fault_};
+    if (failures_[node].ended != situation.now())
+      failures_[node] = {onset(situation.removal_clock()), last_fault_};
   });
   for_each_node(failed_ & ~situation.health().failed,
                 [&](NodeId node) { failures_[node].ended = situation.now(); });
   failed_ = situation.health().failed;
+  const NodeSet babbling = situation.health().babbling & situation.view();
+  for_each_node(babbling & ~babbling_,
+                [&](NodeId node) { babbles_[node] = onset(situation.removal_clock()); });
+  babbling_ = babbling;
+  for_each_node(context_.vehicle.all_nodes() & ~situation.health().babbling,
+                [&](NodeId node) { babbles_[node].at = kNever; });
 
   const Conditions& conditions = situation.timeline().now();
-  const NodeSet waiting = situation.quorum_lost_at() ? 0 : conditions.correct & ~conditions.in_group;
-  for_each_node(waiting & ~waiting_, [&](NodeId node) { waits_[node] = onset(); });
+  const NodeSet waiting = situation.quorum_lost_at()
+                              ? 0
+                              : conditions.correct & ~conditions.in_group & ~situation.health().leaving;
+  for_each_node(waiting & ~waiting_, [&](NodeId node) { waits_[node] = onset(situation.rejoin_clock()); });
   waiting_ = waiting;
   late_back_ &= waiting;
-  held_up_by_disks_ = situation.restart_lacks_disks() ? waiting : held_up_by_disks_ & waiting;
 
   next_due_ = kNever;
   for_each_node(failed_, [&](NodeId node) { judge_removal(node); });
   for_each_node(waiting_ & ~late_back_, [&](NodeId node) { judge_return(node); });
 }
 
-bool Membership::expired(const Onset& onset, Nanos allowed) {
+bool Membership::expired(const Onset& onset, const PausingClock& clock, Nanos allowed) {
   const Situation& situation = context_.situation;
-  const Nanos left = allowed - (situation.clock() - onset.clock);
+  const Nanos left = allowed - (clock.time - onset.clock);
   if (left < 0ns) return true;
   // While the clock is paused, the next change of situation is soon enough to look again.
-  if (situation.clock_runs()) next_due_ = std::min(next_due_, std::max(situation.now(), 0ns) + left + 1ns);
+  if (clock.runs) next_due_ = std::min(next_due_, std::max(situation.now(), 0ns) + left + 1ns);
   return false;
 }
 
@@ -62,15 +68,15 @@ NodeSet Membership::owing_views() const {
 void Membership::judge_removal(NodeId node) {
   Failure& failure = failures_[node];
   const Nanos allowed = context_.vehicle.bound.removal;
-  if (failure.reported || !expired(failure.onset, allowed)) return;
   const Situation& situation = context_.situation;
-  if (!situation.clock_runs()) return;
+  const PausingClock clock = situation.removal_clock();
+  if (failure.reported || !expired(failure.onset, clock, allowed) || !clock.runs) return;
   const NodeSet slow = owing_views() & counted_by_[node];
   if (slow == 0) return;
   failure.reported = true;
   const Nanos now = situation.now();
   context_.breach(Promise::membership, "removal-time", now - 1ns, [&]() -> CheckContext::Description {
-    const Nanos paused = now - failure.onset.at - (situation.clock() - failure.onset.clock);
+    const Nanos paused = now - failure.onset.at - (clock.time - failure.onset.clock);
     return {
         fmt::format(
             "{} failed at {}, and {} later{} was still in the view of {}", context_.name(node),
@@ -82,28 +88,38 @@ void Membership::judge_removal(NodeId node) {
 }
 
 void Membership::judge_return(NodeId node) {
-  if (!expired(waits_[node], kRejoinTime)) return;
+  if (!expired(waits_[node], context_.situation.rejoin_clock(), kRejoinTime)) return;
   late_back_ |= only(node);
+  context_.situation.on_overdue(node);
   const Nanos due = context_.situation.now() - 1ns;
-  const bool disks = contains(held_up_by_disks_, node);
-  const char* check = disks ? "rejoin-without-disks" : "rejoin-time";
-  context_.breach(Promise::recovery, check, due, [&]() -> CheckContext::Description {
-    return {fmt::format("{} was healthy and had a quorum from {}, but was not a member {} later{}",
-                        context_.name(node), millis(waits_[node].at), millis(due - waits_[node].at),
-                        disks ? "; too few disks could be written for the group to restart" : "")};
+  context_.breach(Promise::recovery, "rejoin-time", due, [&]() -> CheckContext::Description {
+    return {fmt::format("{} was healthy and had a quorum from {}, but was not a member {} later",
+                        context_.name(node), millis(waits_[node].at), millis(due - waits_[node].at))};
   });
 }
 
-void Membership::on_view(Nanos at, NodeSet nodes, NodeSet members) {
-  // A node that is back in the same life has not left after all.
-  for_each_node(nodes, [&](NodeId node) {
-    const auto departure = std::exchange(departures_[node], std::nullopt);
-    if (departure && departure->life == context_.lives[node]) report_exclusion(*departure);
-  });
+void Membership::on_left(NodeId node) {
+  for (NodeSet& members : counted_by_) members &= ~only(node);
+}
+
+void Membership::note_removal(const Onset& onset, bool of_babbler) {
+  Verdict& verdict = context_.verdict;
+  const Nanos took = context_.situation.now() - onset.at;
+  if (!of_babbler) verdict.max_owed_removal = std::max(verdict.max_owed_removal, took);
+  if (took <= verdict.max_removal) return;
+  verdict.max_removal = took;
+  verdict.max_removal_paused = took - (context_.situation.removal_clock().time - onset.clock);
+}
+
+void Membership::on_view(NodeSet nodes, NodeSet members) {
   const NodeSet owing = nodes & owing_views();
-  for_each_node(failed_ & ~members, [&](NodeId removed) {
+  for_each_node((failed_ | context_.situation.health().babbling) & ~members, [&](NodeId removed) {
     if ((owing & counted_by_[removed]) == 0) return;
-    context_.verdict.max_removal = std::max(context_.verdict.max_removal, at - failures_[removed].onset.at);
+    if (contains(failed_, removed)) {
+      note_removal(failures_[removed].onset, false);
+    } else if (babbles_[removed].at != kNever) {
+      note_removal(babbles_[removed], true);
+    }
   });
   for_each_node(context_.vehicle.all_nodes(), [&](NodeId node) {
     counted_by_[node] = contains(members, node) ? counted_by_[node] | nodes : counted_by_[node] & ~nodes;
@@ -118,8 +134,8 @@ NodeSet Membership::beyond_suspicion() const {
 }
 
 void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
-                             const record::HistoryEntry& view) {
-  const NodeSet wronged = beyond_suspicion() & ~view.members();
+                             const record::HistoryEntry& view, NodeSet departing) {
+  const NodeSet wronged = beyond_suspicion() & ~view.members() & ~departing;
   if (wronged == 0) return;
   context_.situation.on_wronged(wronged);
   context_.breach(Promise::membership, "correct-removed", at, [&]() -> CheckContext::Description {
@@ -128,17 +144,9 @@ void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
   });
 }
 
-void Membership::on_excluded(const record::Event& event, bool by_choice) {
+void Membership::on_excluded(const record::Event& event) {
   if (!contains(beyond_suspicion(), event.node)) return;
-  if (by_choice) {
-    departures_[event.node] = event;
-    return;
-  }
   context_.situation.on_wronged(only(event.node));
-  report_exclusion(event);
-}
-
-void Membership::report_exclusion(const record::Event& event) {
   context_.breach(Promise::membership, "correct-excluded", event.at, [&]() -> CheckContext::Description {
     return {fmt::format("{} stopped being a member although it was correct", context_.name(event.node)),
             context_.line(event)};

@@ -14,14 +14,18 @@ class Membership {
   [[nodiscard]] Nanos next_due() const { return next_due_; }
 
   void on_fault(const record::Fault& fault);
+  // It has started again, or reported `excluded`.
+  void on_left(NodeId node);
   // Call these before the situation takes note.
-  void on_view(Nanos at, NodeSet nodes, NodeSet members);
-  void on_new_view(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& view);
-  // `by_choice`: it has been told to leave, and has all its outcomes.
-  void on_excluded(const record::Event& event, bool by_choice);
+  void on_view(NodeSet nodes, NodeSet members);
+  // `departing`: those that were asked to leave, and have all their outcomes.
+  void on_new_view(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& view,
+                   NodeSet departing);
+  // For any node but one that was asked to leave.
+  void on_excluded(const record::Event& event);
 
  private:
-  // When something began, in bus time and by the situation's clock.
+  // When something began, in bus time and by the clock of its promise.
   struct Onset {
     Nanos at{};
     Nanos clock{};
@@ -33,12 +37,12 @@ class Membership {
     Nanos ended = kNever;
   };
 
-  [[nodiscard]] Onset onset() const;
+  [[nodiscard]] Onset onset(const PausingClock& clock) const;
   // Whether more than `allowed` has run off the clock. If not, asks to be woken when it has.
-  bool expired(const Onset& onset, Nanos allowed);
+  bool expired(const Onset& onset, const PausingClock& clock, Nanos allowed);
   void judge_removal(NodeId node);
   void judge_return(NodeId node);
-  void report_exclusion(const record::Event& event);
+  void note_removal(const Onset& onset, bool of_babbler);
   [[nodiscard]] NodeSet owing_views() const;
   [[nodiscard]] NodeSet beyond_suspicion() const;
 
@@ -46,11 +50,11 @@ class Membership {
   NodeSet failed_ = 0;
   NodeSet waiting_ = 0;  // healthy, but not members
   NodeSet late_back_ = 0;
-  NodeSet held_up_by_disks_ = 0;
+  NodeSet babbling_ = 0;  // in the view
   std::array<Failure, kMaxNodes> failures_{};
   std::array<Onset, kMaxNodes> waits_{};
-  std::array<NodeSet, kMaxNodes> counted_by_{};  // the nodes whose own latest view has this one
-  std::array<std::optional<record::Event>, kMaxNodes> departures_;  // exclusions that only leaving explains
+  std::array<Onset, kMaxNodes> babbles_{};
+  std::array<NodeSet, kMaxNodes> counted_by_{};  // the members whose own latest view has this one
   record::Fault last_fault_;
   Nanos next_due_ = kNever;
 };

@@ -22,10 +22,12 @@ void append_merging(std::vector<Stretch>& stretches, const Stretch& next, Nanos 
 Situation::Situation(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
     : vehicle_(vehicle),
       computers_(vehicle.computers()),
+      majority_(std::popcount(computers_) / 2 + 1),
       faults_(vehicle, buses_in_use),
       buses_{BusWindow(vehicle), BusWindow(vehicle)},
       grace_(vehicle.bound.grace()),
-      own_grace_(vehicle.bound.grace()) {
+      own_grace_(vehicle.bound.grace()),
+      removal_grace_(vehicle.bound.grace()) {
   joined_at_.fill(kLongAgo);
   refresh();
 }
@@ -55,7 +57,8 @@ void Situation::on_attempts(std::span<const record::Attempt> attempts) {
 
 void Situation::on_start(NodeId node) {
   faults_.mark_running(node);
-  on_excluded(node);
+  joined_ &= ~only(node);
+  refresh();
 }
 
 void Situation::on_joined(NodeSet nodes) {
@@ -63,17 +66,19 @@ void Situation::on_joined(NodeSet nodes) {
   joined_ |= nodes;
   restarted_ &= ~nodes;
   blank_ &= ~nodes;
-  wronged_ &= ~nodes;
+  put_out_ &= ~nodes;
   refresh();
 }
 
 void Situation::on_excluded(NodeId node) {
+  if (!timeline_.throughout(now_ - vehicle_.bound.grace(), now_).group_stands) put_out_ |= only(node);
   joined_ &= ~only(node);
   refresh();
 }
 
 void Situation::on_new_view(NodeSet members) {
   view_ = members;
+  put_out_ |= ~members;
   refresh();
 }
 
@@ -88,30 +93,52 @@ std::string_view Situation::excess_other_than_omissions() const {
   const int most = vehicle_.bound.crashes;
   if (health_.joining == 0) return "no bus joins all correct nodes";
   if (std::popcount(view_ & ~health_.correct) > most) return "more than f failed nodes in the view";
-  if (std::popcount(computers_ & ~(view_ & ~restarted_ & health_.correct)) > most)
+  if (std::popcount(computers_ & ~(((view_ & ~restarted_) | wronged_) & health_.correct)) > most)
     return "more than f computers out";
   if (health_.babbled != 0 && !vehicle_.hardware.guardian) return "a node babbles without a guardian";
   return {};
 }
 
 // A babbler that no guardian stops takes the place of all the other frames.
-BusSet Situation::jammed_buses() const {
-  BusSet jammed = health_.noisy | (vehicle_.hardware.guardian ? 0 : health_.babbled);
-  for (BusId bus = 0; bus < kBusCount; ++bus) jammed |= buses_[bus].jammed(now_) ? bus_bit(bus) : 0;
-  return jammed;
+BusSet Situation::jammed_buses(bool (BusWindow::*jammed)(Nanos) const) const {
+  BusSet buses = health_.noisy | (vehicle_.hardware.guardian ? 0 : health_.babbled);
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= (buses_[bus].*jammed)(now_) ? bus_bit(bus) : 0;
+  return buses;
 }
 
-bool Situation::has_quorum(NodeSet without) const {
+NodeSet Situation::reaching(int count, NodeSet computers, BusSet jammed) const {
+  NodeSet nodes = 0;
+  for_each_node(vehicle_.all_nodes(), [&](NodeId node) {
+    if (std::popcount(health_.in_reach[jammed][node] & computers) >= count) nodes |= only(node);
+  });
+  return nodes;
+}
+
+bool Situation::has_quorum() const {
   const bool one_missing = (computers_ & ~health_.correct) != 0;
-  return majority(health_.correct & ~without & ~(one_missing ? blank_ : 0), computers_);
+  return majority(health_.correct & ~(one_missing ? blank_ : 0), computers_);
+}
+
+// Reporting `excluded` does not by itself put a computer out: it still has its vote.
+NodeSet Situation::counted() const {
+  const NodeSet out = (view_ != 0 ? ~view_ : 0) | restarted_ | put_out_;
+  return computers_ & (~out | wronged_ | overdue_);
+}
+
+bool Situation::group_stands() const {
+  const NodeSet joined = reaching(majority_, counted(), jammed_buses(&BusWindow::overwhelmed));
+  return majority(health_.correct & counted() & joined, computers_);
 }
 
 // The run starts at time 0.
-Nanos Situation::run_time_since_refresh() const { return std::max(now_, 0ns) - std::max(refreshed_, 0ns); }
+PausingClock Situation::read(const PausingClock& clock) const {
+  return {clock.time + (clock.runs ? std::max(now_, 0ns) - std::max(refreshed_, 0ns) : 0ns), clock.runs};
+}
 
 // Books the time since the last refresh to how things stood then.
 void Situation::account() {
-  clock_ = clock();
+  removal_clock_ = removal_clock();
+  rejoin_clock_ = rejoin_clock();
   const Nanos from = std::max(std::exchange(refreshed_, now_), Nanos{0});
   if (excess_.empty() || now_ <= from) return;
   time_beyond_ += now_ - from;
@@ -126,13 +153,20 @@ void Situation::refresh() {
   account();
   health_ = faults_.health_at(now_);
   quorum_lost_at_ = has_quorum() ? std::nullopt : std::optional(quorum_lost_at_.value_or(now_));
-  wronged_ &= health_.correct;
+  const NodeSet in_group = joined_ & view_;
+  const NodeSet back = in_group & ~timeline_.now().in_group;
+  wronged_ &= health_.correct & ~back;
+  overdue_ &= health_.correct & ~back;
+  const bool stands = group_stands();
+  if (!stands) put_out_ |= ~joined_;
 
   // Booting is no excess.
   const bool booting = now_ <= 0ns;
   const NodeSet faulty = vehicle_.all_nodes() & ~health_.correct;
+  const NodeSet unsupported = faulty | (vehicle_.all_nodes() & ~reaching(majority_, counted(), 0));
   next_change_ = std::min({faults_.next_end(), booting ? 1ns : kNever, grace_.follow(now_, faulty),
-                           own_grace_.follow(now_, quorum_lost_at_ ? health_.disabled : faulty)});
+                           own_grace_.follow(now_, quorum_lost_at_ ? health_.disabled : faulty),
+                           removal_grace_.follow(now_, unsupported)});
   bool good = false;
   bool good_but_for_a_burst = false;
   for (BusId bus = 0; BusWindow & window : buses_) {
@@ -144,21 +178,27 @@ void Situation::refresh() {
   const std::string_view other = excess_other_than_omissions();
   excess_ = booting ? "" : !other.empty() ? other : good ? "" : "more than k omissions on every whole bus";
 
-  const BusSet jammed = jammed_buses();
+  const BusSet jammed = jammed_buses(&BusWindow::jammed);
   const bool outage = jammed != 0 && (jammed | health_.broken) == kBothBuses;
-  const NodeSet members = health_.correct & joined_ & view_;
-  const Conditions conditions{.correct = health_.correct,
-                              .in_group = joined_ & view_,
-                              .unhindered = ~health_.hindered,
-                              .alive = ~health_.crashed,
-                              .unpaused = ~health_.paused,
-                              .established = ~grace_.removable(),
-                              .steady = ~grace_.catching_up(),
-                              .reaching_disks = ~health_.short_of_disks[jammed],
-                              .within_bound = excess_.empty(),
-                              .calm = booting || (other.empty() && good_but_for_a_burst),
-                              .group_stands = majority(members | wronged_, computers_)};
-  clock_runs_ = !outage && !quorum_lost_at_;
+  const NodeSet writable = computers_ & ~health_.bad_disks;
+  const int copies = vehicle_.bound.crashes + 1;
+  const Conditions conditions{
+      .correct = health_.correct,
+      .in_group = in_group,
+      .entitled = in_group | wronged_,
+      .unhindered = ~health_.hindered,
+      .alive = ~health_.crashed,
+      .unpaused = ~health_.paused,
+      .established = ~unsupported & ~removal_grace_.removable(),
+      .steady = ~grace_.catching_up(),
+      .reaching_disks = reaching((std::popcount(computers_) + 1) / 2, writable, jammed),
+      .reaching_copies = reaching(copies, writable, jammed),
+      .within_bound = excess_.empty(),
+      .calm = booting || (other.empty() && good_but_for_a_burst),
+      .group_stands = stands};
+  const bool cannot_restart = (!stands || view_ == 0) && std::popcount(health_.correct & writable) < copies;
+  removal_clock_.runs = !outage && !quorum_lost_at_;
+  rejoin_clock_.runs = removal_clock_.runs && !cannot_restart;
   timeline_.set(now_, conditions);
   timeline_.forget_before(now_ - kRemembered);
 }
@@ -166,7 +206,7 @@ void Situation::refresh() {
 void Situation::end() {
   account();
   Conditions after = timeline_.now();
-  after.in_group = 0;
+  after.in_group = after.entitled = 0;
   timeline_.set(now_ + 1ns, after);
 }
 

@@ -15,6 +15,12 @@ namespace kestrel::verify {
 inline constexpr Nanos kDeadlineRecovery = std::chrono::milliseconds(500);
 inline constexpr Nanos kRejoinTime = std::chrono::milliseconds(200);
 
+// Bus time, less the stretches in which a promise lets it pause.
+struct PausingClock {
+  Nanos time{};
+  bool runs = true;
+};
+
 class Situation {
  public:
   Situation(const vehicle::Vehicle& vehicle, BusSet buses_in_use);
@@ -32,8 +38,13 @@ class Situation {
   void on_joined(NodeSet nodes);
   void on_excluded(NodeId node);
   void on_new_view(NodeSet members);
-  // These are about to leave the group by a breach, which cannot earn it a restart.
+  // These are about to leave the group needlessly, which excuses nothing.
   void on_wronged(NodeSet nodes) { wronged_ |= nodes; }
+  // Its time to rejoin has run out, so its absence is no longer put down to its fault.
+  void on_overdue(NodeId node) {
+    overdue_ |= only(node);
+    next_change_ = now_;
+  }
   // These nodes have delivered a message of the most urgent class on time.
   void on_urgent_delivery(NodeSet nodes, Nanos submitted) {
     if ((nodes & grace_.catching_up()) != 0) [[unlikely]]
@@ -57,26 +68,27 @@ class Situation {
   }
   // Since when there has been no quorum, if there is none.
   [[nodiscard]] std::optional<Nanos> quorum_lost_at() const { return quorum_lost_at_; }
-  // Whether the group has to restart, and its quorum needs a disk that cannot be written.
-  [[nodiscard]] bool restart_lacks_disks() const {
-    return !timeline_.now().group_stands && !has_quorum(health_.bad_disks);
-  }
-  // The clock of removals and rejoins, which pauses in an outage and without a quorum.
-  [[nodiscard]] Nanos clock() const { return clock_ + (clock_runs_ ? run_time_since_refresh() : Nanos{0}); }
-  [[nodiscard]] bool clock_runs() const { return clock_runs_; }
+  [[nodiscard]] PausingClock removal_clock() const { return read(removal_clock_); }
+  [[nodiscard]] PausingClock rejoin_clock() const { return read(rejoin_clock_); }
   [[nodiscard]] Nanos time_beyond_bound() const { return time_beyond_; }
   [[nodiscard]] const std::vector<Stretch>& beyond_bound() const { return beyond_; }
 
  private:
   [[nodiscard]] std::string_view excess_other_than_omissions() const;
-  [[nodiscard]] Nanos run_time_since_refresh() const;
-  [[nodiscard]] BusSet jammed_buses() const;
-  [[nodiscard]] bool has_quorum(NodeSet without = 0) const;
+  [[nodiscard]] PausingClock read(const PausingClock& clock) const;
+  [[nodiscard]] BusSet jammed_buses(bool (BusWindow::*jammed)(Nanos) const) const;
+  // The nodes that reach at least so many of these computers.
+  [[nodiscard]] NodeSet reaching(int count, NodeSet computers, BusSet jammed) const;
+  [[nodiscard]] bool has_quorum() const;
+  // The computers, less those that an injected fault has put out of the view.
+  [[nodiscard]] NodeSet counted() const;
+  [[nodiscard]] bool group_stands() const;
   void account();
   void end_grace(NodeSet nodes, Nanos submitted);
 
   const vehicle::Vehicle& vehicle_;
   NodeSet computers_;
+  int majority_;
   FaultsInForce faults_;
   std::array<BusWindow, kBusCount> buses_;
   Health health_;
@@ -85,16 +97,19 @@ class Situation {
   NodeSet joined_ = 0;
   NodeSet restarted_ = 0;  // and not yet rejoined: a view that names them means their earlier life
   NodeSet blank_ = 0;      // computers that lost their disks and have not rejoined
+  NodeSet put_out_ = 0;    // by a view, or as the group lost its quorum, and not yet rejoined
   NodeSet wronged_ = 0;
+  NodeSet overdue_ = 0;
   Grace grace_;
   Grace own_grace_;
+  Grace removal_grace_;  // also follows a time in reach of no majority that counts
   std::array<Nanos, kMaxNodes> joined_at_{};
   Nanos now_ = kLongAgo;
   Nanos refreshed_ = kLongAgo;
   Nanos next_change_ = kLongAgo;
   std::optional<Nanos> quorum_lost_at_;
-  bool clock_runs_ = true;
-  Nanos clock_{};
+  PausingClock removal_clock_;  // as of the last refresh
+  PausingClock rejoin_clock_;
   Nanos time_beyond_{};
   std::string_view excess_;  // empty while within the bound
   std::vector<Stretch> beyond_;

@@ -78,7 +78,13 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
                       100 * total(verdict.load[1]), tally.omissions);
   if (verdict.max_clock_error != Nanos{0})
     text += fmt::format("  clocks    at most {:.1f} us apart\n", verdict.max_clock_error.count() / 1e3);
-  text += fmt::format("  views     {}; slowest removal {}\n\n", tally.views, millis(verdict.max_removal));
+  text += fmt::format("  views     {}; slowest removal {}", tally.views, millis(verdict.max_removal));
+  if (verdict.max_removal > verdict.max_owed_removal) {
+    text += ", of a babbler, which has no time limit";
+  } else if (verdict.max_removal_paused > Nanos{0}) {
+    text += fmt::format(", {} of it in an outage or without a quorum", millis(verdict.max_removal_paused));
+  }
+  text += "\n\n";
   constexpr std::string_view kRow = "  {:<14} {:>11} {:>11} {:>11} {:>14} {:>11}\n";
   text += fmt::format(kRow, "delivery time", "median", "99%", "worst", "worst in bound", "deadline");
   for (std::size_t index = 0; index < info.vehicle.classes.size(); ++index) {

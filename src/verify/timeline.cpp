@@ -17,12 +17,14 @@ Conditions Timeline::combine(Nanos from, Nanos to) const {
   for (++step; step != steps_.end() && step->since <= to; ++step) {
     held.correct &= step->conditions.correct;
     held.in_group &= step->conditions.in_group;
+    held.entitled &= step->conditions.entitled;
     held.unhindered &= step->conditions.unhindered;
     held.alive &= step->conditions.alive;
     held.unpaused &= step->conditions.unpaused;
     held.established &= step->conditions.established;
     held.steady &= step->conditions.steady;
     held.reaching_disks &= step->conditions.reaching_disks;
+    held.reaching_copies &= step->conditions.reaching_copies;
     held.within_bound &= step->conditions.within_bound;
     held.calm &= step->conditions.calm;
     held.group_stands &= step->conditions.group_stands;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
 
 #include "can/units.hpp"
 
@@ -15,15 +16,17 @@ inline constexpr Nanos kRemembered = std::chrono::seconds(60);
 struct Conditions {
   NodeSet correct = 0;
   NodeSet in_group = 0;              // in the view, past their joining view, and not `excluded`
+  NodeSet entitled = 0;              // in the group, or outside it only by a needless removal
   NodeSet unhindered = ~NodeSet{0};  // not paused or cut off, though perhaps crashed or babbling
   NodeSet alive = ~NodeSet{0};
   NodeSet unpaused = ~NodeSet{0};
-  NodeSet established = ~NodeSet{0};     // not in the grace after a fault, in which they may still be removed
-  NodeSet steady = ~NodeSet{0};          // not in the part of that grace which has no deadlines
-  NodeSet reaching_disks = ~NodeSet{0};  // all but those that cannot reach or write most disks
+  NodeSet established = ~NodeSet{0};      // for 20 ms now, correct and in reach of a majority that counts
+  NodeSet steady = ~NodeSet{0};           // not in the part of the grace after a fault that has no deadlines
+  NodeSet reaching_disks = ~NodeSet{0};   // all but those that cannot reach or write most disks
+  NodeSet reaching_copies = ~NodeSet{0};  // those that reach f+1 disks that can be written
   bool within_bound = true;
   bool calm = true;          // within the bound, or beyond it only by a burst of up to 50 frames
-  bool group_stands = true;  // a majority of the computers are members, or are outside only by a breach
+  bool group_stands = true;  // injected faults have not cost the group its quorum
 
   [[nodiscard]] NodeSet members() const { return correct & in_group; }
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }
@@ -44,6 +47,15 @@ class Timeline {
   [[nodiscard]] Nanos first(Nanos from, Predicate holds) const {
     const auto found = std::ranges::find_if(step_at(from), steps_.end(), holds, &Step::conditions);
     return found == steps_.end() ? kNever : std::max(from, found->since);
+  }
+  // The same, for the start of a stretch of that length. The present state is taken to last.
+  template <class Predicate>
+  [[nodiscard]] Nanos first_lasting(Nanos from, Nanos length, Predicate holds) const {
+    for (Nanos start = first(from, holds); start != kNever; start = first(from, holds)) {
+      from = first(start, std::not_fn(holds));
+      if (from - start >= length) return start;
+    }
+    return kNever;
   }
   // The last instant up to `at` at which the run was beyond the bound.
   [[nodiscard]] Nanos last_beyond(Nanos at) const;

@@ -175,7 +175,7 @@ void Timeliness::settle(record::Position position, const Slot& slot) {
                        millis(slot.deadline - slot.submitted),
                        slot.last_bound_at > slot.deadline ? "; it took " + millis(took) : ""));
   }
-  judge_accept(position, slot);
+  if (slot.accepted_at > slot.first_at + kAcceptTime) slow_accepts_.emplace_back(position, slot);
 
   ClassLatency& latencies = context_.verdict.latency[context_.vehicle.streams[slot.entry.stream].class_index];
   if (judged) ++context_.verdict.tally.judged;
@@ -183,18 +183,33 @@ void Timeliness::settle(record::Position position, const Slot& slot) {
     latencies.add({slot.submitted, slot.last_at - slot.submitted, slot.n, slot.entry.stream});
 }
 
-// Disks that cannot be written are no excuse. Their breach has its own name, so that it hides no other.
-void Timeliness::judge_accept(record::Position position, const Slot& slot) {
-  const Nanos due = slot.first_at + kAcceptTime;
-  if (slot.accepted_at <= due) return;
-  const Conditions conditions = since_submit(slot, due);
+bool Timeliness::judge_accept(record::Position position, const Slot& slot, Nanos before) {
   const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
-  if (!contains(conditions.members(), sender) || !context_.timely(slot.entry.stream, slot.submitted, due))
-    return;
-  const bool disks = !contains(conditions.reaching_disks, sender);
-  breach(disks ? "accept-without-disks" : "accept-time", due, position, slot,
-         fmt::format("was delivered at {} and not accepted within {}{}", millis(slot.first_at),
-                     millis(kAcceptTime), disks ? "; most disks could not be reached or written" : ""));
+  const Nanos stretch = kSyncsToAccept * context_.vehicle.hardware.disk_sync;
+  const Nanos writable = context_.situation.timeline().first_lasting(
+      slot.first_at, stretch, [&](const Conditions& one) { return contains(one.reaching_copies, sender); });
+  const bool put_off = writable > slot.first_at && writable + stretch > slot.first_at + kAcceptTime;
+  const Nanos due = (put_off ? writable : slot.first_at) + kAcceptTime;
+
+  // While it waits for the disks, a message may also end `unknown`. That is judged elsewhere.
+  const Message* message = submits_.find(slot.entry.stream, slot.life, slot.n);
+  const Nanos ended = std::min(slot.accepted_at, message != nullptr ? message->ended : kNever);
+  if (put_off && (ended != kNever ? ended <= due : message == nullptr)) return true;
+  const Nanos until = std::min(due, before);
+  if (!contains(since_submit(slot, until).members(), sender) ||
+      !context_.timely(slot.entry.stream, slot.submitted, until))
+    return true;
+  if (std::max(due, writable + stretch) >= before) return false;
+  breach("accept-time", due, position, slot,
+         fmt::format(
+             "was delivered at {} and not accepted within {}{}", millis(slot.first_at), millis(kAcceptTime),
+             put_off ? fmt::format(" of {}, when f+1 disks could be written again", millis(writable)) : ""));
+  return true;
+}
+
+void Timeliness::settle_slow_accepts(Nanos before) {
+  std::erase_if(slow_accepts_,
+                [&](const auto& slow) { return judge_accept(slow.first, slow.second, before); });
 }
 
 }  // namespace kestrel::verify

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <deque>
+#include <utility>
+#include <vector>
 
 #include "verify/slot.hpp"
 #include "verify/submits.hpp"
@@ -9,6 +11,8 @@
 namespace kestrel::verify {
 
 inline constexpr Nanos kAcceptTime = std::chrono::milliseconds(50);
+// Those 50 ms must hold a stretch of so many syncs in which f+1 disks can be reached and written.
+inline constexpr int kSyncsToAccept = 3;
 
 class Timeliness {
  public:
@@ -22,6 +26,7 @@ class Timeliness {
   // Call once the deadline and the time to accept have both passed, or the run has ended.
   void settle(record::Position position, const Slot& slot);
   void settle_refusals(Nanos before);
+  void settle_slow_accepts(Nanos before);
   // Whether a delivery at `at`, if past its deadline, must say so.
   [[nodiscard]] bool must_flag(NodeId sender, Nanos submitted, Nanos at) const;
 
@@ -35,7 +40,8 @@ class Timeliness {
   void on_flagged(Nanos at, NodeSet members, record::Position position, Slot& slot);
   void report_missing_flag(Nanos at, NodeSet nodes, record::Position position,
                            const record::HistoryEntry& entry, const Slot& slot);
-  void judge_accept(record::Position position, const Slot& slot);
+  // False if it is too early to say.
+  bool judge_accept(record::Position position, const Slot& slot, Nanos before);
   // Whether the run, the stream and the sender gave no excuse until then.
   [[nodiscard]] bool has_deadline(const Slot& slot, Nanos until) const;
   [[nodiscard]] Conditions since_submit(const Slot& slot, Nanos until) const;
@@ -50,6 +56,7 @@ class Timeliness {
   CheckContext& context_;
   Submits& submits_;
   std::deque<Refused> refusals_;
+  std::vector<std::pair<record::Position, Slot>> slow_accepts_;
 };
 
 }  // namespace kestrel::verify

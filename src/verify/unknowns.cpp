@@ -18,8 +18,8 @@ bool Unknowns::judge(const Unknown& unknown) {
   const NodeId sender = unknown.event.node;
   const Nanos told = unknown.event.at;
   if (!contains(timeline.throughout(told, told).reaching_disks, sender)) return true;
-  if (contains(timeline.throughout(unknown.submitted, told).in_group, sender)) {
-    report(unknown, "stayed a member and most disks could be written");
+  if (contains(timeline.throughout(unknown.submitted, told).entitled, sender)) {
+    report(unknown, "stayed a member or was removed needlessly, and most disks could be written");
     return true;
   }
 

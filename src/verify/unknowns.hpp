@@ -15,8 +15,9 @@ class Unknowns {
   void add(const record::Event& event, const Message& message) {
     open_.push_back({event, message.submitted, message.member_since});
   }
-  // A jump is a restart of the group, unless a joiner was merely the first to deliver and the gap closes.
-  void on_jump(record::Position to, Nanos at) { restarts_[to] = at; }
+  // Positions have jumped after a loss of the quorum. That is a restart of the group, unless a joiner was
+  // merely the first to deliver and the gap closes.
+  void on_restart(record::Position to, Nanos at) { restarts_[to] = at; }
   void on_gap_closed(record::Position to) { restarts_.erase(to); }
   // Judges all but those whose senders are still outside.
   void sweep();

@@ -71,8 +71,10 @@ struct Verdict {
   std::array<Finding, kPromiseNames.size()> findings;
   Tally tally;
   std::vector<ClassLatency> latency;  // by class
-  Nanos max_removal{};
-  Nanos max_clock_error{};  // between two nodes that gave a bound
+  Nanos max_removal{};                // of a failed node or a babbler
+  Nanos max_removal_paused{};         // how much of that was in an outage or without a quorum
+  Nanos max_owed_removal{};           // not counting babblers, whose removal has no time limit
+  Nanos max_clock_error{};            // between two nodes that gave a bound
   double share_within_bound = 1;
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good

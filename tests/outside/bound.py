@@ -23,34 +23,55 @@ class Bound:
         self._omissions = {bus: self._lines("omission", bus) for bus in BUSES}
         self._bursts = {bus: list(self._burst_spans(bus)) for bus in BUSES}
 
-        otherwise = self._too_many_faulty()
+        self._babbled = Spans()
         if not self.vehicle.guardian:
-            otherwise |= health.during("babble", "a") | health.during("babble", "b")
+            self._babbled = health.during("babble", "a") | health.during("babble", "b")
         unfit = {
             bus: health.apart[bus].extended(self.vehicle.window_us) | self._sender_faulty(bus)
             for bus in BUSES
         }
         a, b = (unfit[bus] | self._lossy(bus, Spans()) for bus in BUSES)
-        self.beyond = (a & b) | otherwise
+        self._no_good_bus = a & b
         a, b = (unfit[bus] | self._lossy(bus, self._harmless_bursts(bus)) for bus in BUSES)
-        self.beyond_but_for_bursts = (a & b) | otherwise
-        self.unsettled = self.beyond.extended(RECOVERY_US)
-        self.recovering = self.unsettled.extended(RECOVERY_US)
-        self.no_deadline = {
-            name: self.unsettled | self._too_fast(stream).extended(RECOVERY_US)
-            for name, stream in self.vehicle.streams.items()
-        }
+        self._no_good_bus_but_for_bursts = a & b
+        self._over_rate = {name: self._too_fast(stream) for name, stream in self.vehicle.streams.items()}
+        self.out_of_view = {node: self._out_of_view(node) for node in self.vehicle.computers}
+        self.discount(dict.fromkeys(self.vehicle.nodes, Spans()))
 
-        self.jammed = {bus: self._jammed(bus) for bus in BUSES}
+        bursts = {bus: Spans(self._bursts[bus]) for bus in BUSES}
+        self.jammed = {bus: self._swamped(bus) | bursts[bus] for bus in BUSES}
+        self.overwhelmed = {
+            bus: self._swamped(bus) | (bursts[bus] & ~self._harmless_bursts(bus)) for bus in BUSES
+        }
         a, b = self.jammed.values()
         a_broken, b_broken = (health.during("bus_down", bus) | health.during("split", bus) for bus in BUSES)
         self.outage = (a & (b | b_broken)) | (b & a_broken)
         self.stalled = self.outage | health.no_quorum
+        half = (len(self.vehicle.computers) + 1) // 2
+        self.short_of_disks = self.short_of(half, health.bad_disk, self.jammed)
+        self.short_of_copies = self.short_of(self.vehicle.f + 1, health.bad_disk, self.jammed)
 
-    def short_of_disks(self, node: str, t: int) -> bool:
-        """Whether the node cannot reach or write most disks. A jammed bus reaches none."""
-        usable = "".join(bus for bus in BUSES if t not in self.jammed[bus])
-        return t in self.health.short_of_disks[usable][node]
+    def discount(self, wronged: dict[str, Spans]) -> None:
+        """Works the bound out again, without counting these needless absences against it."""
+        otherwise = self._too_many_faulty(wronged) | self._babbled
+        self.beyond = self._no_good_bus | otherwise
+        self.beyond_but_for_bursts = self._no_good_bus_but_for_bursts | otherwise
+        self.unsettled = self.beyond.extended(RECOVERY_US)
+        self.recovering = self.unsettled.extended(RECOVERY_US)
+        self.no_deadline = {
+            name: self.unsettled | spans.extended(RECOVERY_US) for name, spans in self._over_rate.items()
+        }
+
+    def short_of(self, count: int, useless: dict[str, Spans], jammed: dict[str, Spans]) -> dict[str, Spans]:
+        """For each node, while it reaches fewer than so many computers of use. A jammed bus reaches none."""
+        health, computers = self.health, self.vehicle.computers
+
+        def lacks(node: str, computer: str) -> Spans:
+            a, b = (health.parted(node, computer, bus) | jammed[bus] for bus in BUSES)
+            return useless[computer] | health.stopped[computer] | (a & b if node != computer else Spans())
+
+        spare = len(computers) - count
+        return {node: more_than(spare, (lacks(node, c) for c in computers)) for node in self.vehicle.nodes}
 
     def _lines(self, kind: str, bus: str) -> list[Line]:
         return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]
@@ -118,28 +139,30 @@ class Bound:
 
     def _out_of_view(self, node: str) -> Spans:
         """From a crash or a removal until the node has joined. Excluding itself does not put it there."""
-        inside = []
+        crashes = (f["t"] for f in self.health.faults if (f["kind"], f.get("node")) == ("crash", node))
+        removals = (view.t for view in self.history.views if node not in view.members)
+        inside = [(-NEVER, min([NEVER, *crashes, *removals]))]
         for stint in self.history.stints[node]:
             crash = self.history.next_crash(node, stint.times[0])
             inside.append((stint.times[0], min(crash, stint.removal.t if stint.removal else NEVER)))
         return ~Spans(inside)
 
-    def _too_many_faulty(self) -> Spans:
+    def _too_many_faulty(self, wronged: dict[str, Spans]) -> Spans:
         views, f = self.history.views, self.vehicle.f
         ends = [view.t for view in views[1:]] + [NEVER]
         lingering = (
             incorrect & Spans((view.t, end) for view, end in zip(views, ends) if node in view.members)
             for node, incorrect in self.health.incorrect.items()
         )
-        computers = (self._out_of_view(n) | self.health.incorrect[n] for n in self.vehicle.computers)
+        computers = ((out & ~wronged[n]) | self.health.incorrect[n] for n, out in self.out_of_view.items())
         # Nodes install the first view at slightly different times, and are not outside it meanwhile.
         started = min((view.t for view in views), default=NEVER)
         first = [stint.times[0] for stint in self.history.all_stints if stint.got[0].pos == views[0].pos]
         booting = Spans([(-NEVER, max(first, default=started))])
         return more_than(f, lingering) | (more_than(f, computers) & ~booting)
 
-    def _jammed(self, bus: str) -> Spans:
-        """In a burst, or losing over half its frames to noise, aimed errors or an unguarded babbler."""
+    def _swamped(self, bus: str) -> Spans:
+        """Losing over half its frames to noise, aimed errors or an unguarded babbler."""
         noise = [f for f in self.health.faults if f["kind"] == "noise" and on(f, bus)]
         edges = sorted({f[key] for f in noise for key in ("t", "until")})
         jammed = Spans(
@@ -147,7 +170,6 @@ class Bound:
             for start, end in zip(edges, edges[1:])
             if prod(1 - f["frame_error_rate"] for f in noise if f["t"] <= start < f["until"]) < 0.5
         )
-        jammed |= Spans(self._bursts[bus])
         aimed = sorted(fault["t"] for kind in ("flip", "last_bit") for fault in self._lines(kind, bus))
         attempt_us = round(LONGEST_ATTEMPT_BITS * self.vehicle.bit_us)
         jammed |= Spans((t, t + attempt_us) for last, t in zip(aimed, aimed[1:]) if t - last <= attempt_us)

@@ -1,11 +1,33 @@
 """What docs/changes.md promises of a node that leaves, and of one with the wrong plan."""
 
 from bound import Bound
+from health import Health
 from history import History
 from spans import MS, NEVER, Spans
 
 # The docs give "about 40 ms" after the last delivery and "200 ms". These only catch a node that is stuck.
 LEAVE_US = REFUSE_US = 500 * MS
+
+
+def check_leavers(history: History, health: Health) -> None:
+    """It refuses at once, reports `excluded` once, when it has every outcome, and does not rejoin."""
+    for node, leaving in health.leaving.items():
+        for asked, off in leaving.pairs:
+            own = [m for m in history.messages.values() if m.node == node]
+            for m in (m for m in own if asked < m.t <= m.told < off):
+                if (m.outcome, m.told) != ("refuse", m.t):
+                    history.flag("Membership", "leave-refusal", f"{m} is not refused at once")
+            reports = [
+                line for line in history.exclusions if line["node"] == node and asked <= line["t"] < off
+            ]
+            joins = [stint.times[0] for stint in history.stints[node] if stint.times[0] < off]
+            for index, line in enumerate(reports):
+                early = any(m.life == line["life"] and m.t <= line["t"] < m.told for m in own)
+                again = index > 0 and not any(reports[index - 1]["t"] <= t <= line["t"] for t in joins)
+                if early or again:
+                    history.flag("Membership", "leave-excluded", f"{node} at {line['t']}")
+            for t in (t for t in joins if reports and reports[0]["t"] < t):
+                history.flag("Membership", "leave-rejoin", f"{node} at {t}")
 
 
 def check_leaves(history: History, bound: Bound) -> None:

@@ -19,8 +19,6 @@ SAME_CHECK = {
     "needless-unknown": "unknown",
     "correct-excluded": "correct-removed",
     "log-hole": "hole",
-    "accept-without-disks": "accept-time",
-    "rejoin-without-disks": "rejoin-time",
 }
 
 

@@ -8,7 +8,6 @@ from history import History, Line
 from spans import NEVER, Spans, more_than
 
 BUSES = ("a", "b")
-USABLE = ("ab", "a", "b", "")  # the buses that are not jammed
 UNTIL_KILLED = ["pause", "babble", "leave", "wrong_plan"]
 LASTING = UNTIL_KILLED + "link_down bus_off bus_down split noise surge disk_full sync_fail".split()
 
@@ -56,7 +55,7 @@ class Health:
     def __init__(self, history: History) -> None:
         self.history, self.vehicle = history, history.vehicle
         self.faults = lasting_faults(history)
-        self._spans: dict[tuple[str, str], list[tuple[int, int]]] = defaultdict(list)
+        self._spans: dict[tuple[str, ...], list[tuple[int, int]]] = defaultdict(list)
         edges = sorted({0, NEVER, *(fault[key] for fault in self.faults for key in ("t", "until"))})
         coming, active = deque(self.faults), []
         for start, end in zip(edges, edges[1:]):
@@ -73,7 +72,8 @@ class Health:
         self.cut_off = self._each("cut off")
         self.leaving = self._each("leaving")
         self.wrong_plan = self._each("wrong plan")
-        self.short_of_disks = {usable: self._each(f"short of disks on {usable}") for usable in USABLE}
+        self.stopped = self._each("stopped")
+        self.bad_disk = self._each("bad disk")
         self.apart = {bus: Spans(self._spans["apart", bus]) for bus in BUSES}
         self.outside = {
             node: ~Spans((stint.times[0], stint.left) for stint in stints)
@@ -91,6 +91,10 @@ class Health:
 
     def during(self, kind: str, bus: str) -> Spans:
         return Spans((f["t"], f["until"]) for f in self.faults if f["kind"] == kind and on(f, bus))
+
+    def parted(self, node: str, computer: str, bus: str) -> Spans:
+        """While the two share no segment of that bus."""
+        return Spans(self._spans["parted", bus, node, computer])
 
     def too_few_computers(self, lacking: dict[str, Spans]) -> Spans:
         computers = self.vehicle.computers
@@ -138,7 +142,7 @@ class Health:
                 segments = [part for segment in segments for part in (segment & side, segment - side)]
         return segments
 
-    def _states(self, active: list[Line]) -> Iterator[tuple[str, str]]:
+    def _states(self, active: list[Line]) -> Iterator[tuple[str, ...]]:
         def under(*kinds: str, bus: str | None = None) -> set[str]:
             return {f["node"] for f in active if f["kind"] in kinds and (bus is None or on(f, bus))}
 
@@ -157,18 +161,17 @@ class Health:
             "incorrect": stopped | cut_off,
             "failed": under("crash", "wrong_plan", "pause") | cut_off,
             "disabled": stopped | unplugged,
+            "stopped": stopped,
+            "bad disk": under("disk_full", "sync_fail"),
             "paused": under("pause"),
             "babbling": under("babble"),
             "cut off": cut_off,
             "leaving": under("leave"),
             "wrong plan": under("wrong_plan"),
         }
-        writing = answering - under("disk_full", "sync_fail")
-        for usable in USABLE:
-            states[f"short of disks on {usable}"] = {
-                node for node in nodes if 2 * len(writing & within_reach(node, usable)) < len(computers)
-            }
         yield from ((state, node) for state, group in states.items() for node in group)
         for bus in BUSES:
+            for node in nodes:
+                yield from (("parted", bus, node, other) for other in computers - within_reach(node, bus))
             if not any(nodes - states["incorrect"] <= segment for segment in segments[bus]):
                 yield "apart", bus

@@ -25,7 +25,7 @@ class Vehicle:
             tables = {key: toml.get(key, []) + later.get(key, []) for key in ("node", "stream")}
             toml = toml | tables | {"classes": toml["classes"] | later["classes"]}
         bound = {"omissions": 2, "window_ms": 10, "crashes": 2, "removal_ms": 20} | toml.get("bound", {})
-        hardware = {"guardian": True, "clock_ppm": 100} | toml.get("hardware", {})
+        hardware = {"guardian": True, "clock_ppm": 100, "disk_sync_ms": 5} | toml.get("hardware", {})
         self.k, self.f = bound["omissions"], bound["crashes"]
         self.window_us, self.removal_us = round(bound["window_ms"] * MS), round(bound["removal_ms"] * MS)
         # `removal_ms` shortens only the removal time, but lengthens every 20 ms.
@@ -33,6 +33,7 @@ class Vehicle:
         self.has_pulse = hardware.get("time_source") == "pulse"
         self.bit_us = 1e6 / toml.get("bitrate", 1_000_000)
         self.guardian, self.clock_ppm = hardware["guardian"], hardware["clock_ppm"]
+        self.sync_us = round(hardware["disk_sync_ms"] * MS)
         self.retention_us = hardware.get("disk_retention_s", NEVER) * 1000 * MS
         self.nodes = frozenset(node["name"] for node in toml["node"])
         self.unfitted = self.nodes - fitted  # at the first power-on
@@ -123,6 +124,7 @@ class History:
         self.by_stream: dict[str, list[Message]] = {stream: [] for stream in vehicle.streams}
         self.message_at: dict[int, Message] = {}  # filled by matching.py
         self.faults: list[Line] = []
+        self.exclusions: list[Line] = []
         self.findings: list[Finding] = []
         self.end = 0
         self._open: dict[str, Stint] = {}
@@ -204,6 +206,7 @@ class History:
         if line["ev"] == "fault":
             self.faults.append(line)
         elif line["ev"] == "excluded":
+            self.exclusions.append(line)
             if (stint := self._open.pop(line["node"], None)) and stint.life == line["life"]:
                 stint.end, stint.excluded = line["t"], True
         elif line["ev"] == "submit":

@@ -22,6 +22,7 @@ from bound import Bound
 from health import Health
 from history import Finding, History, Line, Vehicle
 from matching import match_positions
+from standing import Standing
 
 ROOT = Path(__file__).resolve().parents[2]
 KESTREL = Path(os.environ.get("KESTREL", ROOT / "build/release/kestrel")).resolve()
@@ -35,18 +36,20 @@ class Verdict:
         match_positions(history)
         health = Health(history)
         self.bound = bound = Bound(health)
+        standing = Standing(bound)
         safety.check_stints(history)
-        safety.check_outcomes(history, bound)
+        safety.check_outcomes(history, standing)
         safety.check_late_flags(history, health)
         safety.check_log(history, log)
-        safety.check_members_deliver(history, health)
+        safety.check_members_deliver(history, standing)
         timeliness.check_outcome_times(history, bound)
         self.slowest_us = timeliness.check_deadlines(history, bound)
         membership.check_removals(history, bound)
-        membership.check_rejoins(history, bound)
+        membership.check_absences(history, standing)
+        changes.check_leavers(history, health)
         changes.check_leaves(history, bound)
         changes.check_wrong_plans(history, bound)
-        safety.check_holes(history, bound, membership.check_correct_nodes_stay(history, bound))
+        safety.check_holes(history, standing)
 
     def broken(self) -> set[str]:
         return {finding.promise for finding in self.findings}

@@ -2,9 +2,9 @@
 
 from bound import Bound
 from history import History, Stint
-from spans import MS, NEVER, Spans
+from spans import NEVER, Spans
+from standing import Standing
 
-REJOIN_US = 200 * MS
 Views = list[tuple[int, frozenset[str]]]
 
 
@@ -40,42 +40,12 @@ def check_removals(history: History, bound: Bound) -> None:
                     break
 
 
-def check_correct_nodes_stay(history: History, bound: Bound) -> dict[str, Spans]:
-    """Returns the stretches that each node spent outside because of a breach."""
-    health, wrongly_outside = bound.health, {}
-    for node, stints in history.stints.items():
-        wrongs = []
-        for stint in stints:
-            t = stint.left
-            # Its own leaving may take the run beyond the bound, so the instant before decides.
-            if t == NEVER or t in health.removable[node] or t - 1 in bound.beyond_but_for_bursts:
-                continue
-            comes_back = any(
-                other.life == stint.life and other.got[0].pos > stint.got[0].pos for other in stints
-            )
-            shuts_down = t == stint.end and t in health.leaving[node] and not comes_back
-            if shuts_down and not history.open_messages(node, stint.times[0], t):
-                continue
-            check = "correct-excluded" if t == stint.end else "correct-removed"
-            history.flag("Membership", check, f"{node} at {t}")
-            wrongs.append((t, health.outside[node].first_outside(t)))
-        wrongly_outside[node] = Spans(wrongs) & ~health.incorrect[node]
-    return wrongly_outside
-
-
-def check_rejoins(history: History, bound: Bound) -> None:
-    health = bound.health
-    for node, outside in health.outside.items():
-        # It was back even if it left again at once, but not if it was removed before it knew of its joining.
-        joins = (stint.times[0] for stint in history.stints[node] if stint.left >= stint.times[0])
-        outside &= ~Spans((t, t + 1) for t in joins)
-        excused = health.incorrect[node] | health.no_quorum
-        waiting = outside & ~excused & Spans([(0, history.end)])
-        for start, end in waiting.pairs:
-            if end > bound.outage.after(start, REJOIN_US):
-                history.flag(
-                    "Recovery", "rejoin-time", f"{node} is healthy at {start} and outside until {end}"
-                )
+def check_absences(history: History, standing: Standing) -> None:
+    for stint in standing.wrong_departures:
+        check = "correct-excluded" if stint.left == stint.end else "correct-removed"
+        history.flag("Membership", check, f"{stint.node} at {stint.left}")
+    for node, start, _, end in standing.late_returns:
+        history.flag("Recovery", "rejoin-time", f"{node} is healthy at {start} and outside until {end}")
 
 
 def slowest_crash_removal(history: History, bound: Bound) -> int:

@@ -1,9 +1,9 @@
 """Agreement, Order, No silent failure and Durability: the promises that hold whatever the timing."""
 
-from bound import Bound
 from health import Health
 from history import Entry, History, Line, Message, Stint
-from spans import NEVER, Spans
+from spans import NEVER
+from standing import Standing
 
 
 def check_stints(history: History) -> None:
@@ -27,23 +27,20 @@ def check_stints(history: History) -> None:
                 )
 
 
-def check_holes(history: History, bound: Bound, wrongly_outside: dict[str, Spans]) -> None:
-    """A group cannot earn itself a restart by excluding correct computers."""
-    health = bound.health
-    lacking = {node: health.absent[node] & ~wrongly_outside[node] for node in history.vehicle.computers}
-    quorum_lost = health.no_quorum | health.too_few_computers(lacking)
+def check_holes(history: History, standing: Standing) -> None:
     for before, after in history.holes():
-        if not quorum_lost.touches(before, after - 1):
+        if not standing.quorum_lost.touches(before, after - 1):
             history.flag("Order", "hole", f"positions jump at {after} although the group kept its quorum")
 
 
-def check_outcomes(history: History, bound: Bound) -> None:
-    promise, health, holes = "No silent failure", bound.health, history.holes()
+def check_outcomes(history: History, standing: Standing) -> None:
+    promise, health = "No silent failure", standing.health
+    restarts = [after for before, after in history.holes() if standing.quorum_lost.touches(before, after - 1)]
 
     def cannot_find_out(message: Message) -> bool:
         """It lost its membership, and never came back, or the log or the group no longer had the answer."""
         outside = health.outside[message.node]
-        if not outside.touches(message.t, message.told):
+        if not (outside & ~standing.wronged[message.node]).touches(message.t, message.told):
             return False
         back = outside.first_outside(message.told)
         if back >= history.next_crash(message.node, message.t):
@@ -53,7 +50,7 @@ def check_outcomes(history: History, bound: Bound) -> None:
         # A sender that is cut off or paused goes on submitting to a group that has already restarted.
         joined = (s.times[0] for s in history.stints[message.node] if s.times[0] <= message.t <= s.end)
         since = next(joined, message.t)
-        return any(since < after <= back for _, after in holes)
+        return any(since < after <= back for after in restarts)
 
     for message in history.messages.values():
         if len(message.outcomes) > 1:
@@ -63,7 +60,8 @@ def check_outcomes(history: History, bound: Bound) -> None:
         elif message.outcome == "refuse" and message.pos is not None:
             history.flag(promise, "refused-but-delivered", f"{message} at position {message.pos}")
         elif message.outcome == "unknown":
-            if not bound.short_of_disks(message.node, message.told) and not cannot_find_out(message):
+            short_of_disks = message.told in standing.bound.short_of_disks[message.node]
+            if not short_of_disks and not cannot_find_out(message):
                 history.flag(promise, "needless-unknown", f"{message}, told at {message.told}")
 
 
@@ -109,8 +107,9 @@ def check_log_holes(history: History, logged: list[int]) -> None:
             skipped = None
 
 
-def check_members_deliver(history: History, health: Health) -> None:
+def check_members_deliver(history: History, standing: Standing) -> None:
     """What a node that is still a correct member at the end has not delivered, it never will."""
+    health = standing.health
 
     def stayed(stint: Stint) -> bool:
         unfit = health.incorrect[stint.node] | health.catching_up[stint.node]
@@ -119,16 +118,17 @@ def check_members_deliver(history: History, health: Health) -> None:
     def had_correct_member(t: int) -> bool:
         """Members that all leave the group without a fault of their own are no excuse."""
         return any(
-            min(stint.left, history.end) not in health.removable[stint.node]
+            not standing.removable(stint.node, min(stint.left, history.end))
             for stint in history.all_stints
             if stint.times[0] <= t < stint.left
         )
 
     accepted = {m.outcomes[0]["pos"]: m for m in history.messages.values() if m.outcome == "accept"}
     for pos, message in accepted.items():
-        if history.agreed.get(pos) != message.entry and (
-            pos in history.agreed or had_correct_member(message.t)
-        ):
+        if history.agreed.get(pos) == message.entry:
+            continue
+        quorum_lost = standing.quorum_lost.touches(message.t, message.told)
+        if pos in history.agreed or not quorum_lost or had_correct_member(message.t):
             history.flag("Durability", "accepted-undelivered", f"{message} at position {pos}")
     for stint in history.all_stints:
         first, last = stint.got[0].pos, stint.got[-1].pos

@@ -8,12 +8,21 @@ from history import History, Message
 from spans import MS, NEVER
 
 ACCEPT_US = 50 * MS
+SYNCS_TO_ACCEPT = 3
 
 
 def flag(bound: Bound, message: Message, check: str, text: str) -> None:
     """Soon after the time allowed for recovery, it is also a failure to recover."""
     for promise in ["Timeliness"] + ["Recovery"] * (message.t in bound.recovering):
         bound.history.flag(promise, check, f"{message} {text}")
+
+
+def accept_due(bound: Bound, sender: str, delivered: int) -> int:
+    """50 ms on, if they hold a stretch of three syncs with f+1 disks. Otherwise 50 ms into the next such."""
+    length = SYNCS_TO_ACCEPT * bound.vehicle.sync_us
+    stretches = ((max(start, delivered), end) for start, end in (~bound.short_of_copies[sender]).pairs)
+    start = next((start for start, end in stretches if end - start >= length), NEVER)
+    return (delivered if start + length <= delivered + ACCEPT_US else start) + ACCEPT_US
 
 
 def check_outcome_times(history: History, bound: Bound) -> None:
@@ -32,9 +41,14 @@ def check_outcome_times(history: History, bound: Bound) -> None:
             if promised(message, min(message.told, due)):
                 flag(bound, message, "refused", f"is refused as {message.outcomes[0]['reason']}")
         if message.pos in history.first_seen:
-            due = history.first_seen[message.pos] + ACCEPT_US
+            delivered = history.first_seen[message.pos]
             accepted = message.told if message.outcome == "accept" else history.end
-            if accepted > due and promised(message, due):
+            if accepted <= delivered + ACCEPT_US:
+                continue
+            due = accept_due(bound, message.node, delivered)
+            # While it waits for the disks, a message may also end `unknown`. That is judged elsewhere.
+            answered = min(accepted, message.told) if due > delivered + ACCEPT_US else accepted
+            if answered > due and promised(message, due):
                 flag(bound, message, "accept-time", f"is not accepted by {due}")
 
 

@@ -5,14 +5,12 @@ from pathlib import Path
 import pytest
 
 AIMED = sorted(path for path in Path(__file__).parents[1].glob("mutants/*/*.toml") if path.stem != "vehicle")
-# With most disks failing, an accept in time would break Durability.
-CANNOT_BE_KEPT = {"failing-disks": {"accept-without-disks"}}
 
 
 @pytest.mark.parametrize("scenario", AIMED, ids=lambda path: path.stem)
 def test_every_promise_holds(run_breaking, scenario):
     files = scenario.with_name("vehicle.toml"), scenario
-    run_breaking(CANNOT_BE_KEPT.get(scenario.stem, set()), *files, "--in-process")
+    run_breaking(set(), *files, "--in-process")
 
 
 def test_a_passive_receiver_gets_back_in_while_disks_are_refilled(kestrel, root, tmp_path):

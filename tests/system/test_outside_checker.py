@@ -268,7 +268,42 @@ def test_an_accepted_message_may_reach_nobody_only_if_no_member_was_correct(stor
     story.restart_group(100.6, 150).write()
     pos = story.outcome("urgent", 100)["pos"]
     story.drop(lambda line: line["ev"] == "deliver" and line["pos"] == pos)
-    expect(story, broken, "accepted-undelivered")
+    expect(story, broken, "accepted-undelivered", "hole")
+
+
+@edge("until", 102.201, 102.2)
+def test_a_restart_excuses_nothing_unless_a_majority_was_apart_at_once(story, until, broken):
+    """Each node is cut off in turn, so each may report `excluded`."""
+    story.releases = {"urgent": [100], "slow": [101]}
+    story.fault("link_down", 102, until, node="a", bus="both")
+    for i, node in enumerate(NODES[1:], 1):
+        story.fault("link_down", 102 + i / 5, 102.1 + i / 5, node=node, bus="both")
+    story.restart_group(104, 150).write().never_deliver("slow", 101, "unknown", 150)
+    pos = story.outcome("urgent", 100)["pos"]
+    story.drop(lambda line: line["ev"] == "deliver" and line["pos"] >= pos)
+    expect(story, broken, "accepted-undelivered", "hole", "needless-unknown")
+
+
+@edge("frames", 51, 50)
+def test_jammed_buses_cost_the_quorum_but_a_burst_of_50_does_not(story, frames, broken):
+    story.burst("a", 101.6, frames).burst("b", 101.6, frames).restart_group(105, 150).write()
+    expect(story, broken, "hole", "correct-excluded")
+
+
+@edge("paused", True, False)
+def test_a_computer_that_was_removed_needlessly_still_counts_for_the_quorum(story, paused, broken):
+    if paused:
+        story.fault("pause", 90, 95, node="a")
+    story.view(100.8, without="a").crash("b", 102).restart_group(110, 150, without="b").write()
+    expect(story, broken, "correct-removed", "correct-excluded", "hole")
+
+
+@edge("paused", True, False)
+def test_a_needless_removal_excuses_no_unknown(story, paused, broken):
+    if paused:
+        story.fault("pause", 990, 991, node="u")
+    story.absence("u", 997).write().never_deliver("urgent", 985, "unknown", 1001)
+    expect(story, broken, "correct-excluded", "needless-unknown")
 
 
 def test_a_loss_past_the_limits_is_still_reported(story):
@@ -331,11 +366,51 @@ def test_catching_up_does_not_put_off_an_accept(story):
     assert story.checks() == {"accept-time"}
 
 
-def test_disks_that_cannot_be_written_do_not_excuse_a_slow_accept(story):
+def accept_at(story, at):
+    """Of the message that is delivered at 600.5 ms."""
+    story.write().outcome("urgent", 600).update(t=round(at * 1000))
+    return story
+
+
+@edge("full", "ab", "a")
+def test_an_accept_waits_only_if_fewer_than_f_plus_one_disks_can_be_written(story, full, broken):
+    for node in full:
+        story.fault("disk_full", 600, 655, node=node)
+    expect(accept_at(story, 660), broken, "accept-time")
+
+
+def test_two_disks_of_four_are_enough_for_an_accept(story):
+    story.vehicle["node"][-1]["role"] = "computer"
     for node in "ab":
         story.fault("disk_full", 600, 655, node=node)
-    story.write().outcome("urgent", 600).update(t=660_000)
-    assert story.checks() == {"accept-time"}
+    assert accept_at(story, 660).checks() == {"accept-time"}
+
+
+@pytest.mark.parametrize(
+    "start, end, broken", [(615.499, 660, 0), (615.5, 660, 1), (0, 635.501, 0), (0, 635.5, 1)]
+)
+def test_three_syncs_at_either_end_of_the_50_ms_are_enough(story, start, end, broken):
+    story.fault("sync_fail", 0, node="a").fault("sync_fail", start, end, node="b")
+    expect(accept_at(story, 670), broken, "accept-time")
+
+
+@pytest.mark.parametrize("again, at, broken", [(714.999, 850, 0), (714.999, 850.001, 1), (715, 850, 1)])
+def test_an_accept_that_was_put_off_follows_50_ms_into_the_next_three_syncs(story, again, at, broken):
+    story.fault("sync_fail", 0, node="a").fault("sync_fail", 600, 700, node="b")
+    expect(accept_at(story.fault("sync_fail", again, 800, node="b"), at), broken, "accept-time")
+
+
+def test_disks_that_are_slow_by_themselves_do_not_put_off_an_accept(story):
+    story.vehicle["hardware"]["disk_sync_ms"] = 30
+    assert accept_at(story, 651).checks() == {"accept-time"}
+
+
+@edge("paused", True, False)
+def test_a_needless_removal_does_not_take_the_run_beyond_the_bound(story, paused, broken):
+    if paused:
+        story.fault("pause", 490, 495, node="a")
+    story.absence("a", 502, back=550).fault("pause", 504, 506, node="b")
+    expect(late_at_600(story), broken, "correct-excluded", "deadline")
 
 
 @pytest.mark.parametrize("at, promises", [(50, {"Timeliness", "Recovery"}), (-450, {"Timeliness"})])
@@ -607,7 +682,91 @@ def test_a_group_that_excludes_itself_has_no_excuse(story):
     assert story.restart_group(110, 150).write().checks() == {"correct-excluded", "hole"}
 
 
+@edge("at", 170, 170.002)
+def test_a_restart_excuses_a_removal_until_a_majority_has_been_back_for_20_ms(story, at, broken):
+    crash_two_computers(story)
+    expect(story.restart_group(112, 150).absence("w", at, back=200).write(), broken, "correct-excluded")
+
+
+@edge("cut", 309, 310)
+def test_a_computer_that_a_fault_put_out_is_not_counted_until_its_200_ms_expire(story, cut, broken):
+    story.crash("a", 100, restart=110).view(105, without="a").fault("pause", cut, cut + 0.5, node="b")
+    story.exclude("w", 325).view(325.01, without="aw").view(350).write()
+    assert story.checks() == {"rejoin-time"} | ({"correct-excluded"} if broken else set())
+
+
+# Leaving
+
+
+def leaver(story):
+    """It is asked at 102 ms, has its last outcome at 105.5 ms, and is switched off at 500 ms."""
+    story.releases["urgent"] = [100]
+    return story.fault("leave", 102, node="u").crash("u", 500).view(501, without="u")
+
+
+@edge("at", 105.5, 105.499)
+def test_a_leaver_reports_excluded_after_its_outcomes_even_if_a_fault_removes_it(story, at, broken):
+    leaver(story).fault("pause", 103, 104, node="u").view(104, without="u").exclude("u", at)
+    expect(story.write(), broken, "leave-excluded")
+
+
+@edge("at", 105.5, 105.499)
+def test_a_view_may_remove_a_leaver_once_it_has_its_outcomes(story, at, broken):
+    expect(leaver(story).view(at, without="u").exclude("u", 106).write(), broken, "correct-removed")
+
+
+def test_a_leaver_reports_excluded_once(story):
+    assert leaver(story).absence("u", 110).exclude("u", 120).write().checks() == {"leave-excluded"}
+
+
+@edge("back", None, 150)
+def test_a_leaver_does_not_rejoin(story, back, broken):
+    expect(leaver(story).absence("u", 110, back).write(), broken, "leave-rejoin")
+
+
+@edge("told", 104, 104.001)
+def test_a_leaver_refuses_at_once(story, told, broken):
+    leaver(story).write()
+    message = {"node": "u", "life": 1, "stream": "urgent", "n": 1}
+    story.vehicle["stream"][0]["period_ms"] = 4
+    story.lines.append({"ev": "submit", "t": 104_000, "data": "ff"} | message)
+    story.lines.append({"ev": "refuse", "t": round(told * 1000), "reason": "not_member"} | message)
+    expect(story, broken, "leave-refusal", "refused")
+
+
+def test_a_leaver_takes_no_new_message(story):
+    leaver(story).releases["urgent"].append(105)
+    assert story.write().checks() == {"leave-refusal"}
+
+
 # Recovery
+
+
+@edge("back", 360, 360.001)
+def test_the_clock_pauses_while_the_group_must_restart_with_too_few_disks(story, back, broken):
+    crash_two_computers(story)
+    story.fault("sync_fail", 0, node="a").fault("sync_fail", 200, 250, node="b")
+    expect(story.restart_group(110, back).write(), broken, "rejoin-time")
+
+
+def test_f_plus_one_disks_are_enough_to_restart_even_if_they_are_no_majority(story):
+    story.vehicle["node"][-1]["role"] = "computer"
+    crash_two_computers(story)
+    story.fault("sync_fail", 0, node="a").fault("sync_fail", 0, node="b")
+    assert story.restart_group(110, 311).write().checks() == {"rejoin-time"}
+
+
+def test_failing_disks_do_not_pause_the_clock_while_most_computers_are_members(story):
+    story.fault("sync_fail", 0, node="a").fault("sync_fail", 0, node="b")
+    story.crash("w", 100, restart=150).view(110, without="w").view(351)
+    assert story.write().checks() == {"rejoin-time"}
+
+
+@edge("dead", "both", "a")
+def test_a_needless_restart_does_not_pause_the_clock(story, dead, broken):
+    story.fault("sync_fail", 0, node="a").fault("sync_fail", 0, node="b")
+    story.fault("bus_down", 107, 108, bus=dead).omissions("b", 107, 108, 109)
+    expect(story.restart_group(110, 400).write(), broken, "hole", "rejoin-time")
 
 
 @edge("back", 350, 350.001)

@@ -185,7 +185,7 @@ def test_the_meter_agrees_after_the_group_restarts_without_a_delivered_message(
     ]
     (tmp_path / "s.toml").write_text(f"duration_s = 0.6\nfault = [{', '.join(faults)}]")
     run = tmp_path / "run"
-    run_breaking({"accept-without-disks"}, tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
+    run_breaking(set(), tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
 
     def flows(*command):
         lines = map(json.loads, kestrel(*command).stdout.splitlines())
@@ -213,7 +213,7 @@ def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
         for n, away in ((1, 300), (2, 20), (3, 20))
     ]
     (tmp_path / "s.toml").write_text(f"duration_s = 1.5\nfault = [{', '.join(faults)}]")
-    run_breaking({"accept-without-disks"}, tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
+    run_breaking(set(), tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
 
     run = tmp_path / "run"
     assert summary(run)["program_failures"] == []

@@ -10,8 +10,6 @@ import pytest
 
 CASES = sorted((Path(__file__).parent.parent / "regressions").iterdir())
 VEHICLES = sorted((Path(__file__).parent.parent.parent / "vehicles").glob("*.toml"))
-# With most disks failing, an accept in time would break Durability.
-CANNOT_BE_KEPT = {"bus-sticks-in-an-intermission": {"accept-without-disks"}}
 
 
 def run(kestrel, out, *arguments):
@@ -22,7 +20,7 @@ def run(kestrel, out, *arguments):
 @pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
 def test_a_run_that_once_broke_a_promise(run_breaking, case):
     files = case / "vehicle.toml", case / "scenario.toml"
-    summary = run_breaking(CANNOT_BE_KEPT.get(case.name, set()), *files, "--in-process")
+    summary = run_breaking(set(), *files, "--in-process")
     assert summary["counters"]["late_wakes"] == 0
 
 

@@ -319,7 +319,7 @@ TEST_F(Durability, MembersThatAllLeaveMustHaveBeenFaultyForAnAcceptedMessageToRe
   view(kAll);
   outcome(message, EventKind::accept, missed);
   wait(1s);
-  EXPECT_THAT(breaches(), ElementsAre("durability/accepted-undelivered"));
+  EXPECT_THAT(breaches(), ElementsAre("durability/accepted-undelivered", "order/hole"));
   faults.push_back(
       {.at = message.at + 1ms, .until = message.at + 2ms, .kind = FaultKind::bus_down, .buses = kBothBuses});
   EXPECT_THAT(breaches(), IsEmpty());
@@ -331,6 +331,67 @@ TEST_F(Order, ComputersThatExcludeThemselvesWithinTheBoundEarnNoHole) {
   next += 1000;
   view(kAll);
   EXPECT_THAT(breaches(), UnorderedElementsAre("membership/correct-excluded", "order/hole"));
+}
+
+// Each computer is cut off in turn, so each may report `excluded`.
+TEST_F(Order, ARestartExcusesNothingUnlessAMajorityWasApartAtOnce) {
+  const record::Event accepted = submit(kRate);
+  const record::Event lost = submit(kAngle);
+  const Position missed = next++;
+  log[missed] = {accepted.data, kRate, 2};
+  for (const NodeId node : {kFcA, kFcB, kFcC, kImu, kSun}) {
+    wait(2ms);
+    fault(FaultKind::link_down, node, kBothBuses, 2ms - 1ns);
+  }
+  wait(3ms);
+  for_each_node(kAll, [&](NodeId node) { excluded(node); });
+  wait(50ms);
+  next += 1000;
+  view(kAll);
+  outcome(accepted, EventKind::accept, missed);
+  outcome(lost, EventKind::unknown);
+  wait(1s);
+  EXPECT_THAT(breaches(),
+              ElementsAre("durability/accepted-undelivered", "no_silent_failure/unknown", "order/hole"));
+  faults.front().until += 2ns;
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Order, BusesThatAreJammedCostTheQuorumButABurstOfFiftyDoesNot) {
+  for (const int frames : {50, 51}) {
+    Story story;
+    story.fault(FaultKind::burst, kNoNode, kBothBuses).frames = frames;
+    story.omissions(kBothBuses, frames);
+    for_each_node(kAll, [&](NodeId node) { story.excluded(node); });
+    story.wait(50ms);
+    story.next += 1000;
+    story.view(kAll);
+    EXPECT_EQ(story.breaches().contains("order/hole"), frames == 50);
+  }
+}
+
+TEST_F(Order, AComputerThatWasRemovedNeedlesslyStillCountsForTheQuorum) {
+  view(kAll & ~only(kFcA));
+  wait(1ms);
+  crash(kFcB);
+  wait(10ms);
+  for (const NodeId node : {kFcA, kFcC, kImu, kSun}) excluded(node);
+  wait(50ms);
+  next += 1000;
+  view(kAll & ~only(kFcB));
+  EXPECT_THAT(breaches(),
+              ElementsAre("membership/correct-excluded", "membership/correct-removed", "order/hole"));
+  faults.insert(faults.begin(), {.at = 90ms, .until = 95ms, .kind = FaultKind::pause, .node = kFcA});
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Durability, TheLogMayDropOnlyWhatIsPastTheRetentionLimit) {
+  retained_from = 6;  // position 5 was submitted 60 ms before the end
+  log.erase(log.begin(), log.find(retained_from));
+  vehicle().hardware.disk_retention = 60ms - 1ns;
+  EXPECT_THAT(breaches(), IsEmpty());
+  vehicle().hardware.disk_retention = 60ms;
+  EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
 }
 
 TEST_F(Agreement, CatchesAMemberThatNeverDeliversTheLastPositionAlthoughNobodyAcceptedIt) {

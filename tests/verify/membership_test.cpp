@@ -121,6 +121,7 @@ TEST_F(Membership, ALostQuorumPausesTheClockWithoutStartingItAgain) {
   wait(30ms);
   EXPECT_THAT(breaches(), IsEmpty());
   EXPECT_EQ(judge().max_removal, 27ms);
+  EXPECT_EQ(judge().max_removal_paused, 7ms);
   delivery(kImu, next - 1).by.at += 1ns;
   EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
 }
@@ -172,29 +173,58 @@ TEST_F(Membership, ANodeThatLeavesMayGoOnlyOnceItsMessagesHaveTheirOutcomes) {
   }
 }
 
-TEST_F(Membership, LeavingExcusesOnlyARefusalAtOnceAndNoTimeOutsideWhileStillRunning) {
+TEST_F(Membership, ALeaverRefusesNewMessagesAtOnce) {
   fault(FaultKind::leave, kImu);
   wait(1ms);
   outcome(submit(kRate), EventKind::refuse);
   wait(1ms);
   EXPECT_THAT(breaches(), IsEmpty());
   events.back().at += 1ns;
-  EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
+  EXPECT_THAT(breaches(), ElementsAre("membership/leave-refusal", "timeliness/refused"));
   events.back().at -= 1ns;
-  excluded(kImu);
-  view(members);
-  wait(201ms);
-  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+  wait(10ms);
+  send(kRate);
+  EXPECT_THAT(breaches(), ElementsAre("membership/leave-refusal"));
 }
 
-TEST_F(Membership, LeavingExcusesAnExclusionOnlyIfTheNodeDoesGo) {
+TEST_F(Membership, ALeaverReportsExcludedOnceAndStaysOut) {
   fault(FaultKind::leave, kImu);
   excluded(kImu);
   view(members);
-  wait(10ms);
+  wait(300ms);
   EXPECT_THAT(breaches(), IsEmpty());
+  excluded(kImu);
+  EXPECT_THAT(breaches(), ElementsAre("membership/leave-excluded"));
+  events.pop_back();
   view(kAll);
-  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
+  EXPECT_THAT(breaches(), ElementsAre("membership/leave-rejoin"));
+}
+
+TEST_F(Membership, ALeaverThatAFaultRemovesStillReportsExcludedOnlyAfterItsOutcomes) {
+  const record::Event message = submit(kRate);
+  wait(1us);
+  fault(FaultKind::leave, kImu);
+  fault(FaultKind::link_down, kImu, kBothBuses, 10ms);
+  view(kAll & ~only(kImu));
+  wait(30ms);
+  outcome(message, EventKind::refuse);
+  excluded(kImu);
+  wait(1ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at -= 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("membership/leave-excluded"));
+}
+
+TEST_F(Membership, AViewMayRemoveALeaverOnceItsMessagesHaveTheirOutcomes) {
+  const record::Event message = submit(kRate);
+  outcome(message, EventKind::accept, order(message), 5ms);
+  wait(2ms);
+  fault(FaultKind::leave, kImu);
+  wait(3ms + 1ns);
+  view(kAll & ~only(kImu));
+  EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at += 2ns;
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-removed"));
 }
 
 TEST_F(Membership, CatchesANodeThatIsSwitchedOffAfterLeavingWithAMessageOpen) {
@@ -343,7 +373,7 @@ TEST_F(Membership, ABurstOnANodesOnlyBusIsNoExcuse) {
   EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
 }
 
-TEST_F(Membership, ARestartOfTheGroupIsNoExcuseOnceTheRunIsWithinTheBound) {
+TEST_F(Membership, ARestartOfTheGroupIsNoExcuseOnceAMajorityHasBeenBackForTwentyMilliseconds) {
   for (const NodeId node : {kFcA, kFcB}) {
     crash(node);
     wait(1ms);
@@ -351,11 +381,59 @@ TEST_F(Membership, ARestartOfTheGroupIsNoExcuseOnceTheRunIsWithinTheBound) {
     wait(1ms);
   }
   wait(30ms);
-  members = kAll;
   view(kAll);
+  wait(20ms - 1us);
   excluded(kSun);
   wait(10ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at += 1ns;
   EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded"));
+}
+
+// The sensor reaches two computers, one of which has restarted and is slow to rejoin.
+TEST_F(Membership, AComputerThatAFaultPutOutIsNotCountedUntilItsTimeToRejoinExpires) {
+  crash(kFcA);
+  view(members);
+  restart(kFcA);
+  wait(199ms);
+  fault(FaultKind::link_down, kFcB, kBothBuses, 500us);
+  wait(20500us);
+  excluded(kSun);
+  wait(1ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+  faults.back().at += 1001us;
+  faults.back().until += 1001us;
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded", "recovery/rejoin-time"));
+}
+
+TEST_F(Membership, ANeedlessRemovalDoesNotTakeTheRunBeyondTheBound) {
+  view(kAll & ~only(kFcA));
+  wait(1ms);
+  fault(FaultKind::pause, kFcB, 0, 5ms);
+  wait(10ms);
+  send(kRate, 3ms, true);
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-removed", "timeliness/deadline"));
+  faults.insert(faults.begin(), {.at = 90ms, .until = 95ms, .kind = FaultKind::pause, .node = kFcA});
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
+TEST_F(Membership, TheSlowestRemovalCountsABabblerButKeepsItApartFromThoseThatAreOwed) {
+  fault(FaultKind::babble, kSun, kBothBuses);
+  wait(30ms);
+  view(kAll & ~only(kSun));
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().max_removal, 30ms);
+  EXPECT_EQ(judge().max_owed_removal, 0ms);
+}
+
+TEST_F(Membership, ANodeThatIsMissingAfterAPowerCycleWasNotRemovedByAnybody) {
+  fault(FaultKind::power_cycle);
+  for (const NodeId node : {kFcA, kFcB, kFcC, kImu}) restart(node);
+  wait(30ms);
+  next += 1000;
+  view(kAll & ~only(kSun));
+  EXPECT_THAT(breaches(), IsEmpty());
+  EXPECT_EQ(judge().max_removal, 0ms);
 }
 
 TEST_F(Recovery, AnOutageIsNotCountedButDoesNotStartTheClockAgain) {
@@ -372,7 +450,7 @@ TEST_F(Recovery, AnOutageIsNotCountedButDoesNotStartTheClockAgain) {
   EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
 }
 
-TEST_F(Recovery, FullDisksAreNoExcuse) {
+TEST_F(Recovery, FullDisksAreNoExcuseWhileMostComputersAreMembers) {
   fault(FaultKind::disk_full, kFcA);
   fault(FaultKind::disk_full, kFcB);
   crash(kSun);
@@ -382,14 +460,37 @@ TEST_F(Recovery, FullDisksAreNoExcuse) {
   EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
 }
 
-TEST_F(Recovery, ADiskThatCannotBeWrittenIsPartOfAQuorumButIsNamed) {
-  fault(FaultKind::sync_fail, kFcA);
+TEST_F(Recovery, TheClockPausesWhileTheGroupMustRestartWithFewerThanFPlusOneDisks) {
   fault(FaultKind::power_cycle);
   for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
-  wait(201ms);
-  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-without-disks"));
-  faults.front().node = kFcC;
+  wait(100ms);
+  fault(FaultKind::sync_fail, kFcA, 0, 50ms);
+  wait(150ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().until -= 1ns;
   EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+}
+
+TEST_F(Recovery, FPlusOneDisksAreEnoughEvenIfTheyAreNoMajority) {
+  vehicle().nodes[kImu].role = "computer";
+  for (const NodeId node : {kFcA, kFcB}) fault(FaultKind::sync_fail, node);
+  fault(FaultKind::power_cycle);
+  for_each_node(kAll, [&](NodeId node) { restart(node); });
+  wait(201ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+}
+
+TEST_F(Recovery, ANeedlessRestartDoesNotPauseTheClock) {
+  for (const NodeId node : {kFcA, kFcB}) fault(FaultKind::sync_fail, node);
+  omissions(kBothBuses, 3);
+  for_each_node(kAll, [&](NodeId node) { excluded(node); });
+  wait(300ms);
+  EXPECT_THAT(breaches(), ElementsAre("recovery/rejoin-time"));
+  faults.push_back({.at = faults.back().at,
+                    .until = faults.back().at + 1ms,
+                    .kind = FaultKind::bus_down,
+                    .buses = kBothBuses});
+  EXPECT_THAT(breaches(), IsEmpty());
 }
 
 TEST_F(Recovery, AnEmptyDiskIsNoPartOfAQuorumWhileAComputerIsMissing) {

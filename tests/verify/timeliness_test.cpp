@@ -135,15 +135,56 @@ TEST_F(Timeliness, ARefusalIsNotExcusedByWhatHappensAfterTheDeadline) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/refused"));
 }
 
-TEST_F(Timeliness, DisksThatCannotBeWrittenExcuseNoAcceptButAreNamed) {
+TEST_F(Timeliness, AnAcceptWaitsOnlyIfFewerThanFPlusOneDisksCanBeWritten) {
   fault(FaultKind::disk_full, kFcA, 0, 60ms);
   const record::Event message = submit(kRate);
   outcome(message, EventKind::accept, order(message), 70ms);
-  wait(100ms);
+  wait(200ms);
   EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time"));
   faults.push_back(faults.back());
   faults.back().node = kFcB;
-  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-without-disks"));
+  EXPECT_THAT(breaches(), IsEmpty());
+  vehicle().nodes[kSun].role = "computer";
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time")) << "two disks of four are enough";
+}
+
+TEST_F(Timeliness, ThreeSyncsAtEitherEndOfTheFiftyMillisecondsAreEnoughForAnAccept) {
+  for (const auto& [from, until] : {std::pair(16ms, 60ms), {0ms, 36ms}}) {
+    for (const Nanos less : {0ns, 1ns}) {
+      Story story;
+      story.wait(10ms);
+      const record::Event message = story.submit(kRate);
+      story.outcome(message, EventKind::accept, story.order(message), 70ms);
+      story.fault(FaultKind::sync_fail, kFcA);
+      story.fault(FaultKind::sync_fail, kFcB, 0, until + less).at += std::max(from - less, 0ns);
+      story.wait(200ms);
+      EXPECT_EQ(story.breaches().contains("timeliness/accept-time"), less == 0ns);
+    }
+  }
+}
+
+TEST_F(Timeliness, AnAcceptThatWasPutOffFollowsWithinFiftyMillisecondsOfTheNextThreeSyncs) {
+  const record::Event message = submit(kRate);
+  outcome(message, EventKind::accept, order(message), 1050ms);
+  fault(FaultKind::sync_fail, kFcA);
+  fault(FaultKind::sync_fail, kFcB, 0, 700ms);
+  wait(715ms - 1ns);
+  fault(FaultKind::sync_fail, kFcB, 0, 285ms + 1ns);
+  wait(1s);
+  EXPECT_THAT(breaches(), IsEmpty());
+  events.back().at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time"));
+  events.back().at -= 1ns;
+  faults.back().at += 1ns;
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time"));
+}
+
+TEST_F(Timeliness, DisksThatAreSlowByThemselvesDoNotPutOffAnAccept) {
+  vehicle().hardware.disk_sync = 30ms;
+  const record::Event message = submit(kRate);
+  outcome(message, EventKind::accept, order(message), 52ms);
+  wait(200ms);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/accept-time"));
 }
 
 TEST_F(Grace, DoesNotPutOffAnAccept) {
@@ -421,6 +462,17 @@ TEST_F(Unknown, ASenderThatWasMerelyExcludedMustAskWhenItIsBack) {
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
   vehicle().hardware.disk_retention = 100ms;
   EXPECT_THAT(breaches(), IsEmpty()) << "the log may have dropped the answer";
+}
+
+TEST_F(Unknown, IsNotAllowedForASenderThatWasRemovedNeedlessly) {
+  const record::Event message = submit(kRate);
+  wait(1ms);
+  excluded(kImu);
+  view(members);
+  outcome(message, EventKind::unknown);
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded", "no_silent_failure/unknown"));
+  faults.push_back({.at = message.at, .until = message.at + 1us, .kind = FaultKind::pause, .node = kImu});
+  EXPECT_THAT(breaches(), IsEmpty());
 }
 
 TEST_F(Unknown, IsAllowedAfterARestartOfTheGroup) {

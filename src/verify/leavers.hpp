@@ -1,0 +1,29 @@
+// A node that is asked to leave refuses new messages at once, reports `excluded` once, after its earlier
+// messages have outcomes, and does not rejoin.
+#pragma once
+
+#include "verify/submits.hpp"
+
+namespace kestrel::verify {
+
+class Leavers {
+ public:
+  Leavers(CheckContext& context, Submits& submits) : context_(context), submits_(submits) {}
+
+  // Call before the situation and the submits take note.
+  void on_fault(const record::Fault& fault);
+  void on_outcome(const record::Event& event, const Message& message);
+  void on_excluded(const record::Event& event);
+  void on_delivery(const record::Delivery& delivery);
+
+  [[nodiscard]] NodeSet leaving() const { return context_.situation.health().leaving; }
+
+ private:
+  CheckContext& context_;
+  Submits& submits_;
+  std::array<Nanos, kMaxNodes> asked_at_{};
+  NodeSet reported_ = 0;  // `excluded`, since they were asked
+  NodeSet left_ = 0;      // so switching them off excuses nothing
+};
+
+}  // namespace kestrel::verify

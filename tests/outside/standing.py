@@ -1,0 +1,86 @@
+"""Which absences are put down to injected faults, and so when the group had really lost its quorum."""
+
+from collections.abc import Iterator
+
+from bound import Bound
+from health import BUSES
+from history import Stint
+from spans import MS, NEVER, Spans, more_than
+
+REJOIN_US = 200 * MS
+
+
+class Standing:
+    """A needless absence excuses nothing, so each one that is found may show another to be needless."""
+
+    def __init__(self, bound: Bound) -> None:
+        self.bound, self.health, self.history = bound, bound.health, bound.history
+        self.vehicle = bound.vehicle
+        self.wrong_departures: list[Stint] = []
+        self.late_returns: list[tuple[str, int, int, int]] = []  # node, healthy from, due, outside until
+        while True:
+            self.wronged = self._absences([(stint.node, stint.left) for stint in self.wrong_departures])
+            overdue = self._absences([(node, due) for node, _, due, _ in self.late_returns])
+            bound.discount(self.wronged)
+            self._find_quorum({node: self.wronged[node] | overdue[node] for node in self.vehicle.computers})
+            departures, returns = list(self._wrong_departures()), list(self._late_returns())
+            if len(departures) <= len(self.wrong_departures) and len(returns) <= len(self.late_returns):
+                return
+            self.wrong_departures, self.late_returns = departures, returns
+
+    def _absences(self, starts: list[tuple[str, int]]) -> dict[str, Spans]:
+        """Each lasts until the node is back, or has a fault of its own."""
+        health, absences = self.health, dict.fromkeys(self.vehicle.nodes, Spans())
+        for node, t in starts:
+            absences[node] |= Spans([(t, (health.outside[node] & ~health.incorrect[node]).first_outside(t))])
+        return absences
+
+    def _find_quorum(self, needless: dict[str, Spans]) -> None:
+        """Reporting `excluded` puts a computer out only if the group has lost its quorum anyway."""
+        health, bound = self.health, self.bound
+        self.quorum_lost = Spans()
+        while True:
+            out = {n: (bound.out_of_view[n] | self._resigned(n)) & ~spans for n, spans in needless.items()}
+            alone = bound.short_of(self.vehicle.majority, out, bound.overwhelmed)
+            lost = health.too_few_computers({n: out[n] | alone[n] | health.incorrect[n] for n in out})
+            if lost.pairs == self.quorum_lost.pairs:
+                break
+            self.quorum_lost = lost
+        self._unsupported = bound.short_of(self.vehicle.majority, out, dict.fromkeys(BUSES, Spans()))
+
+    def _resigned(self, node: str) -> Spans:
+        unjoined = ~Spans((stint.times[0], stint.end) for stint in self.history.stints[node])
+        lately = self.quorum_lost.extended(self.vehicle.grace_us + 1)
+        kept = ~self.quorum_lost
+        return Spans((t if t in lately else kept.first_outside(t), back) for t, back in unjoined.pairs)
+
+    def removable(self, node: str, t: int) -> bool:
+        """Its own leaving may cost it the majority, so the instant before decides."""
+        lately = self._unsupported[node].touches(t - self.vehicle.grace_us - 1, t - 1)
+        return lately or t in self.health.removable[node]
+
+    def _wrong_departures(self) -> Iterator[Stint]:
+        for stint in self.history.all_stints:
+            node, t = stint.node, stint.left
+            if t == NEVER or self.removable(node, t) or t - 1 in self.bound.beyond_but_for_bursts:
+                continue
+            # changes.py judges the `excluded` of a node that was asked to leave.
+            if t in self.health.leaving[node]:
+                if t == stint.end or not self.history.open_messages(node, stint.times[0], t):
+                    continue
+            yield stint
+
+    def _late_returns(self) -> Iterator[tuple[str, int, int, int]]:
+        history, health, computers = self.history, self.health, self.vehicle.computers
+        unwritable = (health.incorrect[node] | health.bad_disk[node] for node in computers)
+        few_disks = more_than(len(computers) - self.vehicle.f - 1, unwritable)
+        booting = Spans([(0, min((view.t for view in history.views), default=NEVER))])
+        paused = self.bound.outage | ((self.quorum_lost | booting) & few_disks)
+        for node, outside in health.outside.items():
+            # It was back even if it left again at once, but not if it was removed before it knew of it.
+            joins = (stint.times[0] for stint in history.stints[node] if stint.left >= stint.times[0])
+            outside &= ~Spans((t, t + 1) for t in joins)
+            excused = health.incorrect[node] | health.no_quorum | health.leaving[node]
+            for start, end in (outside & ~excused & Spans([(0, history.end)])).pairs:
+                if end > (due := paused.after(start, REJOIN_US)):
+                    yield node, start, due, end
