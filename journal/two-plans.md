@@ -24,3 +24,15 @@ On six nodes, over 12 seeds, a rejoin after a cut, a pause or a crashed quorum t
 
 **Wrong guess.** A greeting that never reaches the bus was first taken for a starved one, which is no reason to blame the plan. But a
 guardian with the old tables stops it too. A frame of lower priority that passes the waiting greeting tells the two apart.
+
+## A verdict from silence
+
+**Problem.** A node blamed its plan after 200 ms of rounds without a snapshot. With 2,000 streams at 125 kbit/s a snapshot is a
+hundred frames, and on a full bus four sound computers were reported as built from another file.
+
+| option | |
+| --- | --- |
+| Wait longer, or not while the bus is full. | Any time can be exceeded. |
+| Blame frames that the plan does not have. | A plan that differs in a name has the same frames. |
+| Announce the fingerprint regularly. | Costs every vehicle bus time. |
+| **The leader rebuffs a foreign greeting.** | No frame unless two plans meet. A greeting that the old guardian stops is evidence by itself. |

@@ -35,5 +35,33 @@ TEST_F(Greeter, DoesNotBlameItsPlanWhereItHearsDataButNoRounds) {
   EXPECT_EQ(refusals_after_hearing(0x200, Kind::data), 0);
 }
 
+// Its greetings go out, as a full bus or a busy leader may leave them unanswered.
+class Unanswered : public Greeter {
+ protected:
+  void hear(const can::Frame& frame, const IdUse& use) {
+    node.context.now += 1ms;
+    check.on_frame(use, {node.context.now, node.context.now, frame, can::EventKind::received, 0});
+  }
+  void hear_rebuff(bool again) {
+    const Ask fields{Ask::For::cell, 0x123, 15, again};
+    hear({static_cast<std::uint32_t>(low_bits(encode(fields), kFieldBits)) << kSaltBits, true, true}, {});
+  }
+
+  PlanCheck check{node.context, node.tip, node.transmitter};
+};
+
+TEST_F(Unanswered, DoesNotBlameItsPlanHoweverLongAGroupWorks) {
+  for (int round = 0; round < 5000; ++round) hear({0x10, false, false, 2, bytes_of(round)}, {Kind::commit});
+  EXPECT_EQ(node.plans_refused, 0);
+}
+
+TEST_F(Unanswered, BlamesItsPlanAfterTwoDifferentRebuffs) {
+  hear_rebuff(false);
+  hear_rebuff(false);
+  EXPECT_EQ(node.plans_refused, 0);
+  hear_rebuff(true);
+  EXPECT_EQ(node.plans_refused, 1);
+}
+
 }  // namespace
 }  // namespace kestrel::protocol::core

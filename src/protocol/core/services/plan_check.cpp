@@ -1,7 +1,5 @@
 #include "protocol/core/services/plan_check.hpp"
 
-#include "protocol/core/codec/round_frames.hpp"
-
 namespace kestrel::protocol::core {
 
 void PlanCheck::on_alike(int seat) {
@@ -21,7 +19,7 @@ void PlanCheck::on_alike(int seat) {
 void PlanCheck::on_hello(Seat seat, const Hello& hello) {
   on_alike(seat);
   if (!hello.sure || seat == context_.seat) return;
-  busy_since_ = kNever;
+  refused_at_ = kNever;
   told_at_ = context_.now;
   widen();
 }
@@ -37,35 +35,61 @@ void PlanCheck::lapse(Nanos last_jam) {
     transmitter_.confine(Scope::greetings);
 }
 
+// It has a greeting's shape, but asks for nothing.
+can::Frame PlanCheck::rebuff(bool again) const {
+  const Ask fields{Ask::For::cell, static_cast<std::uint16_t>(context_.plan.fingerprint & Ask::kNoTip),
+                   kGroup, again};
+  return make_frame(context_.plan,
+                    {Kind::slow_ask, 0, static_cast<std::uint32_t>(encode(fields)), true, true});
+}
+
 // Another plan gives a greeting another 11-bit identifier, but the rest of it is laid out alike.
 void PlanCheck::on_greeting(const IdUse& use, const can::Frame& frame) {
   if (is_ours(use, frame) && Ask::read(context_.plan, header_of(use, frame), frame)) {
-    starved_since_ = kNever;
+    barred_since_ = kNever;
     return;
   }
-  const int asker = decode<Ask>(header_of({Kind::slow_ask, 0, 0, true}, frame).fields).asker;
-  if (asker > 0 && asker <= context_.plan.seats()) unlike_ |= seat_bit(static_cast<Seat>(asker - 1));
+  if (frame == rebuff(false) || frame == rebuff(true)) return;
+  const auto foreign = decode<Ask>(header_of({Kind::slow_ask, 0, 0, true}, frame).fields);
+  if (foreign.asker == kGroup) return on_rebuff(foreign);
+  if (foreign.asker > 0 && foreign.asker <= context_.plan.seats())
+    unlike_ |= seat_bit(static_cast<Seat>(foreign.asker - 1));
+
+  const bool leads_a_group = context_.seat == tip_.leader && context_.now < data_until_;
+  if (!leads_a_group || context_.now < next_rebuff_) return;
+  next_rebuff_ = context_.now + context_.timing.exclusion / 2;
+  transmitter_.want({Kind::unused}, rebuff(again_ = !again_), {.expires = next_rebuff_});
+}
+
+// One frame could be an accident, and its repeats a babbler's.
+void PlanCheck::on_rebuff(const Ask& rebuff) {
+  const std::optional<Ask> last = std::exchange(last_rebuff_, rebuff);
+  const bool confirms = last && last->subject == rebuff.subject && last->again != rebuff.again;
+  if (confirms && transmitter_.scope() != Scope::all) refuse();
 }
 
 void PlanCheck::look_at(const IdUse& use, const can::Event& event) {
-  const can::Frame& frame = event.frame;
-  if (transmitter_.greeting_barred(event)) starved_since_ = kNever;
-  // Only a group that ends rounds sends these, and a babbler only repeats itself. Data and life-signs also
-  // come from members on the small side of a cut, where no computer could answer.
-  const bool of_a_group =
-      !is_ours(use, frame) || use.kind == Kind::accept || use.kind == Kind::commit || use.kind == Kind::vote;
-  if (!of_a_group || std::exchange(last_, frame) == frame) return;
   const Timing& timing = context_.timing;
   const Nanos now = context_.now;
-  busy_since_ = now - std::exchange(last_at_, now) > timing.exclusion / 2 ? now : std::min(busy_since_, now);
-  // Nobody sends a snapshot unless asked, so a full bus may be why none comes.
-  if (transmitter_.greets()) starved_since_ = std::min(starved_since_, now);
-  if (starved_since_ < now - timing.exclusion) busy_since_ = now;
-  if (now - busy_since_ < 4 * timing.exclusion) return;
+  // It goes on greeting now and then, since the others may yet get its plan.
+  if (refused_at_ != kNever) {
+    const Nanos phase = (now - refused_at_) % timing.exclusion;
+    if (phase > timing.retry) transmitter_.hush_until(now - phase + timing.exclusion);
+  }
+  // No leader can answer a greeting that the node's own guardian stops, which its own plan's tables never do.
+  if (now - barred_at_ > timing.exclusion) barred_since_ = kNever;
+  if (!context_.stale() && transmitter_.greeting_barred(event)) {
+    barred_at_ = now;
+    barred_since_ = std::min(barred_since_, now);
+  }
+  const bool of_a_group = !is_ours(use, event.frame) || use.kind == Kind::accept ||
+                          use.kind == Kind::commit || use.kind == Kind::vote;
+  if (of_a_group && barred_since_ <= now - 4 * timing.exclusion) refuse();
+}
+
+void PlanCheck::refuse() {
+  refused_at_ = std::min(refused_at_, context_.now);
   if (!std::exchange(reported_, true)) context_.ports.listener.on_wrong_plan();
-  // It goes on greeting now and then, in case it is mistaken.
-  const Nanos phase = (now - busy_since_) % timing.exclusion;
-  if (phase > timing.retry) transmitter_.hush_until(now - phase + timing.exclusion);
 }
 
 }  // namespace kestrel::protocol::core

@@ -4,9 +4,14 @@
 // group has another plan. It is sure while it is a member, and for the exclusion time after it has followed a
 // round, taken a snapshot, or heard a majority of computers with its plan. A computer also says hello on the
 // word of one that is sure. Until its first snapshot, whose hash covers the whole fingerprint, that is all.
+//
+// Silence proves nothing, since a full bus can keep a snapshot away for any time. So a leader *rebuffs*
+// another plan's greeting, and a node blames its plan only for that, or for a guardian that stops its
+// greetings.
 #pragma once
 
 #include "protocol/core/codec/group_frames.hpp"
+#include "protocol/core/codec/round_frames.hpp"
 #include "protocol/core/policy/transmitter.hpp"
 
 namespace kestrel::protocol::core {
@@ -21,7 +26,8 @@ class PlanCheck {
   // It has followed a round, or taken a snapshot.
   void on_group() {
     unlike_ = 0;
-    busy_since_ = kNever;
+    barred_since_ = refused_at_ = kNever;
+    last_rebuff_.reset();
     sure_at_ = context_.now;
     data_until_ = context_.now + context_.timing.gather;
     transmitter_.confine(Scope::all);
@@ -29,8 +35,8 @@ class PlanCheck {
   // A computer with the same plan has spoken.
   void on_alike(int seat);
   void on_hello(Seat seat, const Hello& hello);
-  // Faults may be why no snapshot comes, as when the node's own frames fail where it hears the group.
-  void on_error() { busy_since_ = kNever; }
+  // Faults may be why its greeting does not go.
+  void on_error() { barred_since_ = kNever; }
   void on_frame(const IdUse& use, const can::Event& event) {
     if (is_greeting(event.frame)) on_greeting(use, event.frame);
     if (transmitter_.scope() != Scope::all && event.kind == can::EventKind::received) look_at(use, event);
@@ -50,24 +56,32 @@ class PlanCheck {
   [[nodiscard]] bool may_found() const { return transmitter_.scope() >= Scope::hellos; }
 
  private:
+  static constexpr std::uint8_t kGroup = 15;  // a rebuff's `asker`
+  static_assert(kGroup > kMaxSeats);
+
   void widen();
   void lapse(Nanos last_jam);
   void on_greeting(const IdUse& use, const can::Frame& frame);
+  void on_rebuff(const Ask& rebuff);
   void look_at(const IdUse& use, const can::Event& event);
+  void refuse();
+  [[nodiscard]] can::Frame rebuff(bool again) const;
 
   Context& context_;
   const Tip& tip_;
   Transmitter& transmitter_;
-  can::Frame last_{};
-  Nanos last_at_ = kLongAgo;
   Nanos sure_at_ = kLongAgo;
   Nanos data_until_ = kLongAgo;
   Nanos told_at_ = kLongAgo;  // by a computer that was sure
   Nanos alike_since_ = kLongAgo;
-  Nanos busy_since_ = kNever;  // a group has been at work without a break, and has sent no snapshot that fits
-  Nanos starved_since_ = kNever;  // its greeting has been waiting for a bus
+  Nanos barred_since_ = kNever;  // without a break
+  Nanos barred_at_ = kLongAgo;
+  Nanos refused_at_ = kNever;
+  Nanos next_rebuff_ = kLongAgo;
+  std::optional<Ask> last_rebuff_;  // from another plan
   SeatSet alike_ = 0;
   SeatSet unlike_ = 0;
+  bool again_ = false;
   bool reported_ = false;
 };
 
