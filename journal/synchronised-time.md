@@ -89,3 +89,20 @@ the controller sent it twice; a more urgent frame of the source's followed direc
 
 The `late` flag had a small error of the same family. It compared vehicle time with a deadline in true time, and a slow crystal
 hid 11 µs of lateness in a 500 ms deadline (seed 1026786). Each class now takes off what a crystal can lose in its deadline.
+
+## Long absences
+
+**Problem.** A node with a fast crystal came back from ten minutes away (at 1,000 ppm) about a second ahead. Its clock stood
+still for that second, and it flagged everything late. The end of the hold was timed on its own crystal, so it then claimed
+297 µs while 1,037 µs out.
+
+| option | |
+| --- | --- |
+| End the hold by the source's time. | Makes the bound true, but the application's timers still stop. Kept as the backstop. |
+| Step back. | Applications are promised a time that never does. |
+| Slew. | No bound can be given until the slew ends, which takes longer than the hold. |
+| **A lapsed clock runs at the slowest rate that the source can have.** | Every correction is forwards. A successor whose own clock has lapsed starts from the fastest, or it would hold everyone else's. |
+
+Of twelve absences of 30 s (pause, cut and crash; of listeners, the source or the quorum), six failed before and none does now.
+A battery clock that was last set from a lapsed time has lost the top of its range. A founder with one can still hold the others'
+clocks, which give no bound meanwhile.

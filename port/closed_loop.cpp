@@ -72,6 +72,7 @@ int kestrel::run(node::Application& application) {
   const firmware::Boot boot{.now = port::take_call().now,
                             .entropy = power_on.entropy(),
                             .battery_offset = power_on.battery_offset(),
+                            .battery_set_at = power_on.battery_set_at(),
                             .store = &disk,
                             .self = port::node_id};
   return firmware::fly<protocol::core::Computer>(board, boot, application, plan::kPlan, plan::kVehicle,

@@ -28,7 +28,8 @@ extern "C" std::size_t power_on(Call* call, NodeId self, std::byte* memory, std:
                               kHasDisk ? &disk : nullptr,
                               call->pulsed() ? &board : nullptr,
                               call->entropy(),
-                              call->battery_offset()};
+                              call->battery_offset(),
+                              call->battery_set_at()};
   stack.emplace(plan::kPlan, self, ports, arena);
   return arena.fits() ? arena.used() : 0;
 }

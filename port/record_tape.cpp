@@ -27,8 +27,9 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
       : vehicle_(vehicle), deployment_(deployment), ports_(ports) {
     Store* store = ports.store != nullptr ? this : nullptr;
     stack_ = deployment.make_stack(node, {*this, *this, store, ports.pulse != nullptr ? &pulse_ : nullptr,
-                                          ports.entropy, ports.battery_offset});
+                                          ports.entropy, ports.battery_offset, ports.battery_set_at});
     print({.event = {.at = ports.battery_offset.value_or(kNever),
+                     .started = ports.battery_set_at,
                      .frame = {.data = std::bit_cast<can::Bytes>(ports.entropy)}},
            .serial = ports.pulse != nullptr ? 1U : 0U},
           "power_on");

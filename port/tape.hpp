@@ -19,10 +19,12 @@ struct Call {
   std::uint8_t long_parts = 0;  // of a long submit, in eights of bytes
 
   [[nodiscard]] std::uint64_t entropy() const { return std::bit_cast<std::uint64_t>(event.frame.data); }
-  // At power-on, the event's time is the battery clock's offset, and `serial` is 1 with a pulse line.
+  // At power-on, the event's time is the battery clock's offset and its start when that clock was set.
+  // `serial` is 1 with a pulse line.
   [[nodiscard]] std::optional<Nanos> battery_offset() const {
     return event.at == kNever ? std::nullopt : std::optional(event.at);
   }
+  [[nodiscard]] Nanos battery_set_at() const { return event.started; }
   [[nodiscard]] bool pulsed() const { return serial != 0; }
 };
 static_assert(sizeof(Call) == 64);

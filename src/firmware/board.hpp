@@ -18,6 +18,7 @@ struct Boot {
   Nanos now{};
   std::uint64_t entropy = 0;  // different at every start
   std::optional<Nanos> battery_offset{};
+  Nanos battery_set_at = kNever;
   protocol::Store* store = nullptr;        // on a computer
   const protocol::Pulse* pulse = nullptr;  // with time_source = "pulse"
   std::uint32_t life = 1;

@@ -92,7 +92,8 @@ bool fly(Board& board, const Boot& boot, node::Application& application, const p
   protocol::core::Arena arena(memory);
   Runner runner(boot, vehicle, application, arena);
   Stack stack(plan, boot.self,
-              {board.controllers(), runner, boot.store, boot.pulse, boot.entropy, boot.battery_offset},
+              {board.controllers(), runner, boot.store, boot.pulse, boot.entropy, boot.battery_offset,
+               boot.battery_set_at},
               arena);
   if (arena.fits()) runner.run(board, stack);
   return arena.fits();

@@ -140,8 +140,10 @@ void Software::start(const Turn& turn) {
   const std::uint64_t entropy = vehicle::Random(setup_.seed, kEntropyDraw + node_, life_).next();
   const bool pulsed = vehicle().hardware.time_source == vehicle::TimeSource::pulse;
   protocol::Ports ports{*this, *this, disk_.get(), pulsed ? this : nullptr, entropy};
-  if (turn.battery.set_at != kNever)
-    ports.battery_offset = turn.battery.time - clock_.local(turn.battery.set_at);
+  if (turn.battery.set_at != kNever) {
+    ports.battery_set_at = clock_.local(turn.battery.set_at);
+    ports.battery_offset = turn.battery.time - ports.battery_set_at;
+  }
   if (turn.wrong_plan) wrong_deployment_ = deploy::deploy(revised(vehicle()), setup_.protocol);
   stack_ = (wrong_deployment_ ? *wrong_deployment_ : deployment_).make_stack(node_, ports);
   if (!pulsed && stack_->has_clock()) {

@@ -139,6 +139,7 @@ struct Ports {
   // Vehicle time by a battery clock, less the node's own clock. The host keeps that clock set from
   // Stack::vehicle_time, so that time goes on after a power cycle.
   std::optional<Nanos> battery_offset{};
+  Nanos battery_set_at = kNever;  // on the node's own clock, if the host knows. It has drifted since.
 };
 
 struct VehicleTime {

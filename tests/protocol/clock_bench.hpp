@@ -151,6 +151,11 @@ class ClockBench {
   void run(Nanos time) {
     for (const Nanos end = now + time; now < end;) step();
   }
+  // Time passes with nothing on the buses.
+  void skip(Nanos time) {
+    now += time;
+    each([&](ClockNode& node) { node.context.now = local(node.context.self, now); });
+  }
   void forget() {
     spread = {};
     bits = {};

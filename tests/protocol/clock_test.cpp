@@ -211,6 +211,56 @@ TEST_P(Clocks, RecoverFromALongOutageWithOrWithoutTheirSource) {
   most_apart = bench.plan.timing.clock_error;
 }
 
+// Crystals are fast or slow by the seed, so nodes come back both ahead of the source and behind it.
+class LongAbsence : public Clocks {
+ protected:
+  void expect_all_run_with_a_bound() {
+    for (NodeId node = 0; node < kClockNodes; ++node) {
+      EXPECT_NE(bench[node].time().error, kNever) << int{node};
+      EXPECT_LT(std::chrono::abs(bench[node].time().now - bench[0].time().now), most_apart) << int{node};
+    }
+  }
+  void SetUp() override {
+    most_apart = bench.plan.timing.clock_error;
+    bench.run(a_while());
+  }
+
+  const Nanos absence = std::array<Nanos, 4>{1min, 25min, 24h, 24h * 300}[GetParam() % 4];
+};
+
+TEST_P(LongAbsence, HoldsNoClockStillWhenTheSourceGoesOn) {
+  bench.skip(absence);
+  bench.run(15ms);
+  expect_all_run_with_a_bound();
+}
+
+TEST_P(LongAbsence, HoldsNoClockStillWhenAnotherComputerTakesOver) {
+  bench.skip(absence);
+  bench.tip.leader = 2;
+  bench.run(70ms);
+  expect_all_run_with_a_bound();
+}
+
+TEST_P(LongAbsence, HoldsNoClockStillInANewEra) {
+  bench.skip(absence);
+  bench.found(3);
+  bench.run(20ms);
+  expect_all_run_with_a_bound();
+}
+
+TEST_P(LongAbsence, HoldsNoClockStillWhenALeaderComesBackAndGetsNoReading) {
+  bench[1].buses = 0;
+  bench.skip(absence);
+  bench.run(15ms);
+  bench[1].buses = kBothBuses;
+  bench.tip.leader = 1;
+  bench.gets = [&](NodeId node, can::Frame& frame) {
+    return node != 1 || bench.plan.ids[frame.base_id()].owner == 1 || bench.kind_of(frame) != Kind::time;
+  };
+  bench.run(110ms);
+  expect_all_run_with_a_bound();
+}
+
 TEST_P(Clocks, IgnoreReplayedAndCorruptFrames) {
   bench.gets = [&](NodeId /*node*/, can::Frame& frame) {
     if (bench.kind_of(frame) == Kind::time && bench.random.chance(0.02))
@@ -277,6 +327,7 @@ TEST_P(Clocks, GoOnInANewEraAndAfterAPowerCycle) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Clocks, testing::Range(0, 200));
+INSTANTIATE_TEST_SUITE_P(Seeds, LongAbsence, testing::Range(0, 40));
 
 }  // namespace
 }  // namespace kestrel::protocol::core

@@ -87,3 +87,36 @@ def test_time_counts_from_the_first_view_although_a_lone_computer_hears_no_vote(
     kestrel("run", tmp_path / "vehicle.toml", "--duration", 0.1, "--in-process", "--out", tmp_path / "run")
     events = map(json.loads, kestrel("history", tmp_path / "run").stdout.splitlines())
     assert [event["t"] for event in events if event["ev"] == "submit"] == [pytest.approx(50_000, abs=100)]
+
+
+ABSENCES = {
+    "pause": '{{kind = "pause", node = "{}", at_ms = 200, for_ms = 30_000}}',
+    "cut": '{{kind = "link_down", node = "{}", bus = "both", at_ms = 200, for_ms = 30_000}}',
+    "crash": '{{kind = "crash", node = "{}", at_ms = 200, restart_after_ms = 30_000}}',
+}
+
+
+# At 1,000 ppm, half a minute puts two crystals up to 60 ms apart. The listeners' differ in sign.
+@pytest.mark.parametrize("absent", ["de", "a", "ab"], ids=["listeners", "source", "quorum"])
+@pytest.mark.parametrize("absence, source", [*((absence, "bus") for absence in ABSENCES), ("pause", "pulse")])
+def test_nodes_come_back_from_a_long_absence_with_a_running_clock(
+    kestrel, root, tmp_path, absent, absence, source
+):
+    text = (
+        (root / "tests/cases/long-absence/vehicle.toml")
+        .read_text()
+        .replace("period_ms = 50", "period_ms = 5")
+    )
+    (tmp_path / "vehicle.toml").write_text(text.replace("clock_ppm", f'time_source = "{source}", clock_ppm'))
+    faults = ", ".join(ABSENCES[absence].format(node) for node in absent)
+    (tmp_path / "scenario.toml").write_text(f"duration_s = 30.6\nfault = [{faults}]")
+    out = tmp_path / "run"
+    kestrel("run", tmp_path / "vehicle.toml", tmp_path / "scenario.toml", "--in-process", "--out", out)
+    events = [
+        json.loads(line) for line in kestrel("history", out, "--event", "submit,view").stdout.splitlines()
+    ]
+    for node in "ae":
+        own = [event for event in events if event["node"] == node and event["t"] > 30_200_000]
+        joined = next((event["t"] for event in own if event["ev"] == "view"), 30_200_000)
+        times = [joined, *(event["t"] for event in own if event["ev"] == "submit" and event["t"] > joined)]
+        assert len(times) > 20 and max(b - a for a, b in zip(times, times[1:])) < 10_000, node

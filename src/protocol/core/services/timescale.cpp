@@ -9,9 +9,10 @@ Timescale::Timescale(const Timing& plan_timing)
       unit(plan_timing.clock_error / kErrorUnits),
       wear_(static_cast<std::int32_t>(unit * (1 << kRateShift) / timing.hop)) {}
 
-void Timescale::restart(Nanos offset) {
+void Timescale::restart(Nanos offset, Nanos lapsed) {
   offset_ = offset;
   fresh_at_ = expires_ = trimmed_at_ = rated_at_ = kLongAgo;
+  lapses_ = lapsed;
   trim_ = {};
   rate_ = samples_ = 0;
 }

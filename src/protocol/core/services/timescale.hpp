@@ -4,6 +4,9 @@
 // source last stood behind that sample, and one hop for each Reading in between. Each hop of staleness is
 // worth one unit of error. A filter learns the source's rate, but may move the time that is shown only a
 // bounded way from the plain time, so nothing is proved about the filter.
+//
+// Once it has lapsed, the model only knows a widening range. It shows the earliest time in that range, and a
+// new source goes on from the latest. So however long a node is away, it is corrected forwards.
 #pragma once
 
 #include <algorithm>
@@ -32,20 +35,26 @@ class Timescale {
 
   explicit Timescale(const Timing& timing);
 
-  // Forgets the filter, and is stale.
-  void restart(Nanos offset);
+  // Forgets the filter, and is stale. The offset has been drifting since `lapsed`.
+  void restart(Nanos offset, Nanos lapsed = kNever);
+  // This node is to be the source, and does not know how the clock has run since it lapsed.
+  void take_up(Nanos local) {
+    offset_ += doubt(local);
+    lapses_ = std::max(lapses_, local);
+  }
   void expire() { fresh_at_ = expires_ = kLongAgo; }
   // The clock read `time` at `local`. `source` is kNoSeat if that is second hand.
   void sample(Nanos local, Nanos time, Seat source);
   void renew(Nanos fresh_at, bool source) {
     fresh_at_ = fresh_at;
-    expires_ = fresh_at + (source ? kLeaseHops : kMostHops) * timing.hop;
+    lapses_ = expires_ = fresh_at + (source ? kLeaseHops : kMostHops) * timing.hop;
   }
 
   // All of these take a time on the node's own clock.
   [[nodiscard]] Nanos plain(Nanos local) const { return local + offset_; }
   [[nodiscard]] Nanos shown(Nanos local) const {
-    const Nanos left = std::clamp(expires_ - local, Nanos{0}, filter_units_ * timing.hop);
+    if (local >= expires_) return plain(local) - doubt(local);
+    const Nanos left = std::min(expires_ - local, filter_units_ * timing.hop);
     const Nanos room = scaled(left, wear_);
     return plain(local) + std::clamp(trim(local), -room, room);
   }
@@ -62,6 +71,13 @@ class Timescale {
   static constexpr Nanos scaled(Nanos span, std::int32_t rate) {
     return Nanos{span.count() * rate >> kRateShift};
   }
+  // How far two crystals can have drifted since it lapsed. In two parts, since years would overflow.
+  [[nodiscard]] Nanos doubt(Nanos local) const {
+    if (local <= lapses_) return {};
+    constexpr Nanos kPart{1 << kRateShift};
+    const Nanos away = local - lapses_;
+    return Nanos{away / kPart * wear_} + scaled(away % kPart, wear_);
+  }
   [[nodiscard]] Nanos trim(Nanos local) const {
     const Nanos longest = kMostHops * timing.hop;
     return trim_ + scaled(std::clamp(local - trimmed_at_, -longest, longest), rate_);
@@ -70,7 +86,8 @@ class Timescale {
   Nanos offset_{};
   Nanos fresh_at_ = kLongAgo;
   Nanos expires_ = kLongAgo;
-  Nanos trim_{};  // the filter's estimate less the plain time
+  Nanos lapses_ = kNever;  // the same, but it outlasts the era
+  Nanos trim_{};           // the filter's estimate less the plain time
   Nanos trimmed_at_ = kLongAgo;
   Nanos rated_at_ = kLongAgo;
   std::int32_t rate_ = 0;  // of the trim

@@ -10,7 +10,7 @@ VehicleClock::VehicleClock(Context& context, const Tip& tip, Transmitter& transm
       scale_(context.timing),
       asks_(static_cast<std::uint32_t>(context.ports.entropy)) {
   if (!context.ports.battery_offset) return;
-  scale_.restart(*context.ports.battery_offset);
+  scale_.restart(*context.ports.battery_offset, context.ports.battery_set_at);
   zero_ = 0;
 }
 
@@ -20,13 +20,14 @@ void VehicleClock::on_install(bool founder) {
   if (std::exchange(era_, tip_.id.era) != tip_.id.era) {
     begin_change();
     source_ = false;
-    floor_ = held_until_ = kLongAgo;
+    floor_ = held_at_ = kLongAgo;
     candidate_ = {};
     scale_.expire();
   }
   bid_ = {};
   if (std::exchange(term_, tip_.clock_term) != term_) source_ = false;
   if (founder) {
+    scale_.take_up(context_.now);
     scale_.restart(zero_ == Marker::kNoZero ? -context_.now : scale_.plain(Nanos{0}));
     source_ = zero_agreed_ = first_hand_ = true;
     sample_term_ = term_;
@@ -148,7 +149,7 @@ void VehicleClock::adopt(const Sample& sample) {
   begin_change();
   if (lapsed) {
     scale_.restart(sample.offset);
-    held_until_ = floor_ - sample.offset;
+    held_at_ = floor_;
   }
   zero_ = sample.statement.zero;
   zero_agreed_ = true;

@@ -61,7 +61,7 @@ class VehicleClock {
   };
 
   [[nodiscard]] bool sound_at(Nanos local) const {
-    return pulse_ != nullptr || (local <= scale_.expires() && local >= held_until_);
+    return pulse_ != nullptr || (local <= scale_.expires() && scale_.plain(local) >= held_at_);
   }
   [[nodiscard]] bool lacking() const { return context_.now >= lacking_from(); }
   [[nodiscard]] Nanos lacking_from() const {
@@ -94,7 +94,7 @@ class VehicleClock {
   Sample bid_;                      // the latest that is of the next term
   Nanos floor_ = kLongAgo;          // the latest reading before a correction
   Nanos vehicle_floor_ = kLongAgo;  // and the same in vehicle time, which outlasts the era
-  Nanos held_until_ = kLongAgo;     // it stands still, and is not sound, until then
+  Nanos held_at_ = kLongAgo;        // it came back ahead, and is not sound until the source gets there
   Nanos group_seen_ = kLongAgo;
   Era era_ = 0;
   std::uint32_t term_ = 0;         // the tip's, when it last looked
