@@ -66,9 +66,9 @@ def expectations(folder: Path) -> Iterator[tuple[str, bool]]:
         answer = kestrel("analyze", path, "--json")
         analysis = json.loads(answer.stdout)
         met = all(s["worst_us"] <= s["deadline_us"] and s["name"] for s in analysis["streams"])
-        yield f"analyze {path.name}", analysis["schedulable"] == met == schedulable == (
-            answer.returncode == 0
-        )
+        yield f"analyze {path.name}: the verdict", analysis["schedulable"] == schedulable
+        yield f"analyze {path.name}: the times bear it out", analysis["schedulable"] == met
+        yield f"analyze {path.name}: the exit status", answer.returncode == int(not analysis["schedulable"])
 
     (folder / "car.dbc").write_text(DBC)
     (folder / "car.toml").write_text(kestrel("import", folder / "car.dbc").stdout)

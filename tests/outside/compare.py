@@ -8,18 +8,12 @@ from pathlib import Path
 
 import cases
 from history import Line, Vehicle
-from judge import Verdict, kestrel
+from judge import SAME_CHECK, Verdict, kestrel
 
 DEADLINE_SHARE = 0.3
 REMOVAL_SHARE = 0.5
-# The outside checker's names for what `kestrel check` calls otherwise, or does not tell apart.
-SAME_CHECK = {
-    "undelivered": "deadline",
-    "late-unflagged": "late-flag",
-    "needless-unknown": "unknown",
-    "correct-excluded": "correct-removed",
-    "log-hole": "hole",
-}
+# Which of the two comes first may turn on a microsecond.
+ALIKE = SAME_CHECK | {"correct-excluded": "correct-removed"}
 
 
 def tightened(vehicle: Line) -> Line:
@@ -37,7 +31,7 @@ def both_verdicts(folder: Path, vehicle: Line) -> tuple[Line, Line]:
         "promises"
     ]
     own = {
-        (name.replace("_", " ").capitalize(), SAME_CHECK.get(breach["check"], breach["check"]))
+        (name.replace("_", " ").capitalize(), ALIKE.get(breach["check"], breach["check"]))
         for name, promise in promises.items()
         for breach in promise["first"]
     }
@@ -46,7 +40,7 @@ def both_verdicts(folder: Path, vehicle: Line) -> tuple[Line, Line]:
     findings = Verdict(Vehicle(tightened(vehicle)), history.read_text().splitlines(), log).findings
     # `kestrel check` is given no disks here.
     findings = [finding for finding in findings if finding.check not in ("lost", "log-hole")]
-    named = [(f.promise, SAME_CHECK.get(f.check, f.check), f.text) for f in findings]
+    named = [(f.promise, ALIKE.get(f.check, f.check), f.text) for f in findings]
     untimely = {(check, text.partition(")")[0]) for promise, check, text in named if promise == "Timeliness"}
     return (
         {"checks": own, "untimely": promises["timeliness"]["breaches"]},

@@ -27,6 +27,16 @@ from standing import Standing
 ROOT = Path(__file__).resolve().parents[2]
 KESTREL = Path(os.environ.get("KESTREL", ROOT / "build/release/kestrel")).resolve()
 PROMISES = ["Agreement", "Order", "Timeliness", "No silent failure", "Durability", "Membership", "Recovery"]
+# The outside checker's names for what `kestrel check` calls otherwise, or does not tell apart.
+SAME_CHECK = {
+    "undelivered": "deadline",
+    "late-unflagged": "late-flag",
+    "needless-unknown": "unknown",
+    "log-hole": "hole",
+    "member-stops": "stopped-short",
+    "member-lacks": "member-behind",
+    "not-submitted-or-twice": "not-submitted",
+}
 
 
 class Verdict:
@@ -54,6 +64,13 @@ class Verdict:
     def broken(self) -> set[str]:
         return {finding.promise for finding in self.findings}
 
+    def failed_checks(self) -> dict[str, str]:
+        """The first breach of each "promise/check", in the names of `kestrel check`."""
+        return {
+            f"{promise.lower().replace(' ', '_')}/{SAME_CHECK.get(check, check)}": text
+            for promise, check, text in reversed(self.findings)
+        }
+
     def held_to_deadline(self) -> int:
         """How many of the delivered messages had a deadline."""
         messages = self.history.message_at.values()
@@ -78,6 +95,13 @@ def broken_by_summary(summary: Line) -> set[str]:
     """The promises that Kestrel's own checker calls broken."""
     promises = summary["promises"].items()
     return {name.replace("_", " ").capitalize() for name, p in promises if p["verdict"] == "broken"}
+
+
+def failed_by_summary(summary: Line) -> dict[str, str]:
+    """The first breach of each "promise/check" that Kestrel's own checker fails, and each program failure."""
+    breaches = ((name, breach) for name, p in summary["promises"].items() for breach in reversed(p["first"]))
+    programs = {f"program/{failure['cause']}": str(failure) for failure in summary["program_failures"]}
+    return {f"{name}/{breach['check']}": breach["what"] for name, breach in breaches} | programs
 
 
 def describe(findings: list[Finding]) -> list[str]:

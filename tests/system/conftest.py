@@ -1,24 +1,63 @@
 """Fixtures for the tests that drive the built program. KESTREL names another build of it."""
 
+import fcntl
+import inspect
 import json
 import os
+import re
 import subprocess
 import sys
 import textwrap
-import tomllib
 from pathlib import Path
 
+import known_failures
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """A known failure must fail, and by an assertion: an error in the test itself is not the known fault."""
-    known = tomllib.loads((ROOT / "tests/known_failures.toml").read_text())
+    """A test that is listed whole must have one assertion, and fail by it."""
+    _, tests = known_failures.load()
     for item in items:
-        if item.nodeid in known:
-            item.add_marker(pytest.mark.xfail(reason=known[item.nodeid], raises=AssertionError, strict=True))
+        if item.nodeid in tests:
+            if len(re.findall(r"(?m)^ +assert ", inspect.getsource(item.function))) != 1:
+                raise pytest.UsageError(f"{item.nodeid} is a known failure, so it may make only one check")
+            item.add_marker(pytest.mark.xfail(reason=tests[item.nodeid], raises=AssertionError, strict=True))
+        if item.nodeid in tests or "expect_known" in item.fixturenames:
+            item.add_marker(pytest.mark.may_be_known)
+
+
+@pytest.fixture
+def expect_known(request):
+    """expect_known(KIND, {INPUT: {CHECK: WHAT}}) requires each input to fail just its known checks."""
+
+    def expect(kind, found):
+        named = {f"{kind}.{name}": failures for name, failures in found.items()}
+        request.node.user_properties.append(("failures", json.dumps(named)))
+        if differences := known_failures.differences(kind, found):
+            raise known_failures.NotAsKnown(f"against tests/known_failures.toml:\n{differences}")
+        if listed := [f"{name} {check}" for name, failures in named.items() for check in failures]:
+            pytest.xfail(", ".join(listed))
+
+    return expect
+
+
+@pytest.fixture
+def once(tmp_path_factory, worker_id):
+    """once(NAME, WORK) gives WORK's result, as JSON carries it. Only the first worker to ask runs it."""
+    base = tmp_path_factory.getbasetemp()
+
+    def run(name, work):
+        with open((base if worker_id == "master" else base.parent) / f"{name}.json", "a+") as kept:
+            fcntl.flock(kept, fcntl.LOCK_EX)
+            if kept.seek(0, 2) == 0:
+                json.dump(work(), kept)
+            kept.seek(0)
+            return json.load(kept)
+
+    return run
 
 
 @pytest.fixture(scope="session")

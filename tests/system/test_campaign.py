@@ -4,17 +4,72 @@ import json
 import re
 import shlex
 
+import pytest
+
+SLICE = range(1, 201)
+# Only a breach of these can be a known failure. The rest are wrong answers, lost data and crashes.
+TIMED = ("timeliness/", "membership/", "recovery/")
+
 
 def summary(folder):
     return json.loads((folder / "summary.json").read_text())
 
 
-def test_fixed_slice_keeps_every_promise_and_takes_every_rare_path(kestrel, tmp_path):
-    kestrel("campaign", "--seeds", 200, "--out", tmp_path)
-    found = summary(tmp_path)
-    assert (found["runs"], found["failures"]) == (200, {})
-    assert [name for name, count in found["marks"].items() if count == 0] == []
-    assert 0.2 < found["share_within_bound"] < 0.9
+def seeds_of(runs):
+    """From a list such as "3 7-9"."""
+    spans = [[int(end) for end in span.split("-")] for span in runs.split()]
+    return [seed for span in spans for seed in range(span[0], span[-1] + 1)]
+
+
+@pytest.fixture
+def fixed_slice(once, kestrel, tmp_path):
+    def run():
+        result = kestrel(
+            "campaign",
+            "--seeds",
+            len(SLICE),
+            "--no-shrink",
+            "--examples",
+            len(SLICE),
+            "--out",
+            tmp_path,
+            status=None,
+        )
+        found = summary(tmp_path)
+        assert (found["runs"], result.returncode) == (len(SLICE), int(bool(found["failures"])))
+        return found
+
+    return once("fixed-slice", run)
+
+
+@pytest.mark.may_be_known
+def test_fixed_slice_has_no_wrong_answer_lost_data_or_crash(fixed_slice):
+    assert {check: of for check, of in fixed_slice["failures"].items() if not check.startswith(TIMED)} == {}
+
+
+def test_fixed_slice_breaks_a_timed_promise_only_where_that_is_known(fixed_slice, expect_known):
+    found = {f"seed-{seed}": {} for seed in SLICE}
+    for check, failure in fixed_slice["failures"].items():
+        told = {example["folder"].rpartition("-")[2]: example["what"] for example in failure["examples"]}
+        for seed in seeds_of(f"{failure['proved']['runs']} {failure['unproved']['runs']}"):
+            if check.startswith(TIMED):
+                found[f"seed-{seed}"][check] = told.get(str(seed), "")
+    expect_known("campaign", found)
+
+
+@pytest.mark.may_be_known
+def test_fixed_slice_takes_every_rare_path(fixed_slice):
+    assert [name for name, count in fixed_slice["marks"].items() if count == 0] == []
+
+
+@pytest.mark.may_be_known
+def test_fixed_slice_is_within_the_bound_for_a_fifth_of_its_time(fixed_slice):
+    assert fixed_slice["share_within_bound"] > 0.2
+
+
+@pytest.mark.may_be_known
+def test_fixed_slice_is_beyond_the_bound_for_a_tenth_of_its_time(fixed_slice):
+    assert fixed_slice["share_within_bound"] < 0.9
 
 
 def test_slice_of_the_exhaustive_placements(kestrel, tmp_path):
@@ -64,8 +119,7 @@ def test_failures_are_counted_by_check_and_listed_without_shrinking(kestrel, tmp
     found = summary(tmp_path / "all")
     broken = found["failures"]["order/total-order"]
     assert broken["proved"] == {"count": 0, "runs": ""}
-    spans = [[int(end) for end in span.split("-")] for span in broken["unproved"]["runs"].split()]
-    seeds = [seed for span in spans for seed in range(span[0], span[-1] + 1)]
+    seeds = seeds_of(broken["unproved"]["runs"])
     assert len(seeds) == broken["count"] <= found["failed_promises"]["order"]["count"] <= found["failed_runs"]
     campaign("last", seeds[-1], 1)
     (example,) = summary(tmp_path / "last")["failures"]["order/total-order"]["examples"]

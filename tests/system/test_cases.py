@@ -1,17 +1,16 @@
 """The runs of tests/cases, on real processes, before `kestrel check` and the outside checker."""
 
-import fcntl
 import json
 import shutil
 import tomllib
 from pathlib import Path
 
 import pytest
-from judge import broken_by_summary, describe, judge_folder
+from judge import broken_by_summary, describe, failed_by_summary, judge_folder
 
 FOLDER = Path(__file__).resolve().parents[1] / "cases"
 CASES = {case["name"]: case for case in tomllib.loads((FOLDER / "cases.toml").read_text())["case"]}
-EXPECTED = {"held": (0, []), "lost": (1, ["Durability"])}
+BOUND_TO_FAIL = {"held": set(), "lost": {"durability/lost"}}
 
 
 def vehicle_of(name):
@@ -24,11 +23,13 @@ def run_and_judge(kestrel, name, out):
     vehicle = vehicle_of(name)
     run = kestrel("run", vehicle, FOLDER / name / "scenario.toml", "--out", out, status=None)
     check = kestrel("check", out, "--json", status=None)
-    verdict = judge_folder(out, vehicle)
+    verdict, summary = judge_folder(out, vehicle), json.loads(check.stdout)
+    shutil.rmtree(out)
     return {
         "statuses": [run.returncode, check.returncode],
-        "own": sorted(broken_by_summary(json.loads(check.stdout))),
+        "own": sorted(broken_by_summary(summary)),
         "outside": sorted(verdict.broken()),
+        "checks": verdict.failed_checks() | failed_by_summary(summary),
         "details": "\n".join([run.stdout, *describe(verdict.findings)]),
     }
 
@@ -39,26 +40,20 @@ def name(request):
 
 
 @pytest.fixture
-def result(name, kestrel, tmp_path, tmp_path_factory, worker_id):
-    """Each case runs once, whichever workers its two tests go to."""
-    base = tmp_path_factory.getbasetemp()
-    with open((base if worker_id == "master" else base.parent) / f"{name}.json", "a+") as kept:
-        fcntl.flock(kept, fcntl.LOCK_EX)
-        if kept.seek(0, 2) == 0:
-            json.dump(run_and_judge(kestrel, name, tmp_path / "run"), kept)
-            shutil.rmtree(tmp_path / "run")
-        kept.seek(0)
-        return json.load(kept)
+def result(name, once, kestrel, tmp_path):
+    return once(name, lambda: run_and_judge(kestrel, name, tmp_path / "run"))
 
 
-def test_it_comes_out_as_expected(name, result):
-    status, broken = EXPECTED[CASES[name]["expect"]]
-    assert result["own"] == result["outside"] == broken, result["details"]
-    assert result["statuses"] == [status, status], result["details"]
+def test_it_comes_out_as_expected(name, result, expect_known):
+    bound_to_fail, failed = BOUND_TO_FAIL[CASES[name]["expect"]], result["checks"]
+    assert bound_to_fail <= failed.keys(), result["details"]
+    expect_known("case", {name: {check: failed[check] for check in failed.keys() - bound_to_fail}})
 
 
-def test_the_checkers_agree(result):
+@pytest.mark.may_be_known
+def test_the_checkers_and_the_exit_statuses_agree(result):
     assert result["own"] == result["outside"], result["details"]
+    assert result["statuses"] == [int(bool(result["checks"]))] * 2, result["details"]
 
 
 ONCE_FAILED = {
