@@ -18,7 +18,9 @@ class FaultDraw {
   [[nodiscard]] vehicle::Fault deception(const vehicle::Fault& last_bit) const;
   // A node crashes, pauses, is cut off, goes bus-off or babbles, for a moment or for good.
   vehicle::Fault node_failure();
-  // The other bus dies, sticks, bursts, splits or loses a node.
+  // A node crashes some time before, and is back about now.
+  vehicle::Fault comeback();
+  // The other bus dies, sticks, bursts, splits or loses a node, as the model allows.
   vehicle::Fault bus_failure();
 
  private:
@@ -26,6 +28,7 @@ class FaultDraw {
   NodeSet nodes();
   Nanos instant();
   std::optional<Nanos> length();
+  std::optional<Nanos> downtime();
 
   const vehicle::Vehicle& vehicle_;
   const Budget& budget_;

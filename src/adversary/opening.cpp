@@ -47,18 +47,44 @@ PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint6
 
 }  // namespace
 
-vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget,
+Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int climb,
+                     vehicle::Random& random) {
+  Setting setting;
+  const auto add = [&](vehicle::FaultKind kind) -> vehicle::Fault& {
+    vehicle::Fault& fault = setting.at_power_on.emplace_back();
+    fault.kind = kind;
+    fault.at = vehicle::kAtPowerOn;
+    return fault;
+  };
+  if (budget.faults.one_bus_out) {
+    vehicle::Fault& dead_bus = add(vehicle::FaultKind::bus_down);
+    dead_bus.bus = budget.other();
+    if (climb % 4 >= 2) dead_bus.stuck = vehicle::Stuck::dominant;
+  }
+  // Climbs come in pairs, one for each bus.
+  const int pair = climb / 2;
+  setting.early = pair % 4 == 2;
+  if (pair % 4 == 3 && budget.absent > 0) {
+    // Mostly they leave room for a computer to fail.
+    const int most = budget.absent - (budget.absent > 1 && budget.faults.crashes > 0 && random.chance(0.7));
+    for_each_node(random.pick_nodes(vehicle.computers(), random.between(1, most)),
+                  [&](NodeId node) { add(vehicle::FaultKind::crash).node = node; });
+  }
+  return setting;
+}
+
+vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Setting& setting,
                           vehicle::Random& random) {
   const Nanos bit = vehicle.bit_time();
   const Nanos deadline = target.class_index ? vehicle.classes[*target.class_index].deadline : 0ns;
   const Nanos horizon = random.between(
       kShortestHorizon * bit, std::clamp(10 * deadline, 2 * kShortestHorizon * bit, kLongestHorizon * bit));
-  vehicle::Scenario scenario{.duration = horizon + 40ms, .seed = random.below(1'000'000), .faults = {}};
-  if (budget.one_bus_out) {
-    vehicle::Fault& dead_bus = scenario.faults.emplace_back();
-    dead_bus.kind = vehicle::FaultKind::bus_down;
-    dead_bus.bus = budget.other();
-    dead_bus.at = vehicle::kAtPowerOn;
+  vehicle::Scenario scenario{
+      .duration = horizon + 40ms, .seed = random.below(1'000'000), .faults = setting.at_power_on};
+  if (setting.early) {
+    const Nanos removal = target.class_index ? 0ns : vehicle.bound.removal;
+    scenario.duration = removal + random.between(kAftermath * bit / 4, kAftermath * bit);
+    return scenario;
   }
   if (!target.class_index) return scenario;
 

@@ -6,8 +6,17 @@
 
 namespace kestrel::adversary {
 
-// It has no fault, unless the budget has one bus out.
-vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Budget& budget,
+// What a whole climb keeps to. Its openings compete without faults, so they would never choose these.
+struct Setting {
+  std::vector<vehicle::Fault> at_power_on;  // a bus that is out, and computers that are outside the view
+  bool early = false;                       // the run ends after the first releases
+};
+
+// The first climbs have every computer and a run of ordinary length.
+Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int climb,
+                     vehicle::Random& random);
+
+vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const Setting& setting,
                           vehicle::Random& random);
 
 }  // namespace kestrel::adversary

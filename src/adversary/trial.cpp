@@ -11,6 +11,15 @@ constexpr std::size_t kMostFramesShown = 400;
 
 struct Tape final : record::Observer {
   void on_fault(const record::Fault& fault) override { faults.push_back(fault); }
+  void on_delivery(const record::Delivery& delivery) override {
+    for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries) {
+      if (entry.is_view() && position >= next_view) {
+        views.push_back({delivery.at, entry.members()});
+        next_view = position + 1;
+      }
+      ++position;
+    }
+  }
   void on_attempts(std::span<const record::Attempt> more) override {
     std::ranges::copy_if(more, std::back_inserter(attempts),
                          [](const record::Attempt& attempt) { return attempt.end > Nanos{0}; });
@@ -18,6 +27,8 @@ struct Tape final : record::Observer {
 
   std::vector<record::Fault> faults;
   std::vector<record::Attempt> attempts;
+  std::vector<ViewChange> views;
+  record::Position next_view = 0;
 };
 
 std::string names(const vehicle::Vehicle& vehicle, NodeSet nodes) {
@@ -33,17 +44,22 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   Tape tape;
   const verify::Verdict verdict = sim::run_in_memory(job, {{&tape}, {}, &deployment});
   Trial trial{.scenario = std::move(job.scenario), .attempts = std::move(tape.attempts)};
-  if (verdict.share_within_bound < 1 || !budget.covers(tape.faults)) return trial;
+  if (verdict.share_within_bound < 1 || !budget.covers(tape.faults, tape.views)) return trial;
   trial.violations = verdict.violations();
   if (target.class_index) {
     trial.worst = verdict.latency[*target.class_index].worst_within_bound;
     trial.from = verdict.latency[*target.class_index].worst_within_bound_from;
   } else if (verdict.max_owed_removal > Nanos{0}) {
     trial.worst = verdict.max_owed_removal;
-    const auto first = std::ranges::find_if(tape.faults, [](const record::Fault& fault) {
-      return fault.node != kNoNode && fault.kind != record::FaultKind::omission;
-    });
-    trial.from = first == tape.faults.end() ? Nanos{0} : first->at;
+    // Of the failures, the one that began nearest to that long before a view.
+    Nanos least = kNever;
+    for (const record::Fault& fault : tape.faults) {
+      if (fault.node == kNoNode || fault.kind == record::FaultKind::omission || fault.at < Nanos{0}) continue;
+      for (const ViewChange& view : tape.views) {
+        const Nanos apart = std::chrono::abs(view.at - fault.at - trial.worst);
+        if (apart < least) std::tie(least, trial.from) = std::pair(apart, fault.at);
+      }
+    }
   }
   trial.to = trial.from + trial.worst;
   return trial;

@@ -19,11 +19,12 @@ double at_least(int count, double mean) {
 
 // A bus goes past k with each error that has k others in the window before it. Two buses leave the bound when
 // either does so while the other is past k already.
-Excesses excesses(const vehicle::Bound& bound, double frames_per_second, double error_rate) {
+Excesses excesses(const Faults& faults, Nanos window, double frames_per_second, double error_rate) {
   const double errors = frames_per_second * error_rate;
-  const double in_window = errors * Seconds(bound.window).count();
-  const double one_bus = errors * at_least(bound.omissions, in_window);
-  return {one_bus, std::min(one_bus, 2 * one_bus * at_least(bound.omissions + 1, in_window))};
+  const double in_window = errors * Seconds(window).count();
+  const double one_bus = errors * at_least(faults.omissions, in_window);
+  if (faults.crashes_only()) return {one_bus, 2 * errors * at_least(faults.omissions, 2 * in_window)};
+  return {one_bus, std::min(one_bus, 2 * one_bus * at_least(faults.omissions + 1, in_window))};
 }
 
 }  // namespace kestrel::analysis

@@ -9,7 +9,7 @@
 
 namespace kestrel::analysis {
 
-Analysis analyze_native(const vehicle::Vehicle& vehicle) {
+Analysis analyze_native(const vehicle::Vehicle& vehicle, int omissions) {
   deploy::require_single_frames(vehicle);
   const Nanos bit = vehicle.bit_time();
   const auto cost = [&](StreamId id) { return can::worst_bits(vehicle.streams[id].bytes) * bit; };
@@ -25,7 +25,7 @@ Analysis analyze_native(const vehicle::Vehicle& vehicle) {
   Contention contention;
   contention.bit = bit;
   contention.errors.period = vehicle.bound.window;
-  contention.errors.burst = vehicle.bound.omissions;
+  contention.errors.burst = omissions;
   for (auto at = order.begin(); at != order.end(); ++at) {
     contention.own = flow_of(vehicle.streams[*at], cost(*at));
     contention.blocking = Nanos{0};

@@ -5,6 +5,6 @@
 
 namespace kestrel::analysis {
 
-Analysis analyze_native(const vehicle::Vehicle& vehicle);
+Analysis analyze_native(const vehicle::Vehicle& vehicle, int omissions);
 
 }  // namespace kestrel::analysis

@@ -11,12 +11,11 @@ struct Extras {
 };
 
 // Each class's worst stream (or every stream), where its time goes, the (k, f) pairs and any advice.
-std::string to_text(const vehicle::Vehicle& vehicle, std::string_view protocol, const Analysis& analysis,
-                    const Extras& extras);
-std::string to_json(const vehicle::Vehicle& vehicle, std::string_view protocol, const Analysis& analysis,
-                    const Extras& extras);
+std::string to_text(Analyzer& analyzer, const Faults& faults, const Extras& extras);
+std::string to_json(Analyzer& analyzer, const Faults& faults, const Extras& extras);
 
-// One line for a vehicle that is about to run although its deadlines are not proved.
+// For a vehicle that is about to run although its whole bound is not proved: one line that says what is, and
+// what is only tested.
 std::optional<std::string> warning(const vehicle::Vehicle& vehicle, std::string_view protocol);
 
 }  // namespace kestrel::analysis

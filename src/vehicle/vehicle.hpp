@@ -31,6 +31,11 @@ using List = std::vector<Item>;
 inline constexpr int kMinBitrate = 125'000;
 inline constexpr int kMaxBitrate = 1'000'000;
 inline constexpr Nanos kDefaultRemoval = std::chrono::milliseconds(20);
+inline constexpr int kLongestRemovalBits = 20'000;
+
+constexpr Nanos longest_removal(int bitrate) {
+  return kLongestRemovalBits * Nanos{std::chrono::seconds(1)} / bitrate;
+}
 
 struct Bound {
   int omissions = 2;  // k

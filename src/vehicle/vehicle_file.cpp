@@ -19,7 +19,6 @@ constexpr auto kTimeSources = std::to_array<std::string_view>({"bus", "pulse"});
 constexpr Nanos kMostJitter = std::chrono::microseconds(40);  // less than the shortest frame
 constexpr std::size_t kMaxClasses = 64;
 constexpr int kMostOmissions = 1000;
-constexpr int kLongestRemovalBits = 20'000;
 
 Bound read_bound(const TomlTable& table, int bitrate) {
   table.allow_only({"omissions", "window_ms", "crashes", "removal_ms"});
@@ -28,7 +27,7 @@ Bound read_bound(const TomlTable& table, int bitrate) {
   bound.window = table.time("window_ms", 1ms, 100us).value_or(bound.window);
   bound.crashes = table.integer("crashes", 0, kMaxComputers / 2).value_or(bound.crashes);
   bound.removal = table.time("removal_ms", 1ms, 100us).value_or(bound.removal);
-  if (const Nanos longest = kLongestRemovalBits * Nanos{1s} / bitrate; bound.removal > longest) {
+  if (const Nanos longest = longest_removal(bitrate); bound.removal > longest) {
     table.fail("removal_ms", fmt::format("removal_ms must be at most {}, which is {} bit times at {} bit/s",
                                          toml_time(longest, 1ms), kLongestRemovalBits, bitrate));
   }

@@ -27,11 +27,8 @@ Search brief_search(int steps) {
 }
 
 Nanos bound_of(const vehicle::Vehicle& vehicle, const Search& options) {
-  return analysis::worst_of_class(
-      vehicle,
-      analysis::analyze(vehicle, options.protocol,
-                        options.one_bus_out ? analysis::Buses::one_out : analysis::Buses::any),
-      *options.target.class_index);
+  return analysis::worst_of_class(vehicle, analysis::analyze(vehicle, options.protocol, options.narrowing),
+                                  *options.target.class_index);
 }
 
 TEST(Adversary, ComesCloseToTheBoundOfPlainCanAndNeverBeatsIt) {
@@ -49,7 +46,7 @@ TEST(Adversary, NeverBeatsABoundOfTheDefaultProtocol) {
     for (int class_index = 0; class_index < 2; ++class_index) {
       Search options = brief_search(100);
       options.target.class_index = class_index;
-      options.one_bus_out = one_bus_out;
+      options.narrowing.one_bus_out = one_bus_out;
       const Nanos found = search(vehicle, options).slowest.worst;
       EXPECT_GT(found, 500us);
       EXPECT_LE(found, bound_of(vehicle, options)) << vehicle.classes[class_index].name;
@@ -63,7 +60,7 @@ TEST(Adversary, NeverBeatsABoundOfAnyClassUnderTwoOmissionsAndACrash) {
   for (int class_index = 0; class_index < std::ssize(vehicle.classes); ++class_index) {
     Search options = brief_search(200);
     options.target.class_index = class_index;
-    options.one_bus_out = options.spare_slow_frames = options.senders_see_errors = class_index > 0;
+    options.narrowing.one_bus_out = options.spare_slow_frames = options.senders_see_errors = class_index > 0;
     const Nanos found = search(vehicle, options).slowest.worst;
     EXPECT_GT(found, 500us);
     EXPECT_LE(found, bound_of(vehicle, options)) << vehicle.classes[class_index].name;
@@ -72,21 +69,41 @@ TEST(Adversary, NeverBeatsABoundOfAnyClassUnderTwoOmissionsAndACrash) {
 
 TEST(Adversary, OneOmissionNeverCostsKestrel9AnElection) {
   Search options = brief_search(300);
-  options.one_bus_out = true;
+  options.narrowing.one_bus_out = true;
   const Findings found = search(load("kestrel-9", 1, 0), options);
   EXPECT_FALSE(found.broken);
   EXPECT_LT(found.slowest.worst, 1250us);
 }
 
-TEST(Budget, CountsOmissionsOnTheGoodBusAndBabblersInEachWindow) {
+TEST(Budget, CountsOmissionsOnTheGoodBusInEachWindowButNoBabbler) {
   using enum record::FaultKind;
-  const Budget budget{.omissions = 1, .window = 10ms, .good_bus = 1};
+  const Budget budget{.faults = {.omissions = 1, .crashes = 1}, .window = 10ms, .good_bus = 1};
   const record::Fault first{.at = 1ms, .kind = omission, .buses = bus_bit(1)};
   const auto covers = [&](const record::Fault& second) { return budget.covers(std::array{first, second}); };
   EXPECT_TRUE(covers({.at = 2ms, .kind = omission, .buses = bus_bit(0)}));
   EXPECT_TRUE(covers({.at = 11ms, .kind = omission, .buses = bus_bit(1)}));
   EXPECT_FALSE(covers({.at = 10ms, .kind = omission, .buses = bus_bit(1)}));
-  EXPECT_FALSE(covers({.at = 2ms, .kind = babble, .buses = kBothBuses}));
+  EXPECT_TRUE(covers({.at = 2ms, .kind = babble, .node = 0, .buses = kBothBuses}));
+}
+
+TEST(Budget, CountsOmissionsOnBothBusesTogetherWhereNodesOnlyCrash) {
+  using enum record::FaultKind;
+  const Budget budget{.faults = {1, 0, vehicle::FaultModel::crashes}, .window = 10ms, .good_bus = 1};
+  const record::Fault first{.at = 1ms, .kind = omission, .buses = bus_bit(1)};
+  const record::Fault dies{.at = 2ms, .kind = bus_down, .buses = bus_bit(0)};
+  const record::Fault second{.at = 2ms, .kind = omission, .buses = bus_bit(0)};
+  EXPECT_FALSE(budget.covers(std::array{first, second}));
+  EXPECT_TRUE(budget.covers(std::array{first, dies, second}));
+}
+
+TEST(Budget, AFailedNodeCountsUntilAViewLeavesItOut) {
+  using enum record::FaultKind;
+  const Budget budget{.faults = {.crashes = 1}};
+  const std::array crashes{record::Fault{.at = -1ms, .kind = crash, .node = 2},
+                           record::Fault{.at = 1ms, .kind = crash, .node = 0},
+                           record::Fault{.at = 9ms, .kind = crash, .node = 1}};
+  EXPECT_TRUE(budget.covers(crashes, std::array{ViewChange{8ms, only(1)}}));
+  EXPECT_FALSE(budget.covers(crashes, std::array{ViewChange{10ms, only(1)}}));
 }
 
 TEST(Adversary, ItsResultIsAScenarioFileThatReplaysOnAnyNumberOfThreads) {

@@ -4,8 +4,8 @@
 
 #include <cmath>
 
+#include "analysis/advice.hpp"
 #include "analysis/error_rate.hpp"
-#include "analysis/margins.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::analysis {
@@ -20,33 +20,38 @@ vehicle::Vehicle load(const std::string& name, int omissions, int crashes) {
   return vehicle;
 }
 
-Nanos attitude_bound(const vehicle::Vehicle& vehicle, Buses buses = Buses::one_out) {
-  return worst_of_class(vehicle, analyze_kestrel(vehicle, buses), 0);
+constexpr Narrowing kWhole;
+constexpr Narrowing kOneOut{.one_bus_out = true};
+
+Analysis bounds(const vehicle::Vehicle& vehicle, const Narrowing& narrowing = kWhole) {
+  return analyze(vehicle, "kestrel", narrowing);
+}
+
+Nanos attitude_bound(const vehicle::Vehicle& vehicle, const Narrowing& buses = kOneOut) {
+  return worst_of_class(vehicle, bounds(vehicle, buses), 0);
 }
 
 TEST(Kestrel, ProvesEveryTimeOfSixNodesWithoutFaults) {
   const auto vehicle = load("six-nodes", 0, 0);
-  EXPECT_TRUE(schedulable(vehicle, analyze_kestrel(vehicle)));
+  EXPECT_TRUE(schedulable(vehicle, bounds(vehicle)));
 }
 
 TEST(Kestrel, ProvesEveryTimeOfSixNodesUnderOneOmissionAndAnyFaultOfTheOtherBus) {
   const auto vehicle = load("six-nodes", 1, 0);
-  EXPECT_TRUE(schedulable(vehicle, analyze_kestrel(vehicle)));
+  EXPECT_TRUE(schedulable(vehicle, bounds(vehicle)));
 }
 
 // The adversary has made that relay come 2.4 ms after the crash.
 TEST(Kestrel, ARelayOfItsLastMessagePutsOffANodesRemoval) {
   const auto vehicle = load("six-nodes", 0, 0);
-  EXPECT_GT(analyze_kestrel(vehicle).removal->worst - analyze_kestrel(vehicle, Buses::one_out).removal->worst,
-            2500us);
+  EXPECT_GT(bounds(vehicle).removal->worst - bounds(vehicle, kOneOut).removal->worst, 2500us);
 }
 
 TEST(Kestrel, ARemovalWaitsOutABurstOnlyWhereThereIsAnotherBus) {
   const auto vehicle = load("six-nodes", 1, 1);
-  EXPECT_GT(analyze_kestrel(vehicle).removal->worst, 15900us) << "the adversary has found that";
-  EXPECT_GT(analyze_kestrel(vehicle).removal->worst - analyze_kestrel(load("six-nodes", 1, 0)).removal->worst,
-            5ms);
-  EXPECT_LE(analyze_kestrel(vehicle, Buses::one_out).removal->worst, 20ms);
+  EXPECT_GT(bounds(vehicle).removal->worst, 15900us) << "the adversary has found that";
+  EXPECT_GT(bounds(vehicle).removal->worst - bounds(load("six-nodes", 1, 0)).removal->worst, 5ms);
+  EXPECT_LE(bounds(vehicle, kOneOut).removal->worst, 20ms);
 }
 
 TEST(Kestrel, ProvesKestrel9sAttitudeUnderTwoOmissionsOnOneBus) {
@@ -59,7 +64,7 @@ TEST(Kestrel, EveryFaultAndEverySlowerPartRaisesTheBound) {
   const Nanos bound = attitude_bound(vehicle);
   EXPECT_GT(attitude_bound(load("kestrel-9", 1, 0)), bound);
   EXPECT_GT(attitude_bound(load("kestrel-9", 0, 1)), bound);
-  EXPECT_GT(attitude_bound(vehicle, Buses::any), bound);
+  EXPECT_GT(attitude_bound(vehicle, kWhole), bound);
   for (Nanos vehicle::Hardware::*part : {&vehicle::Hardware::reaction, &vehicle::Hardware::jitter}) {
     auto sluggish = vehicle;
     sluggish.hardware.*part *= 5;
@@ -71,7 +76,7 @@ TEST(Kestrel, EveryFaultAndEverySlowerPartRaisesTheBound) {
 }
 
 TEST(Kestrel, TermsAddUpToTheBoundAndIncludeTheLateFlag) {
-  for (const StreamBound& bound : analyze_kestrel(load("six-nodes", 1, 0), Buses::one_out).streams) {
+  for (const StreamBound& bound : bounds(load("six-nodes", 1, 0), kOneOut).streams) {
     EXPECT_EQ(total(bound.terms), bound.worst);
     EXPECT_GE(bound.flag_margin, 60us);
   }
@@ -79,40 +84,40 @@ TEST(Kestrel, TermsAddUpToTheBoundAndIncludeTheLateFlag) {
 
 // Without faults, a long run of Kestrel-9 takes up to 914 us, when a poll is answered in mid-round.
 TEST(Kestrel, AllowsForRepliesToAPoll) {
-  const StreamBound bound = analyze_kestrel(load("kestrel-9", 0, 0)).streams.front();
+  const StreamBound bound = bounds(load("kestrel-9", 0, 0)).streams.front();
   EXPECT_THAT(bound.terms, testing::Contains(testing::Field(&Term::cause, testing::HasSubstr("poll"))));
   EXPECT_GT(bound.worst - bound.flag_margin, 1ms);
 }
 
 TEST(Kestrel, OnlyThriftAndFailedNodesMakeAMessageWaitForItsSendersTimer) {
-  const auto waits = [](int crashes, Buses buses, int class_index) {
+  const auto waits = [](int crashes, const Narrowing& buses, int class_index) {
     auto vehicle = load("six-nodes", 2, crashes);
     for (vehicle::Stream& stream : vehicle.streams) stream.class_index = std::max(stream.class_index, 1);
     const auto stream = std::ranges::find(vehicle.streams, class_index, &vehicle::Stream::class_index);
-    const auto terms = analyze_kestrel(vehicle, buses).streams[stream - vehicle.streams.begin()].terms;
+    const auto terms = bounds(vehicle, buses).streams[stream - vehicle.streams.begin()].terms;
     return std::ranges::any_of(
         terms, [](const Term& term) { return term.cause == "waiting to be sent again" && term.time > 0ns; });
   };
-  EXPECT_FALSE(waits(0, Buses::any, 1));
-  EXPECT_FALSE(waits(0, Buses::one_out, 2));
-  EXPECT_TRUE(waits(0, Buses::any, 2));
-  EXPECT_TRUE(waits(1, Buses::one_out, 1));
+  EXPECT_FALSE(waits(0, kWhole, 1));
+  EXPECT_FALSE(waits(0, kOneOut, 2));
+  EXPECT_TRUE(waits(0, kWhole, 2));
+  EXPECT_TRUE(waits(1, kOneOut, 1));
 }
 
 TEST(Kestrel, EveryQuietNodeCanDelayARemovalByALifeSign) {
   auto vehicle = load("kestrel-9", 0, 0);
-  const Nanos before = analyze_kestrel(vehicle).removal->worst;
+  const Nanos before = bounds(vehicle).removal->worst;
   for (int added = 0; added < 16; ++added)
     vehicle.nodes.push_back({.name = "quiet-" + std::to_string(added), .role = "sensor", .program = {}});
-  EXPECT_GE(analyze_kestrel(vehicle).removal->worst - before, 16 * 47us);
+  EXPECT_GE(bounds(vehicle).removal->worst - before, 16 * 47us);
 }
 
 TEST(Kestrel, TwoMailboxesLetSlowerFramesIntoABurst) {
   auto vehicle = load("six-nodes", 0, 0);
   for (vehicle::Stream& stream : vehicle.streams) stream.burst = stream.min_gap ? 10 : stream.burst;
-  const Nanos before = worst_of_class(vehicle, analyze_kestrel(vehicle), 1);
+  const Nanos before = worst_of_class(vehicle, bounds(vehicle), 1);
   vehicle.hardware.tx_mailboxes = 2;
-  EXPECT_GE(worst_of_class(vehicle, analyze_kestrel(vehicle), 1) - before, 9 * 141us);
+  EXPECT_GE(worst_of_class(vehicle, bounds(vehicle), 1) - before, 9 * 141us);
 }
 
 TEST(Kestrel, ALongMessageTakesAllItsFrames) {
@@ -123,7 +128,7 @@ TEST(Kestrel, ALongMessageTakesAllItsFrames) {
 }
 
 TEST(Kestrel, ARoundThatMayOutlastHoldBackHasNoBoundAndNorHasAnythingElse) {
-  const Analysis analysis = analyze_kestrel(load("kestrel-9", 8, 2));
+  const Analysis analysis = bounds(load("kestrel-9", 8, 2));
   for (const StreamBound& bound : analysis.streams) EXPECT_EQ(bound.worst, kNever);
   EXPECT_EQ(analysis.removal->worst, kNever);
 }
@@ -131,11 +136,11 @@ TEST(Kestrel, ARoundThatMayOutlastHoldBackHasNoBoundAndNorHasAnythingElse) {
 TEST(Kestrel, AnOverfullBusLeavesOnlyTheMoreUrgentClassesBounded) {
   auto vehicle = load("six-nodes", 0, 0);
   for (vehicle::Stream& stream : vehicle.streams) stream.burst *= stream.class_index == 3 ? 4 : 1;
-  const Analysis analysis = analyze_kestrel(vehicle);
+  const Analysis analysis = bounds(vehicle);
   EXPECT_LT(worst_of_class(vehicle, analysis, 2), 50ms);
   EXPECT_EQ(worst_of_class(vehicle, analysis, 3), kNever);
-  EXPECT_THAT(advice(vehicle, "kestrel", analysis),
-              testing::Contains(testing::HasSubstr("% of their rates")));
+  Analyzer analyzer(vehicle, "kestrel");
+  EXPECT_THAT(remedies(analyzer, analysis.faults), testing::Contains(testing::HasSubstr("% of their rates")));
 }
 
 TEST(Kestrel, SchedulableNeedsTheRemovalAndTheGuardian) {
@@ -151,12 +156,12 @@ TEST(Kestrel, SchedulableNeedsTheRemovalAndTheGuardian) {
 
 // One error a second, so a window holds 0.01 of them.
 TEST(ErrorRate, FollowsThePoissonTail) {
-  const Excesses rates = excesses({.omissions = 1, .window = 10ms}, 10'000, 1e-4);
+  const Excesses rates = excesses({.omissions = 1}, 10ms, 10'000, 1e-4);
   const double one_or_more = 1 - std::exp(-0.01);
   const double two_or_more = one_or_more - 0.01 * std::exp(-0.01);
   EXPECT_NEAR(rates.one_bus, one_or_more, 1e-9);
   EXPECT_NEAR(rates.two_buses, 2 * one_or_more * two_or_more, 1e-12);
-  EXPECT_EQ(excesses({}, 10'000, 0).one_bus, 0);
+  EXPECT_EQ(excesses({}, 10ms, 10'000, 0).one_bus, 0);
 }
 
 }  // namespace

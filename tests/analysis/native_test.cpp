@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "analysis/advice.hpp"
 #include "analysis/margins.hpp"
 
 namespace kestrel::analysis {
@@ -35,7 +36,8 @@ vehicle::Vehicle message_set(int bitrate, const std::vector<Message>& messages) 
 
 std::vector<std::int64_t> bounds_us(const vehicle::Vehicle& set) {
   std::vector<std::int64_t> bounds;
-  for (const StreamBound& bound : analyze_native(set).streams) bounds.push_back(bound.worst / 1us);
+  for (const StreamBound& bound : analyze_native(set, set.bound.omissions).streams)
+    bounds.push_back(bound.worst / 1us);
   return bounds;
 }
 
@@ -46,7 +48,7 @@ vehicle::Vehicle three_messages() {
 TEST(Native, TheSecondInstanceOfTheThirdMessageMissesItsDeadline) {
   const auto set = three_messages();
   EXPECT_THAT(bounds_us(set), ElementsAre(2000, 3000, 3500));
-  EXPECT_THAT(misses(set, analyze_native(set)), ElementsAre(2));
+  EXPECT_THAT(misses(set, analyze_native(set, set.bound.omissions)), ElementsAre(2));
 }
 
 TEST(Native, ReproducesTheSaeBenchmark) {
@@ -58,14 +60,15 @@ TEST(Native, ReproducesTheSaeBenchmark) {
   const auto set = message_set(125'000, messages);
   EXPECT_THAT(bounds_us(set), ElementsAre(1440, 2040, 2560, 3160, 3680, 4280, 5040, 8400, 9000, 9600, 10120,
                                           19120, 19640, 20160, 29000, 29520, 29520));
-  EXPECT_NEAR(analyze_native(set).load, 0.857, 0.001);
+  EXPECT_NEAR(analyze_native(set, set.bound.omissions).load, 0.857, 0.001);
 }
 
 TEST(Native, EachOmissionCostsAFrameAndAnErrorFrame) {
   auto set = message_set(1'000'000, {{8, 10ms, 500us}});
   set.bound.omissions = 2;
   EXPECT_THAT(bounds_us(set), ElementsAre(17 + 135 + 2 * 166));
-  EXPECT_THAT(sustainable_omissions(set, "native"), ElementsAre(ElementsAre(2)));
+  Analyzer analyzer(set, "native");
+  EXPECT_THAT(sustainable_omissions(analyzer, faults_of(set)), ElementsAre(ElementsAre(2)));
 }
 
 TEST(Native, OffsetsKeepStreamsApartUntilJitterJoinsThem) {
@@ -88,10 +91,11 @@ TEST(Native, BurstsAndMinimumGapsCount) {
 
 TEST(Native, AFullBusHasNoBoundAndTheAdviceSaysWhatWouldHelp) {
   const auto set = message_set(125'000, {{7, 2ms, 2ms}, {7, 1900us, 20ms}});
-  const Analysis analysis = analyze_native(set);
+  Analyzer analyzer(set, "native");
+  const Analysis& analysis = analyzer.under(faults_of(set));
   EXPECT_EQ(analysis.streams[1].worst, kNever);
-  EXPECT_THAT(advice(set, "native", analysis), Contains(HasSubstr("bitrate")));
-  EXPECT_THAT(advice(set, "native", analysis), Contains(HasSubstr("at 97% of their rates")));
+  EXPECT_THAT(remedies(analyzer, analysis.faults), Contains(HasSubstr("bitrate")));
+  EXPECT_THAT(remedies(analyzer, analysis.faults), Contains(HasSubstr("at 97% of their rates")));
 }
 
 }  // namespace

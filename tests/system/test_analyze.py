@@ -1,6 +1,7 @@
 """kestrel analyze and kestrel adversary, as a user meets them."""
 
 import json
+import re
 
 import pytest
 
@@ -87,3 +88,70 @@ def test_the_first_dbc_example_is_proved_and_the_adversary_stays_within_its_boun
     assert result["schedulable"]
     found = kestrel("adversary", vehicle, "--climbs", 2, "--steps", 150)
     assert 0 < float(found.stdout.split()[2]) <= max(stream["worst_us"] for stream in result["streams"])
+
+
+def six_nodes_with(root, tmp_path, proof):
+    text = re.sub(r"(?m)^\[proof\].*\n(\w.*\n)*", "", (root / "vehicles/six-nodes.toml").read_text())
+    (tmp_path / "vehicle.toml").write_text(f"{text}\n{proof}")
+    return tmp_path / "vehicle.toml"
+
+
+def test_only_options_narrow_the_faults_and_the_output_names_them(kestrel, root, tmp_path):
+    vehicle = six_nodes_with(root, tmp_path, '[proof]\nomissions = 1\ncrashes = 0\nfaults = "crashes"\n')
+    whole = json.loads(kestrel("analyze", vehicle, "--json", status=1).stdout)["faults"]
+    assert (whole["model"], whole["omissions"], whole["crashes"], whole["whole_bound"]) == ("all", 2, 1, True)
+    proof = json.loads(kestrel("analyze", vehicle, "--json", "--proof").stdout)
+    assert proof["faults"] == whole | {"model": "crashes", "omissions": 1, "crashes": 0, "whole_bound": False}
+    spelled_out = ["--faults", "crashes", "--omissions", 1, "--crashes", 0]
+    assert json.loads(kestrel("analyze", vehicle, "--json", *spelled_out).stdout) == proof
+    named = 'faults "crashes" with k = 0 in 10 ms and f = 0, one bus out'
+    options = ["--proof", "--omissions", 0, "--one-bus-out"]
+    assert named in kestrel("analyze", vehicle, *options).stdout
+    assert named in kestrel("adversary", vehicle, *options, "--climbs", 1, "--steps", 5).stdout
+
+
+@pytest.mark.parametrize("command", ["analyze", "adversary"])
+@pytest.mark.parametrize(
+    "proof, options, cause",
+    [
+        ("", ["--proof"], "needs a [proof] table"),
+        ("", ["--omissions", 3], "from 0 to 2"),
+        ("", ["--crashes", -1], "from 0 to 1"),
+        ("", ["--faults", "some"], "choose from all, crashes"),
+        ("[proof]\ncrashes = 2\n", [], "[proof] must be part of [bound]"),
+        ('[proof]\nfaults = "pauses"\n', [], "all, crashes"),
+    ],
+)
+def test_faults_that_are_no_part_of_the_bound_are_refused(
+    kestrel, root, tmp_path, command, proof, options, cause
+):
+    assert cause in kestrel(command, six_nodes_with(root, tmp_path, proof), *options, status=2).stderr
+
+
+def test_a_proof_changes_nothing_in_a_run_but_its_warning(kestrel, root, tmp_path):
+    histories = []
+    for name, proof in (
+        ("plain", ""),
+        ("proved", '[proof]\nomissions = 0\ncrashes = 0\nfaults = "crashes"\n'),
+    ):
+        vehicle = six_nodes_with(root, tmp_path, proof)
+        warning = kestrel("run", vehicle, "--in-process", "--duration", 0.2, "--out", tmp_path / name).stderr
+        histories.append(kestrel("history", tmp_path / name).stdout)
+    assert histories[0] == histories[1]
+    assert (
+        'proved for faults "crashes" with k = 0 in 10 ms and f = 0, and only tested for the whole' in warning
+    )
+
+
+def test_the_error_rate_of_a_proof_counts_both_buses_together(kestrel, root):
+    def excesses(*options):
+        result = kestrel(
+            "analyze", root / "vehicles/six-nodes.toml", "--json", "--error-rate", 1e-4, *options
+        )
+        return json.loads(result.stdout)["k_exceeded_per_s"]
+
+    rates = excesses("--faults", "crashes", "--omissions", 1, "--crashes", 0)
+    assert rates["two_buses"] == pytest.approx(4 * rates["one_bus"], rel=0.02)
+    assert (
+        excesses("--faults", "crashes", "--omissions", 0, "--crashes", 0)["one_bus"] > 50 * rates["one_bus"]
+    )

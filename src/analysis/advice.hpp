@@ -1,0 +1,15 @@
+// What would get a vehicle proved, found by analysing changed copies of it.
+#pragma once
+
+#include "analysis/analysis.hpp"
+
+namespace kestrel::analysis {
+
+// Changes to the vehicle, each of which proves every stream and the removal under those faults.
+std::vector<std::string> remedies(Analyzer& analyzer, const Faults& faults);
+
+// The largest part of those faults that the vehicle is proved for as it is: most crashes first, then most
+// omissions, then the wider model.
+std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults);
+
+}  // namespace kestrel::analysis
