@@ -2,7 +2,7 @@
 // so as a rule it stays. But one that was stalled or cut off while the group went on has only a short grace
 // in which to be on time again, and must otherwise use it to leave.
 //
-// It decides only when it hears a commit. Rounds go on only under a leader that has delivered everything,
+// It decides only when it hears a commit. A round ends only at a node that delivers it,
 // so whatever this member gives up, another has delivered.
 #pragma once
 
