@@ -54,17 +54,12 @@ std::vector<std::string> Player::play(std::vector<Block>& blocks) {
   // A replay is a babbler without a guardian, which the checker cannot see to be beyond the bound.
   std::erase_if(verdict[verify::Promise::timeliness].first,
                 [this](const verify::Violation& violation) { return violation.at >= first_replay_; });
-  bool broke = false;
-  for (const verify::Finding& finding : verdict.findings) {
-    for (const verify::Violation& violation : finding.first) {
-      if (violation.check == must_break_) {
-        broke = true;
-      } else {
-        failures_.push_back(fmt::format("broken promise: {}: {}", violation.check, violation.what));
-      }
+  for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
+    for (const verify::Violation& violation : verdict.findings[promise].first) {
+      failures_.push_back(fmt::format("broken promise: {}/{}: {}", verify::kPromiseNames[promise],
+                                      violation.check, violation.what));
     }
   }
-  if (!must_break_.empty() && !broke) failures_.push_back("the checker did not report " + must_break_);
   return failures_;
 }
 
@@ -224,10 +219,6 @@ void Player::until_frame(const Command& command) {
 }
 
 void Player::expect(const Command& command) {
-  if (command.word(1) == "breach") {
-    must_break_ = command.word(2);
-    return;
-  }
   if (command.word(1) == "frame") return expect_frame(command);
   const bool never = command.word(1) == "no";
   const std::string& name = command.word(never ? 2 : 1);

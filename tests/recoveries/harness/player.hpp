@@ -51,7 +51,6 @@ class Player {
   Nanos saved_at_{};
   Nanos first_replay_ = kNever;
   std::array<protocol::Marks, kMaxNodes> marks_before_;  // this block
-  std::string must_break_;                               // a check that no protocol could pass in this script
   std::vector<std::string> failures_;
 };
 
