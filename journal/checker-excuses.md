@@ -90,8 +90,8 @@ So it excuses `unknown` and nothing else, and two promises can then ask the impo
   which only b can record. If b then dies and c restarts, {a, c} is a quorum that knows nothing of it, and uses the same
   positions. Only one computer was missing each time, and no disk was lost. See [eras](eras.md#failing-disks).
 
-Both stay breaches, under names of their own so that a campaign's table does not mix them with slow accepts and rejoins
-that can be mended. Four tests had passed only by the excuse. Each now requires that one check to fail, and no other.
+Both stayed breaches, under names of their own, until the promises were reworded to wait for f+1 disks. The names had been
+given after any instant of shortage, and so hid real faults: see [needless restarts](needless-restarts.md).
 
 | Other readings | Taken |
 | --- | --- |
