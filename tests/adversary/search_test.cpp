@@ -55,15 +55,21 @@ TEST(Adversary, NeverBeatsABoundOfTheDefaultProtocol) {
   }
 }
 
-TEST(Adversary, NeverBeatsABoundOfAnyClassUnderTwoOmissionsAndACrash) {
-  const auto vehicle = load("six-nodes", 2, 1);
-  for (int class_index = 0; class_index < std::ssize(vehicle.classes); ++class_index) {
+// "No bound" cannot be beaten, so each class is tried under the most faults for which it has one.
+TEST(Adversary, NeverBeatsTheBoundOfAnyClassUnderTheMostFaultsThatHaveOne) {
+  const std::array vehicles{load("six-nodes", 2, 1), load("six-nodes", 1, 1), load("six-nodes", 2, 0),
+                            load("six-nodes", 1, 0)};
+  for (int class_index = 0; class_index < std::ssize(vehicles.front().classes); ++class_index) {
     Search options = brief_search(200);
     options.target.class_index = class_index;
     options.narrowing.one_bus_out = options.spare_slow_frames = options.senders_see_errors = class_index > 0;
-    const Nanos found = search(vehicle, options).slowest.worst;
+    SCOPED_TRACE(vehicles.front().classes[class_index].name);
+    const auto* bounded = std::ranges::find_if(
+        vehicles, [&](const vehicle::Vehicle& vehicle) { return bound_of(vehicle, options) < kNever; });
+    ASSERT_NE(bounded, vehicles.end());
+    const Nanos found = search(*bounded, options).slowest.worst;
     EXPECT_GT(found, 500us);
-    EXPECT_LE(found, bound_of(vehicle, options)) << vehicle.classes[class_index].name;
+    EXPECT_LE(found, bound_of(*bounded, options));
   }
 }
 
