@@ -63,3 +63,27 @@ pauses. So the empty turns, 62% of 46,000 a second, can be cut by measurement an
 10,000, a node must hand over its timed loads in advance, and the bus must void them when a frame of its `Interest` comes first.
 The same check covers that: at its next turn the node compares what it did with what it handed over, and any difference is a
 late wake.
+
+## A slip is no pause
+
+Recording a pause was wrong. It excused the node, and in a paced run of 369 s it turned 133 breaches of Timeliness into "All
+promises held".
+
+| when the run cannot be repeated | verdict |
+| --- | --- |
+| Stop the node's software until the end of the turn, with no fault line | Every attitude message in that time is then late, by the simulator's doing alone. |
+| End the run with an error | Stops a ground test for what was, in one of the two cases, the abort of an empty mailbox. |
+| Keep the software's true times, delay only its commands, and name the slip beside the verdict (chosen) | Changes least. A breach still counts. The history may differ from the replay's, and the text says so. |
+
+We had guessed that long runs slip because a clock or a counter wraps. Neither case had to do with time. In both, the engine
+took its own picture of a node for the node's.
+
+| slip | cause | fix |
+| --- | --- | --- |
+| A listener aborted a mailbox at an urgent frame. | It had two equal life-signs loaded, and took the wrong one for sent. It believed that a mailbox was full, and the engine asked the wire. | An `Interest` says what the stack believes, and either view is enough to wake it. |
+| A listener asked for a list, 200 ms after a stall. | It held the same bytes from before the stall, as ordered, and took the new list for a repeat. The digest that ends its alertness left out what is ordered. | The digest takes in whatever no round's hash has vouched for. It costs 1% more turns on `mission.toml`. |
+
+A listener now sleeps only while it waits to send nothing but data and life-signs, so a kind of frame that the core gains keeps it
+awake unasked. The same rule for timers lost: all but two of the 19 run routinely, and leaving out two more made eight times the turns.
+A new reaction to a routine frame, from a node that is calm, must still be declared.
+Only running the handler can show that there is none, and that is the eager run.

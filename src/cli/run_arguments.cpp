@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "analysis/presentation.hpp"
 #include "gateway/gateway.hpp"
@@ -19,10 +20,11 @@
 namespace kestrel::cli {
 namespace {
 
+constexpr double kShortestSeconds = 1e-3;
 constexpr double kLongestSeconds = 1e8;
 
 Nanos positive_time(double seconds, std::string_view option) {
-  if (seconds < 1e-3 || seconds > kLongestSeconds) {
+  if (seconds < kShortestSeconds || seconds > kLongestSeconds) {
     throw vehicle::InputError(
         fmt::format("{} must be from 0.001 to {:.0f} seconds", option, kLongestSeconds));
   }
@@ -65,6 +67,31 @@ vehicle::Vehicle carried_over(const vehicle::Vehicle& next, std::string_view pro
   }
 }
 
+// As --inject takes them.
+std::string inline_tables(const sim::Job& job) {
+  std::vector<std::string> tables;
+  for (const vehicle::Fault& fault : job.injections) {
+    std::vector<std::string> keys;
+    std::istringstream lines(vehicle::to_toml(fault, job.vehicle));
+    for (std::string line; std::getline(lines, line);) keys.push_back(line);
+    tables.push_back(fmt::format("{{{}}}", fmt::join(keys, ", ")));
+  }
+  return fmt::format("{}", fmt::join(tables, ", "));
+}
+
+std::string command_for(const std::filesystem::path& vehicle_file, const std::filesystem::path& scenario_file,
+                        const sim::Job& job) {
+  std::vector<std::string> words{"kestrel", "run", vehicle_file};
+  if (!scenario_file.empty()) words.push_back(scenario_file);
+  words.insert(words.end(),
+               {"--seed", std::to_string(job.scenario.seed), "--duration",
+                fmt::to_string(std::max(Seconds(job.scenario.duration).count(), kShortestSeconds)),
+                "--protocol", job.protocol});
+  if (!job.injections.empty()) words.insert(words.end(), {"--inject", inline_tables(job)});
+  words.insert(words.end(), {"--out", "replay"});
+  return vehicle::shell_command(words);
+}
+
 }  // namespace
 
 std::vector<Argument> RunArguments::common() {
@@ -92,16 +119,18 @@ void RunArguments::add_node_arguments(std::vector<Argument>& to) {
 }
 
 void RunArguments::add_single_vehicle_arguments(std::vector<Argument>& to) {
-  to.insert(to.end(),
-            {{"--trace", &trace, "Print every frame and fault"},
-             {"--debug", &debug, "Nodes that may wait at a breakpoint for any time, and read the terminal"},
-             {"--socketcand", &socketcand_port,
-              "With --realtime: serve socketcand clients on this loopback port (29536 is usual)"},
-             {"--socketcand-errors", &socketcand_errors, "Forward error frames to those clients too"},
-             {"--socketcand-empty", &socketcand_empty,
-              "Send python-can's empty frames as data frames; its remote frames look the same"},
-             {"--listen", &listen,
-              "Also accept peers at HOST:PORT, with the token in KESTREL_TOKEN or DIR/token"}});
+  to.insert(
+      to.end(),
+      {{"--trace", &trace, "Print every frame and fault"},
+       {"--inject", &injections, "Faults to add as `kestrel inject` would: TOML tables, with commas between"},
+       {"--debug", &debug, "Nodes that may wait at a breakpoint for any time, and read the terminal"},
+       {"--socketcand", &socketcand_port,
+        "With --realtime: serve socketcand clients on this loopback port (29536 is usual)"},
+       {"--socketcand-errors", &socketcand_errors, "Forward error frames to those clients too"},
+       {"--socketcand-empty", &socketcand_empty,
+        "Send python-can's empty frames as data frames; its remote frames look the same"},
+       {"--listen", &listen,
+        "Also accept peers at HOST:PORT, with the token in KESTREL_TOKEN or DIR/token"}});
 }
 
 sim::Job RunArguments::job() const {
@@ -114,6 +143,8 @@ sim::Job RunArguments::job() const {
                 .verbose = verbose,
                 .trace = trace ? stdout : nullptr};
   if (!scenario.empty()) made.scenario = vehicle::load_scenario(scenario, made.vehicle);
+  made.injections =
+      vehicle::parse_scenario(fmt::format("fault = [{}]", injections), made.vehicle, "--inject").faults;
   if (seed) made.scenario.seed = *seed;
   if (duration_s) made.scenario.duration = positive_time(*duration_s, "--duration");
   return made;
@@ -135,12 +166,7 @@ sim::RunOptions RunArguments::options(const sim::Job& job) const {
   made.make_guest = socketcand_guest(*this, job);
   made.stall_limit =
       std::chrono::ceil<std::chrono::milliseconds>(positive_time(stall_limit_s, "--stall-limit"));
-  std::vector<std::string> words{"kestrel", "run", vehicle};
-  if (!scenario.empty()) words.push_back(scenario);
-  words.insert(words.end(), {"--seed", std::to_string(job.scenario.seed), "--duration",
-                             fmt::to_string(Seconds(job.scenario.duration).count()), "--protocol", protocol,
-                             "--out", "replay"});
-  made.replay_command = vehicle::shell_command(words);
+  made.command_for = std::bind_front(command_for, vehicle, scenario);
   return made;
 }
 

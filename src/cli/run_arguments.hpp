@@ -27,6 +27,7 @@ struct RunArguments {
   // Only for a single vehicle.
   bool trace = false;
   std::vector<std::string> debug;
+  std::string injections;
   std::string listen;
   std::optional<int> socketcand_port;
   bool socketcand_errors = false;

@@ -70,7 +70,8 @@ void check_node_state(const node::NodeState& node_state, const Asked& asked) {
   require(is_time(node_state.battery.set_at) && is_time(node_state.battery.time),
           "an impossible battery clock");
   require(is_bool(interest.sent) && is_bool(interest.errors) && is_bool(interest.holds_submits) &&
-              is_bool(interest.alarm) && is_bool(node_state.status.member) &&
+              is_bool(interest.alarm) && is_bool(interest.loaded) &&
+              node_state.medium <= node::MediumState::fails && is_bool(node_state.status.member) &&
               is_bool(node_state.status.settled),
           "a malformed flag");
 }

@@ -64,7 +64,6 @@ Reply Software::take(const Turn& turn, EventRing log) {
   claims_.clear();
   node_state_.syncs = 0;
   node_state_.overslept = kNever;
-  turn_end_ = turn.until;
   first_command_ = turn.first_command;
   if (turn.zero != zero_ || turn.submits_end != submits_end_) {
     zero_ = turn.zero;
@@ -89,7 +88,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
       follow_up();
       break;
     case Order::disk_fault:
-      if (disk_) disk_->inject(turn.disk_fault);
+      if (disk_) disk_->inject(disk_fault_ = turn.disk_fault);
       flips_due_ += turn.flips;
       flip_disk_bytes();
       break;
@@ -134,7 +133,7 @@ void Software::start(const Turn& turn) {
     flips_due_ = turn.flips;
     flip_disk_bytes();
     disk_ = std::make_unique<disk::DiskLog>(medium_, log_options(setup_.vehicle));
-    disk_->inject(turn.disk_fault);
+    disk_->inject(disk_fault_ = turn.disk_fault);
   }
   lines_.fill({.since = now_});
   const std::uint64_t entropy = vehicle::Random(setup_.seed, kEntropyDraw + node_, life_).next();
@@ -182,9 +181,9 @@ void Software::run(const Turn& turn, EventRing log) {
       take_edge(report);
       continue;
     }
-    now_ = std::max(at, asleep_until_);
+    now_ = at;
     if (report.event.kind == can::EventKind::received) lines_[report.event.bus] = {.since = at};
-    feed(report, now_ == at ? local : clock_.local(now_));
+    feed(report, local);
   }
 }
 
@@ -223,7 +222,7 @@ void Software::fire_timers_through(Nanos last, bool event_follows) {
     const Nanos expires = clock_.bus(stack_->next_timer());
     Nanos stack_due = jitter_.fires(expires);
     if (event_follows && expires <= last) stack_due = std::min(stack_due, last);
-    const Nanos due = std::max(std::min(stack_due, own_timer_), asleep_until_);
+    const Nanos due = std::min(stack_due, own_timer_);
     if (due > last) return;
     if (due > now_) {
       now_ = due;
@@ -252,18 +251,17 @@ void Software::fire_timers_through(Nanos last, bool event_follows) {
 // Returns when something that the node does now takes effect. Whatever the bus must answer comes through
 // here.
 Nanos Software::act() {
-  const Nanos reaction = vehicle().hardware.reaction;
-  if (now_ + reaction < first_command_) [[unlikely]] {
-    node_state_.overslept = now_;
-    asleep_until_ = turn_end_;
-  }
-  return std::max(now_, asleep_until_) + reaction;
+  const Nanos at = now_ + vehicle().hardware.reaction;
+  if (at < first_command_) [[unlikely]]
+    node_state_.overslept = std::min(node_state_.overslept, now_);
+  return std::max(at, first_command_);
 }
 
 void Software::end_sync() {
   sync_ends_ = kNever;
   refresh_own_timer();
   const bool ok = disk_->finish_sync();
+  if (ok || !sync_doomed_) node_state_.medium = ok ? MediumState::works : MediumState::fails;
   flip_disk_bytes();
   stack_->on_synced(clock_.local(now_), ok);
 }
@@ -289,6 +287,7 @@ void Software::follow_up() {
   request_bytes_.clear();
   if (disk_ && disk_->syncing() && sync_ends_ == kNever) {
     sync_ends_ = now_ + setup_.vehicle.hardware.disk_sync;
+    sync_doomed_ = disk_fault_ != disk::DiskFault::none;
     ++node_state_.syncs;
     refresh_own_timer();
   }

@@ -119,9 +119,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   Jitter jitter_;
   Nanos last_stamp_ = kLongAgo;
   Nanos now_{};  // bus time
-  Nanos turn_end_{};
   Nanos first_command_{};
-  Nanos asleep_until_{};  // the end of the last turn that it overslept
   Nanos zero_ = kNever;
   Nanos submits_end_ = kNever;
   ApplicationClock application_clock_;
@@ -132,6 +130,8 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   bool reacts_ = true;
   bool fetching_ = false;
   bool check_failed_ = false;
+  disk::DiskFault disk_fault_ = disk::DiskFault::none;
+  bool sync_doomed_ = false;  // by such a fault
   int flips_due_ = 0;
   std::uint64_t flips_done_ = 0;
 

@@ -4,8 +4,8 @@
 // act, and the node then works through everything since its last turn with the true times. Within one instant
 // a node takes its events first, then the end of a disk sync, the stack's timer and the application's timer.
 //
-// A node cannot act in the past. If it finds that it should have, it has *overslept*: it says so, and takes
-// that command and everything after it at the end of the turn, as after a pause.
+// A node cannot act in the past. If it finds that it should have, it has *overslept*: it says so, and those
+// commands reach the controllers as soon as they can. Its software keeps the true times.
 #pragma once
 
 #include <span>
@@ -89,12 +89,16 @@ struct Claim {
   std::array<char, 200> text{};  // padded with zeros
 };
 
+// What this life's last sync showed of the real disk, injected faults aside.
+enum class MediumState : std::uint8_t { untried, works, fails };
+
 // The part of a reply that has a fixed size.
 struct NodeState {
   protocol::Interest interest;  // in bus time, the application's and the disk's wishes included
   std::uint32_t syncs = 0;      // begun in this turn
   Nanos overslept = kNever;     // when it should have acted, if that was too early for this turn
   bool leaving = false;
+  MediumState medium = MediumState::untried;
   Battery battery;
   protocol::Status status;
   protocol::Marks marks;

@@ -175,7 +175,7 @@ struct Rounds {
 // feed it the events and timers in between with their true times. Feeding it at once gives the same result.
 // send_failed, state, overrun and flushed events and on_synced are always fed at once, and so is everything
 // to a computer for a while after an error or a fault. If it leaves something out, the simulator notices, and
-// repeats the run or records a pause.
+// repeats the run or reports a slip.
 struct Interest {
   Nanos at = kNever;
   Nanos unless_held = kNever;     // like `at`, but if a round is then under way it acts only once that ends
@@ -190,6 +190,8 @@ struct Interest {
   bool errors = false;
   bool holds_submits = false;  // whatever is submitted during a round waits for its end
   bool alarm = false;          // the last frame may make other nodes act, whatever their Interest says
+  bool loaded =
+      false;  // it believes that a mailbox holds a frame. If none does, topics_if_loaded count anyway
   Vigil vigil{};
 
   static constexpr Interest everything(Nanos at, bool alarm = false) {

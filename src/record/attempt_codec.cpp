@@ -15,14 +15,16 @@ constexpr unsigned kMirrored = 32;  // it has the identifier and the start of th
 
 bool same_label(const Attempt& one, const Attempt& other) {
   return one.senders == other.senders && one.stream == other.stream && one.purpose == other.purpose &&
-         one.frame.extended == other.frame.extended && one.frame.remote == other.frame.remote &&
-         one.frame.dlc == other.frame.dlc;
+         one.kind == other.kind && one.owner == other.owner && one.frame.extended == other.frame.extended &&
+         one.frame.remote == other.frame.remote && one.frame.dlc == other.frame.dlc;
 }
 
 void copy_label(const Attempt& from, Attempt& to) {
   to.senders = from.senders;
   to.stream = from.stream;
   to.purpose = from.purpose;
+  to.kind = from.kind;
+  to.owner = from.owner;
   to.frame.extended = from.frame.extended;
   to.frame.remote = from.frame.remote;
   to.frame.dlc = from.frame.dlc;
@@ -72,6 +74,28 @@ void AttemptCodec::code_label(Io& io, Attempt& attempt) {
   frame.extended = (shape & 32U) != 0;
   frame.remote = (shape & 16U) != 0;
   frame.dlc = shape & 15U;
+  code_kind(io, attempt);
+}
+
+// In a column that the first releases neither write nor read. A chunk spells each name once.
+template <class Io>
+void AttemptCodec::code_kind(Io& io, Attempt& attempt) {
+  constexpr Column kColumn = Column::position;
+  if constexpr (!Io::kWrites) {
+    if (io.empty(kColumn)) {
+      attempt.kind = kind_name(name_of(attempt.purpose, kPurposeNames));
+      return;
+    }
+  }
+  std::size_t index = Io::kWrites ? std::ranges::find(kinds_, attempt.kind) - kinds_.begin() : 0;
+  io.plain(kColumn, index);
+  if (index > kinds_.size()) throw_damaged("a frame's kind is out of range");
+  if (index == kinds_.size()) {
+    for (char& letter : std::span(attempt.kind).first(attempt.kind.size() - 1)) io.plain(kColumn, letter);
+    kinds_.push_back(attempt.kind);
+  }
+  attempt.kind = kinds_[index];
+  io.near(kColumn, attempt.owner, static_cast<NodeId>(std::countr_zero(attempt.senders)));
 }
 
 template <class Io>

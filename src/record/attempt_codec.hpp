@@ -22,6 +22,8 @@ class AttemptCodec {
   template <class Io>
   void code_label(Io& io, Attempt& attempt);
   template <class Io>
+  void code_kind(Io& io, Attempt& attempt);
+  template <class Io>
   void code_times(Io& io, Attempt& attempt, unsigned tag, Nanos last_length);
 
   Nanos bit_time_;
@@ -29,6 +31,7 @@ class AttemptCodec {
   NodeSet all_nodes_;
   std::vector<Attempt> last_by_id_;  // the guess for the next attempt with that identifier
   std::array<Attempt, kBusCount> last_on_bus_{};
+  std::vector<KindName> kinds_;
   NodeSet last_group_ = 0;
 };
 

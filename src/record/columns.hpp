@@ -122,7 +122,9 @@ class ColumnReader {
 
   void body(ByteSpan& data) { data = payload(word(Column::length), kMaxMessageBytes); }
 
-  [[nodiscard]] bool empty() const { return columns_[0].empty(); }
+  [[nodiscard]] bool empty(Column column = Column::tag) const {
+    return columns_[static_cast<std::size_t>(column)].empty();
+  }
 
  private:
   ByteSpan payload(std::size_t size, std::size_t most) {

@@ -102,6 +102,14 @@ enum class WireError : std::uint8_t { none, bit, stuff, crc, form, acknowledgeme
 inline constexpr auto kWireErrorNames =
     std::to_array<std::string_view>({"none", "bit", "stuff", "crc", "form", "acknowledgement", "cut"});
 
+// A frame's kind in its protocol's own words, padded with zeros.
+using KindName = std::array<char, 16>;
+constexpr KindName kind_name(std::string_view text) {
+  KindName name{};
+  text.copy(name.data(), name.size() - 1);
+  return name;
+}
+
 // One attempt to send a frame, by the winners of an arbitration. Bus load is the sum of these.
 struct Attempt {
   Nanos start{};  // start of frame
@@ -112,7 +120,10 @@ struct Attempt {
   std::int16_t error_bit = 0;   // from start of frame, stuff bits included; only with an error
   StreamId stream = kNoStream;  // if it carries a message and says which
   BusId bus = 0;
+  // These and `stream` are by the plan that ran.
   Purpose purpose = Purpose::foreign;
+  KindName kind{};         // a record from before there were kinds gives the purpose's name
+  NodeId owner = kNoNode;  // if only one node sends it
   WireError error = WireError::none;
   can::Waveform waveform{};  // empty if the cable carried just the frame, undisturbed
   bool sent = true;          // a sender saw success

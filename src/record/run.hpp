@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,13 +11,25 @@
 
 namespace kestrel::record {
 
+// An 11-bit identifier, as the plan that ran assigned it.
+struct Identifier {
+  std::uint32_t id = 0;
+  std::string kind;
+  std::optional<StreamId> stream;
+  NodeId owner = kNoNode;  // if only one node sends it
+  bool data = false;       // a sender's own frame of a message
+
+  bool operator==(const Identifier&) const = default;
+};
+
 struct RunInfo {
   vehicle::Vehicle vehicle;  // the latest, which has every node and stream of the earlier ones in its place
   std::string scenario;      // the scenario file's text, or empty
   std::string protocol;
   std::uint64_t seed = 0;
-  std::string replay_command;         // quoted for a shell
-  NodeSet first_nodes = ~NodeSet{0};  // the others were added when the run was resumed
+  std::string replay_command;             // quoted for a shell
+  NodeSet first_nodes = ~NodeSet{0};      // the others were added when the run was resumed
+  std::vector<Identifier> identifiers{};  // the first releases recorded none
 };
 
 // A node's software failed by itself, or failed a check of its own.
@@ -31,6 +44,16 @@ struct ProgramFailure {
   [[nodiscard]] std::string text() const;
 };
 
+// The simulator gave a node its turn too late, in a run that it could not repeat. So that node's commands
+// reached its controllers late. It is no fault of the vehicle's, and excuses nothing.
+struct Slip {
+  Nanos at{};
+  Nanos delay{};
+  std::string node;
+
+  [[nodiscard]] std::string text() const;
+};
+
 // Written when a run ends in good order.
 struct RunEnd {
   Nanos at{};           // bus time when the last node had stopped
@@ -39,6 +62,7 @@ struct RunEnd {
   std::map<std::string, std::uint64_t> marks;      // how often each rare path of the protocol ran
   std::map<std::string, std::uint64_t> counters;   // the simulator's own, such as wake-ups and syncs
   std::vector<ProgramFailure> program_failures{};  // by time
+  std::vector<Slip> slips{};                       // the first few
 };
 
 }  // namespace kestrel::record

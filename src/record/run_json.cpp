@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "record/columns.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::record {
@@ -14,12 +15,21 @@ std::string ProgramFailure::text() const {
   return fmt::format("{} (life {}) failed at {:.6f} s: {}", node, life, Seconds(at).count(), error);
 }
 
+std::string Slip::text() const {
+  return fmt::format("the simulator woke {} {:.3f} ms late at {:.3f} s", node, Seconds(delay).count() * 1e3,
+                     Seconds(at).count());
+}
+
 std::string to_json(const RunInfo& info) {
+  json identifiers = json::array();
+  for (const Identifier& one : info.identifiers)
+    identifiers.push_back({one.id, one.kind, one.stream ? json(*one.stream) : json(), one.owner, one.data});
   return json{{"vehicle", vehicle::to_toml(info.vehicle)},
               {"scenario", info.scenario},
               {"protocol", info.protocol},
               {"seed", info.seed},
-              {"replay_command", info.replay_command}}
+              {"replay_command", info.replay_command},
+              {"identifiers", identifiers}}
       .dump(-1, ' ', false, json::error_handler_t::replace);  // a path need not be UTF-8
 }
 
@@ -27,16 +37,28 @@ std::string to_json(const RunEnd& end) {
   json failures = json::array();
   for (const ProgramFailure& one : end.program_failures)
     failures.push_back({one.at.count(), one.node, one.life, one.cause, one.error});
-  return json{{"at_ns", end.at.count()},  {"submits_end_ns", end.submits_end.count()},
-              {"wall_s", end.wall_s},     {"marks", end.marks},
-              {"counters", end.counters}, {"program_failures", failures}}
+  json slips = json::array();
+  for (const Slip& one : end.slips) slips.push_back({one.at.count(), one.delay.count(), one.node});
+  return json{{"at_ns", end.at.count()},
+              {"submits_end_ns", end.submits_end.count()},
+              {"wall_s", end.wall_s},
+              {"marks", end.marks},
+              {"counters", end.counters},
+              {"program_failures", failures},
+              {"slips", slips}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
 RunInfo parse_run_info(std::string_view text) {
   const json fields = json::parse(text);
-  return {vehicle::parse_vehicle(fields.at("vehicle").get<std::string>(), "the record's vehicle"),
-          fields.at("scenario"), fields.at("protocol"), fields.at("seed"), fields.at("replay_command")};
+  RunInfo info{vehicle::parse_vehicle(fields.at("vehicle").get<std::string>(), "the record's vehicle"),
+               fields.at("scenario"), fields.at("protocol"), fields.at("seed"), fields.at("replay_command")};
+  for (const json& one : fields.value("identifiers", json::array())) {
+    const auto stream = one.at(2).is_null() ? std::nullopt : std::optional(one.at(2).get<StreamId>());
+    if (stream >= info.vehicle.streams.size()) throw_damaged("an identifier's stream is out of range");
+    info.identifiers.push_back({one.at(0), one.at(1), stream, one.at(3), one.at(4)});
+  }
+  return info;
 }
 
 RunEnd parse_run_end(std::string_view text) {
@@ -44,12 +66,16 @@ RunEnd parse_run_end(std::string_view text) {
   std::vector<ProgramFailure> failures;
   for (const json& one : fields.value("program_failures", json::array()))
     failures.push_back({Nanos{one.at(0).get<std::int64_t>()}, one.at(1), one.at(2), one.at(3), one.at(4)});
+  std::vector<Slip> slips;
+  for (const json& one : fields.value("slips", json::array()))
+    slips.push_back({Nanos{one.at(0).get<std::int64_t>()}, Nanos{one.at(1).get<std::int64_t>()}, one.at(2)});
   return {Nanos{fields.at("at_ns").get<std::int64_t>()},
           Nanos{fields.at("submits_end_ns").get<std::int64_t>()},
           fields.at("wall_s"),
           fields.at("marks"),
           fields.at("counters"),
-          failures};
+          failures,
+          slips};
 }
 
 }  // namespace kestrel::record

@@ -50,20 +50,14 @@ struct Writer::State {
   ColumnWriter history_columns;
 };
 
-Writer::Writer(const std::filesystem::path& directory, const RunInfo& info)
-    : state_(std::make_unique<State>(directory, info, 0, kLongAgo)) {
-  state_->write_text(ChunkKind::info, kLongAgo, to_json(info));
+Writer::Writer(const std::filesystem::path& directory, const RunInfo& info, Mode mode) {
+  const Extent kept = mode == Mode::append ? Reader(directory).extent() : Extent{};
+  state_ = std::make_unique<State>(directory, info, kept.bytes, kept.to);
+  amend(info);
   vehicle::sync_to_disk(directory);
 }
 
-Writer::Writer(const std::filesystem::path& directory, const std::optional<vehicle::Vehicle>& vehicle) {
-  const Reader reader(directory);
-  const Extent extent = reader.extent();
-  RunInfo info = reader.info();
-  info.vehicle = vehicle.value_or(info.vehicle);
-  state_ = std::make_unique<State>(directory, info, extent.bytes, extent.to);
-  if (info.vehicle != reader.info().vehicle) state_->write_text(ChunkKind::info, extent.to, to_json(info));
-}
+void Writer::amend(const RunInfo& info) { state_->write_text(ChunkKind::info, state_->from, to_json(info)); }
 
 Writer::~Writer() = default;
 

@@ -10,13 +10,18 @@ namespace kestrel::record {
 
 class Writer final : public Observer {
  public:
-  // Starts a new record in an existing folder.
-  Writer(const std::filesystem::path& directory, const RunInfo& info);
-  // Appends to the folder's record, dropping a torn tail. See Reader::resume_point.
-  // From there on it is of this vehicle, if one is given, which comes from vehicle::carry_over.
-  explicit Writer(const std::filesystem::path& directory,
-                  const std::optional<vehicle::Vehicle>& vehicle = {});
+  enum class Mode : std::uint8_t {
+    create,  // a new record, in an existing folder
+    // After the folder's record, less a torn tail. See Reader::resume_point. The vehicle comes from
+    // vehicle::carry_over.
+    append,
+  };
+
+  Writer(const std::filesystem::path& directory, const RunInfo& info, Mode mode = Mode::create);
   ~Writer() override;
+
+  // Of the same vehicle.
+  void amend(const RunInfo& info);
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_body(ByteSpan body) override;

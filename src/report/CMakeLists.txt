@@ -1,4 +1,4 @@
-kestrel_folder(report kestrel_verify kestrel_deploy)
+kestrel_folder(report kestrel_verify)
 
 # The page, with its style and scripts in place, is compiled into the program.
 foreach(part page.html style.css charts.js frames.js page.js)

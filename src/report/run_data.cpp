@@ -1,6 +1,5 @@
 #include "report/run_data.hpp"
 
-#include "deploy/deployment.hpp"
 #include "report/incidents.hpp"
 #include "report/moments.hpp"
 #include "verify/disk_log.hpp"
@@ -23,8 +22,7 @@ Json indexes(NodeSet nodes) {
 class WireWatcher final : public record::Observer {
  public:
   WireWatcher(const record::RunInfo& info, Nanos length, const std::vector<Moment>& moments)
-      : deployment_(deploy::deploy(info.vehicle, info.protocol)),
-        moments_(moments),
+      : moments_(moments),
         step_(std::max(length / kLoadSteps, 2000 * info.vehicle.bit_time())),
         busy_(static_cast<std::size_t>(length / step_)),
         frames_(moments.size(), Json::array()) {}
@@ -59,14 +57,14 @@ class WireWatcher final : public record::Observer {
     return {{"step", static_cast<double>(step_.count()) / 1000}, {"permille", permille}};
   }
   [[nodiscard]] const Json& frames(std::size_t moment) const { return frames_[moment]; }
-  [[nodiscard]] const std::vector<std::string_view>& kinds() const { return kinds_; }
+  [[nodiscard]] const std::vector<std::string>& kinds() const { return kinds_; }
 
  private:
   // In the order that frames.js unpacks.
   Json row(const record::Attempt& attempt, Nanos origin) {
-    const std::string_view kind = deployment_->label(attempt.frame).name;
+    const std::string_view kind = attempt.kind.data();
     const auto known = std::ranges::find(kinds_, kind) - kinds_.begin();
-    if (known == std::ssize(kinds_)) kinds_.push_back(kind);
+    if (known == std::ssize(kinds_)) kinds_.emplace_back(kind);
     Json fields =
         Json::array({micros(attempt.start - origin), micros(attempt.end - attempt.start), attempt.bus,
                      attempt.purpose, known, attempt.stream == record::kNoStream ? -1 : attempt.stream,
@@ -79,12 +77,11 @@ class WireWatcher final : public record::Observer {
     return fields;
   }
 
-  std::unique_ptr<deploy::Deployment> deployment_;
   const std::vector<Moment>& moments_;
   Nanos step_;
   std::vector<verify::ByBusAndUse<Nanos>> busy_;
   std::vector<Json> frames_;
-  std::vector<std::string_view> kinds_;
+  std::vector<std::string> kinds_;
 };
 
 Json names_of(const auto& things) {

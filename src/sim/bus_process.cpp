@@ -9,6 +9,7 @@
 #include "sim/interrupt.hpp"
 #include "sim/pacer.hpp"
 #include "sim/progress_line.hpp"
+#include "sim/replay.hpp"
 #include "sim/run_folder.hpp"
 #include "verify/disk_log.hpp"
 #include "verify/summary.hpp"
@@ -28,8 +29,9 @@ constexpr auto kAnswerPeriod = 150ms;
 // A machine comes back by the wall clock, and must not find that the bus has raced to the end meanwhile.
 constexpr Nanos kMostMadeUpWhileAway = 20ms;
 
-record::RunInfo info_of(const Job& job, const RunOptions& options) {
-  record::RunInfo info = job.info(options.replay_command);
+record::RunInfo info_of(const Job& job, const deploy::Deployment& deployment, const RunOptions& options) {
+  record::RunInfo info = job.info();
+  info.identifiers = assigned_identifiers(deployment);
   if (options.resume) info.first_nodes = record::Reader(options.folder).info().first_nodes;
   return info;
 }
@@ -43,7 +45,8 @@ class BusProcess {
         deployment_(deployment),
         options_(options),
         acceptor_(acceptor),
-        info_(info_of(job, options)),
+        info_(info_of(job, deployment, options)),
+        replay_(job, options),
         checker_(info_),
         guest_(options.make_guest ? options.make_guest() : Attendant{}) {}
   BusProcess(const BusProcess&) = delete;
@@ -77,10 +80,13 @@ class BusProcess {
       const record::Reader reader(options_.folder);
       reader.replay(checker_, {.as_of = &info_.vehicle});
       resume = reader.resume_point();
+      replay_.follow(reader, info_.vehicle);
     }
-    const auto writer = resume ? std::make_unique<record::Writer>(options_.folder, info_.vehicle)
-                               : std::make_unique<record::Writer>(options_.folder, info_);
-    record::Sequencer sink({writer.get(), &checker_});
+    info_.replay_command = replay_.command(job_.scenario.duration, {});
+    record::Writer writer(options_.folder, info_,
+                          resume ? record::Writer::Mode::append : record::Writer::Mode::create);
+    writer_ = &writer;
+    record::Sequencer sink({&writer, &checker_});
     const std::unique_ptr<link::Crew> crew =
         options_.nodes == Nodes::in_process ? local_crew() : process_crew();
     const Attendant attendant{.period = live() ? kPacedVisits : kUnpacedVisits,
@@ -92,6 +98,7 @@ class BusProcess {
     Simulation simulation(job_, setup_, deployment_, *crew, sink, attendant, resume);
     simulation_ = &simulation;
     record::RunEnd end = simulation.run();
+    update_replay();
     simulation_ = nullptr;
     if (processes_ != nullptr) remote_ = processes_->remote();
     pacer_.report(end.counters);
@@ -146,8 +153,23 @@ class BusProcess {
       next_survey_ = simulation.vehicle_time() + (options_.debugged != 0 ? kSurveysWhenDebugging : kSurveys);
     }
     answer_requests(acceptor_, simulation, job_);
+    if (simulation.intrusions().size() != intrusions_seen_) update_replay();
     if (guest_.visit) guest_.visit(simulation);
     show_progress(std::min(simulation.elapsed(), job_.scenario.duration));
+  }
+
+  // At once, so that the record of a run that is killed has it too.
+  void update_replay() {
+    const std::vector<Intrusion>& intrusions = simulation_->intrusions();
+    for (; intrusions_seen_ < intrusions.size(); ++intrusions_seen_) {
+      const Intrusion& one = intrusions[intrusions_seen_];
+      if (!one.mishap_in_life || one.fault.kind != vehicle::FaultKind::sync_fail) continue;
+      line_.clear();
+      fmt::print(stderr, "kestrel: {}: {} cannot write its real disk, which is recorded as a sync_fail\n",
+                 options_.folder.string(), setup_.vehicle.nodes[one.fault.node].name);
+    }
+    const std::string command = replay_.command(simulation_->duration(), intrusions);
+    if (std::exchange(info_.replay_command, command) != command) writer_->amend(info_);
   }
 
   void on_miss(const vehicle::Fault& fault, const std::string& why) {
@@ -161,10 +183,10 @@ class BusProcess {
     const bool repeat =
         !live() && simulation_->undisturbed() && (processes_ == nullptr || processes_->recall_launchers());
     line_.clear();
-    fmt::print(stderr, "kestrel: {}: the simulator woke {} {:.3f} ms late at {:.3f} s; {}\n",
-               options_.folder.string(), setup_.vehicle.nodes[late.node].name,
-               Seconds(late.woken - late.due).count() * 1e3, Seconds(simulation_->vehicle_time()).count(),
-               repeat ? "the run starts again" : "that is recorded as a pause");
+    const record::Slip slip{simulation_->vehicle_time() - (late.woken - late.due), late.woken - late.due,
+                            setup_.vehicle.nodes[late.node].name};
+    fmt::print(stderr, "kestrel: {}: {}; {}\n", options_.folder.string(), slip.text(),
+               repeat ? "the run starts again" : "the run cannot start again, so that is reported as a slip");
     if (repeat) throw late;
   }
 
@@ -223,6 +245,9 @@ class BusProcess {
   const RunOptions& options_;
   link::Acceptor& acceptor_;
   record::RunInfo info_;
+  Replay replay_;
+  std::size_t intrusions_seen_ = 0;
+  record::Writer* writer_ = nullptr;
   verify::Checker checker_;
   Attendant guest_;
   link::ProcessCrew* processes_ = nullptr;

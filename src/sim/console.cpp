@@ -64,7 +64,7 @@ Json status(Simulation& simulation, const Job& job) {
 
 std::string inject(Simulation& simulation, const Job& job, const std::string& text) {
   const vehicle::Fault fault = vehicle::parse_fault(text, job.vehicle);
-  if (const auto miss = simulation.inject(fault))
+  if (const auto miss = simulation.intrude(fault))
     return fmt::format("{} had no effect: {}", vehicle::name_of(fault.kind), *miss);
   return fmt::format("{} injected at {:.3f} s", vehicle::name_of(fault.kind),
                      Seconds(simulation.vehicle_time() + std::max(fault.at, Nanos{0})).count());

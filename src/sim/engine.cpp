@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 constexpr Nanos kLongestLag = 40ms;
 // What one node slept through, others may have too, and it may have a sequel.
 constexpr Nanos kEagerAfterLateWake = 100ms;
+constexpr std::size_t kMostSlipsListed = 100;
 // The wire tells of an attempt or a hit up to a frame after the time that it bears.
 constexpr int kLongestFrameBits = 200;
 
@@ -52,7 +53,10 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
 void Engine::run_until(Nanos end, Witness& witness) {
   const bool viewed_before = viewed_;
   while (now_ < end && viewed_ == viewed_before) {
-    if (crew_.has_news()) witness.on_news(crew_.take_news());
+    if (crew_.has_news()) {
+      witness.on_news(crew_.take_news());
+      after_fault();
+    }
     const Nanos limit = agenda_.empty() ? end : std::min(end, agenda_.begin()->first);
     Nanos next = std::min({limit, wakes_.next_time(), due_by_});
     if (put_off_since_ != kNever) next = std::min(next, put_off_until());
@@ -75,7 +79,7 @@ void Engine::run_until(Nanos end, Witness& witness) {
     take_aftermath(witness);
     while (!agenda_.empty() && agenda_.begin()->first <= now_) {
       agenda_.extract(agenda_.begin()).mapped()();
-      catch_up(note_trouble());
+      after_fault();
     }
     if (log_end_ >= room_until_) make_room();
   }
@@ -222,8 +226,14 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
   if (reply.node_state->overslept != kNever) [[unlikely]]
     note_late_wake({node, reply.node_state->overslept, now_}, reply.commands);
   for (const node::Command& command : reply.commands) schedule(command);
-  alarmed_ |= reply.node_state->interest.alarm;
-  wakes_.set(node, reply.node_state->interest);
+  protocol::Interest interest = reply.node_state->interest;
+  alarmed_ |= interest.alarm;
+  // Of two equal frames, a stack may take the wrong one for sent.
+  if (interest.loaded && !contains(loaded(), node)) interest.topics |= interest.topics_if_loaded;
+  wakes_.set(node, interest);
+  const node::MediumState medium = reply.node_state->medium;
+  if (std::exchange(seat.medium, medium) != medium && on_medium)
+    on_medium(node, medium == node::MediumState::works);
   recorder_.add(reply);
   seat.leaving = reply.node_state->leaving;
   for (const node::Claim& claim : reply.claims) {
@@ -238,7 +248,10 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
 void Engine::note_late_wake(const LateWake& late, std::span<const node::Command> commands) {
   ++counters_.late_wakes;
   untold_.push_back(late);
-  recorder_.add({.at = late.due, .until = late.woken, .kind = vehicle::FaultKind::pause, .node = late.node});
+  if (slips_.size() < kMostSlipsListed) {
+    slips_.push_back(
+        {recorder_.vehicle_time(late.due), late.woken - late.due, vehicle_.nodes[late.node].name});
+  }
   if (!options_.verbose || commands.empty()) return;
   const node::Command& command = commands.front();
   fmt::print(stderr, "late wake: {} at {} ns, woken {} ns later: {} on bus {} mailbox {}\n",

@@ -11,10 +11,9 @@
 // for a while after any fault or error. Any node that has lost a frame stays alert until it has shown that it
 // holds what the computers hold, however the stack came to differ.
 //
-// An Interest that leaves something out costs time, and never falsifies the record. The node finds at its
-// next turn that it has overslept, and the record has passed on nothing from after its last turn. The owner
-// may then give the run up and repeat it. If it does not, the record shows the pause that the node really
-// had.
+// An Interest that leaves something out is noticed. The node finds at its next turn that it has overslept,
+// and the record has passed on nothing from after its last turn. The owner may then give the run up and
+// repeat it. If it does not, the commands come late, which is a slip of the simulator's and no fault.
 #pragma once
 
 #include <functional>
@@ -78,11 +77,16 @@ class Engine {
   void survey(NodeSet nodes = ~NodeSet{0}) { serve(nodes & running(), {.survey = true}); }
   // Catches up a running node and gives it one more order.
   void order(NodeId node, const node::Turn& turn);
+  // Call after a fault that was not on the agenda.
+  void after_fault() { catch_up(note_trouble()); }
   // Catches up stragglers, and lets the record pass on what is complete.
   void tidy();
 
   // If set, it is told that a node has left on purpose, and at what bus time.
   std::function<void(NodeId, Nanos)> on_left;
+
+  // If set, it is told whether a computer's real disk works, at its first sync and at each change.
+  std::function<void(NodeId, bool works)> on_medium;
 
   // If set, it is told of each late wake while no node is in a turn, and may throw it.
   std::function<void(const LateWake&)> on_late_wake;
@@ -115,6 +119,7 @@ class Engine {
   [[nodiscard]] protocol::Status group_status() const;
   [[nodiscard]] protocol::Position next_position(NodeId node) const { return seats_[node].next_position; }
   [[nodiscard]] const Counters& counters() const { return counters_; }
+  [[nodiscard]] const std::vector<record::Slip>& slips() const { return slips_; }
   [[nodiscard]] const protocol::Marks& marks(NodeId node) const {
     return seats_[node].marks;
   }                                                                      // of this life
@@ -129,6 +134,7 @@ class Engine {
     std::uint64_t holdings = 0;
     protocol::Marks marks;
     bool leaving = false;
+    node::MediumState medium = node::MediumState::untried;
     int stalls = 0;
     std::uint64_t stall_number = 0;
     std::optional<Backlog> backlog;
@@ -176,6 +182,7 @@ class Engine {
   Nanos troubled_until_{};
   Nanos eager_until_{};
   std::vector<LateWake> untold_;  // of the turns that are being collected
+  std::vector<record::Slip> slips_;
   Nanos submits_end_ = kNever;
   std::span<wire::Report> ring_;
   RecentFrames recent_;

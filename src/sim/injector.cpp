@@ -34,11 +34,14 @@ Injector::Injector(const node::Setup& setup, const deploy::Deployment& deploymen
       recorder_(recorder) {
   for (int node = 0; node < kMaxNodes; ++node) nodes_[node].life = lives[node];
   engine.on_left = std::bind_front(&Injector::on_left, this);
+  engine.on_medium = std::bind_front(&Injector::on_medium, this);
 }
 
 void Injector::boot(const std::vector<Fault>& faults) {
   const NodeSet absent = vehicle_.all_nodes() & ~start(vehicle_.all_nodes());
   for_each_node(absent, [&](NodeId node) { recorder_.add({.kind = FaultKind::crash, .node = node}); });
+  for_each_node(absent & ~vehicle_.retired_nodes(),
+                [&](NodeId node) { tell_mishap(FaultKind::crash, node); });
   vehicle::Random random(seed_, kBootFaultDraw);
   for (const Fault& fault : faults) {
     if (fault.at < Nanos{0}) note(fault, strike(fault, random), false);

@@ -30,10 +30,13 @@ class Injector final : public Witness {
   [[nodiscard]] std::uint32_t life(NodeId node) const { return nodes_[node].life; }
 
   [[nodiscard]] std::uint64_t misses() const { return misses_; }
-  // Some process has died, been stopped or arrived, by no fault of the scenario's.
+  // Some process has died, been stopped or arrived, or a disk has failed, by no fault of the scenario's.
   [[nodiscard]] bool had_news() const { return had_news_; }
   // If set, it is told of the first miss of each fault.
   std::function<void(const vehicle::Fault&, const std::string& why)> on_miss;
+
+  // If set, it is told of the fault that comes closest to each such event.
+  std::function<void(const vehicle::Fault&)> on_mishap;
 
   void on_kill(const wire::Kill& kill) override;
   void on_hit(const wire::Hit& hit) override;
@@ -48,6 +51,7 @@ class Injector final : public Witness {
     std::uint64_t babbles = 0;
     bool restart_due = false;
     bool stopped_from_outside = false;
+    bool medium_fails = false;
     vehicle::DiskFate disk = vehicle::DiskFate::kept;  // at the next start
     std::uint16_t flips = 0;                           // not yet passed on
     int disk_full = 0;                                 // how many such faults are in force
@@ -90,6 +94,8 @@ class Injector final : public Witness {
   void strike_disk(const vehicle::Fault& fault);
   void tell_conditions(NodeSet nodes);
   void kill(NodeId node);
+  void on_medium(NodeId node, bool works);
+  void tell_mishap(vehicle::FaultKind kind, NodeId node, std::optional<vehicle::FaultKind> ends = {});
 
   void at_end_of(const vehicle::Fault& fault, std::function<void()> action);
   [[nodiscard]] bool is_open(const vehicle::Fault& fault) const;

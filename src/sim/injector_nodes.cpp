@@ -162,21 +162,44 @@ void Injector::on_shutdown() {
 
 void Injector::on_resumed(NodeId node) { tell_conditions(only(node)); }
 
+// A disk that really fails is the same fault to its computer as one that is made to.
+void Injector::on_medium(NodeId node, bool works) {
+  if (std::exchange(nodes_[node].medium_fails, !works) != works) return;
+  had_news_ = true;
+  record::Fault noted{.at = engine_.now(), .kind = FaultKind::sync_fail, .node = node};
+  if (works) noted.ends = std::exchange(noted.kind, FaultKind::repair);
+  recorder_.add(noted);
+  tell_mishap(noted.kind, node, works ? std::optional(noted.ends) : std::nullopt);
+}
+
+void Injector::tell_mishap(FaultKind kind, NodeId node, std::optional<FaultKind> ends) {
+  Fault fault;
+  fault.kind = kind;
+  fault.node = node;
+  fault.ends = ends;
+  if (on_mishap) on_mishap(fault);
+}
+
 void Injector::on_news(const link::News& news) {
   had_news_ = true;
-  for_each_node(news.died & engine_.alive(), [&](NodeId node) { crash(node, {}); });
+  for_each_node(news.died & engine_.alive(), [&](NodeId node) {
+    crash(node, {});
+    tell_mishap(FaultKind::crash, node);
+  });
   for_each_node(news.stopped & engine_.alive(), [&](NodeId node) {
     if (std::exchange(nodes_[node].stopped_from_outside, true)) return;
     recorder_.add({.at = engine_.now(), .kind = FaultKind::pause, .node = node});
     engine_.stall(node);
+    tell_mishap(FaultKind::pause, node);
   });
   for_each_node(news.continued & engine_.alive(), [&](NodeId node) {
     if (!std::exchange(nodes_[node].stopped_from_outside, false)) return;
     recorder_.add({.at = engine_.now(), .kind = FaultKind::resume, .node = node});
     engine_.unstall(node, *this);
+    tell_mishap(FaultKind::repair, node, FaultKind::pause);
   });
   for_each_node(news.arrived & ~engine_.alive(), [&](NodeId node) {
-    if (!nodes_[node].restart_due) start(only(node));
+    if (!nodes_[node].restart_due && start(only(node)) != 0) tell_mishap(FaultKind::restart, node);
   });
 }
 

@@ -64,7 +64,10 @@ int run(const Job& job, const RunOptions& options) {
   if (options.nodes == Nodes::in_process) refuse_programs(job.vehicle);
   const node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deploy::deploy(setup.vehicle, setup.protocol);
-  if (options.resume) require_carried_over(job, options.folder);
+  if (options.resume) {
+    require_carried_over(job, options.folder);
+    require_room(options.folder);
+  }
   claim_folder(options.folder, "run");
   std::optional<link::Acceptor> acceptor(options.folder);
   if (!options.resume) clear_run(options.folder);

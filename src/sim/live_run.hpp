@@ -44,7 +44,8 @@ struct RunOptions {
   std::chrono::milliseconds stall_limit{30'000};
   NodeSet debugged = 0;    // these may hold up the bus for as long as they like
   bool scheduled = false;  // run only when and where `progress` grants
-  std::string replay_command;
+  // A shell command that runs that job, if there is one.
+  std::function<std::string(const Job&)> command_for;
   Progress* progress = nullptr;                            // instead of printing progress and the verdict
   std::function<void(const verify::Verdict&)> on_verdict;  // in the bus process
   // Called in the bus process. Its visits come each millisecond of a run that is paced.

@@ -15,6 +15,17 @@ NodeId first_of(NodeSet nodes) { return nodes == 0 ? kNoNode : static_cast<NodeI
 
 }  // namespace
 
+std::vector<record::Identifier> assigned_identifiers(const deploy::Deployment& deployment) {
+  std::vector<record::Identifier> assigned;
+  for (std::uint32_t id = 0; id < can::kBaseIdCount; ++id) {
+    const deploy::FrameLabel label = deployment.label({.id = id, .dlc = 8});
+    if (label.purpose != deploy::Purpose::foreign)
+      assigned.push_back(
+          {id, std::string(label.name), label.stream, label.node, label.purpose == deploy::Purpose::data});
+  }
+  return assigned;
+}
+
 Recorder::Recorder(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment,
                    record::Sequencer& sink, std::FILE* trace, Tap tap)
     : vehicle_(vehicle), deployment_(deployment), sink_(sink), trace_(trace), tap_(std::move(tap)) {}
@@ -79,6 +90,8 @@ void Recorder::add(const wire::Attempt& attempt) {
                                  .stream = label.stream.value_or(record::kNoStream),
                                  .bus = attempt.bus,
                                  .purpose = label.purpose,
+                                 .kind = record::kind_name(label.name),
+                                 .owner = label.node,
                                  .error = error_of(attempt),
                                  .waveform = attempt.waveform,
                                  .sent = attempt.sent,

@@ -14,6 +14,8 @@ namespace kestrel::sim {
 
 using Tap = std::function<void(const record::Attempt&)>;
 
+std::vector<record::Identifier> assigned_identifiers(const deploy::Deployment& deployment);
+
 class Recorder {
  public:
   // With `trace`, every frame and fault is also printed there.

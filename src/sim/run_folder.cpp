@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/random.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -27,6 +28,20 @@ void write_id(const fs::path& folder, const std::string& id) {
   vehicle::sync_to_disk(folder);
 }
 
+// A folder outlasts a power cut only once its name does, and those of the folders that it is in.
+void sync_names(const fs::path& folder) {
+  const auto device = [](const fs::path& path) {
+    struct stat about {};
+    link::checked(::stat(path.c_str(), &about), path.c_str());
+    return about.st_dev;
+  };
+  for (fs::path path = fs::canonical(folder); path.has_relative_path(); path = path.parent_path()) {
+    const fs::path parent = path.parent_path();
+    if (device(parent) != device(path)) return;
+    if (::access(parent.c_str(), R_OK | W_OK) == 0) vehicle::sync_to_disk(parent);
+  }
+}
+
 }  // namespace
 
 void claim_folder(const fs::path& folder, std::string_view kind) {
@@ -40,6 +55,15 @@ void claim_folder(const fs::path& folder, std::string_view kind) {
   }
   if (!error && !std::ofstream(mark)) error = {errno, std::generic_category()};
   if (error) throw vehicle::InputError(fmt::format("{}: {}", folder.string(), error.message()));
+  sync_names(folder);
+}
+
+void require_room(const fs::path& folder) {
+  constexpr std::uintmax_t kLeastBytes = 64 << 10;
+  if (const fs::space_info space = fs::space(folder); space.capacity == 0 || space.available >= kLeastBytes)
+    return;
+  throw vehicle::InputError(
+      fmt::format("{}: cannot resume: its file system is full. Nothing was changed.", folder.string()));
 }
 
 void clear_results(const fs::path& folder) {

@@ -11,6 +11,8 @@ namespace kestrel::sim {
 // Creates the folder or takes an empty one, and marks it as a `kind` ("run", "fleet") of ours. Throws
 // vehicle::InputError unless it is that already.
 void claim_folder(const std::filesystem::path& folder, std::string_view kind);
+// Throws vehicle::InputError if a resumed run would have no room there to begin.
+void require_room(const std::filesystem::path& folder);
 // Removes what an earlier run wrote, and nothing that its user added.
 void clear_run(const std::filesystem::path& folder);
 // Likewise, but for the token. Launchers then take the run for a new one.

@@ -47,8 +47,8 @@ void Job::learn_from(const LateWake& late) {
   eager = late_wakes.size() >= kMostLazyTries;
 }
 
-record::RunInfo Job::info(std::string replay_command) const {
-  return {vehicle, vehicle::to_toml(scenario, vehicle), protocol, scenario.seed, std::move(replay_command)};
+record::RunInfo Job::info() const {
+  return {vehicle, vehicle::to_toml(scenario, vehicle), protocol, scenario.seed, {}};
 }
 
 Simulation::Simulation(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
@@ -63,6 +63,10 @@ Simulation::Simulation(const Job& job, const node::Setup& setup, const deploy::D
       injector_(setup, deployment, crew, engine_, recorder_, resume ? resume->lives : Injector::Lives{}),
       next_visit_(attendant_.visit ? Nanos{0} : kNever) {
   injector_.on_miss = attendant_.on_miss;
+  injector_.on_mishap = [this](vehicle::Fault fault) {
+    fault.at = elapsed();
+    intrusions_.push_back({fault, life(fault.node)});
+  };
   engine_.on_late_wake = attendant_.on_late_wake;
 }
 
@@ -72,6 +76,8 @@ record::RunEnd Simulation::run() {
   end_submits_at(std::min(submits_end_, began_ + job_.scenario.duration));
   engine_.catch_up(engine_.running());
   injector_.arm(job_.scenario.faults);
+  for (const vehicle::Fault& fault : job_.injections)
+    injections_.emplace(began_ + std::max(fault.at, 0ns), fault);
   if (attendant_.conduct) attendant_.conduct(*this);
   while (engine_.now() < submits_end_) step(submits_end_);
   drain();
@@ -85,6 +91,16 @@ record::RunEnd Simulation::run() {
   std::ranges::copy(recorder_.checks().failures(), std::back_inserter(end.program_failures));
   std::ranges::sort(end.program_failures, {},
                     [](const auto& one) { return std::tie(one.at, one.node, one.cause); });
+  // A program that failed by itself does so again.
+  std::erase_if(intrusions_, [&](const Intrusion& one) {
+    return one.fault.kind == vehicle::FaultKind::crash &&
+           std::ranges::any_of(end.program_failures, [&](const record::ProgramFailure& failure) {
+             return one.mishap_in_life && failure.life == std::max(*one.mishap_in_life, 1U) &&
+                    failure.cause != "assertion" && failure.cause != "state" &&
+                    failure.node == job_.vehicle.nodes[one.fault.node].name;
+           });
+  });
+  end.slips = engine_.slips();
   end.submits_end = recorder_.vehicle_time(submits_end_);
   for (std::size_t i = 0; i < protocol::kMarkNames.size(); ++i) {
     end.marks.emplace(protocol::kMarkNames[i], engine_.marks().counts[i]);
@@ -118,7 +134,9 @@ void Simulation::boot() {
 }
 
 void Simulation::step(Nanos limit) {
+  if (!injections_.empty()) limit = std::min(limit, injections_.begin()->first);
   engine_.run_until(std::min({limit, next_tidy_, next_visit_}), injector_);
+  strike_injections();
   if (engine_.now() >= next_tidy_) {
     engine_.tidy();
     next_tidy_ += kTidyPeriod;
@@ -136,11 +154,37 @@ void Simulation::advance(Nanos span) {
   for (const Nanos end = engine_.now() + span; engine_.now() < end;) step(end);
 }
 
-Injector::Miss Simulation::inject(const vehicle::Fault& fault) {
+void Simulation::require_time_for(const vehicle::Fault& fault) const {
   if (engine_.now() + std::max(fault.at, Nanos{0}) >= submits_end_)
     throw vehicle::InputError("the run would be over before that fault");
+}
+
+Injector::Miss Simulation::inject(const vehicle::Fault& fault) {
+  require_time_for(fault);
   disturbed_ = true;
   return injector_.inject(fault);
+}
+
+Injector::Miss Simulation::intrude(const vehicle::Fault& fault) {
+  require_time_for(fault);
+  disturbed_ = true;
+  injections_.emplace(engine_.now() + std::max(fault.at, Nanos{0}), fault);
+  return strike_injections();
+}
+
+// Returns the last one's miss.
+Injector::Miss Simulation::strike_injections() {
+  Injector::Miss miss;
+  while (!injections_.empty() && injections_.begin()->first <= engine_.now()) {
+    vehicle::Fault fault = injections_.extract(injections_.begin()).mapped();
+    if (engine_.now() >= submits_end_) continue;
+    fault.at = elapsed();
+    intrusions_.push_back({fault});
+    fault.at = {};
+    miss = injector_.inject(fault);
+    engine_.after_fault();
+  }
+  return miss;
 }
 
 double Simulation::recent_load(BusId bus) {

@@ -11,16 +11,25 @@ struct Job {
   vehicle::Vehicle vehicle;
   vehicle::Scenario scenario;
   std::string protocol{deploy::kDefaultProtocol};
-  bool eager = false;                  // wake every node for every event: slower, with the same history
-  bool every_bit = false;              // no short cuts on the wire: likewise
-  bool verbose = false;                // print what each late wake missed
-  std::FILE* trace = nullptr;          // print every frame and fault
+  bool eager = false;          // wake every node for every event: slower, with the same history
+  bool every_bit = false;      // no short cuts on the wire: likewise
+  bool verbose = false;        // print what each late wake missed
+  std::FILE* trace = nullptr;  // print every frame and fault
+  // Each strikes at its time just as one from `kestrel inject` does, after all else of that instant.
+  std::vector<vehicle::Fault> injections{};
   std::vector<LateWake> late_wakes{};  // of earlier tries: every node is kept awake around those times
 
   // Makes the next try at this job get past that late wake.
   void learn_from(const LateWake& late);
   [[nodiscard]] node::Setup setup() const { return {vehicle, protocol, scenario.seed, scenario.payload}; }
-  [[nodiscard]] record::RunInfo info(std::string replay_command = {}) const;
+  [[nodiscard]] record::RunInfo info() const;
+};
+
+// A fault that the scenario does not have.
+struct Intrusion {
+  vehicle::Fault fault;  // its time counts as the scenario's do
+  // Of its node, if it only comes close to what befell a real process or disk.
+  std::optional<std::uint32_t> mishap_in_life{};
 };
 
 class Simulation;
@@ -50,6 +59,13 @@ class Simulation {
   void wind_up();
   // Its time counts from now. Throws vehicle::InputError if that is after the submits end.
   Injector::Miss inject(const vehicle::Fault& fault);
+  // Likewise, for a fault that a replay must have too.
+  Injector::Miss intrude(const vehicle::Fault& fault);
+  [[nodiscard]] const std::vector<Intrusion>& intrusions() const { return intrusions_; }
+  // The scenario's, unless the run was wound up.
+  [[nodiscard]] Nanos duration() const {
+    return under_way() ? submits_end_ - began_ : job_.scenario.duration;
+  }
   // Nothing has happened but what the job says, so the same job would do the same again.
   [[nodiscard]] bool undisturbed() const { return !resume_ && !disturbed_ && !injector_.had_news(); }
   [[nodiscard]] bool under_way() const { return began_ != kNever; }
@@ -69,6 +85,8 @@ class Simulation {
   void step(Nanos limit);
   void end_submits_at(Nanos bus_time);
   void drain();
+  void require_time_for(const vehicle::Fault& fault) const;
+  Injector::Miss strike_injections();
 
   const Job& job_;
   link::Crew& crew_;
@@ -83,7 +101,9 @@ class Simulation {
     Nanos at{};
     std::array<Nanos, kBusCount> busy{};
   };
-  std::array<LoadSample, 2> load_samples_{};  // the older first
+  std::array<LoadSample, 2> load_samples_{};         // the older first
+  std::multimap<Nanos, vehicle::Fault> injections_;  // to come, by bus time
+  std::vector<Intrusion> intrusions_;
   bool disturbed_ = false;
   Nanos next_tidy_{};
   Nanos next_visit_{};

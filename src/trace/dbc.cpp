@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
-#include "deploy/deployment.hpp"
 #include "trace/time_sorter.hpp"
 #include "wire/notation.hpp"
 
@@ -45,29 +45,29 @@ std::vector<std::string> node_symbols(const vehicle::Vehicle& vehicle) {
 
 struct Message {
   can::Frame frame;  // with the longest length that it is known to take
-  deploy::FrameLabel label;
+  record::Identifier label;
 };
 using Messages = std::map<std::uint32_t, Message>;  // by DBC identifier
 
+// By the record alone, since this program may lay the same vehicle out otherwise.
 Messages find_messages(const record::Reader& run, const Window& window,
-                       const deploy::Deployment& deployment) {
+                       const std::vector<record::Identifier>& assigned) {
+  const vehicle::Vehicle& vehicle = run.info().vehicle;
   Messages messages;
-  const auto note = [&](const can::Frame& frame) -> Message* {
-    const deploy::FrameLabel label = deployment.label(frame);
-    if (label.purpose == deploy::Purpose::foreign) return nullptr;
-    return &messages.try_emplace(frame.id | (frame.extended ? kExtendedFlag : 0), Message{frame, label})
-                .first->second;
-  };
   for_each_attempt(run, window, [&](const record::Attempt& attempt) {
-    Message* message = note(attempt.frame);
-    if (message != nullptr && attempt.frame.size() > message->frame.size()) message->frame = attempt.frame;
+    if (attempt.purpose == record::Purpose::foreign) return;
+    const can::Frame& frame = attempt.frame;
+    const auto [place, fresh] = messages.try_emplace(frame.id | (frame.extended ? kExtendedFlag : 0));
+    if (!fresh && frame.size() <= place->second.frame.size()) return;
+    record::Identifier label{frame.id, attempt.kind.data(), std::nullopt, attempt.owner};
+    if (attempt.stream != record::kNoStream) label.stream = attempt.stream;
+    if (label.stream && attempt.purpose == record::Purpose::data)
+      label.owner = vehicle.streams[*label.stream].sender;
+    place->second = {frame, label};
   });
-  for (std::uint32_t id = 0; id < can::kBaseIdCount; ++id) {
-    Message* unseen = messages.contains(id) ? nullptr : note({.id = id, .dlc = 8});
-    if (unseen == nullptr || unseen->label.purpose != deploy::Purpose::data || !unseen->label.stream)
-      continue;
-    unseen->frame.dlc =
-        static_cast<std::uint8_t>(can::part_size(run.info().vehicle.streams[*unseen->label.stream].bytes));
+  for (const record::Identifier& label : assigned) {
+    const int size = label.data && label.stream ? can::part_size(vehicle.streams[*label.stream].bytes) : 8;
+    messages.try_emplace(label.id, Message{{.id = label.id, .dlc = static_cast<std::uint8_t>(size)}, label});
   }
   return messages;
 }
@@ -77,9 +77,9 @@ void write_messages(const vehicle::Vehicle& vehicle, const Messages& messages, s
   fmt::print(out, "BU_: {}\n\n", fmt::join(nodes, " "));
   for (const auto& [id, message] : messages) {
     const auto& [frame, label] = message;
-    const std::string_view name = label.stream ? vehicle.streams[*label.stream].name : label.name;
+    const std::string_view name = label.stream ? vehicle.streams[*label.stream].name : label.kind;
     fmt::print(out, "BO_ {} {}: {} {}\n", id, symbol(name, fmt::format("_{}", wire::format_id(frame))),
-               frame.size(), label.node < nodes.size() ? nodes[label.node] : kNobody);
+               frame.size(), label.owner < nodes.size() ? nodes[label.owner] : kNobody);
     if (frame.size() > 0)
       fmt::print(out, " SG_ data : 0|{}@1+ (1,0) [0|0] \"\" {}\n", 8 * frame.size(), kNobody);
     fmt::print(out, "\n");
@@ -88,7 +88,7 @@ void write_messages(const vehicle::Vehicle& vehicle, const Messages& messages, s
 
 void write_comments(const vehicle::Vehicle& vehicle, const Messages& messages, std::FILE* out) {
   for (const auto& [id, message] : messages) {
-    std::string text(message.label.name);
+    std::string text = message.label.kind;
     if (message.label.stream) {
       const vehicle::Stream& stream = vehicle.streams[*message.label.stream];
       text += fmt::format(" of {}, class {}", stream.name, vehicle.classes[stream.class_index].name);
@@ -116,12 +116,24 @@ void write_cycle_times(const vehicle::Vehicle& vehicle, const Messages& messages
 
 void write_dbc(const record::Reader& run, const Window& window, std::FILE* out) {
   const vehicle::Vehicle& vehicle = run.info().vehicle;
-  const auto deployment = deploy::deploy(vehicle, run.info().protocol);
-  const Messages messages = find_messages(run, window, *deployment);
+  const record::Assignment assignment = run.assignment_before(window.to);
+  if (assignment.from > window.from) {
+    fmt::print(stderr,
+               "kestrel: the run was resumed with another plan at {0:.3f} ms, and these are its identifiers; "
+               "--to-ms {0:.3f} gives the earlier ones\n",
+               std::floor(Seconds(assignment.from).count() * 1e6) / 1e3);
+  }
+  if (assignment.identifiers.empty())
+    fmt::print(stderr,
+               "kestrel: this record does not list its identifiers, so the DBC has only those that its "
+               "frames used\n");
+  const Messages messages = find_messages(
+      run, {std::max(window.from, assignment.from), window.to, window.buses}, assignment.identifiers);
   fmt::print(out, "VERSION \"\"\n\nNS_ :\n\tCM_\n\tBA_DEF_\n\tBA_\n\tBA_DEF_DEF_\n\nBS_:\n\n");
   write_messages(vehicle, messages, out);
   write_comments(vehicle, messages, out);
-  write_cycle_times(vehicle, messages, out);
+  // Without them all, it cannot tell which streams have only one.
+  if (!assignment.identifiers.empty()) write_cycle_times(vehicle, messages, out);
 }
 
 }  // namespace kestrel::trace

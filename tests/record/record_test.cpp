@@ -53,15 +53,16 @@ class Lines final : public Observer {
   void on_attempts(std::span<const Attempt> more) override {
     for (const Attempt& one : more) {
       attempts.emplace_back(one.start, one.end, one.senders, one.missed, one.frame, one.error_bit, one.stream,
-                            one.bus, one.purpose, one.error, one.waveform, one.sent, one.accepted);
+                            one.bus, one.purpose, one.kind, one.owner, one.error, one.waveform, one.sent,
+                            one.accepted);
     }
   }
   void on_end(const RunEnd& run_end) override { end = run_end; }
 
   std::string text;
   std::map<NodeId, std::vector<std::pair<Nanos, std::string>>> by_node;
-  std::vector<std::tuple<Nanos, Nanos, NodeSet, NodeSet, can::Frame, int, int, int, Purpose, WireError,
-                         can::Waveform, bool, bool>>
+  std::vector<std::tuple<Nanos, Nanos, NodeSet, NodeSet, can::Frame, int, int, int, Purpose, KindName, NodeId,
+                         WireError, can::Waveform, bool, bool>>
       attempts;
   std::optional<RunEnd> end;
 
@@ -179,11 +180,26 @@ class Record : public testing::Test {
                      static_cast<std::uint8_t>(random_.below(3) * 5)};
     attempt.frame.data = payload(attempt.frame.size());
     attempt.purpose = static_cast<Purpose>(random_.below(9));
+    attempt.kind =
+        kind_name(attempt.frame.extended ? "a_very_long_kind_name" : kPurposeNames[attempt.senders]);
+    attempt.owner = attempt.frame.remote ? kNoNode : static_cast<NodeId>(attempt.frame.dlc);
     for (attempt.bus = 0; attempt.bus < kBusCount; ++attempt.bus) {
       if (random_.chance(0.1)) {
-        attempt = {
-            attempt.start,  attempt.end,   1,     6,    attempt.frame, 17, 2, attempt.bus, Purpose::data,
-            WireError::crc, {{18, 0, 12}}, false, false};
+        attempt = {attempt.start,
+                   attempt.end,
+                   1,
+                   6,
+                   attempt.frame,
+                   17,
+                   2,
+                   attempt.bus,
+                   Purpose::data,
+                   kind_name("answer"),
+                   3,
+                   WireError::crc,
+                   {{18, 0, 12}},
+                   false,
+                   false};
         const Fault fault{at,
                           at + 3ms,
                           5,
@@ -275,7 +291,7 @@ TEST_F(Record, ATornTailIsDroppedAndAResumeCarriesOnFromTheLastWholeChunk) {
   const ResumePoint point = Reader(folder_).resume_point();
   EXPECT_GT(point.at, kept.by_node.at(0).back().first);
   {
-    Writer writer(folder_);
+    Writer writer(folder_, info_, Writer::Mode::append);
     Sequencer sink({&writer});
     sink.add(Fault{.at = point.at, .kind = FaultKind::power_cycle});
     sink.finish({point.at, point.at, 0, {}, {}});

@@ -40,24 +40,39 @@ TEST(Host, ANodeThatIsHardlyWokenStillSeesEveryFrameAtItsTrueTime) {
   EXPECT_LT(counters.at("wakes"), 170U);
 }
 
-// Of the frames that node b answers, those that it read at their true times.
-std::ptrdiff_t frames_read_on_time(const Probe& probe) {
-  return std::ranges::count_if(probe.notes[1].events, [](const Seen& seen) {
-    return seen.kind == EventKind::received && seen.waited <= 2us;
-  });
-}
+// Node b's frames on the wire.
+struct Answers final : record::Observer {
+  void on_attempts(std::span<const record::Attempt> attempts) override {
+    for (const record::Attempt& attempt : attempts) {
+      if (attempt.bus == 0) {
+        asked = attempt.end;
+      } else {
+        ++all;
+        on_time += attempt.start - asked <= 20us ? 1 : 0;
+      }
+    }
+  }
+
+  Nanos asked{};
+  std::uint64_t all = 0;
+  std::uint64_t on_time = 0;
+};
 
 TEST(Host, CountsEachTurnThatAnInterestLeftTooLate) {
   Probe honest;
   honest.echoes = true;
   honest.interest_of_b.topics = 1;
-  EXPECT_EQ(honest.run("").at("late_wakes"), 0U);
-  EXPECT_GE(frames_read_on_time(honest), 100);
+  Answers prompt;
+  EXPECT_EQ(honest.run("", &prompt).at("late_wakes"), 0U);
+  EXPECT_GE(prompt.on_time, 100U);
   Probe forgetful;
   forgetful.echoes = true;
-  const std::uint64_t late_wakes = forgetful.run("").at("late_wakes");
-  EXPECT_LT(frames_read_on_time(forgetful), 10);
-  EXPECT_EQ(late_wakes, frames_read_on_time(forgetful)) << "it oversleeps the first frame of every turn";
+  Answers tardy;
+  const std::uint64_t late_wakes = forgetful.run("", &tardy).at("late_wakes");
+  EXPECT_LT(tardy.on_time, 10U);
+  EXPECT_GT(late_wakes, 0U);
+  EXPECT_EQ(late_wakes, tardy.all - tardy.on_time + 1)
+      << "it oversleeps every turn, and the last ends the run";
 }
 
 TEST(Host, TopicsAfterLossCountOnlyAfterOne) {
@@ -80,8 +95,9 @@ TEST(Host, ANodeStaysAlertUntilItHoldsWhatTheComputersHold) {
     probe.echoes = true;
     probe.interest_of_b.topics_after_loss = 1;
     probe.holdings_of_b = holdings;
-    const std::uint64_t late_wakes = probe.run("").at("late_wakes");  // a start counts as a loss
-    return std::pair(late_wakes, frames_read_on_time(probe));
+    Answers answers;
+    const std::uint64_t late_wakes = probe.run("", &answers).at("late_wakes");  // a start counts as a loss
+    return std::pair(late_wakes, answers.on_time);
   };
   EXPECT_THAT(late_wakes_and_frames_on_time(1), testing::Pair(0U, testing::Ge(100)));
   EXPECT_THAT(late_wakes_and_frames_on_time(0), testing::Pair(testing::Gt(0U), testing::Lt(50)));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "probe.hpp"
+#include "protocol/core/order/pool.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -19,6 +20,7 @@ struct Transcript final : record::Observer {
     if (event.kind == record::EventKind::excluded) excluded = std::min(excluded, event.at);
   }
   void on_fault(const record::Fault& fault) override { faults.push_back(fault); }
+  void on_end(const record::RunEnd& end) override { slips = end.slips; }
   void on_progress(Nanos at) override { EXPECT_LT(std::exchange(progress, at), at); }
 
   [[nodiscard]] record::Fault only(FaultKind kind) const {
@@ -31,6 +33,7 @@ struct Transcript final : record::Observer {
   std::vector<std::pair<Nanos, std::uint32_t>> frames;  // their starts and identifiers
   std::vector<std::tuple<Nanos, NodeId, record::EventKind>> events;
   std::vector<record::Fault> faults;
+  std::vector<record::Slip> slips;
   Nanos excluded = kNever;  // the first time that any node was
   Nanos progress = kLongAgo;
 };
@@ -58,15 +61,29 @@ TEST(LateWake, IsUndoneByRepeatingTheRun) {
   EXPECT_TRUE(transcript.faults.empty());
 }
 
-TEST(LateWake, IsRecordedAsThePauseThatItWasIfTheRunGoesOn) {
+TEST(LateWake, IsASlipAndNoFaultIfTheRunGoesOn) {
   Probe probe = with_one_echo();
   Transcript transcript;
   EXPECT_EQ(probe.run("", &transcript).at("late_wakes"), 1U);
-  const record::Fault pause = transcript.only(FaultKind::pause);
-  EXPECT_EQ(pause.node, 1);
-  EXPECT_TRUE(pause.at > 85ms && pause.at < 85100us && pause.until > 87ms);
-  for (const Seen& seen : probe.notes[1].events) EXPECT_FALSE(seen.now > pause.at && seen.now < pause.until);
-  EXPECT_THAT(transcript.frames, testing::Contains(std::pair(pause.until + 20us, 0x200U)));
+  EXPECT_TRUE(transcript.faults.empty());
+  ASSERT_EQ(transcript.slips.size(), 1U);
+  const record::Slip& slip = transcript.slips[0];
+  EXPECT_EQ(slip.node, "b");
+  EXPECT_TRUE(slip.at > 85ms && slip.at < 85100us && slip.at + slip.delay > 87ms);
+  for (const Seen& seen : probe.notes[1].events) EXPECT_LE(seen.waited, 2us);
+  // On the next bit.
+  EXPECT_THAT(transcript.frames, testing::Contains(std::pair(slip.at + slip.delay + 1us, 0x200U)));
+}
+
+TEST(Waking, ANodeThatIsWrongAboutItsMailboxesIsWokenAsIfItWereRight) {
+  const auto late_wakes = [](bool loaded) {
+    Probe probe = with_one_echo();
+    probe.interest_of_b.topics_if_loaded = 1;
+    probe.interest_of_b.loaded = loaded;
+    return probe.run("").at("late_wakes");
+  };
+  EXPECT_EQ(late_wakes(true), 0U);
+  EXPECT_EQ(late_wakes(false), 1U);
 }
 
 TEST(LateWake, EndsInAnEagerRunIfTheyKeepComing) {
@@ -89,6 +106,59 @@ Job quiet_vehicle_with(const std::string& faults) {
           {}};
   job.scenario = vehicle::parse_scenario("duration_s = 0.12\nfault = [" + faults + "]", job.vehicle);
   return job;
+}
+
+// The default protocol, with a way to its stacks.
+struct Opened final : deploy::Deployment {
+  explicit Opened(const Job& job) : inner(deploy::deploy(job.vehicle, job.protocol)) {}
+  [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
+                                                            protocol::Ports ports) const override {
+    return stacks[node] = inner->make_stack(node, ports);
+  }
+  [[nodiscard]] deploy::FrameLabel label(const can::Frame& frame) const override {
+    return inner->label(frame);
+  }
+
+  std::unique_ptr<deploy::Deployment> inner;
+  mutable std::array<std::shared_ptr<protocol::Stack>, kMaxNodes> stacks;
+};
+
+// `look` gets the stack of the imu, which is always up to date.
+void look_at_imu(const std::function<void(Simulation&, const protocol::Stack&)>& look) {
+  Job job = quiet_vehicle_with("");
+  job.eager = true;
+  Opened deployment(job);
+  Extras extras;
+  extras.deployment = &deployment;
+  extras.attendant.conduct = [&](Simulation& simulation) { look(simulation, *deployment.stacks[3]); };
+  run_in_memory(job, extras);
+}
+
+TEST(Waking, HoldingsCoverWhatIsOrderedWithoutAHashToVouchForIt) {
+  look_at_imu([](Simulation& simulation, const protocol::Stack& imu) {
+    using protocol::core::Cell;
+    simulation.advance(52ms);
+    const auto memory = imu.message_memory();
+    const std::span cells(reinterpret_cast<Cell*>(const_cast<std::byte*>(memory.data())),
+                          memory.size() / sizeof(Cell));
+    const auto cell = std::ranges::find_if(
+        cells, [](const Cell& one) { return one.state == Cell::State::ordered && one.verified; });
+    ASSERT_NE(cell, cells.end());
+    const std::uint64_t level = imu.holdings();
+    cell->verified = false;
+    EXPECT_NE(imu.holdings(), level);
+  });
+}
+
+TEST(Waking, AListenerSaysWhenItBelievesThatAMailboxIsFull) {
+  look_at_imu([](Simulation& simulation, const protocol::Stack& imu) {
+    int loaded = 0;
+    for (int step = 0; step < 1000; ++step) {
+      simulation.advance(20us);
+      loaded += imu.interest(false).loaded ? 1 : 0;
+    }
+    EXPECT_TRUE(loaded > 10 && loaded < 100) << loaded << ": four frames take some 25 steps";
+  });
 }
 
 // Its fault ends with the accept that removes it, and the followers answer that only after its life-sign. So

@@ -60,16 +60,19 @@ def test_nodes_on_another_machine_start_again_too(kestrel, binary, fly, environm
 
 
 @pytest.mark.parametrize("option", ["--realtime", "--resume"])
-def test_a_run_that_cannot_be_repeated_records_a_pause(fly, option):
-    fly("run", "--eager")
+def test_a_run_that_cannot_be_repeated_reports_a_slip_and_no_fault(kestrel, fly, tmp_path, option):
+    def faults(history):
+        return [line for line in map(json.loads, history.splitlines()) if line["ev"] == "fault"]
+
+    for out in ("run", "eager"):
+        fly(out, "--eager")
     history, late_wakes, said = fly("run", option)
-    lines = [json.loads(line) for line in history.splitlines()]
-    pauses = [line for line in lines if line.get("kind") == "pause"]
-    assert 0 < late_wakes == len(pauses) == said.count("recorded as a pause")
-    for pause in pauses:
-        assert pause["node"] == "heater"
-        heater = [line["t"] for line in lines if line["ev"] != "fault" and line["node"] == "heater"]
-        assert pause["t"] in heater and not any(pause["t"] < t < pause["until"] for t in heater)
+    assert faults(history) == faults(fly("eager", option, "--eager")[0])
+    summary, eager = (json.loads((tmp_path / out / "summary.json").read_text()) for out in ("run", "eager"))
+    assert 0 < late_wakes == len(summary["simulator_slips"]) == said.count("reported as a slip")
+    assert {slip["node"] for slip in summary["simulator_slips"]} == {"heater"}
+    assert summary["share_judged"] == eager["share_judged"] and eager["simulator_slips"] == []
+    assert "SIMULATOR SLIPPED: the simulator woke heater" in kestrel("check", tmp_path / "run").stdout
 
 
 @pytest.mark.parametrize("option", ["--realtime", "--resume"])

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import resource
 import shutil
 import struct
@@ -158,3 +159,38 @@ def test_log_fails_if_the_disks_lack_accepted_messages(kestrel, run):
 def test_log_says_that_a_published_protocol_keeps_none(kestrel, released, tmp_path):
     kestrel("run", released / "vehicle.toml", "--duration", 0.1, "--protocol", "totcan", "--out", tmp_path)
     assert "totcan keeps no log" in kestrel("log", tmp_path).stderr
+
+
+def dbc_names(text):
+    """By identifier, without the identifier's own digits."""
+    return {int(number): name for number, name in re.findall(r"^BO_ (\d+) (\w+)_[0-9A-F]+:", text, re.M)}
+
+
+def test_a_released_run_keeps_the_identifiers_that_it_ran_with(kestrel, released, run):
+    then = dbc_names((released / "identifiers.dbc").read_text())
+    result = kestrel("export", run, "--format", "dbc")
+    now = dbc_names(result.stdout)
+    assert "only those that its frames used" in result.stderr
+    frames = re.findall(r" ([0-9A-F]+)#", kestrel("export", run).stdout)
+    used = {int(digits, 16) | (len(digits) > 3) << 31 for digits in frames if int(digits, 16) < 1 << 29}
+    assert set(now) == used <= set(then)
+    # Its record has a frame's purpose, and not its kind.
+    purposes = {"poll": "life_sign", "accept": "order", "echo": "vote"}
+    purposes |= dict.fromkeys(["hello", "join", "sync"], "membership")
+    purposes |= dict.fromkeys(["fetch", "fetched", "snapshot"], "transfer")
+    assert now == {number: purposes.get(then[number], then[number]) for number in used}
+    kestrel("report", run)
+    kinds = json.loads(re.search(r'"kinds":(\[.*?\])', (run / "report.html").read_text())[1])
+    assert "data" in kinds and "foreign" not in kinds
+
+
+def test_each_part_of_a_resumed_run_is_exported_by_its_own_plan(kestrel, released, run):
+    before = kestrel("export", run, "--format", "dbc").stdout
+    resume(kestrel, released, run)
+    later = kestrel("export", run, "--format", "dbc")
+    option = re.search(r"(--to-ms) ([\d.]+) gives the earlier", later.stderr).groups()
+    assert kestrel("export", run, "--format", "dbc", *option).stdout == before
+    kestrel("run", released / "vehicle.toml", "--duration", 0.1, "--in-process", "--out", run.parent / "new")
+    assigned = dbc_names(kestrel("export", run.parent / "new", "--format", "dbc").stdout)
+    short = {number: name for number, name in assigned.items() if number < 2048}
+    assert len(short) > 20 and short.items() <= dbc_names(later.stdout).items()

@@ -15,9 +15,13 @@ Interest Node::least_interest(bool callbacks) const {
   const Timers& timers = context_.timers;
   const bool being_removed =
       learner_.grasp() != Learner::Grasp::nothing && contains(learner_.batch().toggles(), context_.self);
-  if (!membership_.member() || being_removed || intent_ != Intent::stay || asker_.lacking() ||
-      asker_.offer(0) || asker_.offer(1) || transmitter_.offering() || log_.gap_since() != kNever)
-    return Interest::everything(timers.next());
+  // Whatever else a listener comes to send, now or in a later core, may depend on any frame.
+  const bool sends_more =
+      !context_.is_computer() && !transmitter_.wants_only(topics_of(Kind::data, Kind::life_sign));
+  const bool calm = membership_.member() && !being_removed && intent_ == Intent::stay && !asker_.lacking() &&
+                    !asker_.offer(0) && !asker_.offer(1) && !transmitter_.offering() &&
+                    log_.gap_since() == kNever && !sends_more;
+  if (!calm) return Interest::everything(timers.next());
   const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
   Interest interest{
       .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing,
@@ -33,7 +37,8 @@ Interest Node::least_interest(bool callbacks) const {
       .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
       .sent = transmitter_.acts_when_sent() || outbox_.acts_when_sent(),
       .errors = true,
-      .holds_submits = !outbox_.sends_urgent()};
+      .holds_submits = !outbox_.sends_urgent(),
+      .loaded = !transmitter_.empty() && !transmitter_.holds_back()};
   // Any frame ends a bus's rest.
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
   if (!transmitter_.empty()) interest.at = std::min(interest.at, plan_check_.data_until());
@@ -52,6 +57,21 @@ Interest Node::least_interest(bool callbacks) const {
   log_.add_interest(interest, callbacks);
   clock_.add_interest(interest);
   return interest;
+}
+
+// What is ordered counts too, unless a round's hash has vouched for it: a node takes a frame that equals it
+// for a repeat.
+Digest Node::digest_of_holdings() const {
+  if (!tip().known()) return 0;
+  Digest digest = hash(tip().digest, pool_.digest());
+  for (CellNo number = 0; const Cell& cell : pool_.cells()) {
+    const ChannelPlan& channel = context_.plan.channel_of(number++);
+    const bool in_use =
+        channel.role == Role::list || (channel.role == Role::stream && contains(tip().view, channel.node));
+    if (cell.state == Cell::State::ordered && !cell.verified && in_use)
+      digest = hash(digest, number, cell.masked);
+  }
+  return digest;
 }
 
 Interest Computer::least_interest(bool callbacks) const {

@@ -84,6 +84,10 @@ class Transmitter {
   // It is waiting, and has never been in a mailbox.
   [[nodiscard]] bool untouched(Tag tag) const { return pending(tag) && !find(tag)->loaded; }
   [[nodiscard]] bool empty() const { return wants_.empty(); }
+  [[nodiscard]] bool wants_only(TopicSet kinds) const {
+    return std::ranges::all_of(wants_,
+                               [&](const Want& want) { return (topics_of(want.tag.kind) & kinds) != 0; });
+  }
   // More is waiting than fits, or a frame may still be on the wire from a mailbox that it has since left.
   [[nodiscard]] bool acts_when_sent() const {
     // Any service may follow up its own frame, and a message that began before a life-sign re-times the next.

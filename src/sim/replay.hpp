@@ -1,0 +1,24 @@
+// The shell command that runs a run again, with all that was done to it from outside.
+#pragma once
+
+#include "sim/live_run.hpp"
+
+namespace kestrel::sim {
+
+class Replay {
+ public:
+  Replay(const Job& job, const RunOptions& options);
+
+  // The run carries on from that record, with this vehicle.
+  void follow(const record::Reader& earlier, const vehicle::Vehicle& vehicle);
+  // It ends in a comment if no command can give the very same history.
+  [[nodiscard]] std::string command(Nanos duration, std::span<const Intrusion> intrusions) const;
+
+ private:
+  const Job& job_;
+  const RunOptions& options_;
+  std::string earlier_;
+  bool rough_;
+};
+
+}  // namespace kestrel::sim
