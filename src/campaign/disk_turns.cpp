@@ -115,14 +115,15 @@ class Turns {
 
 }  // namespace
 
-double spare_capacity(sim::Job job) {
+double spare_capacity(sim::Job job, const deploy::Deployment* deployment) {
   for (vehicle::Node& node : job.vehicle.nodes) node.program.clear();
   job.scenario = {};
   job.scenario.duration = kRehearsalBits * job.vehicle.bit_time();
   job.scenario.payload = vehicle::Payload::stuffed;
   const auto rehearse = [&] {
     double spare = kBusCount;
-    for (const auto& uses : sim::run_in_memory(job).load) spare -= std::reduce(uses.begin(), uses.end());
+    for (const auto& uses : sim::run_in_memory(job, {{}, {}, deployment}).load)
+      spare -= std::reduce(uses.begin(), uses.end());
     return Json(spare);
   };
   const double spare = isolate(rehearse, patience(job)).result.value_or(0);

@@ -9,7 +9,7 @@
 namespace kestrel::campaign {
 
 // What a rehearsal without faults leaves idle, summed over both buses: 0 to 2.
-double spare_capacity(sim::Job job);
+double spare_capacity(sim::Job job, const deploy::Deployment* deployment = nullptr);
 
 // How long the spare capacity needs for the log of the vehicle's first `age`, at one 29-bit frame an entry.
 Nanos refill_time(const vehicle::Vehicle& vehicle, Nanos age, double spare);

@@ -33,8 +33,8 @@ Nanos end_of(const Fault& fault) {
 }
 
 FaultDraw::FaultDraw(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity,
-                     Targets targets)
-    : vehicle_(vehicle), random_(random), severity_(severity), targets_(targets) {}
+                     Targets targets, Kinds kinds)
+    : vehicle_(vehicle), random_(random), severity_(severity), targets_(targets), kinds_(std::move(kinds)) {}
 
 Nanos FaultDraw::span(Nanos least, Nanos most) {
   const auto doublings = static_cast<int>(std::bit_width(static_cast<std::uint64_t>(most / least)));
@@ -60,6 +60,7 @@ DiskFate FaultDraw::disk_fate() {
 }
 
 bool FaultDraw::allows(FaultKind kind) const {
+  if (!kinds_.contains(kind)) return false;
   switch (kind) {
     case disk_corrupt:
       return targets_.old_disks && targets_.frail != 0;
@@ -75,9 +76,6 @@ bool FaultDraw::allows(FaultKind kind) const {
     case leave:
     case wrong_plan:
       return targets_.exposed != 0;
-    case restart:
-    case repair:
-      return false;  // these come only with the fault that they end
     default:
       return true;
   }
@@ -127,7 +125,8 @@ void FaultDraw::fill_aimed(Fault& fault) {
     if (random_.chance(0.8)) fault.nodes = some_of(vehicle_.all_nodes());
   } else {
     fault.nodes = some_of(vehicle_.all_nodes());
-    fault.crash_sender = severity_ != Severity::gentle && anyone_may_fail() && random_.chance(0.4);
+    fault.crash_sender =
+        severity_ != Severity::gentle && anyone_may_fail() && allows(crash) && random_.chance(0.4);
     if (fault.crash_sender) fill_restart(fault);
   }
 }

@@ -1,6 +1,7 @@
 // Single random faults, from which the scenarios of a campaign are put together.
 #pragma once
 
+#include "campaign/fault_choice.hpp"
 #include "vehicle/random.hpp"
 #include "vehicle/scenario.hpp"
 #include "vehicle/vehicle.hpp"
@@ -28,7 +29,8 @@ enum class Severity : std::uint8_t {
 
 class FaultDraw {
  public:
-  FaultDraw(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity, Targets targets);
+  FaultDraw(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity, Targets targets,
+            Kinds kinds = every_kind());
 
   // Its time is left at zero. Sets only the fields that the kind's file form has, so that the written
   // scenario is the one that ran.
@@ -36,8 +38,9 @@ class FaultDraw {
   // Up to f failed nodes, up to k omissions, and any trouble on `spare_bus`. All of it ends.
   std::vector<vehicle::Fault> episode_within_bound(vehicle::BusChoice spare_bus);
   vehicle::DiskFate disk_fate();
-  // False for a fault that has no target.
+  // False for a fault that has no target, or is not of the kinds chosen.
   [[nodiscard]] bool allows(vehicle::FaultKind kind) const;
+  [[nodiscard]] bool anyone_may_fail() const { return targets_.exposed == vehicle_.all_nodes(); }
 
   // Each doubling of length is about as likely as any other.
   Nanos span(Nanos least, Nanos most);
@@ -47,7 +50,6 @@ class FaultDraw {
   Nanos within(Nanos spread);
 
  private:
-  [[nodiscard]] bool anyone_may_fail() const { return targets_.exposed == vehicle_.all_nodes(); }
   NodeId victim();
   NodeSet some_of(NodeSet nodes);
   int some_class();
@@ -61,6 +63,7 @@ class FaultDraw {
   vehicle::Random& random_;
   Severity severity_;
   Targets targets_;
+  Kinds kinds_;
 };
 
 // A seed and a payload, and no faults yet.

@@ -16,13 +16,15 @@ using vehicle::FaultKind;
 
 class Mixer {
  public:
-  Mixer(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity)
+  Mixer(const vehicle::Vehicle& vehicle, vehicle::Random& random, Severity severity, const Kinds& kinds)
       : vehicle_(vehicle),
         random_(random),
         severity_(severity),
         draw_(vehicle, random, severity,
               Targets::draw(vehicle, random.pick_nodes(vehicle.computers(), vehicle.bound.crashes),
-                            severity == Severity::gentle, random)),
+                            severity == Severity::gentle, random),
+              kinds),
+        chosen_(kinds),
         spare_bus_(random.chance(0.5) ? BusChoice::a : BusChoice::b) {}
 
   vehicle::Scenario mix(std::optional<Nanos> duration) {
@@ -46,7 +48,7 @@ class Mixer {
     // Long enough after the last fault, as a rule, for the recovery promise to fall due.
     scenario_.duration = duration.value_or(std::chrono::ceil<std::chrono::milliseconds>(
         calm_ + (random_.chance(0.85) ? 250ms + draw_.span(50ms, 500ms) : 1ms)));
-    if (random_.chance(0.25)) spell_out_ends();
+    if (chosen_ == every_kind() && random_.chance(0.25)) spell_out_ends();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
     return std::move(scenario_);
   }
@@ -100,6 +102,7 @@ class Mixer {
   void add_lasting_trouble() {
     Fault fault =
         random_.chance(0.75) ? draw_.fault(bus_down, spare_bus_) : draw_.fault(noise, BusChoice::both);
+    if (!draw_.allows(fault.kind)) return;
     if (fault.kind == noise) fault.frame_error_rate = severity_ == Severity::gentle ? 0.0005 : 0.005;
     fault.length.reset();
     add(fault);
@@ -122,6 +125,7 @@ class Mixer {
     for (const FaultKind kind : vehicle::kScenarioKinds) {
       if (random_.chance(share)) kinds.push_back(kind);
     }
+    if (chosen_ != every_kind()) kinds.assign(chosen_.begin(), chosen_.end());
     for (int left = random_.between(1, severity_ == Severity::relentless ? 4 : 8); left > 0; --left) {
       const FaultKind kind = random_.pick(kinds);
       const BusChoice bus = some_bus();
@@ -137,6 +141,7 @@ class Mixer {
   vehicle::Random& random_;
   const Severity severity_;
   FaultDraw draw_;
+  const Kinds chosen_;
   const BusChoice spare_bus_;  // within the bound, the one that may fail altogether
   vehicle::Scenario scenario_;
   Nanos start_{};  // of the current episode
@@ -149,7 +154,12 @@ class Mixer {
 vehicle::Scenario random_scenario(const vehicle::Vehicle& vehicle, std::optional<Nanos> duration,
                                   vehicle::Random& random, bool relentless) {
   const Severity usual = random.chance(0.5) ? Severity::gentle : Severity::rough;
-  return Mixer(vehicle, random, relentless ? Severity::relentless : usual).mix(duration);
+  return Mixer(vehicle, random, relentless ? Severity::relentless : usual, every_kind()).mix(duration);
+}
+
+vehicle::Scenario scenario_of_kinds(const vehicle::Vehicle& vehicle, const Kinds& kinds,
+                                    std::optional<Nanos> duration, vehicle::Random& random, bool relentless) {
+  return Mixer(vehicle, random, relentless ? Severity::relentless : Severity::rough, kinds).mix(duration);
 }
 
 }  // namespace kestrel::campaign

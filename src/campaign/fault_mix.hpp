@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "campaign/fault_choice.hpp"
 #include "vehicle/random.hpp"
 #include "vehicle/scenario.hpp"
 #include "vehicle/vehicle.hpp"
@@ -15,5 +16,8 @@ namespace kestrel::campaign {
 // Each harms at most f disks, and keeps to the other limits of the promises that always hold.
 vehicle::Scenario random_scenario(const vehicle::Vehicle& vehicle, std::optional<Nanos> duration,
                                   vehicle::Random& random, bool relentless = false);
+// Like those beyond the bound, but only of these kinds.
+vehicle::Scenario scenario_of_kinds(const vehicle::Vehicle& vehicle, const Kinds& kinds,
+                                    std::optional<Nanos> duration, vehicle::Random& random, bool relentless);
 
 }  // namespace kestrel::campaign

@@ -2,22 +2,27 @@
 
 #include <fmt/format.h>
 
+#include "campaign/trial.hpp"
 #include "verify/verdict.hpp"
 
 namespace kestrel::campaign {
 
 std::vector<junit::Suite> junit_suites(const shard::Json& summary,
-                                       const std::function<std::string(const std::string&)>& describe) {
-  std::vector<std::string> names(verify::kPromiseNames.begin(), verify::kPromiseNames.end());
-  names.emplace_back("program");
+                                       const std::function<std::string(const std::string&)>& describe,
+                                       Cases cases) {
+  std::vector<std::string> names;
+  if (cases == Cases::all) names.assign(verify::kPromiseNames.begin(), verify::kPromiseNames.end());
+  names.emplace_back(kProgram);
+  names.emplace_back(kSimulator);
   std::vector<junit::Suite> suites{{"campaign", {}}};
   for (const std::string& name : names) {
     junit::Case& made = suites[0].cases.emplace_back(junit::Case{name});
+    const bool promise = name != kProgram && name != kSimulator;
     if (summary.at("failed_promises").contains(name)) {
       made.outcome = junit::Case::Outcome::failure;
-      made.message = fmt::format("failed in {} of {} runs", summary["failed_promises"][name]["count"].dump(),
-                                 summary["runs"].dump());
-    } else if (name != "program" && !summary.at("judged_runs").contains(name)) {
+      made.message = fmt::format("{}failed in {} of {} runs", promise ? "the protocol or the vehicle " : "",
+                                 summary["failed_promises"][name]["count"].dump(), summary["runs"].dump());
+    } else if (promise && !summary.at("judged_runs").contains(name)) {
       made = {name, junit::Case::Outcome::skipped, "not judged in any run"};
     }
     for (const auto& [check, group] : summary.at("failures").items()) {

@@ -6,9 +6,12 @@
 
 namespace kestrel::campaign {
 
-// A case for each promise and one for the programs, then a suite for each shard that is missing.
-// `describe` gives the report's text on one failed check.
+enum class Cases : std::uint8_t { all, programs };
+
+// A case for each promise (with Cases::all), the programs and the simulator, then a suite for each shard that
+// is missing. `describe` gives the report's text on one failed check.
 std::vector<junit::Suite> junit_suites(const shard::Json& summary,
-                                       const std::function<std::string(const std::string&)>& describe);
+                                       const std::function<std::string(const std::string&)>& describe,
+                                       Cases cases);
 
 }  // namespace kestrel::campaign

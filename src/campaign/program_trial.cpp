@@ -31,7 +31,7 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
 }
 
 Json run_in_folder(const sim::Job& job, const fs::path& scratch,
-                   const std::function<Json(const verify::Verdict&)>& digest) {
+                   const std::function<Json(const verify::Verdict&)>& digest, record::Observer* observer) {
   // The replay shows what the programs print.
   link::checked(std::freopen("/dev/null", "w", stdout) != nullptr ? 0 : -1, "/dev/null");
   // A program built with a sanitizer reserves far more than the limit on a run of generated traffic.
@@ -50,6 +50,7 @@ Json run_in_folder(const sim::Job& job, const fs::path& scratch,
     options.resume = true;
   }
   options.on_verdict = [&](const verify::Verdict& verdict) {
+    if (observer != nullptr) record::Reader(folder).replay(*observer);
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };
   const int status = sim::run(job, options);

@@ -16,8 +16,10 @@ bool has_programs(const vehicle::Vehicle& vehicle);
 std::optional<sim::Job> earlier_run(const sim::Job& job);
 
 // For a child process: runs the job in a folder under `scratch`, which it then removes, and returns what
-// `digest` makes of the verdict. Throws if the run ends without one.
+// `digest` makes of the verdict. Throws if the run ends without one. The observer has seen the
+// record by then.
 Json run_in_folder(const sim::Job& job, const std::filesystem::path& scratch,
-                   const std::function<Json(const verify::Verdict&)>& digest);
+                   const std::function<Json(const verify::Verdict&)>& digest,
+                   record::Observer* observer = nullptr);
 
 }  // namespace kestrel::campaign

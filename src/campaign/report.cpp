@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr Allowance kShrinking{.runs = 200, .steps = 10'000'000};
 constexpr std::size_t kRunsListed = 20;
 constexpr std::size_t kListWidth = 80;
+constexpr auto kColumnKeys = std::to_array<const char*>({"in_proof", "proved", "unproved"});
 
 // "3 7-9 12", for rising numbers.
 std::string as_ranges(const std::vector<std::uint64_t>& numbers) {
@@ -33,17 +34,18 @@ std::string as_ranges(const std::vector<std::uint64_t>& numbers) {
   return fmt::to_string(fmt::join(ranges, " "));
 }
 
-// The runs in which the chosen failures came, on vehicles that are proved and on the others.
+// The runs in which the chosen failures came, by column.
 template <class Chosen>
 Json count_runs(const Suite& suite, const Tally& tally, Chosen chosen) {
   Json counts{{"count", 0}};
-  for (const bool proved : {true, false}) {
+  for (const Column column : {Column::in_proof, Column::proved, Column::unproved}) {
     std::vector<std::uint64_t> numbers;
     for (const Failure& failure : tally.failures) {
-      if (failure.proved == proved && chosen(failure)) numbers.push_back(suite.number_of(failure.run));
+      if (failure.column == column && chosen(failure)) numbers.push_back(suite.number_of(failure.run));
     }
     numbers.erase(std::unique(numbers.begin(), numbers.end()), numbers.end());
-    counts[proved ? "proved" : "unproved"] = {{"count", numbers.size()}, {"runs", as_ranges(numbers)}};
+    counts[kColumnKeys.at(static_cast<std::size_t>(column))] = {{"count", numbers.size()},
+                                                                {"runs", as_ranges(numbers)}};
     counts["count"] = counts["count"].get<std::size_t>() + numbers.size();
   }
   return counts;
@@ -59,12 +61,24 @@ Json count_by_promise(const Suite& suite, const Tally& tally) {
   return promises;
 }
 
+// A run counts under each source that failed in it.
+Json count_by_source(const Suite& suite, const Tally& tally) {
+  const auto count = [&](auto chosen) { return count_runs(suite, tally, chosen); };
+  return {{"programs", count([](const Failure& one) { return one.promise == kProgram; })},
+          {"simulator", count([](const Failure& one) { return one.promise == kSimulator; })},
+          {"protocol_or_vehicle",
+           count([](const Failure& one) { return one.promise != kProgram && one.promise != kSimulator; })}};
+}
+
 // Writes the vehicle and scenario, and describes them with paths relative to `folder`.
 Json write_example(const Suite& suite, const Failure& failure, const fs::path& folder, bool as_drawn) {
   std::string what = failure.what;
+  std::optional<bool> drawn_in_scope;  // the first try is of the job as drawn
   const auto still_fails = [&](const sim::Job& job) {
-    const Tally trial = run_trial(job, folder);
+    const Tally trial = suite.trial(job, folder);
     Rerun rerun{std::nullopt, static_cast<std::int64_t>(trial.steps)};
+    if (!drawn_in_scope) drawn_in_scope = suite.in_scope(trial);
+    if (*drawn_in_scope && !suite.in_scope(trial)) return rerun;
     for (const Failure& found : trial.failures) {
       if (found.check == "hang") rerun.steps = kShrinking.steps;
       if (found.group() != failure.group()) continue;
@@ -74,7 +88,7 @@ Json write_example(const Suite& suite, const Failure& failure, const fs::path& f
     return rerun;
   };
   // Every try at a hang would take the whole time limit.
-  const sim::Job job = shrink(suite.job(failure.run), still_fails,
+  const sim::Job job = shrink(suite.job(failure.run, folder), still_fails,
                               as_drawn || failure.check == "hang" ? Allowance{} : kShrinking);
   const fs::path place = fs::path("failures") /
                          fmt::format("{}-{}-{}", failure.promise, failure.check, suite.name_of(failure.run));
@@ -100,7 +114,7 @@ Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& f
                        const ReportOptions& options) {
   // A failure on a vehicle that is proved says more, so those are the first examples.
   std::vector<Failure> failures = tally.failures;
-  std::ranges::stable_partition(failures, &Failure::proved);
+  std::ranges::stable_sort(failures, {}, &Failure::column);
   Json groups = Json::object();
   std::map<std::string, int> seen;
   std::vector<std::uint64_t> chosen;
@@ -156,7 +170,7 @@ std::string replay_command(const Suite& suite, const fs::path& folder, const Jso
 std::string describe_check(const Suite& suite, const std::string& name, const Json& group,
                            const fs::path& folder) {
   std::string text = fmt::format("BROKEN {} in {} runs\n", name, group["count"].get<int>());
-  for (const char* vehicles : {"proved", "unproved"}) {
+  for (const char* vehicles : kColumnKeys) {
     std::string runs = group[vehicles]["runs"];
     if (runs.size() > kListWidth) runs = runs.substr(0, runs.rfind(' ', kListWidth)) + " ...";
     if (!runs.empty()) text += fmt::format("  {}, {}s {}\n", vehicles, suite.unit(), runs);
@@ -171,14 +185,19 @@ std::string describe_check(const Suite& suite, const std::string& name, const Js
   return text;
 }
 
-void print_table(const Tally& tally, const Json& promises, const Json& groups) {
-  constexpr std::string_view kRow = "{:<36}{:>10}{:>10}\n";
+void print_table(const Suite& suite, const Tally& tally, const Json& promises, const Json& groups) {
+  const auto print_cells = [&](std::string_view name, auto in_proof, auto proved, auto unproved) {
+    fmt::print("{:<36}{}{:>10}{:>10}\n", name,
+               suite.spec().scope == Scope::proof ? fmt::format("{:>12}", in_proof) : "", proved, unproved);
+  };
   const auto print_row = [&](const std::string& name, const Json& counts) {
-    fmt::print(kRow, name, counts["proved"]["count"].get<int>(), counts["unproved"]["count"].get<int>());
+    const auto cell = [&](const char* key) { return counts[key]["count"].get<int>(); };
+    print_cells(name, cell("in_proof"), cell("proved"), cell("unproved"));
   };
   fmt::print("\n");
-  fmt::print(kRow, "Vehicles, by `analyze`", "proved", "unproved");
-  fmt::print(kRow, "  all runs", tally.proved_runs, tally.runs - tally.proved_runs);
+  print_cells("Vehicles, by `analyze`", "in [proof]", "proved", "unproved");
+  print_cells("  all runs", tally.runs_in_proof, tally.proved_runs,
+              tally.runs - tally.runs_in_proof - tally.proved_runs);
   for (const auto& [promise, counts] : promises.items()) {
     print_row("  failed " + promise, counts);
     for (const auto& [name, group] : groups.items()) {
@@ -187,10 +206,32 @@ void print_table(const Tally& tally, const Json& promises, const Json& groups) {
   }
 }
 
+void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) {
+  const auto count = [](const Json& counts) { return counts["count"].get<int>(); };
+  const Json& sources = summary["failed_by_source"];
+  fmt::print("\n");
+  if (suite.spec().scope != Scope::anything) {
+    fmt::print("{} of {} runs stayed inside the {}, by their records; {} other draws passed but left it.\n",
+               tally.runs - tally.runs_out_of_scope, tally.runs,
+               suite.spec().scope == Scope::proof ? "[proof]" : "bound", tally.redraws);
+  }
+  if (tally.overloaded_runs != 0) {
+    fmt::print("{} runs had a vehicle that is too much for one bus. {} of them failed, and count below.\n",
+               tally.overloaded_runs, count(summary["failed_overloaded"]));
+  }
+  if (suite.runs_programs()) {
+    fmt::print("Your programs failed in {} runs.\nThe protocol or the vehicle broke a promise in {} runs.\n",
+               count(sources["programs"]), count(sources["protocol_or_vehicle"]));
+  }
+  if (count(sources["simulator"]) != 0)
+    fmt::print("The simulator failed in {} runs.\n", count(sources["simulator"]));
+  fmt::print("{} of {} runs failed.\n", tally.failed_runs, tally.runs);
+}
+
 }  // namespace
 
-std::uint64_t report(const shard::Merged& merged, const fs::path& folder, const ReportOptions& options) {
-  const Suite suite(merged.job.plan);
+std::uint64_t report(const Suite& suite, const shard::Merged& merged, const fs::path& folder,
+                     const ReportOptions& options) {
   const Tally tally = sum_of(merged.results);
   const double share =
       static_cast<double>(tally.within_bound_us) / static_cast<double>(std::max(tally.simulated_us, 1UL));
@@ -200,11 +241,21 @@ std::uint64_t report(const shard::Merged& merged, const fs::path& folder, const 
   }
   const Json failures = describe_failures(suite, tally, folder, options);
   const Json promises = count_by_promise(suite, tally);
+  const Json sources = count_by_source(suite, tally);
+  // A run with no verdict, like a shard that is missing, has not tried them.
+  const bool programs_passed = suite.runs_programs() && sources["programs"]["count"] == 0 &&
+                               sources["simulator"]["count"] == 0 && merged.missing.empty();
   const Json summary{{"campaign", suite.description()},
                      {"planned_runs", suite.size()},
                      {"runs", tally.runs},
                      {"proved_runs", tally.proved_runs},
                      {"failed_runs", tally.failed_runs},
+                     {"runs_in_proof", tally.runs_in_proof},
+                     {"runs_beyond_bound", tally.runs_beyond_bound},
+                     {"overloaded_runs", tally.overloaded_runs},
+                     {"failed_overloaded", count_runs(suite, tally, std::mem_fn(&Failure::overloaded))},
+                     {"failed_by_source", sources},
+                     {"programs_passed", programs_passed},
                      {"runs_past_a_limit", tally.runs_past_a_limit},
                      {"violations", tally.failures.size()},
                      {"vehicle_hours", tally.hours()},
@@ -220,7 +271,9 @@ std::uint64_t report(const shard::Merged& merged, const fs::path& folder, const 
   const auto describe = [&](const std::string& check) {
     return describe_check(suite, check, failures[check], folder);
   };
-  if (!options.junit.empty()) junit::write(options.junit, junit_suites(summary, describe));
+  if (!options.junit.empty()) junit::write(options.junit, junit_suites(summary, describe, Cases::all));
+  if (!options.programs_junit.empty())
+    junit::write(options.programs_junit, junit_suites(summary, describe, Cases::programs));
 
   fmt::print("Campaign: {}\n{} runs, {:.2f} vehicle-hours ({:.0f}% within the bound), {} messages\n",
              suite.description(), tally.runs, tally.hours(), 100 * share, tally.messages);
@@ -228,8 +281,8 @@ std::uint64_t report(const shard::Merged& merged, const fs::path& folder, const 
   print_counts("Rare paths taken", tally.marks);
   if (!unreached.empty()) fmt::print("  never reached: {}\n", fmt::join(unreached, ", "));
   for (const auto& [check, group] : failures.items()) fmt::print("\n{}", describe(check));
-  print_table(tally, promises, failures);
-  fmt::print("\n{} of {} runs failed.\n", tally.failed_runs, tally.runs);
+  print_table(suite, tally, promises, failures);
+  print_verdict(suite, tally, summary);
   return tally.failed_runs;
 }
 

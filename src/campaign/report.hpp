@@ -9,14 +9,15 @@ namespace kestrel::campaign {
 
 struct ReportOptions {
   int jobs = core_count();
-  int examples = 2;             // failures saved for each check that failed
-  bool as_drawn = false;        // save them without shrinking
-  std::filesystem::path junit;  // to write, if any
+  int examples = 2;                      // failures saved for each check that failed
+  bool as_drawn = false;                 // save them without shrinking
+  std::filesystem::path junit;           // to write, if any
+  std::filesystem::path programs_junit;  // likewise, with only what says whether the programs passed
 };
 
 // Prints the report, and writes FOLDER/summary.json and the examples under FOLDER/failures.
 // Returns how many runs failed. The same results give the same report, however they were shared out.
-std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
+std::uint64_t report(const Suite& suite, const shard::Merged& merged, const std::filesystem::path& folder,
                      const ReportOptions& options);
 
 }  // namespace kestrel::campaign

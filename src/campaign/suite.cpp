@@ -4,11 +4,15 @@
 
 #include <algorithm>
 
+#include "analysis/admission.hpp"
+#include "analysis/analysis.hpp"
+#include "campaign/bounded_mix.hpp"
 #include "campaign/crc_escape.hpp"
 #include "campaign/disk_turns.hpp"
 #include "campaign/fault_mix.hpp"
 #include "campaign/program_trial.hpp"
 #include "campaign/vehicle_generator.hpp"
+#include "vehicle/input_error.hpp"
 #include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -19,6 +23,9 @@ constexpr std::uint64_t kFaultDraws = 1;
 constexpr double kNoGuardianShare = 0.1;
 constexpr double kDisksInTurnShare = 0.15;
 constexpr double kCrcEscapeShare = 0.04;
+constexpr int kMostDraws = 200;
+constexpr int kMostRedraws = 10;
+constexpr vehicle::Proof kGeneratedProof{1, 1, vehicle::FaultModel::crashes};
 constexpr std::uint64_t kWantedBatches = 20'000;
 
 vehicle::Vehicle generated(std::string_view shape, std::uint64_t seed, std::string_view protocol) {
@@ -45,33 +52,136 @@ void vary_over_its_life(vehicle::Vehicle& vehicle, vehicle::Random random) {
   vehicle = vehicle::carry_over(earlier, vehicle);
 }
 
+// The seed's own vehicle if that is proved, and else the first of a series that is.
+vehicle::Vehicle generated_with_proof(std::uint64_t seed, const std::string& protocol) {
+  constexpr std::uint64_t kVehicleDraws = 0x70'726F'6F66;
+  vehicle::Random seeds(seed, kVehicleDraws);
+  sim::Job job{{}, {}, protocol};
+  for (int draw = 0; draw < kMostDraws; ++draw) {
+    job.vehicle = generated("random", draw == 0 ? seed : seeds.next(), protocol);
+    job.vehicle.proof = kGeneratedProof;
+    if (standing_of(job).proof_holds) break;
+  }
+  return job.vehicle;
+}
+
 }  // namespace
 
 Suite::Suite(Spec spec) : spec_(std::move(spec)) {
   if (spec_.exhaustive) placements_.emplace(spec_.protocol, spec_.every_pair);
   if (!spec_.vehicle.empty()) vehicle_ = vehicle::parse_vehicle(spec_.vehicle);
-  deploy::deploy(vehicle_.value_or(generated("nodes-3", 1, spec_.protocol)), spec_.protocol);
-  if (placements_) proved_ = is_proved(placements_->job(0));
-  if (vehicle_) proved_ = is_proved({*vehicle_, {}, spec_.protocol});
+  vehicle::Vehicle sample = vehicle_.value_or(generated("nodes-3", 1, spec_.protocol));
+  deployment_ = deploy::deploy(sample, spec_.protocol);
+  if (spec_.scope == Scope::anything) return;
+  if (!vehicle_) sample.proof = kGeneratedProof;
+  if (spec_.scope == Scope::proof && !sample.proof)
+    throw vehicle::InputError(fmt::format("--proof: {} has no [proof] table", sample.name));
+  if (spec_.scope == Scope::proof && !analysis::can_analyze(spec_.protocol))
+    throw vehicle::InputError(fmt::format("--proof: there is no timing analysis for {}", spec_.protocol));
+  const Kinds possible = kinds_inside(sample, limits_of(sample));
+  Kinds impossible;
+  std::ranges::set_difference(spec_.kinds, possible, std::inserter(impossible, impossible.end()));
+  if (spec_.kinds != every_kind() && !impossible.empty()) {
+    throw vehicle::InputError(fmt::format("--kinds: {} cannot stay inside the {}", names_of(impossible),
+                                          spec_.scope == Scope::proof ? "[proof]" : "bound"));
+  }
 }
 
-sim::Job Suite::job(std::uint64_t run) const {
-  if (placements_) return placements_->job(run);
+sim::Job Suite::job(std::uint64_t run, const std::filesystem::path& scratch) const {
+  return draw(run, scratch).job;
+}
+
+Suite::Drawn Suite::draw(std::uint64_t run, const std::filesystem::path& scratch) const {
+  if (placements_) return {placements_->job(run)};
   const std::uint64_t seed = spec_.first_seed + run;
   vehicle::Random random(seed, kFaultDraws);
   sim::Job job;
   job.protocol = spec_.protocol;
-  job.vehicle = vehicle_ ? *vehicle_ : generated("random", seed, spec_.protocol);
-  const auto duration = spec_.duration_ns != 0 ? std::optional(Nanos{spec_.duration_ns}) : std::nullopt;
-  if (random.chance(kNoGuardianShare) && !vehicle_) job.vehicle.hardware.guardian = false;
-  if (!vehicle_) vary_over_its_life(job.vehicle, vehicle::Random(seed, kLifeDraws));
-  const auto in_turn = random.chance(kDisksInTurnShare)
-                           ? disks_in_turn(job.vehicle, spare_capacity(job), duration, random)
-                           : std::nullopt;
-  job.scenario = in_turn ? *in_turn : random_scenario(job.vehicle, duration, random, spec_.relentless);
+  const bool unguarded = random.chance(kNoGuardianShare);
+  if (vehicle_) {
+    job.vehicle = *vehicle_;
+  } else if (spec_.scope == Scope::proof) {
+    job.vehicle = generated_with_proof(seed, spec_.protocol);
+  } else {
+    job.vehicle = generated("random", seed, spec_.protocol);
+    // A babbler without a guardian is beyond the bound, and so is a resume, which is a power cycle.
+    if (unguarded && spec_.scope == Scope::anything) job.vehicle.hardware.guardian = false;
+    if (draws_everything()) vary_over_its_life(job.vehicle, vehicle::Random(seed, kLifeDraws));
+  }
+  if (draws_everything()) {
+    draw_any_faults(job, random);
+    return {job};
+  }
+  // Only a run shows whether a crash, or a link that comes back, spoils one frame too many. A failure is
+  // never thrown away.
+  for (int redraws = 0;; ++redraws) {
+    draw_chosen_faults(job, random);
+    if (spec_.scope == Scope::anything) return {job};
+    Tally tried = trial(job, scratch);
+    tried.redraws = redraws;
+    if (in_scope(tried) || tried.failed_runs != 0 || redraws == kMostRedraws) return {job, tried};
+  }
+}
+
+void Suite::draw_any_faults(sim::Job& job, vehicle::Random& random) const {
+  const auto in_turn =
+      random.chance(kDisksInTurnShare)
+          ? disks_in_turn(job.vehicle, spare_capacity(job, deployment_for(job)), duration(), random)
+          : std::nullopt;
+  job.scenario = in_turn ? *in_turn : random_scenario(job.vehicle, duration(), random, spec_.relentless);
   // A rehearsal has generated traffic, so it cannot tell which frames programs will send.
   if (!runs_programs() && random.chance(kCrcEscapeShare)) aim_crc_escape(job, random);
-  return job;
+}
+
+void Suite::draw_chosen_faults(sim::Job& job, vehicle::Random& random) const {
+  Kinds inside;
+  std::ranges::set_intersection(spec_.kinds, kinds_inside(job.vehicle, limits_of(job.vehicle)),
+                                std::inserter(inside, inside.end()));
+  for (int tries = 0; tries < kMostDraws; ++tries) {
+    const bool bounded = spec_.scope != Scope::anything || (!spec_.relentless && random.chance(0.5));
+    job.scenario = bounded
+                       ? bounded_scenario(job.vehicle, limits_of(job.vehicle), inside, duration(), random)
+                       : scenario_of_kinds(job.vehicle, spec_.kinds, duration(), random, spec_.relentless);
+    if (!job.scenario.faults.empty()) return;
+  }
+}
+
+vehicle::Proof Suite::limits_of(const vehicle::Vehicle& vehicle) const {
+  return spec_.scope == Scope::proof ? vehicle.proof.value() : whole_bound(vehicle);
+}
+
+std::optional<Nanos> Suite::duration() const {
+  return spec_.duration_ns != 0 ? std::optional(Nanos{spec_.duration_ns}) : std::nullopt;
+}
+
+const deploy::Deployment* Suite::deployment_for(const sim::Job& job) const {
+  return job.vehicle == vehicle_ ? deployment_.get() : nullptr;
+}
+
+Tally Suite::trial(const sim::Job& job, const std::filesystem::path& scratch) const {
+  return run_trial(job, scratch, deployment_for(job));
+}
+
+bool Suite::in_scope(const Tally& trial) const {
+  if (spec_.scope == Scope::anything) return true;
+  return trial.runs_beyond_bound == 0 && (spec_.scope == Scope::bound || trial.runs_past_proofs_k == 0);
+}
+
+std::optional<Standing> Suite::common_standing() const {
+  if (placements_) return standing_of(placements_->job(0));
+  if (!vehicle_ && spec_.scope == Scope::proof &&
+      !standing_of({generated_with_proof(spec_.first_seed, spec_.protocol), {}, spec_.protocol})
+           .proof_holds) {
+    throw vehicle::InputError(
+        fmt::format("--proof: none of {} generated vehicles is proved; name a vehicle", kMostDraws));
+  }
+  if (!vehicle_) return std::nullopt;
+  const Standing standing = standing_of({*vehicle_, {}, spec_.protocol});
+  if (spec_.scope == Scope::proof && !standing.proof_holds) {
+    throw vehicle::InputError(
+        fmt::format("--proof: {} is not proved; `kestrel analyze --proof` says why", vehicle_->name));
+  }
+  return standing;
 }
 
 bool Suite::runs_programs() const { return vehicle_ && has_programs(*vehicle_); }
@@ -80,9 +190,13 @@ std::string Suite::name_of(std::uint64_t run) const { return fmt::format("{}-{}"
 
 std::string Suite::description() const {
   if (placements_) return fmt::format("protocol {}, {}", spec_.protocol, placements_->description());
-  return fmt::format("protocol {}, {}seeds {} to {} on {}", spec_.protocol,
+  constexpr auto kScopes =
+      std::to_array<std::string_view>({"", ", within the bound", ", inside the [proof]"});
+  return fmt::format("protocol {}, {}seeds {} to {} on {}{}{}", spec_.protocol,
                      spec_.relentless ? "relentless " : "", spec_.first_seed,
-                     spec_.first_seed + spec_.seeds - 1, vehicle_ ? vehicle_->name : "random vehicles");
+                     spec_.first_seed + spec_.seeds - 1, vehicle_ ? vehicle_->name : "random vehicles",
+                     kScopes.at(static_cast<std::size_t>(spec_.scope)),
+                     spec_.kinds == every_kind() ? "" : ", only " + names_of(spec_.kinds));
 }
 
 std::uint64_t Suite::batch_size() const {
@@ -93,15 +207,23 @@ shard::Job Suite::shard_job() const {
   return {"campaign", (size() + batch_size() - 1) / batch_size(), spec_};
 }
 
-Tally Suite::run_batch(std::uint64_t batch, const std::filesystem::path& scratch) const {
+Tally Suite::run_batch(std::uint64_t batch, const std::optional<Standing>& common,
+                       const std::filesystem::path& scratch) const {
   Tally tally;
   for (std::uint64_t run = batch * batch_size(); run < std::min(size(), (batch + 1) * batch_size()); ++run) {
-    const sim::Job drawn = job(run);
-    const bool proved = proved_ ? *proved_ : is_proved(drawn);
-    Tally trial = run_trial(drawn, scratch);
-    trial.proved_runs = proved ? 1 : 0;
-    for (Failure& failure : trial.failures) std::tie(failure.run, failure.proved) = std::tie(run, proved);
-    tally += trial;
+    const Drawn drawn = draw(run, scratch);
+    const Standing standing = common ? *common : standing_of(drawn.job);
+    Tally one = drawn.trial ? *drawn.trial : trial(drawn.job, scratch);
+    const bool in_proof = spec_.scope == Scope::proof && standing.proof_holds && in_scope(one);
+    const Column column = in_proof ? Column::in_proof : standing.proved ? Column::proved : Column::unproved;
+    const bool overloaded = analysis::overloads(standing.one_bus_demand);
+    one.runs_in_proof = column == Column::in_proof ? 1 : 0;
+    one.proved_runs = column == Column::proved ? 1 : 0;
+    one.runs_out_of_scope = in_scope(one) ? 0 : 1;
+    one.overloaded_runs = overloaded ? 1 : 0;
+    for (Failure& failure : one.failures)
+      std::tie(failure.run, failure.column, failure.overloaded) = std::tie(run, column, overloaded);
+    tally += one;
   }
   return tally;
 }

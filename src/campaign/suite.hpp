@@ -4,10 +4,14 @@
 #include <optional>
 #include <string>
 
+#include "campaign/fault_choice.hpp"
 #include "campaign/placements.hpp"
 #include "campaign/trial.hpp"
 
 namespace kestrel::campaign {
+
+// What the faults keep to.
+enum class Scope : std::uint8_t { anything, bound, proof };
 
 struct Spec {
   std::string protocol{deploy::kDefaultProtocol};
@@ -18,17 +22,21 @@ struct Spec {
   std::uint64_t seeds = 1000;
   std::string vehicle;           // a vehicle file's text; empty for random vehicles
   std::int64_t duration_ns = 0;  // zero: as long as each run's faults need
+  Scope scope = Scope::anything;
+  Kinds kinds = every_kind();
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
-                                   vehicle, duration_ns)
+                                   vehicle, duration_ns, scope, kinds)
 
 class Suite {
  public:
-  // Throws InputError for an unknown protocol, or a given vehicle that it cannot carry.
+  // Throws InputError for an unknown protocol, a given vehicle that it cannot carry, or faults that
+  // cannot be drawn.
   explicit Suite(Spec spec);
 
   [[nodiscard]] std::uint64_t size() const { return placements_ ? placements_->size() : spec_.seeds; }
-  [[nodiscard]] sim::Job job(std::uint64_t run) const;
+  // Keeping to a scope takes trials, for which programs get a folder under `scratch`.
+  [[nodiscard]] sim::Job job(std::uint64_t run, const std::filesystem::path& scratch = {}) const;
   [[nodiscard]] std::string_view unit() const { return placements_ ? "placement" : "seed"; }
   [[nodiscard]] std::uint64_t number_of(std::uint64_t run) const {
     return placements_ ? run : spec_.first_seed + run;
@@ -40,15 +48,35 @@ class Suite {
 
   // Shards deal in batches of runs, which keeps their ledgers short.
   [[nodiscard]] shard::Job shard_job() const;
-  [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::filesystem::path& scratch) const;
+  // Empty unless all runs have one vehicle. Throws InputError if they are to keep to a [proof] that fails.
+  [[nodiscard]] std::optional<Standing> common_standing() const;
+  [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::optional<Standing>& common,
+                                const std::filesystem::path& scratch) const;
+  [[nodiscard]] Tally trial(const sim::Job& job, const std::filesystem::path& scratch) const;
+  // Whether the trial's run kept to the scope.
+  [[nodiscard]] bool in_scope(const Tally& trial) const;
 
  private:
+  struct Drawn {
+    sim::Job job;
+    std::optional<Tally> trial{};  // if drawing it took one
+  };
+
+  [[nodiscard]] Drawn draw(std::uint64_t run, const std::filesystem::path& scratch) const;
   [[nodiscard]] std::uint64_t batch_size() const;
+  [[nodiscard]] const deploy::Deployment* deployment_for(const sim::Job& job) const;
+  [[nodiscard]] vehicle::Proof limits_of(const vehicle::Vehicle& vehicle) const;
+  [[nodiscard]] bool draws_everything() const {
+    return spec_.scope == Scope::anything && spec_.kinds == every_kind();
+  }
+  void draw_any_faults(sim::Job& job, vehicle::Random& random) const;
+  void draw_chosen_faults(sim::Job& job, vehicle::Random& random) const;
+  [[nodiscard]] std::optional<Nanos> duration() const;
 
   Spec spec_;
   std::optional<vehicle::Vehicle> vehicle_;
   std::optional<Placements> placements_;
-  std::optional<bool> proved_;  // if all runs have one vehicle
+  std::unique_ptr<deploy::Deployment> deployment_;  // of vehicle_, if there is one
 };
 
 }  // namespace kestrel::campaign

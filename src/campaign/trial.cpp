@@ -3,6 +3,7 @@
 #include <cmath>
 #include <set>
 
+#include "adversary/budget.hpp"
 #include "analysis/analysis.hpp"
 #include "campaign/program_trial.hpp"
 #include "sim/in_memory.hpp"
@@ -14,8 +15,34 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Tally tally_of(verify::Verdict verdict) {
+// The checker knows only the whole bound.
+class OmissionWatch final : public record::Observer {
+ public:
+  void on_fault(const record::Fault& fault) override {
+    if (fault.kind == record::FaultKind::bus_down) dead_ |= fault.buses;
+    if (fault.kind == record::FaultKind::bus_down || fault.kind == record::FaultKind::omission)
+      lines_.push_back(fault);
+  }
+
+  [[nodiscard]] bool past_proofs_k(const vehicle::Vehicle& vehicle) const {
+    const auto keeps_to_k = [&](BusId bus) {
+      const adversary::Budget budget{.faults = analysis::faults_of(vehicle, {.proof = true}),
+                                     .window = vehicle.bound.window,
+                                     .good_bus = bus};
+      return (dead_ & bus_bit(bus)) == 0 && budget.covers(lines_);
+    };
+    return vehicle.proof && !keeps_to_k(0) && !keeps_to_k(1);
+  }
+
+ private:
+  std::vector<record::Fault> lines_;
+  BusSet dead_ = 0;
+};
+
+Tally tally_of(const vehicle::Vehicle& vehicle, verify::Verdict verdict, const OmissionWatch& omissions) {
   Tally tally;
+  tally.runs_beyond_bound = verdict.beyond_bound.empty() ? 0 : 1;
+  tally.runs_past_proofs_k = omissions.past_proofs_k(vehicle) ? 1 : 0;
   tally.simulated_us = verdict.end.at / 1us;
   tally.within_bound_us = std::llround(static_cast<double>(tally.simulated_us) * verdict.share_within_bound);
   tally.messages = verdict.tally.submitted;
@@ -35,8 +62,10 @@ Tally tally_of(verify::Verdict verdict) {
   }
   std::set<std::string> causes;
   for (const record::ProgramFailure& failure : verdict.program_failures) {
-    if (causes.insert(failure.cause).second)
-      tally.failures.push_back({0, "program", failure.cause, failure.text(), failure.at.count()});
+    const auto node = vehicle.find_node(failure.node);
+    const std::string whose(node && vehicle.nodes[*node].program.empty() ? kSimulator : kProgram);
+    if (causes.insert(whose + failure.cause).second)
+      tally.failures.push_back({0, whose, failure.cause, failure.text(), failure.at.count()});
   }
   return tally;
 }
@@ -46,6 +75,12 @@ Tally tally_of(verify::Verdict verdict) {
 Tally& Tally::operator+=(const Tally& other) {
   runs += other.runs;
   proved_runs += other.proved_runs;
+  runs_in_proof += other.runs_in_proof;
+  overloaded_runs += other.overloaded_runs;
+  runs_beyond_bound += other.runs_beyond_bound;
+  runs_past_proofs_k += other.runs_past_proofs_k;
+  runs_out_of_scope += other.runs_out_of_scope;
+  redraws += other.redraws;
   failed_runs += other.failed_runs;
   runs_past_a_limit += other.runs_past_a_limit;
   simulated_us += other.simulated_us;
@@ -72,12 +107,16 @@ std::chrono::seconds patience(const sim::Job& job) {
                    (5 + std::ssize(job.vehicle.nodes) / 2);
 }
 
-bool is_proved(const sim::Job& job) {
+Standing standing_of(const sim::Job& job) {
   const auto prove = [&] {
-    return Json(analysis::schedulable(
-        job.vehicle, analysis::analyze(vehicle::without_retired_load(job.vehicle), job.protocol)));
+    const vehicle::Vehicle& vehicle = job.vehicle;
+    analysis::Analyzer analyzer(vehicle::without_retired_load(vehicle), job.protocol);
+    return Json(Standing{analyzer.proves(analysis::faults_of(vehicle)),
+                         vehicle.proof && analyzer.proves(analysis::faults_of(vehicle, {.proof = true})),
+                         analyzer.under(analysis::faults_of(vehicle)).one_bus_demand});
   };
-  return analysis::can_analyze(job.protocol) && isolate(prove, patience(job)).result.value_or(false);
+  if (!analysis::can_analyze(job.protocol)) return {};
+  return isolate(prove, patience(job)).result.value_or(Standing{});
 }
 
 void require_programs_to_start(sim::Job job, const std::filesystem::path& scratch) {
@@ -88,17 +127,25 @@ void require_programs_to_start(sim::Job job, const std::filesystem::path& scratc
   if (!outcome.result) throw vehicle::InputError("the vehicle does not start:\n" + outcome.words);
 }
 
-Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch) {
+Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch,
+                const deploy::Deployment* deployment) {
   const auto run = [&] {
-    return has_programs(job.vehicle) || earlier_run(job) ? run_in_folder(job, scratch, tally_of)
-                                                         : Json(tally_of(sim::run_in_memory(job)));
+    OmissionWatch omissions;
+    const auto digest = [&](const verify::Verdict& verdict) {
+      return Json(tally_of(job.vehicle, verdict, omissions));
+    };
+    if (has_programs(job.vehicle) || earlier_run(job))
+      return run_in_folder(job, scratch, digest, job.vehicle.proof ? &omissions : nullptr);
+    sim::Extras extras{{}, {}, deployment};
+    if (job.vehicle.proof) extras.observers.push_back(&omissions);
+    return digest(sim::run_in_memory(job, extras));
   };
   const Isolated outcome = isolate(run, patience(job));
   Tally tally;
   if (outcome.result) {
     tally = *outcome.result;
   } else {
-    tally.failures.push_back({0, "program", outcome.cause, outcome.words, 0});
+    tally.failures.push_back({0, std::string(kSimulator), outcome.cause, outcome.words, 0});
   }
   tally.runs = 1;
   if (earlier_run(job)) ++tally.faults["resumed"];

@@ -12,25 +12,44 @@ namespace kestrel::campaign {
 
 using Counts = std::map<std::string, std::uint64_t>;
 
+// In place of a promise's name.
+inline constexpr std::string_view kProgram = "program";  // one of the user's failed
+inline constexpr std::string_view kSimulator =
+    "simulator";  // a run, or a node of Kestrel's own, died or hung
+
+// What `analyze` says of a run. Each run has one.
+enum class Column : std::uint8_t {
+  in_proof,  // it kept to the vehicle's [proof], which holds
+  proved,    // for the whole bound
+  unproved,
+};
+
 // The first breach of one check in one run.
 struct Failure {
   std::uint64_t run = 0;  // its number in the suite
-  std::string promise;    // or "program": a node's program failed, or the simulator did
+  std::string promise;    // or kProgram, or kSimulator
   std::string check;
   std::string what;
   std::int64_t at_ns = 0;
-  bool proved = false;  // its vehicle is
+  Column column = Column::unproved;
+  bool overloaded = false;  // its vehicle is too much for one bus
 
   [[nodiscard]] std::string group() const { return promise + "/" + check; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, run, promise, check, what, at_ns, proved)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, run, promise, check, what, at_ns, column, overloaded)
 
 // Whole numbers only, so that the sum does not depend on how runs were shared out.
 struct Tally {
   std::uint64_t runs = 0;
   std::uint64_t proved_runs = 0;
+  std::uint64_t runs_in_proof = 0;
+  std::uint64_t overloaded_runs = 0;
   std::uint64_t failed_runs = 0;
   std::uint64_t runs_past_a_limit = 0;  // which the draw is to avoid. They are judged like any other.
+  std::uint64_t runs_beyond_bound = 0;  // at any time, by the checker
+  std::uint64_t runs_past_proofs_k = 0;
+  std::uint64_t runs_out_of_scope = 0;
+  std::uint64_t redraws = 0;  // of scenarios that passed, but left the scope
   std::uint64_t simulated_us = 0;
   std::uint64_t within_bound_us = 0;
   std::uint64_t messages = 0;
@@ -43,17 +62,29 @@ struct Tally {
   Tally& operator+=(const Tally& other);
   [[nodiscard]] double hours() const { return static_cast<double>(simulated_us) / 3.6e9; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, failed_runs, runs_past_a_limit, simulated_us,
-                                   within_bound_us, messages, steps, marks, faults, judged, failures)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, runs_in_proof, overloaded_runs, failed_runs,
+                                   runs_past_a_limit, runs_beyond_bound, runs_past_proofs_k,
+                                   runs_out_of_scope, redraws, simulated_us, within_bound_us, messages, steps,
+                                   marks, faults, judged, failures)
 
 Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 
-// Runs and checks the job in a child process. Programs get a folder under `scratch` meanwhile.
-Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch);
+// Runs and checks the job in a child process. Programs get a folder under `scratch` meanwhile. A
+// deployment of the job's vehicle saves making one.
+Tally run_trial(const sim::Job& job, const std::filesystem::path& scratch,
+                const deploy::Deployment* deployment = nullptr);
 // Throws InputError, with the cause, if a program cannot be run at all.
 void require_programs_to_start(sim::Job job, const std::filesystem::path& scratch);
-// Whether `analyze` proves every time of the job's vehicle.
-bool is_proved(const sim::Job& job);
+
+// What `analyze` says of the job's vehicle.
+struct Standing {
+  bool proved = false;       // for the whole bound
+  bool proof_holds = false;  // it has a [proof], and is proved for that
+  double one_bus_demand = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, proved, proof_holds, one_bus_demand)
+Standing standing_of(const sim::Job& job);
+
 // Far more processor time than a healthy run of the job takes.
 std::chrono::seconds patience(const sim::Job& job);
 

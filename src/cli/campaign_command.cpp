@@ -26,6 +26,11 @@ class CampaignCommand : public Command {
             {"--duration", &duration_s_, "Seconds of each run, filled with faults; otherwise about 1.5"},
             {"--protocol", &spec_.protocol, "The protocol on trial, judged on what it claims"},
             {"--relentless", &spec_.relentless, "Many more faults, with no time to recover between them"},
+            {"--kinds", &kinds_, "Only these kinds of fault, such as crash,pause"},
+            {"--within-bound", &within_bound_, "Only faults that stay inside the vehicle's [bound]"},
+            {"--proof", &proof_,
+             "Only faults that stay inside the vehicle's [proof]; without a vehicle, ones proved at k = 1, f "
+             "= 1"},
             {"--exhaustive", &spec_.exhaustive,
              "In place of seeds: every placement of up to two bit faults and a crash over one round"},
             {"--every-pair", &spec_.every_pair,
@@ -35,14 +40,16 @@ class CampaignCommand : public Command {
             {"--jobs", &options_.jobs, "Runs at once"},
             {"--examples", &options_.examples, "Failures to shrink and save for each check that failed"},
             {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
-            {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"}};
+            {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},
+            {"--junit-programs", &options_.programs_junit,
+             "Likewise, but only the failures of your own programs"}};
   }
 
   int run() override {
     complete_plan();
     if (options_.jobs < 1 || options_.jobs > 256) throw InputError("--jobs must be from 1 to 256");
     const shard::Shard shard = shard::parse_shard(shard_);
-    if (shard.count > 1 && !options_.junit.empty())
+    if (shard.count > 1 && !(options_.junit.empty() && options_.programs_junit.empty()))
       throw InputError("for shards, give --junit to `kestrel merge`");
     const campaign::Suite suite(spec_);
     if (out_.empty()) {
@@ -50,14 +57,15 @@ class CampaignCommand : public Command {
       out_ =
           fmt::format("runs/campaign-{:08x}", static_cast<std::uint32_t>(std::hash<std::string>{}(identity)));
     }
-    if (!options_.junit.empty()) {
+    for (const std::filesystem::path& file : {options_.junit, options_.programs_junit}) {
+      if (file.empty()) continue;
       shard::claim_folder(out_);  // the file may lie inside it
-      junit::prepare(options_.junit);
+      junit::prepare(file);
     }
     fmt::print(stderr, "{}; results in {}\n", suite.description(), out_.string());
     const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_.jobs);
     if (shard.count == 1) {
-      campaign::report(shard::merge({&out_, 1}), out_, options_);
+      campaign::report(suite, shard::merge({&out_, 1}), out_, options_);
     } else {
       fmt::print("Shard {}: {} of {} runs failed. For the report: {}\n", shard.name(), tally.failed_runs,
                  tally.runs, vehicle::shell_command({"kestrel", "merge", out_}));
@@ -71,6 +79,13 @@ class CampaignCommand : public Command {
     if (spec_.exhaustive && (spec_.relentless || seeds_ || first_seed_ || duration_s_ || !vehicle_.empty())) {
       throw InputError("--exhaustive has its own vehicle and faults, and takes no seeds or duration");
     }
+    if (spec_.exhaustive && (within_bound_ || proof_ || !kinds_.empty()))
+      throw InputError("--exhaustive has its own faults, and takes no --kinds, --within-bound or --proof");
+    if (spec_.relentless && (within_bound_ || proof_))
+      throw InputError("--relentless is beyond the bound, and takes no --within-bound or --proof");
+    if (within_bound_) spec_.scope = campaign::Scope::bound;
+    if (proof_) spec_.scope = campaign::Scope::proof;
+    spec_.kinds = campaign::kinds_named(kinds_);
     spec_.seeds = seeds_.value_or(spec_.seeds);
     spec_.first_seed = first_seed_.value_or(spec_.first_seed);
     if (spec_.seeds < 1 || spec_.seeds > kMostSeeds) throw InputError("--seeds must be from 1 to 10^9");
@@ -87,6 +102,9 @@ class CampaignCommand : public Command {
   std::optional<std::uint64_t> seeds_;
   std::optional<std::uint64_t> first_seed_;
   std::optional<double> duration_s_;
+  std::vector<std::string> kinds_;
+  bool within_bound_ = false;
+  bool proof_ = false;
   std::string shard_ = "1/1";
   std::filesystem::path out_;
 };

@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "fleet/fleet.hpp"
 #include "junit/junit.hpp"
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -15,7 +16,9 @@ class MergeCommand : public Command {
             {"--out", &out_, "Where the report goes (default: the first DIR)"},
             {"--examples", &options_.examples, "Failures of a campaign to save for each check that failed"},
             {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
-            {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"}};
+            {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},
+            {"--junit-programs", &options_.programs_junit,
+             "Likewise, but only the failures of a campaign's programs"}};
   }
 
   int run() override {
@@ -29,8 +32,13 @@ class MergeCommand : public Command {
       shard::claim_folder(out_);
     }
     if (!options_.junit.empty()) junit::prepare(options_.junit);
+    if (!options_.programs_junit.empty()) {
+      if (merged.job.kind == "fleet") throw vehicle::InputError("--junit-programs is for campaigns");
+      junit::prepare(options_.programs_junit);
+    }
     const bool broken = (merged.job.kind == "fleet" ? fleet::report(merged, out_, options_.junit)
-                                                    : campaign::report(merged, out_, options_)) != 0;
+                                                    : campaign::report(campaign::Suite(merged.job.plan),
+                                                                       merged, out_, options_)) != 0;
     if (!merged.missing.empty())
       fmt::print("INCOMPLETE: missing shard {}\n", fmt::join(merged.missing, ", "));
     if (broken) return kExitBroken;

@@ -150,7 +150,7 @@ def test_a_new_leader_does_not_spin_while_it_hands_out_its_snapshot(kestrel, tmp
 def test_a_large_class_gets_past_a_long_run_of_fragile_identifiers(kestrel, tmp_path):
     options = "--seeds", 1, "--seed", 101697, "--duration", 0.05, "--no-shrink", "--out", tmp_path
     report = kestrel("campaign", *options, status=None).stdout
-    assert " of 1 runs failed" in report and "BROKEN program" not in report
+    assert " of 1 runs failed" in report and not re.search("BROKEN (program|simulator)", report)
 
 
 def test_a_relay_that_waits_two_laps_is_not_ordered_again(kestrel, tmp_path):
@@ -165,4 +165,8 @@ def test_some_seeds_resume_a_changed_vehicle(kestrel, tmp_path):
     kestrel("campaign", "--seeds", 60, "--duration", 0.1, "--no-shrink", "--out", tmp_path, status=None)
     found = summary(tmp_path)
     assert found["faults"]["resumed"] > 0
-    assert not [group for group in found["failures"] if group.startswith(("program", "agreement", "durab"))]
+    assert not [
+        group
+        for group in found["failures"]
+        if group.startswith(("program", "simulator", "agreement", "durab"))
+    ]
