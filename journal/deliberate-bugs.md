@@ -7,7 +7,7 @@
 The hunt below rebuilt a copy of the tree and ran campaigns for each bug, so it was too slow for CI, and its seeds
 stopped reaching their bugs when timing moved. `tests/mutants/hunt.py` now compiles only the changed file, links it ahead
 of the built libraries, and runs the [scripted recoveries](scripted-recoveries.md) and the log's and layout's unit tests.
-30 bugs take about 40 s of processor time. Any failed test counts, since the scripts list no times and so do not fail by chance.
+30 bugs take about 40 s of processor time. Any failed test catches an ordinary bug, since the scripts list no times and so do not fail by chance.
 
 Three of the first 29 survived the first 34 scripts, each hidden behind a second defence:
 
@@ -16,6 +16,13 @@ Three of the first 29 survived the first 34 scripts, each hidden behind a second
 | A restarted computer votes at once. | A stalled group gives it no snapshot. A script with two other computers dead missed it for that reason. | `newcomer_has_no_vote` |
 | A removed node's messages live on. | It takes a second message waiting behind a lost first, and then a new life. | `removal_voids_messages` |
 | A vouch is ignored. | The followers refuse the removal, so only the leader changes. | `vouch`, which now expects no change |
+
+**Safety bugs.** A changed listing shows that a rule is used, not that the checker would see the harm of losing it. Of 46 bugs
+that I took for safety bugs, only 15 broke a safety promise in any script. Nine new scripts carry nine more through to the
+harm, as by losing the two disks that an early `accept` rested on. They have no listings, so a change of frames leaves them
+alone. Two of the kernel's bugs go to the explorer. Campaigns of 120 seeds were no substitute: of ten bugs tried, one broke
+Agreement, and two met a needless restart that had nothing to do with them. Twenty remain `unshown`: a unit test or a listing
+catches each, but the breach needs a hash collision, or a second defence stops it first.
 
 ## On the former core: seeds
 
