@@ -34,7 +34,7 @@ Interest Node::least_interest(bool callbacks) const {
       .topics = ~kRoutine,
       .topics_if_loaded =
           transmitter_.yields() ? kUrgentData | topics_above(kFirstHeld) : topics_of(Kind::commit),
-      .topics_after_loss = kPartData | topics_of(Kind::accept, Kind::commit),
+      .topics_after_loss = kUrgentData | kPartData | topics_of(Kind::data, Kind::accept, Kind::commit),
       .sent = transmitter_.acts_when_sent() || outbox_.acts_when_sent(),
       .errors = true,
       .holds_submits = !outbox_.sends_urgent(),
