@@ -36,3 +36,18 @@ hundred frames, and on a full bus four sound computers were reported as built fr
 | Blame frames that the plan does not have. | A plan that differs in a name has the same frames. |
 | Announce the fingerprint regularly. | Costs every vehicle bus time. |
 | **The leader rebuffs a foreign greeting.** | No frame unless two plans meet. A greeting that the old guardian stops is evidence by itself. |
+
+## Members that missed the greetings
+
+**Problem.** A member's right to send did not lapse. Cut off for 25 ms while the computers were reflashed, it came back with
+life-signs and asks, and an old computer with promises and polls, which another plan can take for data.
+
+| option | |
+| --- | --- |
+| Give control frames the same identifiers in every plan. | Urgent data lies above them and prompt data among them, so both would need fixed ranges. Not built. |
+| The new group announces itself. | The member has spoken before it hears that. |
+| Hold back only after an absence that the node has noticed. | It cannot notice a cut that leaves it company. |
+| **One lease for members and others, as long as a gathering.** | A standstill that outlasts it costs a greeting from each computer. |
+
+**Wrong guesses.** Only computers gave assurances at first. But where two pairs of voters have one bus each, only the listeners
+hear a majority. And lapsed computers greeted every 4 ms, which left a sound bus silent for long enough to pass for jammed.

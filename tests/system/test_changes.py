@@ -133,16 +133,30 @@ def test_nodes_that_stay_on_while_the_computers_get_a_new_plan_only_greet(fly, r
     assert set(summary["plans_refused"]) == left_on
 
 
-def test_a_member_that_misses_the_greetings_of_a_new_plan_sends_it_no_data(fly, six, tmp_path):
+@pytest.mark.parametrize("away_ms", [8, 16, 25, 45])
+@pytest.mark.parametrize("absence", ["link_down", "pause", "split"])
+@pytest.mark.parametrize("absent", [["camera"], ["fc-c", "imu"]], ids="+".join)
+def test_a_member_that_misses_the_greetings_of_a_new_plan_only_greets_it(
+    fly, six, tmp_path, absent, absence, away_ms
+):
     vehicle = tmp_path / "vehicle.toml"
     vehicle.write_text(six.read_text() + "\n[hardware]\nguardian = false\n")
     faults = [f'{{kind = "wrong_plan", node = "{node}", at_ms = 100}}' for node in ("fc-a", "fc-b")]
-    faults.append('{kind = "link_down", node = "camera", bus = "both", at_ms = 100, for_ms = 25}')
+    meanwhile = f"at_ms = 100, for_ms = {away_ms}"
+    if absence == "split":
+        faults.append(f'{{kind = "split", bus = "both", side = {absent}, {meanwhile}}}')
+    else:
+        buses = 'bus = "both", ' if absence == "link_down" else ""
+        faults += [f'{{kind = "{absence}", node = "{node}", {buses}{meanwhile}}}' for node in absent]
     _, history, result = fly(", ".join(faults), "--trace", "--duration", 0.2, vehicle=vehicle)
     founded = views(history, "fc-a", 2)[0]["t"]
-    sent = re.findall(r"^ *([\d.]+) +[\d.]+ [ab] \S+ +(\S+) +camera\b", result.stdout, re.M)
-    later = {kind for start, kind in sent if float(start) > founded}
-    assert "life_sign" in later and "data" not in later
+    frames = re.findall(r"^ *([\d.]+) +[\d.]+ [ab] (\S+) +\S+ +(\S+)", result.stdout, re.M)
+    later = [
+        frame
+        for start, frame, senders in frames
+        if float(start) > founded and set(absent) & set(senders.split(","))
+    ]
+    assert later and all(re.fullmatch(r"[0-9A-F]{8}#R", frame) for frame in later), later
 
 
 def test_a_node_that_cannot_send_does_not_blame_its_plan(fly, six):

@@ -2,41 +2,45 @@
 
 namespace kestrel::protocol::core {
 
+// It is as sure as the oldest word that it needs for a majority is recent.
 void PlanCheck::on_alike(int seat) {
   const Plan& plan = context_.plan;
   if (seat >= plan.seats()) return;
-  if (context_.now - alike_since_ > context_.timing.exclusion) alike_ = 0;
-  if (alike_ == 0) alike_since_ = context_.now;
-  alike_ |= seat_bit(static_cast<Seat>(seat)) | (context_.is_computer() ? seat_bit(context_.seat) : 0);
+  alike_at_[seat] = context_.now - context_.delay;
+  if (context_.is_computer()) alike_at_[context_.seat] = context_.now;
   unlike_ &= ~seat_bit(static_cast<Seat>(seat));
-  if (std::popcount(alike_) < plan.majority()) return;
-  alike_ = 0;
-  sure_at_ = context_.now;
-  widen();
+  for (const Nanos at : std::span(alike_at_).first(plan.seats())) {
+    const auto since = [&](Nanos other) { return other >= at; };
+    if (std::ranges::count_if(alike_at_, since) >= plan.majority()) sure_at_ = std::max(sure_at_, at);
+  }
+  renew(sure_at_ + context_.timing.gather);
 }
 
 // Only first-hand word counts, or two computers that were left behind could keep each other talking.
 void PlanCheck::on_hello(Seat seat, const Hello& hello) {
   on_alike(seat);
-  if (!hello.sure || seat == context_.seat) return;
+  if (hello.sure && seat != context_.seat) on_told();
+}
+
+void PlanCheck::on_told() {
   refused_at_ = kNever;
-  told_at_ = context_.now;
-  widen();
+  renew(context_.now - context_.delay + context_.timing.gather / 2);
 }
 
-void PlanCheck::widen() {
-  if (!outnumbered()) transmitter_.confine(tip_.known() ? Scope::all : Scope::hellos);
+void PlanCheck::renew(Nanos until) {
+  if (outnumbered()) return;
+  speaks_until_ = std::max(speaks_until_, until);
+  if (context_.now < speaks_until_) transmitter_.confine(tip_.known() ? Scope::all : Scope::hellos);
 }
 
-// A jam may hide an intact group, so its time does not count.
-void PlanCheck::lapse(Nanos last_jam) {
-  if (outnumbered()) sure_at_ = kLongAgo;
-  if (outnumbered() || context_.now - std::max({sure_at_, told_at_, last_jam}) >= context_.timing.exclusion)
-    transmitter_.confine(Scope::greetings);
+void PlanCheck::review() {
+  transmitter_.hold_data(context_.now >= data_until_);
+  if (outnumbered()) sure_at_ = speaks_until_ = kLongAgo;
+  if (context_.now >= speaks_until_) transmitter_.confine(Scope::greetings);
 }
 
-// It has a greeting's shape, but asks for nothing.
-can::Frame PlanCheck::rebuff(bool again) const {
+// "The group has this plan." It has a greeting's shape, and to a node with another plan it is a rebuff.
+can::Frame PlanCheck::assurance(bool again) const {
   const Ask fields{Ask::For::cell, static_cast<std::uint16_t>(context_.plan.fingerprint & Ask::kNoTip),
                    kGroup, again};
   return make_frame(context_.plan,
@@ -44,12 +48,23 @@ can::Frame PlanCheck::rebuff(bool again) const {
 }
 
 // Another plan gives a greeting another 11-bit identifier, but the rest of it is laid out alike.
-void PlanCheck::on_greeting(const IdUse& use, const can::Frame& frame) {
-  if (is_ours(use, frame) && Ask::read(context_.plan, header_of(use, frame), frame)) {
+void PlanCheck::on_greeting(const IdUse& use, const can::Frame& frame, BusId bus) {
+  if (const auto ask =
+          is_ours(use, frame) ? Ask::read(context_.plan, header_of(use, frame), frame) : std::nullopt) {
     barred_since_ = kNever;
+    if (ask->asker != 0) on_alike(ask->asker - 1);
+    // The greeter may hear no majority, and a group that stands still sends it no snapshot.
+    const bool stalled =
+        context_.now - (data_until_ - context_.timing.gather) > context_.timing.longest_lull();
+    if (tip_.known() && stalled && sure() && ask->asker != context_.seat + 1)
+      transmitter_.want({Kind::unused}, assurance(ask->again),
+                        {.expires = context_.now + context_.timing.retry / 4});
     return;
   }
-  if (frame == rebuff(false) || frame == rebuff(true)) return;
+  if (frame == assurance(false) || frame == assurance(true)) {
+    transmitter_.cancel({Kind::unused}, bus_bit(bus));
+    return on_told();
+  }
   const auto foreign = decode<Ask>(header_of({Kind::slow_ask, 0, 0, true}, frame).fields);
   if (foreign.asker == kGroup) return on_rebuff(foreign);
   if (foreign.asker > 0 && foreign.asker <= context_.plan.seats())
@@ -58,7 +73,7 @@ void PlanCheck::on_greeting(const IdUse& use, const can::Frame& frame) {
   const bool leads_a_group = context_.seat == tip_.leader && context_.now < data_until_;
   if (!leads_a_group || context_.now < next_rebuff_) return;
   next_rebuff_ = context_.now + context_.timing.exclusion / 2;
-  transmitter_.want({Kind::unused}, rebuff(again_ = !again_), {.expires = next_rebuff_});
+  transmitter_.want({Kind::unused}, assurance(again_ = !again_), {.expires = next_rebuff_});
 }
 
 // One frame could be an accident, and its repeats a babbler's.
