@@ -103,6 +103,9 @@ still for that second, and it flagged everything late. The end of the hold was t
 | Slew. | No bound can be given until the slew ends, which takes longer than the hold. |
 | **A lapsed clock runs at the slowest rate that the source can have.** | Every correction is forwards. A successor whose own clock has lapsed starts from the fastest, or it would hold everyone else's. |
 
+**Wrong guess.** Every lapsed successor leapt at first. But one that has missed nothing may already have bid, and two nodes that took
+the bid were 79 µs out (seed 7201894).
+
 Of twelve absences of 30 s (pause, cut and crash; of listeners, the source or the quorum), six failed before and none does now.
 A battery clock that was last set from a lapsed time has lost the top of its range. A founder with one can still hold the others'
 clocks, which give no bound meanwhile.

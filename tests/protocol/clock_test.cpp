@@ -241,6 +241,16 @@ TEST_P(LongAbsence, HoldsNoClockStillWhenAnotherComputerTakesOver) {
   expect_all_run_with_a_bound();
 }
 
+// It may have bid with that time, and nodes may have taken the bid.
+TEST_P(LongAbsence, DoesNotMoveTheTimeOfASuccessorThatMissedNothing) {
+  const auto offset = [&] { return bench[2].clock.now() - bench[2].context.now; };
+  const Nanos before = offset();
+  bench.skip(absence);
+  bench.tip.leader = 2;
+  bench.run(70ms);
+  EXPECT_LT(std::chrono::abs(offset() - before), kPromised);
+}
+
 TEST_P(LongAbsence, HoldsNoClockStillInANewEra) {
   bench.skip(absence);
   bench.found(3);

@@ -6,7 +6,8 @@
 // bounded way from the plain time, so nothing is proved about the filter.
 //
 // Once it has lapsed, the model only knows a widening range. It shows the earliest time in that range, and a
-// new source goes on from the latest. So however long a node is away, it is corrected forwards.
+// new source that has missed the old one's time goes on from the latest. So however long a node is away, it
+// is corrected forwards.
 #pragma once
 
 #include <algorithm>
