@@ -75,6 +75,10 @@ promises held".
 | End the run with an error | Stops a ground test for what was, in one of the two cases, the abort of an empty mailbox. |
 | Keep the software's true times, delay only its commands, and name the slip beside the verdict (chosen) | Changes least. A breach still counts. The history may differ from the replay's, and the text says so. |
 
+With the engine patched to forget a whole `Interest` at one turn in 2,000, and no repeats, 450 of 500 campaign runs failed, against 17
+unpatched. Nearly all had removed a correct node or missed a deadline. One had a hole, one an `unknown`, and none broke Agreement or
+Durability. So a slip can cause a breach, and only the replay can tell whose it is.
+
 We had guessed that long runs slip because a clock or a counter wraps. Neither case had to do with time. In both, the engine
 took its own picture of a node for the node's.
 

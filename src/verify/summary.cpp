@@ -207,7 +207,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
   summary["simulator_slips"] = Json::array();
   for (const record::Slip& one : verdict.slips)
     summary["simulator_slips"].push_back(
-        {{"t", micros(one.at)}, {"node", one.node}, {"late_us", micros(one.delay)}});
+        {{"t", micros(one.at)}, {"node", one.node}, {"late_us", micros(one.delay)}, {"text", one.text()}});
   summary["marks"] = verdict.end.marks;
   summary["counters"] = verdict.end.counters;
   summary["replay"] = info.replay_command;

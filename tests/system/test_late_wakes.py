@@ -75,6 +75,16 @@ def test_a_run_that_cannot_be_repeated_reports_a_slip_and_no_fault(kestrel, fly,
     assert "SIMULATOR SLIPPED: the simulator woke heater" in kestrel("check", tmp_path / "run").stdout
 
 
+def test_a_fleet_and_a_report_name_a_slip(kestrel, heater, environment, tmp_path):
+    out = tmp_path / "fleet"
+    options = "--vehicles", 1, "--duration", 0.7, "--realtime", "--out", out
+    said = kestrel("fleet", heater(REACTS_AFTER_ALL), *options, env=environment).stdout
+    slip = json.loads((out / "summary.json").read_text())["simulator_slips"][0]
+    assert f"SIMULATOR SLIPPED: first in vehicle-001: {slip['text']}" in said and slip["node"] == "heater"
+    kestrel("report", out / slip["folder"])
+    assert slip["text"] in (out / slip["folder"] / "report.html").read_text()
+
+
 @pytest.mark.parametrize("option", ["--realtime", "--resume"])
 def test_in_one_process_such_a_run_is_eager(kestrel, root, tmp_path, option):
     def wakes(out, *options):
