@@ -62,20 +62,27 @@ SegmentIndex Archive::scan(SegmentId id, std::size_t limit) {
   bool read_all = false;
   for (std::size_t offset = 0, wasted = 0; !index.given_up; index.given_up = wasted > kDamageBudget) {
     if (rest.size() < kMaxBlockBytes && !read_all) {
+      if (const std::size_t hole = std::min(medium_.hole_at(id, offset), index.size - offset)) {
+        offset += hole;
+        wasted += hole;
+        rest = {};
+        continue;
+      }
       window = medium_.read(id, offset, std::min(index.size - offset, 2 * kMaxBlockBytes));
       rest = window;
       read_all = window.size() < 2 * kMaxBlockBytes;
     }
     if (rest.empty()) break;
     const auto block = parse_block(rest, offset);
+    const std::size_t step =
+        block ? block->size : next_block_start(rest);  // a damaged size cannot be trusted
     if (block) {
       found_blocks_ = true;
       index.summary.stamp.raise_to(block->stamp);
       index.add(block->run, offset, block->size);
     } else {
-      wasted += 1 + claimed_size(rest) / kChecksumBytesPerUnit;
+      wasted += step + claimed_size(rest) / kChecksumBytesPerUnit;
     }
-    const std::size_t step = block ? block->size : 1;  // a damaged block's size cannot be trusted
     offset += step;
     rest = rest.subspan(step);
   }

@@ -197,6 +197,12 @@ std::size_t claimed_size(std::span<const std::uint8_t> bytes) {
   return plausible ? header.size : 0;
 }
 
+std::size_t next_block_start(std::span<const std::uint8_t> bytes) {
+  if (const void* magic = memmem(bytes.data() + 1, bytes.size() - 1, &kMagic, sizeof kMagic))
+    return static_cast<const std::uint8_t*>(magic) - bytes.data();
+  return std::max(bytes.size(), sizeof kMagic) - (sizeof kMagic - 1);  // one may be cut by the end
+}
+
 std::optional<Block> parse_block(std::span<const std::uint8_t> bytes, std::size_t offset) {
   if (claimed_size(bytes) == 0) return {};
   const auto [magic, size, sum, version, kind, era, retained_from] = header_of(bytes);

@@ -76,6 +76,8 @@ void append_run(Buffer& to, std::size_t offset, const Stamp& stamp, const Run& r
 void append_summary(Buffer& to, std::size_t offset, const Summary& summary);
 // The size that the header at the start of `bytes` claims, or 0 if no block could start there.
 std::size_t claimed_size(std::span<const std::uint8_t> bytes);
+// How far past the first of `bytes`, which are not empty, the next block could start.
+std::size_t next_block_start(std::span<const std::uint8_t> bytes);
 // The intact block that `bytes` starts with, if any. Throws VersionError.
 std::optional<Block> parse_block(std::span<const std::uint8_t> bytes, std::size_t offset);
 // The summary that ends a segment, if it is there and intact.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
 #include <map>
 #include <optional>
@@ -57,12 +58,16 @@ class FileMedium final : public Medium {
   }
 
   Buffer read(SegmentId segment, std::size_t offset, std::size_t count) override {
-    if (!reading_ || reading_id_ != segment || reading_->fd() < 0) reading_.emplace(path(segment), O_RDONLY);
-    reading_id_ = segment;
     Buffer bytes(count);
     bytes.resize(
-        std::max<ssize_t>(0, ::pread(reading_->fd(), bytes.data(), count, static_cast<off_t>(offset))));
+        std::max<ssize_t>(0, ::pread(reader(segment), bytes.data(), count, static_cast<off_t>(offset))));
     return bytes;
+  }
+
+  std::size_t hole_at(SegmentId segment, std::size_t offset) override {
+    const off_t data = ::lseek(reader(segment), static_cast<off_t>(offset), SEEK_DATA);
+    if (data >= 0) return data - offset;
+    return errno == ENXIO ? std::max(size(segment), offset) - offset : 0;
   }
 
   bool write(SegmentId segment, std::size_t offset, std::span<const std::uint8_t> bytes) override {
@@ -101,6 +106,12 @@ class FileMedium final : public Medium {
  private:
   [[nodiscard]] fs::path path(SegmentId segment) const {
     return folder_ / fmt::format("{:08}.klog", segment);
+  }
+
+  int reader(SegmentId segment) {
+    if (!reading_ || reading_id_ != segment || reading_->fd() < 0) reading_.emplace(path(segment), O_RDONLY);
+    reading_id_ = segment;
+    return reading_->fd();
   }
 
   [[nodiscard]] bool sync_all() const {

@@ -20,6 +20,8 @@ class Medium {
   [[nodiscard]] virtual std::size_t size(SegmentId segment) = 0;
   // Shorter than asked at the segment's end or at a read error.
   [[nodiscard]] virtual Buffer read(SegmentId segment, std::size_t offset, std::size_t size) = 0;
+  // How many bytes from `offset` are known to be zeros without being read.
+  [[nodiscard]] virtual std::size_t hole_at(SegmentId /*segment*/, std::size_t /*offset*/) { return 0; }
   // Creates the segment if need be. False if the disk is full or broken; part may have been written.
   [[nodiscard]] virtual bool write(SegmentId segment, std::size_t offset,
                                    std::span<const std::uint8_t> bytes) = 0;

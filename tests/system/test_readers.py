@@ -130,6 +130,18 @@ def test_junk_at_the_end_of_every_disk_costs_no_entry(kestrel, capped, released,
     resume(kestrel, released, run)  # what it writes must not be lost behind the junk
 
 
+@pytest.mark.parametrize("count, start", [(2000, b""), (200, b"junk")])
+def test_many_padded_segments_cost_no_entry_and_little_time(capped, released, run, count, start):
+    for number in range(1, count + 1):
+        segment = run / f"disks/node-00/{number:08}.klog"
+        segment.write_bytes(start)
+        os.truncate(segment, HUGE)
+    assert capped("log", run).stdout == (released / "log.jsonl").read_text()
+    capped("check", run)
+    capped("report", run)
+    resume(capped, released, run)
+
+
 def test_log_names_a_missing_disk_and_recovers_all_from_the_others(kestrel, released, run):
     shutil.rmtree(run / "disks/node-01")
     result = kestrel("log", run)
