@@ -1,10 +1,12 @@
 # `cmake --install`, and a Debian package from `cpack --config build/release/CPackConfig.cmake -B build`.
+# pip installs the component `common` too, into its environment.
 include(GNUInstallDirs)
 install(TARGETS kestrel)
-install(DIRECTORY vehicles scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
-install(PROGRAMS scripts/shards.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel)
-install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/kestrel)
-install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/kestrel OPTIONAL)
+install(DIRECTORY examples vehicles scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel USE_SOURCE_PERMISSIONS
+  COMPONENT common PATTERN __pycache__ EXCLUDE)
+install(PROGRAMS scripts/shards.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel COMPONENT common)
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/kestrel COMPONENT common)
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/kestrel COMPONENT common)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME kestrel)

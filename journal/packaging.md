@@ -14,5 +14,13 @@ Ours was chosen, since a build machine for flight software often reaches no inde
 virtual environment, and `#!/usr/bin/env python3` sees it only while it is activated. So the installed command is a
 short launcher that names its own interpreter in `KESTREL_PYTHON` and then becomes the real program.
 
+**C++ from the same install.** The headers, library and CMake files could sit inside the package, with a command that
+prints the way to them, as pybind11 does. They go in the environment's own `include` and `lib` instead: CMake searches
+beside every `bin` on the `PATH`, so the user sets nothing, and the rules are those of the system install. It costs a
+second copy of the library.
+
+**The source archive** came from `git ls-files`, which fails outside a clone. Packing the whole folder would take in
+environments and run folders, so the top-level names are listed, and a test compares the result with git's.
+
 **The test** packs the build under test (`prebuilt`), in about 5 s, since compiling again would add minutes to CI.
 `KESTREL_TEST_BUILD=1` makes it compile.

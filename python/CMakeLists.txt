@@ -18,13 +18,9 @@ set_target_properties(_core PROPERTIES INSTALL_RPATH "$ORIGIN;$ORIGIN/../../../.
 install(TARGETS _core DESTINATION ${destination})
 install(FILES ${sources} DESTINATION ${destination})
 
-# What packaging/kestrel_build.py packs for pip. A wheel holds no links, so the library goes by its soname alone.
+# The package that pip installs. It has its own copy of the library, since its way to the environment's varies.
 set(wheel COMPONENT wheel EXCLUDE_FROM_ALL)
-set(data kestrel-${PROJECT_VERSION}.data/data/share/kestrel)
 install(TARGETS _core LIBRARY DESTINATION kestrel ${wheel})
 install(TARGETS kestrel RUNTIME DESTINATION kestrel/bin ${wheel})
-install(FILES $<TARGET_FILE:kestrel_api> RENAME $<TARGET_SONAME_FILE_NAME:kestrel_api> DESTINATION kestrel ${wheel})
+install(TARGETS kestrel_api LIBRARY DESTINATION kestrel ${wheel} NAMELINK_SKIP)
 install(FILES ${sources} DESTINATION kestrel ${wheel})
-install(FILES ../LICENSE DESTINATION ${data} ${wheel})
-install(DIRECTORY ../vehicles ../scenarios ../examples ../docs DESTINATION ${data} USE_SOURCE_PERMISSIONS ${wheel}
-  PATTERN __pycache__ EXCLUDE)

@@ -29,6 +29,9 @@ Summary: {PROJECT["description"]}
 License: {PROJECT["license"]["text"]}
 Requires-Python: {PROJECT["requires-python"]}
 """
+SOURCES = """.ci .clang-format .clang-tidy .flake8 .gitattributes .gitignore CHANGELOG.md CMakeLists.txt
+CMakePresets.json LICENSE README.md bench cmake docs examples experiments journal port pyproject.toml python
+scenarios scripts src tests vehicles""".split()
 
 
 def _cmake(*arguments: str | Path) -> None:
@@ -39,7 +42,12 @@ def _cmake(*arguments: str | Path) -> None:
 
 
 def _build(folder: Path) -> Path:
-    options = ["CMAKE_BUILD_TYPE=Release", "BUILD_TESTING=OFF", f"Python_EXECUTABLE={sys.executable}"]
+    options = [
+        "CMAKE_BUILD_TYPE=Release",
+        "BUILD_TESTING=OFF",
+        "CMAKE_INSTALL_LIBDIR=lib",
+        f"Python_EXECUTABLE={sys.executable}",
+    ]
     _cmake("-S", ".", "-B", folder, "-G", "Ninja", *(f"-D{option}" for option in options))
     _cmake("--build", folder, "--target", "kestrel", "_core")
     return folder
@@ -76,16 +84,21 @@ def build_wheel(
     with tempfile.TemporaryDirectory(prefix="kestrel-") as scratch:
         build = (config_settings or {}).get("prebuilt") or _build(Path(scratch, "build"))
         tree = Path(scratch, "wheel")
-        _cmake("--install", build, "--component", "wheel", "--prefix", tree, "--strip")
+        for component, prefix in ("wheel", tree), ("common", tree / f"{STEM}.data/data"):
+            _cmake("--install", build, "--component", component, "--prefix", prefix, "--strip")
         return _pack(tree, Path(wheel_directory))
 
 
 def build_sdist(sdist_directory: str, config_settings: Settings = None) -> str:
-    name = f"{STEM}.tar.gz"
-    with tarfile.open(Path(sdist_directory, name), "w:gz") as archive:
-        for file in subprocess.check_output(["git", "ls-files", "-z"], text=True).split("\0")[:-1]:
-            archive.add(file, f"{STEM}/{file}")
+    packed = io.BytesIO()  # so that a failure leaves no file
+    with tarfile.open(fileobj=packed, mode="w:gz") as archive:
+        for source in SOURCES:
+            archive.add(
+                source, f"{STEM}/{source}", filter=lambda file: None if "__pycache__" in file.name else file
+            )
         info = tarfile.TarInfo(f"{STEM}/PKG-INFO")
         info.size = len(METADATA.encode())
         archive.addfile(info, io.BytesIO(METADATA.encode()))
+    name = f"{STEM}.tar.gz"
+    Path(sdist_directory, name).write_bytes(packed.getvalue())
     return name

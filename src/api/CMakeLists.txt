@@ -6,7 +6,7 @@ include(CMakePackageConfigHelpers)
 add_library(kestrel_api SHARED kestrel.cpp)
 add_library(Kestrel::Kestrel ALIAS kestrel_api)
 set_target_properties(kestrel_api PROPERTIES OUTPUT_NAME kestrel EXPORT_NAME Kestrel
-  VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+  SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 set(headers ${CMAKE_INSTALL_INCLUDEDIR}/kestrel)
 target_include_directories(kestrel_api PUBLIC
   "$<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR};${PROJECT_SOURCE_DIR}/src>" $<INSTALL_INTERFACE:${headers}>)
@@ -14,15 +14,14 @@ target_compile_features(kestrel_api PUBLIC cxx_std_20)
 target_link_libraries(kestrel_api PRIVATE kestrel_link)
 target_link_options(kestrel_api PRIVATE LINKER:-Bsymbolic-functions)
 
-install(FILES kestrel.hpp DESTINATION ${headers})
-install(FILES ../node/application.hpp DESTINATION ${headers}/node)
-install(FILES ../vehicle/vehicle.hpp ../vehicle/signal.hpp DESTINATION ${headers}/vehicle)
-install(DIRECTORY ../can ../protocol DESTINATION ${headers} FILES_MATCHING PATTERN *.hpp)
+install(FILES kestrel.hpp DESTINATION ${headers} COMPONENT common)
+install(FILES ../node/application.hpp DESTINATION ${headers}/node COMPONENT common)
+install(FILES ../vehicle/vehicle.hpp ../vehicle/signal.hpp DESTINATION ${headers}/vehicle COMPONENT common)
+install(DIRECTORY ../can ../protocol DESTINATION ${headers} COMPONENT common FILES_MATCHING PATTERN *.hpp)
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/Kestrel)
-install(TARGETS kestrel_api EXPORT Kestrel)
-install(EXPORT Kestrel NAMESPACE Kestrel:: FILE KestrelConfig.cmake DESTINATION ${package})
+# A wheel holds no symbolic links.
+install(TARGETS kestrel_api EXPORT Kestrel LIBRARY COMPONENT common NAMELINK_COMPONENT system)
+install(EXPORT Kestrel NAMESPACE Kestrel:: FILE KestrelConfig.cmake DESTINATION ${package} COMPONENT common)
 write_basic_package_version_file(KestrelConfigVersion.cmake COMPATIBILITY SameMinorVersion)
-install(FILES ${CMAKE_CURRENT_BINARY_DIR}/KestrelConfigVersion.cmake DESTINATION ${package})
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${CMAKE_INSTALL_DATADIR}/kestrel
-  USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/KestrelConfigVersion.cmake DESTINATION ${package} COMPONENT common)

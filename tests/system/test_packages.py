@@ -2,8 +2,11 @@
 
 import json
 import os
+import re
+import shutil
 import subprocess
 import sys
+import tarfile
 
 import can
 import canmatrix.formats
@@ -18,16 +21,33 @@ def succeed(*command, **options):
     return result.stdout
 
 
+def pip_install(binary, source, venv):
+    succeed(sys.executable, "-m", "venv", venv)
+    settings = (
+        [] if os.environ.get("KESTREL_TEST_BUILD") else ["--config-settings", f"prebuilt={binary.parent}"]
+    )
+    succeed(venv / "bin/pip", "install", "--no-index", "--no-cache-dir", *settings, source)
+
+
+def assert_the_manual_is_whole(prefix):
+    pages = list((prefix / "share").rglob("*.md"))
+    assert {"README.md", "CHANGELOG.md", "api.md"} <= {page.name for page in pages}
+    dead = [
+        f"{page.name}: {target}"
+        for page in pages
+        for target in re.findall(r"\]\((?!https?:)([^)#]+)", page.read_text())
+        if not (page.parent / target).exists()
+    ]
+    assert dead == []
+
+
 @pytest.mark.parametrize("scheme", ["", "git+file://"], ids=["clone", "url"])
 def test_pip_gives_a_command_and_a_package_that_work_without_activation(root, binary, tmp_path, scheme):
     if scheme and not (root / ".git").exists():
         pytest.skip("not a git checkout")
     venv = tmp_path / "venv"
-    succeed(sys.executable, "-m", "venv", venv)
-    settings = (
-        [] if os.environ.get("KESTREL_TEST_BUILD") else ["--config-settings", f"prebuilt={binary.parent}"]
-    )
-    succeed(venv / "bin/pip", "install", "--no-index", "--no-cache-dir", *settings, f"{scheme}{root}")
+    pip_install(binary, f"{scheme}{root}", venv)
+    assert_the_manual_is_whole(venv)
 
     def kestrel(*arguments):
         return succeed(venv / "bin/kestrel", *arguments, env=BARE, cwd=tmp_path)
@@ -63,12 +83,43 @@ def test_pip_gives_a_command_and_a_package_that_work_without_activation(root, bi
     assert not list(venv.rglob("*kestrel*/*"))
 
 
+def test_the_manuals_commands_build_and_run_a_cpp_node_from_pip_alone(root, binary, tmp_path):
+    pip_install(binary, root, tmp_path / "venv")
+    section = (root / "docs/installing.md").read_text().partition("### A C++ node")[2]
+    commands = section.partition("```sh\n")[2].partition("```")[0]
+    script = f". ~/venv/bin/activate\n{commands}"
+    printed = succeed("bash", "-ec", script, env=BARE | {"HOME": str(tmp_path)}, cwd=tmp_path)
+    assert "All promises held" in printed
+    libraries = succeed("ldd", tmp_path / "loop/closed-loop", env=BARE)
+    assert f"{tmp_path}/venv/lib/libkestrel.so" in libraries
+
+
+def test_a_source_archive_needs_no_clone_and_is_whole(root, tmp_path):
+    def pack(tree):
+        code = f"import kestrel_build; print(kestrel_build.build_sdist({str(tmp_path)!r}))"
+        environment = {"PYTHONPATH": "python/packaging", "PATH": "/nowhere"}
+        name = succeed(sys.executable, "-c", code, cwd=tree, env=environment).strip()
+        with tarfile.open(tmp_path / name) as archive:
+            archive.extractall(tmp_path / "out")
+            return sorted(file.name.partition("/")[2] for file in archive if not file.isdir())
+
+    files = pack(root)
+    (unpacked,) = (tmp_path / "out").iterdir()
+    copy = shutil.move(unpacked, tmp_path / "copy")
+    (copy / "build").mkdir()
+    (copy / "build/kestrel").touch()
+    assert pack(copy) == files and {"PKG-INFO", "src/api/kestrel.hpp"} <= set(files)
+    if (root / ".git").exists():
+        assert set(succeed("git", "ls-files", "-z", cwd=root).split("\0")[:-1]) <= set(files)
+
+
 def test_the_debian_package_runs_a_python_program(binary, tmp_path):
     succeed("cpack", "--config", binary.parent / "CPackConfig.cmake", "-B", tmp_path)
     (package,) = tmp_path.glob("kestrel_*.deb")
     succeed("dpkg-deb", "--extract", package, tmp_path / "root")
     usr = tmp_path / "root/usr"
     assert sorted(folder.name for folder in usr.iterdir()) == ["bin", "include", "lib", "share"]
+    assert_the_manual_is_whole(usr)
     environment = BARE | {"PYTHONPATH": str(usr / "lib/python3/dist-packages")}
     vehicle = usr / "share/kestrel/examples/python/vehicle.toml"
     succeed(
