@@ -15,6 +15,11 @@ class Jitter {
   // Both take and give bus time.
   [[nodiscard]] Nanos fires(Nanos due) const { return due >= kNever ? kNever : due + error(due, kBusCount); }
   [[nodiscard]] Nanos stamp(Nanos instant, BusId bus) const { return instant - error(instant, bus); }
+  // How much sooner than the reaction time the node replies to what happens at `instant`.
+  [[nodiscard]] Nanos haste(Nanos instant, Nanos spread) const {
+    if (spread == Nanos{0}) return spread;
+    return vehicle::Random(~key_ + static_cast<std::uint64_t>(instant.count())).between(Nanos{0}, spread);
+  }
 
  private:
   static constexpr std::uint64_t kJitterDraw = 0x6A69'7474'6572'00;

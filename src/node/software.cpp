@@ -251,10 +251,11 @@ void Software::fire_timers_through(Nanos last, bool event_follows) {
 // Returns when something that the node does now takes effect. Whatever the bus must answer comes through
 // here.
 Nanos Software::act() {
-  const Nanos at = now_ + vehicle().hardware.reaction;
+  const vehicle::Hardware& hardware = vehicle().hardware;
+  const Nanos at = now_ + hardware.reaction - jitter_.haste(now_, hardware.reaction_spread);
   if (at < first_command_) [[unlikely]]
     node_state_.overslept = std::min(node_state_.overslept, now_);
-  return std::max(at, first_command_);
+  return last_act_ = std::max({at, first_command_, last_act_});  // a quick reply does not overtake a slow one
 }
 
 void Software::end_sync() {
@@ -335,6 +336,8 @@ protocol::Interest Software::interest(bool eager) const {
     wanted = protocol::Interest::everything(jitter_.fires(clock_.bus(stack_->next_timer())), wanted.alarm);
     break;
   }
+  // A stack cannot tell a frame that went early from an older copy, so it empties that mailbox.
+  wanted.sent |= vehicle().hardware.reaction_spread != Nanos{0};
   wanted.at = std::min(wanted.at, sync_ends_);
   Nanos& for_application = wanted.holds_submits ? wanted.unless_held : wanted.at;
   for_application = std::min(for_application, application_wake > now_ ? application_wake : application_due());

@@ -120,6 +120,7 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   Nanos last_stamp_ = kLongAgo;
   Nanos now_{};  // bus time
   Nanos first_command_{};
+  Nanos last_act_{};
   Nanos zero_ = kNever;
   Nanos submits_end_ = kNever;
   ApplicationClock application_clock_;

@@ -73,7 +73,8 @@ void Engine::run_until(Nanos end, Witness& witness) {
     due |= wakes_.due(now_);
     if (due != 0) {
       due_ |= due;
-      due_by_ = std::min(due_by_, lazy() ? now_ + vehicle_.hardware.reaction - 1ns : now_);
+      const Nanos quickest = vehicle_.hardware.reaction - vehicle_.hardware.reaction_spread;
+      due_by_ = std::min(due_by_, lazy() ? now_ + quickest - 1ns : now_);
     }
     if (std::min(due_by_, put_off_since_) <= now_) serve_due(limit);
     take_aftermath(witness);

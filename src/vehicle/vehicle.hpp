@@ -79,6 +79,7 @@ struct Hardware {
   Nanos jitter = std::chrono::microseconds(2);  // a timer is up to this late, and a timestamp this early
   bool bus_off_empties_mailboxes = true;
   TimeSource time_source = TimeSource::bus;
+  Nanos reaction_spread{};  // a reply comes up to this much sooner than `reaction`
 
   bool operator==(const Hardware&) const = default;
 };

@@ -50,9 +50,13 @@ Proof read_proof(const TomlTable& table, const Bound& bound) {
 
 Hardware read_hardware(const TomlTable& table) {
   table.allow_only({"reaction_us", "jitter_us", "time_source", "bus_off_empties_mailboxes", "tx_mailboxes",
-                    "rx_queue", "clock_ppm", "disk_sync_ms", "guardian", "disk_retention_s"});
+                    "rx_queue", "clock_ppm", "disk_sync_ms", "guardian", "disk_retention_s",
+                    "reaction_spread_us"});
   Hardware hardware;
   hardware.reaction = table.time("reaction_us", 1us, 1us).value_or(hardware.reaction);
+  hardware.reaction_spread = table.time("reaction_spread_us", 1us).value_or(0ns);
+  if (hardware.reaction - hardware.reaction_spread < 1us)
+    table.fail("reaction_spread_us", "reaction_spread_us must be at least 1 less than reaction_us");
   hardware.jitter = table.time("jitter_us", 1us, 1ns).value_or(hardware.jitter);
   if (hardware.jitter > kMostJitter)
     table.fail("jitter_us", fmt::format("jitter_us must be at most {}", toml_time(kMostJitter, 1us)));
@@ -175,6 +179,7 @@ std::string to_toml(const Hardware& hardware) {
     if (hardware.*field != stock.*field) out += fmt::format("{} = {}\n", key, value);
   };
   line(&Hardware::reaction, "reaction_us", toml_time(hardware.reaction, 1us));
+  line(&Hardware::reaction_spread, "reaction_spread_us", toml_time(hardware.reaction_spread, 1us));
   line(&Hardware::jitter, "jitter_us", toml_time(hardware.jitter, 1us));
   line(&Hardware::bus_off_empties_mailboxes, "bus_off_empties_mailboxes", hardware.bus_off_empties_mailboxes);
   line(&Hardware::tx_mailboxes, "tx_mailboxes", hardware.tx_mailboxes);

@@ -211,6 +211,22 @@ TEST(Jitter, MakesTimersLateAndTimestampsEarlyByUpToItsLimit) {
   }
 }
 
+TEST(ReactionSpread, RepliesFillTheRangeAndNoMore) {
+  for (const auto [hardware, spread] :
+       {std::pair{"clock_ppm = 0", 0us}, {"clock_ppm = 0, reaction_spread_us = 15", 15us}}) {
+    Rig rig;
+    rig.run("", hardware);
+    const std::vector<Call> causes = rig.of_kind(0, std::nullopt);
+    std::vector<Nanos> delays;
+    for (const Call& sent : rig.of_kind(0, EventKind::sent))
+      delays.push_back(sent.now - can::wire_length(kLong) * 1us - causes.at(delays.size()).now);
+    ASSERT_GT(delays.size(), 40U);
+    EXPECT_THAT(delays,
+                Each(AllOf(Ge(kReaction - spread), Le(kReaction + 1us))));  // it waits for a bit's edge
+    EXPECT_GE(std::ranges::max(delays) - std::ranges::min(delays), spread * 3 / 4);
+  }
+}
+
 TEST(Jitter, KeepsOrderAndIsTheSameHoweverANodeIsWoken) {
   Rig rig;
   rig.act = [](can::Controllers& controllers, std::int64_t /*millisecond*/) {
