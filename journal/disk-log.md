@@ -21,3 +21,8 @@ block and report a short count, the newest segments are checked on opening, and 
 **Checks.** `tests/disk` flips every byte of a small log in turn, runs random writes, faults and kills against a
 model, compares the bytes left by the file and memory media, and fuzzes the reader with and without mended
 checksums. None of these found a bug.
+
+**Many padded segments.** The limit on the search past damage is for one segment, and 200 padded ones took about a minute. A limit
+for the whole disk would have let junk in one segment hide good blocks in the next. Instead the search jumps to the next
+magic number and asks the file system where a hole ends, so its time follows the bytes really stored: 0.2 s. A hole still
+counts towards the limit, so that a copy without holes reads the same.
