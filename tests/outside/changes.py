@@ -2,11 +2,17 @@
 
 from bound import Bound
 from health import Health
-from history import History
+from history import History, Line, Message
 from spans import MS, NEVER, Spans
 
 # The docs give "about 40 ms" after the last delivery and "200 ms". These only catch a node that is stuck.
 LEAVE_US = REFUSE_US = 500 * MS
+
+
+def is_open_at(message: Message, line: Line) -> bool:
+    """Within an instant, a node's lines are in the order in which they happened."""
+    told = [(outcome["t"], outcome["number"]) for outcome in message.outcomes]
+    return message.t < line["t"] and (not told or told[0] > (line["t"], line["number"]))
 
 
 def check_leavers(history: History, health: Health) -> None:
@@ -22,7 +28,7 @@ def check_leavers(history: History, health: Health) -> None:
             ]
             joins = [stint.times[0] for stint in history.stints[node] if stint.times[0] < off]
             for index, line in enumerate(reports):
-                early = any(m.life == line["life"] and m.t <= line["t"] < m.told for m in own)
+                early = any(m.life == line["life"] and is_open_at(m, line) for m in own)
                 again = index > 0 and not any(reports[index - 1]["t"] <= t <= line["t"] for t in joins)
                 if early or again:
                     history.flag("Membership", "leave-excluded", f"{node} at {line['t']}")

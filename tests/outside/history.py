@@ -183,9 +183,9 @@ class History:
         # Nearly every line is a delivery, whose parts other lines repeat, so each part is parsed once.
         receivers: dict[str, tuple[str, int]] = {}
         deliveries: dict[str, Delivery] = {}
-        for text in lines:
+        for number, text in enumerate(lines):
             if not text.startswith(('{"ev":"deliver","t":', '{"ev":"view","t":')):
-                self._other(json.loads(text))
+                self._other(json.loads(text) | {"number": number})
                 continue
             _, t, rest = text.split(",", 2)
             who, _, what = rest.partition(',"pos":')

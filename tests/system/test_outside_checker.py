@@ -715,6 +715,12 @@ def test_a_view_may_remove_a_leaver_once_it_has_its_outcomes(story, at, broken):
     expect(leaver(story).view(at, without="u").exclude("u", 106).write(), broken, "correct-removed")
 
 
+def test_an_outcome_that_follows_excluded_in_the_same_instant_is_too_late(story):
+    leaver(story).absence("u", 105.5).write()
+    story.lines.append(story.lines.pop(story.lines.index(story.outcome("urgent", 100))))
+    assert story.checks() == {"leave-excluded"}
+
+
 def test_a_leaver_reports_excluded_once(story):
     assert leaver(story).absence("u", 110).exclude("u", 120).write().checks() == {"leave-excluded"}
 
