@@ -80,3 +80,26 @@ def test_a_crash_and_then_f_lost_disks_leave_no_member_without_its_outcome(kestr
 def test_last_copies_go_first_although_a_newcomer_has_others_to_send(kestrel, tmp_path):
     """One disk is in mid-refill when a second goes back to an old copy, and the third is emptied next."""
     run_script(kestrel, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
+
+
+@pytest.mark.parametrize("seed", [3, 4])
+def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(kestrel, tmp_path, seed):
+    """Its buses are idle for an eighth of the time, and no message can wait for a list."""
+    vehicle = cases.make_vehicle("station")
+    streams = [s | {"class": "control"} if s["class"] != "attitude" else s for s in vehicle["stream"]]
+    vehicle |= {"stream": streams, "classes": {"attitude": 2, "control": 14}}
+    run_script(kestrel, tmp_path, vehicle, "disk_swaps", seed)
+
+
+@pytest.mark.parametrize("seed", [2, 6])
+def test_every_message_has_its_outcome_although_a_quarter_of_all_frames_are_lost(
+    kestrel, root, tmp_path, seed
+):
+    """Asks for rounds once filled the buses, and left excluded senders no room to find out."""
+    (tmp_path / "noise.toml").write_text(
+        'duration_s = 1\nfault = [{kind = "noise", at_ms = 100, bus = "both", frame_error_rate = 0.25}]'
+    )
+    files = root / "vehicles/streams-1000.toml", tmp_path / "noise.toml"
+    kestrel("run", *files, "--seed", seed, "--in-process", "--out", tmp_path / "run", status=None)
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    assert summary["unknown"] == 0 and summary["accepted"] > 2000

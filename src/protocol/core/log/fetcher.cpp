@@ -78,6 +78,12 @@ void Fetcher::review() {
   context_.timers.set(Timer::fetch, std::max(at, context_.now));
 }
 
+void Fetcher::wind_down() {
+  winding_down_ = true;
+  if (asked_ && asked_->request.query == Query::outcomes) drop_request();
+  review();
+}
+
 void Fetcher::on_timer() {
   if (asked_ && asked_->until <= context_.now) {
     // Silence says nothing of what that disk holds, but the next computer may be easier to reach.
@@ -123,12 +129,12 @@ void Fetcher::ask(Job job, Need need) {
   while ((likely & seat_bit(server_)) == 0)
     server_ = static_cast<Seat>((server_ + 1) % context_.plan.seats());
   request.server = server_;
-  asked_ = {request, context_.now + patience(job), job};
+  const bool prompt = job == Job::gap || (request.query == Query::outcomes && winding_down_);
+  asked_ = {request, context_.now + patience(job), job, prompt};
   if (job != Job::gap) {
     for (ParcelReceiver& receiver : receivers_) receiver.reset();
   }
-  transmitter_.want({Kind::fetch},
-                    request.frame(context_.plan, job == Job::gap ? Kind::catch_up : Kind::fetch), {});
+  transmitter_.want({Kind::fetch}, request.frame(context_.plan, prompt ? Kind::catch_up : Kind::fetch), {});
   if (job == Job::orphans) context_.marks.hit(Mark::outcome_query);
 }
 
@@ -156,7 +162,7 @@ void Fetcher::on_other_request(const Request& other, BusId bus) {
 bool Fetcher::follows(const Header& header, const can::Event& event) {
   Seat& followed = followed_[event.bus];
   const bool overhears =
-      header.kind == Kind::recent && (!receivers_[event.bus].busy() || header.owner < followed);
+      asked_->job == Job::gap && (!receivers_[event.bus].busy() || header.owner < followed);
   if ((header.owner == asked_->request.server || overhears) &&
       begins_parcel(context_.plan, header, event.frame))
     followed = header.owner;
@@ -170,7 +176,7 @@ void Fetcher::on_frame(const Header& header, const can::Event& event) {
   }
   if (asked_ && asked_->job == Job::gap && header.kind == Kind::catch_up)
     return on_other_request(Request::read(header, event.frame), event.bus);
-  if (!asked_ || header.kind != (asked_->job == Job::gap ? Kind::recent : Kind::fetched)) return;
+  if (!asked_ || header.kind != (asked_->prompt ? Kind::recent : Kind::fetched)) return;
   const Asked asked = *asked_;
   ParcelReceiver& receiver = receivers_[event.bus];
   const bool fitted = follows(header, event) && receiver.add(context_.plan, header, event.frame);

@@ -17,6 +17,8 @@ class Fetcher {
   void on_frame(const Header& header, const can::Event& event);
   void on_heard(Seat seat) { silent_ &= ~seat_bit(seat); }
   void on_timer();
+  // Its questions about outcomes can no longer wait behind data.
+  void wind_down();
   // Call when there may be something new to ask for, or no longer.
   void review();
 
@@ -44,6 +46,7 @@ class Fetcher {
     Request request;
     Nanos until{};
     Job job = Job::gap;
+    bool prompt = false;  // it goes ahead of slow data, and so does the answer
   };
 
   [[nodiscard]] std::optional<Need> need_of(Job job) const;
@@ -73,6 +76,7 @@ class Fetcher {
   std::optional<Range> wanted_;             // by the application
   std::optional<Survey> survey_;            // of its replay, until that has turned out provisional
   bool surveying_ = false;                  // at a hole or at the end, so the replay waits
+  bool winding_down_ = false;
   Query wanted_query_ = Query::entries;
   Seat server_ = kNoSeat;  // the last to answer, or the next to try
   SeatSet silent_ = 0;     // they have not answered, nor been heard since

@@ -66,9 +66,10 @@ void Keeper::on_request(const Header& header, const can::Event& event) {
   const Request request = Request::read(header, event.frame);
   if (request.client >= context_.plan.nodes) return;
   if (request.query == Query::inventory || context_.now - event.at > context_.timing.exclusion) return;
-  // Only what could still fill a gap goes ahead of data, so a replayed request soon costs nothing.
+  // Entries go ahead of data only while they could fill a gap, so a replayed request soon costs nothing.
   const bool prompt = header.kind == Kind::catch_up;
-  if (prompt && (request.query != Query::entries || request.from + gap_capacity_ < tip_.position)) return;
+  const bool fills_a_gap = request.query == Query::entries && request.from + gap_capacity_ >= tip_.position;
+  if (prompt && !fills_a_gap && request.query != Query::outcomes) return;
   servers_[event.bus].on_request(request, prompt);
   serve();
 }
@@ -127,6 +128,12 @@ bool Keeper::wants_room() const {
   const bool slow = lasted > context_.timing.sync_period * 3 / 2 &&
                     2 * refill_.copied < positions_in(context_.plan, lasted);
   return slow || refill_.is_long;
+}
+
+bool Keeper::rescues() const {
+  const auto stretch = census_.duty(0);
+  return refill_.is_long && stretch && !stretch->awaited &&
+         stretch->copies() + std::popcount(stretch->absent) == 1;
 }
 
 void Keeper::take_stock() {

@@ -28,6 +28,7 @@ class Log {
   void on_timer(Timer timer);
   bool replay(Range range) { return fetcher_.begin(Query::entries, range); }
   bool fetch_latest() { return fetcher_.begin(Query::latest, {0, context_.plan.rank_of_stream.size()}); }
+  void wind_down() { fetcher_.wind_down(); }
   void stop() { receipts_.give_up(); }
   void use(PageSource& own_disk) { fetcher_.use(own_disk); }
 

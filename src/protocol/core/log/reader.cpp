@@ -39,7 +39,7 @@ Holding Reader::holding_at(Position position) const {
 }
 
 void Reader::find_outcomes(Page& page) {
-  constexpr Position kMostScanned = 256;
+  constexpr Position kMostScanned = 1024;
   Store& store = *context_.ports.store;
   if (const auto held = store.held_from(page.from))
     page.synced = store.synced_below(held->end).value_or(Range{});

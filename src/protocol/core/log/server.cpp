@@ -53,8 +53,9 @@ bool Server::answer(bool prompt) {
   const Request request = first->request;
   const Page page = reader_.answer(request);
   waiting_.erase_if([&](const Waiting& other) {
-    const bool shares =
-        prompt && other.prompt && covers({page.from, page.from + page.count}, other.request.from);
+    const bool shares = prompt && other.prompt && request.query == Query::entries &&
+                        other.request.query == Query::entries &&
+                        covers({page.from, page.from + page.count}, other.request.from);
     return shares || other.request.client == request.client;
   });
   const Kind kind = prompt ? Kind::recent : Kind::fetched;

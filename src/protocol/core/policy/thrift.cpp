@@ -12,35 +12,42 @@ constexpr Tag kObjection{Kind::thrift, 1};
 struct Notice {
   std::uint8_t count = 0;  // since a guardian stops a frame that keeps repeating
   NodeId sender = 0;       // a frame that every node sends at once is acknowledged by none
-  bool call = false;       // an objection outranks it
+  bool rescue = false;
+  bool call = false;  // an objection outranks it
 
   void each(auto field) {
     field(count, 2);
-    field(sender, kFieldBits - 2);
+    field(sender, kFieldBits - 3);
+    field(rescue, 1);
     field(call, 1);
   }
 };
 
-// On a bus that is nearly idle thrift frees next to nothing, and could only delay a message.
-bool nearly_idle(const Plan& plan) {
+// What the messages of the classes from `first` to before `end` take of a bus in a life-sign period.
+Nanos busy_with(const Plan& plan, int first, int end) {
   const Timing& timing = plan.timing;
-  Nanos busy = plan.nodes * timing.frame / 3;  // in a life-sign period
+  Nanos busy{};
   for (const ChannelPlan& channel : plan.channels) {
-    if (channel.role == Role::stream)
+    if (channel.role == Role::stream && channel.class_index >= first && channel.class_index < end)
       busy += channel.parts * timing.frame * timing.life_sign.count() / channel.admit_period.count();
   }
-  return busy < timing.life_sign / 10;
+  return busy;
 }
 
 }  // namespace
 
-int first_thrifty_class(const Plan& plan) {
-  if (nearly_idle(plan)) return static_cast<int>(plan.classes.size());
+int first_thrifty_class(const Plan& plan, Need need) {
+  const Timing& timing = plan.timing;
+  const auto classes = static_cast<int>(plan.classes.size());
+  // On a bus that is nearly idle thrift frees next to nothing, and could only delay a message.
+  if (plan.nodes * timing.frame / 3 + busy_with(plan, 0, classes) < timing.life_sign / 10) return classes;
   int index = plan.prompt_classes;
   while (index < std::ssize(plan.classes) &&
          plan.classes[index].deadline < kLeastDeadline * plan.timing.round_period)
     ++index;
-  return index;
+  const Nanos hurried = busy_with(plan, plan.urgent_classes, index);
+  const bool too_little = 3 * hurried > timing.life_sign && hurried > 2 * busy_with(plan, index, classes);
+  return need == Need::rescue && too_little ? plan.urgent_classes : index;
 }
 
 Thrift::Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitter& transmitter, Arena& arena)
@@ -49,22 +56,24 @@ Thrift::Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitt
       lines_(lines),
       transmitter_(transmitter),
       listed_(context.plan, pool, arena),
-      first_class_(first_thrifty_class(context.plan)) {}
+      room_{.first_class = first_thrifty_class(context.plan, Need::room)},
+      rescue_{.first_class = first_thrifty_class(context.plan, Need::rescue)} {}
 
-void Thrift::send(Tag tag) {
-  const Notice notice{++sent_, context_.self, tag == kCall};
+void Thrift::send(Tag tag, Need need) {
+  const Notice notice{++sent_, context_.self, need == Need::rescue, tag == kCall};
   transmitter_.want(
       tag, make_frame(context_.plan, {Kind::thrift, 0, static_cast<std::uint32_t>(encode(notice)), true}),
       {.expires = context_.now + validity()});
 }
 
-void Thrift::call() {
-  const bool due = context_.now >= called_ + rest() && context_.now >= troubled_ + 6 * rest() && !suspended();
-  if (due && has_both_buses() && !transmitter_.pending(kCall)) send(kCall);
+void Thrift::call(Need need) {
+  const Nanos called = (need == Need::rescue ? rescue_ : room_).called;
+  const bool due = context_.now >= called + rest() && context_.now >= troubled_ + 6 * rest() && !suspended();
+  if (due && has_both_buses() && !transmitter_.pending(kCall)) send(kCall, need);
 }
 
 void Thrift::call_again() {
-  if (on()) send(kCall);
+  if (on()) send(kCall, context_.now < rescue_.until ? Need::rescue : Need::room);
 }
 
 void Thrift::on_trouble() {
@@ -80,23 +89,27 @@ void Thrift::object() {
 
 // Frames that were queued for one bus are on both a round later.
 void Thrift::suspend() {
-  until_ = std::min(until_, context_.now);
-  excused_until_ = std::min(excused_until_, context_.now + 2 * context_.timing.round_period);
+  for (Spell* spell : {&room_, &rescue_}) {
+    spell->until = std::min(spell->until, context_.now);
+    spell->excused_until = std::min(spell->excused_until, context_.now + 2 * context_.timing.round_period);
+  }
   objected_ = context_.now;
   transmitter_.cancel(kCall);
 }
 
 void Thrift::on_frame(const Header& header, const can::Event& event) {
   // Whoever has heard another's objection on a bus need say nothing more there.
-  if (!decode<Notice>(header.fields).call) {
+  const auto notice = decode<Notice>(header.fields);
+  if (!notice.call) {
     transmitter_.cancel(kObjection, bus_bit(event.bus));
     return suspend();
   }
   if (suspended()) return;
   context_.marks.hit(Mark::thrift);
-  called_ = event.at;
-  until_ = event.at + validity();
-  excused_until_ = until_ + 2 * rest();  // in case it misses the next call
+  room_.called = event.at;
+  room_.until = event.at + validity();
+  room_.excused_until = room_.until + 2 * rest();  // in case it misses the next call
+  if (notice.rescue) rescue_ = {room_.called, room_.until, room_.excused_until, rescue_.first_class};
   if (lines_.usable() != kBothBuses) object();
 }
 

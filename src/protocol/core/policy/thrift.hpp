@@ -12,15 +12,19 @@
 
 namespace kestrel::protocol::core {
 
-// This class and all less urgent ones have the time to spare.
-int first_thrifty_class(const Plan& plan);
+// A `rescue` is a long refill of entries that have come down to one copy. Where most messages are prompt, it
+// takes their second copies too: a node that loses a bus just then is late once, but no entry is lost.
+enum class Need : std::uint8_t { room, rescue };
+
+// This class and all less urgent ones take one bus.
+int first_thrifty_class(const Plan& plan, Need need);
 
 class Thrift {
  public:
   Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitter& transmitter, Arena& arena);
 
   // It lapses unless this is called once a sync period.
-  void call();
+  void call(Need need);
   // For a node that has just started.
   void call_again();
   // A bus has failed some node. This one objects to any thrift, and calls for none until that is well past.
@@ -30,26 +34,38 @@ class Thrift {
   void check_lists(NodeSet view, bool newcomer);
   void check_buses();
 
-  [[nodiscard]] bool on() const { return context_.now < until_; }
+  [[nodiscard]] bool on() const { return context_.now < room_.until; }
   // Whether a message of that class now takes one bus.
-  [[nodiscard]] bool applies(int class_index) const { return on() && class_index >= first_class_; }
+  [[nodiscard]] bool applies(int class_index) const { return context_.now < spell_of(class_index).until; }
+  // It then has the time to wait for a list.
+  [[nodiscard]] bool lists(int class_index) const { return class_index >= room_.first_class; }
   // Whether one that came at that time may have taken one bus by choice.
   [[nodiscard]] bool excuses(int class_index, Nanos at) const {
-    return at < excused_until_ && class_index >= first_class_;
+    return at < spell_of(class_index).excused_until;
   }
-  [[nodiscard]] bool excuses_life_sign(Nanos at) const { return at < excused_until_; }
+  [[nodiscard]] bool excuses_life_sign(Nanos at) const { return at < room_.excused_until; }
   [[nodiscard]] Nanos last_objection() const { return objected_; }
   // The leader may yet name a message that this node lacks.
   [[nodiscard]] bool lacks_listed() const {
     return context_.now - lacked_ < 4 * context_.timing.round_period;
   }
   // Lists must be checked.
-  [[nodiscard]] bool possible() const { return context_.now < excused_until_; }
+  [[nodiscard]] bool possible() const { return context_.now < room_.excused_until; }
   [[nodiscard]] bool has_both_buses() const { return (lines_.usable() & lines_.trusted()) == kBothBuses; }
   // Where to send the frames of the stream or node with that number.
   [[nodiscard]] static BusSet bus_for(int number) { return bus_bit(static_cast<BusId>(number % kBusCount)); }
 
  private:
+  struct Spell {
+    Nanos called = kLongAgo;
+    Nanos until = kLongAgo;
+    Nanos excused_until = kLongAgo;
+    int first_class = 0;
+  };
+
+  [[nodiscard]] Spell spell_of(int class_index) const {
+    return class_index >= room_.first_class ? room_ : class_index >= rescue_.first_class ? rescue_ : Spell{};
+  }
   // Between two calls.
   [[nodiscard]] Nanos rest() const {
     return std::max(context_.timing.sync_period / 2, 100 * context_.timing.frame);
@@ -58,20 +74,18 @@ class Thrift {
   [[nodiscard]] bool suspended() const { return context_.now < objected_ + 2 * rest(); }
   void object();
   void suspend();
-  void send(Tag tag);
+  void send(Tag tag, Need need = Need::room);
 
   Context& context_;
   const Pool& pool_;
   const Lines& lines_;
   Transmitter& transmitter_;
   Batch listed_;
-  Nanos until_ = kLongAgo;
-  Nanos excused_until_ = kLongAgo;
+  Spell room_;
+  Spell rescue_;  // lies within it
   Nanos objected_ = kLongAgo;
   Nanos lacked_ = kLongAgo;
   Nanos troubled_ = kLongAgo;
-  Nanos called_ = kLongAgo;
-  int first_class_;
   std::uint8_t sent_ = 0;
 };
 
