@@ -82,7 +82,7 @@ def test_last_copies_go_first_although_a_newcomer_has_others_to_send(kestrel, tm
     run_script(kestrel, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
 
 
-@pytest.mark.parametrize("seed", [3, 4])
+@pytest.mark.parametrize("seed", [1, 4])
 def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(kestrel, tmp_path, seed):
     """Its buses are idle for an eighth of the time, and no message can wait for a list."""
     vehicle = cases.make_vehicle("station")

@@ -133,7 +133,7 @@ bool Keeper::wants_room() const {
 bool Keeper::rescues() const {
   const auto stretch = census_.duty(0);
   return refill_.is_long && stretch && !stretch->awaited &&
-         stretch->copies() + std::popcount(stretch->absent) == 1;
+         context_.plan.seats() - stretch->copies() - std::popcount(stretch->absent) > context_.plan.crashes;
 }
 
 void Keeper::take_stock() {

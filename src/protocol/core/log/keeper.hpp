@@ -30,7 +30,7 @@ class Keeper {
   [[nodiscard]] bool blank() const { return context_.ports.store->blank(); }
   // It is sending a refill that is long, or that goes at under half the pace of the streams.
   [[nodiscard]] bool wants_room() const;
-  // That refill is long, and has entries left that no other disk holds.
+  // That refill is long, and has entries left that more than f disks lack.
   [[nodiscard]] bool rescues() const;
   [[nodiscard]] bool on_probation() const { return !probation_.over(); }
   [[nodiscard]] Shortfall shortfall() const { return census_.shortfall(); }

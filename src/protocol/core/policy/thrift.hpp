@@ -12,7 +12,7 @@
 
 namespace kestrel::protocol::core {
 
-// A `rescue` is a long refill of entries that have come down to one copy. Where most messages are prompt, it
+// A `rescue` is a long refill of entries that more than f disks lack. Where most messages are prompt, it
 // takes their second copies too: a node that loses a bus just then is late once, but no entry is lost.
 enum class Need : std::uint8_t { room, rescue };
 
