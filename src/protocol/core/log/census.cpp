@@ -140,11 +140,11 @@ bool Census::owes() const {
 
 // Visits, from the top down, every stretch of this disk that a computer that is present lacks.
 template <class Visit>
-void Census::each_stretch(Visit visit) const {
+void Census::each_stretch(Visit visit, bool even_if_whole) const {
   const SeatSet here = present(kBothBuses);
   const SeatSet syncing = punctual() | seat_bit(context_.seat);
   const SeatSet strangers = unknown();
-  const Position recent = first_awaited();
+  const Position recent = std::min(first_awaited(), std::max(still_awaited_, era_base(tip_.id.era)));
   const Position retained_from = context_.ports.store->retained_from();
   for (Position end = tip_.position; end > retained_from;) {
     Stretch stretch{{retained_from, end}, here};
@@ -168,7 +168,7 @@ void Census::each_stretch(Visit visit) const {
     // One that lacked an awaited entry would have made itself known.
     const auto expected = static_cast<SeatSet>(announced | ((stretch.holders | strangers) & syncing));
     stretch.awaited = within({recent, kEndOfLog}) && std::popcount(expected) <= context_.plan.crashes;
-    if (stretch.holders != here) visit(stretch);
+    if (even_if_whole || stretch.holders != here) visit(stretch);
     end = stretch.range.first;
   }
 }
@@ -217,6 +217,24 @@ std::optional<int> Census::copies_under_way(BusId bus) const {
       fewest = std::min(fewest.value_or(kMaxSeats), stretch.copies());
   });
   return fewest;
+}
+
+void Census::review_awaited() {
+  // What goes ahead of slow data must have an end.
+  const Position floor = tip_.position - std::min(tip_.position, 4 * recent_);
+  Position lowest = kEndOfLog;
+  each_stretch(
+      [&](const Stretch& stretch) {
+        if (stretch.awaited && stretch.range.end > floor) lowest = std::max(stretch.range.first, floor);
+      },
+      true);
+  still_awaited_ = lowest;
+}
+
+bool Census::mending() const {
+  bool awaited = false;
+  if (owes()) each_stretch([&](const Stretch& stretch) { awaited |= stretch.awaited; });
+  return awaited;
 }
 
 bool Census::fullest() const {

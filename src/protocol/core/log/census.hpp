@@ -30,6 +30,11 @@ class Census {
   // Whoever is on that bus has taken these entries. If not, its next inventory will say so.
   void on_copied(BusId bus, Range range);
 
+  // Once a sync period. An awaited entry stays so until it has been copied, even when it is no longer recent.
+  void review_awaited();
+
+  // An awaited entry of this disk is still to be copied.
+  [[nodiscard]] bool mending() const;
   // This disk's ranges below `limit`, but no more than `most`.
   [[nodiscard]] Inventory inventory(Position limit, std::size_t most) const;
   [[nodiscard]] std::uint64_t missing() const;
@@ -71,14 +76,15 @@ class Census {
   [[nodiscard]] SeatSet heard(BusSet buses) const;
   [[nodiscard]] SeatSet present(BusSet buses) const;
   template <class Visit>
-  void each_stretch(Visit visit) const;
+  void each_stretch(Visit visit, bool even_if_whole = false) const;
 
   Context& context_;
   const Tip& tip_;
   std::span<Peer> peers_;  // by seat, its own included
   std::array<Range, kBusCount> under_way_{};
-  Position recent_;    // positions whose senders may still be waiting
-  SeatSet known_ = 0;  // it has had their inventories
+  Position recent_;                     // positions whose senders may still be waiting
+  Position still_awaited_ = kEndOfLog;  // the lowest, at the last review
+  SeatSet known_ = 0;                   // it has had their inventories
 };
 
 }  // namespace kestrel::protocol::core

@@ -111,7 +111,7 @@ void Journal::announce() {
     limit = range->first;
     if (range->first <= std::max(base, store.retained_from())) range->first = base;
     transmitter_.want({Kind::disk, index},
-                      Announcement{*range, soon}.frame(context_.plan, context_.seat, tip_),
+                      Announcement{*range, soon, census_.mending()}.frame(context_.plan, context_.seat, tip_),
                       {.expires = context_.now + context_.timing.sync_period});
   }
 }

@@ -31,6 +31,7 @@ void Keeper::start() { journal_.start(); }
 
 void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
   if (!entries.empty()) context_.ports.store->write(first, entries);
+  probation_.on_round();
   // A view tells of a crash sooner than a missing announcement does.
   const NodeSet removed = std::exchange(view_, tip_.view) & ~tip_.view;
   if (removed == 0) return;
@@ -58,6 +59,7 @@ void Keeper::on_frame(const Header& header, const can::Event& event) {
   // One that has waited in a receive queue does not show that its sender is still there.
   if (!announcement || context_.now - event.at > context_.timing.sync_period) return;
   census_.on_announcement(header.owner, event.bus, *announcement);
+  if (announcement->mending) probation_.on_mending();
   probation_.on_synced(header.owner, announcement->range);
   journal_.schedule();
 }
@@ -113,6 +115,7 @@ void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
 }
 
 void Keeper::on_timer(Timer timer) {
+  if (timer == Timer::sync) census_.review_awaited();
   if (timer == Timer::sync) journal_.on_timer();
   if (timer != Timer::sync && timer != Timer::refill) return;
   take_stock();

@@ -4,7 +4,7 @@ namespace kestrel::protocol::core {
 namespace {
 
 constexpr int kLengthBits = 16;
-constexpr int kCheckBits = 27;
+constexpr int kCheckBits = 26;
 
 // Without its length, it reaches back to the start of the era or else by kReach. The check tells which.
 struct AnnouncementData {
@@ -12,19 +12,22 @@ struct AnnouncementData {
 
   Position end = 0;
   bool hurried = false;
+  bool mending = false;
   Digest check = 0;
   Position length = 0;
 
   void each(auto field) {
     field(end, Announcement::kEndBits);
     field(hurried, 1);
+    field(mending, 1);
     field(check, kCheckBits);
     field(length, kLengthBits);
   }
 };
 
 Digest check_of(const Plan& plan, Seat seat, const Announcement& said) {
-  return low_bits(hash(plan.fingerprint, seat, said.range.first, said.range.end, said.hurried), kCheckBits);
+  return low_bits(hash(plan.fingerprint, seat, said.range.first, said.range.end, said.hurried, said.mending),
+                  kCheckBits);
 }
 
 struct RequestId {
@@ -119,8 +122,8 @@ std::size_t gap_capacity(const Plan& plan) {
 can::Frame Announcement::frame(const Plan& plan, Seat seat, const Tip& tip) const {
   const bool whole = range.first == era_base(tip.id.era);
   const Position length = std::min(range.end - range.first, kReach);
-  const Announcement said{{whole ? range.first : range.end - length, range.end}, hurried};
-  const AnnouncementData data{range.end, hurried, check_of(plan, seat, said), length};
+  const Announcement said{{whole ? range.first : range.end - length, range.end}, hurried, mending};
+  const AnnouncementData data{range.end, hurried, mending, check_of(plan, seat, said), length};
   const int size = AnnouncementData::kShortSize + (whole || length == kReach ? 0 : kLengthBits / 8);
   return make_frame(plan, {Kind::disk, seat}, encode(data), size);
 }
@@ -133,7 +136,7 @@ std::optional<Announcement> Announcement::read(const Plan& plan, Seat seat, cons
   const auto end = static_cast<Position>(latest_with(highest, data.end, kEndBits));
   const Position length = frame.dlc == AnnouncementData::kShortSize ? kReach : data.length;
   for (const Position first : {era_base(tip.id.era), end - length}) {
-    const Announcement said{{first, end}, data.hurried};
+    const Announcement said{{first, end}, data.hurried, data.mending};
     if (data.check == check_of(plan, seat, said)) return said;
   }
   return std::nullopt;

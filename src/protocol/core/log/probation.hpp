@@ -14,21 +14,27 @@ class Probation {
   Probation(const Context& context, const Tip& tip, Arena& arena)
       : context_(context), tip_(tip), frontier_(context.plan, arena) {}
 
+  // The first snapshot may be that of a voter which is far behind, so each counts until a round has followed.
   void on_snapshot() {
-    if (ends_ != kNever) return;
-    ends_ = context_.now + 2 * context_.timing.exclusion;
+    if (follows_) return;
+    ends_ = std::min(ends_, context_.now + 2 * context_.timing.exclusion);
     began_ = tip_.position;
     const Position logged = tip_.position - era_base(tip_.id.era);
     // The announcements that it waits for reach back only so far, and the tip moves on meanwhile.
     frontier_.raise(tip_.position - std::min<Position>(logged, awaited_positions(context_.plan) * 3 / 4));
   }
+  void on_round() { follows_ = ends_ != kNever; }
   void on_synced(Seat seat, Range range) {
     if (!over()) frontier_.on_synced(seat, range);
   }
 
+  // Some entry is short of copies, and may be older than those that it watches.
+  void on_mending() { mending_until_ = context_.now + context_.timing.sync_period * 3 / 4; }
+
   // It also ends after a time, or with the era, since an entry may be lost already.
   [[nodiscard]] bool over() const {
-    return frontier_.position() >= began_ || context_.now >= ends_ || era_base(tip_.id.era) >= began_;
+    return (frontier_.position() >= began_ && context_.now >= mending_until_) || context_.now >= ends_ ||
+           era_base(tip_.id.era) >= began_;
   }
 
  private:
@@ -36,7 +42,9 @@ class Probation {
   const Tip& tip_;
   Frontier frontier_;
   Position began_ = kEndOfLog;
+  Nanos mending_until_ = kLongAgo;
   Nanos ends_ = kNever;
+  bool follows_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -181,8 +181,8 @@ void Receipts::on_synced(Seat seat, Range range) {
 }
 
 // A message also waits for those before it, so that losing f disks leaves no hole below an accepted message.
-// But a member's is not made late by them, since a hole may take long to fill. In an era that has ended a
-// hole may be there for good, and nothing above it is accepted.
+// But a member may never hear of some of those, so it waits long only while a disk says that it is mending a
+// hole. In an era that has ended a hole may be there for good, and nothing above it is accepted.
 void Receipts::accept() {
   const Timing& timing = context_.timing;
   const Nanos longest = timing.sync_period * 9 / 8 + timing.disk_sync;
@@ -191,7 +191,7 @@ void Receipts::accept() {
            (!ended(receipt) || receipt.position < ended_frontier_.position());
   };
   const auto patience = [&](const Receipt& receipt) {
-    return longest - (ticks() - receipt.placed_at) * kTick;
+    return std::max(longest - (ticks() - receipt.placed_at) * kTick, mending_until_ - context_.now);
   };
   for (const Receipt& receipt : receipts_) {
     if (delivering_ && safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);
