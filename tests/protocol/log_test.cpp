@@ -121,9 +121,29 @@ void order_above_a_hole(LogBench& bench) {
   bench.order(kSensor);
 }
 
-TEST(Accept, WaitsForWhatWasOrderedBeforeButIsNotMadeLateByIt) {
+TEST(Accept, WaitsForWhatWasOrderedBeforeWhileADiskIsMendingIt) {
   LogBench bench(3, 1);
   order_above_a_hole(bench);
+  bench.run(100ms);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty());
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  bench.run(150ms);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
+TEST(Accept, IsNotMadeLateByEarlierEntriesThatOnlyTheSenderHasNotHeardOf) {
+  LogBench bench(3, 1);
+  bench.fault = [&](NodeId node, const can::Frame& frame) {
+    return is_parcel_kind(bench.kind_of(frame)) || node == kSensor ? 0 : 1;
+  };
+  bench.run(200ms);
+  for (const NodeId node : {1, 2}) {
+    bench.replace_disk(node);
+    bench.run(400ms);
+  }
+  bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
+  bench[kSensor].log.on_launched(kSensor, 0);
+  bench.order(kSensor);
   bench.run(41ms);
   EXPECT_TRUE(bench[kSensor].outcomes.empty());
   bench.run(2ms);

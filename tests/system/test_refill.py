@@ -103,3 +103,34 @@ def test_every_message_has_its_outcome_although_a_quarter_of_all_frames_are_lost
     kestrel("run", *files, "--seed", seed, "--in-process", "--out", tmp_path / "run", status=None)
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert summary["unknown"] == 0 and summary["accepted"] > 2000
+
+
+AWAY_THEN_LOST = {
+    "the first snapshot is stale": """seed = 151
+        fault = [
+          {kind = "pause", node = "dh-a", at_ms = 79.114, for_ms = 25},
+          {kind = "pause", node = "fc-b", at_ms = 78.974, for_ms = 25},
+          {kind = "sync_fail", node = "dh-b", at_ms = 68.942, for_ms = 52.963},
+          {kind = "crash", node = "dh-b", at_ms = 108.526, restart_after_ms = 2},
+          {kind = "crash", node = "fc-c", at_ms = 172.176, restart_after_ms = 10, disk = "empty"},
+          {kind = "crash", node = "fc-a", at_ms = 172.176, restart_after_ms = 10, disk = "empty"},
+        ]""",
+    "later messages have their copies first": """seed = 393
+        fault = [
+          {kind = "link_down", node = "fc-c", bus = "both", at_ms = 75.199, for_ms = 8},
+          {kind = "link_down", node = "dh-b", bus = "both", at_ms = 75.137, for_ms = 8},
+          {kind = "sync_fail", node = "fc-a", at_ms = 65.132, for_ms = 47.697},
+          {kind = "crash", node = "fc-a", at_ms = 88.249, restart_after_ms = 2},
+          {kind = "crash", node = "dh-a", at_ms = 154.801, restart_after_ms = 10, disk = "empty"},
+          {kind = "crash", node = "fc-b", at_ms = 154.801, restart_after_ms = 10, disk = "empty"},
+        ]""",
+}
+
+
+@pytest.mark.parametrize("case", AWAY_THEN_LOST)
+def test_entries_that_two_disks_take_with_them_leave_no_hole_below_an_accept(kestrel, root, tmp_path, case):
+    (tmp_path / "losses.toml").write_text("duration_s = 0.45\n" + AWAY_THEN_LOST[case])
+    files = root / "vehicles/kestrel-9.toml", tmp_path / "losses.toml"
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
+    promises = json.loads((tmp_path / "run/summary.json").read_text())["promises"]
+    assert promises["no_silent_failure"]["verdict"] == promises["durability"]["verdict"] == "held"

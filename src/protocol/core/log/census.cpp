@@ -26,6 +26,7 @@ Census::Census(Context& context, const Tip& tip, Arena& arena)
     : context_(context),
       tip_(tip),
       peers_(arena.take<Peer>(context.plan.computers.size())),
+      frontier_(context.plan, arena),
       recent_(awaited_positions(context.plan)) {}
 
 void Census::on_announcement(Seat seat, BusId bus, const Announcement& announcement) {
@@ -35,6 +36,9 @@ void Census::on_announcement(Seat seat, BusId bus, const Announcement& announcem
   const Nanos queueing = std::max(timing.sync_period / 8, 24 * timing.frame);
   peer.overdue = context_.now + timing.sync_period / (announcement.hurried ? 2 : 1) + queueing;
   if (announcement.range.end >= peer.announced.end) peer.announced = announcement.range;
+  if (safe_end_ == 0) frontier_.raise(first_awaited());
+  frontier_.on_synced(seat, announcement.range);
+  if (frontier_.safe(announcement.range.end - 1)) safe_end_ = std::max(safe_end_, announcement.range.end);
   if (peer.count > 0) peer.remove(announcement.range);
 }
 
@@ -220,8 +224,10 @@ std::optional<int> Census::copies_under_way(BusId bus) const {
 }
 
 void Census::review_awaited() {
+  if (!tip_.known()) return;
   // What goes ahead of slow data must have an end.
   const Position floor = tip_.position - std::min(tip_.position, 4 * recent_);
+  frontier_.raise(std::max(floor, era_base(tip_.id.era)));
   Position lowest = kEndOfLog;
   each_stretch(
       [&](const Stretch& stretch) {
@@ -232,9 +238,11 @@ void Census::review_awaited() {
 }
 
 bool Census::mending() const {
-  bool awaited = false;
-  if (owes()) each_stretch([&](const Stretch& stretch) { awaited |= stretch.awaited; });
-  return awaited;
+  const Position hole = frontier_.position();
+  const bool overtaken = hole < safe_end_ || hole < first_awaited();
+  bool found = overtaken && covers(context_.ports.store->held_from(hole).value_or(Range{}), hole);
+  if (owes()) each_stretch([&](const Stretch& stretch) { found |= stretch.awaited; });
+  return found;
 }
 
 bool Census::fullest() const {

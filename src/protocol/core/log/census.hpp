@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "protocol/core/log/messages.hpp"
+#include "protocol/core/log/frontier.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -33,7 +33,7 @@ class Census {
   // Once a sync period. An awaited entry stays so until it has been copied, even when it is no longer recent.
   void review_awaited();
 
-  // An awaited entry of this disk is still to be copied.
+  // This disk has an entry that is short of copies, and later ones may have theirs.
   [[nodiscard]] bool mending() const;
   // This disk's ranges below `limit`, but no more than `most`.
   [[nodiscard]] Inventory inventory(Position limit, std::size_t most) const;
@@ -81,6 +81,8 @@ class Census {
   Context& context_;
   const Tip& tip_;
   std::span<Peer> peers_;  // by seat, its own included
+  Frontier frontier_;
+  Position safe_end_ = 0;  // of the highest entry that is on f+1 disks
   std::array<Range, kBusCount> under_way_{};
   Position recent_;                     // positions whose senders may still be waiting
   Position still_awaited_ = kEndOfLog;  // the lowest, at the last review

@@ -33,7 +33,7 @@ struct Announcement {
 
   Range range;
   bool hurried = false;  // the next comes after half a sync period
-  bool mending = false;  // its disk has an entry that is waiting for its f+1 copies, which others lack
+  bool mending = false;  // its disk has an entry that is short of copies, and later ones may have theirs
 
   // The range's start may be raised. Only a reader whose `tip` is within kReach of its end can make it out.
   [[nodiscard]] can::Frame frame(const Plan& plan, Seat seat, const Tip& tip) const;
