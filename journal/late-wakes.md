@@ -87,6 +87,9 @@ took its own picture of a node for the node's.
 | A listener aborted a mailbox at an urgent frame. | It had two equal life-signs loaded, and took the wrong one for sent. It believed that a mailbox was full, and the engine asked the wire. | An `Interest` says what the stack believes, and either view is enough to wake it. |
 | A listener asked for a list, 200 ms after a stall. | It held the same bytes from before the stall, as ordered, and took the new list for a repeat. The digest that ends its alertness left out what is ordered. | The digest takes in whatever no round's hash has vouched for. It costs 1% more turns on `mission.toml`. |
 
+One of 1,400 campaign seeds then showed a computer, after its own babble, load a frame while the engine took it to be holding back.
+Computers' timers no longer wait for a round's end, which costs 0.05% more turns.
+
 A listener now sleeps only while it waits to send nothing but data and life-signs, so a kind of frame that the core gains keeps it
 awake unasked. The same rule for timers lost: all but two of the 19 run routinely, and leaving out two more made eight times the turns.
 A new reaction to a routine frame, from a node that is calm, must still be declared.

@@ -83,6 +83,9 @@ Interest Computer::least_interest(bool callbacks) const {
                     transmitter_.shares() || detector_.polling() || !voter_.votes();
   const Timing& timing = context_.timing;
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::least_interest(callbacks);
+  // The host only guesses when a node holds back, and for a computer that guess saves next to nothing.
+  interest.at = std::min(interest.at, std::exchange(interest.unless_held, kNever));
+  interest.holds_submits = false;
   interest.alarm = surprising_ && turns_.open();
   // These only inform it.
   TopicSet informing = topics_of(Kind::life_sign, Kind::data, Kind::disk);
