@@ -1,4 +1,4 @@
-"""Campaigns as a gate: whose failure it is, which faults are drawn, and vehicles that are too much for a bus."""
+"""Campaigns as a gate: whose failure it is, which faults are drawn, and overloaded vehicles."""
 
 import json
 import re
