@@ -47,3 +47,38 @@ unsharded run of the same 400 seeds.
 broken. One run had 2.4 million wake-ups. While a new era's leader handed out its snapshot, the proposer was not
 stepped, but its expired timer was still reported, so the node woke every nanosecond. With the timer left out during
 that wait, the same run has 610.
+
+## Keeping to the bound, or to a proof
+
+A team that gated on a campaign got failures that were not its own, from faults that it had never claimed to survive.
+
+| way to stay inside | runs that left the bound, by the checker |
+| --- | --- |
+| A mixer of its own, which charges each failed node one omission | 31 of 500 |
+| The same, drawing again when a run leaves and passes (chosen) | 14 of 1,500: 13 that failed, and one that left in all 11 draws |
+
+I had expected the first to be enough. Most of what it missed is a node whose two links come back while it is sending,
+which spoils several frames: with `link_down` alone, 58 draws were repeated for 100 runs. Leaving that fault out would
+hide the runs that fail most (7 of those 100). The draw that stays inside is the run itself, so only the others cost extra.
+
+A draw that failed is never thrown away, though it left. A program that crashes is one more failed node, so its own bug can
+be what takes a run past the bound. For the same reason no option changes the exit status: a gate reads `programs_passed`.
+
+In the `"crashes"` model a crash is charged nothing, or at k = 1 it could never meet an omission. The adversary's budget
+then counts the record's omissions. On a four-node vehicle 75 draws were repeated for 2,000 runs, and none failed.
+
+## Too much for one bus
+
+The demand was compared with runs of 2 s on one bus, on generated vehicles from seed 77000001.
+
+| demand | vehicles run | broke a promise |
+| --- | --- | --- |
+| under 0.88 | 45 | 0 |
+| 0.88 to 1 | 74 | 0 |
+| 1 to 1.1 | 63 | 14 |
+| 1.1 and more | 20 | 10 |
+
+The last two rows are all such vehicles of 5,000. Below 0.88 the measured load is within 0.06 of the demand, and usually
+0.02 lower, since the idle time before each reply is no load. Above 1 the formula counts too many rounds, because a full
+bus puts several releases into one. A threshold of 1.1 would miss over half of the failures, so it stays at 1 and the
+warning says "may".

@@ -141,3 +141,8 @@ def test_a_vehicle_that_is_too_much_for_one_bus_is_told_and_still_fails(kestrel,
         vehicle, "--seeds", 2, "--duration", 1, "--within-bound", "--kinds", "bus_down", status=1
     )
     assert (found["overloaded_runs"], found["failed_overloaded"]["count"], found["failed_runs"]) == (2, 2, 2)
+
+
+def test_without_a_vehicle_each_seed_takes_one_that_is_proved(campaign):
+    found = campaign("--proof", "--protocol", "native", "--seeds", 12, "--duration", 0.3)
+    assert found["runs_in_proof"] == 12

@@ -159,3 +159,11 @@ def test_status_joins_the_shards_that_share_a_folder(kestrel, binary, six, tmp_p
         binary, six, folder, *options, "2/2", log="2"
     ):
         await_states(kestrel, folder, "running", "running", "waiting", "waiting")
+
+
+def test_status_names_the_program_that_holds_up_a_vehicle(kestrel, binary, heater, environment, tmp_path):
+    timer = "def on_start(self): self.node.set_timer(100 * kestrel.MS)\n"
+    vehicle = heater(timer + "def on_timer(self): time.sleep(3600)", before="import time")
+    with endless(binary, vehicle, tmp_path / "fleet", "--vehicles", 1, env=environment):
+        await_states(kestrel, tmp_path / "fleet", "held")
+        assert "heater holds up the bus" in kestrel("status", tmp_path / "fleet").stdout
