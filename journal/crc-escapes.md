@@ -40,3 +40,35 @@ and 18 only by an early end. `can::fragile` missed none.
 - I then argued that a shift through the length code must change the frame's size. The test found 8 read as 12, which
   means the same size, and a longer search found 7 read as 7 with the identifier's last bit changed.
 - The first version called half of all frames fragile: the syndrome of a lost start of frame was on both lists.
+
+## An error-passive sender
+
+Its error flag is recessive, so a receiver may end early or late. `two-flips-wrong-data` did that.
+
+| option | verdict |
+| --- | --- |
+| The stricter test on every frame | 7% of short frames would go long, about 1% more load. Not built. |
+| Send no data while error-passive | A node on its only bus would be silent for milliseconds. Not built. |
+| The stricter test from an error count of 96 | Chosen. A run without faults is unchanged. |
+
+A flip upsets the stuffing until the receiver's run of equal bits is the sender's again. It is then *in step*, with d more
+content bits and a residue r, in the sender's weights. A second flip that alone gives (δ, E) makes that r·x^δ + E, and a frame of
+length L passes if this is S(L-d-δ). So each first flip looks up three values for each length that its header may have. Closer
+pairs are played out. Against every pair through the decoder, 12,000 frames had no miss; 3.8% have an escape, and 7% are refused.
+
+## A minority that is misled
+
+A follower used to drop its copy for the leader's, so three flips at the leader alone were enough (`three-flips-wrong-data`).
+
+| option | verdict |
+| --- | --- |
+| Let the two buses or a repeat outvote a copy | Unsafe: the leader's repeats are the same frames as the sender's. |
+| Keep the copy, and leave it to an election | Safe, and enough if all others live. With f dead, the leader's vote binds every ballot. |
+| Then ask each sender in the batch | 250 µs a message. Attitude took 27 ms on Kestrel-9. |
+| Then compare the batch in one frame, and ask one sender | Chosen. |
+
+With f dead, nobody can know that they did not vote for the wrong bytes. Either the group restarts, or a vote is taken back.
+Taking it back can split only a round that has already decided on bytes which nobody submitted.
+
+**Wrong guess.** I let listeners go on dropping a batch that fails its check before it is decided. When the leader was wrong,
+all forty dropped true payloads, took that for a cut of their own, and left the view.

@@ -9,7 +9,7 @@ US = 1_000
 MS = 1_000_000
 SECOND = 1_000_000_000
 
-Refusal = Literal["not_member", "no_quorum", "over_rate", "queue_full", "excluded"]
+Refusal = Literal["not_member", "no_quorum", "over_rate", "queue_full", "excluded", "corrupted"]
 
 
 class Message(NamedTuple):

@@ -48,7 +48,8 @@ Json find_escape(const sim::Job& job, Nanos from) {
 
 }  // namespace
 
-void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, wire::Flips flips, NodeSet seen_by) {
+void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<const int> flips,
+               NodeSet seen_by) {
   vehicle::Fault fault;
   fault.kind = vehicle::FaultKind::flip;
   fault.at = start - Nanos{1};
@@ -70,8 +71,8 @@ void aim_crc_escape(sim::Job& job, vehicle::Random& random) {
   if (found.is_null()) return;
   job = rehearsal;
   const NodeSet receivers = job.vehicle.all_nodes() & ~found["senders"].get<NodeSet>();
-  add_flips(job.scenario, found["bus"], Nanos{found["start"].get<std::int64_t>()}, found["flips"],
-            random.pick_nodes(receivers, random.between(1, 3)));
+  add_flips(job.scenario, found["bus"], Nanos{found["start"].get<std::int64_t>()},
+            found["flips"].get<wire::Flips>(), random.pick_nodes(receivers, random.between(1, 3)));
 }
 
 }  // namespace kestrel::campaign

@@ -7,9 +7,10 @@
 
 namespace kestrel::campaign {
 
-// Adds the two flips to the attempt of that bus and time. They come last, so that the draws of the other
+// Adds the flips to the attempt of that bus and time. They come last, so that the draws of the other
 // faults stay as they were when the attempt was seen.
-void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, wire::Flips flips, NodeSet seen_by);
+void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<const int> flips,
+               NodeSet seen_by);
 
 // Rehearses the job, and adds two flips that corrupt one of its frames unnoticed at some receivers.
 // If none of its frames allows that it tries the next few seeds, and failing those leaves the job alone.

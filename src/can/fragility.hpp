@@ -9,6 +9,8 @@ namespace kestrel::can {
 // Whether some two wire bits, inverted at a receiver, could make it accept a different frame. Never wrongly
 // false, given a sender that is error-active. True for under 2% of random frames.
 bool fragile(const Frame& frame);
+// The same, whatever the sender's error state. It takes far longer, and is true for 7% of random frames.
+bool fragile_if_passive(const Frame& frame);
 // Neither fragile, nor stuffed with more than so many bits.
 bool sturdy(const Frame& frame, int most_stuff_bits);
 

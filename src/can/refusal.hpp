@@ -8,8 +8,8 @@
 namespace kestrel {
 
 // Each means that no node has delivered the message or ever will.
-enum class Refusal : std::uint8_t { not_member, no_quorum, over_rate, queue_full, excluded };
-inline constexpr auto kRefusalNames =
-    std::to_array<std::string_view>({"not_member", "no_quorum", "over_rate", "queue_full", "excluded"});
+enum class Refusal : std::uint8_t { not_member, no_quorum, over_rate, queue_full, excluded, corrupted };
+inline constexpr auto kRefusalNames = std::to_array<std::string_view>(
+    {"not_member", "no_quorum", "over_rate", "queue_full", "excluded", "corrupted"});
 
 }  // namespace kestrel

@@ -29,12 +29,15 @@ enum class Mark : std::uint8_t {
   time_source,
   thrift,
   objection,
+  challenge,
+  recant,
 };
 
 inline constexpr auto kMarkNames = std::to_array<std::string_view>(
-    {"repair",   "relay",      "resend",    "digest_mismatch", "leader_change", "reproposal", "removal",
-     "rejoin",   "cold_start", "backoff",   "refill",          "outcome_query", "recall",     "skipped_round",
-     "snapshot", "vouch",      "suspicion", "time_ask",        "time_source",   "thrift",     "objection"});
+    {"repair",      "relay",         "resend",     "digest_mismatch", "leader_change", "reproposal",
+     "removal",     "rejoin",        "cold_start", "backoff",         "refill",        "outcome_query",
+     "recall",      "skipped_round", "snapshot",   "vouch",           "suspicion",     "time_ask",
+     "time_source", "thrift",        "objection",  "challenge",       "recant"});
 
 struct Marks {
   std::array<std::uint32_t, kMarkNames.size()> counts{};

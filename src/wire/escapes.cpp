@@ -30,7 +30,45 @@ std::optional<can::Frame> read_on(const can::WireBits& sent, Flips flips, Decode
   return decoder.frame();
 }
 
+enum class Second : std::uint8_t { receivers_only, sender_only, both };
+
+// The receiver's own acknowledgement silences the sender, so only the CRC's delimiter need look right.
+std::optional<can::Frame> read_passive(const can::WireBits& sent, Flips flips, Second second, bool acked) {
+  const int tail = sent.size - can::kTailBits;
+  const auto seen = [&](int at) {
+    if (second != Second::receivers_only && at > flips[1]) return true;
+    const bool level = at < tail ? sent.levels[at] : !(acked && at == tail + 1);
+    return level != (at == flips[0] || (at == flips[1] && second != Second::sender_only));
+  };
+  int bit = 0;
+  while (bit < tail && seen(bit)) ++bit;
+  Decoder decoder;
+  while (!decoder.done()) {
+    if (!decoder.push(seen(bit++))) return std::nullopt;
+  }
+  return decoder.crc_matches() && seen(bit) ? std::optional(decoder.frame()) : std::nullopt;
+}
+
 }  // namespace
+
+std::vector<Escape> passive_escapes(const can::Frame& frame) {
+  const can::WireBits sent = can::encode(frame);
+  std::vector<Escape> found;
+  for (int first = 0; first < sent.size; ++first) {
+    for (int second = first + 1; second < sent.size; ++second) {
+      for (const auto& [who, acked] : {std::pair{Second::receivers_only, false},
+                                       {Second::receivers_only, true},
+                                       {Second::sender_only, false},
+                                       {Second::both, false}}) {
+        const auto accepted = read_passive(sent, {first, second}, who, acked);
+        if (!accepted || *accepted == frame) continue;
+        found.push_back({{first, second}, *accepted});
+        break;
+      }
+    }
+  }
+  return found;
+}
 
 std::vector<Escape> escapes(const can::Frame& frame) {
   const can::WireBits sent = can::encode(frame);

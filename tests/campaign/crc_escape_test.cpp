@@ -122,6 +122,17 @@ TEST(CrcEscape, TheCasesHaveNoHarmfulEscapeLeftToAimAt) {
   }
 }
 
+// tests/campaign/unguarded shows that these frames are misread without can::fragile_if_passive.
+TEST(CrcEscape, AnErrorPassiveSenderSendsNoMessageThatHasAnEscape) {
+  for (PassiveCase passive; passive.job.scenario.seed < 125; ++passive.job.scenario.seed) {
+    const std::vector<record::Attempt> frames = passive.frames();
+    ASSERT_THAT(frames, testing::SizeIs(8));
+    for (const record::Attempt& attempt : frames)
+      EXPECT_THAT(wire::passive_escapes(attempt.frame), testing::IsEmpty())
+          << wire::format_frame(attempt.frame);
+  }
+}
+
 TEST(CrcEscape, EveryControlFrameWithoutAPayloadIsSoundAndReadsBack) {
   const deploy::CoreLayout layout(escape_cases().back().job.vehicle);
   const Plan& plan = layout.plan();

@@ -40,29 +40,52 @@ inline std::vector<record::Attempt> distinct_frames(const sim::Job& job) {
 }
 
 // The verdict when `seen_by` misread that attempt.
-inline verify::Verdict misread(sim::Job job, const record::Attempt& attempt, wire::Flips flips,
-                               NodeSet seen_by) {
+inline verify::Verdict misread(sim::Job job, const record::Attempt& attempt, std::span<const int> flips,
+                               NodeSet seen_by, std::vector<record::Observer*> observers = {}) {
   job.scenario.duration =
       std::min<Nanos>(job.scenario.duration, attempt.start + std::chrono::milliseconds(100));
   add_flips(job.scenario, attempt.bus, attempt.start, flips, seen_by & ~attempt.senders);
-  return sim::run_in_memory(job);
+  sim::Extras extras;
+  extras.observers = std::move(observers);
+  return sim::run_in_memory(job, extras);
 }
 
-// A case of tests/cases without its flips, which were aimed at other frames, and who saw them.
+// A run on one bus, and who is to misread its frames: a majority of the computers.
 struct EscapeCase {
   sim::Job job;
   NodeSet seen_by = 0;
 };
 
 inline std::vector<EscapeCase> escape_cases() {
-  std::vector<EscapeCase> cases{{job_of("six-nodes", "cases/crc-escape-6/scenario.toml")},
-                                {job_of("kestrel-9", "cases/crc-escape-48/scenario.toml")}};
-  for (auto& [job, seen_by] : cases) {
-    seen_by = job.scenario.faults.back().nodes;
+  return {{job_of("six-nodes", "campaign/one_bus.toml"), 0b11},
+          {job_of("kestrel-9", "campaign/one_bus.toml"), 0b111}};
+}
+
+// The case `two-flips-wrong-data` without its flips. Its second fault leaves a sender error-passive.
+struct PassiveCase {
+  PassiveCase() {
     std::erase_if(job.scenario.faults,
                   [](const auto& fault) { return fault.kind == vehicle::FaultKind::flip; });
   }
-  return cases;
+
+  // Each message that it sends before its error counter is down to the limit again.
+  [[nodiscard]] std::vector<record::Attempt> frames() const {
+    const vehicle::Fault& fault = job.scenario.faults.back();
+    std::vector<record::Attempt> sent = distinct_frames(job);
+    std::erase_if(sent, [&](const record::Attempt& attempt) {
+      return attempt.purpose != can::Purpose::data || attempt.senders != only(fault.node) ||
+             attempt.start < fault.at + *fault.length;
+    });
+    sent.resize(std::min<std::size_t>(sent.size(), 8));
+    return sent;
+  }
+
+  sim::Job job = job_of("six-nodes", "cases/two-flips-wrong-data/scenario.toml");
+};
+
+inline bool delivered_wrong_data(const verify::Verdict& verdict) {
+  return std::ranges::any_of(verdict[verify::Promise::agreement].first,
+                             [](const auto& violation) { return violation.check == "not-submitted"; });
 }
 
 }  // namespace kestrel::campaign

@@ -113,6 +113,59 @@ TEST(Fragility, TheEscapesListedAreThoseThatTheWholeWireAllows) {
   }
 }
 
+TEST(Fragility, NoFrameThatIsCalledSoundForAPassiveSenderHasAnEscape) {
+  Frames frames;
+  int fragile = 0;
+  for (int i = 0; i < 400; ++i) {
+    const can::Frame frame = frames.draw();
+    if (can::fragile_if_passive(frame)) {
+      ++fragile;
+    } else {
+      EXPECT_THAT(passive_escapes(frame), testing::IsEmpty()) << frame;
+    }
+  }
+  EXPECT_THAT(fragile, testing::AllOf(testing::Gt(8), testing::Lt(40)));
+  for (const std::string& text : kRareEscapes)
+    EXPECT_TRUE(can::fragile_if_passive(parse_frame(text))) << text;
+}
+
+// As misleads(), from a sender that a burst has made error-passive.
+bool misleads_from_passive(const can::Frame& frame, Flips flips, NodeSet second_seen_by) {
+  Bench bench;
+  bench.inject(Burst{20});
+  bench.send(kT, kFrame);
+  bench.run(5ms);
+  EXPECT_THAT(bench.states(kT), testing::ElementsAre(can::ErrorState::passive));
+  bench.inject(Flip{flips[0], only(kX) | only(kY)});
+  bench.inject(Flip{flips[1], second_seen_by});
+  bench.send(kT, frame);
+  bench.run(1ms);
+  return std::ranges::any_of(bench.received(kX),
+                             [&](const can::Frame& got) { return got != frame && got != kFrame; });
+}
+
+TEST(Fragility, ThePassiveEscapesListedIncludeAllThatTheWholeWireAllows) {
+  Frames frames;
+  int misled = 0;
+  for (int tried = 0; tried < 3;) {
+    const can::Frame frame = frames.draw();
+    const std::vector<Escape> listed = passive_escapes(frame);
+    if (listed.empty() || can::fragile(frame)) continue;
+    ++tried;
+    for (int first = 0; first < can::wire_length(frame); ++first) {
+      for (int second = first + 1; second < can::wire_length(frame); ++second) {
+        const Flips flips{first, second};
+        if (!misleads_from_passive(frame, flips, only(kX) | only(kY)) &&
+            !misleads_from_passive(frame, flips, kEveryNode))
+          continue;
+        ++misled;
+        EXPECT_EQ(std::ranges::count(listed, flips, &Escape::flips), 1) << frame;
+      }
+    }
+  }
+  EXPECT_GT(misled, 0);
+}
+
 TEST(Fragility, ASturdyFrameIsSoundAndWithinItsStuffBits) {
   Frames frames;
   for (int i = 0; i < 20'000; ++i) {

@@ -7,6 +7,7 @@
 #include "can/fragility.hpp"
 
 bool kestrel::can::fragile(const Frame& /*frame*/) { return false; }
+bool kestrel::can::fragile_if_passive(const Frame& /*frame*/) { return false; }
 bool kestrel::can::sturdy(const Frame& frame, int most_stuff_bits) {
   return wire_length(frame) + kIntermissionBits <=
          unstuffed_bits(frame.size(), frame.extended) + most_stuff_bits;
@@ -19,10 +20,8 @@ bool delivers_wrong_data(const EscapeCase& escape_case) {
   for (const record::Attempt& attempt : distinct_frames(escape_case.job)) {
     if (attempt.purpose != can::Purpose::data) continue;
     for (const wire::Escape& escape : wire::escapes(attempt.frame)) {
-      const verify::Verdict verdict = misread(escape_case.job, attempt, escape.flips, escape_case.seen_by);
-      for (const verify::Violation& violation : verdict[verify::Promise::agreement].first) {
-        if (violation.check == "not-submitted") return true;
-      }
+      if (delivered_wrong_data(misread(escape_case.job, attempt, escape.flips, escape_case.seen_by)))
+        return true;
     }
   }
   return false;
@@ -33,6 +32,19 @@ TEST(WithoutFragile, TheCasesDeliverDataThatNobodySubmitted) {
     escape_case.job.scenario.duration = std::chrono::seconds(3);  // time for dozens of fragile frames
     EXPECT_TRUE(delivers_wrong_data(escape_case)) << escape_case.job.vehicle.name;
   }
+}
+
+TEST(WithoutFragile, AnErrorPassiveSenderLetsMoreEscapesThrough) {
+  for (PassiveCase passive; passive.job.scenario.seed < 200; ++passive.job.scenario.seed) {
+    for (const record::Attempt& attempt : passive.frames()) {
+      if (!wire::escapes(attempt.frame).empty()) continue;
+      for (const wire::Escape& escape : wire::passive_escapes(attempt.frame)) {
+        const NodeSet everyone = passive.job.vehicle.all_nodes();
+        if (delivered_wrong_data(misread(passive.job, attempt, escape.flips, everyone))) return;
+      }
+    }
+  }
+  ADD_FAILURE() << "no pair delivered wrong data";
 }
 
 }  // namespace

@@ -30,6 +30,13 @@ constexpr Word mask_of(CellNo cell, bool lap, int size) {
   return size == 0 ? Word{lap} : low_bits(mix(0x6B657374U, 2U * cell + (lap ? 1 : 0)), 8 * size);
 }
 
+// By which a sender knows a message of its own in the order.
+using Print = std::uint32_t;
+inline constexpr Print kAnyBytes = 0;  // no message's
+Print print_of(ByteSpan bytes);
+// A page of outcomes holds a long message's print in place of its bytes.
+Print print_of(const Plan& plan, const Entry& entry);
+
 inline constexpr int kLongStampSlack = 3;  // steps by which a long frame's stamp may precede its submit
 // No long frame has more, which bounds its length well below the worst case.
 inline constexpr int kMostStuffBits = 10;
@@ -86,7 +93,9 @@ Nanos short_frame_horizon(const Plan& plan, const Message& message);
 // For the next answer, since a guardian stops a frame that keeps repeating.
 inline constexpr std::uint8_t kOtherSalt = 2;
 // No two flipped bits turn it into another frame. `kind` is data or answer.
-can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::uint32_t first_salt = 0);
+// `frail`: its sender may be error-passive.
+can::Frame long_frame(const Plan& plan, const Message& message, Kind kind, std::uint32_t first_salt = 0,
+                      bool frail = false);
 // No fresh frame bears an older date: a sender moves it up, to one that is still past the deadline.
 constexpr Nanos shelf_life(const ClassPlan& of_class) { return 4 * of_class.deadline; }
 constexpr Nanos date_to_send(const ClassPlan& of_class, Nanos date, Nanos now) {

@@ -36,9 +36,9 @@ void Log::on_excluded() {
   fetcher_.review();
 }
 
-void Log::on_launched(StreamId stream, Serial serial) {
+void Log::on_launched(StreamId stream, Serial serial, Print print) {
   const bool first = receipts_.empty();
-  receipts_.add(stream, serial);
+  receipts_.add(stream, serial, print);
   if (first) fetcher_.review();
 }
 

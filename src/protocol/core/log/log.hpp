@@ -19,7 +19,7 @@ class Log {
   void on_skipped();
   void on_excluded();
   // This own message may be ordered from now on, after the stream's earlier ones. Check has_room() first.
-  void on_launched(StreamId stream, Serial serial);
+  void on_launched(StreamId stream, Serial serial, Print print = kAnyBytes);
   // It never will be after all, nor will the stream's later ones. False if the log is to settle it all the
   // same.
   bool withdraw(StreamId stream, Serial serial) { return receipts_.withdraw(stream, serial); }

@@ -1,5 +1,7 @@
 #include "protocol/core/log/messages.hpp"
 
+#include "protocol/core/codec/data_frames.hpp"
+
 namespace kestrel::protocol::core {
 namespace {
 
@@ -49,7 +51,7 @@ static_assert(Page::kMostRecent < 32, "a catch_up has identifiers for five bits 
 // A round's entries come in the order of their channels, so each is named by its step from the last one.
 class EntryCoder {
  public:
-  // A sender that asks for its outcomes has no use for a long message's bytes.
+  // A sender that asks for its outcomes needs only a long message's print.
   EntryCoder(const Plan& plan, Query query)
       : plan_(plan),
         rank_bits_(static_cast<int>(std::bit_width(plan.channels.size()))),
@@ -67,7 +69,8 @@ class EntryCoder {
     }
     if (entry.is_view()) return to.put(entry.members(), plan_.nodes);
     if (plan_.channels[rank].parts == 1) return to.put(word_of(entry.data), 8 * plan_.channels[rank].size);
-    if (!bare_) to.put_bytes(entry.bytes());
+    if (bare_) return to.put(print_of(plan_, entry), 8 * sizeof(Print));
+    to.put_bytes(entry.bytes());
   }
 
   Entry get(BitReader& from) {
@@ -79,7 +82,8 @@ class EntryCoder {
     if (last_ >= plan_.channels.size()) return Entry::view(from.get(plan_.nodes));
     const ChannelPlan& channel = plan_.channels[last_];
     if (channel.parts == 1) return {bytes_of(from.get(8 * channel.size)), channel.stream, channel.size};
-    return Entry::message(channel.stream, bare_ ? ByteSpan{} : from.get_bytes(channel.bytes()));
+    if (bare_) return {bytes_of(from.get(8 * sizeof(Print))), channel.stream};
+    return Entry::message(channel.stream, from.get_bytes(channel.bytes()));
   }
 
  private:

@@ -1,5 +1,7 @@
 #include "protocol/core/log/reader.hpp"
 
+#include "protocol/core/codec/data_frames.hpp"
+
 namespace kestrel::protocol::core {
 
 Page Reader::answer(const Request& request) {
@@ -48,7 +50,7 @@ void Reader::find_outcomes(Page& page) {
          store.read(page.next, {&entry, 1}) == 1) {
     const bool removal = entry.is_view() && !contains(entry.members(), page.client);
     if (removal || (!entry.is_view() && context_.plan.stream(entry.stream).node == page.client))
-      page.add(page.next, entry);
+      page.add(page.next, entry.is_long() ? Entry{bytes_of(print_of(entry.bytes())), entry.stream} : entry);
     ++page.next;
     if (removal) return;
   }

@@ -78,10 +78,10 @@ void Receipts::give_up_at(Stage stage, Position position) {
   give_up_if([&](const Receipt& receipt) { return receipt.stage == stage && receipt.position == position; });
 }
 
-void Receipts::add(StreamId stream, Serial serial) {
+void Receipts::add(StreamId stream, Serial serial, Print print) {
   if (!has_spare_room(stream)) make_room();
   if (receipts_.empty()) waiting_since_ = context_.now;
-  receipts_.push(Receipt{.serial = serial, .stream = stream});
+  receipts_.push(Receipt{.serial = serial, .placed_at = print, .stream = stream});
   ++launched_;
 }
 
@@ -100,6 +100,13 @@ void Receipts::place(Stage stage, Position from, Position position, const Entry&
   });
   if (receipt == receipts_.end()) return;
   if (stage == Stage::launched) --launched_;
+  if (receipt->placed_at != kAnyBytes && receipt->placed_at != print_of(context_.plan, entry)) {
+    // Other bytes have taken its cell, so no round will order it.
+    context_.ports.listener.on_refuse(receipt->stream, receipt->serial, Refusal::corrupted);
+    if (receipt == receipts_.begin()) waiting_since_ = context_.now;
+    receipts_.erase(receipt);
+    return;
+  }
   receipt->stage = Stage::placed;
   receipt->position = position;
   receipt->placed_at = ticks();

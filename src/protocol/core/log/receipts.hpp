@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "protocol/core/codec/data_frames.hpp"
 #include "protocol/core/log/frontier.hpp"
 
 namespace kestrel::protocol::core {
@@ -15,7 +16,7 @@ class Receipts {
   // Whether some stream has none to spare.
   [[nodiscard]] bool crowded() const { return receipts_.size() + reserve() >= receipts_.capacity(); }
   [[nodiscard]] bool empty() const { return receipts_.empty(); }
-  void add(StreamId stream, Serial serial);
+  void add(StreamId stream, Serial serial, Print print = kAnyBytes);
   bool withdraw(StreamId stream, Serial serial);
 
   // The application has been given these entries.
@@ -68,7 +69,7 @@ class Receipts {
   struct Receipt {
     Position position = 0;  // a lower bound for a run, and for the orphans of one spell of membership
     Serial serial = 0;
-    Ticks placed_at = 0;
+    Ticks placed_at = 0;      // until then, its bytes' Print
     std::uint16_t count = 1;  // of serials
     StreamId stream = 0;
     SeatSet holders = 0;

@@ -119,6 +119,10 @@ class Pool {
     return (end - ahead) / plan_.channels[rank].parts;
   }
   [[nodiscard]] bool proposable(Rank rank, int ahead) const { return count_proposable(rank, ahead) > 0; }
+  // It holds a message there that passed for its sender's own frame.
+  [[nodiscard]] bool first_hand(CellNo cell) const {
+    return cells_[cell].waiting() && cells_[cell].credible && plan_.channel_of(cell).role == Role::stream;
+  }
   // No message of the channel has an earlier date than the last that was ordered.
   [[nodiscard]] Nanos floor(Rank rank) const { return floor_[plan_.channels[rank].stream]; }
   // It has followed this era from its start, so an empty cell has never been used.

@@ -55,7 +55,7 @@ bool Arrears::grace_runs_out() const {
 bool Arrears::relapses() const {
   constexpr int kRepairedInTime = 2;
   const Timing& timing = context_.timing;
-  if (!learner_.decided() || learner_.grasp() != Learner::Grasp::incomplete ||
+  if (!learner_.decided() || learner_.grasp() != Learner::Grasp::incomplete || learner_.discarded() ||
       std::cmp_less_equal(learner_.batch().missing_count(),
                           std::max(context_.plan.omissions, kRepairedInTime)))
     return false;

@@ -1,5 +1,7 @@
 #include "protocol/core/policy/transmitter.hpp"
 
+#include "can/fragility.hpp"
+
 namespace kestrel::protocol::core {
 namespace {
 
@@ -125,6 +127,13 @@ std::optional<Transmitter::Expired> Transmitter::take_expired() {
   const Expired expired{want->tag, want->loaded};
   wants_.erase(want);
   return expired;
+}
+
+void Transmitter::expire_fragile() {
+  for (Want& want : wants_) {
+    const bool message = want.tag.kind == Kind::data || want.tag.kind == Kind::answer;
+    if (message && can::fragile_if_passive(want.frame)) want.expires = context_.now;
+  }
 }
 
 bool Transmitter::greeting_barred(const can::Event& event) const {

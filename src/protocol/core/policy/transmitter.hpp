@@ -75,6 +75,9 @@ class Transmitter {
     bool loaded = false;
   };
   std::optional<Expired> take_expired();
+  // It has become frail, so the time is up for messages in a form that only an error-active node may send.
+  void expire_fragile();
+  [[nodiscard]] bool frail() const { return lines_.frail(); }
   // Brings the mailboxes in line with what is wanted.
   void flush() {
     if (dirty_ || usable_ != lines_.usable()) refill();

@@ -1,0 +1,176 @@
+// Three flips that pass the CRC, aimed afresh at each kind of message and shown to some of the computers.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "rehearsal.hpp"
+#include "wire/decoder.hpp"
+
+namespace kestrel::campaign {
+namespace {
+
+using namespace std::chrono_literals;
+using Triple = std::array<int, 3>;
+
+// They change only the payload, and the frame ends where it should.
+std::optional<Triple> three_flips(const can::Frame& frame) {
+  const can::WireBits sent = can::encode(frame);
+  const int tail = sent.size - can::kTailBits;
+  Triple flips{};
+  const auto search = [&](const auto& self, wire::Decoder decoder, int at, std::size_t used) -> bool {
+    for (; at < tail && !decoder.done(); ++at) {
+      if (wire::Decoder flipped = decoder; used < flips.size() && flipped.push(!sent.levels[at])) {
+        flips[used] = at;
+        if (self(self, flipped, at + 1, used + 1)) return true;
+      }
+      if (!decoder.push(sent.levels[at])) return false;
+    }
+    const can::Frame& got = decoder.frame();
+    return used == flips.size() && at == tail && decoder.done() && decoder.crc_matches() &&
+           got.arbitration_key() == frame.arbitration_key() && got.dlc == frame.dlc && got.data != frame.data;
+  };
+  return search(search, {}, 0, 0) ? std::optional(flips) : std::nullopt;
+}
+
+struct Aim {
+  record::Attempt attempt;
+  Triple flips;
+};
+
+// One for each class, on bus a, once the faults of the start are over.
+std::vector<Aim> aims_in(const sim::Job& job) {
+  std::vector<Aim> aims;
+  std::set<int> classes;
+  for (const record::Attempt& attempt : distinct_frames(job)) {
+    if (attempt.purpose != can::Purpose::data || attempt.bus != 0 || attempt.start < 60ms) continue;
+    const vehicle::Stream& stream = job.vehicle.streams[attempt.stream];
+    if (classes.contains(stream.class_index) || contains(job.vehicle.computers(), stream.sender)) continue;
+    if (const auto flips = three_flips(attempt.frame)) {
+      aims.push_back({attempt, *flips});
+      classes.insert(stream.class_index);
+    }
+  }
+  return aims;
+}
+
+// The longest time in which no node delivers a new position, from `last` on.
+struct Standstill : record::Observer {
+  void on_delivery(const record::Delivery& delivery) override {
+    if (delivery.first <= position || delivery.at < last) return;
+    position = delivery.first;
+    if (last < until) longest = std::max(longest, delivery.at - last);
+    last = delivery.at;
+  }
+  Nanos last{};
+  Nanos until{};
+  Nanos longest{};
+  record::Position position = 0;
+};
+
+struct Setting {
+  const char* vehicle;
+  NodeSet dead;
+  std::vector<NodeSet> minorities;
+};
+
+sim::Job job_for(const Setting& setting, bool one_bus) {
+  sim::Job job = job_of(setting.vehicle, "campaign/one_bus.toml");
+  job.scenario.duration = 150ms;
+  if (!one_bus) job.scenario.faults.clear();
+  for_each_node(setting.dead, [&](NodeId node) {
+    vehicle::Fault& crash = job.scenario.faults.emplace_back();
+    crash.at = 10ms;
+    crash.node = node;
+  });
+  return job;
+}
+
+// Node 0 leads, and node 1 is next.
+const std::vector<Setting> kSettings{{"six-nodes", 0, {0b1, 0b10}},
+                                     {"six-nodes", 0b100, {0b1, 0b10}},
+                                     {"long-messages", 0, {0b1, 0b10}},
+                                     {"kestrel-9", 0, {0b1, 0b11, 0b101, 0b110}},
+                                     {"kestrel-9", 0b11000, {0b1, 0b100}}};
+
+TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheRoundEnds) {
+  for (const Setting& setting : kSettings) {
+    for (const bool one_bus : {true, false}) {
+      const sim::Job job = job_for(setting, one_bus);
+      const std::vector<Aim> aims = aims_in(job);
+      ASSERT_GE(aims.size(), 2);
+      for (const auto& [attempt, flips] : aims) {
+        for (const NodeSet minority : setting.minorities) {
+          SCOPED_TRACE(fmt::format("{}, dead {:b}, one bus {}, {} misread by {:b}", setting.vehicle,
+                                   setting.dead, one_bus, job.vehicle.streams[attempt.stream].name,
+                                   minority));
+          Standstill standstill;
+          standstill.last = attempt.start;
+          standstill.until = attempt.start + 10ms;
+          sim::Job brief = job;
+          brief.scenario.duration = attempt.start + 30ms;
+          const verify::Verdict verdict = misread(brief, attempt, flips, minority, {&standstill});
+          EXPECT_LT(standstill.longest, 5ms);
+          const auto& marks = verdict.end.marks;
+          EXPECT_GT(marks.at("digest_mismatch") + marks.at("challenge"), 0) << "the flips hit nothing";
+          for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
+            if (static_cast<verify::Promise>(promise) == verify::Promise::timeliness) continue;
+            for (const auto& violation : verdict.findings[promise].first) ADD_FAILURE() << violation.what;
+          }
+          EXPECT_EQ(marks.at("cold_start"), 1);
+        }
+      }
+    }
+  }
+}
+
+TEST(Misread, TheCaseOfThreeFlipsReachesTheLeader) {
+  sim::Job job = job_of("six-nodes", "cases/three-flips-wrong-data/scenario.toml");
+  const vehicle::Fault flip = job.scenario.faults.front();
+  job.scenario.faults.clear();
+  for (const record::Attempt& attempt : distinct_frames(job)) {
+    if (attempt.start <= flip.at || attempt.purpose != can::Purpose::data || attempt.bus != 0 ||
+        (attempt.senders & flip.nodes) != 0)
+      continue;
+    const auto flips = three_flips(attempt.frame);
+    if (!flips) continue;
+    const verify::Verdict verdict = misread(job, attempt, *flips, flip.nodes);
+    EXPECT_GT(verdict.end.marks.at("digest_mismatch") + verdict.end.marks.at("challenge"), 0);
+    EXPECT_EQ(verdict.violations(), 0);
+    return;
+  }
+  ADD_FAILURE() << "nothing to aim at";
+}
+
+TEST(Misread, ASenderWhoseBytesLoseToAMajoritysIsRefusedAndGoesOn) {
+  struct Outcomes : record::Observer {
+    void on_event(const record::Event& event) override {
+      if (event.kind == record::EventKind::excluded || event.stream != stream) return;
+      // Those are from before its admission.
+      const bool early =
+          event.kind == record::EventKind::refuse && event.reason == Refusal::not_member && event.at < 20ms;
+      count[early ? record::EventKind::submit : event.kind] += early ? -1 : 1;
+      if (event.kind == record::EventKind::refuse && !early) {
+        EXPECT_EQ(event.reason, Refusal::corrupted);
+      }
+    }
+    StreamId stream = 0;
+    std::map<record::EventKind, int> count;
+  };
+  for (const char* vehicle : {"six-nodes", "long-messages"}) {
+    const sim::Job clean = job_for({vehicle, 0, {}}, true);
+    for (const auto& [attempt, flips] : aims_in(clean)) {
+      SCOPED_TRACE(clean.vehicle.streams[attempt.stream].name);
+      sim::Job job = clean;
+      add_flips(job.scenario, attempt.bus, attempt.start, flips, job.vehicle.computers());
+      Outcomes outcomes;
+      outcomes.stream = attempt.stream;
+      sim::Extras extras;
+      extras.observers.push_back(&outcomes);
+      ASSERT_TRUE(delivered_wrong_data(sim::run_in_memory(job, extras)));
+      EXPECT_EQ(outcomes.count[record::EventKind::refuse], 1);
+      EXPECT_EQ(outcomes.count[record::EventKind::accept], outcomes.count[record::EventKind::submit] - 1);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::campaign
