@@ -53,17 +53,19 @@ void PlanCheck::on_greeting(const IdUse& use, const can::Frame& frame, BusId bus
           is_ours(use, frame) ? Ask::read(context_.plan, header_of(use, frame), frame) : std::nullopt) {
     barred_since_ = kNever;
     if (ask->asker != 0) on_alike(ask->asker - 1);
-    // The greeter may hear no majority, and a group that stands still sends it no snapshot.
+    // A member that is behind must answer polls before a snapshot could come. In a standstill, listeners may
+    // be the only ones that hear a majority.
     const bool stalled =
         context_.now - (data_until_ - context_.timing.gather) > context_.timing.longest_lull();
-    if (tip_.known() && stalled && sure() && ask->asker != context_.seat + 1)
+    if (tip_.known() && (stalled || context_.is_computer()) && sure() && ask->asker != context_.seat + 1)
       transmitter_.want({Kind::unused}, assurance(ask->again),
                         {.expires = context_.now + context_.timing.retry / 4});
     return;
   }
   if (frame == assurance(false) || frame == assurance(true)) {
     transmitter_.cancel({Kind::unused}, bus_bit(bus));
-    return on_told();
+    if (tip_.known()) on_told();
+    return;
   }
   const auto foreign = decode<Ask>(header_of({Kind::slow_ask, 0, 0, true}, frame).fields);
   if (foreign.asker == kGroup) return on_rebuff(foreign);
