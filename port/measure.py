@@ -90,9 +90,13 @@ def replay(record: list[str | Path], node: int, firmware: Path) -> Replay:
     processor, result, before_ns = Processor(firmware), Replay(), 0
     for index, line in enumerate(output(*record).splitlines()):
         step, now_ns, tape = line.split("\t")
+        if step == "call":  # the application's, for closed_loop.py
+            continue
         if step == "power_on":
             result.arena_bytes = processor.call("power_on", bytes.fromhex(tape), node, ARENA, ARENA_BYTES)
             continue
+        if step.startswith("joining"):
+            step = "joining"
         if not processor.call("play_call", bytes.fromhex(tape)):
             raise SystemExit(f"{record[-1]} in {record[-2]}: call {index} ({step}) acts differently on Arm")
         result.counts[step].append(count := processor.instructions())

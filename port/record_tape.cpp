@@ -94,7 +94,7 @@ class Recorder final : public protocol::Stack, Outputs, protocol::Store {
     play(*stack_, call, std::vector(bytes_));
     next_timer_ = stack_->next_timer();
     clock_changes_ = stack_->clock_changes();
-    print(call, member ? step : "joining");
+    print(call, member ? step : "joining " + step);
   }
   void print(Call call, std::string_view step) {
     call.digest_after = digest_with(next_timer_);

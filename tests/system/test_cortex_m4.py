@@ -63,6 +63,13 @@ def test_the_closed_loop_computer_makes_the_same_calls_on_arm(root, binary):
     assert json.loads(result.stdout)["calls"] > 100
 
 
+def test_a_vehicle_with_programs_is_measured(root, binary):
+    command = [root / "port/measure.py", root / "examples/closed_loop/vehicle.toml", "fc-b"]
+    options = ["--faults", root / "port/closed_loop.toml", "--build", binary.parent]
+    cost = json.loads(subprocess.check_output([sys.executable, *command, *options], timeout=300))["fc-b"]
+    assert cost["flash_bytes"] > 0 and cost["instructions"]["urgent data"]["median"] > 0
+
+
 def test_the_manuals_application_compiles_for_firmware(root, tmp_path):
     source = tmp_path / "echo.cpp"
     source.write_text((root / "docs/api.md").read_text().partition("```cpp\n")[2].partition("```")[0])
