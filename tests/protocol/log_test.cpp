@@ -287,6 +287,23 @@ TEST(Outcome, IsUnknownIfNoDiskHoldsWhatTheSenderMissed) {
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::unknown);
 }
 
+TEST(Outcome, IsNotGivenUpWhileTheOnlyDiskThatHasItIsOutOfReach) {
+  LogBench bench(3, 1);
+  bench.run(50ms);
+  bench[kSensor].log.on_launched(kSensor, 0);
+  for (const NodeId node : {NodeId{1}, NodeId{2}, kSensor}) bench[node].follows = false;
+  bench.order(kSensor);
+  bench.run(50ms);
+  bench.crash(0);
+  bench[kSensor].log.on_excluded();
+  for (const NodeId node : {NodeId{1}, NodeId{2}, kSensor}) bench.skip(node);
+  bench.run(2s);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty());
+  bench.restart(0);
+  bench.run(1s);
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
 TEST(Outcome, IsNotGivenUpOnTheWordOfAMinorityOfDisks) {
   LogBench bench(3, 1);
   bench.fault = [&](NodeId node, const can::Frame& frame) {

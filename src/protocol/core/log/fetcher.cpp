@@ -251,17 +251,20 @@ void Fetcher::on_verdict(Survey::Verdict verdict) {
 
 void Fetcher::on_nobody_has_it(Job job) {
   Hunt& hunt = hunt_of(job);
-  const bool most_lack_it = std::popcount(std::exchange(hunt.lacking, 0)) >= context_.plan.majority();
-  hunt.laps = std::min(hunt.laps + 1, kMostLaps);
+  const int lacking = std::popcount(std::exchange(hunt.lacking, 0));
+  const int laps = std::min(++hunt.laps, kMostLaps);
   if (job == Job::application && survey_)
     return on_verdict(surveying_ ? survey_->end_lap(wanted_->first) : Survey::Verdict::go_on);
   if (job == Job::application && wanted_query_ == Query::entries) return move_application_to(hunt.nearest);
-  const Nanos pause = job == Job::gap ? context_.timing.round : context_.timing.retry * hunt.laps;
+  const Nanos pause = job == Job::gap ? context_.timing.round : context_.timing.retry * laps;
   // An orphan waits for the disks, and questions about it must leave the bus to their refill.
   const Nanos least = job == Job::orphans ? 2 * context_.timing.sync_period : Nanos{};
-  hunt.rests_until = context_.now + std::max(pause * hunt.laps, least);
+  hunt.rests_until = context_.now + std::max(pause * laps, least);
   if (hunt.laps < kMostLaps) return;
-  if (job == Job::orphans && most_lack_it) receipts_.give_up_orphans();
+  // In the present era a computer that is out of reach may hold it, and the others will then be refilled.
+  const bool patient = hunt.from >= era_base(tip_.id.era) && hunt.laps < kMostLaps * kMostLaps;
+  if (job == Job::orphans && lacking >= (patient ? context_.plan.seats() : context_.plan.majority()))
+    receipts_.give_up_orphans();
   if (job == Job::doubt) receipts_.give_up_doubt();
   if (job == Job::application) move_application_to(kEndOfLog);
 }
