@@ -17,9 +17,17 @@ with them, and the hole comes with a restart of the group. In 2,500 campaign see
 
 The others sync as soon as they hear the newcomer, so the wait usually ends within the 12 ms for which it listens anyway.
 
+## Holes below accepted messages
+
+A wider family (absences of 3 to 60 ms, a failing sync, disks lost up to 110 ms later) left a hole in 51 of 400 runs, and an `unknown` in 15.
+
+| option | holes | `unknown` | |
+| --- | --- | --- | --- |
+| Senders wait for the last 165 ms, all of which is copied ahead of slow data. | 13 | 13 | Twice as many runs missed a deadline. |
+| **Holders announce that they are mending, and probation ignores a stale first snapshot.** | 2 of 300 | 2 of 300 | |
+
+The wrong guess was that probation's window was too short. Its first snapshot came from a voter that had been paused, so it watched the wrong entries.
+
 ## Left
 
-- An entry can still be lost while a later one is accepted, in the era that ends: 29 of those 300 runs. The interface
-  promises nothing of an entry that was not accepted, but `kestrel check` reports the hole. Holding the later message back
-  would only turn its `accept` into `unknown`.
-- A voter can also lose an entry by skipping its round, and the wait ends after 100 ms. Either leaves a narrower window.
+A voter can lose an entry by skipping its round. It would have to keep its vote's payloads until it knows the round's fate.

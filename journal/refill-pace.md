@@ -47,10 +47,18 @@ Seconds to copy one second of log, from the restart on, with random payloads. Th
 **Wrong guesses.** Keeping the thrift of a merely slow refill to its end made 9 of 200 runs of `unknown-at-shutdown` miss a deadline.
 Sending an inventory ahead of data whenever another's was unknown fed on itself, since the answers starved: 2.4% of a full bus.
 
-## Left
+## A bus of prompt messages
 
-A vehicle with no class beyond the prompt ones gains nothing from thrift. It has 80 to 85% of the pace of its measured idle time:
-enough for the first reading, and not for the second.
+With 48 nodes and only urgent and prompt messages, a bus is idle for 12.7% of the time and the refill had 12.0%: 2.8 s for a second of log,
+against 2.55 s by the idle time and 2.0 s by the test. Names and heads take 15% of a page, so no format closes that gap.
+
+| option | `disk_swaps` runs that lose data | that miss a deadline or flag one |
+| --- | --- | --- |
+| before | 7 of 12 | 3 |
+| Thrift for prompt classes, through lists | 0 of 12 | 10: a list and a change of leader do not fit in 10 ms |
+| **The same without lists, and only while more than f disks lack entries** | 0 of 18, measured with a narrower trigger | 3 |
+
+The price is that a node which loses a bus in those moments is late. Durability holds always, and Timeliness only within the bound, so it gives way.
 
 ## Questions that starved the refill
 
@@ -58,20 +66,20 @@ Senders whose outcomes waited for a refill asked for them again every few millis
 the answer never came, and the messages ended `unknown`: in 6 of 12 seeds of `questions-starve-the-refill`. After a lap in which
 no computer knows, a sender now rests for two sync periods, since no answer can change sooner than a sync. Then none of the 12 does.
 
-## Still too slow beside crashes
+## Last copies first
 
-`cubesat.crashes.41004` of `tests/outside` loses 38 accepted messages, with three computers and f = 1. These are the positions below
-4,800 on each disk, from runs stopped early:
+`cubesat.crashes.41004` lost 38 accepted messages. We had guessed that fresh gaps took the refill's time. A print of every page showed
+otherwise: a restarted computer sent entries that had two copies as if they had one, and its lower seat won the bus. It lacked the inventory of the
+full disk, which waited behind a page that those very frames kept off the bus. Inventories now have a lane of their own, nobody refills
+without them, and a page is dropped for a scarcer one.
 
-| ms | event | n0 | n1 | n2 |
-| --- | --- | --- | --- | --- |
-| 920 | n0's disk is emptied | none | all | all |
-| 1,180 | | 0–719, from 4,213 | all | all |
-| 1,780 | n1 has crashed twice | 0–2,111, from 3,829 | all | all |
-| 2,190 | n1's disk went back to an old copy at 1,785 | lacks 2,448–2,639, 2,896–2,974, 3,253–3,444 | see below | all |
+## Outcomes in heavy noise
 
-Then n2's disk is emptied. Stopping a run lets the refill go on for a moment, so the table overstates what had been copied: the
-entries that were lost are 3,119 to 3,156. At that stop n1 held 0–1,752 and 2,064–3,828. Nothing was copied wrongly. n0's refill
-ran at about 3,000 entries a second, with both buses 95% full, and had not ended 1.27 s after the disk was emptied, by when both
-checkers count that disk as whole. Between 1,180 and 1,780 ms the end that works from the newest entries down gained only 384,
-and the other 1,392. Our guess is that it served n1's fresh gaps, which have fewer copies. This is not fixed.
+With a quarter of all frames lost, `streams-1000` ended up to 499 messages `unknown`. Asks took half of the bus: every error
+looked like a missed round to some node whose window had just begun, and nodes asked for ever for rounds that nobody kept.
+
+| change | seeds with an `unknown` |
+| --- | --- |
+| Questions go ahead of data once one is unanswered. | 6 of 6, and it starved data in `questions-starve-the-refill` |
+| Too many errors count for two windows, and a node that is long stuck rests between asks. | 1 of 6 |
+| **And questions go ahead only before a stop, and cover 1,024 positions each.** | 0 of 14 |

@@ -297,9 +297,11 @@ TEST(Outcome, IsNotGivenUpWhileTheOnlyDiskThatHasItIsOutOfReach) {
   bench.crash(0);
   bench[kSensor].log.on_excluded();
   for (const NodeId node : {NodeId{1}, NodeId{2}, kSensor}) bench.skip(node);
+  bench.set_view(only(1) | only(2));
   bench.run(2s);
   EXPECT_TRUE(bench[kSensor].outcomes.empty());
   bench.restart(0);
+  bench.set_view(kComputers);
   bench.run(1s);
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
 }
