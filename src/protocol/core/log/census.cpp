@@ -241,7 +241,8 @@ bool Census::mending() const {
   const Position hole = frontier_.position();
   const bool overtaken = hole < safe_end_ || hole < first_awaited();
   bool found = overtaken && covers(context_.ports.store->held_from(hole).value_or(Range{}), hole);
-  if (owes()) each_stretch([&](const Stretch& stretch) { found |= stretch.awaited; });
+  if (owes())
+    each_stretch([&](const Stretch& stretch) { found |= stretch.awaited && stretch.range.end > hole; });
   return found;
 }
 

@@ -48,7 +48,7 @@ void Log::on_frame(const Header& header, const can::Event& event) {
   const auto announcement = Announcement::read(context_.plan, header.owner, tip_, event.frame);
   const Nanos waiting_since = receipts_.waiting_since();
   if (announcement) {
-    if (announcement->mending) receipts_.on_mending();
+    receipts_.on_mending(header.owner, announcement->mending);
     receipts_.on_synced(header.owner, announcement->range);
   } else if (receipts_.any_ended()) {
     receipts_.on_last_words(header.owner, event.frame);

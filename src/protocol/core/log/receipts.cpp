@@ -176,6 +176,13 @@ bool Receipts::unfold(Receipt& run, const Page& page) {
   return false;
 }
 
+void Receipts::on_mending(Seat seat, bool mending) {
+  if (context_.now >= mending_until_) menders_ = 0;
+  menders_ = mending ? menders_ | seat_bit(seat) : menders_ & ~seat_bit(seat);
+  if (mending) mending_until_ = context_.now + context_.timing.sync_period * 9 / 8;
+  if (menders_ == 0) mending_until_ = kLongAgo;
+}
+
 void Receipts::on_synced(Seat seat, Range range) {
   frontier_.on_synced(seat, range);
   if (range.end <= era_base_) ended_frontier_.on_synced(seat, range);

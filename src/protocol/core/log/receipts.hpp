@@ -32,8 +32,8 @@ class Receipts {
   void on_passed(Position first, std::span<const Entry> entries);
   void on_outcomes(Seat server, const Page& page);
   void on_synced(Seat seat, Range range);
-  // Some entry is short of copies, and on its way to more.
-  void on_mending() { mending_until_ = context_.now + context_.timing.sync_period * 9 / 8; }
+  // Whether that computer has an entry that is short of copies, and on its way to more.
+  void on_mending(Seat seat, bool mending);
   // An announcement that is not about the present era.
   void on_last_words(Seat seat, const can::Frame& frame);
   void on_timer() { accept(); }
@@ -123,6 +123,7 @@ class Receipts {
   std::size_t launched_ = 0;
   Nanos waiting_since_{};
   Nanos mending_until_ = kLongAgo;
+  SeatSet menders_ = 0;
   Position era_base_ = 0;
   Inquest inquest_;
   bool delivering_ = false;
