@@ -4,12 +4,16 @@
 
 namespace kestrel::protocol::core {
 
-// The lowest debt makes way. A later inventory brings it back.
+// The buses begin at the two ends, so a debt in the middle makes way. A later inventory brings it back.
 void Census::Peer::add(Range range) {
+  if (range.first >= range.end) return;
+  if (count == kMostDebts) {
+    std::move(debts.begin() + kMostDebts / 2 + 1, debts.end(), debts.begin() + kMostDebts / 2);
+    --count;
+  }
   const auto place = static_cast<std::size_t>(
       std::ranges::count_if(owed(), [&](const Range& debt) { return debt.first > range.first; }));
-  if (range.first >= range.end || place == kMostDebts) return;
-  count = std::min(count + 1, kMostDebts);
+  ++count;
   std::move_backward(debts.begin() + place, debts.begin() + count - 1, debts.begin() + count);
   debts[place] = range;
 }

@@ -205,7 +205,9 @@ void Receipts::accept() {
            (!ended(receipt) || receipt.position < ended_frontier_.position());
   };
   const auto patience = [&](const Receipt& receipt) {
-    return std::max(longest - (ticks() - receipt.placed_at) * kTick, mending_until_ - context_.now);
+    const Nanos waited = (ticks() - receipt.placed_at) * kTick;
+    // Beyond a cut, a computer may never hear that its entry has been copied.
+    return std::clamp(mending_until_ - context_.now, longest - waited, 8 * longest - waited);
   };
   for (const Receipt& receipt : receipts_) {
     if (delivering_ && safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);
