@@ -67,8 +67,12 @@ Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int 
   if (pair % 4 == 3 && budget.absent > 0) {
     // Mostly they leave room for a computer to fail.
     const int most = budget.absent - (budget.absent > 1 && budget.faults.crashes > 0 && random.chance(0.7));
-    for_each_node(random.pick_nodes(vehicle.computers(), random.between(1, most)),
-                  [&](NodeId node) { add(vehicle::FaultKind::crash).node = node; });
+    for_each_node(random.pick_nodes(vehicle.computers(), random.between(1, most)), [&](NodeId node) {
+      vehicle::Fault& absence = add(vehicle::FaultKind::crash);
+      absence.node = node;
+      if (budget.nodes_return && random.chance(0.3))
+        absence.restart_after = random.between(kShortestHorizon, kLongestHorizon) * vehicle.bit_time();
+    });
   }
   return setting;
 }

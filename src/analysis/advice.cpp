@@ -17,6 +17,10 @@ using vehicle::Stream;
 using vehicle::Vehicle;
 
 constexpr int kLeastPercent = 5;
+constexpr int kFirstTickBits = 1000;
+// Planning is what takes time, so large vehicles get fewer drafts: this many streams in all.
+constexpr int kStreamsPlanned = 6000;
+constexpr int kLeastDrafts = 3;
 constexpr int kDeadlinesTried = 5;
 
 // A changed copy of the vehicle, and the words for what was changed.
@@ -63,17 +67,35 @@ Draft on_default_hardware(Draft draft) {
   return draft;
 }
 
+// On ticks, and after the round that installs the first view.
 Draft released_together(Draft draft) {
+  const Nanos offset = kFirstTickBits * draft.vehicle.bit_time();
   bool changed = false;
   for (Stream& stream : draft.vehicle.streams) {
     if (!is_urgent(draft.vehicle, stream)) continue;
     const Stream before = stream;
-    stream.offset = stream.jitter = 0ns;
+    stream.offset = offset;
+    stream.jitter = 0ns;
     stream.min_gap.reset();
     changed |= stream != before;
   }
-  if (changed)
-    draft.changes.emplace_back("give every urgent stream offset_ms = 0, and no jitter_ms or min_gap_ms");
+  if (changed) {
+    draft.changes.push_back(fmt::format(
+        "give every urgent stream offset_ms = {:g}, and no jitter_ms or min_gap_ms", millis(offset)));
+  }
+  return draft;
+}
+
+Draft begun_later(Draft draft) {
+  const Nanos delay = kFirstTickBits * draft.vehicle.bit_time();
+  const auto early = [&](const Stream& stream) {
+    return is_urgent(draft.vehicle, stream) && stream.offset.value_or(delay) < delay;
+  };
+  if (std::ranges::none_of(draft.vehicle.streams, early)) return draft;
+  for (Stream& stream : draft.vehicle.streams) {
+    if (stream.offset) *stream.offset += delay;
+  }
+  draft.changes.push_back(fmt::format("add {:g} to every offset_ms", millis(delay)));
   return draft;
 }
 
@@ -98,6 +120,18 @@ Draft slowed(Draft draft, int percent) {
   return draft;
 }
 
+Draft unhurried(Draft draft) {
+  constexpr int kBits = 2'000'000;
+  Vehicle& changed = draft.vehicle;
+  const Nanos least = kBits * changed.bit_time();
+  for (vehicle::MessageClass& each : changed.classes) each.deadline = std::max(each.deadline, least);
+  draft.changes.push_back(fmt::format("raise every deadline to {:g} ms", millis(least)));
+  if (const Nanos longest = vehicle::longest_removal(changed.bitrate);
+      std::exchange(changed.bound.removal, longest) != longest)
+    draft.changes.push_back(fmt::format("set removal_ms = {:g}", millis(longest)));
+  return draft;
+}
+
 // The protocol's timers follow a deadline, so its bound moves with it: hence a step to spare.
 Nanos enough_for(Nanos worst, Nanos deadline) {
   if (worst <= deadline) return deadline;
@@ -108,34 +142,46 @@ Nanos enough_for(Nanos worst, Nanos deadline) {
 
 class Adviser {
  public:
-  Adviser(Analyzer& analyzer, const Faults& faults) : analyzer_(analyzer), faults_(faults) {}
+  Adviser(Analyzer& analyzer, const Faults& faults)
+      : analyzer_(analyzer),
+        faults_(faults),
+        drafts_left_(std::max<int>(kLeastDrafts,
+                                   kStreamsPlanned / std::max<int>(analyzer.vehicle().streams.size(), 1))) {}
 
   std::vector<std::string> run() {
     const Draft as_it_is{analyzer_.vehicle()};
     const Analysis& analysis = analyzer_.under(faults_);
     const Draft start = analysis.obstacle ? with_guardians(as_it_is) : as_it_is;
     if (offer(start)) return lines_;
+    const Draft best = released_together(on_default_hardware(at_full_speed(start)));
+    const Draft easiest = unhurried(slowed(on_default_hardware(start), kLeastPercent));
+    const auto at_ease = analysis_of(easiest.vehicle);
+    with_removal_ =
+        at_ease && at_ease->removal.value_or(StreamBound{0ns, {}}).worst <= easiest.vehicle.bound.removal;
+    if (!with_removal_ && misses(start.vehicle, analysis).empty()) return {};
+
     const auto offer_if_changed = [&](const Draft& draft) {
       return draft.changes != start.changes && offer(draft);
     };
     offer_if_changed(at_full_speed(start));
     offer_if_changed(on_default_hardware(start));
-    offer_if_changed(released_together(start));
+    if (!offer_if_changed(begun_later(start))) offer_if_changed(released_together(start));
     if (const auto missed = misses(start.vehicle, analysis); !missed.empty())
       offer(staggered(start, start.vehicle.streams[missed[0]].class_index));
     offer_slower(start);
     offer_later(start);
     if (!lines_.empty()) return lines_;
 
-    const Draft best = released_together(on_default_hardware(at_full_speed(start)));
     if (best.changes != start.changes && (offer(best) || offer_slower(best))) return lines_;
     if (!offer_later(slowed(start, 50))) offer_later(slowed(best, 20));
+    if (lines_.empty() && at_ease && suffices(easiest.vehicle, *at_ease)) note(easiest);
     return lines_;
   }
 
  private:
-  [[nodiscard]] std::optional<Analysis> analysis_of(const Vehicle& vehicle) const {
+  [[nodiscard]] std::optional<Analysis> analysis_of(const Vehicle& vehicle) {
     if (vehicle == analyzer_.vehicle()) return analyzer_.under(faults_);
+    if (drafts_left_-- <= 0) return std::nullopt;
     try {
       return Analyzer(vehicle, analyzer_.protocol()).under(faults_);
     } catch (const vehicle::InputError&) {
@@ -143,12 +189,20 @@ class Adviser {
     }
   }
 
-  [[nodiscard]] bool proved(const Draft& draft) const {
-    const auto analysis = analysis_of(draft.vehicle);
-    return analysis && schedulable(draft.vehicle, *analysis);
+  [[nodiscard]] bool suffices(const Vehicle& vehicle, const Analysis& analysis) const {
+    return with_removal_ ? schedulable(vehicle, analysis) : misses(vehicle, analysis).empty();
   }
 
-  void note(const Draft& draft) { lines_.push_back(fmt::format("{}", fmt::join(draft.changes, ", and "))); }
+  [[nodiscard]] bool proved(const Draft& draft) {
+    const auto analysis = analysis_of(draft.vehicle);
+    return analysis && suffices(draft.vehicle, *analysis);
+  }
+
+  void note(const Draft& draft) {
+    lines_.push_back(fmt::format(
+        "{}{}", with_removal_ ? "" : "for the streams, as the removal needs fewer nodes or faults: ",
+        fmt::join(draft.changes, ", and ")));
+  }
 
   bool offer(const Draft& draft) {
     if (!proved(draft)) return false;
@@ -171,7 +225,7 @@ class Adviser {
     Vehicle& changed = draft.vehicle;
     for (int tried = 0;; ++tried) {
       const auto analysis = analysis_of(changed);
-      if (analysis && schedulable(changed, *analysis)) break;
+      if (analysis && suffices(changed, *analysis)) break;
       if (!analysis || tried == kDeadlinesTried || !relax(changed, *analysis)) return false;
     }
     for (std::size_t i = 0; i < changed.classes.size(); ++i) {
@@ -203,6 +257,8 @@ class Adviser {
 
   Analyzer& analyzer_;
   Faults faults_;
+  int drafts_left_;
+  bool with_removal_ = true;  // unless no change to the traffic proves that
   std::vector<std::string> lines_;
 };
 

@@ -5,7 +5,8 @@
 
 namespace kestrel::analysis {
 
-// Changes to the vehicle, each of which proves every stream and the removal under those faults.
+// Changes to the vehicle, each of which proves every stream and the removal under those faults. Where
+// none proves the removal, they say so and prove the streams.
 std::vector<std::string> remedies(Analyzer& analyzer, const Faults& faults);
 
 // The largest part of those faults that the vehicle is proved for as it is: most crashes first, then most

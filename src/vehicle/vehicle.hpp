@@ -30,6 +30,7 @@ using List = std::vector<Item>;
 
 inline constexpr int kMinBitrate = 125'000;
 inline constexpr int kMaxBitrate = 1'000'000;
+inline constexpr Nanos kLeastReaction = std::chrono::microseconds(1);
 inline constexpr Nanos kDefaultRemoval = std::chrono::milliseconds(20);
 inline constexpr int kLongestRemovalBits = 20'000;
 

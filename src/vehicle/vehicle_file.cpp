@@ -53,7 +53,7 @@ Hardware read_hardware(const TomlTable& table) {
                     "rx_queue", "clock_ppm", "disk_sync_ms", "guardian", "disk_retention_s",
                     "reaction_spread_us"});
   Hardware hardware;
-  hardware.reaction = table.time("reaction_us", 1us, 1us).value_or(hardware.reaction);
+  hardware.reaction = table.time("reaction_us", 1us, kLeastReaction).value_or(hardware.reaction);
   hardware.reaction_spread = table.time("reaction_spread_us", 1us).value_or(0ns);
   if (hardware.reaction - hardware.reaction_spread < 1us)
     table.fail("reaction_spread_us", "reaction_spread_us must be at least 1 less than reaction_us");
