@@ -40,6 +40,8 @@ def generate(seed: int, options: argparse.Namespace) -> str:
         if (asked := getattr(options, key, None)) is not None:
             value = asked if options.declare else max(asked, declared)
             text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text, count=1)
+    for name, deadline in tomllib.loads(text)["classes"].items():
+        text = re.sub(rf"(?m)^{name} = .*", f"{name} = {deadline * options.stretch}", text, count=1)
     return text
 
 
@@ -86,6 +88,7 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=1, help="the first vehicle's seed")
     parser.add_argument("--shape", default="random")
     parser.add_argument("--load", type=float, help="in place of the shape's own")
+    parser.add_argument("--stretch", type=float, default=1, help="multiplies every deadline")
     parser.add_argument("--only", nargs="*", help="attack these classes, or removal")
     parser.add_argument("--proved-only", action="store_true", help="attack only vehicles that are proved")
     parser.add_argument("--omissions", type=int, help="as for kestrel analyze")

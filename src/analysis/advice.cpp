@@ -19,8 +19,7 @@ using vehicle::Vehicle;
 constexpr int kLeastPercent = 5;
 constexpr int kFirstTickBits = 1000;
 // Planning is what takes time, so large vehicles get fewer drafts: this many streams in all.
-constexpr int kStreamsPlanned = 6000;
-constexpr int kLeastDrafts = 3;
+constexpr int kStreamsPlanned = 2 * kMaxStreams;
 constexpr int kDeadlinesTried = 5;
 
 // A changed copy of the vehicle, and the words for what was changed.
@@ -145,8 +144,7 @@ class Adviser {
   Adviser(Analyzer& analyzer, const Faults& faults)
       : analyzer_(analyzer),
         faults_(faults),
-        drafts_left_(std::max<int>(kLeastDrafts,
-                                   kStreamsPlanned / std::max<int>(analyzer.vehicle().streams.size(), 1))) {}
+        drafts_left_(kStreamsPlanned / std::max<int>(analyzer.vehicle().streams.size(), 1)) {}
 
   std::vector<std::string> run() {
     const Draft as_it_is{analyzer_.vehicle()};

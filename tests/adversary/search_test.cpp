@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "adversary/moves.hpp"
+#include "adversary/opening.hpp"
 #include "analysis/analysis.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -90,6 +94,34 @@ TEST(Budget, CountsOmissionsOnTheGoodBusInEachWindowButNoBabbler) {
   EXPECT_TRUE(covers({.at = 11ms, .kind = omission, .buses = bus_bit(1)}));
   EXPECT_FALSE(covers({.at = 10ms, .kind = omission, .buses = bus_bit(1)}));
   EXPECT_TRUE(covers({.at = 2ms, .kind = babble, .node = 0, .buses = kBothBuses}));
+}
+
+TEST(Adversary, TriesEveryFaultOfTheCrashesModelAndNoOther) {
+  using enum vehicle::FaultKind;
+  const auto vehicle = load("six-nodes", 1, 1);
+  const Budget budget{.faults = {1, 1, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
+  const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
+  vehicle::Random random(1, 0);
+  const Trial calm = run_trial({vehicle, {.duration = 20ms, .faults = {}}}, *deployment, {0}, budget);
+  std::set<std::string> seen;
+  for (int draw = 0; draw < 2000; ++draw) {
+    const vehicle::Scenario scenario = mutate(vehicle, budget, calm, random);
+    seen.emplace(vehicle::kPayloadNames.at(static_cast<std::size_t>(scenario.payload)));
+    for (const vehicle::Fault& fault : scenario.faults) {
+      seen.emplace(name_of(fault.kind));
+      if (fault.restart_after) seen.emplace("restart");
+      if (fault.mid_frame) seen.emplace("mid-frame");
+      if (fault.kind == bus_down) seen.emplace(vehicle::kStuckNames.at(static_cast<std::size_t>(fault.stuck)));
+      EXPECT_FALSE(fault.length);
+    }
+  }
+  for (int climb = 0; climb < 8; ++climb) {
+    const Setting setting = draw_setting(vehicle, budget, climb, random);
+    if (setting.early) seen.emplace("first ticks");
+    if (!setting.at_power_on.empty()) seen.emplace("absent");
+  }
+  EXPECT_EQ(seen, (std::set<std::string>{"absent", "bus_down", "crash", "dominant", "first ticks", "flip", "last_bit",
+                                         "mid-frame", "random", "recessive", "restart", "stuffed", "zeros"}));
 }
 
 TEST(Budget, CountsOmissionsOnBothBusesTogetherWhereNodesOnlyCrash) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <utility>
 
 #include "analysis/advice.hpp"
 #include "analysis/error_rate.hpp"
@@ -152,6 +153,97 @@ TEST(Kestrel, SchedulableNeedsTheRemovalAndTheGuardian) {
   const Analysis unguarded = analyze(vehicle, "kestrel");
   EXPECT_THAT(unguarded.obstacle, testing::Optional(testing::HasSubstr("guardian")));
   EXPECT_FALSE(schedulable(vehicle, unguarded));
+}
+
+Narrowing crashes(int omissions, int failed) { return {false, omissions, failed, FaultModel::crashes}; }
+
+// Thirty nodes, and one stream of that deadline.
+vehicle::Vehicle quiet_vehicle(int computers, Nanos deadline, Nanos offset) {
+  vehicle::Vehicle vehicle;
+  vehicle.bound = {.omissions = 1, .crashes = computers / 2};
+  vehicle.classes = {{"only", deadline}};
+  for (int node = 0; node < 30; ++node)
+    vehicle.nodes.push_back({.name = std::to_string(node), .role = node < computers ? "computer" : "", .program = {}});
+  vehicle.streams.push_back({.name = "s", .sender = 29, .bytes = 8, .period = 2500us, .offset = offset, .min_gap = {}});
+  return vehicle;
+}
+
+TEST(Kestrel, FewerFaultsNeverRaiseABound) {
+  const auto vehicle = load("six-nodes", 2, 1);
+  const auto no_higher = [&](const Narrowing& fewer, const Narrowing& more) {
+    const Analysis low = bounds(vehicle, fewer);
+    const Analysis high = bounds(vehicle, more);
+    EXPECT_LE(low.removal->worst, high.removal->worst);
+    for (std::size_t id = 0; id < low.streams.size(); ++id) EXPECT_LE(low.streams[id].worst, high.streams[id].worst);
+  };
+  for (int k = 0; k <= 1; ++k) {
+    for (int f = 0; f <= 1; ++f) {
+      no_higher(crashes(k, f), crashes(k + 1, f));
+      no_higher(crashes(k, f), crashes(k, 1));
+      no_higher(crashes(k, f), {false, k, f, FaultModel::all});
+      no_higher({false, k, f, FaultModel::crashes, true}, crashes(k, f));
+    }
+  }
+}
+
+// Hold-back lasts a number of rounds, so it is shorter with faster software.
+TEST(Kestrel, FasterSoftwareNeverRaisesAnUrgentBound) {
+  auto vehicle = load("six-nodes", 2, 1);
+  int bounded = 0;
+  for (const int bytes : {0, 4, 8}) {
+    for (vehicle::Stream& stream : vehicle.streams) stream.bytes = stream.class_index == 0 ? bytes : stream.bytes;
+    for (const Narrowing& faults : {crashes(1, 0), crashes(2, 0), {false, 2, 0, FaultModel::all, true}}) {
+      Nanos faster{0};
+      for (const Nanos reaction : {1us, 2us, 3us, 5us, 10us, 20us, 40us}) {
+        vehicle.hardware.reaction = reaction;
+        const Nanos bound = attitude_bound(vehicle, faults);
+        EXPECT_LE(std::exchange(faster, bound), bound) << reaction.count();
+        bounded += bound != kNever ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(bounded, 20);
+}
+
+TEST(Kestrel, AComputerOutsideTheViewCanCostADeadLeaderAnotherBallot) {
+  auto vehicle = quiet_vehicle(5, 4ms, 1ms);
+  const Nanos with_absent = attitude_bound(vehicle, crashes(0, 1));
+  vehicle.bound.crashes = 1;
+  EXPECT_GT(with_absent - attitude_bound(vehicle, crashes(0, 1)), 200us);
+  EXPECT_LT(with_absent, kNever);
+}
+
+TEST(Kestrel, ACrashAndAnOmissionLeaveTheFirstTickOfABareMajorityWithoutABound) {
+  const Analysis at_once = bounds(quiet_vehicle(5, 4ms, 0ms), {false, 1, 1, FaultModel::crashes, true});
+  EXPECT_EQ(at_once.streams[0].worst, kNever);
+  EXPECT_THAT(std::string(at_once.streams[0].why_none), testing::HasSubstr("bare majority"));
+  EXPECT_LT(attitude_bound(quiet_vehicle(5, 4ms, 1ms), {false, 1, 1, FaultModel::crashes, true}), 4ms);
+}
+
+TEST(Kestrel, StreamsThatShareAWaitEachGetAtLeastTheirOwn) {
+  auto few = quiet_vehicle(3, 200ms, 0ms);
+  few.streams[0].period = 1s;
+  few.streams.resize(100, few.streams[0]);
+  auto many = few;
+  many.streams.resize(600, few.streams[0]);
+  const auto queueing = [](const StreamBound& bound) {
+    return std::ranges::find(bound.terms, "more urgent frames, rounds and life-signs", &Term::cause)->time;
+  };
+  const Analysis alone = bounds(few, crashes(1, 0));
+  const Analysis shared = bounds(many, crashes(1, 0));
+  for (std::size_t id = 0; id < few.streams.size(); ++id)
+    EXPECT_GE(queueing(shared.streams[id]), queueing(alone.streams[id])) << id;
+  EXPECT_GE(worst_of_class(many, shared, 0), 600 * 111us);
+}
+
+TEST(Advice, TheLargestProofIsProvedAndOneMoreOmissionIsNot) {
+  Analyzer analyzer(load("six-nodes", 2, 0), "kestrel");
+  std::optional<Faults> proof = largest_proof(analyzer, faults_of(analyzer.vehicle()));
+  ASSERT_TRUE(proof);
+  Faults faults = proof.value_or(Faults{});
+  EXPECT_TRUE(analyzer.proves(faults));
+  ++faults.omissions;
+  EXPECT_FALSE(analyzer.proves(faults));
 }
 
 // One error a second, so a window holds 0.01 of them.

@@ -155,3 +155,17 @@ def test_the_error_rate_of_a_proof_counts_both_buses_together(kestrel, root):
     assert (
         excesses("--faults", "crashes", "--omissions", 0, "--crashes", 0)["one_bus"] > 50 * rates["one_bus"]
     )
+
+
+def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(kestrel, root, tmp_path):
+    vehicle = six_nodes_with(root, tmp_path, '[proof]\nomissions = 1\ncrashes = 1\nfaults = "crashes"\n')
+    advice = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=1).stdout)["advice"]
+    line = next(line for line in advice if line.startswith("raise"))
+    text = vehicle.read_text()
+    for name, deadline in re.findall(r"raise the (\w+) deadline to (\S+) ms", line):
+        text = re.sub(rf"(?m)^{name} = .*", f"{name} = {deadline}", text)
+    vehicle.write_text(text)
+    assert "Schedulable" in kestrel("analyze", vehicle, "--proof").stdout
+    for target in (["--class", "attitude"], ["--removal"]):
+        found = kestrel("adversary", vehicle, "--proof", *target, "--climbs", 8, "--steps", 15, "--jobs", 2)
+        assert float(found.stdout.split()[2]) > 0
