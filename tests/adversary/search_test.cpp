@@ -111,7 +111,8 @@ TEST(Adversary, TriesEveryFaultOfTheCrashesModelAndNoOther) {
       seen.emplace(name_of(fault.kind));
       if (fault.restart_after) seen.emplace("restart");
       if (fault.mid_frame) seen.emplace("mid-frame");
-      if (fault.kind == bus_down) seen.emplace(vehicle::kStuckNames.at(static_cast<std::size_t>(fault.stuck)));
+      if (fault.kind == bus_down)
+        seen.emplace(vehicle::kStuckNames.at(static_cast<std::size_t>(fault.stuck)));
       EXPECT_FALSE(fault.length);
     }
   }
@@ -120,8 +121,9 @@ TEST(Adversary, TriesEveryFaultOfTheCrashesModelAndNoOther) {
     if (setting.early) seen.emplace("first ticks");
     if (!setting.at_power_on.empty()) seen.emplace("absent");
   }
-  EXPECT_EQ(seen, (std::set<std::string>{"absent", "bus_down", "crash", "dominant", "first ticks", "flip", "last_bit",
-                                         "mid-frame", "random", "recessive", "restart", "stuffed", "zeros"}));
+  EXPECT_EQ(seen, (std::set<std::string>{"absent", "bus_down", "crash", "dominant", "first ticks", "flip",
+                                         "last_bit", "mid-frame", "random", "recessive", "restart", "stuffed",
+                                         "zeros"}));
 }
 
 TEST(Budget, CountsOmissionsOnBothBusesTogetherWhereNodesOnlyCrash) {

@@ -157,14 +157,18 @@ TEST(Kestrel, SchedulableNeedsTheRemovalAndTheGuardian) {
 
 Narrowing crashes(int omissions, int failed) { return {false, omissions, failed, FaultModel::crashes}; }
 
-// Thirty nodes, and one stream of that deadline.
+// Thirty nodes, and two streams of that deadline.
 vehicle::Vehicle quiet_vehicle(int computers, Nanos deadline, Nanos offset) {
   vehicle::Vehicle vehicle;
   vehicle.bound = {.omissions = 1, .crashes = computers / 2};
   vehicle.classes = {{"only", deadline}};
   for (int node = 0; node < 30; ++node)
-    vehicle.nodes.push_back({.name = std::to_string(node), .role = node < computers ? "computer" : "", .program = {}});
-  vehicle.streams.push_back({.name = "s", .sender = 29, .bytes = 8, .period = 2500us, .offset = offset, .min_gap = {}});
+    vehicle.nodes.push_back(
+        {.name = std::to_string(node), .role = node < computers ? "computer" : "", .program = {}});
+  for (const NodeId sender : {28, 29}) {
+    vehicle.streams.push_back(
+        {.name = "s", .sender = sender, .bytes = 8, .period = 2500us, .offset = offset, .min_gap = {}});
+  }
   return vehicle;
 }
 
@@ -174,7 +178,8 @@ TEST(Kestrel, FewerFaultsNeverRaiseABound) {
     const Analysis low = bounds(vehicle, fewer);
     const Analysis high = bounds(vehicle, more);
     EXPECT_LE(low.removal->worst, high.removal->worst);
-    for (std::size_t id = 0; id < low.streams.size(); ++id) EXPECT_LE(low.streams[id].worst, high.streams[id].worst);
+    for (std::size_t id = 0; id < low.streams.size(); ++id)
+      EXPECT_LE(low.streams[id].worst, high.streams[id].worst);
   };
   for (int k = 0; k <= 1; ++k) {
     for (int f = 0; f <= 1; ++f) {
@@ -191,7 +196,8 @@ TEST(Kestrel, FasterSoftwareNeverRaisesAnUrgentBound) {
   auto vehicle = load("six-nodes", 2, 1);
   int bounded = 0;
   for (const int bytes : {0, 4, 8}) {
-    for (vehicle::Stream& stream : vehicle.streams) stream.bytes = stream.class_index == 0 ? bytes : stream.bytes;
+    for (vehicle::Stream& stream : vehicle.streams)
+      stream.bytes = stream.class_index == 0 ? bytes : stream.bytes;
     for (const Narrowing& faults : {crashes(1, 0), crashes(2, 0), {false, 2, 0, FaultModel::all, true}}) {
       Nanos faster{0};
       for (const Nanos reaction : {1us, 2us, 3us, 5us, 10us, 20us, 40us}) {
@@ -214,15 +220,15 @@ TEST(Kestrel, AComputerOutsideTheViewCanCostADeadLeaderAnotherBallot) {
 }
 
 TEST(Kestrel, ACrashAndAnOmissionLeaveTheFirstTickOfABareMajorityWithoutABound) {
-  const Analysis at_once = bounds(quiet_vehicle(5, 4ms, 0ms), {false, 1, 1, FaultModel::crashes, true});
+  const Analysis at_once = bounds(quiet_vehicle(3, 4ms, 0ms), {false, 1, 1, FaultModel::crashes, true});
   EXPECT_EQ(at_once.streams[0].worst, kNever);
   EXPECT_THAT(std::string(at_once.streams[0].why_none), testing::HasSubstr("bare majority"));
-  EXPECT_LT(attitude_bound(quiet_vehicle(5, 4ms, 1ms), {false, 1, 1, FaultModel::crashes, true}), 4ms);
+  EXPECT_LT(attitude_bound(quiet_vehicle(3, 4ms, 1ms), {false, 1, 1, FaultModel::crashes, true}), 4ms);
 }
 
 TEST(Kestrel, StreamsThatShareAWaitEachGetAtLeastTheirOwn) {
   auto few = quiet_vehicle(3, 200ms, 0ms);
-  few.streams[0].period = 1s;
+  few.streams[0].period = few.streams[1].period = 1s;
   few.streams.resize(100, few.streams[0]);
   auto many = few;
   many.streams.resize(600, few.streams[0]);

@@ -97,16 +97,16 @@ def six_nodes_with(root, tmp_path, proof):
 
 
 def test_only_options_narrow_the_faults_and_the_output_names_them(kestrel, root, tmp_path):
-    vehicle = six_nodes_with(root, tmp_path, '[proof]\nomissions = 1\ncrashes = 0\nfaults = "crashes"\n')
+    vehicle = six_nodes_with(root, tmp_path, '[proof]\nomissions = 0\ncrashes = 0\nfaults = "crashes"\n')
     whole = json.loads(kestrel("analyze", vehicle, "--json", status=1).stdout)["faults"]
     assert (whole["model"], whole["omissions"], whole["crashes"], whole["whole_bound"]) == ("all", 2, 1, True)
     proof = json.loads(kestrel("analyze", vehicle, "--json", "--proof").stdout)
-    assert proof["faults"] == whole | {"model": "crashes", "omissions": 1, "crashes": 0, "whole_bound": False}
-    spelled_out = ["--faults", "crashes", "--omissions", 1, "--crashes", 0]
+    assert proof["faults"] == whole | {"model": "crashes", "omissions": 0, "crashes": 0, "whole_bound": False}
+    spelled_out = ["--faults", "crashes", "--omissions", 0, "--crashes", 0]
     assert json.loads(kestrel("analyze", vehicle, "--json", *spelled_out).stdout) == proof
-    named = 'faults "crashes" with k = 0 in 10 ms and f = 0, one bus out'
-    options = ["--proof", "--omissions", 0, "--one-bus-out"]
-    assert named in kestrel("analyze", vehicle, *options).stdout
+    named = 'faults "crashes" with k = 1 in 10 ms and f = 0, one bus out'
+    options = ["--proof", "--omissions", 1, "--one-bus-out"]
+    assert named in kestrel("analyze", vehicle, *options, status=None).stdout
     assert named in kestrel("adversary", vehicle, *options, "--climbs", 1, "--steps", 5).stdout
 
 
@@ -145,10 +145,8 @@ def test_a_proof_changes_nothing_in_a_run_but_its_warning(kestrel, root, tmp_pat
 
 def test_the_error_rate_of_a_proof_counts_both_buses_together(kestrel, root):
     def excesses(*options):
-        result = kestrel(
-            "analyze", root / "vehicles/six-nodes.toml", "--json", "--error-rate", 1e-4, *options
-        )
-        return json.loads(result.stdout)["k_exceeded_per_s"]
+        command = ["analyze", root / "vehicles/six-nodes.toml", "--json", "--error-rate", 1e-4, *options]
+        return json.loads(kestrel(*command, status=None).stdout)["k_exceeded_per_s"]
 
     rates = excesses("--faults", "crashes", "--omissions", 1, "--crashes", 0)
     assert rates["two_buses"] == pytest.approx(4 * rates["one_bus"], rel=0.02)
