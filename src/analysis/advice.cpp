@@ -17,7 +17,6 @@ using vehicle::Stream;
 using vehicle::Vehicle;
 
 constexpr int kLeastPercent = 5;
-constexpr int kFirstTickBits = 1000;
 // Planning is what takes time, so large vehicles get fewer drafts: this many streams in all.
 constexpr int kStreamsPlanned = 2 * kMaxStreams;
 constexpr int kDeadlinesTried = 5;
@@ -66,35 +65,17 @@ Draft on_default_hardware(Draft draft) {
   return draft;
 }
 
-// On ticks, and after the round that installs the first view.
 Draft released_together(Draft draft) {
-  const Nanos offset = kFirstTickBits * draft.vehicle.bit_time();
   bool changed = false;
   for (Stream& stream : draft.vehicle.streams) {
     if (!is_urgent(draft.vehicle, stream)) continue;
     const Stream before = stream;
-    stream.offset = offset;
-    stream.jitter = 0ns;
+    stream.offset = stream.jitter = 0ns;
     stream.min_gap.reset();
     changed |= stream != before;
   }
-  if (changed) {
-    draft.changes.push_back(fmt::format(
-        "give every urgent stream offset_ms = {:g}, and no jitter_ms or min_gap_ms", millis(offset)));
-  }
-  return draft;
-}
-
-Draft begun_later(Draft draft) {
-  const Nanos delay = kFirstTickBits * draft.vehicle.bit_time();
-  const auto early = [&](const Stream& stream) {
-    return is_urgent(draft.vehicle, stream) && stream.offset.value_or(delay) < delay;
-  };
-  if (std::ranges::none_of(draft.vehicle.streams, early)) return draft;
-  for (Stream& stream : draft.vehicle.streams) {
-    if (stream.offset) *stream.offset += delay;
-  }
-  draft.changes.push_back(fmt::format("add {:g} to every offset_ms", millis(delay)));
+  if (changed)
+    draft.changes.emplace_back("give every urgent stream offset_ms = 0, and no jitter_ms or min_gap_ms");
   return draft;
 }
 
@@ -163,7 +144,7 @@ class Adviser {
     };
     offer_if_changed(at_full_speed(start));
     offer_if_changed(on_default_hardware(start));
-    if (!offer_if_changed(begun_later(start))) offer_if_changed(released_together(start));
+    offer_if_changed(released_together(start));
     if (const auto missed = misses(start.vehicle, analysis); !missed.empty())
       offer(staggered(start, start.vehicle.streams[missed[0]].class_index));
     offer_slower(start);

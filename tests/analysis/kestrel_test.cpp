@@ -219,11 +219,16 @@ TEST(Kestrel, AComputerOutsideTheViewCanCostADeadLeaderAnotherBallot) {
   EXPECT_LT(with_absent, kNever);
 }
 
-TEST(Kestrel, ACrashAndAnOmissionLeaveTheFirstTickOfABareMajorityWithoutABound) {
-  const Analysis at_once = bounds(quiet_vehicle(3, 4ms, 0ms), {false, 1, 1, FaultModel::crashes, true});
-  EXPECT_EQ(at_once.streams[0].worst, kNever);
-  EXPECT_THAT(std::string(at_once.streams[0].why_none), testing::HasSubstr("bare majority"));
-  EXPECT_LT(attitude_bound(quiet_vehicle(3, 4ms, 1ms), {false, 1, 1, FaultModel::crashes, true}), 4ms);
+// Searches have found 4.2 ms on the first tick, and 3.5 ms later on.
+TEST(Kestrel, ACrashAndAnOmissionLeaveAnUrgentClassWithoutABoundAndItSaysWhy) {
+  for (const auto& [offset, cause] : {std::pair(0ms, "bare majority"), {1ms, "request to join"}}) {
+    const auto vehicle = quiet_vehicle(3, 4ms, offset);
+    const StreamBound bound = bounds(vehicle, {false, 1, 1, FaultModel::crashes, true}).streams[0];
+    EXPECT_EQ(bound.worst, kNever);
+    EXPECT_THAT(std::string(bound.why_none), testing::HasSubstr(cause));
+    EXPECT_LT(attitude_bound(vehicle, crashes(1, 0)), 2ms);
+    EXPECT_LT(attitude_bound(vehicle, crashes(0, 1)), 2ms);
+  }
 }
 
 TEST(Kestrel, StreamsThatShareAWaitEachGetAtLeastTheirOwn) {
