@@ -20,8 +20,7 @@ void Arrears::on_proposal() {
 }
 
 void Arrears::on_round() {
-  const auto quiet = [&](BusId bus) { return has_bus(lines_.alive(), bus) && !lines_.past_bound(bus); };
-  if (!quiet(0) && !quiet(1)) drowned_ = context_.now;
+  if (lines_.drowned()) drowned_ = context_.now;
   on_proposal();
   if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;
   const RoundId latest{learner_.tip().id.era, learner_.tip().id.round + learner_.lag()};
