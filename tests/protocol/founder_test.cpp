@@ -12,6 +12,8 @@ struct HelloPlan : LogPlan {
   HelloPlan() : LogPlan(3, 0) {
     timing.hello = timing.retry;
     timing.round_period = 2500us;
+    streams.resize(member(nodes), {.admit_period = 15ms});
+    channels = streams;
     first_id[static_cast<std::size_t>(Kind::hello)] = static_cast<std::uint16_t>(uses.size());
     for (const NodeId seat : computers) uses.push_back({Kind::hello, seat, 0, true});
     id_runs = deploy::IdRuns(uses);
@@ -64,7 +66,8 @@ struct StalledVoter : testing::Test {
   LogNode node{plan, 0, medium};
   Voter voter{3, 0};
   Eras eras{3, 0, voter};
-  Founder founder{node.context, node.tip, voter, eras, *node.keeper, node.lines, node.transmitter};
+  Presence presence{node.context, node.tip, node.arena};
+  Founder founder{node.context, node.tip, voter, eras, *node.keeper, node.lines, presence, node.transmitter};
 };
 
 // Seat 2 may take until its next timer to answer, and a round's frames outrank its hello.
@@ -114,6 +117,17 @@ TEST_F(StalledVoter, ListensForAWholeHelloPeriodAfterTheMissingVotersLastPromise
   EXPECT_FALSE(resigns_by(kAsked + plan.timing.hello));
   hear(1, false, kAsked + plan.timing.hello);
   EXPECT_TRUE(resigns_by(kAsked + 2 * plan.timing.hello));
+}
+
+TEST_F(StalledVoter, WaitsForAMemberThatStillShowsLife) {
+  node.tip.view = all_nodes(plan);
+  for (Nanos at = kAsked; at < kAsked + plan.timing.exclusion; at += plan.timing.hello) {
+    presence.on_frame(plan.computers[2], {.at = at});
+    hear(1, false, at);
+    ASSERT_FALSE(resigns_by(at));
+  }
+  hear(1, false, kAsked + 2 * plan.timing.exclusion);
+  EXPECT_TRUE(resigns_by(kAsked + 2 * plan.timing.exclusion));
 }
 
 TEST_F(StalledVoter, ListensForAWholeHelloPeriodAfterItsOwnStart) {

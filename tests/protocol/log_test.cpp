@@ -478,7 +478,8 @@ TEST(Era, BeginsAboveALongOneThatOutgrewItsOwnPositions) {
     LogNode& node = bench[0];
     Voter voter(3, 0);
     Eras eras(3, 0, voter);
-    Founder(node.context, node.tip, voter, eras, *node.keeper, node.lines, node.transmitter)
+    const Presence presence(node.context, node.tip, node.arena);
+    Founder(node.context, node.tip, voter, eras, *node.keeper, node.lines, presence, node.transmitter)
         .spend_up_to(reached);
   }
   EXPECT_EQ(next_era_begins(bench, 0), era_base(5));

@@ -7,19 +7,21 @@
 
 #include "protocol/core/codec/group_frames.hpp"
 #include "protocol/core/log/keeper.hpp"
+#include "protocol/core/services/presence.hpp"
 
 namespace kestrel::protocol::core {
 
 class Founder {
  public:
   Founder(Context& context, const Tip& tip, Voter& voter, Eras& eras, Keeper& keeper, const Lines& lines,
-          Transmitter& transmitter)
+          const Presence& presence, Transmitter& transmitter)
       : context_(context),
         tip_(tip),
         voter_(voter),
         eras_(eras),
         keeper_(keeper),
         lines_(lines),
+        presence_(presence),
         transmitter_(transmitter) {}
 
   void start();
@@ -62,6 +64,7 @@ class Founder {
   Eras& eras_;
   Keeper& keeper_;
   const Lines& lines_;
+  const Presence& presence_;
   Transmitter& transmitter_;
   std::array<Heard, kMaxSeats> heard_{};
   Nanos started_{};
