@@ -127,7 +127,8 @@ bool Founder::are_gone(SeatSet seats) const {
       overdue = std::max(overdue, since + context_.plan.life_sign(node) + timing.overdue);
     }
   }
-  if (context_.now < std::min(overdue, last_news_ + 2 * timing.exclusion)) return false;
+  if ((context_.now < overdue || lines_.drowned()) && context_.now < last_news_ + 2 * timing.exclusion)
+    return false;
   return heard_[context_.seat].at > working_until_ &&
          context_.now >= std::max(answered_by, silent_since + timing.hello * 3 / 2);
 }
