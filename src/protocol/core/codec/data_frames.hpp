@@ -55,6 +55,10 @@ constexpr std::uint32_t long_fields(const IdUse& use, const can::Frame& frame) {
   return std::uint32_t{use.index} << can::kExtensionBits | low_bits(frame.id, can::kExtensionBits);
 }
 
+// A turn is twice a cell's place in its class, plus the lap. Two flips can change a few prefixes of a frame
+// whatever follows them, so the salt reaches the lap too. It is its own inverse.
+constexpr std::uint32_t salted_turn(std::uint32_t turn, std::uint32_t salt) { return turn ^ (salt & 1U); }
+
 // A stamp in a frame that ended at `latest`, in vehicle time, as a date.
 Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellNo cell, Nanos latest);
 
@@ -63,7 +67,7 @@ inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, c
   if (!use.extended) return Message{use.index, false, frame.remote ? 1 : word_of(frame.data)};
   const ClassPlan& of_class = plan.classes[use.owner];
   const std::uint32_t fields = long_fields(use, frame);
-  const std::uint32_t turn = fields >> (of_class.stamp_bits + kSaltBits);
+  const std::uint32_t turn = salted_turn(fields >> (of_class.stamp_bits + kSaltBits), fields);
   if (turn / 2 >= of_class.cells) return std::nullopt;
 
   return Message{
