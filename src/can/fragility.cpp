@@ -249,6 +249,9 @@ class Search {
 
 bool fragile(const Frame& frame) { return !sturdy(frame, kMaxFrameBits); }
 
-bool sturdy(const Frame& frame, int most_stuff_bits) { return !Search(frame).run(most_stuff_bits); }
+// Inlined, its tables would stay on the call stack under all else that its caller does.
+[[gnu::noinline]] bool sturdy(const Frame& frame, int most_stuff_bits) {
+  return !Search(frame).run(most_stuff_bits);
+}
 
 }  // namespace kestrel::can

@@ -4,6 +4,7 @@
 // flip needs only to look up the second that would cancel it. journal/crc-escapes.md has the algebra.
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "can/bits.hpp"
 #include "can/fragility.hpp"
@@ -54,7 +55,7 @@ class Search {
     int count = 0;
     for (int at = 0; at <= size_; ++at) {
       const bool level = at < tail ? sent.levels[at] : !(acknowledged && at == tail + 1);
-      wire_[at] = {run, static_cast<std::uint8_t>(count), level};
+      wire_[at] = Bit(run, count, level);
       if (at < size_ && (at >= tail || !run.stuff_bit_due())) {
         sums_[count + 1] = sums_[count] ^ (level ? kWeight[count] : 0);
         ++count;
@@ -73,26 +74,34 @@ class Search {
   }
 
  private:
+  // Both are small, since a sensor's call stack holds the search.
   struct Bit {
-    BitRun run;              // before it
-    std::uint8_t count = 0;  // of content bits before it
-    bool level = true;
+    Bit() = default;
+    Bit(BitRun before, int content_bits, bool sent)
+        : count(content_bits & 0xFF),
+          run_length(before.length & 0x3FU),
+          run_level(before.level),
+          level(sent) {}
+    [[nodiscard]] BitRun run() const { return {run_level, run_length}; }
+
+    std::uint8_t count;  // of content bits before it
+    std::uint8_t run_length : 6;
+    bool run_level : 1;
+    bool level : 1;
   };
-  // What a second flip does to a receiver that is in step.
+  // A second flip, filed under the residue that it leaves in a receiver that was in step.
   struct Edit {
-    Residue residue;
-    std::int8_t shift;
-    std::uint8_t flip;
-    std::uint8_t next;  // in its bucket
+    std::uint8_t flip;  // 0 in an empty place
+    std::uint8_t residue_high;
   };
 
-  [[nodiscard]] Reader reader_at(int at) const { return {at, wire_[at].run, 0, sums_[wire_[at].count]}; }
+  [[nodiscard]] Reader reader_at(int at) const { return {at, wire_[at].run(), 0, sums_[wire_[at].count]}; }
   [[nodiscard]] Residue residue(const Reader& reader) const {
     return reader.sum ^ sums_[wire_[reader.at].count];
   }
   [[nodiscard]] bool started(const Reader& reader) const { return wire_[reader.at].count + reader.shift > 0; }
   [[nodiscard]] bool in_step(const Reader& reader) const {
-    const BitRun& run = wire_[reader.at].run;
+    const BitRun run = wire_[reader.at].run();
     return started(reader) && reader.run.level == run.level && reader.run.length == run.length;
   }
 
@@ -113,18 +122,26 @@ class Search {
     return true;
   }
 
-  // The frame may end before the receiver is back in step, so every stage counts. Returns false if full.
-  bool file(int flip) {
+  // The frame may end before the receiver is back in step, so every stage counts. Stops when `visit` is true.
+  bool any_stage(int flip, auto visit) const {
     Reader reader = reader_at(flip);
-    Edit last{};
+    std::pair<Residue, int> last{};
     for (bool flipped = true; (flipped || !in_step(reader)) && read(reader, flipped); flipped = false) {
-      if (residue(reader) == last.residue && reader.shift == last.shift) continue;
-      if (filed_ + 1U == edits_.size()) return false;
-      std::uint8_t& head = heads_[residue(reader) % heads_.size()];
-      last = {residue(reader), static_cast<std::int8_t>(reader.shift), static_cast<std::uint8_t>(flip), head};
-      edits_[head = ++filed_] = last;
+      const std::pair stage(residue(reader), reader.shift);
+      if (std::exchange(last, stage) != stage && visit(stage.first, stage.second)) return true;
     }
-    return true;
+    return false;
+  }
+
+  // Returns false if full.
+  bool file(int flip) {
+    return !any_stage(flip, [&](Residue left, int /*shift*/) {
+      if (++filed_ == edits_.size()) return true;
+      auto place = static_cast<std::uint8_t>(left);
+      while (edits_[place].flip != 0) ++place;
+      edits_[place] = {static_cast<std::uint8_t>(flip), static_cast<std::uint8_t>(left >> 8)};
+      return false;
+    });
   }
 
   // A second flip that comes before the receiver is back in step is played out.
@@ -169,11 +186,11 @@ class Search {
     for (int shift = -1; shift <= 1; ++shift) {
       const int end = length - reader.shift - shift;
       const Residue wanted = shifted[shift + 1] ^ sums_[end];
-      for (int i = heads_[wanted % heads_.size()]; i != 0; i = edits_[i].next) {
-        const Edit& edit = edits_[i];
-        const bool between = edit.flip >= reader.at && wire_[edit.flip].count <= end;
-        if (edit.residue == wanted && edit.shift == shift && between &&
-            length_read(first, edit.flip) == length)
+      const auto fits = [&](Residue left, int gained) { return left == wanted && gained == shift; };
+      for (auto place = static_cast<std::uint8_t>(wanted); edits_[place].flip != 0; ++place) {
+        const auto [flip, residue_high] = edits_[place];
+        if (residue_high == wanted >> 8 && flip >= reader.at && wire_[flip].count <= end &&
+            any_stage(flip, fits) && length_read(first, flip) == length)
           return true;
       }
     }
@@ -203,14 +220,13 @@ class Search {
   int size_;
   std::array<Bit, kMostWire + 1> wire_{};
   std::array<Residue, kMostContent + 1> sums_{};  // of the content bits before each
-  std::array<std::uint8_t, 128> heads_{};
-  std::array<Edit, 256> edits_{};
-  std::uint8_t filed_ = 0;
+  std::array<Edit, 256> edits_{};                 // by the residue's low byte, or in the next free place
+  std::size_t filed_ = 0;
 };
 
 }  // namespace
 
-bool fragile_if_passive(const Frame& frame) {
+[[gnu::noinline]] bool fragile_if_passive(const Frame& frame) {
   return std::ranges::any_of(std::array{false, true}, [&](bool acked) { return Search(frame, acked).run(); });
 }
 

@@ -121,7 +121,7 @@ void Fetcher::ask(Job job, Need need) {
     request.server = context_.seat;
     // A long replay from its own disk must leave time for the bus.
     if (job == Job::application) hunt.rests_until = context_.now + context_.timing.frame;
-    return on_page(job, request, own_disk_->answer(request));
+    return read_own_disk(job, request);
   }
   // Members that share a gap ask the same computer, and share its answer.
   if (server_ == kNoSeat) server_ = tip_.leader;
@@ -136,6 +136,11 @@ void Fetcher::ask(Job job, Need need) {
   }
   transmitter_.want({Kind::fetch}, request.frame(context_.plan, prompt ? Kind::catch_up : Kind::fetch), {});
   if (job == Job::orphans) context_.marks.hit(Mark::outcome_query);
+}
+
+// Not inlined, or a sensor too would keep room for the page on its call stack.
+[[gnu::noinline]] void Fetcher::read_own_disk(Job job, const Request& request) {
+  on_page(job, request, own_disk_->answer(request));
 }
 
 void Fetcher::drop_request() {

@@ -54,6 +54,7 @@ class Fetcher {
   [[nodiscard]] Nanos patience(Job job) const;
   [[nodiscard]] Hunt& hunt_of(Job job) { return hunts_[static_cast<std::size_t>(job)]; }
   void ask(Job job, Need need);
+  void read_own_disk(Job job, const Request& request);
   void drop_request();
   void on_other_request(const Request& other, BusId bus);
   bool follows(const Header& header, const can::Event& event);

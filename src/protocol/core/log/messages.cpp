@@ -188,12 +188,13 @@ BitWriter Page::write(const Plan& plan) const {
   return to;
 }
 
-std::optional<Page> Page::read(const Plan& plan, BitReader from) {
-  Page page;
+namespace {
+
+bool read_into(Page& page, const Plan& plan, BitReader from) {
   page.query = static_cast<Query>(from.get(2));
   page.count = from.get(6);
-  if (page.query == Query::inventory) return std::nullopt;
-  if (page.count > (page.query == Query::entries ? kMostEntries : kMostScattered)) return std::nullopt;
+  if (page.query == Query::inventory) return false;
+  if (page.count > (page.query == Query::entries ? Page::kMostEntries : Page::kMostScattered)) return false;
   page.from = from.get_number();
   page.next = page.from + from.get_number();
   if (page.query == Query::outcomes) {
@@ -210,8 +211,17 @@ std::optional<Page> Page::read(const Plan& plan, BitReader from) {
     if (page.query != Query::entries) page.positions[i] = page.from + from.get_number();
     const Entry entry = page.entries[i] = coder.get(from);
     const bool cut_short = !entry.is_view() && entry.size != plan.stream(entry.stream).bytes();
-    if (cut_short && page.query != Query::outcomes) return std::nullopt;
+    if (cut_short && page.query != Query::outcomes) return false;
   }
+  return true;
+}
+
+}  // namespace
+
+// In place, since a second page would be a large part of a sensor's call stack.
+std::optional<Page> Page::read(const Plan& plan, BitReader from) {
+  std::optional<Page> page(std::in_place);
+  if (!read_into(*page, plan, from)) page.reset();
   return page;
 }
 

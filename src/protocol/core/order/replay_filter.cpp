@@ -3,14 +3,18 @@
 namespace kestrel::protocol::core {
 
 ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
-    : plan_(plan),
-      senders_(senders),
-      outranked_(arena.take<Nanos>(std::popcount(senders))),
-      first_(arena.take<std::uint16_t>(plan.rank_of_stream.size())) {
+    : plan_(plan), senders_(senders), outranked_(arena.take<Nanos>(std::popcount(senders))) {
+  const auto foreign = [&](std::size_t stream) {
+    return !contains(senders, plan.stream(static_cast<StreamId>(stream)).node);
+  };
+  std::size_t end = plan.rank_of_stream.size();
+  while (lowest_ < end && foreign(lowest_)) ++lowest_;
+  while (lowest_ < end && foreign(end - 1)) --end;
+  first_ = arena.take<std::uint16_t>(end - lowest_);
   std::size_t count = 0;
   for (const ChannelPlan& channel : plan.channels) {
     if (channel.role != Role::stream || !contains(senders, channel.node)) continue;
-    if (!first_.empty()) first_[channel.stream] = static_cast<std::uint16_t>(count);
+    if (!first_.empty()) first_[channel.stream - lowest_] = static_cast<std::uint16_t>(count);
     count += channel.cells() + channel.short_ids();
   }
   sightings_ = arena.take<Sighting>(count);
@@ -19,7 +23,7 @@ ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
 ReplayFilter::Sighting& ReplayFilter::sighting(CellNo cell, const can::Frame& frame) const {
   const ChannelPlan& channel = plan_.channel_of(cell);
   const int form = frame.extended ? 0 : 1 + short_stamp(plan_, cell, frame);
-  return sightings_[first_[channel.stream] + form * channel.cells() + cell - channel.first_cell];
+  return sightings_[first_[channel.stream - lowest_] + form * channel.cells() + cell - channel.first_cell];
 }
 
 void ReplayFilter::remember_short_form(Message message, Nanos at) {
@@ -48,10 +52,10 @@ bool ReplayFilter::seen(CellNo cell, const can::Frame& frame, Nanos now) const {
   if (frame.extended && stale_.has(print)) return true;
   const Sighting& last = sighting(cell, frame);
   if (const Rank rank = plan_.rank_of_cell[cell]; plan_.urgent(rank))
-    return now - last.at > shelf_life(plan_.class_of(rank)) && last.print == print;
+    return now - Nanos{last.at} > shelf_life(plan_.class_of(rank)) && last.print == print;
   const Nanos outranked = outranked_at(plan_.channel_of(cell).node);
   if (!frame.extended && deaf_until_ > outranked) return true;
-  return last.print == print && last.at > outranked;
+  return last.print == print && Nanos{last.at} > outranked;
 }
 
 }  // namespace kestrel::protocol::core

@@ -33,7 +33,7 @@ class ReplayFilter {
   void remember(CellNo cell, const can::Frame& frame, Nanos at) {
     Sighting& last = sighting(cell, frame);
     const std::uint32_t print = print_of(frame);
-    if (print != last.print || !plan_.urgent(plan_.rank_of_cell[cell])) last = {at, print};
+    if (print != last.print || !plan_.urgent(plan_.rank_of_cell[cell])) last = {at.count(), print};
   }
   void remember_stale(const can::Frame& frame) { stale_.add(print_of(frame)); }
 
@@ -44,7 +44,7 @@ class ReplayFilter {
 
  private:
   struct Sighting {
-    Nanos at = kLongAgo;
+    [[gnu::packed, gnu::aligned(4)]] Nanos::rep at = kLongAgo.count();
     std::uint32_t print = 0;
   };
 
@@ -61,8 +61,9 @@ class ReplayFilter {
   Nanos deaf_until_ = kLongAgo;
   Latest<std::uint32_t, 8> stale_;
   std::span<Nanos> outranked_;
-  std::span<std::uint16_t> first_;  // by stream
-  std::span<Sighting> sightings_;   // one for each short identifier, and one for each cell's long frames
+  std::span<std::uint16_t> first_;  // by stream, from the senders' lowest to their highest
+  StreamId lowest_ = 0;
+  std::span<Sighting> sightings_;  // one for each short identifier, and one for each cell's long frames
 };
 
 }  // namespace kestrel::protocol::core
