@@ -65,6 +65,23 @@ vehicle::Vehicle generated_with_proof(std::uint64_t seed, const std::string& pro
   return job.vehicle;
 }
 
+// False where every such fault could pass a stated limit of "always", as a corrupt disk does at f = 0.
+bool can_draw(const vehicle::Vehicle& vehicle, vehicle::FaultKind kind) {
+  vehicle::Random random(1, kFaultDraws);
+  for (int tries = 0; tries < kMostDraws; ++tries) {
+    if (!scenario_of_kinds(vehicle, {kind}, std::nullopt, random, false).faults.empty()) return true;
+  }
+  return false;
+}
+
+void refuse_undrawable(const vehicle::Vehicle& vehicle, Kinds kinds) {
+  std::erase_if(kinds, [&](vehicle::FaultKind kind) { return can_draw(vehicle, kind); });
+  if (kinds.empty()) return;
+  throw vehicle::InputError(
+      fmt::format("--kinds: {} cannot be drawn for {}: at f = {}, no node that it could strike may fail",
+                  names_of(kinds), vehicle.name, vehicle.bound.crashes));
+}
+
 }  // namespace
 
 Suite::Suite(Spec spec) : spec_(std::move(spec)) {
@@ -72,7 +89,10 @@ Suite::Suite(Spec spec) : spec_(std::move(spec)) {
   if (!spec_.vehicle.empty()) vehicle_ = vehicle::parse_vehicle(spec_.vehicle);
   vehicle::Vehicle sample = vehicle_.value_or(generated("nodes-3", 1, spec_.protocol));
   deployment_ = deploy::deploy(sample, spec_.protocol);
-  if (spec_.scope == Scope::anything) return;
+  if (spec_.scope == Scope::anything) {
+    if (vehicle_ && !draws_everything()) refuse_undrawable(*vehicle_, spec_.kinds);
+    return;
+  }
   if (!vehicle_) sample.proof = kGeneratedProof;
   if (spec_.scope == Scope::proof && !sample.proof)
     throw vehicle::InputError(fmt::format("--proof: {} has no [proof] table", sample.name));

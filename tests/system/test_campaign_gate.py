@@ -1,6 +1,7 @@
 """Campaigns as a gate: whose failure it is, which faults are drawn, and overloaded vehicles."""
 
 import json
+import os
 import re
 import subprocess
 
@@ -13,6 +14,7 @@ classes = {control = 100}
 node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"}]
 stream = [{name = "level", sender = "a", class = "control", bytes = 4, period_ms = 50}]
 """
+NO_CRASHES = ROOMY.replace("crashes = 1", "crashes = 0")
 PROOF = 'proof = {omissions = 1, crashes = 1, faults = "crashes"}\n'
 
 
@@ -99,6 +101,8 @@ def test_runs_inside_a_proof_have_a_column_of_their_own(kestrel, tmp_path):
             ["--within-bound", "--kinds", "crash,power_cycle"],
             "power_cycle cannot stay inside the bound",
         ),
+        (NO_CRASHES, ["--kinds", "burst,disk_corrupt"], "--kinds: disk_corrupt cannot be drawn"),
+        (NO_CRASHES, ["--kinds", "sync_fail"], "at f = 0"),
         (ROOMY, ["--within-bound", "--relentless"], "beyond the bound"),
         (ROOMY, ["--proof"], "has no [proof]"),
         (ROOMY + PROOF, ["--proof", "--kinds", "pause"], "pause cannot stay inside the [proof]"),
@@ -110,6 +114,15 @@ def test_faults_that_cannot_be_drawn_are_refused(kestrel, tmp_path, vehicle, opt
     assert (
         cause in kestrel("campaign", tmp_path / "v.toml", *options, "--out", tmp_path / "o", status=2).stderr
     )
+
+
+def test_a_folder_whose_name_is_not_utf8_gets_its_summary(binary, tmp_path):
+    (tmp_path / "v.toml").write_text(ROOMY.replace("control = 100", "control = 0.1"))
+    out, junit = tmp_path / os.fsdecode(b"caf\xe9"), tmp_path / "all.xml"
+    options = "--seeds", "2", "--duration", "0.2", "--within-bound", "--kinds", "bus_down", "--no-shrink"
+    command = [binary, "campaign", tmp_path / "v.toml", *options, "--out", out, "--junit", junit]
+    assert subprocess.run(command, capture_output=True).returncode == 1
+    assert summary(out)["failed_runs"] == 2 and failed_cases(junit) == {"timeliness"}
 
 
 def unphased(tmp_path, count):
