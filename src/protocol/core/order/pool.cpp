@@ -67,16 +67,18 @@ void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
 }
 
 // What it heard against other counters may already be ordered. It can still fill a proposal, whose hash
-// tells.
-void Pool::begin_install(bool fresh) {
+// tells. But an old payload would hide that it lacks the cell's present one.
+void Pool::begin_install(bool fresh, Nanos kept_since, NodeSet own) {
   complete_ = fresh;
   std::ranges::fill(next_, 0);
   std::ranges::fill(floor_, kLongAgo);
   for (CellNo number = 0; number < cells_.size(); ++number) {
     Cell& cell = cells_[number];
     cell.credible = cell.verified = false;
-    const bool request = plan_.channel_of(number).role == Role::member;
-    if (!request && (fresh || !cell.waiting())) cell.state = Cell::State::empty;
+    const ChannelPlan& channel = plan_.channel_of(number);
+    const bool old =
+        cell.arrived() < kept_since && (channel.role == Role::list || !contains(own, channel.node));
+    if (channel.role != Role::member && (fresh || old || !cell.waiting())) cell.state = Cell::State::empty;
   }
 }
 

@@ -2,32 +2,39 @@
 
 namespace kestrel::protocol::core {
 
-void Arrears::on_hearing_again(Nanos last) {
-  deaf_until_ = context_.now;
-  lapse_ = {.from = last, .until = context_.now, .deaf = true, .cut_off = lines_.away()};
+void Arrears::on_lapse(Nanos from) {
+  const bool same_fault = context_.now - lapse_.until < context_.timing.round_period;
+  lapse_ = {same_fault ? std::min(lapse_.from, from) : from, context_.now};
 }
 
-// A node that sees errors is on the bus. If they cost it whole rounds, they are past the bound. But one that
-// comes back from a cut, still trying to send, causes errors itself.
-void Arrears::on_proposal() {
-  const Nanos last = std::exchange(proposed_, context_.now);
-  const bool cut_off = lines_.away(context_.now - last);
-  const bool drowned = std::exchange(errors_, 0) > context_.plan.omissions + 1 && !cut_off;
-  const bool standstill = context_.now - last > context_.timing.longest_lull() && deaf_until_ < last;
-  if (drowned || (standstill && learner_.tip().id.round > 0)) upset_ = context_.now;
-  if (cut_off || context_.now - last > context_.timing.longest_lull())
-    lull_ = drowned ? Lapse{} : Lapse{.from = last, .until = context_.now, .cut_off = cut_off};
+// Its events have waited, nobody has acknowledged it, or it has heard nothing. A jam can do the last two.
+void Arrears::on_return(Nanos last_frame) {
+  const bool deaf = context_.now - last_frame > context_.timing.longest_lull();
+  if (deaf) deaf_until_ = context_.now;
+  if (context_.stale()) on_lapse(context_.now - context_.delay);
+  if ((lines_.away() && !in_burst()) || (deaf && !jammed(last_frame))) on_lapse(last_frame);
+}
+
+// A node that reaches a majority hears something of every round, if only errors.
+bool Arrears::on_commit(int round, RoundTag tag) {
+  if (commits_.add(tag)) return false;
+  const int step = (round - round_ + kRoundsNamed) % kRoundsNamed;
+  const bool lull = context_.now - committed_ > context_.timing.longest_lull();
+  const bool answer = step >= kRoundsNamed - Learner::kRoundsKept / 2 && !lull;
+  if (answer || learner_.ended_before(round, tag)) return true;
+  const bool skips = step > 2 || (step == 2 && !learner_.page(round + kRoundsNamed - 1).accept);
+  const bool calm = errors_ <= few_errors() && !jammed(committed_);
+  const bool unheard = lines_.away(context_.now - committed_) && !in_burst();
+  if (skips && (calm || unheard) && learner_.tip().id.round > 0) on_lapse(committed_);
+  committed_ = context_.now;
+  round_ = round;
+  errors_ = 0;
+  return true;
 }
 
 void Arrears::on_round() {
   if (lines_.drowned()) drowned_ = context_.now;
-  on_proposal();
   if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;
-  const RoundId latest{learner_.tip().id.era, learner_.tip().id.round + learner_.lag()};
-  if (latest <= latest_) return;
-  const RoundNo missed = latest.round - std::exchange(latest_, latest).round - 1;
-  if (missed > 0 && lapse_.until <= lull_.from) lapse_ = lull_;
-  lapse_.missed += missed;
 }
 
 Nanos Arrears::heard_a_majority() const {
@@ -36,41 +43,28 @@ Nanos Arrears::heard_a_majority() const {
   return std::ranges::max(times);
 }
 
-bool Arrears::grace_runs_out() const {
-  const Timing& timing = context_.timing;
-  // A jam on all its buses suspends the deadlines.
-  if (lines_.last_jam() >= lapse_.from && !lapse_.cut_off) return false;
-  // A working group ends a round in every period, or a little later to keep clear of a tick. If it ended
-  // fewer, the lapse was a standstill of the group's. A single round may only have been slow to cross a
-  // bridge.
-  const auto missed = static_cast<std::int64_t>(lapse_.missed);
-  const bool own_fault = lapse_.deaf || (missed > (lapse_.cut_off ? 0 : 1) &&
-                                         (missed + 2) * timing.round_period >= lapse_.until - lapse_.from);
-  // The longer the lapse, the less hope of making up for it. Once the grace may be over, it must stay.
-  return own_fault && context_.now - lapse_.from >= timing.catch_up &&
-         context_.now - lapse_.until <= timing.catch_up * 4 / 3;
-}
-
-bool Arrears::relapses() const {
+// After a short cut in which it had nothing to send, this round is all that tells it. Every frame of the bus
+// that joins the correct nodes reaches them, or is an error there, so the missing ones fell into a silence.
+bool Arrears::was_away() const {
   constexpr int kRepairedInTime = 2;
-  const Timing& timing = context_.timing;
+  const Batch& batch = learner_.batch();
   if (!learner_.decided() || learner_.grasp() != Learner::Grasp::incomplete || learner_.discarded() ||
-      std::cmp_less_equal(learner_.batch().missing_count(),
-                          std::max(context_.plan.omissions, kRepairedInTime)))
+      std::cmp_less_equal(batch.missing_count(), std::max(context_.plan.omissions, kRepairedInTime)))
     return false;
-  // Lines counts it as away until it is in step, or for a while.
-  if (lapse_.until >= punctual_ || lines_.away(context_.now - punctual_ - timing.longest_hold / 2))
-    return false;
-  // It may leave only for a fault of its own, and can tell one only while nothing else has gone wrong.
-  if (context_.now - std::max(upset_, lines_.last_jam()) < timing.exclusion) return false;
-  return lines_.away(timing.catch_up) || context_.now - silent_until_ < timing.catch_up;
+  const Timing& timing = context_.timing;
+  const bool calm = !in_burst() && context_.now - drowned_ > timing.exclusion &&
+                    context_.now - escorted_ > timing.longest_hold;
+  return in_grace() || (calm && context_.now - silent_until_ < timing.catch_up);
 }
 
 // A single repair always gets its time. Without a fault of its own it gives up only on what is not coming,
 // although the group is at work.
-bool Arrears::too_long(Nanos since) const {
+bool Arrears::too_long(Nanos since, RoundTag commit) const {
   if (since == kLongAgo) return true;
-  if (grace_runs_out()) return since < context_.now - 2 * context_.timing.round;
+  const bool deadlines_hold = drowned_ < lapse_.until + context_.timing.round_period;
+  if (in_grace() && is_short(commit) && deadlines_hold &&
+      context_.now - lapse_.from >= context_.timing.catch_up)
+    return since < context_.now - 2 * context_.timing.round;
   return std::max({since, resumed_, lines_.last_jam(), drowned_}) <
          context_.now - 4 * context_.timing.exclusion;
 }

@@ -1,9 +1,9 @@
-// Whether a member that owes its application deliveries should give up. It can always fetch them from a log,
-// so as a rule it stays. But one that was stalled or cut off while the group went on has only a short grace
-// in which to be on time again, and must otherwise use it to leave.
+// Whether a member that owes its application deliveries should give up. One that has lately been stalled or
+// cut off may, and does so rather than make up for more than a frame or two: it would be late, and its
+// repairs would make others late. Any other member stays, and fetches what it lacks from a log.
 //
-// It decides only when it hears a commit. A round ends only at a node that delivers it,
-// so whatever this member gives up, another has delivered.
+// It decides only on news of a round's end. A round ends only at a node that delivers it, so whatever this
+// member gives up, another has delivered.
 #pragma once
 
 #include <utility>
@@ -24,28 +24,24 @@ class Arrears {
   // Call for every frame of another node's, and every error in one.
   void on_frame() {
     const Nanos last = std::exchange(received_, context_.now);
-    if (context_.now - last > context_.timing.longest_lull()) on_hearing_again(last);
+    if (context_.now - last > context_.timing.longest_lull() || context_.stale() || lines_.away())
+      on_return(last);
   }
   void on_error() {
-    if (++errors_ > context_.plan.omissions + context_.plan.crashes + 1) upset_ = context_.now;
+    if (++errors_ > 2 * few_errors()) burst_ = context_.now;
   }
   // Call for those, and for its own frames too. Until `held`, hold-back explains a silence.
   void on_traffic(Nanos held) {
     const Nanos last = std::max(std::exchange(traffic_, context_.now), held);
     if (context_.now - last > 3 * context_.timing.frame) silent_until_ = context_.now;
   }
-  void on_admitted() {
-    lapse_ = lull_ = {};
-    if (learner_.tip().id.round > 1) upset_ = context_.now;
-  }
-  // Some round has a new proposal.
-  void on_proposal();
-  // Call for every commit. One that keeps coming is a babbler's, and shows no group at work.
-  bool is_fresh(RoundTag commit) { return !commits_.add(commit); }
+  // Call for every commit. Returns false for one that keeps coming: that is a babbler's, and shows no group
+  // at work.
+  bool on_commit(int round, RoundTag tag);
+  // A payload has come ahead of an accept, unasked. So the computers know that its bus lacks messages.
+  void on_escort() { escorted_ = context_.now; }
   // Call when the learner has news of a round's end.
   void on_round();
-  // It has delivered an urgent message on time.
-  void on_punctual() { punctual_ = context_.now; }
   // That computer has spoken as a voter.
   void on_voter(Seat seat) { voters_[seat] = context_.now; }
   // Since when a majority has.
@@ -56,24 +52,32 @@ class Arrears {
   [[nodiscard]] Nanos hearing_since() const {
     return context_.now - received_ > context_.timing.longest_lull() ? context_.now : deaf_until_;
   }
-  // It has owed something ever `since`, which is kLongAgo if it never can deliver it.
-  [[nodiscard]] bool too_long(Nanos since) const;
-  // The open round has ended, and names more that it never heard than omissions explain. So it has been away,
-  // and will be late. That is excused only if it has not been punctual since.
-  [[nodiscard]] bool relapses() const;
+  // When it last came back from a stall or a cut, as far as it can tell.
+  [[nodiscard]] Nanos back_at() const { return lapse_.until; }
+  // That was so lately that it may still leave.
+  [[nodiscard]] bool in_grace() const { return context_.now - back_at() <= context_.timing.catch_up * 4 / 3; }
+  // The open round has ended, and names more that it never heard than omissions explain.
+  [[nodiscard]] bool was_away() const;
+  // At that commit it has owed something ever `since`, which is kLongAgo if it never can deliver it.
+  [[nodiscard]] bool too_long(Nanos since, RoundTag commit) const;
 
  private:
-  // A time in which it heard nothing of any round.
+  // A time in which it was stalled or cut off.
   struct Lapse {
     Nanos from = kLongAgo;
     Nanos until = kLongAgo;
-    RoundNo missed = 0;    // rounds that turn out to have ended meanwhile
-    bool deaf = false;     // it heard nothing else either
-    bool cut_off = false;  // nobody acknowledged its frames
   };
 
-  void on_hearing_again(Nanos last);
-  [[nodiscard]] bool grace_runs_out() const;
+  void on_return(Nanos last_frame);
+  void on_lapse(Nanos from);
+  // The omissions, and a frame that each end of a cut destroys.
+  [[nodiscard]] int few_errors() const { return kBusCount * (context_.plan.omissions + 2); }
+  // Errors have lately been too many to come from a cut.
+  [[nodiscard]] bool in_burst() const { return context_.now - burst_ < context_.timing.exclusion; }
+  // A jam since then, or shortly before, may explain whatever it has missed.
+  [[nodiscard]] bool jammed(Nanos since) const {
+    return lines_.last_jam() + context_.timing.catch_up >= since;
+  }
 
   const Context& context_;
   const Learner& learner_;
@@ -81,19 +85,18 @@ class Arrears {
   std::array<Nanos, kMaxSeats> voters_{};
   Latest<RoundTag, 4> commits_;
   Lapse lapse_;
-  Lapse lull_;  // the latest, which is a lapse if a round turns out to have ended in it
   Nanos received_ = kLongAgo;
   Nanos deaf_until_ = kLongAgo;
-  Nanos proposed_ = kLongAgo;  // or ended
-  Nanos resumed_ = kLongAgo;   // after a long time without commits
-  Nanos drowned_ = kLongAgo;   // errors were past the bound on every bus
-  Nanos heard_ = kLongAgo;
-  Nanos punctual_ = kLongAgo;
   Nanos traffic_ = kLongAgo;
   Nanos silent_until_ = kLongAgo;  // for long enough to have missed some frames
-  Nanos upset_ = kLongAgo;         // by errors past the bound, a standstill, or joining in mid-stream
-  RoundId latest_;                 // that it knows to have ended
-  int errors_ = 0;                 // since then
+  Nanos resumed_ = kLongAgo;       // after a long time without commits
+  Nanos drowned_ = kLongAgo;       // errors were past the bound on every bus
+  Nanos burst_ = kLongAgo;
+  Nanos escorted_ = kLongAgo;
+  Nanos heard_ = kLongAgo;
+  Nanos committed_ = kLongAgo;  // the last commit on a bus,
+  int round_ = 0;               // its number,
+  int errors_ = 0;              // and the errors since
 };
 
 }  // namespace kestrel::protocol::core
