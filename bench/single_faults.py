@@ -64,6 +64,10 @@ def draw_faults(
     elif kind == "crash":
         fault = {"kind": kind, "node": node, "mid_frame": draw.random() < 0.5, "restart_after_ms": length}
     faults = [fault | {"at_ms": at}]
+    if kind == "babble" and draw.random() < 0.4:  # an omission first, so that it repeats an ask or a repair
+        missed = {"kind": "last_bit", "bus": "both", "class": draw.choice(list(vehicle["classes"]))}
+        missed["rejected_by"] = 20 if node == "leader" else [node]
+        faults.append(missed | {"at_ms": round(at - draw.uniform(1, 20), 3)})
     if buses == "one":
         stuck = draw.choice(["recessive", "dominant"])
         faults.append({"kind": "bus_down", "bus": draw.choice("ab"), "stuck": stuck, "at_ms": 5})
@@ -109,10 +113,10 @@ def measure(kind: str, buses: str, options: argparse.Namespace) -> int:
         for check in outcome.checks:
             seeds[check].append(outcome.seed)
     failed = sum(bool(outcome.checks) for outcome in outcomes)
-    worst = (
-        f"{name} {max(outcome.latency_us.get(name, 0) for outcome in outcomes) / 1000:.2f}"
-        for name in vehicle["classes"]
-    )
+    worst = []
+    for name in vehicle["classes"]:
+        latency, seed = max((outcome.latency_us.get(name, 0), outcome.seed) for outcome in outcomes)
+        worst.append(f"{name} {latency / 1000:.2f} (seed {seed})")
     print(f"{kind}-{buses}: {failed} of {options.runs} failed; worst ms: {', '.join(worst)}")
     for check, failing in sorted(seeds.items()):
         print(f"  {check} {len(failing)}:", *failing[:10], flush=True)

@@ -25,6 +25,7 @@ std::vector<std::string> script_names() {
 vehicle::Vehicle vehicle_for(std::string_view script) {
   vehicle::Vehicle vehicle = vehicle::load_vehicle(fs::path(KESTREL_SCRIPTS) / "vehicle.toml");
   if (script.starts_with("clock_")) vehicle.hardware.time_source = vehicle::TimeSource::bus;
+  if (script.starts_with("tick_")) vehicle.streams.front().offset = Nanos{0};
   if (!script.starts_with("long_")) return vehicle;
   vehicle.streams.front().bytes = 16;
   vehicle.streams.back().bytes = 48;

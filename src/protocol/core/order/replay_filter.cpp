@@ -1,5 +1,7 @@
 #include "protocol/core/order/replay_filter.hpp"
 
+#include <utility>
+
 namespace kestrel::protocol::core {
 
 ReplayFilter::ReplayFilter(const Plan& plan, NodeSet senders, Arena& arena)
@@ -45,6 +47,13 @@ void ReplayFilter::remember_short_form(Message message, Nanos at) {
 void ReplayFilter::remember_older_band(CellNo cell, const can::Frame& frame, Nanos at) {
   if (!plan_.class_of(plan_.rank_of_cell[cell]).banded() || short_stamp(plan_, cell, frame) == 0) return;
   if (sighting(cell, frame).print != print_of(frame)) remember(cell, frame, at);
+}
+
+bool ReplayFilter::keeps_asking(const can::Event& ask) {
+  const std::uint32_t print = print_of(ask.frame);
+  LastAsk& last = asks_[ask.bus];
+  const bool repeated = print == last.print && ask.at - last.at < 2 * plan_.timing.round_period;
+  return std::exchange(last, {ask.at, print, repeated}).repeated && repeated;
 }
 
 bool ReplayFilter::seen(CellNo cell, const can::Frame& frame, Nanos now) const {

@@ -42,10 +42,19 @@ class ReplayFilter {
   // A short frame that is no news may yet be a new frame, if its message has moved on to another band.
   void remember_older_band(CellNo cell, const can::Frame& frame, Nanos at);
 
+  // Takes every ask. A healthy node's alternate, so one that comes three times running is a babbler's. The
+  // guardians would refuse its answer as a repeat, and a round's next frame would wait behind that.
+  bool keeps_asking(const can::Event& ask);
+
  private:
   struct Sighting {
     [[gnu::packed, gnu::aligned(4)]] Nanos::rep at = kLongAgo.count();
     std::uint32_t print = 0;
+  };
+  struct LastAsk {
+    Nanos at = kLongAgo;
+    std::uint32_t print = 0;
+    bool repeated = false;
   };
 
   static std::uint32_t print_of(const can::Frame& frame) {
@@ -60,6 +69,7 @@ class ReplayFilter {
   NodeSet senders_;
   Nanos deaf_until_ = kLongAgo;
   Latest<std::uint32_t, 8> stale_;
+  std::array<LastAsk, kBusCount> asks_{};
   std::span<Nanos> outranked_;
   std::span<std::uint16_t> first_;  // by stream, from the senders' lowest to their highest
   StreamId lowest_ = 0;
