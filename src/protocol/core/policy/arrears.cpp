@@ -61,7 +61,8 @@ bool Arrears::was_away() const {
 // although the group is at work.
 bool Arrears::too_long(Nanos since, RoundTag commit) const {
   if (since == kLongAgo) return true;
-  const bool deadlines_hold = drowned_ < lapse_.until + context_.timing.round_period;
+  // The errors of its own cut count for a window.
+  const bool deadlines_hold = drowned_ <= lapse_.until + context_.timing.window;
   if (in_grace() && is_short(commit) && deadlines_hold &&
       context_.now - lapse_.from >= context_.timing.catch_up)
     return since < context_.now - 2 * context_.timing.round;
