@@ -27,7 +27,8 @@ class Arrears {
     if (context_.now - last > context_.timing.longest_lull() || context_.stale() || lines_.away())
       on_return(last);
   }
-  void on_error() {
+  void on_error(BusId bus) {
+    if (lines_.quiet(other_bus(bus))) return;
     if (++errors_ > 2 * few_errors()) burst_ = context_.now;
   }
   // Call for those, and for its own frames too. Until `held`, hold-back explains a silence.
