@@ -2,17 +2,17 @@
 
 namespace kestrel::protocol::core {
 
-void Arrears::on_lapse(Nanos from) {
-  const bool same_fault = context_.now - lapse_.until < context_.timing.round_period;
-  lapse_ = {same_fault ? std::min(lapse_.from, from) : from, context_.now};
+void Arrears::on_lapse(Nanos from, Nanos until) {
+  const bool same_fault = from - lapse_.until < context_.timing.round_period;
+  lapse_ = {same_fault ? std::min(lapse_.from, from) : from, std::max(lapse_.until, until)};
 }
 
 // Its events have waited, nobody has acknowledged it, or it has heard nothing. A jam can do the last two.
 void Arrears::on_return(Nanos last_frame) {
   const bool deaf = context_.now - last_frame > context_.timing.longest_lull();
   if (deaf) deaf_until_ = context_.now;
-  if (context_.stale()) on_lapse(context_.now - context_.delay);
-  if ((lines_.away() && !in_burst()) || (deaf && !jammed(last_frame))) on_lapse(last_frame);
+  if (context_.stale()) on_lapse(context_.now - context_.delay, context_.now);
+  if ((lines_.away() && !in_burst()) || (deaf && !jammed(last_frame))) on_lapse(last_frame, context_.now);
 }
 
 // A node that reaches a majority hears something of every round, if only errors.
@@ -25,7 +25,9 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   const bool skips = step > 2 || (step == 2 && !learner_.page(round + kRoundsNamed - 1).accept);
   const bool calm = errors_ <= few_errors() && !jammed(committed_);
   const bool unheard = lines_.away(context_.now - committed_) && !in_burst();
-  if (skips && (calm || unheard) && learner_.tip().id.round > 0) on_lapse(committed_);
+  // The group may have stood still since it came back, so the rounds that it missed date its return.
+  const Nanos back = std::min(context_.now, committed_ + (step + 1) * context_.timing.round_period);
+  if (skips && (calm || unheard) && learner_.tip().id.round > 0) on_lapse(committed_, back);
   committed_ = context_.now;
   round_ = round;
   errors_ = 0;
@@ -54,7 +56,12 @@ bool Arrears::was_away() const {
   const Timing& timing = context_.timing;
   const bool calm = !in_burst() && context_.now - drowned_ > timing.exclusion &&
                     context_.now - escorted_ > timing.longest_hold;
-  return in_grace() || (calm && context_.now - silent_until_ < timing.catch_up);
+  // That silence may be longer ago than a grace, if the round names messages that have waited so long.
+  const auto old = [&](CellNo cell) {
+    return pool_[cell].waiting() && context_.now - pool_[cell].arrived() > timing.catch_up;
+  };
+  return in_grace() ||
+         (calm && std::ranges::none_of(batch.cells(), old) && context_.now - silent_until_ < timing.catch_up);
 }
 
 // A single repair always gets its time. Without a fault of its own it gives up only on what is not coming,

@@ -16,8 +16,8 @@ namespace kestrel::protocol::core {
 
 class Arrears {
  public:
-  Arrears(const Context& context, const Learner& learner, const Lines& lines)
-      : context_(context), learner_(learner), lines_(lines) {
+  Arrears(const Context& context, const Learner& learner, const Pool& pool, const Lines& lines)
+      : context_(context), learner_(learner), pool_(pool), lines_(lines) {
     voters_.fill(kLongAgo);
   }
 
@@ -70,7 +70,7 @@ class Arrears {
   };
 
   void on_return(Nanos last_frame);
-  void on_lapse(Nanos from);
+  void on_lapse(Nanos from, Nanos until);
   // The omissions, and a frame that each end of a cut destroys.
   [[nodiscard]] int few_errors() const { return kBusCount * (context_.plan.omissions + 2); }
   // Errors have lately been too many to come from a cut.
@@ -82,6 +82,7 @@ class Arrears {
 
   const Context& context_;
   const Learner& learner_;
+  const Pool& pool_;
   const Lines& lines_;
   std::array<Nanos, kMaxSeats> voters_{};
   Latest<RoundTag, 4> commits_;
