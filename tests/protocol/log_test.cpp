@@ -109,6 +109,60 @@ TEST(Accept, IsInTimeOnAFullBusWhenOnlyOneOfTheDisksThatAreLeftHasTheMessage) {
   EXPECT_LE(longest, 50ms);
 }
 
+// The computer that is left cannot accept alone, so the failing disk must have had the message in time.
+TEST(Accept, IsInTimeIfTheDisksLastThreeSyncs) {
+  for (Serial at = 60; at < 93; at += 3) {
+    for (const bool fails_first : {false, true}) {
+      LogBench bench(3, 1);
+      bench.run(100ms);
+      if (fails_first) bench[1].store->inject(disk::DiskFault::failing_sync);
+      bench.run(at * 1ms);
+      bench[kSensor].log.on_launched(kSensor, 0);
+      bench.order(kSensor);
+      bench.run(15ms);
+      bench[1].store->inject(disk::DiskFault::failing_sync);
+      bench.crash(2);
+      bench.run(35ms);
+      EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted) << "at " << at << ", " << fails_first;
+    }
+  }
+}
+
+TEST(Accept, CostsTheBusOneAnnouncementAPeriodFromEachDisk) {
+  LogBench bench(3, 1);
+  bench.run(200ms);
+  bench.carried.clear();
+  bench.run(10 * bench.plan.timing.sync_period);
+  const auto announces = [&](const can::Event& event) { return bench.kind_of(event.frame) == Kind::disk; };
+  EXPECT_EQ(std::ranges::count_if(bench.carried, announces), 10 * 3 * kBusCount);
+}
+
+TEST(Accept, IsInTimeWhenADiskThatIsNeededMissesRoundsTwice) {
+  LogBench bench(3, 1);
+  bench.run(100ms);
+  bench.crash(0);
+  bench.run(100ms);
+  const Nanos longest = longest_accept(bench, [&](Serial serial) {
+    if (serial == 49 || serial == 52) bench[1].follows = false;
+    if (serial == 50 || serial == 53) bench.skip(1);
+  });
+  EXPECT_LE(longest, 30ms);
+}
+
+// Each waits for all before it, so the oldest must be copied first.
+TEST(Accept, IsInTimeWhenADiskThatIsNeededComesBackFromAShortAbsence) {
+  LogBench bench(3, 1);
+  bench.run(100ms);
+  bench.crash(0);
+  bench.run(100ms);
+  bench[1].buses = bench[2].buses = 1;
+  const Nanos longest = longest_accept(bench, [&](Serial serial) {
+    if (serial == 50) bench[1].follows = false;
+    if (serial == 86) bench.skip(1);
+  });
+  EXPECT_LE(longest, 50ms);
+}
+
 // The sensor's message is ordered just after an entry that only one disk will have.
 void order_above_a_hole(LogBench& bench) {
   bench.run(100ms);
@@ -441,6 +495,36 @@ TEST(Outcome, WaitsForFailingDisksWithoutRunningOutOfRoom) {
     EXPECT_EQ(outcome(sensor, serial).word, Outcome::accepted);
     EXPECT_EQ(outcome(sensor, serial).position, position);
   }
+}
+
+// The first announcement of a disk that has been away sets off the search before that disk has the entries.
+TEST(Outcome, OfARunIsSearchedForAsSoonAsTheDisksHaveIt) {
+  LogBench bench(3, 1);
+  bench.run(50ms);
+  bench.crash(2);
+  bench[1].follows = false;
+  for (Serial serial = 0; serial < 130; ++serial) {
+    bench[kSensor].log.on_launched(kSensor, serial);
+    bench.order(kSensor);
+    bench.run(1ms, 1s);
+  }
+  bench.skip(1);
+  bench.run(50ms);
+  EXPECT_EQ(bench[kSensor].outcomes.size(), 130);
+}
+
+TEST(Parcel, ThatWasBrokenOffIsTakenWhenItComesAgain) {
+  LogBench bench(3, 1);
+  bench.run(50ms);
+  const auto head = std::ranges::find_if(
+      bench.carried, [&](const can::Event& event) { return is_parcel_kind(bench.kind_of(event.frame)); });
+  ASSERT_NE(head, bench.carried.end());
+  const Header header = header_of(bench.plan.ids[head->frame.base_id()], head->frame);
+  ParcelReceiver receiver;
+  EXPECT_TRUE(receiver.add(bench.plan, header, head->frame));
+  EXPECT_FALSE(receiver.add(bench.plan, header, head->frame));
+  receiver.reset();
+  EXPECT_TRUE(receiver.add(bench.plan, header, head->frame));
 }
 
 TEST(Outcome, OfALaterOrphanIsNotTakenFromOneThatMadeRoom) {

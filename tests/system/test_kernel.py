@@ -16,6 +16,7 @@ WORLDS = {
     "slow-disks": "--calls 2 --restarts 1 --disks 1 --slow-disks",
     "failing-disk": "--calls 2 --restarts 1 --disks 1 --slow-disks --failing 1",
     "failing-disks": "--restless 2 --calls 2 --restarts 2 --slow-disks --failing 2",
+    "four-failing": "--seats 4 --restless 2 --calls 2 --restarts 1 --disks 1 --slow-disks --failing 1",
     "new-disks": "--calls 2 --restarts 2 --disks 2 --new-disks",
     "eras-stepwise": "--restless 1 --calls 1 --restarts 1 --disks 1 --stepwise",
     "three-calls": "--restless 2 --calls 3 --restarts 2 --disks 1",
@@ -52,8 +53,8 @@ BROKEN_RULES = {
     "any backing admits it": (" || own.nonce != nonce", "", "backed-twice"),
     "a minority founds": ("written >= majority_of(seats_)", "written >= majority_of(seats_) - 1", "disks"),
     "blank disks count": (" & ~those(&Standing::blank)", "", "disks"),
-    "failing disks count": ("quorum(seats & ~unfit)", "quorum(seats)", "failing-disk"),
-    "most disks may fail": (" && std::popcount(unfit) < majority_of(seats_)", "", "failing-disks"),
+    "failing disks count": ("seats & ~those(&Standing::unfit)", "seats", "failing-disk"),
+    "most disks may fail": ("knowing < majority_of(seats_)", "knowing <= majority_of(seats_)", "failing-disks"),
     "a blank disk records its backing": ("!(own.blank && in_doubt())", "true", "three-calls"),
     "it backs a lower era": (
         "  if (era <= own.era) return false;",

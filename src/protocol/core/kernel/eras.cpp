@@ -43,11 +43,11 @@ bool Eras::quorum(SeatSet seats) const {
   return written >= majority_of(seats_) || std::popcount(seats) == seats_;
 }
 
-// Every later quorum must have a disk that knows of the era, or knows that it is blank.
+// Every later quorum must have a disk that knows of the era, or knows that it is blank. So the rest must be
+// no majority.
 bool Eras::enough(SeatSet seats) const {
-  const SeatSet unfit = those(&Standing::unfit);
-  return quorum(seats & ~unfit) ||
-         (std::popcount(seats) == seats_ && std::popcount(unfit) < majority_of(seats_));
+  const int knowing = std::popcount<SeatSet>(seats & ~those(&Standing::unfit));
+  return quorum(seats) && seats_ - knowing < majority_of(seats_);
 }
 
 // Even with all present, since one standing may be a stale copy. Disks that are all blank hide nothing.

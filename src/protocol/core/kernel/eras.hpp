@@ -5,7 +5,8 @@
 //
 //   5  A computer backs only eras above every one that it has recorded.
 //   6  It gets a vote only from a decision that contains its present nonce, which no earlier life knew.
-//   7  Blank disks count only when every computer takes part. So do failing ones, if they are a minority.
+//   7  Blank disks count towards that majority only when every computer takes part. Missing and failing ones
+//      are together a minority.
 #pragma once
 
 #include <array>

@@ -39,6 +39,8 @@ void Census::on_announcement(Seat seat, BusId bus, const Announcement& announcem
   peer.heard[bus] = context_.now;
   const Nanos queueing = std::max(timing.sync_period / 8, 24 * timing.frame);
   peer.overdue = context_.now + timing.sync_period / (announcement.hurried ? 2 : 1) + queueing;
+  if (announcement.failing) peer.overdue = kLongAgo;
+  failing_ = announcement.failing ? failing_ | seat_bit(seat) : failing_ & ~seat_bit(seat);
   if (announcement.range.end >= peer.announced.end) peer.announced = announcement.range;
   if (safe_end_ == 0) frontier_.raise(first_awaited());
   frontier_.on_synced(seat, announcement.range);
@@ -66,8 +68,9 @@ void Census::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
 
 void Census::on_removed(NodeSet nodes) {
   for (Seat seat = 0; seat < peers_.size(); ++seat) {
-    if (seat != context_.seat && contains(nodes, context_.plan.computers[seat]))
-      peers_[seat].overdue = kLongAgo;
+    if (seat == context_.seat || !contains(nodes, context_.plan.computers[seat])) continue;
+    peers_[seat].overdue = kLongAgo;
+    failing_ &= ~seat_bit(seat);
   }
 }
 
@@ -150,7 +153,7 @@ bool Census::owes() const {
 template <class Visit>
 void Census::each_stretch(Visit visit, bool even_if_whole) const {
   const SeatSet here = present(kBothBuses);
-  const SeatSet syncing = punctual() | seat_bit(context_.seat);
+  const SeatSet syncing = (punctual() | seat_bit(context_.seat)) & ~failing_;
   const SeatSet strangers = unknown();
   const Position recent = std::min(first_awaited(), std::max(still_awaited_, era_base(tip_.id.era)));
   const Position retained_from = context_.ports.store->retained_from();
@@ -187,18 +190,17 @@ std::optional<Stretch> Census::duty(BusId bus) const {
   // An absent disk may come back empty, so its copy only breaks a tie. So does a page on the other bus, which
   // may be stuck there.
   const auto need = [&](const Stretch& stretch) {
-    if (stretch.awaited) return std::tuple(0, 0, false);
-    return std::tuple(stretch.copies(), std::popcount(stretch.absent),
-                      covers(under_way_[other_bus(bus)], stretch.range.first));
+    const bool taken = covers(under_way_[other_bus(bus)], stretch.range.first);
+    return stretch.awaited ? std::tuple(0, 0, taken)
+                           : std::tuple(stretch.copies(), std::popcount(stretch.absent), taken);
   };
-  // The buses work towards each other, bus a from the top down.
   std::optional<Stretch> neediest;
   each_stretch([&](const Stretch& stretch) {
     if ((on_bus & ~stretch.holders) == 0) return;
     const bool tie = neediest && need(stretch) == need(*neediest);
     if (tie && neediest->range.first == stretch.range.end && neediest->holders == stretch.holders) {
       neediest->range.first = stretch.range.first;
-    } else if (tie ? bus != 0 : !neediest || need(stretch) < need(*neediest)) {
+    } else if (tie ? !stretch.downwards(bus) : !neediest || need(stretch) < need(*neediest)) {
       neediest = stretch;
     }
   });

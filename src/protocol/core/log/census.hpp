@@ -16,6 +16,8 @@ struct Stretch {
   bool awaited = false;  // its senders cannot be told `accept` until it has been copied
 
   [[nodiscard]] int copies() const { return std::popcount(holders); }
+  // The buses work towards each other. But an `accept` waits for all that is before it, so there both go up.
+  [[nodiscard]] bool downwards(BusId bus) const { return bus == 0 && !awaited; }
 };
 
 class Census {
@@ -52,6 +54,10 @@ class Census {
   // Other computers whose next announcement is not yet overdue, and when the first will be.
   [[nodiscard]] SeatSet punctual() const;
   [[nodiscard]] Nanos next_overdue() const;
+  // Without this disk they are too few for an `accept`.
+  [[nodiscard]] bool needed() const { return std::popcount(punctual()) <= context_.plan.crashes; }
+  // Members whose last word was that their disks fail.
+  [[nodiscard]] SeatSet failing() const { return failing_; }
   // Computers that it has heard, but whose inventories it lacks.
   [[nodiscard]] SeatSet unknown() const { return heard(kBothBuses) & ~known_; }
 
@@ -87,6 +93,7 @@ class Census {
   Position recent_;                     // positions whose senders may still be waiting
   Position still_awaited_ = kEndOfLog;  // the lowest, at the last review
   SeatSet known_ = 0;                   // it has had their inventories
+  SeatSet failing_ = 0;
 };
 
 }  // namespace kestrel::protocol::core

@@ -18,6 +18,10 @@ class Fetcher {
   void on_heard(Seat seat) { silent_ &= ~seat_bit(seat); }
   void on_timer();
   // Its questions about outcomes can no longer wait behind data.
+  // These positions have just reached f+1 disks, so a search that had stuck there can go on.
+  void on_safe(Range range) {
+    if (covers(range, hunt_of(Job::orphans).from)) hunt_of(Job::orphans) = {};
+  }
   void wind_down();
   // Call when there may be something new to ask for, or no longer.
   void review();

@@ -11,11 +11,14 @@ constexpr Era era_in(std::uint32_t record) {
   return static_cast<Era>(std::min(Position{record} << (40 - kEraShift), Position{kLastEra}));
 }
 
+// A failing disk says what it had synced, and says it again in case that is missed.
+constexpr int kFailuresTold = 2;
+
 }  // namespace
 
 void Journal::start() {
   synced_era_ = written_era_ = era_in(context_.ports.store->era());
-  next_sync_ = context_.now;
+  next_announced_ = context_.now;
   schedule();
 }
 
@@ -23,59 +26,79 @@ void Journal::record_era(Era era) {
   if (era <= written_era_) return;
   written_era_ = era;
   context_.ports.store->write_era(kSmallBlocks + era);
-  next_sync_ = context_.now;
+  sync_now();
+}
+
+void Journal::sync_now() {
+  next_announced_ = context_.now;
   schedule();
 }
 
-// Each sync ends in announcements, which a slow bus has little room for.
+// A slow bus has little room for announcements.
 void Journal::sync_soon() {
-  next_sync_ = std::min(next_sync_, last_sync_ + 32 * context_.timing.frame);
+  next_announced_ = std::min(next_announced_, last_announced_ + 32 * context_.timing.frame);
   schedule();
+}
+
+// With no announcement to spare, there must be time for the next if one is missed. And where crashes could
+// leave too few working disks, a computer must tell of an entry within three syncs, before it is gone.
+Nanos Journal::pace() const {
+  const Plan& plan = context_.plan;
+  const Nanos half = context_.timing.sync_period / 2;
+  if (plan.seats() - std::popcount(census_.failing()) <= 2 * plan.crashes)
+    return std::min(half,
+                    std::max(context_.timing.disk_sync * 8 / 5, 8 * plan.seats() * context_.timing.frame));
+  return hurried() ? half : context_.timing.sync_period;
+}
+
+// Those that are not announced divide the time evenly, so none is in the way of the one that is.
+Nanos Journal::next_sync() const {
+  if (next_announced_ <= context_.now) return context_.now;
+  const Nanos left = next_announced_ - last_sync_;
+  const Nanos longest = std::max(2 * context_.timing.disk_sync, context_.timing.retry / 2);
+  return last_sync_ + left / (left / longest + 1);
 }
 
 void Journal::schedule() {
   context_.timers.set(
-      Timer::sync, std::min(syncing_ ? kNever : std::max(next_sync_, context_.now), census_.next_overdue()));
+      Timer::sync, std::min(syncing_ ? kNever : std::max(next_sync(), context_.now), census_.next_overdue()));
 }
 
 void Journal::on_timer() {
   const bool was_hurried = hurried();
   // It outlasts the shortage, since a computer that has just come back lacks what is being waited for.
-  if (std::popcount(census_.punctual()) <= context_.plan.crashes)
-    hurried_until_ = context_.now + context_.timing.sync_period;
-  if (hurried()) hurry();
+  if (census_.needed()) hurried_until_ = context_.now + context_.timing.sync_period;
+  next_announced_ = std::min(next_announced_, last_announced_ + pace());
   if (hurried() && !was_hurried) announce();
-  if (!syncing_ && context_.now >= next_sync_) begin_sync();
+  if (!syncing_ && context_.now >= next_sync()) begin_sync();
   schedule();
 }
 
-// Any two syncs in a row then fit in one period, or nearly so if the first was not hurried.
-void Journal::hurry() {
-  const Nanos period = context_.timing.sync_period;
-  next_sync_ = std::min({next_sync_, last_sync_ + period / 2, sync_before_last_ + period});
-}
-
 void Journal::begin_sync() {
-  const Nanos period = context_.timing.sync_period;
-  // The computers stop hurrying together, and then spread their announcements over the period.
-  const bool spreads = !hurried() && last_sync_ < hurried_until_;
-  next_sync_ = context_.now + (spreads ? period * (context_.seat + 1) / context_.plan.seats() : period);
-  sync_before_last_ = std::exchange(last_sync_, context_.now);
-  if (hurried()) hurry();
+  Store& store = *context_.ports.store;
+  last_sync_ = context_.now;
+  if (context_.now >= next_announced_) {
+    // The computers stop hurrying together, and then spread their announcements over the period.
+    const bool spreads = !hurried() && last_announced_ < hurried_until_;
+    next_announced_ =
+        context_.now + (spreads ? pace() * (context_.seat + 1) / context_.plan.seats() : pace());
+    last_announced_ = context_.now;
+  } else if (store.held_below(kEndOfLog).value_or(Range{}).end ==
+             store.synced_below(kEndOfLog).value_or(Range{}).end) {
+    return;  // an idle disk is free for whatever ends the lull, such as a new era
+  }
   syncing_ = true;
   syncing_era_ = written_era_;
-  context_.ports.store->sync();
+  store.sync();
 }
 
 void Journal::on_synced(bool ok) {
   syncing_ = false;
-  failing_ = !ok;
-  if (ok) {
-    synced_era_ = syncing_era_;
-    announce();
-  } else {
-    next_sync_ = std::min(next_sync_, context_.now + context_.timing.retry);
-  }
+  failures_ = ok ? 0 : std::min(failures_ + 1, kFailuresTold + 1);
+  if (ok) synced_era_ = syncing_era_;
+  // An announcement that still waits for the bus is brought up to date.
+  if (!ok || last_announced_ == last_sync_ || transmitter_.pending({Kind::disk, 0})) announce();
+  if (!ok) next_announced_ = std::min(next_announced_, last_sync_ + context_.timing.retry);
   schedule();
 }
 
@@ -96,11 +119,11 @@ void Journal::announce_ended_era(bool soon) {
 
 // Senders may still be waiting for entries below a recent hole, so those ranges are announced too.
 void Journal::announce() {
-  if (!tip_.known() || failing_) return;
+  if (!tip_.known() || failures_ > kFailuresTold) return;
   const Store& store = *context_.ports.store;
   const Position base = era_base(tip_.id.era);
   const Position reach = std::min<Position>(awaited_, Announcement::kReach / 2);
-  const bool soon = next_sync_ - last_sync_ <= context_.timing.sync_period / 2;
+  const bool soon = next_announced_ - last_announced_ <= context_.timing.sync_period / 2;
   announce_ended_era(soon);
   Position limit = tip_.position;
   for (std::uint16_t index = 0; index < Announcement::kMostAtOnce; ++index) {
@@ -110,8 +133,8 @@ void Journal::announce() {
       return;
     limit = range->first;
     if (range->first <= std::max(base, store.retained_from())) range->first = base;
-    transmitter_.want({Kind::disk, index},
-                      Announcement{*range, soon, census_.mending()}.frame(context_.plan, context_.seat, tip_),
+    const Announcement said{*range, soon, census_.mending(), failing()};
+    transmitter_.want({Kind::disk, index}, said.frame(context_.plan, context_.seat, tip_),
                       {.expires = context_.now + context_.timing.sync_period});
   }
 }

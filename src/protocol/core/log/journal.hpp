@@ -1,7 +1,8 @@
-// Group commit, off the deadline path, and the announcement of what each sync made safe.
+// Group commit, off the deadline path, and the announcement of what it has made safe.
 //
-// A sender needs f+1 announcements. While more computers than that are announcing, one that goes missing
-// costs nothing. Otherwise each syncs twice as often, so that there is time for its next.
+// A disk may fail at any moment, so no entry waits for more than two syncs' time for its own to begin. That
+// costs the bus nothing: only about one sync in a period is *announced*. A sender needs f+1 announcements, so
+// they come more often as disks run short.
 #pragma once
 
 #include "protocol/core/log/census.hpp"
@@ -19,14 +20,15 @@ class Journal {
 
   void start();
   void record_era(Era era);
+  // Such a sync is announced.
+  void sync_now();
   void sync_soon();
   void on_timer();
   void on_synced(bool ok);
-  void announce();
   void schedule();
 
   [[nodiscard]] Era synced_era() const { return synced_era_; }
-  [[nodiscard]] bool failing() const { return failing_; }
+  [[nodiscard]] bool failing() const { return failures_ > 0; }
 
  private:
   // What it has announced of the era before `era`.
@@ -38,8 +40,10 @@ class Journal {
   };
 
   [[nodiscard]] bool hurried() const { return context_.now < hurried_until_; }
-  void hurry();
+  [[nodiscard]] Nanos pace() const;
+  [[nodiscard]] Nanos next_sync() const;
   void begin_sync();
+  void announce();
   void announce_ended_era(bool soon);
 
   Context& context_;
@@ -47,16 +51,16 @@ class Journal {
   Transmitter& transmitter_;
   const Census& census_;
   Position awaited_;
-  Nanos next_sync_ = kNever;
   Nanos last_sync_ = kLongAgo;
-  Nanos sync_before_last_ = kLongAgo;
+  Nanos last_announced_ = kLongAgo;  // when that sync began
+  Nanos next_announced_ = kNever;
   Nanos hurried_until_ = kLongAgo;
   LastWords last_words_;
   Era written_era_ = 0;
   Era syncing_era_ = 0;
   Era synced_era_ = 0;
+  int failures_ = 0;  // in a row
   bool syncing_ = false;
-  bool failing_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -44,12 +44,18 @@ void Keeper::on_skipped() {
   send_inventory_soon();
 }
 
-// Not too often, or answers and skipped rounds would add to whatever overload caused them.
 void Keeper::send_inventory_soon() {
-  const Timing& timing = context_.timing;
-  const Nanos rest = std::max(timing.sync_period, 32 * context_.plan.seats() * timing.frame);
-  inventory_due_ = std::max(context_.now, last_inventory_ + rest);
-  context_.timers.set_by(Timer::refill, inventory_due_);
+  inventory_wanted_ = true;
+  context_.timers.set_by(Timer::refill, std::max(context_.now, next_inventory()));
+}
+
+// Not too often, or answers and skipped rounds would add to whatever overload caused them. But senders may be
+// waiting for this very disk.
+Nanos Keeper::next_inventory() const {
+  if (!inventory_wanted_) return kNever;
+  const Nanos turns = context_.plan.seats() * context_.timing.frame;
+  const bool awaited = census_.needed() && census_.lacks_awaited() && census_.missing() > declared_missing_;
+  return last_inventory_ + (awaited ? 4 * turns : std::max(context_.timing.sync_period, 32 * turns));
 }
 
 void Keeper::on_frame(const Header& header, const can::Event& event) {
@@ -62,6 +68,7 @@ void Keeper::on_frame(const Header& header, const can::Event& event) {
   if (announcement->mending) probation_.on_mending();
   probation_.on_synced(header.owner, announcement->range);
   journal_.schedule();
+  if (announcement->failing) context_.timers.set_by(Timer::sync, context_.now);
 }
 
 void Keeper::on_request(const Header& header, const can::Event& event) {
@@ -111,7 +118,7 @@ void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
   store.write(range.first, page.held());
   last_page_ = context_.now;
   context_.marks.hit(Mark::refill);
-  if (kind == Kind::recent) journal_.sync_soon();
+  if (kind == Kind::recent) journal_.sync_now();
 }
 
 void Keeper::on_timer(Timer timer) {
@@ -148,12 +155,13 @@ void Keeper::take_stock() {
   const int wait = census_.unknown() != 0 || repeats_ || (changed && !refilling) ? kSoon
                    : refilling                                                   ? kWhileRefilling
                                                                                  : kOtherwise;
-  if (context_.now < std::min(inventory_due_, last_inventory_ + wait * period)) return;
+  if (context_.now < std::min(next_inventory(), last_inventory_ + wait * period))
+    return context_.timers.set(Timer::refill, next_inventory());
   // A newcomer must make itself known, since the others then sync at once.
   const bool pressing = last_inventory_ == kLongAgo || census_.lacks_awaited();
   repeats_ = missing > declared_missing_;
   declared_missing_ = missing;
-  inventory_due_ = kNever;
+  inventory_wanted_ = false;
   last_inventory_ = context_.now;
   for (Server& server : servers_) server.send_inventory(tip_.position, pressing);
 }

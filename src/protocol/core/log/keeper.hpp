@@ -48,6 +48,7 @@ class Keeper {
   void on_inventory(Seat seat, BusId bus, const Inventory& inventory);
   void on_page(Kind kind, BusId bus, const Page& page);
   void send_inventory_soon();
+  [[nodiscard]] Nanos next_inventory() const;
   void take_stock();
   void serve();
 
@@ -63,10 +64,10 @@ class Keeper {
   std::array<Nanos, kMaxSeats> asked_by_{};  // for its inventory
   NodeSet view_ = 0;
   std::uint64_t declared_missing_ = 0;
-  Nanos inventory_due_ = kNever;
   Nanos last_inventory_ = kLongAgo;
   Nanos last_page_ = kLongAgo;  // that it lacked
   Refill refill_;
+  bool inventory_wanted_ = false;
   bool repeats_ = false;  // news of a loss goes twice
 };
 

@@ -49,7 +49,9 @@ void Log::on_frame(const Header& header, const can::Event& event) {
   const Nanos waiting_since = receipts_.waiting_since();
   if (announcement) {
     receipts_.on_mending(header.owner, announcement->mending);
+    const Position unsafe = receipts_.first_unsafe();
     receipts_.on_synced(header.owner, announcement->range);
+    fetcher_.on_safe({unsafe, receipts_.first_unsafe()});
   } else if (receipts_.any_ended()) {
     receipts_.on_last_words(header.owner, event.frame);
   }

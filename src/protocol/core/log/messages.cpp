@@ -5,7 +5,7 @@
 namespace kestrel::protocol::core {
 namespace {
 
-constexpr int kLengthBits = 16;
+constexpr int kLengthBits = 15;
 constexpr int kCheckBits = 26;
 
 // Without its length, it reaches back to the start of the era or else by kReach. The check tells which.
@@ -17,6 +17,7 @@ struct AnnouncementData {
   bool mending = false;
   Digest check = 0;
   Position length = 0;
+  bool failing = false;
 
   void each(auto field) {
     field(end, Announcement::kEndBits);
@@ -24,12 +25,13 @@ struct AnnouncementData {
     field(mending, 1);
     field(check, kCheckBits);
     field(length, kLengthBits);
+    field(failing, 1);
   }
 };
 
 Digest check_of(const Plan& plan, Seat seat, const Announcement& said) {
-  return low_bits(hash(plan.fingerprint, seat, said.range.first, said.range.end, said.hurried, said.mending),
-                  kCheckBits);
+  const int flags = said.hurried + 2 * said.mending + 4 * said.failing;
+  return low_bits(hash(plan.fingerprint, seat, said.range.first, said.range.end, flags), kCheckBits);
 }
 
 struct RequestId {
@@ -126,9 +128,9 @@ std::size_t gap_capacity(const Plan& plan) {
 can::Frame Announcement::frame(const Plan& plan, Seat seat, const Tip& tip) const {
   const bool whole = range.first == era_base(tip.id.era);
   const Position length = std::min(range.end - range.first, kReach);
-  const Announcement said{{whole ? range.first : range.end - length, range.end}, hurried, mending};
-  const AnnouncementData data{range.end, hurried, mending, check_of(plan, seat, said), length};
-  const int size = AnnouncementData::kShortSize + (whole || length == kReach ? 0 : kLengthBits / 8);
+  const Announcement said{{whole ? range.first : range.end - length, range.end}, hurried, mending, failing};
+  const AnnouncementData data{range.end, hurried, mending, check_of(plan, seat, said), length, failing};
+  const int size = AnnouncementData::kShortSize + ((whole || length == kReach) && !failing ? 0 : 2);
   return make_frame(plan, {Kind::disk, seat}, encode(data), size);
 }
 
@@ -140,7 +142,7 @@ std::optional<Announcement> Announcement::read(const Plan& plan, Seat seat, cons
   const auto end = static_cast<Position>(latest_with(highest, data.end, kEndBits));
   const Position length = frame.dlc == AnnouncementData::kShortSize ? kReach : data.length;
   for (const Position first : {era_base(tip.id.era), end - length}) {
-    const Announcement said{{first, end}, data.hurried, data.mending};
+    const Announcement said{{first, end}, data.hurried, data.mending, data.failing};
     if (data.check == check_of(plan, seat, said)) return said;
   }
   return std::nullopt;

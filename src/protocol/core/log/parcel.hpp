@@ -90,7 +90,8 @@ class ParcelReceiver {
   // The parcel, if it is now whole and intact. It is valid until the next frame.
   std::optional<BitReader> take(const Plan& plan, Seat seat);
   [[nodiscard]] bool busy() const { return received_ != 0; }
-  void reset() { received_ = 0; }
+  // The same parcel may then come again, and is no repeated frame.
+  void reset() { received_ = head_ = 0; }
 
  private:
   std::array<Word, kParcelWords> words_{};

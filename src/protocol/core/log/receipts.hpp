@@ -57,6 +57,7 @@ class Receipts {
   };
   [[nodiscard]] std::optional<Doubt> doubt() const;
   [[nodiscard]] bool any_ended() const { return !receipts_.empty() && ended(*receipts_.begin()); }
+  [[nodiscard]] Position first_unsafe() const { return frontier_.position(); }
   // When the oldest receipt became the oldest.
   [[nodiscard]] Nanos waiting_since() const { return waiting_since_; }
 

@@ -43,7 +43,7 @@ void Server::review_refill() {
     if (!copies || (stretch && stretch->copies() < std::min(*copies, context_.plan.crashes + 1)))
       sender.abandon();
   }
-  if (!sender.busy()) census_.on_sending(bus_, {});
+  if (!sender.busy() && !sender_of(Kind::recent).busy()) census_.on_sending(bus_, {});
   if (stretch) copy(*stretch);
 }
 
@@ -92,16 +92,16 @@ void Server::copy(const Stretch& stretch) {
   const Range range = stretch.range;
   const std::size_t most = stretch.awaited ? Page::kMostRecent : Page::kMostEntries;
   const auto count = static_cast<std::uint8_t>(std::min<Position>(range.end - range.first, most));
-  Position from = bus_ == 0 ? range.end - count : range.first;
+  Position from = stretch.downwards(bus_) ? range.end - count : range.first;
   Page page = reader_.answer({.from = from, .count = count});
   // Long messages fill a page sooner, and bus a must still begin with the newest.
-  while (bus_ == 0 && page.count > 0 && page.next < range.end) {
+  while (stretch.downwards(bus_) && page.count > 0 && page.next < range.end) {
     from = std::max<Position>(from + 1, range.end - page.count);
     page = reader_.answer({.from = from, .count = static_cast<std::uint8_t>(range.end - from)});
   }
   // Its own disk has turned out to be damaged there.
   if (page.count == 0) return census_.on_copied(bus_, {from, std::min(page.next, range.end)});
-  if (!stretch.awaited) census_.on_sending(bus_, {from, page.next});
+  census_.on_sending(bus_, {from, page.next});
   sender.send(kind, page.write(context_.plan));
 }
 

@@ -59,6 +59,15 @@ Thrift::Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitt
       room_{.first_class = first_thrifty_class(context.plan, Need::room)},
       rescue_{.first_class = first_thrifty_class(context.plan, Need::rescue)} {}
 
+bool Thrift::needs_fine_stamp(int class_index, Nanos date, Nanos vehicle_now) const {
+  if (!lists(class_index)) return false;
+  const ClassPlan& of_class = context_.plan.classes[class_index];
+  const Nanos step = of_class.coarse_step;
+  const Nanos age = vehicle_now - date;
+  const Nanos seeming_age = of_class.banded() ? (age / step + 1) * step : age + date % step;
+  return seeming_age + kLeastDeadline * context_.timing.round_period > of_class.deadline;
+}
+
 void Thrift::send(Tag tag, Need need) {
   const Notice notice{++sent_, context_.self, need == Need::rescue, tag == kCall};
   transmitter_.want(

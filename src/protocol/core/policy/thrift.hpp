@@ -39,6 +39,8 @@ class Thrift {
   [[nodiscard]] bool applies(int class_index) const { return context_.now < spell_of(class_index).until; }
   // It then has the time to wait for a list.
   [[nodiscard]] bool lists(int class_index) const { return class_index >= room_.first_class; }
+  // One with that date could look late after its detour, by a stamp that is rounded down to a coarse step.
+  [[nodiscard]] bool needs_fine_stamp(int class_index, Nanos date, Nanos vehicle_now) const;
   // Whether one that came at that time may have taken one bus by choice.
   [[nodiscard]] bool excuses(int class_index, Nanos at) const {
     return at < spell_of(class_index).excused_until;
