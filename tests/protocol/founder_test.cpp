@@ -66,7 +66,7 @@ struct StalledVoter : testing::Test {
   LogNode node{plan, 0, medium};
   Voter voter{3, 0};
   Eras eras{3, 0, voter};
-  Presence presence{node.context, node.tip, node.arena};
+  Presence presence{node.context, node.tip, node.lines, node.arena};
   Founder founder{node.context, node.tip, voter, eras, *node.keeper, node.lines, presence, node.transmitter};
 };
 

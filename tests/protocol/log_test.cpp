@@ -562,7 +562,7 @@ TEST(Era, BeginsAboveALongOneThatOutgrewItsOwnPositions) {
     LogNode& node = bench[0];
     Voter voter(3, 0);
     Eras eras(3, 0, voter);
-    const Presence presence(node.context, node.tip, node.arena);
+    const Presence presence(node.context, node.tip, node.lines, node.arena);
     Founder(node.context, node.tip, voter, eras, *node.keeper, node.lines, presence, node.transmitter)
         .spend_up_to(reached);
   }
