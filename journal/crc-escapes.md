@@ -65,10 +65,27 @@ A follower used to drop its copy for the leader's, so three flips at the leader 
 | Let the two buses or a repeat outvote a copy | Unsafe: the leader's repeats are the same frames as the sender's. |
 | Keep the copy, and leave it to an election | Safe, and enough if all others live. With f dead, the leader's vote binds every ballot. |
 | Then ask each sender in the batch | 250 µs a message. Attitude took 27 ms on Kestrel-9. |
-| Then compare the batch in one frame, and ask one sender | Chosen. |
+| After two elections, compare the batch and ask one sender | Attitude took 10 ms with one computer misled, and 19 ms with two. |
+| Compare at the first failed check, ahead of the votes | Chosen. Every deadline in `misread_test` is met. |
 
-With f dead, nobody can know that they did not vote for the wrong bytes. Either the group restarts, or a vote is taken back.
-Taking it back can split only a round that has already decided on bytes which nobody submitted.
+With f dead, nobody can know that they did not vote for the wrong bytes.
+
+| option | verdict |
+| --- | --- |
+| Take back a vote for bytes that their sender disowns | Built, and removed: the dead may have delivered them, so it can split a round. |
+| Let the leader vote last | A frame more in every round, and no help if a follower is misled too. Not built. |
+| Computers outside the view cast no vote in ballot 0 | Chosen. Promises then show that nothing was chosen, and the explorer covers it. |
+
+That leaves the 20 ms in which the dead are still in the view. There the group founds a new era, since no survivor can tell
+this run from one in which the dead delivered.
+
+A comparison was 64 bits shared among the batch's cells, which missed half the differences in a long batch. It is now the sum
+of the cells' hashes and the sum weighted by place, whose quotient is the cell.
 
 **Wrong guess.** I let listeners go on dropping a batch that fails its check before it is decided. When the leader was wrong,
 all forty dropped true payloads, took that for a cut of their own, and left the view.
+
+## Identifiers that are fragile whatever follows
+
+With a 10-bit stamp, two of the 131,072 prefixes up to a frame's lap bit are. The layout slid each class past them, one identifier
+at a time: 9 s for 2,000 streams, and then a refusal. Both end at the lap bit, so the salt now flips that too, and there is no search (0.05 s).

@@ -111,9 +111,8 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheRoundEnds) {
           EXPECT_LT(standstill.longest, 5ms);
           const auto& marks = verdict.end.marks;
           EXPECT_GT(marks.at("digest_mismatch") + marks.at("challenge"), 0) << "the flips hit nothing";
-          for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
-            if (static_cast<verify::Promise>(promise) == verify::Promise::timeliness) continue;
-            for (const auto& violation : verdict.findings[promise].first) ADD_FAILURE() << violation.what;
+          for (const auto& finding : verdict.findings) {
+            for (const auto& violation : finding.first) ADD_FAILURE() << violation.what;
           }
           EXPECT_EQ(marks.at("cold_start"), 1);
         }
@@ -122,22 +121,11 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheRoundEnds) {
   }
 }
 
-TEST(Misread, TheCaseOfThreeFlipsReachesTheLeader) {
-  sim::Job job = job_of("six-nodes", "cases/three-flips-wrong-data/scenario.toml");
-  const vehicle::Fault flip = job.scenario.faults.front();
-  job.scenario.faults.clear();
-  for (const record::Attempt& attempt : distinct_frames(job)) {
-    if (attempt.start <= flip.at || attempt.purpose != can::Purpose::data || attempt.bus != 0 ||
-        (attempt.senders & flip.nodes) != 0)
-      continue;
-    const auto flips = three_flips(attempt.frame);
-    if (!flips) continue;
-    const verify::Verdict verdict = misread(job, attempt, *flips, flip.nodes);
-    EXPECT_GT(verdict.end.marks.at("digest_mismatch") + verdict.end.marks.at("challenge"), 0);
-    EXPECT_EQ(verdict.violations(), 0);
-    return;
-  }
-  ADD_FAILURE() << "nothing to aim at";
+TEST(Misread, TheCaseOfThreeFlipsStillHitsTheLeader) {
+  const verify::Verdict three =
+      sim::run_in_memory(job_of("six-nodes", "cases/three-flips-wrong-data/scenario.toml"));
+  EXPECT_GT(three.end.marks.at("digest_mismatch") + three.end.marks.at("challenge"), 0);
+  EXPECT_EQ(three.violations(), 0);
 }
 
 TEST(Misread, ASenderWhoseBytesLoseToAMajoritysIsRefusedAndGoesOn) {

@@ -7,6 +7,10 @@ import pytest
 WORLDS = {
     "ballots": "--rounds 1 --ballots 4",
     "five-ballots": "--seats 5 --rounds 1 --ballots 3",
+    "outsider": "--rounds 1 --ballots 4 --outsiders 1",
+    "five-outsider": "--seats 5 --rounds 1 --ballots 3 --outsiders 1",
+    "five-outsiders": "--seats 5 --rounds 1 --ballots 3 --outsiders 2",
+    "outsider-stepwise": "--rounds 1 --ballots 2 --restarts 1 --outsiders 1 --stepwise",
     "ballots-stepwise": "--rounds 1 --ballots 2 --restarts 1 --stepwise",
     "rejoin": "--rounds 2 --ballots 2 --restarts 1 --requests 1",
     "rejoin-twice": "--rounds 2 --restarts 2 --requests 2",
@@ -40,6 +44,14 @@ BROKEN_RULES = {
     "it votes below its promise": (" || proposal.ballot < promised().ballot", "", "ballots"),
     "a promise can fall": ("ballot <= promised().ballot)", "ballot == promised().ballot)", "ballots"),
     "an owner ignores earlier votes": ("bound() ? latest_->value : fresh", "fresh", "ballots"),
+    "an outsider votes in ballot 0": ("proposal.ballot == 0 && !is_elector(self_)", "false", "outsider"),
+    "a bare majority is ruled out": ("popcount(possible) >=", "popcount(possible) >", "outsider"),
+    "silence counts as no vote": ("promises_[seat].ballot > 0 && !promises_", "!promises_", "five-ballots"),
+    "later ballots are ruled out too": (
+        "highest_reported() != Ballot{0}",
+        "!highest_reported()",
+        "five-outsiders",
+    ),
     "any earlier value will do": (" && latest_->ballot >= *highest_reported()", "", "ballots"),
     "votes of any ballot count": ("if (proposal == latest_) tally", "if (latest_) tally", "ballots"),
     "a restart keeps the vote": (

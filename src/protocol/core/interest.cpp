@@ -19,7 +19,7 @@ Interest Node::least_interest(bool callbacks) const {
   const bool sends_more =
       !context_.is_computer() && !transmitter_.wants_only(topics_of(Kind::data, Kind::life_sign));
   const bool calm = membership_.member() && !being_removed && intent_ == Intent::stay && !asker_.lacking() &&
-                    !asker_.offer(0) && !asker_.offer(1) && !transmitter_.offering() &&
+                    !disputes_.active() && !asker_.offer(0) && !asker_.offer(1) && !transmitter_.offering() &&
                     log_.gap_since() == kNever && !sends_more && plan_check_.may_found();
   if (!calm) return Interest::everything(timers.next());
   const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
@@ -86,7 +86,10 @@ Interest Computer::least_interest(bool callbacks) const {
   // The host only guesses when a node holds back, and for a computer that guess saves next to nothing.
   interest.at = std::min(interest.at, std::exchange(interest.unless_held, kNever));
   interest.holds_submits = false;
-  interest.alarm = surprising_ && turns_.open();
+  // Any node may have sent what a proposal names, and then has to speak for it.
+  const bool unverified =
+      learner_.grasp() == Learner::Grasp::incomplete || learner_.grasp() == Learner::Grasp::mismatched;
+  interest.alarm = (surprising_ || unverified) && turns_.open();
   // These only inform it.
   TopicSet informing = topics_of(Kind::life_sign, Kind::data, Kind::disk);
   if (listens) informing |= kUrgentData;

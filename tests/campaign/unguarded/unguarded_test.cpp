@@ -16,22 +16,29 @@ bool kestrel::can::sturdy(const Frame& frame, int most_stuff_bits) {
 namespace kestrel::campaign {
 namespace {
 
-bool delivers_wrong_data(const EscapeCase& escape_case) {
+// With five computers the sender can disown the bytes before they are decided, and the group then restarts.
+bool comes_to_harm(const EscapeCase& escape_case) {
   for (const record::Attempt& attempt : distinct_frames(escape_case.job)) {
     if (attempt.purpose != can::Purpose::data) continue;
     for (const wire::Escape& escape : wire::escapes(attempt.frame)) {
-      if (delivered_wrong_data(misread(escape_case.job, attempt, escape.flips, escape_case.seen_by)))
-        return true;
+      const verify::Verdict verdict = misread(escape_case.job, attempt, escape.flips, escape_case.seen_by);
+      if (delivered_wrong_data(verdict) || verdict.end.marks.at("cold_start") > 1) return true;
     }
   }
   return false;
 }
 
-TEST(WithoutFragile, TheCasesDeliverDataThatNobodySubmitted) {
+TEST(WithoutFragile, TheCasesDeliverWrongDataOrEndTheEra) {
   for (EscapeCase& escape_case : escape_cases()) {
     escape_case.job.scenario.duration = std::chrono::seconds(3);  // time for dozens of fragile frames
-    EXPECT_TRUE(delivers_wrong_data(escape_case)) << escape_case.job.vehicle.name;
+    EXPECT_TRUE(comes_to_harm(escape_case)) << escape_case.job.vehicle.name;
   }
+}
+
+// With the senders' tests, the frame that they are aimed at takes another form.
+TEST(WithoutFragile, TheCaseOfTwoFlipsStillHits) {
+  const sim::Job job = job_of("six-nodes", "cases/two-flips-wrong-data/scenario.toml");
+  EXPECT_TRUE(delivered_wrong_data(sim::run_in_memory(job)));
 }
 
 TEST(WithoutFragile, AnErrorPassiveSenderLetsMoreEscapesThrough) {

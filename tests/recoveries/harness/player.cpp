@@ -165,8 +165,7 @@ void Player::replay(const Command& command) {
   first_replay_ = std::min(first_replay_, simulation_->vehicle_time());
   can::Frame frame = *saved_;
   if (command.words().back() == "garbled") frame.data[0] ^= 1;
-  if (command.words().back() == "wrapped")
-    simulation_->advance(saved_at_ + stamp_wrap(job_.vehicle, frame) - engine().now());
+  if (command.words().back() == "wrapped") await_wrap();
   wire::Wire& wire = engine().wire();
   wire.power_on(kGuest);
   for (int sent = 0; sent < command.times(); ++sent) {
@@ -177,8 +176,14 @@ void Player::replay(const Command& command) {
   wire.power_off(kGuest);
 }
 
+void Player::await_wrap() {
+  if (!saved_) throw std::runtime_error("no frame is saved");
+  simulation_->advance(saved_at_ + stamp_wrap(job_.vehicle, *saved_) - engine().now());
+}
+
 void Player::until(const Command& command) {
   const std::string& what = command.word(1);
+  if (what == "wrap") return await_wrap();
   const NodeSet these = nodes(command, "at", engine().running()) & ~nodes(command, "but", 0);
   if (what == "delivered") {
     const StreamId id = stream(command.word(2));

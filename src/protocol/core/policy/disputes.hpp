@@ -1,63 +1,87 @@
-// Corruption that passes the CRC can leave computers with different bytes in one cell. None gives up what it
-// heard for another computer's copy, so a minority's bytes never get a majority's votes. Where a round needs
-// them to agree, they *compare* its batch to find the cell, and *challenge* its sender, which *attests* its
-// bytes.
+// Corruption that passes the CRC can leave nodes with different bytes in one cell, or with a message that was
+// never sent. Only its sender can settle that, so no computer gives up what it heard for another's copy.
+//
+//   compare    A node whose batch fails the accept's check says a sum from which the others find the cell.
+//   challenge  A node that differs there, or has heard two frames for the cell, asks its sender.
+//   attest     The sender says a hash of its bytes, or that it has sent none. Whoever holds others drops
+//   them.
+//
+// All three have an ask's identifier, and so go before the votes.
 #pragma once
 
 #include <optional>
 
 #include "protocol/core/codec/round_frames.hpp"
 #include "protocol/core/order/learner.hpp"
-#include "protocol/core/policy/transmitter.hpp"
+#include "protocol/core/order/outbox.hpp"
 
 namespace kestrel::protocol::core {
 
-// All three travel as slow asks, from askers that no seat is.
-struct Attestation {
-  static constexpr std::uint8_t kComparer = 13;
-  static constexpr std::uint8_t kChallenger = 14;
-  static constexpr std::uint8_t kSender = 15;
-  static constexpr Tag kTag{Kind::ask, kSender};
-
-  // Of the message's masked bytes. Its seal binds it to the cell and to the history, and so to one lap.
-  static can::Frame frame(const Plan& plan, Digest history, Ask challenge, Word masked);
-  // Whether it attests those bytes. Nothing, unless it belongs to this history.
-  static std::optional<bool> confirms(Digest history, const Ask& ask, const can::Frame& frame, Word masked);
-};
-
-// A computer's side.
 class Disputes {
  public:
-  Disputes(Context& context, const Learner& learner, Pool& pool, Transmitter& transmitter)
-      : context_(context), learner_(learner), pool_(pool), transmitter_(transmitter) {}
+  // What an attestation has shown of this node's copy.
+  struct Ruling {
+    enum class Copy : std::uint8_t { right, wrong, lacking };
+    CellNo cell = 0;
+    Copy copy = Copy::right;
+    bool sent = false;  // the sender has a message in the cell
+  };
 
+  Disputes(Context& context, const Learner& learner, Pool& pool, Outbox& outbox)
+      : context_(context), learner_(learner), pool_(pool), outbox_(outbox) {}
+
+  static bool takes(const Header& header);
+
+  // The open round has a new proposal.
+  void on_accept();
   // Two different frames have each passed for the cell's message. It is not proposed until that is settled.
   void on_rival(CellNo cell);
-  // The round has stalled on a proposal that fails its check here.
-  void compare();
-  // Returns a cell of its own in which the other computer differs, if there is one.
-  std::optional<CellNo> on_comparison(const Ask& ask, const can::Frame& frame);
-  void on_advance() {
-    if (open_) challenge();
-  }
-  // Returns the cell, if this computer's copy is false.
-  std::optional<CellNo> on_attestation(const Ask& ask, const can::Event& event);
+  std::optional<Ruling> on_frame(const Header& header, const can::Event& event);
+  void on_advance();
+  // `stalled`: so have the elections, and every cell that may differ is worth a challenge.
+  void compare(bool stalled = false);
+  void challenge(CellNo cell);
+
+  [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
+  [[nodiscard]] bool active() const { return (comparing_ | challenging_ | attesting_) != 0; }
+  // The only message that it lacked of a proposal of this round, until its sender attests it.
+  [[nodiscard]] std::optional<CellNo> unheard() const { return unheard_; }
+  // Likewise, if its sender has said that there is none.
+  [[nodiscard]] std::optional<CellNo> disowned() const { return disowned_; }
+  // It has learned in this round that it lacks a message which was sent.
+  [[nodiscard]] bool deprived() const { return deprived_; }
+  // In this round some node has doubted a cell which its sender did not find at fault.
+  [[nodiscard]] bool challenged() const { return challenged_; }
 
  private:
+  [[nodiscard]] bool sends(CellNo cell) const;
   [[nodiscard]] bool in_doubt(CellNo number) const;
   [[nodiscard]] std::uint16_t batch_name() const;
-  [[nodiscard]] Word prints(Word salt) const;
-  void send(Tag tag, const can::Frame& frame);
-  void challenge();
+  [[nodiscard]] Word sums() const;
+  [[nodiscard]] Word attestation(CellNo cell, std::uint32_t print) const;
+  void on_comparison(const Ask& ask, const can::Event& event);
+  std::optional<Ruling> on_attestation(CellNo number, const can::Event& event);
+  void challenge_next();
+  void attest(CellNo cell);
 
   Context& context_;
   const Learner& learner_;
   Pool& pool_;
-  Transmitter& transmitter_;
-  CellNo last_ = 0;  // that it challenged
-  std::uint8_t comparisons_ = 0;
-  bool open_ = false;
-  bool again_ = false;
+  Outbox& outbox_;
+  CellNo doubted_ = 0;
+  CellNo attested_ = 0;
+  std::optional<CellNo> unheard_;
+  std::optional<CellNo> vouched_;
+  std::optional<CellNo> disowned_;
+  // Where each frame is still to be said.
+  BusSet comparing_ = 0;
+  BusSet challenging_ = 0;
+  BusSet attesting_ = 0;
+  BusSet again_ = 0;
+  bool stalled_ = false;
+  bool rivals_ = false;
+  bool deprived_ = false;
+  bool challenged_ = false;
 };
 
 }  // namespace kestrel::protocol::core
