@@ -589,15 +589,17 @@ TEST(Gap, IsFilledAndDeliveredInOrderAndLateEvenIfTheFirstServerIsSilent) {
   EXPECT_FALSE(sensor.delivered.back().second.late);
 }
 
-TEST(Gap, ThatOutgrowsTheQueueEndsDeliveries) {
+TEST(Gap, ThatOutgrowsTheQueueIsFetchedInFull) {
   LogBench bench(3, 1);
   bench[kSensor].follows = false;
   bench.order(0);
   bench.skip(kSensor);
-  for (std::size_t i = 0; i < gap_capacity(bench.plan); ++i) bench.order(0);
-  bench.run(20ms);
-  EXPECT_EQ(bench[kSensor].log.gap_since(), kLongAgo);
-  EXPECT_EQ(bench[kSensor].delivered.size(), 1);
+  bench.fault = [](NodeId node, const can::Frame&) { return node == kSensor ? 0 : 1; };
+  bench.run(1ms * (gap_capacity(bench.plan) + 50));
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  bench.run(100ms);
+  EXPECT_EQ(bench[kSensor].log.gap_since(), kNever);
+  expect_the_log(bench[kSensor].delivered, bench.agreed);
 }
 
 TEST(Fetch, ReplayReadsTheUnionOfTheDisksAcrossEras) {

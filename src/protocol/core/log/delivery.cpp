@@ -46,7 +46,6 @@ void Delivery::note_gap(Position end) {
   if (state_ != State::behind || end <= end_) return;
   newest_gap_ = std::exchange(end_, end);
   newest_gap_since_ = context_.now;
-  if (end_ - next_ > ring_.size()) state_ = State::lost;
 }
 
 void Delivery::take(Position first, std::span<const Entry> entries, bool fetched) {
@@ -56,16 +55,14 @@ void Delivery::take(Position first, std::span<const Entry> entries, bool fetched
   if (state_ == State::level && !fetched) return give_while_member(entries.subspan(next_ - first));
   if (state_ != State::behind) return;
   if (!fetched) end_ = std::max(end_, end);
-  if (end_ - next_ > ring_.size()) {
-    state_ = State::lost;
-    return;
-  }
-  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position) {
+  // What the ring has no room for is fetched when its turn comes.
+  const Position kept = std::min({end, end_, next_ + ring_.size()});
+  for (Position position = std::max(first, next_); position < kept; ++position) {
     if (!slot(position).full())
       slot(position) = {entries[position - first].data, entries[position - first].stream};
   }
   drain();
-  for (Position position = std::max(first, next_); position < std::min(end, end_); ++position)
+  for (Position position = std::max(first, next_); position < kept; ++position)
     keep_bytes(position, entries[position - first]);
 }
 
@@ -86,6 +83,7 @@ void Delivery::drain() {
     const std::size_t size = stream == kViewStream ? sizeof(NodeSet) : context_.plan.stream(stream).bytes();
     const Entry entry{data, stream, static_cast<std::uint16_t>(size), true};
     give_while_member({&entry, 1});
+    shrank_ = context_.now;
   }
   if (next_ >= newest_gap_) gap_since_ = newest_gap_since_;
   if (state_ == State::behind && next_ == end_) state_ = State::level;

@@ -26,6 +26,8 @@ class Delivery {
   // The first positions that it lacks.
   [[nodiscard]] std::optional<Range> gap() const;
   [[nodiscard]] Nanos gap_since() const;
+  // When it last delivered something from behind a gap.
+  [[nodiscard]] Nanos gap_shrank() const { return shrank_; }
 
  private:
   enum class State : std::uint8_t { stopped, level, behind, lost };
@@ -59,6 +61,7 @@ class Delivery {
   Position newest_gap_ = 0;
   Nanos newest_gap_since_{};
   Nanos gap_since_{};
+  Nanos shrank_ = kLongAgo;
   State state_ = State::stopped;
 };
 

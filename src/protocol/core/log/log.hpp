@@ -35,6 +35,7 @@ class Log {
   [[nodiscard]] bool has_room(StreamId stream) const { return receipts_.has_room(stream); }
   // When the oldest unfilled gap began: kNever if there is none, kLongAgo if deliveries cannot go on.
   [[nodiscard]] Nanos gap_since() const { return delivery_.gap_since(); }
+  [[nodiscard]] Nanos gap_shrank() const { return delivery_.gap_shrank(); }
   [[nodiscard]] bool settled() const { return receipts_.empty() && !fetcher_.fetching(); }
   void add_interest(Interest& interest, bool callbacks) const;
 

@@ -66,15 +66,17 @@ bool Arrears::was_away() const {
 
 // A single repair always gets its time. Without a fault of its own it gives up only on what is not coming,
 // although the group is at work.
-bool Arrears::too_long(Nanos since, RoundTag commit) const {
+bool Arrears::too_long(Nanos since, RoundTag commit, Nanos progress) const {
   if (since == kLongAgo) return true;
   // The errors of its own cut count for a window.
   const bool deadlines_hold = drowned_ <= lapse_.until + context_.timing.window;
   if (in_grace() && is_short(commit) && deadlines_hold &&
       context_.now - lapse_.from >= context_.timing.catch_up)
     return since < context_.now - 2 * context_.timing.round;
-  return std::max({since, resumed_, lines_.last_jam(), drowned_}) <
-         context_.now - 4 * context_.timing.exclusion;
+  // What does come gets nearly the 500 ms in which deadlines must hold again.
+  const Nanos hindered = std::max({since, resumed_, lines_.last_jam(), drowned_});
+  const Nanos exclusion = context_.timing.exclusion;
+  return std::clamp(progress, hindered, hindered + 5 * exclusion) < context_.now - 4 * exclusion;
 }
 
 }  // namespace kestrel::protocol::core

@@ -60,7 +60,7 @@ class Arrears {
   // The open round has ended, and names more that it never heard than omissions explain.
   [[nodiscard]] bool was_away() const;
   // At that commit it has owed something ever `since`, which is kLongAgo if it never can deliver it.
-  [[nodiscard]] bool too_long(Nanos since, RoundTag commit) const;
+  [[nodiscard]] bool too_long(Nanos since, RoundTag commit, Nanos progress = kLongAgo) const;
 
  private:
   // A time in which it was stalled or cut off.
