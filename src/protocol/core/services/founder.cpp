@@ -113,18 +113,19 @@ bool Founder::era_is_over() const {
 
 // They may have the vote that is missing. So they get time to answer its hello, after the frames of a round,
 // which outrank theirs. They must also have let a whole hello period pass on buses without a burst, unless
-// one bus seems to be noisy for good. A member must also have missed a life-sign.
+// one bus seems to be noisy for good. A member must also have missed a life-sign in that calm.
 bool Founder::are_gone(SeatSet seats) const {
   const Timing& timing = context_.timing;
   const Nanos answered_by = std::max(last_news_, lines_.last_jam()) + timing.retry / 4 + timing.round;
-  const Nanos patience = (lines_.drowned() ? 2 : 1) * timing.exclusion;
-  Nanos silent_since = std::max(started_, std::min(lines_.last_disturbance(), last_news_ + patience));
-  Nanos overdue = kLongAgo;
+  Nanos silent_since = std::max(started_, std::min(lines_.last_disturbance(), last_news_ + timing.exclusion));
+  Nanos overdue = lines_.drowned() ? lines_.last_disturbance() + timing.window : kLongAgo;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     if ((seats & seat_bit(seat)) == 0) continue;
     silent_since = std::max(silent_since, heard_[seat].votes_until - timing.retry / 2);
-    if (const NodeId node = context_.plan.computers[seat]; contains(tip_.view, node))
-      overdue = std::max(overdue, presence_.heard(node) + context_.plan.life_sign(node) + timing.overdue);
+    if (const NodeId node = context_.plan.computers[seat]; contains(tip_.view, node)) {
+      const Nanos since = std::max(presence_.heard(node), lines_.last_disturbance());
+      overdue = std::max(overdue, since + context_.plan.life_sign(node) + timing.overdue);
+    }
   }
   if (context_.now < std::min(overdue, last_news_ + 2 * timing.exclusion)) return false;
   return heard_[context_.seat].at > working_until_ &&
