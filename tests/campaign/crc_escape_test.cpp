@@ -42,6 +42,13 @@ bool is_guarded(Kind kind) {
   }
 }
 
+// Every node ignores it, as it does a message of the wrong size.
+bool is_stray(const Plan& plan, const can::Frame& frame) {
+  const protocol::core::IdUse use = plan.ids[frame.base_id()];
+  if (!is_ours(use, frame)) return true;
+  return use.kind == Kind::data && !use.extended && frame.dlc != plan.channel_of(use.index).size;
+}
+
 void expect_nothing_wrong_or_lost(const verify::Verdict& verdict) {
   for (const Promise promise :
        {Promise::agreement, Promise::order, Promise::no_silent_failure, Promise::durability}) {
@@ -81,8 +88,7 @@ class Exhaustion {
                                  wire::format_frame(sent), wire::format_frame(accepted)));
         EXPECT_TRUE(can::fragile(sent));
         const bool same_identifier = accepted.arbitration_key() == sent.arbitration_key();
-        EXPECT_TRUE(!is_ours(plan.ids[accepted.base_id()], accepted) ||
-                    (same_identifier && is_guarded(kind)));
+        EXPECT_TRUE(is_stray(plan, accepted) || (same_identifier && is_guarded(kind)));
         expect_nothing_wrong_or_lost(misread(job, attempt, flips, seen_by));
         ++played;
       }
