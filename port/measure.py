@@ -28,7 +28,8 @@ ROOT = PORT.parent
 COMPILE = [
     *"arm-none-eabi-g++ -std=c++20 -mcpu=cortex-m4 -mthumb -Os -flto -fno-exceptions -fno-rtti".split(),
     "--param=max-inline-insns-size=8",  # or every comparison of two times is a call
-    *"--param=large-stack-frame=48 --param=large-stack-frame-growth=20".split(),  # inlining deepens the stack
+    # Inlining deepens the call stack.
+    *"-fconserve-stack --param=large-stack-frame=48 --param=large-stack-frame-growth=20".split(),
     *"-DKESTREL_FIRMWARE -g1 -Wno-psabi".split(),
     f"-I{ROOT / 'src/api'}",
 ]

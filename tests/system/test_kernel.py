@@ -47,7 +47,7 @@ BROKEN_RULES = {
     "an outsider votes in ballot 0": ("proposal.ballot == 0 && !is_elector(self_)", "false", "outsider"),
     "a bare majority is ruled out": ("popcount(possible) >=", "popcount(possible) >", "outsider"),
     "silence counts as no vote": ("promises_[seat].ballot > 0 && !promises_", "!promises_", "five-ballots"),
-    "later ballots are ruled out too": (
+    "any ballot is ruled out": (
         "highest_reported() != Ballot{0}",
         "!highest_reported()",
         "five-outsiders",

@@ -10,7 +10,7 @@ Pool::Pool(const Plan& plan, Arena& arena)
     : plan_(plan),
       cells_(arena.take<Cell>(plan.rank_of_cell.size())),
       next_(arena.take<std::uint8_t>(plan.channels.size())),
-      floor_(arena.take<Nanos>(plan.rank_of_stream.size())),
+      floor_(arena.take<Floor>(plan.rank_of_stream.size())),
       busy_(arena.take<std::uint32_t>((plan.channels.size() + 31) / 32)) {}
 
 const Pool::Listed& Pool::listed(CellNo cell) const {
@@ -61,7 +61,7 @@ void Pool::void_window(Rank rank) {
 }
 
 void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
-  floor_[plan_.channels[rank].stream] = date;
+  floor_[plan_.channels[rank].stream] = Floor(date);
   for (Cell& cell : cells_.subspan(plan_.channels[rank].first_cell, plan_.channels[rank].cells()))
     cell.credible &= cell.arrived() > arrived;
 }
@@ -71,7 +71,7 @@ void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
 void Pool::begin_install(bool fresh, Nanos kept_since, NodeSet own) {
   complete_ = fresh;
   std::ranges::fill(next_, 0);
-  std::ranges::fill(floor_, kLongAgo);
+  std::ranges::fill(floor_, Floor(kLongAgo));
   for (CellNo number = 0; number < cells_.size(); ++number) {
     Cell& cell = cells_[number];
     cell.credible = cell.verified = false;

@@ -124,7 +124,7 @@ class Pool {
     return cells_[cell].waiting() && cells_[cell].credible && plan_.channel_of(cell).role == Role::stream;
   }
   // No message of the channel has an earlier date than the last that was ordered.
-  [[nodiscard]] Nanos floor(Rank rank) const { return floor_[plan_.channels[rank].stream]; }
+  [[nodiscard]] Nanos floor(Rank rank) const { return floor_[plan_.channels[rank].stream].date(); }
   // It has followed this era from its start, so an empty cell has never been used.
   [[nodiscard]] bool complete() const { return complete_; }
 
@@ -145,7 +145,7 @@ class Pool {
   [[gnu::always_inline]] void consume(Rank rank, Cell& cell) {
     const ChannelPlan& channel = plan_.channels[rank];
     const bool waiting = cell.waiting();
-    if (waiting && cell.verified && channel.role == Role::stream) floor_[channel.stream] = cell.date();
+    if (waiting && cell.verified && channel.role == Role::stream) floor_[channel.stream] = Floor(cell.date());
     cell.state = waiting ? Cell::State::ordered : Cell::State::empty;
     next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * channel.cells() - 1));
     stir(rank);
@@ -175,6 +175,19 @@ class Pool {
   }
 
  private:
+  // A date in six bytes, rounded down to 4 microseconds. It keeps 18 years, as a cell's does.
+  class [[gnu::packed]] Floor {
+   public:
+    Floor() : Floor(Nanos{}) {}
+    explicit Floor(Nanos date) : ticks_(std::max<std::int64_t>(date.count() >> kShift, kNone)) {}
+    [[nodiscard]] Nanos date() const { return Nanos{std::int64_t{ticks_} << kShift}; }
+
+   private:
+    static constexpr int kShift = 12;
+    static constexpr std::int64_t kNone = -(std::int64_t{1} << 47);
+    std::int64_t ticks_ : 48;
+  };
+
   // No lower than `end`, if there is none.
   [[nodiscard]] std::size_t next_busy(std::size_t rank, std::size_t end) const;
   // A message may have entered the channel's window: it has arrived, or the window has moved.
@@ -183,7 +196,7 @@ class Pool {
   const Plan& plan_;
   std::span<Cell> cells_;
   std::span<std::uint8_t> next_;
-  std::span<Nanos> floor_;  // by stream
+  std::span<Floor> floor_;  // by stream
   std::span<std::uint32_t> busy_;
   mutable std::array<Listed, kListWindow> listed_{};
   bool complete_ = false;
