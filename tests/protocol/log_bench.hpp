@@ -70,8 +70,10 @@ struct LogNode final : can::Controllers, Listener {
         context(plan, node, {*this, *this, store.get()}, marks),
         lines(context, arena),
         transmitter(context, lines, arena),
+        pool(plan, arena),
+        thrift(context, pool, lines, transmitter, arena),
         log(context, tip, transmitter, arena) {
-    if (store) keeper.emplace(context, tip, lines, transmitter, log, arena);
+    if (store) keeper.emplace(context, tip, lines, thrift, transmitter, log, arena);
   }
 
   void load(BusId bus, int mailbox, const can::Frame& frame) override { mailboxes[bus][mailbox] = frame; }
@@ -124,6 +126,8 @@ struct LogNode final : can::Controllers, Listener {
   Tip tip;
   Lines lines;
   Transmitter transmitter;
+  Pool pool;
+  Thrift thrift;
   Log log;
   std::optional<Keeper> keeper;
 

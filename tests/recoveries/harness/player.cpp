@@ -226,6 +226,12 @@ void Player::until_frame(const Command& command) {
 void Player::expect(const Command& command) {
   if (command.word(1) == "frame") return expect_frame(command);
   const bool never = command.word(1) == "no";
+  if (never && command.word(2) == "frame") {
+    const auto sent = std::span(attempts_).subspan(block_begins_);
+    if (std::ranges::any_of(sent, filter(command, command.word(3)), &record::Attempt::frame))
+      throw std::runtime_error("there has been one");
+    return;
+  }
   const std::string& name = command.word(never ? 2 : 1);
   const auto mark =
       static_cast<std::size_t>(std::ranges::find(protocol::kMarkNames, name) - protocol::kMarkNames.begin());

@@ -22,10 +22,29 @@ std::vector<std::string> script_names() {
   return names;
 }
 
+void slow_down(vehicle::Vehicle& vehicle) {
+  constexpr int kTimes = 8;
+  vehicle.bitrate /= kTimes;
+  vehicle.bound.window *= kTimes;
+  vehicle.bound.removal *= kTimes;
+  for (auto& of_class : vehicle.classes) of_class.deadline *= kTimes;
+  for (vehicle::Stream& stream : vehicle.streams) stream.period *= kTimes;
+}
+
 vehicle::Vehicle vehicle_for(std::string_view script) {
   vehicle::Vehicle vehicle = vehicle::load_vehicle(fs::path(KESTREL_SCRIPTS) / "vehicle.toml");
   if (script.starts_with("clock_")) vehicle.hardware.time_source = vehicle::TimeSource::bus;
   if (script.starts_with("tick_")) vehicle.streams.front().offset = Nanos{0};
+  if (script.starts_with("wide_")) vehicle.streams[1].period = std::chrono::microseconds(160);
+  if (script.find("slow_bus") != std::string_view::npos) slow_down(vehicle);
+  // Its snapshots take 36 frames.
+  for (int index = 0; script.starts_with("wide_") && index < 1000; ++index) {
+    vehicle::Stream idle = vehicle.streams.back();
+    idle.name += std::to_string(index);
+    idle.period = std::chrono::seconds(10);
+    idle.burst = 1;
+    vehicle.streams.push_back(idle);
+  }
   if (!script.starts_with("long_")) return vehicle;
   vehicle.streams.front().bytes = 16;
   vehicle.streams.back().bytes = 48;

@@ -125,6 +125,9 @@ void Journal::announce() {
   const Position reach = std::min<Position>(awaited_, Announcement::kReach / 2);
   const bool soon = next_announced_ - last_announced_ <= context_.timing.sync_period / 2;
   announce_ended_era(soon);
+  // On a slow bus these can take more than a backlog's messages, so a thrift gives them the buses in turn.
+  if (!transmitter_.pending({Kind::disk, 0})) last_bus_ = other_bus(last_bus_);
+  const BusSet buses = thrift_.on() && !soon && !failing() ? bus_bit(last_bus_) : kBothBuses;
   Position limit = tip_.position;
   for (std::uint16_t index = 0; index < Announcement::kMostAtOnce; ++index) {
     auto range = store.synced_below(limit);
@@ -135,7 +138,7 @@ void Journal::announce() {
     if (range->first <= std::max(base, store.retained_from())) range->first = base;
     const Announcement said{*range, soon, census_.mending(), failing()};
     transmitter_.want({Kind::disk, index}, said.frame(context_.plan, context_.seat, tip_),
-                      {.expires = context_.now + context_.timing.sync_period});
+                      {.expires = context_.now + context_.timing.sync_period, .buses = buses});
   }
 }
 

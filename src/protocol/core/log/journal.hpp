@@ -6,14 +6,17 @@
 #pragma once
 
 #include "protocol/core/log/census.hpp"
+#include "protocol/core/policy/thrift.hpp"
 
 namespace kestrel::protocol::core {
 
 class Journal {
  public:
-  Journal(Context& context, const Tip& tip, Transmitter& transmitter, const Census& census)
+  Journal(Context& context, const Tip& tip, const Thrift& thrift, Transmitter& transmitter,
+          const Census& census)
       : context_(context),
         tip_(tip),
+        thrift_(thrift),
         transmitter_(transmitter),
         census_(census),
         awaited_(awaited_positions(context.plan)) {}
@@ -48,6 +51,7 @@ class Journal {
 
   Context& context_;
   const Tip& tip_;
+  const Thrift& thrift_;
   Transmitter& transmitter_;
   const Census& census_;
   Position awaited_;
@@ -59,7 +63,8 @@ class Journal {
   Era written_era_ = 0;
   Era syncing_era_ = 0;
   Era synced_era_ = 0;
-  int failures_ = 0;  // in a row
+  int failures_ = 0;                            // in a row
+  BusId last_bus_ = context_.seat % kBusCount;  // of an announcement in a thrift
   bool syncing_ = false;
 };
 

@@ -11,12 +11,12 @@ constexpr int kOtherwise = 64;
 
 }  // namespace
 
-Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter& transmitter, Log& log,
-               Arena& arena)
+Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, const Thrift& thrift,
+               Transmitter& transmitter, Log& log, Arena& arena)
     : context_(context),
       tip_(tip),
       census_(context, tip, arena),
-      journal_(context, tip, transmitter, census_),
+      journal_(context, tip, thrift, transmitter, census_),
       probation_(context, tip, arena),
       reader_(context, tip, census_),
       servers_{Server(context, lines, transmitter, census_, reader_, arena, 0),

@@ -10,8 +10,8 @@ namespace kestrel::protocol::core {
 
 class Keeper {
  public:
-  Keeper(Context& context, const Tip& tip, const Lines& lines, Transmitter& transmitter, Log& log,
-         Arena& arena);
+  Keeper(Context& context, const Tip& tip, const Lines& lines, const Thrift& thrift, Transmitter& transmitter,
+         Log& log, Arena& arena);
 
   void start();
   // These are as in Log, and go to both.

@@ -30,9 +30,10 @@ Nanos HoldBack::least_until() const {
   return until;
 }
 
-void HoldBack::release(BusSet buses) {
+void HoldBack::release(BusSet buses, Nanos not_before) {
+  const Nanos at = std::max(not_before, context_.now);
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (has_bus(buses, bus)) buses_[bus] = {context_.now, std::min(buses_[bus].until, context_.now)};
+    if (has_bus(buses, bus)) buses_[bus] = {context_.now, std::min(buses_[bus].until, at)};
   }
   update();
 }

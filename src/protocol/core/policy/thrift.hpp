@@ -1,5 +1,6 @@
-// Makes room for a refill or a backlog. While a computer calls for *thrift*, life-signs and the messages that
-// have the most time to spare take one bus each, which frees what their second copies would have taken.
+// Makes room for a refill or a backlog. While a computer calls for *thrift*, life-signs, announcements and
+// the messages that have the most time to spare take one bus each, which frees what their second copies would
+// have taken.
 //
 // No round may name a message that a member lacks, so the leader then names those messages only through
 // lists, which still take both buses. A member that lacks a listed message, or a bus, *objects*. That ends

@@ -162,8 +162,10 @@ void Founder::say_hello(bool sure) {
   said_ = hello;
   said_at_ = context_.now;
   hello.count = ++count_;
-  // A round that has stalled must not hold it back. One that has just started cannot tell, and takes care.
-  const bool held = working_until_ == kLongAgo || context_.now < stranded_from();
+  // A round that has stalled must not hold it back, but an election first gets its time. One that has just
+  // started cannot tell, and takes care.
+  const bool held =
+      working_until_ == kLongAgo || context_.now < stranded_from() + context_.timing.longest_hold;
   transmitter_.want({Kind::hello}, hello.frame(context_.plan, context_.seat),
                     {.expires = context_.now + context_.timing.hello, .held = held});
 }

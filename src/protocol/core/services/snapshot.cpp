@@ -72,6 +72,12 @@ SnapshotReceiver::SnapshotReceiver(const Plan& plan, Arena& arena) : plan_(plan)
     bus = {arena.take<Word>(Snapshot::size(plan)), arena.take<bool>(Snapshot::size(plan))};
 }
 
+bool SnapshotReceiver::is_news(const Header& header, BusId bus) const {
+  const auto id = decode<Snapshot::Id>(header.fields);
+  const Bus& held = buses_[bus];
+  return id.index < held.words.size() && (id.serial != held.serial || !held.have[id.index]);
+}
+
 std::optional<Tip> SnapshotReceiver::on_frame(const Header& header, const can::Event& event) {
   Bus& bus = buses_[event.bus];
   const auto id = decode<Snapshot::Id>(header.fields);

@@ -30,6 +30,8 @@ class SnapshotReceiver {
 
   // Returns the tip of the snapshot that this frame completes.
   std::optional<Tip> on_frame(const Header& header, const can::Event& event);
+  // That frame is no repeat of one that it has.
+  [[nodiscard]] bool is_news(const Header& header, BusId bus) const;
   [[nodiscard]] bool whole(BusId bus) const { return std::ranges::count(buses_[bus].have, false) == 0; }
   // Gives the pool the counters of the snapshot just completed.
   void install(Pool& pool) const;

@@ -1,5 +1,7 @@
 #include "protocol/core/services/snapshot_server.hpp"
 
+#include "protocol/core/order/learner.hpp"
+
 namespace kestrel::protocol::core {
 
 void SnapshotServer::on_ask(const Ask& ask, BusId bus, bool stalled) {
@@ -22,6 +24,7 @@ void SnapshotServer::on_ask(const Ask& ask, BusId bus, bool stalled) {
 void SnapshotServer::on_frame(const Header& header, const can::Event& event, bool whole, bool stalled) {
   const auto id = decode<Snapshot::Id>(header.fields);
   const BusSet here = bus_bit(event.bus);
+  last_asked_ = context_.now;  // nobody asks meanwhile
   busy_until_ = event.at + (whole ? Nanos{0} : context_.timing.longest_lull());
   if (whole && header.kind == Kind::pressing_snapshot) owed_since_ = kNever;
   // Receivers take one at a time, and the lower seat's wins the bus.
@@ -31,6 +34,11 @@ void SnapshotServer::on_frame(const Header& header, const can::Event& event, boo
   }
   if (!stalled || id.serial == serial()) asked_on_ &= ~here;
   if (asked_on_ != 0) context_.timers.set_by(Timer::snapshot, context_.now + context_.timing.round);
+}
+
+void SnapshotServer::forget_asks() {
+  asked_for_ = asked_on_ = 0;
+  for (std::uint16_t index = 0; index < words_.size(); ++index) transmitter_.cancel({Kind::snapshot, index});
 }
 
 // Those who ask meanwhile can use that one, unless it gets no further.
@@ -59,32 +67,44 @@ void SnapshotServer::on_timer(bool stalled) {
     asked_for_ = ~SeatSet{0};
     context_.timers.set(Timer::snapshot, context_.now + timing.gather / 2);
   }
-  if (asked_on_ == 0) return;
+  if (sending_.kind == Kind::snapshot && starved()) press_on();
   if (!founded && under_way()) return context_.timers.set(Timer::snapshot, context_.now + timing.round);
+  if (asked_on_ == 0) return;
+  const BusSet buses = std::exchange(asked_on_, 0);
+  if (founded) return send_foundings(buses);
   // A stalled round may be waiting for it.
-  const Terms terms{
-      .expires = context_.now + lifetime(), .buses = std::exchange(asked_on_, 0), .held = !stalled};
-  return founded ? send_foundings(terms) : send_snapshot(terms);
+  sending_ = {tip_.id.round, serial(), stalled || starved() ? Kind::pressing_snapshot : Kind::snapshot,
+              buses};
+  Snapshot::write(context_.plan, tip_, pool_, words_);
+  for (std::uint16_t index = 0; index < words_.size(); ++index) send_part(index);
+  context_.timers.set(Timer::snapshot, context_.now + timing.round);
 }
 
-void SnapshotServer::send_foundings(const Terms& terms) {
+// What has gone is not sent again, unless it is too old to be of use.
+void SnapshotServer::press_on() {
+  sending_.kind = Kind::pressing_snapshot;
+  const bool stale = tip_.id.round - sending_.round > Learner::kRoundsKept;
+  if (stale) busy_until_ = kLongAgo;
+  for (std::uint16_t index = 0; index < words_.size(); ++index) {
+    if (stale) transmitter_.cancel({Kind::snapshot, index});
+    if (transmitter_.pending({Kind::snapshot, index})) send_part(index);
+  }
+}
+
+void SnapshotServer::send_foundings(BusSet buses) {
   for (const Founding& founding : foundings_) {
     if (founding.era == tip_.id.era && (asked_for_ & seat_bit(founding.seat)) != 0)
-      transmitter_.want({Kind::founding, founding.seat}, founding.frame(context_.plan, context_.seat), terms);
+      transmitter_.want({Kind::founding, founding.seat}, founding.frame(context_.plan, context_.seat),
+                        terms(buses));
   }
   asked_for_ = 0;
 }
 
-void SnapshotServer::send_snapshot(const Terms& terms) {
-  Snapshot::write(context_.plan, tip_, pool_, words_);
-  const bool starved = context_.now - owed_since_ >= lifetime();
-  const Kind kind = !terms.held || starved ? Kind::pressing_snapshot : Kind::snapshot;
-  for (std::uint16_t index = 0; index < words_.size(); ++index) {
-    const auto fields = static_cast<std::uint32_t>(encode(Snapshot::Id{index, serial()}));
-    transmitter_.want(
-        {Kind::snapshot, index},
-        make_frame(context_.plan, {kind, context_.seat, fields, true}, words_[index], sizeof(Word)), terms);
-  }
+void SnapshotServer::send_part(std::uint16_t index) {
+  const auto fields = static_cast<std::uint32_t>(encode(Snapshot::Id{index, sending_.serial}));
+  const Header header{sending_.kind, context_.seat, fields, true};
+  transmitter_.want({Kind::snapshot, index}, make_frame(context_.plan, header, words_[index], sizeof(Word)),
+                    terms(sending_.buses));
 }
 
 }  // namespace kestrel::protocol::core

@@ -22,6 +22,7 @@ void VehicleClock::on_install(bool founder) {
     source_ = false;
     floor_ = held_at_ = kLongAgo;
     candidate_ = {};
+    for (Bus& bus : buses_) bus.asked_at = kLongAgo;
     scale_.expire();
   }
   bid_ = {};
@@ -173,14 +174,16 @@ void VehicleClock::renew(Nanos fresh_at) {
   context_.timers.set(Timer::time, lacking_from());
 }
 
-// One node's request serves all that hear it. Nobody asks a group that has stopped.
+// One node's request serves all that hear it. It asks again only once it has followed a round: a group that
+// has stopped has no time to give, and a node that is far behind could not use it. But an era's first round
+// waits for clocks.
 void VehicleClock::on_timer() {
   const ClockTiming& timing = scale_.timing;
   if (source_ || context_.now - group_seen_ > Timescale::kMostHops * timing.hop) return;
   BusSet buses = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus)
     buses |= context_.now - buses_[bus].asked_at > timing.retry / 2 ? bus_bit(bus) : 0;
-  context_.timers.set(Timer::time, context_.now + timing.retry);
+  if (tip_.id.round == 0) context_.timers.set(Timer::time, context_.now + timing.retry);
   if (buses == 0) return;
   context_.marks.hit(Mark::time_ask);
   const auto fields = static_cast<std::uint32_t>(encode(TimeAsk{context_.self, ++asks_}));
