@@ -12,9 +12,9 @@ of four the restarted computers never got back, the group lost its quorum, and 7
 | kind | rule | evidence |
 | --- | --- | --- |
 | Hellos and snapshots get between an election's votes. | They are held back. A hello stops waiting after the longest hold. | Two runs with nine computers, late by 0.3 and 0.5 ms. |
-| Asks outrank the snapshot that they ask for. | Nobody asks while one is under way, unless the group stands still. | The worst case's `unknown` fell from 1,256 to 28. |
+| Asks outrank the snapshot that they ask for. | Nobody asks while one is under way, unless the group stands still. | The worst case's `unknown` fell from 1,101 to 28. |
 | A stale tip takes six round numbers in sixteen for past ones, so the next snapshot is useless too. | A node that is outside the view, has no vote and is too far behind keeps rounds as if it had no tip. | Without it one seed of four still lost its quorum. |
-| A starved snapshot expires one frame short, and begins again. | The rest of it goes as pressing, if it is at most six rounds old. | Four seeds: 1,623 refusals with it, 5,100 without. |
+| A starved snapshot expires one frame short, and begins again. | The rest of it goes as pressing, if it is at most six rounds old. | Four seeds: 1,259 refusals with it, 5,100 without. |
 | A node that is behind asks for the time every 3 ms, and cannot use it. | One ask for each round followed. | The answers outranked the snapshot. |
 | Nine disks' announcements take 29% of a slow bus. | In a thrift they take the buses in turn, unless each is needed. | With all of these, no `unknown` on four seeds. |
 | An error-passive controller never ends its error frame on a full slow bus. | Slow frames leave seven idle bits after a commit. | Four of the shrunk failures. Nothing changes above 350 kbit/s. |
