@@ -34,6 +34,13 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   return true;
 }
 
+bool Arrears::in_burst() const {
+  const auto lately = [&](BusId bus) {
+    return has_bus(lines_.alive(), bus) && context_.now - burst_[bus] < context_.timing.exclusion;
+  };
+  return lately(0) || lately(1);
+}
+
 void Arrears::on_round() {
   if (lines_.drowned()) drowned_ = context_.now;
   if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;

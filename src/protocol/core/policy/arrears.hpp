@@ -28,8 +28,7 @@ class Arrears {
       on_return(last);
   }
   void on_error(BusId bus) {
-    if (lines_.quiet(other_bus(bus))) return;
-    if (++errors_ > 2 * few_errors()) burst_ = context_.now;
+    if (++errors_ > 2 * few_errors()) burst_[bus] = context_.now;
   }
   // Call for those, and for its own frames too. Until `held`, hold-back explains a silence.
   void on_traffic(Nanos held) {
@@ -73,8 +72,8 @@ class Arrears {
   void on_lapse(Nanos from, Nanos until);
   // The omissions, and a frame that each end of a cut destroys.
   [[nodiscard]] int few_errors() const { return kBusCount * (context_.plan.omissions + 2); }
-  // Errors have lately been too many to come from a cut.
-  [[nodiscard]] bool in_burst() const { return context_.now - burst_ < context_.timing.exclusion; }
+  // Errors have lately been too many to come from a cut, and not only those of a bus that has died.
+  [[nodiscard]] bool in_burst() const;
   // A jam since then, or shortly before, may explain whatever it has missed.
   [[nodiscard]] bool jammed(Nanos since) const {
     return lines_.last_jam() + context_.timing.catch_up >= since;
@@ -93,7 +92,7 @@ class Arrears {
   Nanos silent_until_ = kLongAgo;  // for long enough to have missed some frames
   Nanos resumed_ = kLongAgo;       // after a long time without commits
   Nanos drowned_ = kLongAgo;       // errors were past the bound on every bus
-  Nanos burst_ = kLongAgo;
+  std::array<Nanos, kBusCount> burst_{kLongAgo, kLongAgo};
   Nanos escorted_ = kLongAgo;
   Nanos heard_ = kLongAgo;
   Nanos committed_ = kLongAgo;  // the last commit on a bus,
