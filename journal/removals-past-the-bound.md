@@ -20,7 +20,7 @@ the view came in time and a member was behind. The other causes that recurred:
 | --- | --- | --- |
 | Any errors past the bound on both buses | 91 of 12,000 | 1 |
 | Only a failure of its own, and 6 ms of calm after it | 53 of 20,000 | 1, and 2 in 3,000 other seeds |
-| **Any error while its own error counter is up, and a life-sign period of calm** | not measured | none in those three seeds |
+| **Any error while its own error counter is up, and a life-sign period of calm** | 72 of 20,000 | 1, and none in those three seeds |
 
 The second row was our first choice, and wrong. A computer that is backing off sends nothing, so it took the worst noise for calm
 (`noise-hides-a-voter`). Other changes to the core landed between the rows.
