@@ -24,10 +24,13 @@ So the aim is to found an era only when it is needed, and to tell the members at
 
 With three computers, {a, b} and {b, c} share only b. If b records nothing and restarts between the two, the second pair
 cannot know which positions the first has used. Reserving numbers ahead does not help, since either pair may come first.
-So while a computer is missing, a failing disk is no part of a founding.
+So there a failing disk is no part of a founding while a computer is missing.
 
-With every computer there, a minority of disks may fail: any later quorum then has a disk that holds the number or
-knows itself blank. The explorer checks that, and finds a counterexample when either condition is taken out.
+A later quorum needs only one disk that holds the number or knows itself blank. So the missing and the failing must together be
+a minority. That took the place of two rules, a majority of working disks or else every computer, and lets four computers restart on two disks.
+The explorer finds nothing in 35.5 million states with four computers, two failing disks and two restarts. With three, it finds a counterexample if one disk more may fail.
+
+With more than 2f+2 computers, f+1 disks would do within the stated limits, but a later restart with f+1 computers missing could then reuse positions. We kept half.
 
 ## Outcomes
 

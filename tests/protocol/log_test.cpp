@@ -138,20 +138,24 @@ TEST(Accept, CostsTheBusOneAnnouncementAPeriodFromEachDisk) {
 }
 
 TEST(Accept, IsInTimeWhenADiskThatIsNeededMissesRoundsTwice) {
-  LogBench bench(3, 1);
-  bench.run(100ms);
-  bench.crash(0);
-  bench.run(100ms);
-  const Nanos longest = longest_accept(bench, [&](Serial serial) {
-    if (serial == 49 || serial == 52) bench[1].follows = false;
-    if (serial == 50 || serial == 53) bench.skip(1);
-  });
-  EXPECT_LE(longest, 30ms);
+  for (Serial first = 50; first < 150; first += 10) {
+    LogBench bench(3, 1);
+    bench[1].log.on_excluded();  // or it would fetch its gap
+    bench.run(100ms);
+    bench.crash(0);
+    bench.run(100ms);
+    const Nanos longest = longest_accept(bench, [&](Serial serial) {
+      if (serial == first || serial == first + 4) bench[1].follows = false;
+      if (serial == first + 1 || serial == first + 5) bench.skip(1);
+    });
+    EXPECT_LE(longest, 30ms) << "from " << first;
+  }
 }
 
 // Each waits for all before it, so the oldest must be copied first.
 TEST(Accept, IsInTimeWhenADiskThatIsNeededComesBackFromAShortAbsence) {
   LogBench bench(3, 1);
+  bench[1].log.on_excluded();  // or it would fetch its gap
   bench.run(100ms);
   bench.crash(0);
   bench.run(100ms);
@@ -183,6 +187,40 @@ TEST(Accept, WaitsForWhatWasOrderedBeforeWhileADiskIsMendingIt) {
   bench.fault = [](NodeId, const can::Frame&) { return 1; };
   bench.run(150ms);
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
+TEST(Accept, WaitsForWhatWasOrderedBeforeEvenIfItsLastHolderIsGone) {
+  LogBench bench(5, 1);
+  constexpr NodeId kSender = 5;
+  bench.run(100ms);
+  bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
+  for (const NodeId node : {2, 3, 4}) bench[node].follows = false;
+  bench.order(0);
+  for (const NodeId node : {2, 3, 4}) bench.skip(node);
+  bench[kSender].log.on_launched(kSender, 0);
+  bench.order(kSender);
+  bench.run(70ms);
+  bench.crash(0);
+  bench.crash(1);
+  bench.run(150ms);
+  EXPECT_TRUE(bench[kSender].outcomes.empty());
+}
+
+TEST(Refill, OfAnEntryThatWasNeverSafeStaysAheadOfDataWhenADiskIsSlowToTellOfItsHole) {
+  LogBench bench(3, 1);
+  bench[1].log.on_excluded();  // or it would fetch its gap
+  bench.full_of_data = true;
+  bench.run(100ms);
+  bench.crash(2);
+  bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
+  bench[1].follows = false;
+  bench.order(0);
+  bench.skip(1);
+  bench.run(400ms);
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  bench.skip(1);
+  bench.run(60ms);
+  EXPECT_TRUE(bench.whole(1));
 }
 
 TEST(Accept, IsNotMadeLateByEarlierEntriesThatOnlyTheSenderHasNotHeardOf) {
@@ -239,6 +277,8 @@ TEST(Accept, DoesNotComeForAMessageOnOneDiskWhenLaterOnesAreSafe) {
   bench[kSensor].log.on_launched(kSensor, 1);
   bench.order(kSensor);
   bench.run(300ms);
+  EXPECT_TRUE(bench[kSensor].outcomes.empty()) << "the later one waits while the hole may yet be mended";
+  bench.run(40ms);
   EXPECT_EQ(outcome(bench[kSensor], 1).word, Outcome::accepted);
   EXPECT_FALSE(bench[kSensor].outcomes.contains(0));
 }
@@ -497,9 +537,11 @@ TEST(Outcome, WaitsForFailingDisksWithoutRunningOutOfRoom) {
   }
 }
 
-// The first announcement of a disk that has been away sets off the search before that disk has the entries.
+// A disk that has been away announces later entries, which sets off the search before it has the earlier
+// ones.
 TEST(Outcome, OfARunIsSearchedForAsSoonAsTheDisksHaveIt) {
   LogBench bench(3, 1);
+  bench[1].log.on_excluded();  // or it would fetch its gap
   bench.run(50ms);
   bench.crash(2);
   bench[1].follows = false;
@@ -508,8 +550,16 @@ TEST(Outcome, OfARunIsSearchedForAsSoonAsTheDisksHaveIt) {
     bench.order(kSensor);
     bench.run(1ms, 1s);
   }
+  bench[1].tip = bench.tip;
+  bench[1].follows = true;
+  bench.set_view(kEveryone & ~only(2));
+  bench.fault = [&](NodeId node, const can::Frame& frame) {
+    return node == 1 && is_parcel_kind(bench.kind_of(frame)) ? 0 : 1;
+  };
+  bench.run(35ms);
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
   bench.skip(1);
-  bench.run(50ms);
+  bench.run(40ms);
   EXPECT_EQ(bench[kSensor].outcomes.size(), 130);
 }
 

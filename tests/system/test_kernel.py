@@ -66,7 +66,11 @@ BROKEN_RULES = {
     "a minority founds": ("written >= majority_of(seats_)", "written >= majority_of(seats_) - 1", "disks"),
     "blank disks count": (" & ~those(&Standing::blank)", "", "disks"),
     "failing disks count": ("seats & ~those(&Standing::unfit)", "seats", "failing-disk"),
-    "most disks may fail": ("knowing < majority_of(seats_)", "knowing <= majority_of(seats_)", "failing-disks"),
+    "most disks may fail": (
+        "knowing < majority_of(seats_)",
+        "knowing <= majority_of(seats_)",
+        "failing-disks",
+    ),
     "a blank disk records its backing": ("!(own.blank && in_doubt())", "true", "three-calls"),
     "it backs a lower era": (
         "  if (era <= own.era) return false;",

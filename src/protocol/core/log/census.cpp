@@ -42,9 +42,11 @@ void Census::on_announcement(Seat seat, BusId bus, const Announcement& announcem
   if (announcement.failing) peer.overdue = kLongAgo;
   failing_ = announcement.failing ? failing_ | seat_bit(seat) : failing_ & ~seat_bit(seat);
   if (announcement.range.end >= peer.announced.end) peer.announced = announcement.range;
-  if (safe_end_ == 0) frontier_.raise(first_awaited());
+  frontier_.raise(safe_end_ == 0 ? first_awaited() : oldest_awaited());
   frontier_.on_synced(seat, announcement.range);
-  if (frontier_.safe(announcement.range.end - 1)) safe_end_ = std::max(safe_end_, announcement.range.end);
+  for (const Peer& any : peers_) {
+    if (any.announced.end > safe_end_ && frontier_.safe(any.announced.end - 1)) safe_end_ = any.announced.end;
+  }
   if (peer.count > 0) peer.remove(announcement.range);
 }
 
@@ -110,9 +112,19 @@ Position Census::first_awaited() const {
   return std::max(tip_.position - std::min(tip_.position, recent_), era_base(tip_.id.era));
 }
 
+// What goes ahead of slow data must have an end.
+Position Census::oldest_awaited() const {
+  return std::max(tip_.position - std::min(tip_.position, 4 * recent_), era_base(tip_.id.era));
+}
+
+// An entry that has never been on f+1 disks stays awaited for longer.
+Position Census::awaited_from() const {
+  return std::clamp(frontier_.position(), oldest_awaited(), first_awaited());
+}
+
 bool Census::lacks_awaited() const {
   const Range newest = context_.ports.store->held_below(tip_.position).value_or(Range{});
-  return newest.end < tip_.position || newest.first > first_awaited();
+  return newest.end < tip_.position || newest.first > awaited_from();
 }
 
 SeatSet Census::heard(BusSet buses) const {
@@ -151,11 +163,11 @@ bool Census::owes() const {
 
 // Visits, from the top down, every stretch of this disk that a computer that is present lacks.
 template <class Visit>
-void Census::each_stretch(Visit visit, bool even_if_whole) const {
+void Census::each_stretch(Visit visit) const {
   const SeatSet here = present(kBothBuses);
   const SeatSet syncing = (punctual() | seat_bit(context_.seat)) & ~failing_;
   const SeatSet strangers = unknown();
-  const Position recent = std::min(first_awaited(), std::max(still_awaited_, era_base(tip_.id.era)));
+  const Position recent = awaited_from();
   const Position retained_from = context_.ports.store->retained_from();
   for (Position end = tip_.position; end > retained_from;) {
     Stretch stretch{{retained_from, end}, here};
@@ -179,7 +191,7 @@ void Census::each_stretch(Visit visit, bool even_if_whole) const {
     // One that lacked an awaited entry would have made itself known.
     const auto expected = static_cast<SeatSet>(announced | ((stretch.holders | strangers) & syncing));
     stretch.awaited = within({recent, kEndOfLog}) && std::popcount(expected) <= context_.plan.crashes;
-    if (even_if_whole || stretch.holders != here) visit(stretch);
+    if (stretch.holders != here) visit(stretch);
     end = stretch.range.first;
   }
 }
@@ -229,24 +241,9 @@ std::optional<int> Census::copies_under_way(BusId bus) const {
   return fewest;
 }
 
-void Census::review_awaited() {
-  if (!tip_.known()) return;
-  // What goes ahead of slow data must have an end.
-  const Position floor = tip_.position - std::min(tip_.position, 4 * recent_);
-  frontier_.raise(std::max(floor, era_base(tip_.id.era)));
-  Position lowest = kEndOfLog;
-  each_stretch(
-      [&](const Stretch& stretch) {
-        if (stretch.awaited && stretch.range.end > floor) lowest = std::max(stretch.range.first, floor);
-      },
-      true);
-  still_awaited_ = lowest;
-}
-
 bool Census::mending() const {
   const Position hole = frontier_.position();
-  const bool overtaken = hole < safe_end_ || hole < first_awaited();
-  bool found = overtaken && covers(context_.ports.store->held_from(hole).value_or(Range{}), hole);
+  bool found = hole < safe_end_ || hole < first_awaited();
   if (owes())
     each_stretch([&](const Stretch& stretch) { found |= stretch.awaited && stretch.range.end > hole; });
   return found;

@@ -32,10 +32,8 @@ class Census {
   // Whoever is on that bus has taken these entries. If not, its next inventory will say so.
   void on_copied(BusId bus, Range range);
 
-  // Once a sync period. An awaited entry stays so until it has been copied, even when it is no longer recent.
-  void review_awaited();
-
-  // This disk has an entry that is short of copies, and later ones may have theirs.
+  // Some entry is short of copies, and later ones may have theirs. It says so even if it lacks that entry,
+  // since the holders may be gone.
   [[nodiscard]] bool mending() const;
   // This disk's ranges below `limit`, but no more than `most`.
   [[nodiscard]] Inventory inventory(Position limit, std::size_t most) const;
@@ -79,10 +77,12 @@ class Census {
   };
 
   [[nodiscard]] Position first_awaited() const;
+  [[nodiscard]] Position awaited_from() const;
+  [[nodiscard]] Position oldest_awaited() const;
   [[nodiscard]] SeatSet heard(BusSet buses) const;
   [[nodiscard]] SeatSet present(BusSet buses) const;
   template <class Visit>
-  void each_stretch(Visit visit, bool even_if_whole = false) const;
+  void each_stretch(Visit visit) const;
 
   Context& context_;
   const Tip& tip_;
@@ -90,9 +90,8 @@ class Census {
   Frontier frontier_;
   Position safe_end_ = 0;  // of the highest entry that is on f+1 disks
   std::array<Range, kBusCount> under_way_{};
-  Position recent_;                     // positions whose senders may still be waiting
-  Position still_awaited_ = kEndOfLog;  // the lowest, at the last review
-  SeatSet known_ = 0;                   // it has had their inventories
+  Position recent_;    // positions whose senders may still be waiting
+  SeatSet known_ = 0;  // it has had their inventories
   SeatSet failing_ = 0;
 };
 

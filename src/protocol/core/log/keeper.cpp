@@ -54,7 +54,7 @@ void Keeper::send_inventory_soon() {
 Nanos Keeper::next_inventory() const {
   if (!inventory_wanted_) return kNever;
   const Nanos turns = context_.plan.seats() * context_.timing.frame;
-  const bool awaited = census_.needed() && census_.lacks_awaited() && census_.missing() > declared_missing_;
+  const bool awaited = census_.needed() && census_.lacks_awaited();
   return last_inventory_ + (awaited ? 4 * turns : std::max(context_.timing.sync_period, 32 * turns));
 }
 
@@ -124,7 +124,6 @@ void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
 }
 
 void Keeper::on_timer(Timer timer) {
-  if (timer == Timer::sync) census_.review_awaited();
   if (timer == Timer::sync) journal_.on_timer();
   if (timer != Timer::sync && timer != Timer::refill) return;
   take_stock();

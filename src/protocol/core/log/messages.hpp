@@ -33,7 +33,7 @@ struct Announcement {
 
   Range range;
   bool hurried = false;  // the next comes after half a sync period
-  bool mending = false;  // its disk has an entry that is short of copies, and later ones may have theirs
+  bool mending = false;  // some entry is short of copies, and later ones may have theirs
   bool failing = false;  // its disk can sync no more, for now
 
   // The range's start may be raised. Only a reader whose `tip` is within kReach of its end can make it out.

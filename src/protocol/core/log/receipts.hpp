@@ -32,7 +32,7 @@ class Receipts {
   void on_passed(Position first, std::span<const Entry> entries);
   void on_outcomes(Seat server, const Page& page);
   void on_synced(Seat seat, Range range);
-  // Whether that computer has an entry that is short of copies, and on its way to more.
+  // Whether that computer knows of an entry that is short of copies.
   void on_mending(Seat seat, bool mending);
   // An announcement that is not about the present era.
   void on_last_words(Seat seat, const can::Frame& frame);
