@@ -25,7 +25,7 @@ struct Tag {
 struct Terms {
   Nanos expires = kNever;
   BusSet buses = kBothBuses;
-  bool held = true;
+  bool held = true;         // back in a round. False for what a round, a poll or a standstill waits for.
   std::uint32_t place = 0;  // in the queue, as an arbitration key. By default the frame's own.
 };
 
