@@ -20,6 +20,9 @@ Traces showed five kinds. `bench/single_faults.py --kinds babble` draws the node
 | Those, and 3.75 ms | The same again, and the script passes. But an urgent answer has the data's gap of 5 ms, so no gap is both above the answers' and below the data's. |
 | **Those, the rule for asks, and the guardians as they were** | 1 of 8,000 fails, where the babbler is readmitted while it lacks a bulk message. A pause can do that too. Of 8,000 campaign seeds 163 fail, against 164. The rule for accepts then made it 70 of 4,000, against 71, and that for commits 29 of 2,000, against 29. |
 
+With every rule but that for commits, none of 2,000 fresh runs fails with both buses, and none of 2,000 with one. Nor does any
+of 20 runs of `bench/endurance.toml`, which last 900 s.
+
 **Wrong guess.** I expected to need a guardian that doubles its gap with each repeat. The repeats themselves cost no deadline, and
 a healthy leader does send one call again and again, for a stream that is declared and silent.
 
