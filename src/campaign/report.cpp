@@ -267,7 +267,6 @@ std::uint64_t report(const Suite& suite, const shard::Merged& merged, const fs::
                      {"failed_promises", promises},
                      {"failures", failures},
                      {"missing_shards", merged.missing}};
-  // A path need not be UTF-8.
   vehicle::write_text(folder / "summary.json",
                       summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
   const auto describe = [&](const std::string& check) {

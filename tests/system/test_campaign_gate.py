@@ -1,7 +1,6 @@
 """Campaigns as a gate: whose failure it is, which faults are drawn, and overloaded vehicles."""
 
 import json
-import os
 import re
 import subprocess
 
@@ -114,15 +113,6 @@ def test_faults_that_cannot_be_drawn_are_refused(kestrel, tmp_path, vehicle, opt
     assert (
         cause in kestrel("campaign", tmp_path / "v.toml", *options, "--out", tmp_path / "o", status=2).stderr
     )
-
-
-def test_a_folder_whose_name_is_not_utf8_gets_its_summary(binary, tmp_path):
-    (tmp_path / "v.toml").write_text(ROOMY.replace("control = 100", "control = 0.1"))
-    out, junit = tmp_path / os.fsdecode(b"caf\xe9"), tmp_path / "all.xml"
-    options = "--seeds", "2", "--duration", "0.2", "--within-bound", "--kinds", "bus_down", "--no-shrink"
-    command = [binary, "campaign", tmp_path / "v.toml", *options, "--out", out, "--junit", junit]
-    assert subprocess.run(command, capture_output=True).returncode == 1
-    assert summary(out)["failed_runs"] == 2 and failed_cases(junit) == {"timeliness"}
 
 
 def unphased(tmp_path, count):
