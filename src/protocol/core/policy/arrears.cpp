@@ -15,7 +15,7 @@ void Arrears::on_return(Nanos last_frame) {
   if ((lines_.away() && !in_burst()) || (deaf && !jammed(last_frame))) on_lapse(last_frame, context_.now);
 }
 
-// A node that reaches a majority hears something of every round, if only errors.
+// A node that reaches a majority hears something of every round, if only errors, or its bus is busy.
 bool Arrears::on_commit(int round, RoundTag tag) {
   if (commits_.add(tag)) return false;
   const int step = (round - round_ + kRoundsNamed) % kRoundsNamed;
@@ -23,7 +23,8 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   const bool answer = step >= kRoundsNamed - Learner::kRoundsKept / 2 && !lull;
   if (answer || learner_.ended_before(round, tag)) return true;
   const bool skips = step > 2 || (step == 2 && !learner_.page(round + kRoundsNamed - 1).accept);
-  const bool calm = errors_ <= few_errors() && !jammed(committed_);
+  const bool calm =
+      errors_ <= few_errors() && !jammed(committed_) && !in_burst() && silent_until_ > committed_;
   const bool unheard = lines_.away(context_.now - committed_) && !in_burst();
   // The group may have stood still since it came back, so the rounds that it missed date its return.
   const Nanos back = std::min(context_.now, committed_ + (step + 1) * context_.timing.round_period);

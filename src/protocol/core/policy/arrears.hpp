@@ -30,6 +30,8 @@ class Arrears {
   void on_error(BusId bus) {
     if (++errors_ > 2 * few_errors()) burst_[bus] = context_.now;
   }
+  void on_babble(BusId bus) { burst_[bus] = context_.now; }
+  void on_admitted() { lapse_ = {}; }
   // Call for those, and for its own frames too. Until `held`, hold-back explains a silence.
   void on_traffic(Nanos held) {
     const Nanos last = std::max(std::exchange(traffic_, context_.now), held);
@@ -72,7 +74,7 @@ class Arrears {
   void on_lapse(Nanos from, Nanos until);
   // The omissions, and a frame that each end of a cut destroys.
   [[nodiscard]] int few_errors() const { return kBusCount * (context_.plan.omissions + 2); }
-  // Errors have lately been too many to come from a cut, and not only those of a bus that has died.
+  // A bus that has not died has lately had a babbler, or more errors than come from a cut.
   [[nodiscard]] bool in_burst() const;
   // A jam since then, or shortly before, may explain whatever it has missed.
   [[nodiscard]] bool jammed(Nanos since) const {

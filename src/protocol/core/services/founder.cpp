@@ -108,7 +108,9 @@ bool Founder::era_is_over() const {
     unheard |= votes ? 0 : seat_bit(seat) & ~seats;
   }
   if (context_.now < stranded_from() || voters >= plan.majority() || !eras_.quorum(seats)) return false;
-  return voters + std::popcount(unheard) < plan.majority() || are_gone(unheard);
+  if (voters + std::popcount(unheard) < plan.majority()) return true;
+  // Only a computer that has followed the era knows who is still a member, and when it last showed life.
+  return (voter_.votes() || tip_.known() || voters == 0) && are_gone(unheard);
 }
 
 // They may have the vote that is missing. So they get time to answer its hello, after the frames of a round,
