@@ -90,6 +90,8 @@ Interest Computer::least_interest(bool callbacks) const {
   const bool unverified =
       learner_.grasp() == Learner::Grasp::incomplete || learner_.grasp() == Learner::Grasp::mismatched;
   interest.alarm = (surprising_ || unverified) && turns_.open();
+  // The others hurry as soon as they hear that its disk fails. Its own turn may come a few frames later.
+  interest.alarm |= keeper_.failing() && context_.now - keeper_.announced() < 4 * timing.frame;
   // These only inform it.
   TopicSet informing = topics_of(Kind::life_sign, Kind::data, Kind::disk);
   if (listens) informing |= kUrgentData;

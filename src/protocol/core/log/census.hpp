@@ -56,6 +56,7 @@ class Census {
   [[nodiscard]] bool needed() const { return std::popcount(punctual()) <= context_.plan.crashes; }
   // Members whose last word was that their disks fail.
   [[nodiscard]] SeatSet failing() const { return failing_; }
+  [[nodiscard]] Nanos last_heard(Seat seat) const { return std::ranges::max(peers_[seat].heard); }
   // Computers that it has heard, but whose inventories it lacks.
   [[nodiscard]] SeatSet unknown() const { return heard(kBothBuses) & ~known_; }
 

@@ -26,6 +26,8 @@ class Keeper {
 
   [[nodiscard]] Era synced_era() const { return journal_.synced_era(); }
   [[nodiscard]] bool failing() const { return journal_.failing(); }
+  // When a bus last carried word of this disk.
+  [[nodiscard]] Nanos announced() const { return census_.last_heard(context_.seat); }
   // The disk was found with nothing on it, and no era has been recorded since.
   [[nodiscard]] bool blank() const { return context_.ports.store->blank(); }
   // It is sending a refill that is long, or that goes at under half the pace of the streams.
