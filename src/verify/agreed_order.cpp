@@ -131,10 +131,7 @@ void AgreedOrder::on_view(const record::Delivery& delivery, Position position, c
   if (position >= view_end_) {
     view_end_ = position + 1;
     for_each_node(view.members(), [&](NodeId node) { last_view_with_[node] = position; });
-    NodeSet departing = 0;
-    for_each_node(context_.situation.health().leaving,
-                  [&](NodeId node) { departing |= submits_.any_open(node) ? 0 : only(node); });
-    membership_.on_new_view(delivery.at, lowest(delivery.nodes), position, view, departing);
+    membership_.on_new_view(delivery.at, lowest(delivery.nodes), position, view);
     limits_.on_new_view(view.members(), entries());
     context_.situation.on_new_view(view.members());
   }

@@ -134,8 +134,8 @@ NodeSet Membership::beyond_suspicion() const {
 }
 
 void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
-                             const record::HistoryEntry& view, NodeSet departing) {
-  const NodeSet wronged = beyond_suspicion() & ~view.members() & ~departing;
+                             const record::HistoryEntry& view) {
+  const NodeSet wronged = beyond_suspicion() & ~view.members();
   if (wronged == 0) return;
   context_.situation.on_wronged(wronged);
   context_.breach(Promise::membership, "correct-removed", at, [&]() -> CheckContext::Description {

@@ -18,9 +18,7 @@ class Membership {
   void on_left(NodeId node);
   // Call these before the situation takes note.
   void on_view(NodeSet nodes, NodeSet members);
-  // `departing`: those that were asked to leave, and have all their outcomes.
-  void on_new_view(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& view,
-                   NodeSet departing);
+  void on_new_view(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& view);
   // For any node but one that was asked to leave.
   void on_excluded(const record::Event& event);
 

@@ -65,10 +65,8 @@ class Standing:
             if t == NEVER or self.removable(node, t) or t - 1 in self.bound.beyond_but_for_bursts:
                 continue
             # changes.py judges the `excluded` of a node that was asked to leave.
-            if t in self.health.leaving[node]:
-                if t == stint.end or not self.history.open_messages(node, stint.times[0], t):
-                    continue
-            yield stint
+            if t != stint.end or t not in self.health.leaving[node]:
+                yield stint
 
     def _late_returns(self) -> Iterator[tuple[str, int, int, int]]:
         history, health, computers = self.history, self.health, self.vehicle.computers

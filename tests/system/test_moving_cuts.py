@@ -1,4 +1,4 @@
-"""Cuts and pauses that move from one computer to the next, while a majority stays joined and keeps its votes."""
+"""Cuts and pauses that move between computers, while a majority stays joined and keeps its votes."""
 
 import json
 import random

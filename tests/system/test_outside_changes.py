@@ -9,7 +9,7 @@ from runner import Case, run_case
 from story import Story
 
 
-@pytest.mark.parametrize("out_at, checks", [(101, {"left-unanswered", "correct-excluded"}), (108, set())])
+@pytest.mark.parametrize("out_at, checks", [(101, {"left-unanswered", "leave-excluded"}), (108, set())])
 def test_a_node_may_leave_once_it_has_its_outcomes(out_at, checks):
     story = Story().fault("leave", 100.2, node="u").absence("u", out_at)
     story.releases["urgent"] = list(range(0, 101, 5))
@@ -22,34 +22,35 @@ def test_a_node_may_not_be_kept_from_leaving(at, checks):
     assert Story().fault("leave", at, node="w").write().checks() == checks
 
 
+def refuses_at_1000(asked, told):
+    story = Story().fault("leave", asked, node="u").write()
+    message = {"node": "u", "life": 1, "stream": "urgent", "n": len(story.releases["urgent"])}
+    story.lines.append({"ev": "submit", "t": 1_000_000, "data": "ffffff"} | message)
+    story.lines.append({"ev": "refuse", "t": round(told * 1000), "reason": "not_member"} | message)
+    return story
+
+
 @pytest.mark.parametrize("at, checks", [(999, set()), (1000.2, {"refused"})])
 def test_only_what_is_submitted_while_leaving_may_be_refused(at, checks):
-    story = Story()
-    story.releases["urgent"].append(1000)
-    story.fault("leave", at, node="u").write().never_deliver(
-        "urgent", 1000, "refuse", 1000, reason="not_member"
-    )
-    assert story.checks() == checks
+    assert refuses_at_1000(at, 1000).checks() == checks
 
 
-@pytest.mark.parametrize("told, checks", [(1000, set()), (1000.001, {"refused"})])
+@pytest.mark.parametrize("told, checks", [(1000, set()), (1000.001, {"refused", "leave-refusal"})])
 def test_leaving_excuses_only_a_refusal_at_once(told, checks):
-    story = Story()
-    story.releases["urgent"].append(1000)
-    story.fault("leave", 999, node="u").write().never_deliver("urgent", 1000, "refuse", told, reason="")
-    assert story.checks() == checks
+    assert refuses_at_1000(999, told).checks() == checks
 
 
-@pytest.mark.parametrize("off_at, checks", [(300, set()), (300.1, {"rejoin-time"})])
-def test_a_node_that_has_left_but_still_runs_must_rejoin(off_at, checks):
-    assert (
-        Story().fault("leave", 99, node="w").absence("w", 100).crash("w", off_at).write().checks() == checks
-    )
+@pytest.mark.parametrize("asked, checks", [(True, set()), (False, {"rejoin-time"})])
+def test_only_a_node_that_was_asked_to_leave_may_stay_out(asked, checks):
+    story = Story().fault("pause", 98, 99, node="w").absence("w", 100).crash("w", 300.1)
+    if asked:
+        story.fault("leave", 99, node="w")
+    assert story.write().checks() == checks
 
 
 def test_leaving_excuses_an_exclusion_only_if_the_node_does_go():
     story = Story().fault("leave", 899, node="w").absence("w", 900, back=910)
-    assert story.write().checks() == {"correct-excluded"}
+    assert story.write().checks() == {"leave-rejoin"}
 
 
 def test_a_node_that_is_leaving_is_not_removed_before_it_asks():

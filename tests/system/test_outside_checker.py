@@ -710,8 +710,8 @@ def test_a_leaver_reports_excluded_after_its_outcomes_even_if_a_fault_removes_it
     expect(story.write(), broken, "leave-excluded")
 
 
-@edge("at", 105.5, 105.499)
-def test_a_view_may_remove_a_leaver_once_it_has_its_outcomes(story, at, broken):
+@edge("at", 106.001, 105.999)
+def test_a_view_may_remove_a_leaver_once_it_has_reported_excluded(story, at, broken):
     expect(leaver(story).view(at, without="u").exclude("u", 106).write(), broken, "correct-removed")
 
 

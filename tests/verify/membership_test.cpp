@@ -215,15 +215,10 @@ TEST_F(Membership, ALeaverThatAFaultRemovesStillReportsExcludedOnlyAfterItsOutco
   EXPECT_THAT(breaches(), ElementsAre("membership/leave-excluded"));
 }
 
-TEST_F(Membership, AViewMayRemoveALeaverOnceItsMessagesHaveTheirOutcomes) {
-  const record::Event message = submit(kRate);
-  outcome(message, EventKind::accept, order(message), 5ms);
-  wait(2ms);
+TEST_F(Membership, AViewMayNotRemoveALeaverThatHasNotReportedExcluded) {
   fault(FaultKind::leave, kImu);
-  wait(3ms + 1ns);
+  wait(3ms);
   view(kAll & ~only(kImu));
-  EXPECT_THAT(breaches(), IsEmpty());
-  events.back().at += 2ns;
   EXPECT_THAT(breaches(), ElementsAre("membership/correct-removed"));
 }
 
