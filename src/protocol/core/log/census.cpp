@@ -243,7 +243,8 @@ std::optional<int> Census::copies_under_way(BusId bus) const {
 
 bool Census::mending() const {
   const Position hole = frontier_.position();
-  bool found = hole < safe_end_ || hole < first_awaited();
+  // One that has just started knows of no hole until it has heard f+1 disks.
+  bool found = safe_end_ != 0 && hole < std::max(safe_end_, first_awaited());
   if (owes())
     each_stretch([&](const Stretch& stretch) { found |= stretch.awaited && stretch.range.end > hole; });
   return found;

@@ -34,8 +34,9 @@ void Journal::sync_now() {
   schedule();
 }
 
-// A slow bus has little room for announcements.
+// A slow bus has little room for announcements. All computers do this together, as when they hurry.
 void Journal::sync_soon() {
+  hurried_until_ = std::max(hurried_until_, context_.now);
   next_announced_ = std::min(next_announced_, last_announced_ + 32 * context_.timing.frame);
   schedule();
 }
