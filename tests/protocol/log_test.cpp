@@ -246,7 +246,7 @@ TEST(Accept, WaitsAsLongAsItTakesForWhatWasOrderedBeforeOnceTheSenderIsExcluded)
   LogBench bench(3, 1);
   order_above_a_hole(bench);
   bench[kSensor].log.on_excluded();
-  bench.run(200ms);
+  bench.run(1s);
   EXPECT_TRUE(bench[kSensor].outcomes.empty());
   bench.fault = [](NodeId, const can::Frame&) { return 1; };
   bench.run(1s);
