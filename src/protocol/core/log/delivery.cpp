@@ -3,7 +3,10 @@
 namespace kestrel::protocol::core {
 namespace {
 
-// What long messages bring in the time that the ring covers, and one more.
+// Most gaps close sooner. What a longer one leaves no room for is fetched as well.
+std::size_t ring_size(const Plan& plan) { return gap_capacity(plan) * 3 / 4; }
+
+// What long messages bring while a gap may last, and one more.
 std::size_t bytes_behind_a_gap(const Plan& plan) {
   std::size_t usual = 0;
   std::size_t longest = 0;
@@ -21,7 +24,7 @@ Delivery::Delivery(Context& context, const Tip& tip, Receipts& receipts, Arena& 
     : context_(context),
       tip_(tip),
       receipts_(receipts),
-      ring_(arena.take<Slot>(gap_capacity(context.plan))),
+      ring_(arena.take<Slot>(ring_size(context.plan))),
       bytes_(arena.take<std::uint8_t>(bytes_behind_a_gap(context.plan))) {}
 
 void Delivery::start(Position view) {
