@@ -3,6 +3,7 @@
 #include "campaign/trial.hpp"
 #include "can/fragility.hpp"
 #include "sim/in_memory.hpp"
+#include "wire/decoder.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -10,20 +11,21 @@ namespace {
 // Only control frames have escapes, and about one in ten thousand.
 constexpr int kMostRehearsals = 16;
 
+// The flips for that attempt, or null.
+using Aim = std::function<Json(const record::Attempt&)>;
+
 class Search : public record::Observer {
  public:
-  Search(Nanos from, Nanos until) : from_(from), until_(until) {}
+  Search(Nanos from, Nanos until, Aim aim) : from_(from), until_(until), aim_(std::move(aim)) {}
 
   void on_attempts(std::span<const record::Attempt> attempts) override {
     for (const record::Attempt& attempt : attempts) {
-      if (!found.is_null() || attempt.start < from_ || attempt.start >= until_ ||
-          !can::fragile(attempt.frame))
-        continue;
-      if (const auto escapes = wire::escapes(attempt.frame); !escapes.empty()) {
+      if (!found.is_null() || attempt.start < from_ || attempt.start >= until_) continue;
+      if (const Json flips = aim_(attempt); !flips.is_null()) {
         found = {{"start", attempt.start.count()},
                  {"bus", attempt.bus},
                  {"senders", attempt.senders},
-                 {"flips", escapes.front().flips}};
+                 {"flips", flips}};
       }
     }
   }
@@ -33,11 +35,13 @@ class Search : public record::Observer {
  private:
   Nanos from_;
   Nanos until_;
+  Aim aim_;
 };
 
-Json find_escape(const sim::Job& job, Nanos from) {
+Json find_target(const sim::Job& job, Nanos until, vehicle::Random& random, const Aim& aim) {
+  const Nanos from = random.between(Nanos{1}, until / 4);
   const auto rehearse = [&] {
-    Search search(from, job.scenario.duration);
+    Search search(from, until, aim);
     sim::Extras extras;
     extras.observers.push_back(&search);
     sim::run_in_memory(job, extras);
@@ -46,7 +50,32 @@ Json find_escape(const sim::Job& job, Nanos from) {
   return isolate(rehearse, patience(job)).result.value_or(Json{});
 }
 
+Json first_escape(const record::Attempt& attempt) {
+  if (!can::fragile(attempt.frame)) return {};
+  const auto escapes = wire::escapes(attempt.frame);
+  return escapes.empty() ? Json{} : Json(escapes.front().flips);
+}
+
 }  // namespace
+
+std::optional<Triple> three_flips(const can::Frame& frame) {
+  const can::WireBits sent = can::encode(frame);
+  const int tail = sent.size - can::kTailBits;
+  Triple flips{};
+  const auto search = [&](const auto& self, wire::Decoder decoder, int at, std::size_t used) -> bool {
+    for (; at < tail && !decoder.done(); ++at) {
+      if (wire::Decoder flipped = decoder; used < flips.size() && flipped.push(!sent.levels[at])) {
+        flips[used] = at;
+        if (self(self, flipped, at + 1, used + 1)) return true;
+      }
+      if (!decoder.push(sent.levels[at])) return false;
+    }
+    const can::Frame& got = decoder.frame();
+    return used == flips.size() && at == tail && decoder.done() && decoder.crc_matches() &&
+           got.arbitration_key() == frame.arbitration_key() && got.dlc == frame.dlc && got.data != frame.data;
+  };
+  return search(search, {}, 0, 0) ? std::optional(flips) : std::nullopt;
+}
 
 void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<const int> flips,
                NodeSet seen_by) {
@@ -66,13 +95,34 @@ void aim_crc_escape(sim::Job& job, vehicle::Random& random) {
   Json found;
   for (int tries = 0; tries < kMostRehearsals && found.is_null(); ++tries) {
     if (tries > 0) ++rehearsal.scenario.seed;
-    found = find_escape(rehearsal, random.between(Nanos{1}, job.scenario.duration / 4));
+    found = find_target(rehearsal, job.scenario.duration, random, first_escape);
   }
   if (found.is_null()) return;
   job = rehearsal;
   const NodeSet receivers = job.vehicle.all_nodes() & ~found["senders"].get<NodeSet>();
   add_flips(job.scenario, found["bus"], Nanos{found["start"].get<std::int64_t>()},
             found["flips"].get<wire::Flips>(), random.pick_nodes(receivers, random.between(1, 3)));
+}
+
+void aim_misread(sim::Job& job, vehicle::Random& random) {
+  const NodeSet computers = job.vehicle.computers();
+  const int minority = (std::popcount(computers) - 1) / 2;
+  // After a fault, some computer may not be there to get the frame.
+  Nanos until = job.scenario.duration;
+  for (const vehicle::Fault& fault : job.scenario.faults) {
+    if (fault.kind != vehicle::FaultKind::bus_down) until = std::min(until, fault.at);
+  }
+  if (minority == 0 || until < std::chrono::milliseconds(1)) return;
+  const Json found = find_target(job, until, random, [&](const record::Attempt& attempt) {
+    const bool fits = attempt.purpose == can::Purpose::data && (attempt.senders & computers) == 0;
+    const auto flips = fits ? three_flips(attempt.frame) : std::nullopt;
+    return flips ? Json(*flips) : Json{};
+  });
+  if (found.is_null()) return;
+  // The first computer leads until it fails.
+  const NodeSet first = only(static_cast<NodeId>(std::countr_zero(computers)));
+  add_flips(job.scenario, found["bus"], Nanos{found["start"].get<std::int64_t>()},
+            found["flips"].get<Triple>(), first | random.pick_nodes(computers & ~first, minority - 1));
 }
 
 }  // namespace kestrel::campaign

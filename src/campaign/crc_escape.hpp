@@ -12,8 +12,14 @@ namespace kestrel::campaign {
 void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<const int> flips,
                NodeSet seen_by);
 
+using Triple = std::array<int, 3>;
+// Flips that change only the payload, and leave the frame's end where it is.
+std::optional<Triple> three_flips(const can::Frame& frame);
+
 // Rehearses the job, and adds two flips that corrupt one of its frames unnoticed at some receivers.
 // If none of its frames allows that it tries the next few seeds, and failing those leaves the job alone.
 void aim_crc_escape(sim::Job& job, vehicle::Random& random);
+// Likewise three flips, which garble a message for a minority of the computers while the others get it whole.
+void aim_misread(sim::Job& job, vehicle::Random& random);
 
 }  // namespace kestrel::campaign

@@ -23,6 +23,7 @@ constexpr std::uint64_t kFaultDraws = 1;
 constexpr double kNoGuardianShare = 0.1;
 constexpr double kDisksInTurnShare = 0.15;
 constexpr double kCrcEscapeShare = 0.04;
+constexpr double kMisreadShare = 0.04;
 constexpr int kMostDraws = 200;
 constexpr int kMostRedraws = 10;
 constexpr vehicle::Proof kGeneratedProof{1, 1, vehicle::FaultModel::crashes};
@@ -150,7 +151,12 @@ void Suite::draw_any_faults(sim::Job& job, vehicle::Random& random) const {
           : std::nullopt;
   job.scenario = in_turn ? *in_turn : random_scenario(job.vehicle, duration(), random, spec_.relentless);
   // A rehearsal has generated traffic, so it cannot tell which frames programs will send.
-  if (!runs_programs() && random.chance(kCrcEscapeShare)) aim_crc_escape(job, random);
+  if (runs_programs()) return;
+  if (random.chance(kCrcEscapeShare)) {
+    aim_crc_escape(job, random);
+  } else if (random.chance(kMisreadShare)) {
+    aim_misread(job, random);
+  }
 }
 
 void Suite::draw_chosen_faults(sim::Job& job, vehicle::Random& random) const {

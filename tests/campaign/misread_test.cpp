@@ -3,33 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "rehearsal.hpp"
-#include "wire/decoder.hpp"
 
 namespace kestrel::campaign {
 namespace {
 
 using namespace std::chrono_literals;
-using Triple = std::array<int, 3>;
-
-// They change only the payload, and the frame ends where it should.
-std::optional<Triple> three_flips(const can::Frame& frame) {
-  const can::WireBits sent = can::encode(frame);
-  const int tail = sent.size - can::kTailBits;
-  Triple flips{};
-  const auto search = [&](const auto& self, wire::Decoder decoder, int at, std::size_t used) -> bool {
-    for (; at < tail && !decoder.done(); ++at) {
-      if (wire::Decoder flipped = decoder; used < flips.size() && flipped.push(!sent.levels[at])) {
-        flips[used] = at;
-        if (self(self, flipped, at + 1, used + 1)) return true;
-      }
-      if (!decoder.push(sent.levels[at])) return false;
-    }
-    const can::Frame& got = decoder.frame();
-    return used == flips.size() && at == tail && decoder.done() && decoder.crc_matches() &&
-           got.arbitration_key() == frame.arbitration_key() && got.dlc == frame.dlc && got.data != frame.data;
-  };
-  return search(search, {}, 0, 0) ? std::optional(flips) : std::nullopt;
-}
 
 struct Aim {
   record::Attempt attempt;
