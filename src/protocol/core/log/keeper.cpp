@@ -18,6 +18,7 @@ Keeper::Keeper(Context& context, const Tip& tip, const Lines& lines, const Thrif
       census_(context, tip, arena),
       journal_(context, tip, thrift, transmitter, census_),
       probation_(context, tip, arena),
+      escrow_(context, arena),
       reader_(context, tip, census_),
       servers_{Server(context, lines, transmitter, census_, reader_, arena, 0),
                Server(context, lines, transmitter, census_, reader_, arena, 1)},
@@ -31,6 +32,7 @@ void Keeper::start() { journal_.start(); }
 
 void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
   if (!entries.empty()) context_.ports.store->write(first, entries);
+  escrow_.on_ordered();
   probation_.on_round();
   // A view tells of a crash sooner than a missing announcement does.
   const NodeSet removed = std::exchange(view_, tip_.view) & ~tip_.view;
@@ -41,6 +43,7 @@ void Keeper::on_ordered(Position first, std::span<const Entry> entries) {
 
 void Keeper::on_skipped() {
   if (tip_.known()) probation_.on_snapshot();
+  escrow_.on_skipped(tip_);
   send_inventory_soon();
 }
 
@@ -100,6 +103,7 @@ void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
 }
 
 void Keeper::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
+  if (escrow_.on_inventory(inventory)) send_inventory_soon();
   census_.on_inventory(seat, bus, inventory);
   if ((inventory.asks & seat_bit(context_.seat)) == 0 || seat == context_.seat) return;
   // The other bus's copy of the question needs no second answer.
@@ -153,7 +157,7 @@ void Keeper::take_stock() {
   const Nanos period = context_.timing.sync_period;
   const bool changed = missing != declared_missing_;
   const bool refilling = missing < declared_missing_ && context_.now - last_page_ < 2 * kSoon * period;
-  const int wait = census_.unknown() != 0 || repeats_ || (changed && !refilling) ? kSoon
+  const int wait = census_.unknown() != 0 || repeats_ || escrow_.holds() || (changed && !refilling) ? kSoon
                    : refilling                                                   ? kWhileRefilling
                                                                                  : kOtherwise;
   if (context_.now < std::min(next_inventory(), last_inventory_ + wait * period))
@@ -162,9 +166,10 @@ void Keeper::take_stock() {
   const bool pressing = last_inventory_ == kLongAgo || census_.lacks_awaited();
   repeats_ = missing > declared_missing_;
   declared_missing_ = missing;
-  inventory_wanted_ = false;
+  inventory_wanted_ = escrow_.holds() && census_.mending();
   last_inventory_ = context_.now;
-  for (Server& server : servers_) server.send_inventory(tip_.position, pressing);
+  const Inventory::Digests digests = escrow_.take_digests();
+  for (Server& server : servers_) server.send_inventory(tip_.position, pressing, digests);
 }
 
 // The journal's timer comes round often enough for whatever else may fall due.

@@ -1,6 +1,7 @@
 // A computer's part in the log: it writes and syncs its disk, serves fetches, and refills the others' disks.
 #pragma once
 
+#include "protocol/core/log/escrow.hpp"
 #include "protocol/core/log/journal.hpp"
 #include "protocol/core/log/log.hpp"
 #include "protocol/core/log/probation.hpp"
@@ -20,6 +21,7 @@ class Keeper {
   void on_frame(const Header& header, const can::Event& event);
   void on_timer(Timer timer);
 
+  void on_vote(const Learner& learner, const Pool& pool) { escrow_.on_vote(learner, pool); }
   void on_synced(bool ok) { journal_.on_synced(ok); }
   // Writes it if it is the highest yet, and syncs at once.
   void record_era(Era era) { journal_.record_era(era); }
@@ -59,6 +61,7 @@ class Keeper {
   Census census_;
   Journal journal_;
   Probation probation_;
+  Escrow escrow_;
   Reader reader_;
   std::array<Server, kBusCount> servers_;
   std::span<ParcelReceiver> receivers_;  // by seat, bus and lane

@@ -227,6 +227,9 @@ std::optional<Page> Page::read(const Plan& plan, BitReader from) {
   return page;
 }
 
+constexpr Word kVoted = 1;
+constexpr Word kAgreed = 2;
+
 BitWriter Inventory::write() const {
   BitWriter to;
   to.put(static_cast<Word>(Query::inventory), 2);
@@ -241,6 +244,11 @@ BitWriter Inventory::write() const {
     last = range.first;
   }
   to.put_number(last - window.first);
+  // A reader finds zeros past the end, so the usual inventory is no longer for these.
+  for (std::size_t i = 0; i < kMostDigests; ++i) {
+    if (digests.voted[i] != 0) to.put(kVoted, 2), to.put(digests.voted[i], 64);
+    if (digests.agreed[i] != 0) to.put(kAgreed, 2), to.put(digests.agreed[i], 64);
+  }
   return to;
 }
 
@@ -257,6 +265,11 @@ std::optional<Inventory> Inventory::read(BitReader from) {
     last = range.first = range.end - from.get_number();
   }
   inventory.window.first = last - from.get_number();
+  for (Word kind = from.get(2); kind != 0; kind = from.get(2)) {
+    auto& digests = kind == kVoted ? inventory.digests.voted : inventory.digests.agreed;
+    std::shift_right(digests.begin(), digests.end(), 1);
+    digests.front() = from.get(64);
+  }
   return inventory;
 }
 

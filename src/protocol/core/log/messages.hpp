@@ -103,6 +103,13 @@ struct Inventory {
   static constexpr std::size_t kMostRanges = 24;
   static constexpr std::size_t kMostRecent = 3;                   // in one that holds up slow data
   static constexpr SeatSet kEverySeat = seat_bit(kMaxSeats) - 1;  // is asked by one that has just started
+  static constexpr std::size_t kMostDigests = 2;
+
+  // Of rounds in an Escrow. 0 is none.
+  struct Digests {
+    std::array<Digest, kMostDigests> voted{};   // its sender has skipped them, and keeps their entries
+    std::array<Digest, kMostDigests> agreed{};  // of those that others have named
+  };
 
   Range window;
   std::uint64_t missing = 0;  // positions below its tip that the disk lacks, those that eras skipped included
@@ -110,6 +117,7 @@ struct Inventory {
   std::size_t count = 0;
   std::array<Range, kMostRanges> ranges{};  // falling
   bool cut_short = false;                   // it holds more below the window; only its sender knows
+  Digests digests{};
 
   [[nodiscard]] BitWriter write() const;
   static std::optional<Inventory> read(BitReader from);

@@ -65,8 +65,8 @@ bool Server::answer(bool prompt) {
 
 void Server::send_newest_holes() {
   if (!newest_below_) return;
-  const Inventory inventory =
-      census_.inventory(*std::exchange(newest_below_, std::nullopt), Inventory::kMostRecent);
+  Inventory inventory = census_.inventory(*std::exchange(newest_below_, std::nullopt), Inventory::kMostRecent);
+  inventory.digests = std::exchange(digests_, {});
   sender_of(Kind::recent).send(Kind::recent, inventory.write());
   if (inventory.cut_short) older_start_ = inventory.window.first;
 }
@@ -80,6 +80,7 @@ void Server::send_older_holes() {
   if (!older_below_) return;
   Inventory inventory = census_.inventory(*std::exchange(older_below_, std::nullopt), Inventory::kMostRanges);
   inventory.asks = 0;
+  if (!newest_below_) inventory.digests = std::exchange(digests_, {});
   sender_of(Kind::fetched).send(Kind::fetched, inventory.write());
   if (inventory.cut_short) older_below_ = inventory.window.first;
 }

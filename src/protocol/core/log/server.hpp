@@ -21,7 +21,10 @@ class Server {
   // Returns whether that ended a parcel.
   bool on_sent(const Header& header, const can::Frame& frame);
   // Only a `pressing` one goes ahead of slow data.
-  void send_inventory(Position limit, bool pressing) { (pressing ? newest_below_ : older_below_) = limit; }
+  void send_inventory(Position limit, bool pressing, const Inventory::Digests& digests) {
+    (pressing ? newest_below_ : older_below_) = limit;
+    digests_ = digests;
+  }
   // Begins whatever is due.
   void serve();
 
@@ -48,6 +51,7 @@ class Server {
   std::optional<Position> newest_below_;
   std::optional<Position> older_below_;
   std::optional<Position> older_start_;  // once the rest is over
+  Inventory::Digests digests_;           // for the first part to go
   Nanos older_rests_until_ = kLongAgo;
   BusId bus_;
 };

@@ -95,6 +95,16 @@ class Pool {
   [[nodiscard]] Word payload(CellNo cell) const {
     return cells_[cell].masked ^ mask_of(cell, coming_lap(cell), plan_.channel_of(cell).size);
   }
+  // Puts a long message's parts together at the front of `room`, which is left with the rest.
+  ByteSpan join(std::span<const CellNo> parts, std::span<std::uint8_t>& room) const {
+    const ChannelPlan& channel = plan_.channel_of(parts.front());
+    const ByteSpan joined = room.first(channel.bytes());
+    for (const CellNo cell : parts) {
+      std::ranges::copy(bytes_of(payload(cell)), room.begin());
+      room = room.subspan(channel.size);
+    }
+    return joined;
+  }
   // What that cell of the list channel names. The last few are kept, so that a list is decoded when it
   // arrives, and not while a round waits.
   struct Listed {
