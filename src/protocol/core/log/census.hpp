@@ -35,6 +35,10 @@ class Census {
   // Some entry is short of copies, and later ones may have theirs. It says so even if it lacks that entry,
   // since the holders may be gone.
   [[nodiscard]] bool mending() const;
+  // Not everything before it is known to be on f+1 disks, so announcing it could be what overtakes a hole.
+  [[nodiscard]] bool follows_a_hole(Position position) const {
+    return std::max(frontier_.position(), oldest_awaited()) < position;
+  }
   // This disk's ranges below `limit`, but no more than `most`.
   [[nodiscard]] Inventory inventory(Position limit, std::size_t most) const;
   [[nodiscard]] std::uint64_t missing() const;

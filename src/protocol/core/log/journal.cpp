@@ -129,6 +129,8 @@ void Journal::announce() {
   // On a slow bus these can take more than a backlog's messages, so a thrift gives them the buses in turn.
   if (!transmitter_.pending({Kind::disk, 0})) last_bus_ = other_bus(last_bus_);
   const BusSet buses = thrift_.on() && !soon && !failing() ? bus_bit(last_bus_) : kBothBuses;
+  const auto newest = store.synced_below(tip_.position);
+  const bool mending = census_.mending() || (newest && census_.follows_a_hole(newest->first));
   Position limit = tip_.position;
   for (std::uint16_t index = 0; index < Announcement::kMostAtOnce; ++index) {
     auto range = store.synced_below(limit);
@@ -137,7 +139,7 @@ void Journal::announce() {
       return;
     limit = range->first;
     if (range->first <= std::max(base, store.retained_from())) range->first = base;
-    const Announcement said{*range, soon, census_.mending(), failing()};
+    const Announcement said{*range, soon, mending, failing()};
     transmitter_.want({Kind::disk, index}, said.frame(context_.plan, context_.seat, tip_),
                       {.expires = context_.now + context_.timing.sync_period, .buses = buses});
   }

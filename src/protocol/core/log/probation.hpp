@@ -33,8 +33,9 @@ class Probation {
 
   // It also ends after a time, or with the era, since an entry may be lost already.
   [[nodiscard]] bool over() const {
-    return (frontier_.position() >= began_ && context_.now >= mending_until_) || context_.now >= ends_ ||
-           era_base(tip_.id.era) >= began_;
+    if (era_base(tip_.id.era) >= began_) return true;
+    if (context_.now < mending_until_) return context_.now - context_.timing.exclusion >= ends_;
+    return frontier_.position() >= began_ || context_.now >= ends_;
   }
 
  private:

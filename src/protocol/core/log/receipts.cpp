@@ -176,11 +176,11 @@ bool Receipts::unfold(Receipt& run, const Page& page) {
   return false;
 }
 
+// A mender is forgotten only while others are heard, since the silence may be this node's own.
 void Receipts::on_mending(Seat seat, bool mending) {
   if (context_.now >= mending_until_) menders_ = 0;
   menders_ = mending ? menders_ | seat_bit(seat) : menders_ & ~seat_bit(seat);
   if (mending) mending_until_ = context_.now + context_.timing.sync_period * 9 / 8;
-  if (menders_ == 0) mending_until_ = kLongAgo;
 }
 
 void Receipts::on_synced(Seat seat, Range range) {
@@ -207,7 +207,7 @@ void Receipts::accept() {
   const auto patience = [&](const Receipt& receipt) {
     const Nanos waited = (ticks() - receipt.placed_at) * kTick;
     // Beyond a cut, a computer may never hear that its entry has been copied.
-    return std::clamp(mending_until_ - context_.now, longest - waited, 8 * longest - waited);
+    return (menders_ != 0 ? 8 : 1) * longest - waited;
   };
   for (const Receipt& receipt : receipts_) {
     if (delivering_ && safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);
