@@ -236,9 +236,41 @@ TEST(Accept, IsNotMadeLateByEarlierEntriesThatOnlyTheSenderHasNotHeardOf) {
   bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
   bench[kSensor].log.on_launched(kSensor, 0);
   bench.order(kSensor);
-  bench.run(41ms);
-  EXPECT_TRUE(bench[kSensor].outcomes.empty());
-  bench.run(2ms);
+  bench.run(39ms);  // a period and a sync
+  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+}
+
+// Nobody knows that the hole has been overtaken until the very announcement that does it.
+TEST(Accept, WaitsWhenADiskComesBackWithOnlyWhatIsAboveAHole) {
+  for (Nanos away = 45ms; away < 60ms; away += 1ms) {
+    LogBench bench(3, 1);
+    order_above_a_hole(bench);
+    bench[1].buses = 0;
+    bench.run(away, 1s);
+    bench[1].buses = kBothBuses;
+    bench.run(100ms, 1s);
+    EXPECT_TRUE(bench[kSensor].outcomes.empty());
+  }
+}
+
+TEST(Accept, OfANewcomerDoesNotWaitForAHoleAboveIt) {
+  LogBench bench(3, 1);
+  bench.fault = [&](NodeId node, const can::Frame& frame) {
+    return is_parcel_kind(bench.kind_of(frame)) || node == kSensor ? 0 : 1;
+  };
+  for (const NodeId node : {1, 2}) {
+    bench.run(400ms);
+    bench.replace_disk(node);
+  }
+  bench.run(400ms);
+  bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
+  bench.run(40ms);
+  bench[kSensor].log.on_launched(kSensor, 0);
+  bench.order(kSensor);
+  for (const NodeId node : {1, 2}) bench[node].follows = false;
+  bench.order(0);
+  for (const NodeId node : {1, 2}) bench.skip(node);
+  bench.run(50ms);
   EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
 }
 
@@ -537,6 +569,20 @@ TEST(Outcome, WaitsForFailingDisksWithoutRunningOutOfRoom) {
   }
 }
 
+TEST(Outcome, OfARunIsFoundWithoutFetchingItsBytes) {
+  LogBench bench(3, 1);
+  bench.crash(0);
+  bench[1].store->inject(disk::DiskFault::failing_sync);
+  for (Serial serial = 0; serial < 1000; ++serial) {
+    bench[kSensor].log.on_launched(kSensor, serial);
+    bench.order(kSensor);
+    bench.run(1ms);
+  }
+  bench[1].store->inject(disk::DiskFault::none);
+  bench.run(120ms);  // the bytes alone would take 125
+  EXPECT_EQ(bench[kSensor].outcomes.size(), 1000);
+}
+
 // A disk that has been away announces later entries, which sets off the search before it has the earlier
 // ones.
 TEST(Outcome, OfARunIsSearchedForAsSoonAsTheDisksHaveIt) {
@@ -746,6 +792,24 @@ TEST(Probation, LastsUntilWhatTheComputerLostIsOnTwoDisksOrIsPastHope) {
     bench.run(10ms);
     EXPECT_FALSE(bench[1].keeper->on_probation());
   }
+}
+
+TEST(Probation, LastsLongerWhileWhatTheComputerLostIsBeingCopied) {
+  LogBench bench(3, 0);
+  bench.run(100ms);
+  bench[2].follows = false;
+  for (int i = 0; i < 500; ++i) bench.order(0);
+  bench.skip(2);
+  bench.crash(1);
+  bench.restart(1);
+  for (int turn = 0; turn < 7; ++turn) {
+    for (const NodeId node : {0, 1, 2}) bench[node].buses = kBothBuses;
+    bench.run(6ms, 1s);
+    for (const NodeId node : {0, 1, 2}) bench[node].buses = 0;
+    bench.run(12ms, 1s);
+  }
+  ASSERT_FALSE(bench.whole(1) || bench.whole(2));
+  EXPECT_TRUE(bench[1].keeper->on_probation());
 }
 
 TEST(Refill, FillsBothBusesAndServesTwoDisksAtOnce) {

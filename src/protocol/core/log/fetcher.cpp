@@ -42,10 +42,11 @@ std::optional<Fetcher::Need> Fetcher::need_of(Job job) const {
     const auto from = receipts_.search_from();
     if (!from || *from >= tip_.position) return std::nullopt;
     need.request = {*from, Query::outcomes, context_.self};
+    if (!receipts_.has_orphans()) need.request.count = Request::kPlacesOnly;
   } else {
     const auto doubt = receipts_.doubt();
     if (!doubt) return std::nullopt;
-    return Need{{doubt->position, Query::outcomes, context_.self}, doubt->seats};
+    return Need{{doubt->position, Query::outcomes, context_.self, 0, Request::kPlacesOnly}, doubt->seats};
   }
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     const bool reachable = !tip_.known() || contains(tip_.view, context_.plan.computers[seat]);

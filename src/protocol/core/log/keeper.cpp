@@ -118,6 +118,7 @@ void Keeper::on_page(Kind kind, BusId bus, const Page& page) {
   Store& store = *context_.ports.store;
   const Range range{page.from, page.from + page.count};
   census_.on_copied(bus, range);
+  if (kind == Kind::recent) probation_.on_copy();
   refill_.copied += page.count;
   const auto held = store.held_from(range.first);
   if (held && held->first == range.first && held->end >= range.end) return;

@@ -48,9 +48,8 @@ void Log::on_frame(const Header& header, const can::Event& event) {
   const auto announcement = Announcement::read(context_.plan, header.owner, tip_, event.frame);
   const Nanos waiting_since = receipts_.waiting_since();
   if (announcement) {
-    receipts_.on_mending(header.owner, announcement->mending);
     const Position unsafe = receipts_.first_unsafe();
-    receipts_.on_synced(header.owner, announcement->range);
+    receipts_.on_announcement(header.owner, *announcement);
     fetcher_.on_safe({unsafe, receipts_.first_unsafe()});
   } else if (receipts_.any_ended()) {
     receipts_.on_last_words(header.owner, event.frame);

@@ -54,10 +54,11 @@ static_assert(Page::kMostRecent < 32, "a catch_up has identifiers for five bits 
 class EntryCoder {
  public:
   // A sender that asks for its outcomes needs only a long message's print.
-  EntryCoder(const Plan& plan, Query query)
+  EntryCoder(const Plan& plan, const Page& page)
       : plan_(plan),
         rank_bits_(static_cast<int>(std::bit_width(plan.channels.size()))),
-        bare_(query == Query::outcomes) {}
+        bare_(page.query == Query::outcomes),
+ places_only_(page.places_only) {}
 
   void put(BitWriter& to, const Entry& entry) {
     const std::size_t rank = entry.is_view() ? plan_.channels.size() : plan_.rank_of_stream[entry.stream];
@@ -70,6 +71,7 @@ class EntryCoder {
       to.put(rank << 2 | 0b11U, 2 + rank_bits_);
     }
     if (entry.is_view()) return to.put(entry.members(), plan_.nodes);
+    if (places_only_) return;
     if (plan_.channels[rank].parts == 1) return to.put(word_of(entry.data), 8 * plan_.channels[rank].size);
     if (bare_) return to.put(print_of(plan_, entry), 8 * sizeof(Print));
     to.put_bytes(entry.bytes());
@@ -83,6 +85,7 @@ class EntryCoder {
     }
     if (last_ >= plan_.channels.size()) return Entry::view(from.get(plan_.nodes));
     const ChannelPlan& channel = plan_.channels[last_];
+    if (places_only_) return {{}, channel.stream};
     if (channel.parts == 1) return {bytes_of(from.get(8 * channel.size)), channel.stream, channel.size};
     if (bare_) return {bytes_of(from.get(8 * sizeof(Print))), channel.stream};
     return Entry::message(channel.stream, from.get_bytes(channel.bytes()));
@@ -96,14 +99,15 @@ class EntryCoder {
   const Plan& plan_;
   int rank_bits_;
   bool bare_;
+  bool places_only_;
   std::size_t last_ = 0;
 };
 
 constexpr std::size_t kNumberBits = 70;
 constexpr std::size_t kEntryBits = 2 + 12 + 64;  // and no more for each part of a long message
 static_assert(8 + 2 * kNumberBits + Page::kMostEntries * kEntryBits <= 64 * kParcelWords);
-static_assert(14 + 4 * kNumberBits + Page::kMostScattered * (kNumberBits + kEntryBits) <= 64 * kParcelWords);
-static_assert(16 + (3 + 2 * Inventory::kMostRanges) * kNumberBits <= 64 * kParcelWords);
+static_assert(15 + 4 * kNumberBits + Page::kMostScattered * (kNumberBits + kEntryBits) <= 64 * kParcelWords);
+static_assert(16 + (3 + 2 * Inventory::kMostRanges) * kNumberBits + 2 * Inventory::kMostDigests * 66 <= 64 * kParcelWords);
 
 }  // namespace
 
@@ -161,7 +165,8 @@ Request Request::read(const Header& header, const can::Frame& frame) {
 // Clients that want the same entries share a page. A survey takes only one that was written for it.
 bool Page::answers(const Request& request) const {
   if (query != request.query || from != request.from) return false;
-  if (query != Query::entries) return query != Query::outcomes || client == request.client;
+  if (query == Query::outcomes) return client == request.client && (!places_only || request.count == Request::kPlacesOnly);
+  if (query != Query::entries) return true;
   return request.count > 0 ? !holding : holding && client == request.client;
 }
 
@@ -173,6 +178,7 @@ BitWriter Page::write(const Plan& plan) const {
   to.put_number(next - from);
   if (query == Query::outcomes) {
     to.put(client, 6);
+    to.put(places_only, 1);
     to.put_number(synced.first);
     to.put_number(synced.end - synced.first);
   } else if (holding) {
@@ -182,7 +188,7 @@ BitWriter Page::write(const Plan& plan) const {
     to.put_number(holding->vacant_to - from);
     to.put(holding->life, 16);
   }
-  EntryCoder coder(plan, query);
+  EntryCoder coder(plan, *this);
   for (std::size_t i = 0; i < count; ++i) {
     if (query != Query::entries) to.put_number(positions[i] - from);
     coder.put(to, entries[i]);
@@ -201,6 +207,7 @@ bool read_into(Page& page, const Plan& plan, BitReader from) {
   page.next = page.from + from.get_number();
   if (page.query == Query::outcomes) {
     page.client = static_cast<NodeId>(from.get(6));
+    page.places_only = from.get(1) == 1;
     page.synced.first = from.get_number();
     page.synced.end = page.synced.first + from.get_number();
   } else if (page.query == Query::entries && page.count == 0 && from.get(1) == 1) {
@@ -208,7 +215,7 @@ bool read_into(Page& page, const Plan& plan, BitReader from) {
     page.holding = Holding{page.from + from.get_number(), page.from + from.get_number(),
                            static_cast<std::uint16_t>(from.get(16))};
   }
-  EntryCoder coder(plan, page.query);
+  EntryCoder coder(plan, page);
   for (std::size_t i = 0; i < page.count; ++i) {
     if (page.query != Query::entries) page.positions[i] = page.from + from.get_number();
     const Entry entry = page.entries[i] = coder.get(from);

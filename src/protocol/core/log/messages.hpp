@@ -54,7 +54,9 @@ struct Request {
   Query query = Query::entries;
   NodeId client = 0;
   Seat server = 0;
-  std::uint8_t count = 0;
+  std::uint8_t count = 0;  // for `outcomes`, 0 or kPlacesOnly
+
+  static constexpr std::uint8_t kPlacesOnly = 1;  // the client knows its messages' bytes to be in the log
 
   // `kind` is catch_up or fetch.
   [[nodiscard]] can::Frame frame(const Plan& plan, Kind kind) const;
@@ -83,6 +85,7 @@ struct Page {
   // `from`.
   Position next = 0;
   Range synced;  // for `outcomes`
+  bool places_only = false;  // its messages have no bytes
   std::optional<Holding> holding{};
   std::size_t count = 0;
   std::array<Entry, kMostEntries> entries{};

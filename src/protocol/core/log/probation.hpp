@@ -31,11 +31,14 @@ class Probation {
   // Some entry is short of copies, and may be older than those that it watches.
   void on_mending() { mending_until_ = context_.now + context_.timing.sync_period * 3 / 4; }
 
+  // Such an entry has just been copied, so there is hope for the others.
+  void on_copy() { copying_until_ = context_.now + context_.timing.sync_period * 3 / 4; }
+
   // It also ends after a time, or with the era, since an entry may be lost already.
   [[nodiscard]] bool over() const {
-    if (era_base(tip_.id.era) >= began_) return true;
-    if (context_.now < mending_until_) return context_.now - context_.timing.exclusion >= ends_;
-    return frontier_.position() >= began_ || context_.now >= ends_;
+    const Nanos grace = context_.now < copying_until_ ? context_.timing.exclusion : Nanos{0};
+    return (frontier_.position() >= began_ && context_.now >= mending_until_) || context_.now - grace >= ends_ ||
+           era_base(tip_.id.era) >= began_;
   }
 
  private:
@@ -44,6 +47,7 @@ class Probation {
   Frontier frontier_;
   Position began_ = kEndOfLog;
   Nanos mending_until_ = kLongAgo;
+  Nanos copying_until_ = kLongAgo;
   Nanos ends_ = kNever;
   bool follows_ = false;
 };

@@ -154,8 +154,10 @@ void Receipts::on_passed(Position first, std::span<const Entry> entries) {
 }
 
 void Receipts::on_outcomes(Seat server, const Page& page) {
+  if (!page.places_only) {
   for (std::size_t i = 0; i < page.count; ++i) examine(page.from, page.positions[i], page.entries[i]);
   advance(page.from, page.next);
+  }
   on_synced(server, page.synced);
   settle([&](Receipt& receipt) { return receipt.stage == Stage::run && unfold(receipt, page); });
 }
@@ -176,11 +178,18 @@ bool Receipts::unfold(Receipt& run, const Page& page) {
   return false;
 }
 
-// A mender is forgotten only while others are heard, since the silence may be this node's own.
-void Receipts::on_mending(Seat seat, bool mending) {
+// A mender is forgotten only while others are heard, since the silence may be this node's own. One that is
+// not mending vouches for all below its range, but a computer that has just started knows only of new holes.
+void Receipts::on_announcement(Seat seat, const Announcement& announcement) {
+  const Nanos stands_until = context_.now + context_.timing.sync_period * 9 / 8;
+  if (context_.now >= std::exchange(heard_until_, stands_until)) heard_ = 0;
+  heard_ |= seat_bit(seat);
   if (context_.now >= mending_until_) menders_ = 0;
-  menders_ = mending ? menders_ | seat_bit(seat) : menders_ & ~seat_bit(seat);
-  if (mending) mending_until_ = context_.now + context_.timing.sync_period * 9 / 8;
+  menders_ = announcement.mending ? menders_ | seat_bit(seat) : menders_ & ~seat_bit(seat);
+  if (announcement.mending) mending_until_ = stands_until;
+  if (menders_ == 0 && std::popcount(heard_) > context_.plan.crashes && (delivering_ || receipts_.empty()))
+    frontier_.raise(announcement.range.first);
+  on_synced(seat, announcement.range);
 }
 
 void Receipts::on_synced(Seat seat, Range range) {
@@ -195,11 +204,11 @@ void Receipts::on_synced(Seat seat, Range range) {
 }
 
 // A message also waits for those before it, so that losing f disks leaves no hole below an accepted message.
-// But a member may never hear of some of those, so it waits long only while a disk says that it is mending a
-// hole. In an era that has ended a hole may be there for good, and nothing above it is accepted.
+// But a member may never hear of some of those, so it waits only while a disk says that it is mending. One
+// that announces entries above a hole always does. In an era that has ended a hole may be there for good, and nothing above it is accepted.
 void Receipts::accept() {
   const Timing& timing = context_.timing;
-  const Nanos longest = timing.sync_period * 9 / 8 + timing.disk_sync;
+  const Nanos longest = 9 * timing.sync_period + 8 * timing.disk_sync;
   const auto safe = [&](const Receipt& receipt) {
     return receipt.stage == Stage::placed && std::popcount(receipt.holders) > context_.plan.crashes &&
            (!ended(receipt) || receipt.position < ended_frontier_.position());
@@ -207,7 +216,7 @@ void Receipts::accept() {
   const auto patience = [&](const Receipt& receipt) {
     const Nanos waited = (ticks() - receipt.placed_at) * kTick;
     // Beyond a cut, a computer may never hear that its entry has been copied.
-    return (menders_ != 0 ? 8 : 1) * longest - waited;
+    return menders_ != 0 ? longest - waited : Nanos{0};
   };
   for (const Receipt& receipt : receipts_) {
     if (delivering_ && safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);

@@ -32,8 +32,7 @@ class Receipts {
   void on_passed(Position first, std::span<const Entry> entries);
   void on_outcomes(Seat server, const Page& page);
   void on_synced(Seat seat, Range range);
-  // Whether that computer knows of an entry that is short of copies.
-  void on_mending(Seat seat, bool mending);
+  void on_announcement(Seat seat, const Announcement& announcement);
   // An announcement that is not about the present era.
   void on_last_words(Seat seat, const can::Frame& frame);
   void on_timer() { accept(); }
@@ -48,6 +47,7 @@ class Receipts {
 
   // Where the oldest orphans, or else the runs, may be in the log.
   [[nodiscard]] std::optional<Position> search_from() const;
+  [[nodiscard]] bool has_orphans() const { return std::ranges::count(receipts_, Stage::orphan, [](const Receipt& receipt) { return receipt.stage; }) > 0; }
   // An announcement, or the end of the inquest, may begin a search.
   [[nodiscard]] bool may_search() const;
   // A position that announcements have passed by, and the computers that may hold it all the same.
@@ -124,7 +124,9 @@ class Receipts {
   std::size_t launched_ = 0;
   Nanos waiting_since_{};
   Nanos mending_until_ = kLongAgo;
+  Nanos heard_until_ = kLongAgo;
   SeatSet menders_ = 0;
+  SeatSet heard_ = 0;  // since the last silence
   Position era_base_ = 0;
   Inquest inquest_;
   bool delivering_ = false;
