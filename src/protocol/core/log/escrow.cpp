@@ -37,7 +37,8 @@ void Escrow::on_skipped(const Tip& tip) {
   for (Vote& vote : votes_) {
     if (vote.first < era_base(tip.id.era) || !is_unlogged(vote)) vote.count = 0;
   }
-  Vote* const spare = std::find_if(votes_.begin(), votes_.end() - 1, [](const Vote& vote) { return vote.count == 0; });
+  Vote* const spare =
+      std::find_if(votes_.begin(), votes_.end() - 1, [](const Vote& vote) { return vote.count == 0; });
   std::rotate(votes_.begin(), spare, spare + 1);
   votes_.front().count = 0;
 
@@ -67,7 +68,8 @@ Inventory::Digests Escrow::take_digests() {
   }
   std::size_t count = 0;
   for (Landing& landing : landings_) {
-    if (count < digests.agreed.size() && std::exchange(landing.asked, false)) digests.agreed[count++] = landing.digest;
+    if (count < digests.agreed.size() && std::exchange(landing.asked, false))
+      digests.agreed[count++] = landing.digest;
   }
   return digests;
 }

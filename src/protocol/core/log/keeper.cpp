@@ -159,8 +159,8 @@ void Keeper::take_stock() {
   const bool changed = missing != declared_missing_;
   const bool refilling = missing < declared_missing_ && context_.now - last_page_ < 2 * kSoon * period;
   const int wait = census_.unknown() != 0 || repeats_ || escrow_.holds() || (changed && !refilling) ? kSoon
-                   : refilling                                                   ? kWhileRefilling
-                                                                                 : kOtherwise;
+                   : refilling ? kWhileRefilling
+                               : kOtherwise;
   if (context_.now < std::min(next_inventory(), last_inventory_ + wait * period))
     return context_.timers.set(Timer::refill, next_inventory());
   // A newcomer must make itself known, since the others then sync at once.

@@ -58,7 +58,7 @@ class EntryCoder {
       : plan_(plan),
         rank_bits_(static_cast<int>(std::bit_width(plan.channels.size()))),
         bare_(page.query == Query::outcomes),
- places_only_(page.places_only) {}
+        places_only_(page.places_only) {}
 
   void put(BitWriter& to, const Entry& entry) {
     const std::size_t rank = entry.is_view() ? plan_.channels.size() : plan_.rank_of_stream[entry.stream];
@@ -107,7 +107,8 @@ constexpr std::size_t kNumberBits = 70;
 constexpr std::size_t kEntryBits = 2 + 12 + 64;  // and no more for each part of a long message
 static_assert(8 + 2 * kNumberBits + Page::kMostEntries * kEntryBits <= 64 * kParcelWords);
 static_assert(15 + 4 * kNumberBits + Page::kMostScattered * (kNumberBits + kEntryBits) <= 64 * kParcelWords);
-static_assert(16 + (3 + 2 * Inventory::kMostRanges) * kNumberBits + 2 * Inventory::kMostDigests * 66 <= 64 * kParcelWords);
+static_assert(16 + (3 + 2 * Inventory::kMostRanges) * kNumberBits + 2 * Inventory::kMostDigests * 66 <=
+              64 * kParcelWords);
 
 }  // namespace
 
@@ -165,7 +166,8 @@ Request Request::read(const Header& header, const can::Frame& frame) {
 // Clients that want the same entries share a page. A survey takes only one that was written for it.
 bool Page::answers(const Request& request) const {
   if (query != request.query || from != request.from) return false;
-  if (query == Query::outcomes) return client == request.client && (!places_only || request.count == Request::kPlacesOnly);
+  if (query == Query::outcomes)
+    return client == request.client && (!places_only || request.count == Request::kPlacesOnly);
   if (query != Query::entries) return true;
   return request.count > 0 ? !holding : holding && client == request.client;
 }

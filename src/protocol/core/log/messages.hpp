@@ -84,7 +84,7 @@ struct Page {
   // Where to ask next. If the server lacks `from`: for `entries` the next that it holds, and otherwise
   // `from`.
   Position next = 0;
-  Range synced;  // for `outcomes`
+  Range synced;              // for `outcomes`
   bool places_only = false;  // its messages have no bytes
   std::optional<Holding> holding{};
   std::size_t count = 0;

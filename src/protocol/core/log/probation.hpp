@@ -37,8 +37,8 @@ class Probation {
   // It also ends after a time, or with the era, since an entry may be lost already.
   [[nodiscard]] bool over() const {
     const Nanos grace = context_.now < copying_until_ ? context_.timing.exclusion : Nanos{0};
-    return (frontier_.position() >= began_ && context_.now >= mending_until_) || context_.now - grace >= ends_ ||
-           era_base(tip_.id.era) >= began_;
+    return (frontier_.position() >= began_ && context_.now >= mending_until_) ||
+           context_.now - grace >= ends_ || era_base(tip_.id.era) >= began_;
   }
 
  private:

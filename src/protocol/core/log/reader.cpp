@@ -10,7 +10,7 @@ Page Reader::answer(const Request& request) {
             .from = request.from,
             .next = request.from,
             .synced = {},
- .places_only = request.query == Query::outcomes && request.count == Request::kPlacesOnly};
+            .places_only = request.query == Query::outcomes && request.count == Request::kPlacesOnly};
   if (request.query == Query::entries)
     read_entries(page, std::min<std::size_t>(request.count, Page::kMostEntries));
   if (request.query == Query::outcomes) find_outcomes(page);

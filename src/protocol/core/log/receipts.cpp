@@ -155,8 +155,8 @@ void Receipts::on_passed(Position first, std::span<const Entry> entries) {
 
 void Receipts::on_outcomes(Seat server, const Page& page) {
   if (!page.places_only) {
-  for (std::size_t i = 0; i < page.count; ++i) examine(page.from, page.positions[i], page.entries[i]);
-  advance(page.from, page.next);
+    for (std::size_t i = 0; i < page.count; ++i) examine(page.from, page.positions[i], page.entries[i]);
+    advance(page.from, page.next);
   }
   on_synced(server, page.synced);
   settle([&](Receipt& receipt) { return receipt.stage == Stage::run && unfold(receipt, page); });
@@ -205,7 +205,8 @@ void Receipts::on_synced(Seat seat, Range range) {
 
 // A message also waits for those before it, so that losing f disks leaves no hole below an accepted message.
 // But a member may never hear of some of those, so it waits only while a disk says that it is mending. One
-// that announces entries above a hole always does. In an era that has ended a hole may be there for good, and nothing above it is accepted.
+// that announces entries above a hole always does. In an era that has ended a hole may be there for good, and
+// nothing above it is accepted.
 void Receipts::accept() {
   const Timing& timing = context_.timing;
   const Nanos longest = 9 * timing.sync_period + 8 * timing.disk_sync;

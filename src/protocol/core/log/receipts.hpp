@@ -47,7 +47,10 @@ class Receipts {
 
   // Where the oldest orphans, or else the runs, may be in the log.
   [[nodiscard]] std::optional<Position> search_from() const;
-  [[nodiscard]] bool has_orphans() const { return std::ranges::count(receipts_, Stage::orphan, [](const Receipt& receipt) { return receipt.stage; }) > 0; }
+  [[nodiscard]] bool has_orphans() const {
+    return std::ranges::count(receipts_, Stage::orphan,
+                              [](const Receipt& receipt) { return receipt.stage; }) > 0;
+  }
   // An announcement, or the end of the inquest, may begin a search.
   [[nodiscard]] bool may_search() const;
   // A position that announcements have passed by, and the computers that may hold it all the same.

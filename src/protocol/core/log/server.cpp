@@ -65,7 +65,8 @@ bool Server::answer(bool prompt) {
 
 void Server::send_newest_holes() {
   if (!newest_below_) return;
-  Inventory inventory = census_.inventory(*std::exchange(newest_below_, std::nullopt), Inventory::kMostRecent);
+  Inventory inventory =
+      census_.inventory(*std::exchange(newest_below_, std::nullopt), Inventory::kMostRecent);
   inventory.digests = std::exchange(digests_, {});
   sender_of(Kind::recent).send(Kind::recent, inventory.write());
   if (inventory.cut_short) older_start_ = inventory.window.first;
