@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <concepts>
 #include <cstdint>
 
 #include "can/frame.hpp"
@@ -50,9 +51,10 @@ struct BitRun {
 };
 
 // Takes wire bits, newest lowest, and marks each that is the last of five equal ones.
-constexpr std::uint32_t runs_of_five(std::uint32_t wire) {
-  const std::uint32_t changes = wire ^ wire >> 1;
-  const std::uint32_t in_three = changes | changes >> 1;
+template <std::unsigned_integral Bits>
+constexpr Bits runs_of_five(Bits wire) {
+  const Bits changes = wire ^ wire >> 1;
+  const Bits in_three = changes | changes >> 1;
   return ~(in_three | in_three >> 2);
 }
 

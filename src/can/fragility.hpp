@@ -14,4 +14,16 @@ bool fragile_if_passive(const Frame& frame);
 // Neither fragile, nor stuffed with more than so many bits.
 bool sturdy(const Frame& frame, int most_stuff_bits);
 
+// Says which frames must not be made of another. It is shown only their headers.
+class Harm {
+ public:
+  [[nodiscard]] virtual bool done_by(const Frame& misread) const = 0;
+
+ protected:
+  ~Harm() = default;
+};
+// Whether two flips, of which one is in the first 11 identifier bits or before, could make it such a frame.
+// Never wrongly false. `passive`: its sender may be error-passive.
+bool mistakable(const Frame& frame, bool passive, const Harm& harm);
+
 }  // namespace kestrel::can

@@ -1,10 +1,10 @@
 // An error-passive sender cannot destroy a frame that is acknowledged in the wrong place, so a receiver may
-// end anywhere that its CRC passes. A flip upsets the stuffing for a few bits, after which the receiver is
-// back *in step*, with a shift and a residue in its CRC. Those of two flips combine linearly, so each first
-// flip needs only to look up the second that would cancel it. journal/crc-escapes.md has the algebra.
+// end anywhere that its CRC passes. A flip upsets the stuffing of five bits at most, after which the receiver
+// is back *in step*, with a shift and a residue in its CRC. Those of two flips combine linearly, so each flip
+// needs only to look up the one that would cancel it. journal/crc-escapes.md has the algebra.
 #include <algorithm>
 #include <array>
-#include <utility>
+#include <bit>
 
 #include "can/bits.hpp"
 #include "can/fragility.hpp"
@@ -12,222 +12,372 @@
 namespace kestrel::can {
 namespace {
 
-using Residue = std::uint16_t;  // a polynomial modulo the CRC's generator
+using Residue = std::uint32_t;  // a polynomial modulo the CRC's generator
 
 constexpr int kNoFlip = -1;
+constexpr int kRun = 5;
 constexpr int kOverrun = 14;  // a receiver can read no more past the CRC, even with a flip for a stuff bit
 constexpr int kMostContent = kExtendedHeaderBits + 64 + kCrcBits + kOverrun;
-constexpr int kMostWire = kMaxFrameBits - kTailBits + kOverrun;
+constexpr int kMostWire = kMaxFrameBits - kTailBits + 1;  // through the CRC's delimiter
 constexpr int kShortest = kBaseHeaderBits + kCrcBits;
 constexpr int kLengthStep = 4;  // between the lengths that headers can announce
+constexpr int kBaseRtrBit = 12;
 constexpr int kIdeBit = 13;
+constexpr int kLengthBits = 7;  // RTR to the end of the header
 
-constexpr Residue times_x(unsigned value) {
-  return static_cast<Residue>(value << 1 ^ (value >> 14) * 0xC599U);
-}
-constexpr Residue over_x(unsigned value) {
-  return static_cast<Residue>((value ^ (value & 1U) * 0xC599U) >> 1);
-}
+constexpr Residue times_x(Residue value) { return value << 1 ^ (value >> 14) * 0xC599U; }
+constexpr Residue over_x(Residue value) { return (value ^ (value & 1U) * 0xC599U) >> 1; }
 
 constexpr auto kWeight = [] {
-  std::array<Residue, kMostContent + 1> weight{1};
+  std::array<std::uint16_t, kMostContent + 1> weight{1};
   for (std::size_t bit = 1; bit < weight.size(); ++bit) weight[bit] = over_x(weight[bit - 1]);
   return weight;
 }();
 
-// A receiver that is about to read wire bit `at`.
-struct Reader {
-  int at = 0;
-  BitRun run;
-  int shift = 0;    // how many more content bits it has than were sent
-  Residue sum = 0;  // with its latest bit weighing what the sender's does
+// Content bits by their weight, at its remainder or in the next free place.
+constexpr std::size_t kPlaces = 509;
+constexpr std::uint8_t kFree = 0xFF;
+constexpr auto kBitOfWeight = [] {
+  std::array<std::uint8_t, kPlaces + 8> bits{};
+  bits.fill(kFree);
+  for (std::size_t bit = 0; bit < kWeight.size(); ++bit)
+    *std::find(bits.begin() + kWeight[bit] % kPlaces, bits.end() - 1, kFree) = bit;
+  return bits;
+}();
+static_assert(kBitOfWeight.back() == kFree);
+
+[[gnu::always_inline]] inline int bit_of(Residue weight) {
+  for (const std::uint8_t* bit = &kBitOfWeight[weight % kPlaces]; *bit != kFree; ++bit) {
+    if (kWeight[*bit] == weight) return *bit;
+  }
+  return kNoFlip;
+}
+
+// How a receiver differs from one that saw no flip.
+struct Error {
+  int shift = 0;  // how many more content bits it has
+  Residue residue = 0;
+};
+
+// The wire around a flip, first bit highest.
+struct Window {
+  static constexpr int kFlip = 25;
+  static constexpr std::uint32_t kFirst = 1U << kFlip;
+
+  // The frame's bits as sent, and those that are flipped, of which the first is kFirst.
+  [[gnu::always_inline]] Window(std::uint32_t sent, std::uint32_t flipped, bool starts)
+      : flips(flipped), seen(sent ^ flipped) {
+    const std::uint32_t runs = runs_of_five(seen);
+    std::uint32_t reach = 2 * kFirst - ((flips & -flips) >> (kRun + 1));
+    stuffed = runs_of_five(sent) >> 1 & reach;
+    if (starts) {
+      const std::uint32_t start = kFirst >> std::countl_one(seen << (31 - kFlip));
+      dropped = 2 * (kFirst - start);
+      reach &= start - 1;
+    }
+    dropped |= runs >> 1 & reach;
+    broken = (runs & runs >> 1 & reach) != 0;
+  }
+  [[nodiscard]] bool restuffs() const { return stuffed != dropped; }
+
+  std::uint32_t flips;
+  std::uint32_t seen;
+  std::uint32_t stuffed;      // by the sender
+  std::uint32_t dropped = 0;  // by the receiver, as stuffing or an idle bus
+  bool broken;                // by a stuff error
 };
 
 class Search {
  public:
-  // `acknowledged`: by a receiver that is not misled, and is error-passive too.
-  Search(const Frame& frame, bool acknowledged)
-      : header_(header_size(frame.extended)), length_(header_ + 8 * frame.size() + kCrcBits) {
-    const WireBits sent = encode(frame);
-    const int tail = sent.size - kTailBits;
-    size_ = tail + kOverrun;
-    BitRun run;
+  // Without `harm`, every misreading counts.
+  Search(const Frame& frame, bool passive, const Harm* harm)
+      : header_(header_size(frame.extended)),
+        length_(header_ + 8 * frame.size() + kCrcBits),
+        passive_(passive),
+        harm_(harm) {
+    wire_.fill(0xFF);
+    wire_[0] = 0b01010101;  // what precedes the frame must not lengthen its first run
+    sums_[0] = 0;
+    std::uint32_t recent = wire_[0];
     int count = 0;
-    for (int at = 0; at <= size_; ++at) {
-      const bool level = at < tail ? sent.levels[at] : !(acknowledged && at == tail + 1);
-      wire_[at] = Bit(run, count, level);
-      if (at < size_ && (at >= tail || !run.stuff_bit_due())) {
+    const auto send = [&](bool level) {
+      counts_[tail_] = static_cast<std::uint8_t>(count);
+      recent = recent << 1 | (level ? 1U : 0U);
+      if (!level) wire_[1 + tail_ / 8] ^= 0x80U >> tail_ % 8;
+      ++tail_;
+    };
+    const auto append = [&](std::uint32_t bits, int size) {
+      for (std::uint32_t bit = 1U << (size - 1); bit != 0; bit >>= 1) {
+        const bool level = (bits & bit) != 0;
+        send(level);
         sums_[count + 1] = sums_[count] ^ (level ? kWeight[count] : 0);
         ++count;
+        if (((recent + 1) & 0b11110) == 0) send(!level);
       }
-      run.push(level);
-    }
+    };
+    const std::uint64_t header = header_bits(frame);
+    append(header >> 16, header_ - 16);
+    append(header & 0xFFFFU, 16);
+    for (int byte = 0; byte < frame.size(); ++byte) append(frame.data[byte], 8);
+    Residue crc = sums_[count];
+    for (int bit = 1; bit < length_; ++bit) crc = times_x(crc);
+    append(crc, kCrcBits);
+    counts_[tail_] = static_cast<std::uint8_t>(count);
+    for (; count < length_ + kOverrun; ++count) sums_[count + 1] = sums_[count] ^ kWeight[count];
+    firsts_ = wire_bit(harm == nullptr ? length_ - kCrcBits : kBaseRtrBit);
   }
 
   // From the back, so that the flips on file are those after the first. One within the CRC changes no data.
   bool run() {
-    for (int first = size_ - 1; first >= 0; --first) {
-      if (wire_[first].count < length_ - kCrcBits && escapes_from(first)) return true;
-      if (first > 0 && !file(first)) return true;
+    for (int flip = tail_ - 1; flip >= 0; --flip) {
+      const std::uint32_t sent = bits_around(flip);
+      const Window alone(sent, Window::kFirst, flip == 0);
+      const bool disturbs = alone.restuffs() || sets_length(counts_[flip]);
+      const Error error{.residue = kWeight[counts_[flip]]};
+      if (flip < firsts_ &&
+          (escapes_with_near(flip, sent) ||
+           (!alone.broken && escapes_from(flip, disturbs ? play(flip, alone) : error, disturbs))))
+        return true;
+      if (flip > 0 && disturbs && file(flip, alone)) return true;
     }
     return false;
   }
 
  private:
-  // Both are small, since a sensor's call stack holds the search.
-  struct Bit {
-    Bit() = default;
-    Bit(BitRun before, int content_bits, bool sent)
-        : count(content_bits & 0xFF),
-          run_length(before.length & 0x3FU),
-          run_level(before.level),
-          level(sent) {}
-    [[nodiscard]] BitRun run() const { return {run_level, run_length}; }
-
-    std::uint8_t count;  // of content bits before it
-    std::uint8_t run_length : 6;
-    bool run_level : 1;
-    bool level : 1;
-  };
-  // A second flip, filed under the residue that it leaves in a receiver that was in step.
+  // A second flip that upsets the stuffing, filed under its error. Small, since a sensor's stack holds these.
   struct Edit {
     std::uint8_t flip;  // 0 in an empty place
-    std::uint8_t residue_high;
+    std::uint8_t key_high;
   };
-
-  [[nodiscard]] Reader reader_at(int at) const { return {at, wire_[at].run(), 0, sums_[wire_[at].count]}; }
-  [[nodiscard]] Residue residue(const Reader& reader) const {
-    return reader.sum ^ sums_[wire_[reader.at].count];
-  }
-  [[nodiscard]] bool started(const Reader& reader) const { return wire_[reader.at].count + reader.shift > 0; }
-  [[nodiscard]] bool in_step(const Reader& reader) const {
-    const BitRun run = wire_[reader.at].run();
-    return started(reader) && reader.run.level == run.level && reader.run.length == run.length;
+  static constexpr std::uint32_t key_of(Error error) {
+    return error.residue ^ (error.shift * 0x9E37U & 0xFFFFU);
   }
 
-  // Returns false at a stuff error.
-  bool read(Reader& reader, bool flipped) const {
-    if (reader.at == size_) return false;
-    const Bit& bit = wire_[reader.at];
-    const bool level = bit.level != flipped;
-    const bool idle = level && !started(reader);
-    const bool stuff_bit = reader.run.stuff_bit_due();
-    if (stuff_bit && level == reader.run.level) return false;
-    if (!idle) reader.run.push(level);
-    const int count = wire_[++reader.at].count;
-    const int gained = (idle || stuff_bit ? 0 : 1) - (count - bit.count);
-    reader.shift += gained;
-    if (gained != 0) reader.sum = gained > 0 ? times_x(reader.sum) : over_x(reader.sum);
-    if (level && !idle && !stuff_bit) reader.sum ^= kWeight[count - 1];
-    return true;
+  [[nodiscard]] std::uint32_t bits_around(int flip) const {
+    const unsigned first = 8 + flip - (31 - Window::kFlip);
+    const std::uint8_t* at = &wire_[first / 8];
+    return (std::uint32_t{at[0]} << 24 | at[1] << 16 | at[2] << 8 | at[3]) << first % 8;
   }
 
-  // The frame may end before the receiver is back in step, so every stage counts. Stops when `visit` is true.
-  bool any_stage(int flip, auto visit) const {
-    Reader reader = reader_at(flip);
-    std::pair<Residue, int> last{};
-    for (bool flipped = true; (flipped || !in_step(reader)) && read(reader, flipped); flipped = false) {
-      const std::pair stage(residue(reader), reader.shift);
-      if (std::exchange(last, stage) != stage && visit(stage.first, stage.second)) return true;
+  [[nodiscard]] int wire_bit(int content_bit) const {
+    if (content_bit >= length_) return tail_ + content_bit - length_;
+    return static_cast<int>(std::upper_bound(&counts_[0], &counts_[tail_], content_bit) - &counts_[1]);
+  }
+
+  [[nodiscard, gnu::always_inline]] bool sets_length(int content_bit) const {
+    return content_bit == kIdeBit || (content_bit < header_ && content_bit >= header_ - kLengthBits);
+  }
+
+  // Applies the first of the window's `changes`. After the CRC's delimiter, stuffing changes no content.
+  [[gnu::always_inline]] void apply(Error& error, int flip, const Window& window,
+                                    std::uint32_t& changes) const {
+    const int place = 31 - std::countl_zero(changes);
+    const std::uint32_t bit = 1U << place;
+    const int at = flip + Window::kFlip - place;
+    changes ^= bit;
+    if (at > tail_) return;
+    const int count = counts_[at];
+    const Residue sum = sums_[count] ^ error.residue;
+    if ((window.dropped & bit) != 0) {
+      error = {error.shift - 1, over_x(sum) ^ sums_[count + 1]};
+    } else if ((window.stuffed & bit) != 0) {
+      const Residue revealed = (window.seen & bit) != 0 ? kWeight[count - 1] : 0;
+      error = {error.shift + 1, times_x(sum) ^ revealed ^ sums_[count]};
+    } else {
+      error.residue ^= kWeight[count];
     }
-    return false;
   }
 
-  // Returns false if full.
-  bool file(int flip) {
-    return !any_stage(flip, [&](Residue left, int /*shift*/) {
+  static std::uint32_t changes_in(const Window& window) {
+    return (window.stuffed ^ window.dropped) | (window.flips & ~window.dropped);
+  }
+
+  [[nodiscard]] Error play(int flip, const Window& window) const {
+    Error error;
+    for (std::uint32_t changes = changes_in(window); changes != 0;) apply(error, flip, window, changes);
+    return error;
+  }
+
+  // Files it as a second flip, and looks for a first that only changes a bit. The frame may end before the
+  // receiver is back in step, so every stage counts. A full file counts as an escape.
+  bool file(int flip, const Window& window) {
+    const int length = counts_[flip] < header_ ? length_of(header_read(flip, kNoFlip)) : length_;
+    Error error;
+    for (std::uint32_t changes = changes_in(window); changes != 0;) {
+      const bool plain = (changes & Window::kFirst) != 0;  // bit_of finds that stage
+      apply(error, flip, window, changes);
+      const int end = length - error.shift;
+      if (any_sum(end, [&](Residue sum) {
+            const int bit = bit_of(sum ^ error.residue);
+            const int first = bit == kNoFlip || bit + error.shift < 0 ? flip : wire_bit(bit + error.shift);
+            return counts_if_far(first, flip, length, end);
+          }))
+        return true;
+      if (plain) continue;
       if (++filed_ == edits_.size()) return true;
-      auto place = static_cast<std::uint8_t>(left);
+      auto place = static_cast<std::uint8_t>(key_of(error));
       while (edits_[place].flip != 0) ++place;
-      edits_[place] = {static_cast<std::uint8_t>(flip), static_cast<std::uint8_t>(left >> 8)};
-      return false;
-    });
-  }
-
-  // A second flip that comes before the receiver is back in step is played out.
-  [[nodiscard]] bool escapes_from(int first) const {
-    Reader once = reader_at(first);
-    for (bool alive = read(once, true); alive; alive = read(once, false)) {
-      if (in_step(once)) return escapes(once, first, kNoFlip);
-      Reader twice = once;
-      bool lives = read(twice, true);
-      while (lives && !in_step(twice)) lives = read(twice, false);
-      if (lives && escapes(twice, first, once.at)) return true;
+      edits_[place] = {static_cast<std::uint8_t>(flip), static_cast<std::uint8_t>(key_of(error) >> 8)};
     }
     return false;
   }
 
-  // `reader` is in step, after one flip or both.
-  [[nodiscard]] bool escapes(const Reader& reader, int first, int second) const {
-    const bool in_header = wire_[first].count < header_;
-    const int last = in_header ? kMostContent - kOverrun : length_;
-    for (int length = in_header ? kShortest : length_; length <= last; length += kLengthStep) {
-      const int end = length - reader.shift;
-      if (end >= wire_[size_].count) break;
-      const bool passes = residue(reader) == sums_[end] || (second == kNoFlip && passes_cut_off(reader, end));
-      if (passes && length_read(first, second) == length) return true;
-      if (second == kNoFlip && cancels(reader, first, length)) return true;
+  // Of the content before `end`. A receiver that is not misled, and is error-passive too, may acknowledge.
+  [[gnu::always_inline]] bool any_sum(int end, auto visit) const {
+    if (end > length_ + kOverrun) return false;
+    return visit(sums_[end]) || (end > length_ + 1 && visit(sums_[end] ^ kWeight[length_ + 1]));
+  }
+
+  [[nodiscard]] bool passes(Error error, int first, int second, int length) const {
+    const int end = length - error.shift;
+    return any_sum(end, [&](Residue sum) { return sum == error.residue; }) &&
+           counts(first, second, length, end);
+  }
+
+  // A second flip that comes before the receiver is back in step is played out. If the two neither shift the
+  // content nor change its length, they are a burst shorter than the CRC.
+  [[nodiscard]] bool escapes_with_near(int first, std::uint32_t sent) const {
+    const bool in_header = counts_[first] < header_;
+    for (int apart = first == 0 ? kRun + 1 : kRun; apart > 0; --apart) {
+      const int second = first + apart;
+      const Window both(sent, Window::kFirst | Window::kFirst >> apart, first == 0);
+      if (both.broken) continue;
+      if (!both.restuffs() && !(in_header && (sets_length(counts_[first]) || sets_length(counts_[second]))))
+        continue;
+      const Error error = play(first, both);
+      int length = in_header ? kShortest : length_;
+      for (; length - error.shift <= length_ + 1 && in_header; length += kLengthStep) {
+        if (sums_[length - error.shift] == error.residue && passes(error, first, second, length)) return true;
+      }
+      for (const int last = in_header ? length_ + kOverrun : length_; length <= last; length += kLengthStep) {
+        if (passes(error, first, second, length)) return true;
+      }
     }
     return false;
   }
 
-  // A flip that the sender sees silences it. The receiver then reads any bit, and only recessive ones after.
-  [[nodiscard]] bool passes_cut_off(const Reader& reader, int end) const {
-    Residue ones = residue(reader);
-    for (int bit = end - 1; bit >= end - 7; --bit) {
-      if (ones == sums_[bit] || (ones ^ kWeight[bit]) == sums_[bit]) return true;
-      ones ^= kWeight[bit];
-    }
-    return false;
-  }
-
-  [[nodiscard]] bool cancels(const Reader& reader, int first, int length) const {
-    const std::array shifted{over_x(residue(reader)), residue(reader), times_x(residue(reader))};
-    for (int shift = -1; shift <= 1; ++shift) {
-      const int end = length - reader.shift - shift;
-      const Residue wanted = shifted[shift + 1] ^ sums_[end];
-      const auto fits = [&](Residue left, int gained) { return left == wanted && gained == shift; };
-      for (auto place = static_cast<std::uint8_t>(wanted); edits_[place].flip != 0; ++place) {
-        const auto [flip, residue_high] = edits_[place];
-        if (residue_high == wanted >> 8 && flip >= reader.at && wire_[flip].count <= end &&
-            any_stage(flip, fits) && length_read(first, flip) == length)
+  // Its `error` is that of a receiver which is back in step. Unless it `disturbs` the stuffing or the length,
+  // the second flip has looked for it.
+  [[nodiscard]] bool escapes_from(int first, Error error, bool disturbs) const {
+    const bool any_length = disturbs && counts_[first] < header_;
+    const int own_length = any_length ? length_of(header_read(first, kNoFlip)) : length_;
+    if (passes(error, first, kNoFlip, own_length) || passes_cut_off(error, first, own_length)) return true;
+    if (!disturbs) return false;
+    const std::array shifted{over_x(error.residue), error.residue, times_x(error.residue)};
+    const int last = any_length ? length_ + kOverrun : length_;
+    for (int length = any_length ? kShortest : length_; length <= last; length += kLengthStep) {
+      for (int shift = -1; shift <= 1; ++shift) {
+        const int end = length - error.shift - shift;
+        if (any_sum(end, [&](Residue sum) {
+              return cancels({shift, sum ^ shifted[shift + 1]}, first, length, end);
+            }))
           return true;
       }
     }
     return false;
   }
 
-  // To the end of the CRC, by the header as those flips leave it.
-  [[nodiscard]] int length_read(int first, int second) const {
-    BitRun run;
-    unsigned bits = 0;
-    int header = kBaseHeaderBits;
-    for (int at = 0, count = 0; count < header; ++at) {
-      const bool level = wire_[at].level != (at == first || at == second);
-      if (count == 0 && level) continue;
-      if (!run.stuff_bit_due()) {
-        bits = bits << 1 | (level ? 1U : 0U);
-        if (count++ == kIdeBit) header = header_size(level);
-      }
-      run.push(level);
+  // A flip that the sender sees silences it. The receiver then reads any bit, and only recessive ones after.
+  [[nodiscard]] bool passes_cut_off(Error error, int first, int length) const {
+    const int end = length - error.shift;
+    if (!passive_ || end > length_ + kOverrun) return false;
+    Residue ones = error.residue;
+    for (int bit = end - 1; bit >= end - 7; --bit) {
+      const Residue sum = sums_[bit];
+      if ((ones == sum || (ones ^ kWeight[bit]) == sum) && counts(first, kNoFlip, length, end)) return true;
+      ones ^= kWeight[bit];
     }
-    const Frame read{.remote = (bits >> 6 & 1U) != 0, .dlc = static_cast<std::uint8_t>(bits & 0xFU)};
-    return header + 8 * read.size() + kCrcBits;
+    return false;
+  }
+
+  // Whether some later flip has that error.
+  [[nodiscard, gnu::always_inline]] bool cancels(Error wanted, int first, int length, int end) const {
+    const int bit = wanted.shift == 0 ? bit_of(wanted.residue) : kNoFlip;
+    if (bit != kNoFlip && bit < end && counts_if_far(first, wire_bit(bit), length, end)) return true;
+    const std::uint32_t key = key_of(wanted);
+    for (auto place = static_cast<std::uint8_t>(key); edits_[place].flip != 0; ++place) {
+      const auto [flip, key_high] = edits_[place];
+      if (key_high == key >> 8 && counts_[flip] <= end && causes(flip, wanted) &&
+          counts_if_far(first, flip, length, end))
+        return true;
+    }
+    return false;
+  }
+
+  // At some stage.
+  [[nodiscard, gnu::noinline]] bool causes(int flip, Error wanted) const {
+    const Window window(bits_around(flip), Window::kFirst, false);
+    Error error;
+    for (std::uint32_t changes = changes_in(window); changes != 0;) {
+      apply(error, flip, window, changes);
+      if (error.shift == wanted.shift && error.residue == wanted.residue) return true;
+    }
+    return false;
+  }
+
+  // The CRC passes at the sender's content bit `end`, if the header announces that length. An error-active
+  // sender destroys a frame that ends late, and one that ends early unless a flip is left to fake its end.
+  [[nodiscard, gnu::noinline]] bool counts(int first, int second, int length, int end) const {
+    if (first >= firsts_ || !(passive_ || end == length_ || (end < length_ && second == kNoFlip)))
+      return false;
+    const Frame read = header_read(first, second);
+    return length_of(read) == length && (harm_ == nullptr || harm_->done_by(read));
+  }
+
+  [[nodiscard]] bool counts_if_far(int first, int second, int length, int end) const {
+    return second > first + kRun && counts(first, second, length, end);
+  }
+
+  static int length_of(const Frame& frame) {
+    return header_size(frame.extended) + 8 * frame.size() + kCrcBits;
+  }
+
+  // As those flips leave it.
+  [[nodiscard]] Frame header_read(int first, int second) const {
+    constexpr std::uint64_t kTop = std::uint64_t{1} << 63;
+    std::uint64_t bits = 0;
+    for (std::size_t byte = 1; byte <= sizeof bits; ++byte) bits = bits << 8 | wire_[byte];
+    for (const int flip : {first, second}) bits ^= flip >= 0 && flip < 64 ? kTop >> flip : 0;
+    bits <<= std::countl_one(bits);
+    for (std::uint64_t stuffed = runs_of_five(bits) << (kRun - 1) >> kRun; stuffed != 0;) {
+      const std::uint64_t after = std::bit_floor(stuffed) - 1;
+      bits = (bits & ~(2 * after + 1)) | (bits & after) << 1;
+      stuffed = (stuffed & after) << 1;
+    }
+    Frame read{.id = static_cast<std::uint32_t>(bits >> (64 - kBaseRtrBit)),
+               .extended = (bits & kTop >> kIdeBit) != 0};
+    const auto last = static_cast<std::uint32_t>(bits >> (64 - header_size(read.extended)));
+    if (read.extended)
+      read.id = read.id << kExtensionBits | (last >> kLengthBits & ((1U << kExtensionBits) - 1));
+    read.remote = (last >> (kLengthBits - 1) & 1U) != 0;
+    read.dlc = last & 0xFU;
+    return read;
   }
 
   int header_;
   int length_;
-  int size_;
-  std::array<Bit, kMostWire + 1> wire_{};
-  std::array<Residue, kMostContent + 1> sums_{};  // of the content bits before each
-  std::array<Edit, 256> edits_{};                 // by the residue's low byte, or in the next free place
+  bool passive_;
+  const Harm* harm_;
+  int tail_ = 0;  // the wire bit after the CRC
+  int firsts_;    // a first flip comes before this wire bit
+  std::array<std::uint8_t, kMostWire / 8 + 6> wire_;
+  std::array<std::uint8_t, kMostWire> counts_;        // of content bits before each wire bit
+  std::array<std::uint16_t, kMostContent + 1> sums_;  // of the content bits before each
+  std::array<Edit, 256> edits_{};                     // by the key's low byte, or in the next free place
   std::size_t filed_ = 0;
 };
 
+// Inlined, its tables would stay on the call stack under all else that its caller does.
+[[gnu::noinline]] bool search(const Frame& frame, bool passive, const Harm* harm) {
+  return Search(frame, passive, harm).run();
+}
+
 }  // namespace
 
-[[gnu::noinline]] bool fragile_if_passive(const Frame& frame) {
-  return std::ranges::any_of(std::array{false, true}, [&](bool acked) { return Search(frame, acked).run(); });
+bool fragile_if_passive(const Frame& frame) { return search(frame, true, nullptr); }
+
+bool mistakable(const Frame& frame, bool passive, const Harm& harm) {
+  return (passive || fragile(frame)) && search(frame, passive, &harm);
 }
 
 }  // namespace kestrel::can

@@ -1,5 +1,6 @@
 #include "wire/escapes.hpp"
 
+#include <algorithm>
 #include <optional>
 
 #include "wire/decoder.hpp"
@@ -51,10 +52,10 @@ std::optional<can::Frame> read_passive(const can::WireBits& sent, Flips flips, S
 
 }  // namespace
 
-std::vector<Escape> passive_escapes(const can::Frame& frame) {
+std::vector<Escape> passive_escapes(const can::Frame& frame, int first_bits) {
   const can::WireBits sent = can::encode(frame);
   std::vector<Escape> found;
-  for (int first = 0; first < sent.size; ++first) {
+  for (int first = 0; first < std::min(sent.size, first_bits); ++first) {
     for (int second = first + 1; second < sent.size; ++second) {
       for (const auto& [who, acked] : {std::pair{Second::receivers_only, false},
                                        {Second::receivers_only, true},

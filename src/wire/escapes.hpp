@@ -18,7 +18,7 @@ struct Escape {
 // Every pair of bits that, seen inverted, makes a receiver accept another frame from an error-active sender.
 std::vector<Escape> escapes(const can::Frame& frame);
 // Those that may do so from an error-passive one: with or without a true acknowledgement, and whether or not
-// the second flip silences the sender.
-std::vector<Escape> passive_escapes(const can::Frame& frame);
+// the second flip silences the sender. The first is among so many `first_bits`.
+std::vector<Escape> passive_escapes(const can::Frame& frame, int first_bits = can::kMaxFrameBits);
 
 }  // namespace kestrel::wire

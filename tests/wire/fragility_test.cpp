@@ -129,6 +129,37 @@ TEST(Fragility, NoFrameThatIsCalledSoundForAPassiveSenderHasAnEscape) {
     EXPECT_TRUE(can::fragile_if_passive(parse_frame(text))) << text;
 }
 
+class OtherIdentifier final : public can::Harm {
+ public:
+  explicit OtherIdentifier(const can::Frame& sent) : id_(sent.base_id()) {}
+  [[nodiscard]] bool done_by(const can::Frame& misread) const override { return misread.base_id() != id_; }
+  [[nodiscard]] bool done_by_any(const std::vector<Escape>& found) const {
+    return std::ranges::any_of(found, [&](const Escape& escape) { return done_by(escape.accepted); });
+  }
+
+ private:
+  std::uint32_t id_;
+};
+
+TEST(Fragility, EveryFrameThatCanGetAnotherIdentifierIsMistakableAndFewOthers) {
+  Frames frames;
+  for (const bool passive : {false, true}) {
+    int escaping = 0;
+    int mistakable = 0;
+    while (escaping < 10) {
+      const can::Frame frame = frames.draw();
+      if (!passive && !can::fragile(frame)) continue;
+      const OtherIdentifier harm(frame);
+      const bool escapes_so = harm.done_by_any(passive ? passive_escapes(frame) : escapes(frame));
+      const bool called = can::mistakable(frame, passive, harm);
+      ASSERT_TRUE(called || !escapes_so) << frame;
+      escaping += escapes_so;
+      mistakable += called;
+    }
+    EXPECT_LT(mistakable, 3 * escaping);
+  }
+}
+
 // As misleads(), from a sender that a burst has made error-passive.
 bool misleads_from_passive(const can::Frame& frame, Flips flips, NodeSet second_seen_by) {
   Bench bench;

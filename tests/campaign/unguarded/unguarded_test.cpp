@@ -8,6 +8,9 @@
 
 bool kestrel::can::fragile(const Frame& /*frame*/) { return false; }
 bool kestrel::can::fragile_if_passive(const Frame& /*frame*/) { return false; }
+bool kestrel::can::mistakable(const Frame& /*frame*/, bool /*passive*/, const Harm& /*harm*/) {
+  return false;
+}
 bool kestrel::can::sturdy(const Frame& frame, int most_stuff_bits) {
   return wire_length(frame) + kIntermissionBits <=
          unstuffed_bits(frame.size(), frame.extended) + most_stuff_bits;

@@ -75,6 +75,9 @@ inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, c
       frame.dlc == 0 ? turn % 2 : low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
 }
 
+// Whether two flipped bits could make that control frame pass for a message. `frail`: as for long_frame.
+bool passes_for_a_message(const Plan& plan, const can::Frame& control, bool frail);
+
 // These need a channel that has short identifiers.
 std::uint32_t short_id(const Plan& plan, CellNo cell, int stamp);
 int short_stamp(const Plan& plan, CellNo cell, const can::Frame& frame);

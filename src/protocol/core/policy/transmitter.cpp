@@ -1,6 +1,7 @@
 #include "protocol/core/policy/transmitter.hpp"
 
 #include "can/fragility.hpp"
+#include "protocol/core/codec/data_frames.hpp"
 
 namespace kestrel::protocol::core {
 namespace {
@@ -35,10 +36,10 @@ void Transmitter::want(Tag tag, const can::Frame& frame, Terms terms) {
     while (last->tag.kind == Kind::data) --last;
     wants_.erase(last);
   }
-  numbered_ = std::max(numbered_ + 1, std::uint32_t{1});
   const std::uint32_t place = terms.place != 0 ? terms.place : frame.arbitration_key();
-  wants_.insert(std::ranges::upper_bound(wants_, place, {}, &Want::place),
-                {frame, terms.expires, place, numbered_, tag, terms.buses, false, terms.held});
+  wants_.insert(
+      std::ranges::upper_bound(wants_, place, {}, &Want::place),
+      {frame, terms.expires, place, next_number(), tag, terms.buses, false, terms.held, terms.fit_if_frail});
   dirty_ = true;
 }
 
@@ -60,7 +61,7 @@ void Transmitter::offer(BusId bus, const std::optional<can::Frame>& frame, bool 
   if (frame ? patient && offer.frame == frame : offer.until <= context_.now) return;
   can::Controllers& controllers = context_.ports.controllers;
   const int mailbox = context_.plan.mailboxes - 1;
-  if (!frame) {
+  if (!frame || withholds(*frame, bus)) {
     controllers.abort(bus, mailbox);
     offer = {};
   } else if (patient) {
@@ -129,11 +130,44 @@ std::optional<Transmitter::Expired> Transmitter::take_expired() {
   return expired;
 }
 
-void Transmitter::expire_fragile() {
-  for (Want& want : wants_) {
-    const bool message = want.tag.kind == Kind::data || want.tag.kind == Kind::answer;
-    if (message && can::fragile_if_passive(want.frame)) want.expires = context_.now;
+void Transmitter::on_frail() {
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (offers_[bus].frame && withholds(*offers_[bus].frame, bus)) offer(bus, std::nullopt, false);
   }
+  dirty_ = true;
+}
+
+// A message's form is its maker's to choose. A control frame that is withheld is as good as lost on the wire.
+bool Transmitter::withholds(const can::Frame& frame, BusId bus) const {
+  const Kind kind = context_.plan.ids[frame.base_id()].kind;
+  return kind != Kind::data && kind != Kind::answer &&
+         passes_for_a_message(context_.plan, frame, lines_.frail(bus));
+}
+
+// The test for a frail sender takes long, so it waits until the frame is to be loaded. A message that fails
+// it expires, and is made again in another form.
+bool Transmitter::may_load(Want& want, BusId bus) {
+  const bool frail = lines_.frail(bus);
+  if (frail ? want.fit_if_frail : want.fit) return true;
+  const bool message = want.tag.kind == Kind::data || want.tag.kind == Kind::answer;
+  const auto refuse = [&] {
+    if (want.buses == bus_bit(bus) || (message && this->frail(want.buses))) {
+      want.expires = context_.now;
+    } else {
+      want.buses &= ~bus_bit(bus);
+    }
+    return false;
+  };
+  if (message && frail && can::fragile_if_passive(want.frame)) return refuse();
+  for (int salts = want.frame.extended ? 1 << kSaltBits : 1; withholds(want.frame, bus);) {
+    if (--salts == 0) return refuse();
+    want.frame = resalted(want.frame);
+    want.number = next_number();
+    want.fit = want.fit_if_frail = false;
+  }
+  want.fit = true;
+  want.fit_if_frail |= frail;
+  return true;
 }
 
 bool Transmitter::greeting_barred(const can::Event& event) const {
@@ -163,7 +197,10 @@ void Transmitter::refill() {
     wants_.erase_if([&](const Want& want) { return want.sent && (want.buses & usable_) == 0; });
   dirty_ = overflow_ = false;
   moved_ &= context_.now - withdrawn_ < 2 * (context_.timing.frame + context_.timing.first_turn);
+  // A frame that gets another salt for one bus may have been loaded for the other.
+  const std::uint32_t numbered = numbered_;
   for (BusId bus = 0; bus < kBusCount; ++bus) refill(bus);
+  dirty_ |= numbered != numbered_;
   note_expiry();
 }
 
@@ -188,6 +225,7 @@ void Transmitter::refill(BusId bus) {
   for (Want& want : wants_) {
     if (!has_bus(want.buses & usable_, bus) || (want.held && has_bus(held_, bus))) continue;
     if (scope_ != Scope::all ? !in_scope(want) : data_held_ && want.tag.kind == Kind::data) continue;
+    if (chosen < mailboxes.size() && !may_load(want, bus)) continue;
     want.displaced |= chosen >= mailboxes.size();
     overflow_ |= want.displaced;
     if (chosen++ >= mailboxes.size()) continue;

@@ -25,8 +25,9 @@ struct Tag {
 struct Terms {
   Nanos expires = kNever;
   BusSet buses = kBothBuses;
-  bool held = true;         // back in a round. False for what a round, a poll or a standstill waits for.
-  std::uint32_t place = 0;  // in the queue, as an arbitration key. By default the frame's own.
+  bool held = true;           // back in a round. False for what a round, a poll or a standstill waits for.
+  std::uint32_t place = 0;    // in the queue, as an arbitration key. By default the frame's own.
+  bool fit_if_frail = false;  // it has passed the test for an error-passive sender
 };
 
 // What a node may send. Each includes the one before it.
@@ -75,9 +76,14 @@ class Transmitter {
     bool loaded = false;
   };
   std::optional<Expired> take_expired();
-  // It has become frail, so the time is up for messages in a form that only an error-active node may send.
-  void expire_fragile();
-  [[nodiscard]] bool frail() const { return lines_.frail(); }
+  // It has become frail, so the mailboxes may hold frames that only an error-active node may send.
+  void on_frail();
+  // A message for those buses needs a form that an error-passive node may send. A bus that has been given up
+  // counts only if it is the only one, and otherwise goes without the few that fail.
+  [[nodiscard]] bool frail(BusSet buses) const {
+    const BusSet frail = lines_.frail_buses() & buses;
+    return frail != 0 && ((frail & lines_.alive()) != 0 || frail == buses);
+  }
   // Brings the mailboxes in line with what is wanted.
   void flush() {
     if (dirty_ || usable_ != lines_.usable()) refill();
@@ -126,6 +132,8 @@ class Transmitter {
     BusSet buses = 0;  // still to go on
     bool sent = false;
     bool held = false;
+    bool fit_if_frail : 1 = false;  // no two flips make it another message
+    bool fit : 1 = false;           // the same, from an error-active sender
     bool loaded : 1 = false;
     bool displaced : 1 = false;  // from a mailbox, where an attempt may have begun
   };
@@ -141,6 +149,9 @@ class Transmitter {
 
   [[nodiscard]] Want* find(Tag tag) const { return std::ranges::find(wants_, tag, &Want::tag); }
   std::optional<Tag> tick_off(const can::Event& event);
+  [[nodiscard]] bool withholds(const can::Frame& frame, BusId bus) const;
+  std::uint32_t next_number() { return numbered_ = std::max(numbered_ + 1, std::uint32_t{1}); }
+  bool may_load(Want& want, BusId bus);
   void change_scope(Scope scope);
   void refill();
   void refill(BusId bus);
