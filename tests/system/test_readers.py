@@ -10,11 +10,17 @@ import struct
 import pytest
 
 HUGE = 20 * 10**9
+every_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
 
 
 @pytest.fixture
-def released(root):
-    return root / "tests/released/0.1.0"
+def release():
+    return "0.1.0"
+
+
+@pytest.fixture
+def released(root, release):
+    return root / "tests/released" / release
 
 
 @pytest.fixture
@@ -51,6 +57,7 @@ def plausible_headers(size):
     return struct.pack("<4sI", b"KLOG", min(size // 2, 1 << 22)) * (size // 8)
 
 
+@every_release
 def test_the_version_is_past_the_released_one(kestrel, released):
     """The library is named by its first two numbers, and a program built for another crashes in it."""
     version = kestrel("--version").stdout.split()[1]
@@ -58,12 +65,14 @@ def test_the_version_is_past_the_released_one(kestrel, released):
 
 
 @pytest.mark.parametrize("command", ["history", "log"])
+@every_release
 def test_a_released_run_prints_what_its_own_version_printed(kestrel, released, run, command):
     result = kestrel(command, run)
     assert lines(result.stdout) == lines((released / f"{command}.jsonl").read_text())
     assert result.stderr == ""
 
 
+@every_release
 def test_a_released_run_gets_the_verdict_and_figures_that_it_had(kestrel, run):
     then, now = json.loads((run / "summary.json").read_text()), json.loads(
         kestrel("check", run, "--json").stdout
@@ -72,6 +81,7 @@ def test_a_released_run_gets_the_verdict_and_figures_that_it_had(kestrel, run):
         assert now[key] == then[key], key
 
 
+@every_release
 def test_a_released_run_can_be_reported_and_exported(kestrel, run):
     kestrel("report", run)
     assert "imu.rate" in (run / "report.html").read_text()
@@ -79,6 +89,7 @@ def test_a_released_run_can_be_reported_and_exported(kestrel, run):
     assert len(frames) > 100 and all("#" in frame for frame in frames)
 
 
+@every_release
 def test_a_released_run_can_be_resumed(kestrel, released, run):
     resume(kestrel, released, run)
     before, after = lines((released / "log.jsonl").read_text()), lines(kestrel("log", run).stdout)
@@ -178,6 +189,7 @@ def dbc_names(text):
     return {int(number): name for number, name in re.findall(r"^BO_ (\d+) (\w+)_[0-9A-F]+:", text, re.M)}
 
 
+@every_release
 def test_a_released_run_keeps_the_identifiers_that_it_ran_with(kestrel, released, run):
     then = dbc_names((released / "identifiers.dbc").read_text())
     result = kestrel("export", run, "--format", "dbc")
@@ -187,15 +199,18 @@ def test_a_released_run_keeps_the_identifiers_that_it_ran_with(kestrel, released
     used = {int(digits, 16) | (len(digits) > 3) << 31 for digits in frames if int(digits, 16) < 1 << 29}
     assert set(now) == used <= set(then)
     # Its record has a frame's purpose, and not its kind.
-    purposes = {"poll": "life_sign", "accept": "order", "echo": "vote"}
-    purposes |= dict.fromkeys(["hello", "join", "sync"], "membership")
-    purposes |= dict.fromkeys(["fetch", "fetched", "snapshot"], "transfer")
+    purposes = {"poll": "life_sign", "accept": "order", "list": "order"}
+    purposes |= dict.fromkeys(["ask", "slow_ask", "recall"], "repair")
+    purposes |= dict.fromkeys(["echo", "commit", "promise"], "vote")
+    purposes |= dict.fromkeys(["hello", "join", "sync", "founding", "time", "time_ask"], "membership")
+    purposes |= dict.fromkeys(["fetch", "fetched", "snapshot", "refill", "recent"], "transfer")
     assert now == {number: purposes.get(then[number], then[number]) for number in used}
     kestrel("report", run)
     kinds = json.loads(re.search(r'"kinds":(\[.*?\])', (run / "report.html").read_text())[1])
     assert "data" in kinds and "foreign" not in kinds
 
 
+@every_release
 def test_each_part_of_a_resumed_run_is_exported_by_its_own_plan(kestrel, released, run):
     before = kestrel("export", run, "--format", "dbc").stdout
     resume(kestrel, released, run)

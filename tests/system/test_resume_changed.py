@@ -98,8 +98,9 @@ def test_a_change_that_cannot_be_carried_over_touches_nothing(fly, six, tmp_path
     assert contents() == before
 
 
-def test_the_disks_of_0_1_0_resume_with_a_node_added(kestrel, root, tmp_path):
-    released, run = root / "tests/released/0.1.0", tmp_path / "run"
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_the_disks_of_a_release_resume_with_a_node_added(kestrel, root, tmp_path, release):
+    released, run = root / "tests/released" / release, tmp_path / "run"
     shutil.copytree(released / "run", run)
     (tmp_path / "vehicle.toml").write_text(
         to_toml(with_gyro(tomllib.loads((released / "vehicle.toml").read_text())))
