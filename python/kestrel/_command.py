@@ -11,6 +11,9 @@ PROGRAM = Path(__file__).with_name("bin") / "kestrel"
 
 
 def main() -> NoReturn:
+    if not PROGRAM.exists():
+        print(f"kestrel: {PROGRAM.parents[1]} hides pip's package: take it off PYTHONPATH", file=sys.stderr)
+        sys.exit(2)
     # Only this environment has the package that nodes' programs import, and it need not be activated.
     os.environ.setdefault("KESTREL_PYTHON", sys.executable)
     os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()])

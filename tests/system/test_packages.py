@@ -61,6 +61,10 @@ def test_pip_gives_a_command_and_a_package_that_work_without_activation(root, bi
     )
     assert str(binary.parent) not in python("import kestrel; print(open('/proc/self/maps').read())")
 
+    clone = BARE | {"PYTHONPATH": str(binary.parent / "python")}
+    hidden = subprocess.run([venv / "bin/kestrel", "--version"], env=clone, capture_output=True, text=True)
+    assert hidden.returncode == 2 and "take it off PYTHONPATH" in hidden.stderr
+
     example = venv / "share/kestrel/examples/signals"
     vehicle = kestrel("import", example / "coolant.dbc")
     program = f'name = "Valve"\nprogram = ["{example / "valve.py"}"]'
