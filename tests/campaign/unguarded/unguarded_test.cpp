@@ -21,11 +21,13 @@ namespace {
 
 // With five computers the sender can disown the bytes before they are decided, and the group then restarts.
 bool comes_to_harm(const EscapeCase& escape_case) {
+  const bool may_restart = std::popcount(escape_case.job.vehicle.computers()) > 3;
   for (const record::Attempt& attempt : distinct_frames(escape_case.job)) {
     if (attempt.purpose != can::Purpose::data) continue;
     for (const wire::Escape& escape : wire::escapes(attempt.frame)) {
       const verify::Verdict verdict = misread(escape_case.job, attempt, escape.flips, escape_case.seen_by);
-      if (delivered_wrong_data(verdict) || verdict.end.marks.at("cold_start") > 1) return true;
+      if (delivered_wrong_data(verdict) || (may_restart && verdict.end.marks.at("cold_start") > 1))
+        return true;
     }
   }
   return false;
