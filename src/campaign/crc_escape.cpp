@@ -107,10 +107,11 @@ void aim_crc_escape(sim::Job& job, vehicle::Random& random) {
 void aim_misread(sim::Job& job, vehicle::Random& random) {
   const NodeSet computers = job.vehicle.computers();
   const int minority = (std::popcount(computers) - 1) / 2;
-  // After a fault, some computer may not be there to get the frame.
+  // A computer that fails before the message is ordered may as well have misread it too.
+  constexpr Nanos kTimeToOrder = std::chrono::milliseconds(20);
   Nanos until = job.scenario.duration;
   for (const vehicle::Fault& fault : job.scenario.faults) {
-    if (fault.kind != vehicle::FaultKind::bus_down) until = std::min(until, fault.at);
+    if (fault.kind != vehicle::FaultKind::bus_down) until = std::min(until, fault.at - kTimeToOrder);
   }
   if (minority == 0 || until < std::chrono::milliseconds(1)) return;
   const Json found = find_target(job, until, random, [&](const record::Attempt& attempt) {

@@ -83,10 +83,6 @@ bool BusWindow::good_but_for_a_burst(Nanos now, NodeSet correct) const {
          (faulty_ & correct) == 0;
 }
 
-bool BusWindow::overwhelmed(Nanos now) const {
-  return now < aimed_until_ || (now < burst_until_ && burst_total_ > kToleratedBurst);
-}
-
 Nanos BusWindow::next_change(Nanos now) const {
   Nanos next = coming_.empty() ? kNever : std::max(now, coming_.front().from);
   for (const Nanos at : {joined_since_ + bound_.window, all_.clear_from, outside_bursts_.clear_from,

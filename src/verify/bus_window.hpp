@@ -25,8 +25,6 @@ class BusWindow {
   [[nodiscard]] bool good_but_for_a_burst(Nanos now, NodeSet correct) const;
   // In a burst, or with an error aimed at one frame after another.
   [[nodiscard]] bool jammed(Nanos now) const { return now < std::max(burst_until_, aimed_until_); }
-  // The same, not counting a burst of up to 50 frames.
-  [[nodiscard]] bool overwhelmed(Nanos now) const;
   // The first time after `now` at which one of those may change by itself.
   [[nodiscard]] Nanos next_change(Nanos now) const;
 

@@ -100,9 +100,9 @@ std::string_view Situation::excess_other_than_omissions() const {
 }
 
 // A babbler that no guardian stops takes the place of all the other frames.
-BusSet Situation::jammed_buses(bool (BusWindow::*jammed)(Nanos) const) const {
+BusSet Situation::jammed_buses() const {
   BusSet buses = health_.noisy | (vehicle_.hardware.guardian ? 0 : health_.babbled);
-  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= (buses_[bus].*jammed)(now_) ? bus_bit(bus) : 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) buses |= buses_[bus].jammed(now_) ? bus_bit(bus) : 0;
   return buses;
 }
 
@@ -126,7 +126,7 @@ NodeSet Situation::counted() const {
 }
 
 bool Situation::group_stands() const {
-  const NodeSet joined = reaching(majority_, counted(), jammed_buses(&BusWindow::overwhelmed));
+  const NodeSet joined = reaching(majority_, counted(), 0);
   return majority(health_.correct & counted() & joined, computers_);
 }
 
@@ -178,7 +178,7 @@ void Situation::refresh() {
   const std::string_view other = excess_other_than_omissions();
   excess_ = booting ? "" : !other.empty() ? other : good ? "" : "more than k omissions on every whole bus";
 
-  const BusSet jammed = jammed_buses(&BusWindow::jammed);
+  const BusSet jammed = jammed_buses();
   const bool outage = jammed != 0 && (jammed | health_.broken) == kBothBuses;
   const NodeSet writable = computers_ & ~health_.bad_disks;
   const int copies = vehicle_.bound.crashes + 1;

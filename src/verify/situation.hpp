@@ -76,7 +76,7 @@ class Situation {
  private:
   [[nodiscard]] std::string_view excess_other_than_omissions() const;
   [[nodiscard]] PausingClock read(const PausingClock& clock) const;
-  [[nodiscard]] BusSet jammed_buses(bool (BusWindow::*jammed)(Nanos) const) const;
+  [[nodiscard]] BusSet jammed_buses() const;
   // The nodes that reach at least so many of these computers.
   [[nodiscard]] NodeSet reaching(int count, NodeSet computers, BusSet jammed) const;
   [[nodiscard]] bool has_quorum() const;

@@ -40,9 +40,6 @@ class Bound:
 
         bursts = {bus: Spans(self._bursts[bus]) for bus in BUSES}
         self.jammed = {bus: self._swamped(bus) | bursts[bus] for bus in BUSES}
-        self.overwhelmed = {
-            bus: self._swamped(bus) | (bursts[bus] & ~self._harmless_bursts(bus)) for bus in BUSES
-        }
         a, b = self.jammed.values()
         a_broken, b_broken = (health.during("bus_down", bus) | health.during("split", bus) for bus in BUSES)
         self.outage = (a & (b | b_broken)) | (b & a_broken)

@@ -41,12 +41,12 @@ class Standing:
         self.quorum_lost = Spans()
         while True:
             out = {n: (bound.out_of_view[n] | self._resigned(n)) & ~spans for n, spans in needless.items()}
-            alone = bound.short_of(self.vehicle.majority, out, bound.overwhelmed)
+            alone = bound.short_of(self.vehicle.majority, out, dict.fromkeys(BUSES, Spans()))
             lost = health.too_few_computers({n: out[n] | alone[n] | health.incorrect[n] for n in out})
             if lost.pairs == self.quorum_lost.pairs:
                 break
             self.quorum_lost = lost
-        self._unsupported = bound.short_of(self.vehicle.majority, out, dict.fromkeys(BUSES, Spans()))
+        self._unsupported = alone
 
     def _resigned(self, node: str) -> Spans:
         unjoined = ~Spans((stint.times[0], stint.end) for stint in self.history.stints[node])

@@ -285,9 +285,9 @@ def test_a_restart_excuses_nothing_unless_a_majority_was_apart_at_once(story, un
 
 
 @edge("frames", 51, 50)
-def test_jammed_buses_cost_the_quorum_but_a_burst_of_50_does_not(story, frames, broken):
+def test_jammed_buses_do_not_cost_the_quorum(story, frames, broken):
     story.burst("a", 101.6, frames).burst("b", 101.6, frames).restart_group(105, 150).write()
-    expect(story, broken, "hole", "correct-excluded")
+    assert story.checks() == ({"hole", "correct-excluded"} if broken else {"hole"})
 
 
 @edge("paused", True, False)

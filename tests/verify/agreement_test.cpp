@@ -357,7 +357,7 @@ TEST_F(Order, ARestartExcusesNothingUnlessAMajorityWasApartAtOnce) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
-TEST_F(Order, BusesThatAreJammedCostTheQuorumButABurstOfFiftyDoesNot) {
+TEST_F(Order, BusesThatAreJammedDoNotCostTheQuorum) {
   for (const int frames : {50, 51}) {
     Story story;
     story.fault(FaultKind::burst, kNoNode, kBothBuses).frames = frames;
@@ -366,7 +366,7 @@ TEST_F(Order, BusesThatAreJammedCostTheQuorumButABurstOfFiftyDoesNot) {
     story.wait(50ms);
     story.next += 1000;
     story.view(kAll);
-    EXPECT_EQ(story.breaches().contains("order/hole"), frames == 50);
+    EXPECT_TRUE(story.breaches().contains("order/hole"));
   }
 }
 
