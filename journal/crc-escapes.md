@@ -89,3 +89,40 @@ all forty dropped true payloads, took that for a cut of their own, and left the 
 
 With a 10-bit stamp, two of the 131,072 prefixes up to a frame's lap bit are. The layout slid each class past them, one identifier
 at a time: 9 s for 2,000 streams, and then a refusal. Both end at the lap bit, so the salt now flips that too, and there is no search (0.05 s).
+
+## A control frame that becomes a message
+
+**Problem.** The accept 135#1D3FB7FAB052FFBA reads as 26A#: one flip removes its start of frame, and the other fakes an early end.
+
+| option | verdict |
+| --- | --- |
+| Receivers disbelieve a frame that is itself fragile | Unsound. An escape is symmetric only if both frames start and end together. |
+| Lay identifiers out of each other's reach | From a passive sender, any two flips of a header may count. Kept for life-signs and `open`, which never vary. |
+| A 29-bit second form for every control frame | Twenty bits more in a round, and a new form for guardians and decoders. Not built. |
+| Withhold the frame | Chosen. The protocol must survive its loss anyway. |
+
+On each of the twelve example vehicles, an active sender withholds none of the 1,048,576 short commits, nor of two million random
+accepts. A passive one withholds 2 to 20 accepts in 16,000.
+
+**Wrong guess.** I took frames without a payload for safe. A codeword times x is a codeword, so a passive node's life-sign reads as an
+empty frame with twice its identifier if its start of frame and its CRC delimiter are flipped.
+
+## The cost of the stricter test
+
+| option | longest Cortex-M4 step, in instructions |
+| --- | --- |
+| Play flips out bit by bit, and test every queued frame on becoming frail | 1,200,000 to 1,400,000 |
+| Find a flip's edits in a word, and test a frame only as it is loaded | 495,000 |
+| Try only the lengths of one format, and leave a dead bus out of a message's choice of form | 238,000. Chosen. |
+| Send only the long form, untested | It has more escapes than the short one. |
+| Hold data until error-active | Only sending lowers the counter. |
+
+The aim was a few tens of thousands. What is left is some 550 close pairs, and 11 to 22 lengths for each flip that upsets the header.
+Against the decoder, the search missed none of 1,543 frames with an escape.
+
+## A message of a dead sender
+
+Followers believed the leader for 50 ms after any error. Now the error must come after the message's stamp. That alone changed nothing:
+the leader's repeat of an urgent message looks like its sender's, so the next owner proposed it. With two buses that needed no error at
+all. An owner now leaves out what it lacked without reason when the accept came. A repeat that comes before any accept still passes.
+Only asking the sender of every message that came on one bus would stop it, which I did not build.

@@ -149,7 +149,7 @@ class Search {
     std::uint8_t flip;  // 0 in an empty place
     std::uint8_t key_high;
   };
-  static constexpr std::uint32_t key_of(Error error) {
+  [[gnu::always_inline]] static constexpr std::uint32_t key_of(Error error) {
     return error.residue ^ (error.shift * 0x9E37U & 0xFFFFU);
   }
 
@@ -228,16 +228,36 @@ class Search {
     return visit(sums_[end]) || (end > length_ + 1 && visit(sums_[end] ^ kWeight[length_ + 1]));
   }
 
-  [[nodiscard]] bool passes(Error error, int first, int second, int length) const {
-    const int end = length - error.shift;
-    return any_sum(end, [&](Residue sum) { return sum == error.residue; }) &&
-           counts(first, second, length, end);
+  // Those that a header may announce, if that is the first flip.
+  struct Lengths {
+    int least;
+    int most;
+    int step;
+  };
+  [[nodiscard, gnu::always_inline]] Lengths lengths_after(int first) const {
+    if (counts_[first] >= header_) return {length_, length_, 1};
+    if (counts_[first] > kIdeBit) return {header_ + kCrcBits, header_ + 64 + kCrcBits, 8};
+    return {kShortest, kMostContent - kOverrun, kLengthStep};
+  }
+
+  // Visits each sum that a receiver with that shift may end at, and its place.
+  [[gnu::always_inline]] bool any_end(Lengths lengths, int shift, auto visit) const {
+    int end = lengths.least - shift;
+    for (const int last = std::min(lengths.most - shift, length_ + 1); end <= last; end += lengths.step) {
+      if (visit(sums_[end], end)) return true;
+    }
+    for (const int last = std::min(lengths.most - shift, length_ + kOverrun); end <= last;
+         end += lengths.step) {
+      if (any_sum(end, [&](Residue sum) { return visit(sum, end); })) return true;
+    }
+    return false;
   }
 
   // A second flip that comes before the receiver is back in step is played out. If the two neither shift the
   // content nor change its length, they are a burst shorter than the CRC.
   [[nodiscard]] bool escapes_with_near(int first, std::uint32_t sent) const {
     const bool in_header = counts_[first] < header_;
+    const Lengths lengths = lengths_after(first);
     for (int apart = first == 0 ? kRun + 1 : kRun; apart > 0; --apart) {
       const int second = first + apart;
       const Window both(sent, Window::kFirst | Window::kFirst >> apart, first == 0);
@@ -245,13 +265,10 @@ class Search {
       if (!both.restuffs() && !(in_header && (sets_length(counts_[first]) || sets_length(counts_[second]))))
         continue;
       const Error error = play(first, both);
-      int length = in_header ? kShortest : length_;
-      for (; length - error.shift <= length_ + 1 && in_header; length += kLengthStep) {
-        if (sums_[length - error.shift] == error.residue && passes(error, first, second, length)) return true;
-      }
-      for (const int last = in_header ? length_ + kOverrun : length_; length <= last; length += kLengthStep) {
-        if (passes(error, first, second, length)) return true;
-      }
+      const auto passes_at = [&](Residue sum, int end) __attribute__((always_inline)) {
+        return sum == error.residue && counts(first, second, end + error.shift, end);
+      };
+      if (any_end(lengths, error.shift, passes_at)) return true;
     }
     return false;
   }
@@ -261,18 +278,21 @@ class Search {
   [[nodiscard]] bool escapes_from(int first, Error error, bool disturbs) const {
     const bool any_length = disturbs && counts_[first] < header_;
     const int own_length = any_length ? length_of(header_read(first, kNoFlip)) : length_;
-    if (passes(error, first, kNoFlip, own_length) || passes_cut_off(error, first, own_length)) return true;
+    const int own_end = own_length - error.shift;
+    const auto passes = [&](Residue sum) {
+      return sum == error.residue && counts(first, kNoFlip, own_length, own_end);
+    };
+    if (any_sum(own_end, passes) || passes_cut_off(error, first, own_length)) return true;
     if (!disturbs) return false;
     const std::array shifted{over_x(error.residue), error.residue, times_x(error.residue)};
-    const int last = any_length ? length_ + kOverrun : length_;
-    for (int length = any_length ? kShortest : length_; length <= last; length += kLengthStep) {
-      for (int shift = -1; shift <= 1; ++shift) {
-        const int end = length - error.shift - shift;
-        if (any_sum(end, [&](Residue sum) {
-              return cancels({shift, sum ^ shifted[shift + 1]}, first, length, end);
-            }))
-          return true;
-      }
+    const Lengths lengths = lengths_after(first);
+    for (int shift = -1; shift <= 1; ++shift) {
+      const Residue left = shifted[shift + 1];
+      const auto cancelled_at = [&](Residue sum, int end) __attribute__((always_inline)) {
+        const Error wanted{shift, sum ^ left};
+        return is_likely(wanted) && cancels(wanted, first, end + error.shift + shift, end);
+      };
+      if (any_end(lengths, error.shift + shift, cancelled_at)) return true;
     }
     return false;
   }
@@ -290,8 +310,14 @@ class Search {
     return false;
   }
 
+  // A quick test for the next.
+  [[nodiscard, gnu::always_inline]] bool is_likely(Error wanted) const {
+    return edits_[key_of(wanted) & 0xFFU].flip != 0 ||
+           (wanted.shift == 0 && kBitOfWeight[wanted.residue % kPlaces] != kFree);
+  }
+
   // Whether some later flip has that error.
-  [[nodiscard, gnu::always_inline]] bool cancels(Error wanted, int first, int length, int end) const {
+  [[nodiscard, gnu::noinline]] bool cancels(Error wanted, int first, int length, int end) const {
     const int bit = wanted.shift == 0 ? bit_of(wanted.residue) : kNoFlip;
     if (bit != kNoFlip && bit < end && counts_if_far(first, wire_bit(bit), length, end)) return true;
     const std::uint32_t key = key_of(wanted);

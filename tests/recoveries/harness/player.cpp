@@ -176,14 +176,18 @@ void Player::replay(const Command& command) {
   wire.power_off(kGuest);
 }
 
-void Player::await_wrap() {
+void Player::await_wrap(Nanos early) {
   if (!saved_) throw std::runtime_error("no frame is saved");
-  simulation_->advance(saved_at_ + stamp_wrap(job_.vehicle, *saved_) - engine().now());
+  simulation_->advance(saved_at_ + stamp_wrap(job_.vehicle, *saved_) - early - engine().now());
 }
 
 void Player::until(const Command& command) {
   const std::string& what = command.word(1);
-  if (what == "wrap") return await_wrap();
+  if (what == "wrap") {
+    Nanos early{};
+    for (const std::string& ms : command.option("early_ms")) early = std::stoi(ms) * 1ms;
+    return await_wrap(early);
+  }
   const NodeSet these = nodes(command, "at", engine().running()) & ~nodes(command, "but", 0);
   if (what == "delivered") {
     const StreamId id = stream(command.word(2));

@@ -23,7 +23,7 @@ class Player {
   void fill(const Command& command);
   void miss(const Command& command);
   void replay(const Command& command);
-  void await_wrap();
+  void await_wrap(Nanos early = {});
   void until(const Command& command);
   void until_frame(const Command& command);
   void expect(const Command& command);
