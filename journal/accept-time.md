@@ -38,7 +38,7 @@ In 1,200 runs of Kestrel-9 aimed at it (see [Probation](probation.md)), 7 left a
 - Only holders told of a hole, so their loss ended the wait. Now every computer does.
 - A hole was seen to be overtaken only if the newest announcement's end was safe, which it seldom is.
 
-Announcing a hole at once, between syncs, cured none and was dropped. That leaves 5 and 4. In one, the third voter was cut off before the commit, and later skipped the round by a snapshot.
+Announcing a hole at once, between syncs, cured none and was dropped. That leaves 5 and 4. [Probation](probation.md#a-voter-that-skips-its-round) has their causes.
 
 ## Thrift and coarse stamps
 

@@ -28,6 +28,30 @@ A wider family (absences of 3 to 60 ms, a failing sync, disks lost up to 110 ms 
 
 The wrong guess was that probation's window was too short. Its first snapshot came from a voter that had been paused, so it watched the wrong entries.
 
+## A voter that skips its round
+
+A voter that is cut off before the commit comes back to a snapshot many rounds on, and cannot tell whether its vote won.
+
+| option | |
+| --- | --- |
+| It abstains until the entry is safe. | A moving cut would then stop a group that has a majority. Not built. |
+| The snapshot says which rounds needed an election. | It settles only first ballots, and such faults bring elections. Not built. |
+| **It keeps the entries, and its inventory names the digest that they lead to.** | Whoever voted in the next round knows that digest, and says so. |
+
+**Wrong guess.** We took this for the cause of all 6 holes in 1,200 aimed runs. It was one's. One came with a needless restart. In the other four,
+either a disk's own announcement overtook the hole before anybody said "mending", or probation ended in the middle of the copy. With those
+mended, 3,000 fresh runs left no hole. Since every announcement now vouches for what is below it, a sender no longer waits 42 ms on suspicion.
+
 ## Left
 
-A voter can lose an entry by skipping its round. It would have to keep its vote's payloads until it knows the round's fate.
+Two computers are away for 60 to 250 ms, and the third holder crashes with a failing disk. The copy takes about as long as the absence did,
+and the last two disks are replaced before it ends. Of 600 such runs:
+
+| probation while entries are being copied | an `unknown`, with a hole or a restart | a rejoin over 200 ms |
+| --- | --- | --- |
+| 100 ms | 26 | 16 |
+| **150 ms** | 9 | 18 |
+| Without end (`experiments/probation-without-end.patch`) | 7, now with a restart that the checker calls needless | 53 |
+
+The restarted computer must be a member within 200 ms, and a group with a quorum must not restart. So once the copy takes longer than that,
+f lost disks take the only copies with them. Only senders that kept every payload until `accept` could supply them.

@@ -83,3 +83,6 @@ looked like a missed round to some node whose window had just begun, and nodes a
 | Questions go ahead of data once one is unanswered. | 6 of 6, and it starved data in `questions-starve-the-refill` |
 | Too many errors count for two windows, and a node that is long stuck rests between asks. | 1 of 6 |
 | **And questions go ahead only before a stop, and cover 1,024 positions each.** | 0 of 14 |
+
+After 1.8 s of failing disks, senders needed over 260 ms to find the positions of their folded receipts, and a stop came first. The pages
+carried payloads, which only an excluded sender needs. Without them it takes 80 ms.
