@@ -39,3 +39,4 @@ All of these together would still leave over 55 kB. To reach 48 KB, a sensor mus
 
 Of 31.7 kB, the pool's 388 cells take 9.3, the ring behind a gap 6.2, the `Node` itself 4.9, the call stack 2.2, a batch's entries
 1.9 and the receipts 1.8. Each follows from a window, a time limit or a batch size, so none can shrink without changing what the node does.
+Once a gap that outgrew the ring was fetched in full, the ring lost a quarter, and 8,000 campaign runs failed no more often for it.
