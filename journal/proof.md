@@ -21,7 +21,7 @@ The adversary had never restarted a node. With restarts, at k = 1 and f = 1, on 
 | --- | --- | --- |
 | 2.7 ms, on ticks | The leader dies just before a round is due. Its next life asks for a snapshot, which is not held back, as the last commit is old. | a term of one snapshot |
 | 4.2 ms, on the first tick | The leader misses the first view's commit, one voter dies, and the other is in the next round and does not repeat it. | no bound |
-| 3.5 ms, against my bound of 1.5 | A voter misses the request to join of a node that had restarted at once, and takes its earlier request for it. The vehicle and scenario are `experiments/missed-join*.toml`. | no bound |
+| 3.5 ms, against my bound of 1.5 | A voter misses the request to join of a node that had restarted at once, and takes its earlier request for it. | no bound |
 | 2.2 and 4.0 ms | Slow frames flow during an election, soon after an earlier fault. | these sums outlast hold-back, so no bound |
 
 A prototype also admitted a node that lacked an older bulk message, which took 11 ms. I did not reproduce that on this protocol, but

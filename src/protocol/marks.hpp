@@ -31,13 +31,14 @@ enum class Mark : std::uint8_t {
   objection,
   challenge,
   repudiation,
+  bid,
 };
 
 inline constexpr auto kMarkNames = std::to_array<std::string_view>(
     {"repair",      "relay",         "resend",     "digest_mismatch", "leader_change", "reproposal",
      "removal",     "rejoin",        "cold_start", "backoff",         "refill",        "outcome_query",
      "recall",      "skipped_round", "snapshot",   "vouch",           "suspicion",     "time_ask",
-     "time_source", "thrift",        "objection",  "challenge",       "repudiation"});
+     "time_source", "thrift",        "objection",  "challenge",       "repudiation",   "bid"});
 
 struct Marks {
   std::array<std::uint32_t, kMarkNames.size()> counts{};

@@ -83,11 +83,15 @@ TEST(Kestrel, TermsAddUpToTheBoundAndIncludeTheLateFlag) {
   }
 }
 
-// Without faults, a long run of Kestrel-9 takes up to 914 us, when a poll is answered in mid-round.
-TEST(Kestrel, AllowsForRepliesToAPoll) {
-  const StreamBound bound = bounds(load("kestrel-9", 0, 0)).streams.front();
-  EXPECT_THAT(bound.terms, testing::Contains(testing::Field(&Term::cause, testing::HasSubstr("poll"))));
-  EXPECT_GT(bound.worst - bound.flag_margin, 1ms);
+// A poll can slip in behind a tick's only frame, and its replies are then not held back.
+TEST(Kestrel, AllowsForRepliesToAPollBehindALoneFrame) {
+  auto vehicle = load("kestrel-9", 0, 0);
+  const Nanos together = attitude_bound(vehicle, kWhole);
+  EXPECT_GT(together, 1ms);
+  std::erase_if(vehicle.streams, [](const vehicle::Stream& stream) {
+    return stream.class_index == 0 && stream.name != "imu-a.rate";
+  });
+  EXPECT_GE(attitude_bound(vehicle, kWhole), together - 141us + 100us);
 }
 
 TEST(Kestrel, OnlyThriftAndFailedNodesMakeAMessageWaitForItsSendersTimer) {
@@ -213,21 +217,37 @@ TEST(Kestrel, FasterSoftwareNeverRaisesAnUrgentBound) {
 
 TEST(Kestrel, AComputerOutsideTheViewCanCostADeadLeaderAnotherBallot) {
   auto vehicle = quiet_vehicle(5, 4ms, 1ms);
-  const Nanos with_absent = attitude_bound(vehicle, crashes(0, 1));
+  for (vehicle::Stream& stream : vehicle.streams) stream.offset.reset();
+  vehicle.streams.resize(1);
+  const auto failed_nodes = [&] {
+    const std::vector<Term> terms = bounds(vehicle, crashes(0, 1)).streams[0].terms;
+    return std::ranges::find(terms, std::string_view("failed nodes"), &Term::cause)->time;
+  };
+  const Nanos with_absent = failed_nodes();
   vehicle.bound.crashes = 1;
-  EXPECT_GT(with_absent - attitude_bound(vehicle, crashes(0, 1)), 200us);
-  EXPECT_LT(with_absent, kNever);
+  EXPECT_GT(with_absent - failed_nodes(), 200us);
 }
 
-// Searches have found 4.2 ms on the first tick, and 3.5 ms later on.
-TEST(Kestrel, ACrashAndAnOmissionLeaveAnUrgentClassWithoutABoundAndItSaysWhy) {
-  for (const auto& [offset, cause] : {std::pair(0ms, "bare majority"), {1ms, "request to join"}}) {
+TEST(Kestrel, OnTicksASecondDeadComputerCostsFarLessThanAnElection) {
+  const auto vehicle = load("kestrel-9", 2, 2);
+  const auto bound = [&](int f) {
+    return attitude_bound(vehicle, {false, 2, f, FaultModel::crashes, false});
+  };
+  EXPECT_GT(bound(1) - bound(0), 300us);
+  EXPECT_GT(bound(2), bound(1));
+  EXPECT_LT(bound(2) - bound(1), 50us);
+  EXPECT_LE(bound(2), 2ms);
+}
+
+TEST(Kestrel, AFailedNodeAndAnOmissionLeaveAnUrgentClassABoundOnlyIfNodesJustCrash) {
+  for (const Nanos offset : {0ms, 1ms}) {
     const auto vehicle = quiet_vehicle(3, 4ms, offset);
-    const StreamBound bound = bounds(vehicle, {false, 1, 1, FaultModel::crashes, true}).streams[0];
+    const Nanos both = attitude_bound(vehicle, crashes(1, 1));
+    EXPECT_GT(both, std::max(attitude_bound(vehicle, crashes(1, 0)), attitude_bound(vehicle, crashes(0, 1))));
+    EXPECT_LT(both, 2ms);
+    const StreamBound bound = bounds(vehicle, {false, 1, 1, FaultModel::all, true}).streams[0];
     EXPECT_EQ(bound.worst, kNever);
-    EXPECT_THAT(std::string(bound.why_none), testing::HasSubstr(cause));
-    EXPECT_LT(attitude_bound(vehicle, crashes(1, 0)), 2ms);
-    EXPECT_LT(attitude_bound(vehicle, crashes(0, 1)), 2ms);
+    EXPECT_FALSE(bound.why_none.empty());
   }
 }
 

@@ -35,6 +35,7 @@ struct Context {
   // After a stall it learns from what is in its queues, but it is too late to reply.
   [[nodiscard]] bool stale() const { return delay > timing.hold; }
   [[nodiscard]] bool is_computer() const { return seat != kNoSeat; }
+  [[nodiscard]] bool is_bid(Ballot ballot) const { return ballot > 0 && ballot <= bidders; }
   // Computers take their turns in this order, in which the leader's own place is 0.
   [[nodiscard]] int place_after(Seat leader) const { return (seat + plan.seats() - leader) % plan.seats(); }
 
@@ -46,6 +47,7 @@ struct Context {
   Marks& marks;
   NodeId self;
   Seat seat = kNoSeat;
+  std::uint8_t bidders = static_cast<std::uint8_t>(plan.bidders());
   Timers timers;
 };
 

@@ -20,7 +20,7 @@ Interest Node::least_interest(bool callbacks) const {
       !context_.is_computer() && !transmitter_.wants_only(topics_of(Kind::data, Kind::life_sign));
   const bool calm = membership_.member() && !being_removed && intent_ == Intent::stay && !asker_.lacking() &&
                     !disputes_.active() && !asker_.offer(0) && !asker_.offer(1) && !transmitter_.offering() &&
-                    log_.gap_since() == kNever && !sends_more && plan_check_.may_found();
+                    !outbox_.owes() && log_.gap_since() == kNever && !sends_more && plan_check_.may_found();
   if (!calm) return Interest::everything(timers.next());
   const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
   Interest interest{

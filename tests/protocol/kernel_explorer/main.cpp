@@ -67,6 +67,7 @@ int main(int argc, char** argv) {
   app.add_option("--seats", bounds.seats, "Computers")->check(CLI::Range(1, kMostSeats));
   app.add_option("--restless", bounds.restless, "How many of them may call, ask to join or restart");
   app.add_option("--ballots", bounds.ballots, "Ballots in each round");
+  app.add_option("--bids", bounds.bids, "Ballots after the first that are for bids");
   app.add_option("--outsiders", bounds.outsiders, "Computers that do not vote in ballot 0");
   app.add_option("--rounds", bounds.rounds, "Rounds in each era");
   app.add_option("--calls", bounds.calls, "Calls of an era");

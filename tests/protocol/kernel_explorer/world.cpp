@@ -6,7 +6,7 @@
 namespace kestrel::explorer {
 
 World::World(const Bounds& bounds)
-    : bounds_(bounds), bench_{0, Voter(bounds.seats, 0), Eras(bounds.seats, 0, bench_.voter)} {}
+    : bounds_(bounds), bench_{0, Voter(bounds.seats, 0, bounds.bids), Eras(bounds.seats, 0, bench_.voter)} {}
 
 State World::first() {
   const Visit take = [this](const State& state) { look_at(state); };
@@ -92,7 +92,7 @@ void World::note(const Fact& fact) {
 }
 
 void World::boot() {
-  bench_.voter = Voter(bounds_.seats, bench_.seat);
+  bench_.voter = Voter(bounds_.seats, bench_.seat, bounds_.bids);
   bench_.eras = Eras(bounds_.seats, bench_.seat, bench_.voter);
   bench_.open = {};
   bench_.eras.start(bench_.disk.era, bench_.disk.blank, ++bench_.life);

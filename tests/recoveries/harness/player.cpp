@@ -188,6 +188,10 @@ void Player::until(const Command& command) {
     for (const std::string& ms : command.option("early_ms")) early = std::stoi(ms) * 1ms;
     return await_wrap(early);
   }
+  if (what == "tick") {
+    const Nanos period = job_.vehicle.streams.front().period;
+    return simulation_->advance(period - simulation_->vehicle_time() % period);
+  }
   const NodeSet these = nodes(command, "at", engine().running()) & ~nodes(command, "but", 0);
   if (what == "delivered") {
     const StreamId id = stream(command.word(2));

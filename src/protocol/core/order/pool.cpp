@@ -66,6 +66,17 @@ void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
     cell.credible &= cell.arrived() > arrived;
 }
 
+// What a snapshot's rounds had ordered would pass for the cell's next message, if that were lost.
+void Pool::drop_passed() {
+  for (CellNo number = 0; number < cells_.size(); ++number) {
+    const ChannelPlan& channel = plan_.channel_of(number);
+    Cell& cell = cells_[number];
+    if (channel.role == Role::stream && cell.waiting() && !cell.credible &&
+        distance(number) >= channel.window)
+      cell.state = Cell::State::empty;
+  }
+}
+
 // What it heard against other counters may already be ordered. It can still fill a proposal, whose hash
 // tells. But an old payload would hide that it lacks the cell's present one.
 void Pool::begin_install(bool fresh, Nanos kept_since, NodeSet own) {

@@ -18,6 +18,12 @@ void HoldBack::extend(BusSet buses, Nanos from, Nanos length) {
   update();
 }
 
+// The first since a commit has the whole of the longest hold, whatever has used some up before it.
+void HoldBack::on_urgent_message() {
+  if (std::exchange(urgent_at_, context_.now) > committed_) return;
+  for (Bus& bus : buses_) bus.since = context_.now;
+}
+
 Nanos HoldBack::least_until() const {
   const Timing& timing = context_.timing;
   const Nanos now = context_.now - timing.jitter;

@@ -151,7 +151,9 @@ bool Transmitter::may_load(Want& want, BusId bus) {
   if (frail ? want.fit_if_frail : want.fit) return true;
   const bool message = want.tag.kind == Kind::data || want.tag.kind == Kind::answer;
   const auto refuse = [&] {
-    if (want.buses == bus_bit(bus) || (message && this->frail(want.buses))) {
+    // An urgent one may be on the sound bus's wire, which would then carry both forms.
+    const bool goes_on = !want.held && (want.buses & usable_ & ~lines_.frail_buses()) != 0;
+    if (want.buses == bus_bit(bus) || (message && this->frail(want.buses) && !goes_on)) {
       want.expires = context_.now;
     } else {
       want.buses &= ~bus_bit(bus);
