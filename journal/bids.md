@@ -43,4 +43,6 @@ Vehicles of five to eight nodes found each of these within 10,000 runs.
 In `storm`, one round a tick first set aside a computer's late message for ever more rounds, since that computer repeats it ahead
 of the commit: 11 ms against 6.
 
+On 8,000 campaign seeds, 132 runs failed before and 133 after.
+
 The bound has 9 µs to spare, and 83 µs of it are for the `late` flag. It is a case analysis, not a machine proof.
