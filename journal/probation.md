@@ -40,7 +40,8 @@ A voter that is cut off before the commit comes back to a snapshot many rounds o
 
 **Wrong guess.** We took this for the cause of all 6 holes in 1,200 aimed runs. It was one's. One came with a needless restart. In the other four,
 either a disk's own announcement overtook the hole before anybody said "mending", or probation ended in the middle of the copy. With those
-mended, 3,000 fresh runs left no hole. Since every announcement now vouches for what is below it, a sender no longer waits 42 ms on suspicion.
+mended, 5,000 fresh runs left 2 holes. In both the group stood still for 100 ms, and probation ran out meanwhile.
+Since every announcement now vouches for what is below it, a sender no longer waits 42 ms on suspicion.
 
 ## Left
 
