@@ -20,10 +20,28 @@ the view came in time and a member was behind. The other causes that recurred:
 | --- | --- | --- |
 | Any errors past the bound on both buses | 91 of 12,000 | 1 |
 | Only a failure of its own, and 6 ms of calm after it | 53 of 20,000 | 1, and 2 in 3,000 other seeds |
-| **Any error while its own error counter is up, and a life-sign period of calm** | 72 of 20,000 | 1, and none in those three seeds |
+| Any error while its own error counter is up, and a life-sign period of calm | 72 of 20,000 | 1, and none in those three seeds |
 
 The second row was our first choice, and wrong. A computer that is backing off sends nothing, so it took the worst noise for calm
 (`noise-hides-a-voter`). Other changes to the core landed between the rows.
+
+## Measuring the calm
+
+The third row was both too slow and too quick. A counter stays up for a hundred frames after a burst. And a life-sign period can be
+6 ms, while a voter that is bus-off stays so for 128 frames of a full bus, which was 27 ms in one run. Campaigns meet either too seldom
+to judge a rule, so we drew runs with a bare quorum and one restart, in bursts or in 20 to 50% noise. Half of them need a new era.
+
+| option, each added to the last | late, of 750 that need one | restarts, of 750 that do not | of 2,500 more |
+| --- | --- | --- | --- |
+| The third row | 405 | 0 | 1 |
+| Errors are noise until eight of its own frames get through, and a newcomer does not rest on a silent bus | 232 | 2 | |
+| Those eight frames also stand in for the life-sign period | 214 | 2 | |
+| A missing acknowledgement ends the run, and only voters judge | 218 | 0 | 4 |
+| **It counts the recessive runs that end a bus-off, and waits up to 100 ms from a voter's last word** | LATE | NEED1 | NEED2 |
+
+We had thought that a frame which gets through shows calm. But error-passive receivers cannot destroy one. The four restarts of the
+fourth row came after the noise had ended, while refills filled the bus. Letting a newcomer persist on a bus that the other has left
+behind gave 217 late runs against 218, and keeping greetings for a resting bus gained 2 ms in `slow-restart`, where 10 were needed.
 
 ## Tried and dropped
 
@@ -43,8 +61,7 @@ computers ignored a request for so old a gap. A unit test showed it.
 ## What is left
 
 - A member that is behind when the view changes, mostly among cuts that keep moving on a full bus.
-- A needed restart in a burst or noise. The founder must hear calm for a life-sign period, or it would restart without need.
-  In `slow-restart` two error-passive computers take 19 ms to use up the burst alone. In `forgetful-voter`, at 125 kbit/s, the
-  hellos alone outlast the 20 ms.
+- A needed restart in lasting noise, or in a burst that few senders use up. A voter must hear calm, or it would restart without need.
+  In `forgetful-voter`, at 125 kbit/s, the first hello comes after 25 ms, since a lull between rounds may be that long.
 - A removal that was voted for before a jam must be decided after it, even if the node is well by then.
 - A node whose only working bus has a babbler without a guardian hears nobody, and leaves. The checker counts it as correct.

@@ -162,5 +162,63 @@ TEST_F(StalledVoter, DoesNotWaitForErrorsOnABusWhereOtherFramesGetThrough) {
   EXPECT_TRUE(resigns_by(error));
 }
 
+// Each gap is nearly two of the 128 recessive runs that end a bus-off, but counts as one.
+TEST_F(StalledVoter, WaitsForAsLongAsAFullBusKeepsAVoterBusOff) {
+  node.lines.on_error({.at = kAsked, .kind = can::EventKind::error});
+  Nanos at = kAsked;
+  const auto resigns_within = [&](int frames) {
+    for (; frames > 0; --frames) {
+      const Nanos started = at + 13 * plan.timing.bit;
+      at = started + plan.timing.frame;
+      hear(1, false, at);
+      node.lines.on_frame({.at = at, .started = started, .frame = {.data = bytes_of(at.count())}}, false);
+      if (resigns_by(at)) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(resigns_within(128));
+  EXPECT_TRUE(resigns_within(64));
+}
+
+// Error-passive receivers destroy nothing, so noise only leaves a frame unacknowledged.
+TEST_F(StalledVoter, TakesErrorsForNoiseUntilARunOfItsOwnFramesIsAcknowledged) {
+  Nanos at = kAsked;
+  const auto disturbed_after_sending = [&](int frames) {
+    for (BusId bus = 0; bus < kBusCount; ++bus) {
+      for (int sent = 0; sent < frames; ++sent) {
+        node.context.now = at += plan.timing.frame;
+        node.lines.on_frame(
+            {.at = at, .frame = {.data = bytes_of(at.count())}, .kind = can::EventKind::sent, .bus = bus},
+            false);
+      }
+      for (int error = 0; error <= plan.omissions + 1; ++error) {
+        node.context.now = at += plan.timing.frame;
+        node.lines.on_error({.at = at, .kind = can::EventKind::error, .bus = bus});
+      }
+    }
+    return node.lines.last_disturbance() == at;
+  };
+  node.lines.on_send_failed({.at = at, .kind = can::EventKind::send_failed, .bus = 1, .unacknowledged = true},
+                            false);
+  EXPECT_TRUE(disturbed_after_sending(4));
+  EXPECT_FALSE(disturbed_after_sending(4));
+}
+
+TEST_F(StalledVoter, WaitsAfreshForAVoterThatNoiseHidesLateInAStandstill) {
+  node.tip.view = all_nodes(plan);
+  const Nanos late = kAsked + 3 * plan.timing.exclusion;
+  founder.on_promise(2, late);
+  presence.on_frame(plan.computers[2], {.at = late});
+  hear(1, false, late + 2 * plan.timing.hello);
+  EXPECT_FALSE(resigns_by(late + 2 * plan.timing.hello));
+}
+
+TEST_F(StalledVoter, LeavesTheVerdictToAVoterOnceItHasNoVote) {
+  node.tip.id.era = 1;
+  voter.retire();
+  hear(1, true, kAsked);
+  EXPECT_FALSE(resigns_by(kAsked + plan.timing.retry));
+}
+
 }  // namespace
 }  // namespace kestrel::protocol::core

@@ -109,27 +109,30 @@ bool Founder::era_is_over() const {
   }
   if (context_.now < stranded_from() || voters >= plan.majority() || !eras_.quorum(seats)) return false;
   if (voters + std::popcount(unheard) < plan.majority()) return true;
-  // Only a computer that has followed the era knows who is still a member, and when it last showed life.
-  return (voter_.votes() || tip_.known() || voters == 0) && are_gone(unheard);
+  // Only a voter knows when each member last showed life, and sends enough to tell noise.
+  return voter_.votes() && are_gone(unheard);
 }
 
 // They may have the vote that is missing. So they get time to answer its hello, after the frames of a round,
 // which outrank theirs. They must also have let a whole hello period pass on buses without a burst, unless
-// one bus seems to be noisy for good. A member must also have missed a life-sign in that calm.
+// one bus seems to be noisy for good. A member must also have missed a life-sign.
 bool Founder::are_gone(SeatSet seats) const {
   const Timing& timing = context_.timing;
   const Nanos answered_by = std::max(last_news_, lines_.last_jam()) + timing.retry / 4 + timing.round;
   Nanos silent_since = std::max(started_, std::min(lines_.last_disturbance(), last_news_ + timing.exclusion));
-  Nanos overdue = lines_.drowned() ? lines_.last_disturbance() + timing.window : kLongAgo;
+  Nanos overdue = lines_.drowned() ? lines_.hides_until(timing.window) : kLongAgo;
+  Nanos news = last_news_;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     if ((seats & seat_bit(seat)) == 0) continue;
     silent_since = std::max(silent_since, heard_[seat].votes_until - timing.retry / 2);
+    news = std::max(news, heard_[seat].votes_until);
     if (const NodeId node = context_.plan.computers[seat]; contains(tip_.view, node)) {
-      const Nanos since = std::max(presence_.heard(node), lines_.last_disturbance());
-      overdue = std::max(overdue, since + context_.plan.life_sign(node) + timing.overdue);
+      const Nanos period = context_.plan.life_sign(node) + timing.overdue;
+      overdue = std::max({overdue, presence_.heard(node) + period, lines_.hides_until(period)});
     }
   }
-  if (context_.now < std::min(overdue, last_news_ + 2 * timing.exclusion)) return false;
+  if (context_.now < std::min(lines_.hides_until(Nanos{0}), news + timing.exclusion)) return false;
+  if (context_.now < std::min(overdue, news + 2 * timing.exclusion)) return false;
   return heard_[context_.seat].at > working_until_ &&
          context_.now >= std::max(answered_by, silent_since + timing.hello * 3 / 2);
 }
