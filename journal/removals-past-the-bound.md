@@ -37,7 +37,7 @@ to judge a rule, so we drew runs with a bare quorum and one restart, in bursts o
 | Errors are noise until eight of its own frames get through, and a newcomer does not rest on a silent bus | 232 | 2 | |
 | Those eight frames also stand in for the life-sign period | 214 | 2 | |
 | A missing acknowledgement ends the run, and only voters judge | 218 | 0 | 4 |
-| **It counts the recessive runs that end a bus-off, and waits up to 100 ms from a voter's last word** | LATE | NEED1 | NEED2 |
+| **It counts the recessive runs that end a bus-off, and waits up to 100 ms from a voter's last word** | 218 | 0 | 0 |
 
 We had thought that a frame which gets through shows calm. But error-passive receivers cannot destroy one. The four restarts of the
 fourth row came after the noise had ended, while refills filled the bus. Letting a newcomer persist on a bus that the other has left
