@@ -38,11 +38,12 @@ Vehicles of five to eight nodes found each of these within 10,000 runs.
 - A listener whose ask was lost waited for the commit. A vote now tells it.
 - A new leader sent its next accept ahead of the commit that it owed.
 - A computer that was itself catching up served a snapshot without holding it back.
+- A computer outside the view ended its hold-back on an error, because it owed a copy.
 - A bidder whose own attempt had failed asked for its own bid.
 
 In `storm`, one round a tick first set aside a computer's late message for ever more rounds, since that computer repeats it ahead
 of the commit: 11 ms against 6.
 
-On 8,000 campaign seeds, 132 runs failed before and 133 after.
+On 8,000 campaign seeds, 132 runs failed before and 136 after.
 
 The bound has 9 µs to spare, and 83 µs of it are for the `late` flag. It is a case analysis, not a machine proof.
