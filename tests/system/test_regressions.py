@@ -77,3 +77,17 @@ def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(kestrel, 
 def test_what_the_adversary_once_made_late_is_on_time(kestrel, root, tmp_path, name):
     files = root / "vehicles/kestrel-9.toml", root / f"tests/adversary/kestrel-9/{name}.toml"
     assert run(kestrel, tmp_path, *files)["late_between_correct"] == 0
+
+
+def test_a_node_back_from_a_babble_does_not_doubt_the_quorum(kestrel, root, tmp_path):
+    scenario = tmp_path / "babble.toml"
+    scenario.write_text(
+        'duration_s = 0.4\n[[fault]]\nkind = "babble"\nnode = "imu-a"\nown_frames = true\n'
+        "at_ms = 100\nfor_ms = 199.99\n"
+    )
+    run(kestrel, tmp_path / "run", root / "vehicles/kestrel-9.toml", scenario)
+    events = [json.loads(line) for line in kestrel("history", tmp_path / "run").stdout.splitlines()]
+    back = [event for event in events if event.get("node") == "imu-a" and event["t"] >= 299_990]
+    kinds = [event["ev"] for event in back]
+    assert kinds.index("submit") < kinds.index("excluded")
+    assert "no_quorum" not in [event.get("reason") for event in back]
