@@ -101,6 +101,7 @@ TEST_F(StalledVoter, WaitsForAHelloThatASingleErrorMayHaveHidden) {
   node.lines.on_error({.at = error, .kind = can::EventKind::error});
   EXPECT_FALSE(resigns_by(error + plan.timing.retry / 4));
   hear(1, false, error + plan.timing.hello);
+  EXPECT_FALSE(resigns_by(error + plan.timing.hello * 3 / 2 - 1ns));
   EXPECT_TRUE(resigns_by(error + plan.timing.hello * 3 / 2));
 }
 
