@@ -158,8 +158,11 @@ def test_the_error_rate_of_a_proof_counts_both_buses_together(kestrel, root):
 def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(kestrel, root, tmp_path):
     vehicle = six_nodes_with(root, tmp_path, '[proof]\nomissions = 1\ncrashes = 1\nfaults = "crashes"\n')
     advice = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=1).stdout)["advice"]
-    line = next(line for line in advice if line.startswith("raise"))
+    line = next(line for line in advice if "raise the" in line)
     text = vehicle.read_text()
+    for percent in re.findall(r"send all streams at (\d+)%", line):
+        times = r"(?m)^((?:period|min_gap|offset)_ms = )([\d.]+)"
+        text = re.sub(times, lambda key: f"{key[1]}{float(key[2]) * 100 / int(percent)}", text)
     for name, deadline in re.findall(r"raise the (\w+) deadline to (\S+) ms", line):
         text = re.sub(rf"(?m)^{name} = .*", f"{name} = {deadline}", text)
     vehicle.write_text(text)
