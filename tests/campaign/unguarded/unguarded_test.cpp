@@ -40,10 +40,23 @@ TEST(WithoutFragile, TheCasesDeliverWrongDataOrEndTheEra) {
   }
 }
 
-// With the senders' tests, the frame that they are aimed at takes another form.
-TEST(WithoutFragile, TheCaseOfTwoFlipsStillHits) {
-  const sim::Job job = job_of("six-nodes", "cases/two-flips-wrong-data/scenario.toml");
-  EXPECT_TRUE(delivered_wrong_data(sim::run_in_memory(job)));
+// The case's faults, with its flips aimed afresh, since the frames on the wire may change.
+TEST(WithoutFragile, TheCaseOfTwoFlipsHitsOnceItIsAimed) {
+  for (PassiveCase passive; passive.job.scenario.seed < 200; ++passive.job.scenario.seed) {
+    for (const record::Attempt& attempt : passive.frames()) {
+      const auto misleads = [&](std::span<const int> flips) {
+        return delivered_wrong_data(misread(passive.job, attempt, flips, passive.job.vehicle.all_nodes()));
+      };
+      for (const wire::Escape& escape : wire::passive_escapes(attempt.frame)) {
+        const std::span<const int> flips = escape.flips;
+        if (flips.size() != 2 || !misleads(flips)) continue;
+        EXPECT_FALSE(misleads(flips.first(1))) << "the harm must take both flips";
+        EXPECT_FALSE(misleads(flips.last(1))) << "the harm must take both flips";
+        return;
+      }
+    }
+  }
+  ADD_FAILURE() << "no pair delivered wrong data";
 }
 
 TEST(WithoutFragile, AnErrorPassiveSenderLetsMoreEscapesThrough) {
