@@ -36,7 +36,7 @@ bool sync_path(const fs::path& path) { return ::fsync(File(path, O_RDONLY).fd())
 
 class FileMedium final : public Medium {
  public:
-  explicit FileMedium(const fs::path& folder) : folder_(fs::absolute(folder)) {}
+  explicit FileMedium(const fs::path& folder) : folder_(fs::absolute(folder)) { sync_inherited(); }
 
   std::vector<SegmentId> segments() override {
     std::vector<SegmentId> ids;
@@ -117,10 +117,24 @@ class FileMedium final : public Medium {
   [[nodiscard]] bool sync_all() const {
     bool ok = true;
     for (const auto& [id, file] : writing_) ok = ::fdatasync(file.fd()) == 0 && ok;
-    if (names_synced_) return ok;
-    // A new file outlasts a power cut only once its name does, and the names of the folders made for it.
-    return ok && sync_path(folder_) && sync_path(folder_.parent_path()) &&
+    return ok && (names_synced_ || sync_names());
+  }
+
+  // A new file outlasts a power cut only once its name does, and the names of the folders made for it.
+  [[nodiscard]] bool sync_names() const {
+    return sync_path(folder_) && sync_path(folder_.parent_path()) &&
            sync_path(folder_.parent_path().parent_path());
+  }
+
+  // A process killed before its sync leaves bytes that are only in the page cache, yet read like the rest.
+  void sync_inherited() {
+    const std::vector<SegmentId> ids = FileMedium::segments();
+    for (const SegmentId id : ids) {
+      const File file(path(id), O_RDONLY);
+      // A failed sync may leave pages that never reached the disk: drop them, and read what did.
+      if (::fsync(file.fd()) != 0) ::posix_fadvise(file.fd(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+    names_synced_ = ids.empty() || sync_names();
   }
 
   fs::path folder_;
