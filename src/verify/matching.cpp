@@ -22,7 +22,9 @@ void Matching::add(record::Position position, Slot& slot, bool may_wait) {
     }
   }
   slot.undecided = true;
-  doubts_[stream].push_back({position, &slot, {}});
+  // A stalled node may deliver the end of an old era after the next has begun. Submit order follows position.
+  std::deque<Doubt>& doubts = doubts_[stream];
+  doubts.insert(std::ranges::upper_bound(doubts, position, {}, &Doubt::position), {position, &slot, {}});
 }
 
 void Matching::on_delivery(Nanos at, NodeSet nodes, record::Position position,

@@ -441,6 +441,29 @@ TEST_F(EqualPayloads, AcceptsThatComeManyPositionsLaterStillSettleTheMatch) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+TEST_F(EqualPayloads, AStalledNodeMayDeliverAnOldEraAfterTheNextHasBegun) {
+  submit(kAngle);
+  const Position missed = next++;
+  log[missed] = {{}, kAngle, 2, true};
+  wait(1ms);
+  fault(FaultKind::pause, kImu, 0, 150ms);
+  fault(FaultKind::bus_down, kNoNode, kBothBuses, 100ms);
+  wait(50ms);
+  for (const NodeId node : {kFcA, kFcB, kFcC, kSun}) excluded(node);
+  wait(60ms);
+  view(kAll & ~only(kImu));
+  order(submit(kAngle));
+  wait(2ms);
+  crash(kSun);  // so no outcome tells the two apart
+  wait(10ms);
+  view(members);
+  wait(30ms);
+  deliver(only(kImu), missed, log[missed]);
+  wait(1ms);
+  excluded(kImu);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(EqualPayloads, AcceptsShowThatTwoWereSwapped) {
   const record::Event first = submit(kAngle);
   const record::Event second = submit(kAngle);
