@@ -109,3 +109,13 @@ the bid were 79 µs out (seed 7201894).
 Of twelve absences of 30 s (pause, cut and crash; of listeners, the source or the quorum), six failed before and none does now.
 A battery clock that was last set from a lapsed time has lost the top of its range. A founder with one can still hold the others'
 clocks, which give no bound meanwhile.
+
+## A source that never had the era's time
+
+A computer that restarts while every clock has lapsed can become the source with only its battery. That holds vehicle time, so the
+era's clock goes back by what it read at the first view: 8 ms on Kestrel-9. Senders held their clocks still and dated old messages by them,
+and the source delivered one of 184 ms without `late`. We had suspected the checker. A node now moves its dates back with its clock,
+and dates by what the source has reached. That cured 3 of 900 aimed runs (`source-with-only-its-battery` is one).
+
+Still open: until a sender has two Readings from the new source it dates by the old clock. Closing that needs the era's time, or its
+origin, in the snapshot. No run has shown it.

@@ -164,6 +164,25 @@ TEST_P(Clocks, ALeaderWithoutTheTimeWaitsUntilNobodyHasIt) {
   most_apart = bench.plan.timing.clock_error;
 }
 
+TEST_P(Clocks, KnowHowFarASourceWithOnlyItsBatteryHasSetThemBack) {
+  bench.run(a_while());
+  VehicleClock& listener = bench[kListener].clock;
+  const Nanos zero = listener.zero().value();
+  EXPECT_EQ(listener.take_setback(), 0ns);
+  bench.gets = [&](NodeId node, can::Frame& frame) {
+    return node != 1 || bench.kind_of(frame) != Kind::time;
+  };
+  bench.restart(1, bench[0].time().now);
+  bench.tip.leader = 1;
+  Nanos setback{};
+  for (const Nanos end = bench.now + 1s; setback == 0ns && bench.now < end; setback = listener.take_setback())
+    bench.run(ClockBench::kSlot);
+  EXPECT_LT(std::chrono::abs(setback - zero), 200us);
+  EXPECT_LT(listener.reached(), listener.now() - zero / 2);
+  EXPECT_EQ(listener.take_setback(), 0ns);
+  most_apart = bench.plan.timing.clock_error;
+}
+
 // Were each half to follow its own sources, the two would drift apart for ever.
 TEST_P(Clocks, KeepTheirBoundWhenTwoHalvesTakeTurnsAndHearNoneOfEachOthersReadings) {
   bench.run(a_while());

@@ -66,6 +66,14 @@ void Pool::disown(Rank rank, Nanos arrived, Nanos date) {
     cell.credible &= cell.arrived() > arrived;
 }
 
+void Pool::move_dates_back(Nanos by) {
+  for (CellNo number = 0; number < cells_.size(); ++number) {
+    Cell& cell = cells_[number];
+    if (plan_.channel_of(number).role == Role::stream) cell.set_date(cell.date() - by);
+  }
+  for (Floor& floor : floor_) floor = Floor(floor.date() - by);
+}
+
 // What a snapshot's rounds had ordered would pass for the cell's next message, if that were lost.
 void Pool::drop_passed() {
   for (CellNo number = 0; number < cells_.size(); ++number) {

@@ -166,6 +166,7 @@ class Pool {
   // Nothing of the channel that came before `arrived`, or bears a date before `date`, may be proposed.
   void disown(Rank rank, Nanos arrived, Nanos date);
   void drop_passed();
+  void move_dates_back(Nanos by);
   // `fresh`: the counters are those of an era's start. Messages from before `kept_since` go, unless they are
   // its `own`.
   void begin_install(bool fresh, Nanos kept_since, NodeSet own);

@@ -149,6 +149,7 @@ void VehicleClock::adopt(const Sample& sample) {
   const bool lapsed = sample.at > scale_.expires();
   begin_change();
   if (lapsed) {
+    if (floor_ != kLongAgo) setback_ += std::max(at(context_.now) - (context_.now + sample.offset), Nanos{0});
     scale_.restart(sample.offset);
     held_at_ = floor_;
   }

@@ -30,6 +30,12 @@ class VehicleClock {
     return pulse_ != nullptr ? pulse_->vehicle_time(local) : scale_.shown(local);
   }
   [[nodiscard]] Nanos now() const { return std::max(at(context_.now), floor_); }
+  // What the source's clock has surely reached. That is less than `now` while this one is held still.
+  [[nodiscard]] Nanos reached() const { return sound() ? now() : at(context_.now); }
+  // How much later the dates taken since the last call are than the source would have made them. A source
+  // that never had the era's time goes on from its battery, which lacks what the clock read at the first
+  // view.
+  [[nodiscard]] Nanos take_setback() { return std::exchange(setback_, {}); }
   // Whether it is within Timing::clock_error of every other clock of its era that is sound.
   [[nodiscard]] bool sound() const { return sound_at(context_.now); }
   // What it read at the first view, by its own reckoning until it has that from the source.
@@ -95,6 +101,7 @@ class VehicleClock {
   Nanos floor_ = kLongAgo;          // the latest reading before a correction
   Nanos vehicle_floor_ = kLongAgo;  // and the same in vehicle time, which outlasts the era
   Nanos held_at_ = kLongAgo;        // it came back ahead, and is not sound until the source gets there
+  Nanos setback_{};
   Nanos group_seen_ = kLongAgo;
   Era era_ = 0;
   std::uint32_t term_ = 0;         // the tip's, when it last looked
