@@ -177,3 +177,27 @@ def test_any_change_of_meaning_changes_the_fingerprint(kestrel, six, tmp_path, o
     (tmp_path / "other.toml").write_text(six.read_text().replace(old, new))
     plans = [kestrel("plan", file).stdout for file in (six, tmp_path / "other.toml")]
     assert len({plan.partition("kPlan{")[2].split(",")[0] for plan in plans}) == 2
+
+
+def test_a_leaver_that_loses_its_group_is_told_before_its_replay_ends(
+    fly, kestrel, heater, environment, tmp_path
+):
+    vehicle = heater(
+        """
+        def on_deliver(self, message): self.node.replay(0, 1)
+        def on_fetch_done(self, *_): self.node.replay(0, 1)
+        """
+    )
+    computers = [
+        node["name"] for node in tomllib.loads(vehicle.read_text())["node"] if node["role"] == "computer"
+    ]
+    faults = [f'{{kind = "crash", node = "{name}", at_ms = 199}}' for name in computers]
+    fly(
+        ", ".join([*faults, '{kind = "leave", node = "heater", at_ms = 200}']),
+        vehicle=vehicle,
+        env=environment,
+    )
+    (told,) = kestrel(
+        "history", tmp_path / "run", "--event", "excluded", "--node", "heater"
+    ).stdout.splitlines()
+    assert 200_000 < json.loads(told)["t"] < 260_000

@@ -36,7 +36,9 @@ class Log {
   // When the oldest unfilled gap began: kNever if there is none, kLongAgo if deliveries cannot go on.
   [[nodiscard]] Nanos gap_since() const { return delivery_.gap_since(); }
   [[nodiscard]] Nanos gap_shrank() const { return delivery_.gap_shrank(); }
-  [[nodiscard]] bool settled() const { return receipts_.empty() && !fetcher_.fetching(); }
+  [[nodiscard]] bool owes_outcomes() const { return !receipts_.empty(); }
+  [[nodiscard]] bool fetching() const { return fetcher_.fetching(); }
+  [[nodiscard]] bool settled() const { return !owes_outcomes() && !fetching(); }
   void add_interest(Interest& interest, bool callbacks) const;
 
  private:
