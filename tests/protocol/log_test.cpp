@@ -253,6 +253,21 @@ TEST(Accept, WaitsWhenADiskComesBackWithOnlyWhatIsAboveAHole) {
   }
 }
 
+// Two other disks have entries above a hole, and this one has nothing.
+bool tells_of_a_hole(Position first_end, Position second_end) {
+  LogBench bench(3, 1);
+  const Position base = era_base(5);
+  const Tip tip{.id = {5, 1}, .position = base + second_end};
+  Census census(bench[0].context, tip, bench[0].arena);
+  census.on_announcement(1, 0, {.range = {base + 1, base + first_end}});
+  census.on_announcement(2, 0, {.range = {base + 1, base + second_end}});
+  return census.mending();
+}
+
+TEST(Hole, IsToldOfByADiskThatCannotFillIt) { EXPECT_TRUE(tells_of_a_hole(2, 2)); }
+
+TEST(Hole, IsToldOfWhenOnlyAnEarlierAnnouncementEndsInASafeEntry) { EXPECT_TRUE(tells_of_a_hole(2, 3)); }
+
 TEST(Accept, OfANewcomerDoesNotWaitForAHoleAboveIt) {
   LogBench bench(3, 1);
   bench.fault = [&](NodeId node, const can::Frame& frame) {
