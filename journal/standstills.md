@@ -82,3 +82,18 @@ On a slow, full bus a message with an 8 s deadline could still be waiting when t
 proves nothing, but a frame that has never been in a mailbox is certainly unsent, and rules out its stream's later ones. So
 nodes are warned 250 ms ahead and refuse those. One more case was a livelock with the guardian: copies of a stream's later
 messages used up its allowance, and the oldest never went.
+
+## A voter that the others cannot do without
+
+With two of five computers dead, a third came back from an 8 ms cut, and a removal took 23 ms. The others' promises kept
+its slow asks held back for 2 ms. It then fetched a bound batch of 15 payloads at one a stall, since it had itself seen too
+few ballots fail to call it a standstill.
+
+| option | the removal |
+| --- | --- |
+| Lean batches while anybody is overdue | Later still. We had guessed wrong: the batch was composed during the cut. |
+| Free asks once no commit has come for a lull | 1.2 ms late |
+| Free asks in a stall, if the other computers that show life are no majority | 0.05 ms late |
+| **The same, and for a decided round when it hears their promises** | 2.9 ms to spare |
+
+A stall counts only in the latest round. At first it counted in one that others had ended, and `restart-without-need` got worse.
