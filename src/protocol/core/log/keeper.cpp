@@ -54,11 +54,17 @@ void Keeper::send_inventory_soon() {
 
 // Not too often, or answers and skipped rounds would add to whatever overload caused them. But senders may be
 // waiting for this very disk.
+// Inventories outrank the refill and each other. If they came faster than this on a slow bus, they would take
+// all its spare time, and the one that the others keep asking for would never get through.
+Nanos Keeper::inventory_period() const {
+  return std::max(context_.timing.sync_period, 32 * context_.plan.seats() * context_.timing.frame);
+}
+
 Nanos Keeper::next_inventory() const {
   if (!inventory_wanted_) return kNever;
   const Nanos turns = context_.plan.seats() * context_.timing.frame;
   const bool awaited = census_.needed() && census_.lacks_awaited();
-  return last_inventory_ + (awaited ? 4 * turns : std::max(context_.timing.sync_period, 32 * turns));
+  return last_inventory_ + (awaited ? 4 * turns : inventory_period());
 }
 
 void Keeper::on_frame(const Header& header, const can::Event& event) {
@@ -155,7 +161,7 @@ bool Keeper::rescues() const {
 void Keeper::take_stock() {
   if (!tip_.known()) return;
   const std::uint64_t missing = census_.missing();
-  const Nanos period = context_.timing.sync_period;
+  const Nanos period = inventory_period();
   const bool changed = missing != declared_missing_;
   const bool refilling = missing < declared_missing_ && context_.now - last_page_ < 2 * kSoon * period;
   const int wait = census_.unknown() != 0 || repeats_ || escrow_.holds() || (changed && !refilling) ? kSoon

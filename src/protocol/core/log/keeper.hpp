@@ -52,6 +52,7 @@ class Keeper {
   void on_inventory(Seat seat, BusId bus, const Inventory& inventory);
   void on_page(Kind kind, BusId bus, const Page& page);
   void send_inventory_soon();
+  [[nodiscard]] Nanos inventory_period() const;
   [[nodiscard]] Nanos next_inventory() const;
   void take_stock();
   void serve();
