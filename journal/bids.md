@@ -46,4 +46,12 @@ of the commit: 11 ms against 6.
 
 On 8,000 campaign seeds, 132 runs failed before and 136 after.
 
-The bound has 9 µs to spare, and 83 µs of it are for the `late` flag. It is a case analysis, not a machine proof.
+## The bound of 1.99 ms was wrong
+
+It had 9 µs to spare, and stood through 3 core-hours of searches. Searches of 24 climbs and 2,500 steps then found 2.069 and
+2.086 ms. In the first (`experiments/failed-bid.toml`), one computer is down, and the leader dies in an accept that only the second
+successor gets. The first successor bids, the second cannot back that bid, and the majority needs both. An ordinary election follows,
+which must fetch the old accept. I had priced that omission as one ask and one more bid.
+
+Each omission now also costs an election and three accepts. That gives 2.53 ms at k = 1, f = 1, and no bound at k = 2, f = 2, since the
+round would outlast hold-back. The term is generous. A protocol fix would let the holder of the old accept repeat it before any bid.

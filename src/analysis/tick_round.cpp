@@ -131,6 +131,11 @@ std::vector<Term> TickRound::terms(int omissions) const {
     const Nanos spill = reply(Kind::accept, 8) + after_bid() - rounds_.deferral() - timing_.frame;
     terms.push_back(
         {"a dead leader: a bid and its promises", silence() + bid_ + after_bid() - rounds_.length()});
+    // A voter that alone has the last owner's accept cannot back a bid, and a bare majority needs it. An
+    // election follows, which fetches that accept and proposes it again, with a repeat.
+    const Nanos failed_bid =
+        recovery.ballot() + rounds_.reply(0, true) + 3 * reply(Kind::accept, 8) + timing_.turn;
+    terms.push_back({"bids that an omission makes fail", omissions * failed_bid});
     terms.push_back({"dead successors: a turn each", (f - 1) * timing_.turn});
     terms.push_back({"an earlier election", f > 1 ? std::max(spill, Nanos{0}) : Nanos{0}});
     terms.push_back({"a dead sender, and a bus that sticks", before_bid()});

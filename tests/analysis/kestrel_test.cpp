@@ -231,12 +231,19 @@ TEST(Kestrel, AComputerOutsideTheViewCanCostADeadLeaderAnotherBallot) {
 TEST(Kestrel, OnTicksASecondDeadComputerCostsFarLessThanAnElection) {
   const auto vehicle = load("kestrel-9", 2, 2);
   const auto bound = [&](int f) {
-    return attitude_bound(vehicle, {false, 2, f, FaultModel::crashes, false});
+    return attitude_bound(vehicle, {false, 0, f, FaultModel::crashes, false});
   };
   EXPECT_GT(bound(1) - bound(0), 300us);
   EXPECT_GT(bound(2), bound(1));
   EXPECT_LT(bound(2) - bound(1), 50us);
   EXPECT_LE(bound(2), 2ms);
+}
+
+// With one computer absent, the leader dies in an accept that the first bidder misses and another voter gets.
+TEST(Kestrel, AllowsForABidThatFails) {
+  const Nanos bound = attitude_bound(load("kestrel-9", 2, 2), {false, 1, 1, FaultModel::crashes, false});
+  EXPECT_GT(bound, 2086us) << "the adversary has found that";
+  EXPECT_LT(bound, 3ms);
 }
 
 TEST(Kestrel, AFailedNodeAndAnOmissionLeaveAnUrgentClassABoundOnlyIfNodesJustCrash) {

@@ -134,3 +134,14 @@ def test_entries_that_two_disks_take_with_them_leave_no_hole_below_an_accept(kes
     kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
     promises = json.loads((tmp_path / "run/summary.json").read_text())["promises"]
     assert promises["no_silent_failure"]["verdict"] == promises["durability"]["verdict"] == "held"
+
+
+def test_inventories_leave_a_slow_bus_time_for_the_refill(kestrel, root, tmp_path):
+    case, options = root / "tests/resumed/inventories-on-a-slow-bus", (
+        "--in-process",
+        "--out",
+        tmp_path / "run",
+    )
+    kestrel("run", case / "earlier-vehicle.toml", case / "earlier-scenario.toml", *options)
+    result = kestrel("run", case / "vehicle.toml", case / "scenario.toml", "--resume", *options)
+    assert "All promises held" in result.stdout
