@@ -18,20 +18,10 @@ def test_every_promise_holds(kestrel, expect_known, tmp_path, scenario):
     expect_known("aimed", {scenario.stem: failed})
 
 
-def test_a_passive_receiver_gets_back_in_while_disks_are_refilled(kestrel, root, tmp_path):
-    folder = root / "tests/mutants/1mbit"
-    for seed in range(2, 13):  # about one in five leaves a passive node beside a refill
-        out = tmp_path / str(seed)
-        kestrel(
-            "run",
-            folder / "vehicle.toml",
-            folder / "stalled-leaders.toml",
-            "--seed",
-            seed,
-            "--in-process",
-            "--out",
-            out,
-        )
+@pytest.mark.parametrize("seed", range(2, 13))  # about one in five leaves a passive node beside a refill
+def test_a_passive_receiver_gets_back_in_while_disks_are_refilled(kestrel, root, tmp_path, seed):
+    files = root / "tests/mutants/1mbit/vehicle.toml", root / "tests/mutants/1mbit/stalled-leaders.toml"
+    kestrel("run", *files, "--seed", seed, "--in-process", "--out", tmp_path / "run")
 
 
 @pytest.mark.parametrize("seed", [13, 20])
