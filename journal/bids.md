@@ -18,7 +18,7 @@
 | Two elections, with each omission repaired once | about 2.3, on paper | |
 | One set of promises for several owners | | Two owners can then propose in one ballot, and three survivors cannot tell which value was chosen. Not built. |
 | Every later ballot is a bid | 1.98 | A prototype. It failed 43 campaign runs of 2,000 against 33, mostly on vehicles without ticks. |
-| **Only the first f are bids, and only with ticks and f above 1** | **1.99** | Elections stay as they were, for whatever a bid does not settle, and for all other vehicles. |
+| **Only the first f are bids, and only with ticks and f above 1** | **1.99, since withdrawn** | Elections stay as they were, for whatever a bid does not settle, and for all other vehicles. |
 
 A lone dead leader costs one more frame: `mission`'s worst goes from 1.11 to 1.24 ms. With f = 1 an election is the cheaper.
 
@@ -53,5 +53,10 @@ It had 9 µs to spare, and stood through 3 core-hours of searches. Searches of 2
 successor gets. The first successor bids, the second cannot back that bid, and the majority needs both. An ordinary election follows,
 which must fetch the old accept. I had priced that omission as one ask and one more bid.
 
-Each omission now also costs an election and three accepts. That gives 2.53 ms at k = 1, f = 1, and no bound at k = 2, f = 2, since the
-round would outlast hold-back. The term is generous. A protocol fix would let the holder of the old accept repeat it before any bid.
+My first repair charged each omission an election, and kept 1.43 ms for k = 0, f = 2. The next search found 1.89 ms there: a computer
+that had just restarted sent five frames of a parcel into the round, and the restarted leader an ask. So the case analysis of bids is
+withdrawn whole. With bidders, a crash is priced as an election plus every bid in vain, which gives 2.47 ms at k = 0, f = 1, and no bound with an
+omission too. The bids stay, since runs are no worse with them.
+
+For a proof, the holder of an old accept must repeat it before any bid, and a newcomer must hold back from its first frame. Three
+computers keep the case analysis: four searches of 32,000 runs on six-nodes reached 1.33 ms against 1.80.

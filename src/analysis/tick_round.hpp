@@ -20,11 +20,8 @@ class TickRound {
   [[nodiscard]] Nanos reply(protocol::core::Kind kind, int size) const {
     return rounds_.gap + rounds_.control_frame(kind, size);
   }
-  [[nodiscard]] Nanos silence() const;
   [[nodiscard]] Nanos omission() const;
   [[nodiscard]] Nanos ask_after_commit() const;
-  [[nodiscard]] Nanos after_bid() const;
-  [[nodiscard]] Nanos before_bid() const;
   [[nodiscard]] Nanos stuck_bus() const;
 
   const Rounds& rounds_;
@@ -32,7 +29,6 @@ class TickRound {
   Faults faults_;
   Nanos least_frame_;
   Nanos saved_{};    // at the least, by the lack of a dead sender's message in a round that waits for it
-  Nanos bid_{};      // its frame, if the leader may die and its successors bid
   int answers_ = 1;  // that a call for one message draws
 };
 

@@ -228,22 +228,16 @@ TEST(Kestrel, AComputerOutsideTheViewCanCostADeadLeaderAnotherBallot) {
   EXPECT_GT(with_absent - failed_nodes(), 200us);
 }
 
-TEST(Kestrel, OnTicksASecondDeadComputerCostsFarLessThanAnElection) {
+// The adversary has found these times: with a restarted computer that talks into the round, and with a bid
+// that an omission makes fail.
+TEST(Kestrel, AllowsForBidsThatAreInVain) {
   const auto vehicle = load("kestrel-9", 2, 2);
-  const auto bound = [&](int f) {
-    return attitude_bound(vehicle, {false, 0, f, FaultModel::crashes, false});
+  const auto bound = [&](int k, int f) {
+    return attitude_bound(vehicle, {false, k, f, FaultModel::crashes, false});
   };
-  EXPECT_GT(bound(1) - bound(0), 300us);
-  EXPECT_GT(bound(2), bound(1));
-  EXPECT_LT(bound(2) - bound(1), 50us);
-  EXPECT_LE(bound(2), 2ms);
-}
-
-// With one computer absent, the leader dies in an accept that the first bidder misses and another voter gets.
-TEST(Kestrel, AllowsForABidThatFails) {
-  const Nanos bound = attitude_bound(load("kestrel-9", 2, 2), {false, 1, 1, FaultModel::crashes, false});
-  EXPECT_GT(bound, 2086us) << "the adversary has found that";
-  EXPECT_LT(bound, 3ms);
+  EXPECT_GT(bound(0, 1), 1893us);
+  EXPECT_LT(bound(0, 1), 3ms);
+  EXPECT_GT(bound(1, 1), 2086us);
 }
 
 TEST(Kestrel, AFailedNodeAndAnOmissionLeaveAnUrgentClassABoundOnlyIfNodesJustCrash) {
