@@ -51,6 +51,7 @@ TEST(Native, TheSecondInstanceOfTheThirdMessageMissesItsDeadline) {
   EXPECT_THAT(misses(set, analyze_native(set, set.bound.omissions)), ElementsAre(2));
 }
 
+// Its inputs, and those of three_messages(), are recalled, and have not been checked against the papers.
 TEST(Native, ReproducesTheSaeBenchmark) {
   std::vector<Message> messages{{1, 1s, 5ms}};
   for (const int bytes : {2, 1, 2, 1, 2}) messages.push_back({bytes, 5ms, 5ms});
