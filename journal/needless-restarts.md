@@ -36,3 +36,9 @@ Most of those leavers had been removed for a fault while they waited for their o
 A test was a known failure as a whole, so 200 campaign seeds and all checks of the commands could not fail. A line now names
 one check on one input. That at once showed a second breach in `forgetful-voter`, a late rejoin, which its removal had hidden.
 Seeds move whenever the protocol does, so the list is printed by a command and reviewed as a diff.
+
+## A restart that excused itself
+
+One run in 64,000 had a needless `unknown` without a hole, which cannot be. The hole was judged up to and including the instant of the new
+era's first view. If that view left out a living voter, the group seemed to have lost its quorum at that very instant. Both checks now ask one
+function, which stops just before. The outside checker always had.

@@ -112,8 +112,7 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   slot.entry = entry;
   slot.first_node = node;
   slot.first_at = at;
-  if (position > used_ && used_ != 0 && !context_.situation.timeline().throughout(used_at_, at).group_stands)
-    unknowns_.on_restart(position, at);
+  if (position > used_ && used_ != 0 && quorum_was_lost(used_at_, at)) unknowns_.on_restart(position, at);
   if (position >= used_) used_at_ = at;
   if (position < used_) unknowns_.on_gap_closed(position + 1);
   used_ = std::max(used_, position + 1);
@@ -207,10 +206,15 @@ void AgreedOrder::settle(Nanos before) {
   }
 }
 
+// The view that ends the gap may itself leave out a majority of the old voters, and is no excuse.
+bool AgreedOrder::quorum_was_lost(Nanos from, Nanos before) const {
+  return !context_.situation.timeline().throughout(from, before - Nanos{1}).group_stands;
+}
+
 void AgreedOrder::settle_hole(Position position, const Slot& slot) {
   holes_[position] = settled_;
   const Nanos from = std::min(settled_at_, slot.first_at);  // a stalled node may have delivered the last one
-  if (!context_.situation.timeline().throughout(from, slot.first_at).group_stands) return;
+  if (quorum_was_lost(from, slot.first_at)) return;
   context_.breach(Promise::order, "hole", slot.first_at, [&]() -> Description {
     return {fmt::format("positions jumped from {} although the group had kept its quorum", settled_ - 1),
             context_.line(slot.first_at, slot.first_node, position, slot.entry)};

@@ -38,6 +38,7 @@ class AgreedOrder final : public Deliveries {
   void on_view(const record::Delivery& delivery, record::Position position, const record::HistoryEntry& view);
   void on_accept(const record::Event& event, Message& message);
   void settle(Nanos before);
+  [[nodiscard]] bool quorum_was_lost(Nanos from, Nanos before) const;
   void settle_hole(record::Position position, const Slot& slot);
   void forget_pages();
   void judge_early_accepts(Nanos before);

@@ -385,6 +385,18 @@ TEST_F(Order, AComputerThatWasRemovedNeedlesslyStillCountsForTheQuorum) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+TEST_F(Order, ARestartIsNotExcusedByItsOwnFirstView) {
+  omissions(kBothBuses, 60);
+  crash(kFcA);
+  wait(1ms);
+  restart(kFcA);
+  for (const NodeId node : {kFcB, kImu, kSun}) excluded(node);
+  wait(10ms);
+  next += 1000;
+  view(kAll & ~only(kFcC));
+  EXPECT_TRUE(breaches().contains("order/hole"));
+}
+
 TEST_F(Durability, TheLogMayDropOnlyWhatIsPastTheRetentionLimit) {
   retained_from = 6;  // position 5 was submitted 60 ms before the end
   log.erase(log.begin(), log.find(retained_from));
