@@ -97,3 +97,16 @@ few ballots fail to call it a standstill.
 | **The same, and for a decided round when it hears their promises** | 2.9 ms to spare |
 
 A stall counts only in the latest round. At first it counted in one that others had ended, and `restart-without-need` got worse.
+
+## A standstill that fills its bus
+
+Three voters of seven were four rounds behind three others, and the seventh was dead. For 480 ms promises took 46% of the only bus, slow asks 33%, their
+answers 8%, and polls, life-signs and hellos the rest. No snapshot got through, and the era ended.
+
+| option | the standstill after the cut | failing runs of 32,000 |
+| --- | --- | --- |
+| as it was | 480 ms | 422 |
+| A pause between elections that grows with the number of computers | It would slow every recovery. Not built. | |
+| A pressing snapshot outranks slow asks, polls and hellos | 23 ms | 394 |
+| The same, and stop asking for the open round when an ask goes unanswered | 23 ms: each ask was answered, by the asker's own side | |
+| **The same, and an ask for a snapshot stands for the asks about its round** | 5 ms | FIGURE |
