@@ -109,4 +109,4 @@ answers 8%, and polls, life-signs and hellos the rest. No snapshot got through, 
 | A pause between elections that grows with the number of computers | It would slow every recovery. Not built. | |
 | A pressing snapshot outranks slow asks, polls and hellos | 23 ms | 394 |
 | The same, and stop asking for the open round when an ask goes unanswered | 23 ms: each ask was answered, by the asker's own side | |
-| **The same, and an ask for a snapshot stands for the asks about its round** | 5 ms | FIGURE |
+| **The same, and an ask for a snapshot stands for the asks about its round** | 5 ms | |

@@ -99,9 +99,17 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheRoundEnds) {
   }
 }
 
+// The case's own flips miss whenever a frame moves by a microsecond, so this aims them afresh.
 TEST(Misread, TheCaseOfThreeFlipsStillHitsTheLeader) {
-  const verify::Verdict three =
-      sim::run_in_memory(job_of("six-nodes", "cases/three-flips-wrong-data/scenario.toml"));
+  sim::Job job = job_of("six-nodes", "cases/three-flips-wrong-data/scenario.toml");
+  const Nanos from = std::exchange(job.scenario.faults, {}).front().at;
+  const auto frames = distinct_frames(job);
+  const auto aim = std::ranges::find_if(frames, [&](const record::Attempt& attempt) {
+    return attempt.purpose == can::Purpose::data && attempt.start >= from &&
+           job.vehicle.streams[attempt.stream].name == "camera.image" && three_flips(attempt.frame);
+  });
+  ASSERT_NE(aim, frames.end());
+  const verify::Verdict three = misread(job, *aim, *three_flips(aim->frame), only(0));
   EXPECT_GT(three.end.marks.at("digest_mismatch") + three.end.marks.at("challenge"), 0);
   EXPECT_EQ(three.violations(), 0);
 }

@@ -386,14 +386,18 @@ TEST_F(Order, AComputerThatWasRemovedNeedlesslyStillCountsForTheQuorum) {
 }
 
 TEST_F(Order, ARestartIsNotExcusedByItsOwnFirstView) {
+  fault(FaultKind::noise, kNoNode, kBothBuses).factor = 1;
   omissions(kBothBuses, 60);
   crash(kFcA);
   wait(1ms);
   restart(kFcA);
   for (const NodeId node : {kFcB, kImu, kSun}) excluded(node);
-  wait(10ms);
+  omissions(kBothBuses, 10, 1ms);
   next += 1000;
-  view(kAll & ~only(kFcC));
+  const NodeSet rest = kAll & ~only(kFcC);
+  deliver(only(kFcB), next, HistoryEntry::view(rest));
+  wait(80us);
+  deliver(rest & ~only(kFcB), next++, HistoryEntry::view(rest));
   EXPECT_TRUE(breaches().contains("order/hole"));
 }
 
