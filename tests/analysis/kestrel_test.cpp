@@ -87,7 +87,7 @@ TEST(Kestrel, TermsAddUpToTheBoundAndIncludeTheLateFlag) {
 TEST(Kestrel, AllowsForRepliesToAPollBehindALoneFrame) {
   auto vehicle = load("kestrel-9", 0, 0);
   const Nanos together = attitude_bound(vehicle, kWhole);
-  EXPECT_GT(together, 1ms);
+  EXPECT_GT(together - bounds(vehicle).streams.front().flag_margin, 1ms);
   std::erase_if(vehicle.streams, [](const vehicle::Stream& stream) {
     return stream.class_index == 0 && stream.name != "imu-a.rate";
   });
@@ -216,16 +216,16 @@ TEST(Kestrel, FasterSoftwareNeverRaisesAnUrgentBound) {
 }
 
 TEST(Kestrel, AComputerOutsideTheViewCanCostADeadLeaderAnotherBallot) {
-  auto vehicle = quiet_vehicle(5, 4ms, 1ms);
-  for (vehicle::Stream& stream : vehicle.streams) stream.offset.reset();
-  vehicle.streams.resize(1);
-  const auto failed_nodes = [&] {
-    const std::vector<Term> terms = bounds(vehicle, crashes(0, 1)).streams[0].terms;
-    return std::ranges::find(terms, std::string_view("failed nodes"), &Term::cause)->time;
-  };
-  const Nanos with_absent = failed_nodes();
-  vehicle.bound.crashes = 1;
-  EXPECT_GT(with_absent - failed_nodes(), 200us);
+  for (const bool on_ticks : {true, false}) {
+    auto vehicle = quiet_vehicle(5, 4ms, 1ms);
+    if (!on_ticks) {
+      for (vehicle::Stream& stream : vehicle.streams) stream.offset.reset();
+    }
+    const Nanos with_absent = attitude_bound(vehicle, crashes(0, 1));
+    vehicle.bound.crashes = 1;
+    EXPECT_GT(with_absent - attitude_bound(vehicle, crashes(0, 1)), 200us) << on_ticks;
+    EXPECT_LT(with_absent, kNever) << on_ticks;
+  }
 }
 
 // The adversary has found these times: with a restarted computer that talks into the round, and with a bid
@@ -248,7 +248,7 @@ TEST(Kestrel, AFailedNodeAndAnOmissionLeaveAnUrgentClassABoundOnlyIfNodesJustCra
     EXPECT_LT(both, 2ms);
     const StreamBound bound = bounds(vehicle, {false, 1, 1, FaultModel::all, true}).streams[0];
     EXPECT_EQ(bound.worst, kNever);
-    EXPECT_FALSE(bound.why_none.empty());
+    EXPECT_THAT(std::string(bound.why_none), testing::HasSubstr("hold-back"));
   }
 }
 

@@ -179,14 +179,16 @@ void order_above_a_hole(LogBench& bench) {
   bench.order(kSensor);
 }
 
-TEST(Accept, WaitsForWhatWasOrderedBeforeWhileADiskIsMendingIt) {
-  LogBench bench(3, 1);
-  order_above_a_hole(bench);
-  bench.run(100ms);
-  EXPECT_TRUE(bench[kSensor].outcomes.empty());
-  bench.fault = [](NodeId, const can::Frame&) { return 1; };
-  bench.run(150ms);
-  EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted);
+TEST(Accept, WaitsForWhatWasOrderedBeforeButIsInTimeOnceThatCanBeMended) {
+  for (Nanos blocked = 0ms; blocked <= 100ms; blocked += 10ms) {
+    LogBench bench(3, 1);
+    order_above_a_hole(bench);
+    bench.run(blocked);
+    EXPECT_TRUE(bench[kSensor].outcomes.empty());
+    bench.fault = [](NodeId, const can::Frame&) { return 1; };
+    bench.run(43ms);
+    EXPECT_EQ(outcome(bench[kSensor], 0).word, Outcome::accepted) << blocked / 1ms;
+  }
 }
 
 TEST(Accept, WaitsForWhatWasOrderedBeforeEvenIfItsLastHolderIsGone) {
@@ -313,8 +315,8 @@ TEST(Accept, DoesNotComeAboveAnEntryThatOneDiskHadWhenTheEraEndedHoweverManyEras
   }
 }
 
-TEST(Accept, DoesNotComeForAMessageOnOneDiskWhenLaterOnesAreSafe) {
-  LogBench bench(3, 1);
+// The first of the sensor's two messages is on one disk only, and cannot be copied.
+void order_above_an_own_hole(LogBench& bench) {
   bench.run(100ms);
   bench.fault = [&](NodeId, const can::Frame& frame) { return is_parcel_kind(bench.kind_of(frame)) ? 0 : 1; };
   for (const NodeId node : {1, 2}) bench[node].follows = false;
@@ -323,6 +325,23 @@ TEST(Accept, DoesNotComeForAMessageOnOneDiskWhenLaterOnesAreSafe) {
   for (const NodeId node : {1, 2}) bench.skip(node);
   bench[kSensor].log.on_launched(kSensor, 1);
   bench.order(kSensor);
+}
+
+TEST(Accept, OfAMessageOnOneDiskAndOfTheNextIsInTimeOnceItCanBeCopied) {
+  for (Nanos blocked = 0ms; blocked <= 250ms; blocked += 25ms) {
+    LogBench bench(3, 1);
+    order_above_an_own_hole(bench);
+    bench.run(blocked);
+    bench.fault = [](NodeId, const can::Frame&) { return 1; };
+    bench.run(50ms);
+    for (const Serial serial : {0, 1})
+      EXPECT_EQ(outcome(bench[kSensor], serial).word, Outcome::accepted) << blocked / 1ms;
+  }
+}
+
+TEST(Accept, DoesNotComeForAMessageOnOneDiskWhenLaterOnesAreSafe) {
+  LogBench bench(3, 1);
+  order_above_an_own_hole(bench);
   bench.run(300ms);
   EXPECT_TRUE(bench[kSensor].outcomes.empty()) << "the later one waits while the hole may yet be mended";
   bench.run(40ms);

@@ -155,10 +155,29 @@ def test_the_error_rate_of_a_proof_counts_both_buses_together(kestrel, root):
     )
 
 
-def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(kestrel, root, tmp_path):
-    vehicle = six_nodes_with(root, tmp_path, '[proof]\nomissions = 1\ncrashes = 1\nfaults = "crashes"\n')
+def six_nodes_proving(root, tmp_path, k, f):
+    return six_nodes_with(root, tmp_path, f'[proof]\nomissions = {k}\ncrashes = {f}\nfaults = "crashes"\n')
+
+
+def assert_the_adversary_stays_within_bounds(kestrel, vehicle):
+    proof = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=None).stdout)
+    attitude = max(stream["worst_us"] for stream in proof["streams"] if stream["deadline_us"] <= 2000)
+    for target, bound in ((["--class", "attitude"], attitude), (["--removal"], proof["removal_us"])):
+        found = kestrel("adversary", vehicle, "--proof", *target, "--climbs", 8, "--steps", 15, "--jobs", 2)
+        assert 0 < float(found.stdout.split()[2]) <= bound <= 20_000
+
+
+def test_at_full_rates_the_adversary_stays_within_bounds_for_k_1_and_f_1(kestrel, root, tmp_path):
+    assert_the_adversary_stays_within_bounds(kestrel, six_nodes_proving(root, tmp_path, 1, 1))
+
+
+@pytest.mark.parametrize("k, f, at_full_rates", [(1, 0, True), (0, 1, True), (1, 1, False)])
+def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(
+    kestrel, root, tmp_path, k, f, at_full_rates
+):
+    vehicle = six_nodes_proving(root, tmp_path, k, f)
     advice = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=1).stdout)["advice"]
-    line = next(line for line in advice if "raise the" in line)
+    line = next(line for line in advice if (line.startswith("raise") if at_full_rates else "raise" in line))
     text = vehicle.read_text()
     for percent in re.findall(r"send all streams at (\d+)%", line):
         times = r"(?m)^((?:period|min_gap|offset)_ms = )([\d.]+)"
@@ -167,6 +186,4 @@ def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bou
         text = re.sub(rf"(?m)^{name} = .*", f"{name} = {deadline}", text)
     vehicle.write_text(text)
     assert "Schedulable" in kestrel("analyze", vehicle, "--proof").stdout
-    for target in (["--class", "attitude"], ["--removal"]):
-        found = kestrel("adversary", vehicle, "--proof", *target, "--climbs", 8, "--steps", 15, "--jobs", 2)
-        assert float(found.stdout.split()[2]) > 0
+    assert_the_adversary_stays_within_bounds(kestrel, vehicle)

@@ -233,6 +233,7 @@ void Player::until_frame(const Command& command) {
 
 void Player::expect(const Command& command) {
   if (command.word(1) == "frame") return expect_frame(command);
+  if (command.word(1) == "accepted") return expect_accepted(stream(command.word(2)));
   const bool never = command.word(1) == "no";
   if (never && command.word(2) == "frame") {
     const auto sent = std::span(attempts_).subspan(block_begins_);
@@ -252,6 +253,11 @@ void Player::expect(const Command& command) {
   const NodeSet found = named != 0 ? marked & named : marked;
   if (never ? found != 0 : found == 0 || (named & ~found) != 0)
     throw std::runtime_error(fmt::format("the mark was hit at [{}]", listing_.names(marked)));
+}
+
+void Player::expect_accepted(StreamId id) {
+  const std::string& told = strings_[job_.vehicle.streams[id].sender].outcome[id];
+  if (told != "accepted") throw std::runtime_error("its sender was told: " + told);
 }
 
 void Player::expect_frame(const Command& command) {

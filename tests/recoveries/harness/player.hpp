@@ -27,6 +27,7 @@ class Player {
   void until(const Command& command);
   void until_frame(const Command& command);
   void expect(const Command& command);
+  void expect_accepted(StreamId id);
   void expect_frame(const Command& command);
   void show(const Command& command);
   void start_block();

@@ -14,6 +14,7 @@ struct Strings {
   std::map<StreamId, std::vector<std::uint8_t>> latest;  // delivered
   NodeSet view = 0;                                      // empty unless it is a member
   int awaiting_outcome = 0;
+  std::map<StreamId, std::string> outcome;  // the latest
 };
 
 class Puppet final : public node::Application {
@@ -55,6 +56,7 @@ class Puppet final : public node::Application {
   }
   void on_outcome(StreamId stream, std::string_view outcome) {
     --strings_.awaiting_outcome;
+    strings_.outcome[stream] = outcome;
     if (lists_outcomes_)
       listing_.add_notice(host_->self(), fmt::format("is told: {} {}", name(stream), outcome));
   }
