@@ -162,7 +162,8 @@ def six_nodes_proving(root, tmp_path, k, f):
 def assert_the_adversary_stays_within_bounds(kestrel, vehicle):
     proof = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=None).stdout)
     attitude = max(stream["worst_us"] for stream in proof["streams"] if stream["deadline_us"] <= 2000)
-    for target, bound in ((["--class", "attitude"], attitude), (["--removal"], proof["removal_us"])):
+    targets = [(["--class", "attitude"], attitude), (["--removal"], proof["removal_us"])]
+    for target, bound in targets[: 2 if proof["faults"]["crashes"] else 1]:  # else nobody is removed
         found = kestrel("adversary", vehicle, "--proof", *target, "--climbs", 8, "--steps", 15, "--jobs", 2)
         assert 0 < float(found.stdout.split()[2]) <= bound <= 20_000
 
