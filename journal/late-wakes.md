@@ -94,3 +94,7 @@ A listener now sleeps only while it waits to send nothing but data and life-sign
 awake unasked. The same rule for timers lost: all but two of the 19 run routinely, and leaving out two more made eight times the turns.
 A new reaction to a routine frame, from a node that is calm, must still be declared.
 Only running the handler can show that there is none, and that is the eager run.
+
+Seeds 7200396 and 9205272 had one cause. After more than k of its own frames have failed on a bus, a node greets at the next frame
+there, of whatever kind, if it is no longer sure of the plan. Its `Interest` now includes that bus. Both runs had been repeated, and
+had the eager history.

@@ -43,6 +43,8 @@ Interest Node::least_interest(bool callbacks) const {
   if (!transmitter_.empty() || context_.is_computer()) interest.buses = kBothBuses & ~lines_.usable();
   if (!transmitter_.empty()) interest.at = std::min(interest.at, plan_check_.data_until());
   if (outbox_.has_parts()) interest.buses = kBothBuses;
+  // Where its own frames fail, any frame may prompt a greeting.
+  for (BusId bus = 0; bus < kBusCount; ++bus) interest.buses |= lines_.unheard(bus) ? bus_bit(bus) : 0;
   if (transmitter_.holds_back()) interest.at = std::min(interest.at, timers.at(Timer::hold));
   if (transmitter_.holds_back() || outbox_.awaits_commit() || callbacks)
     interest.topics |= topics_of(Kind::commit);
