@@ -3,6 +3,7 @@
 
 Any failed test catches an ordinary bug. A safety bug must break a promise that holds always, or an invariant.
 Only the changed file is compiled, outside the tree. It is linked ahead of the libraries of an existing build.
+The test that catchers.toml names for a bug is tried first, and all the others only if that one misses it.
 """
 
 import argparse
@@ -17,16 +18,26 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from os import sched_getaffinity
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
 CORE = ROOT / "src/protocol/core"
+CATCHERS = Path(__file__).with_name("catchers.toml")
 PROGRAMS = ("recoveries_test", "protocol_test", "deploy_test")
 EXPLORER = "kernel_explorer"
 BROKEN_SAFETY = re.compile(
     r"^broken promise: ((?:agreement|order|no_silent_failure|durability)/[a-z-]+)", re.M
 )
 Bug = dict[str, Any]
+
+
+class Catch(NamedTuple):
+    program: str
+    test: str
+    harm: str = ""
+
+    def __str__(self) -> str:
+        return self.test.removeprefix("Recoveries/Script.Plays/") + (f" ({self.harm})" if self.harm else "")
 
 
 def with_bug(name: str, bug: Bug) -> str:
@@ -37,24 +48,24 @@ def with_bug(name: str, bug: Bug) -> str:
     return changed
 
 
-def failed_tests(program: Path, only_safety: bool = False) -> list[str]:
-    output = subprocess.run([program], capture_output=True, text=True, timeout=600)
-    failed = []
+def first_failure(program: Path, tests: str, only_safety: bool = False) -> Catch | None:
+    options = [f"--gtest_filter={tests}", f"--gtest_fail_fast={int(not only_safety)}"]
+    output = subprocess.run([program, *options], capture_output=True, text=True, timeout=600)
     for name, text in re.findall(r"^\[ RUN +\] (\S+)$(.*?)(?=^\[ RUN|\Z)", output.stdout, re.M | re.S):
-        name = name.removeprefix("Recoveries/Script.Plays/")
         if broken := BROKEN_SAFETY.search(text):
-            failed.append(f"{name} ({broken[1]})")
-        elif re.search(r"^\[  FAILED  \] .* \(\d+ ms\)$", text, re.M):
-            failed += [] if only_safety else [name]
+            return Catch(program.name, name, broken[1])
+        if re.search(r"^\[  FAILED  \] .* \(\d+ ms\)$", text, re.M):
+            if not only_safety:
+                return Catch(program.name, name)
         elif "[       OK ]" not in text and output.returncode < 0:
-            by_invariant = -output.returncode in (signal.SIGILL, signal.SIGTRAP)
-            failed += [f"{name} (stopped)"] if by_invariant or not only_safety else []
-    return failed
+            if not only_safety or -output.returncode in (signal.SIGILL, signal.SIGTRAP):
+                return Catch(program.name, name, "stopped")
+    return None
 
 
-def counterexamples(explorer: Path, world: str) -> list[str]:
+def counterexample(explorer: Path, world: str) -> Catch | None:
     output = subprocess.run([explorer, *world.split()], capture_output=True, text=True, timeout=600).stdout
-    return [output.splitlines()[0]] if output.startswith("Counterexample: ") else []
+    return Catch(EXPLORER, output.splitlines()[0]) if output.startswith("Counterexample: ") else None
 
 
 class Build:
@@ -71,45 +82,60 @@ class Build:
     def run(self, *command: str | Path) -> str:
         return subprocess.run(command, cwd=self.folder, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def catchers(self, bug: Bug, source: str) -> list[str]:
+    def link(self, name: str, bug: Bug, compiled: Path) -> Path:
+        linker, *arguments = self.link_commands[name]
+        # The explorer takes the kernel's objects as they are, and not from a library.
+        arguments = [argument for argument in arguments if not argument.endswith(f"/{bug['file']}.o")]
+        self.run(linker, compiled, *arguments, "-o", compiled.with_name(name))
+        return compiled.with_name(name)
+
+    def catch(self, bug: Bug, source: str, last_catcher: list[str] | None) -> Catch | None:
         with tempfile.TemporaryDirectory() as scratch:
-            mutant, compiled, program = (Path(scratch, name) for name in ("mutant.cpp", "mutant.o", "test"))
+            mutant, compiled = Path(scratch, "mutant.cpp"), Path(scratch, "mutant.o")
             mutant.write_text(source)
             command = self.compile_commands[CORE / bug["file"]]
             self.run(*command[: command.index("-o")], "-w", "-c", mutant, "-o", compiled)
-            for name in [EXPLORER] if "world" in bug else PROGRAMS:
-                linker, *arguments = self.link_commands[name]
-                # The explorer takes the kernel's objects as they are, and not from a library.
-                arguments = [argument for argument in arguments if not argument.endswith(f"/{bug['file']}.o")]
-                self.run(linker, compiled, *arguments, "-o", program)
-                if name == EXPLORER:
-                    return counterexamples(program, bug["world"])
-                if failed := failed_tests(program, only_safety=bug.get("safety") is True):
-                    return failed
-        return []
+            if "world" in bug:
+                return counterexample(self.link(EXPLORER, bug, compiled), bug["world"])
+            for name, tests in filter(None, [last_catcher, *([program, "*"] for program in PROGRAMS)]):
+                if catch := first_failure(self.link(name, bug, compiled), tests, bug.get("safety") is True):
+                    if first_failure(self.folder / name, catch.test):
+                        sys.exit(f"{catch.test} fails without any bug, and would pass for a catch")
+                    return catch
+        return None
 
 
 def main() -> int:
     bugs = tomllib.loads(Path(__file__).with_name("bugs.toml").read_text())
+    catchers = tomllib.loads(CATCHERS.read_text())
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=list(bugs), metavar="BUG")
     parser.add_argument("--build", type=Path, default=ROOT / "build/release", help="an up-to-date build")
+    parser.add_argument("--record", action="store_true", help=f"bring {CATCHERS.name} up to date")
     options = parser.parse_args()
-    chosen = [bugs[name] for name in options.names]
-    sources = [with_bug(name, bugs[name]) for name in options.names]
+    # Those that may need every test start first.
+    names = sorted(options.names, key=lambda name: name in catchers)
+    sources = {name: with_bug(name, bugs[name]) for name in names}
+    build = Build(options.build)
     with ThreadPoolExecutor(len(sched_getaffinity(0))) as pool:
-        unchanged = pool.map(failed_tests, [options.build / program for program in PROGRAMS])
-        caught = list(pool.map(Build(options.build).catchers, chosen, sources))
-    if failed := [test for tests in unchanged for test in tests]:
-        sys.exit(f"these fail without any bug, and would pass for catches: {', '.join(failed)}")
+        hunts = {
+            name: pool.submit(build.catch, bugs[name], sources[name], catchers.get(name)) for name in names
+        }
+    caught = {name: catch for name in options.names if (catch := hunts[name].result())}
 
-    for name, tests in zip(options.names, caught, strict=True):
-        more = f" and {len(tests) - 3} more" if len(tests) > 3 else ""
-        print(f"{name}: {', '.join(tests[:3]) or 'SURVIVED'}{more}")
-    print(f"{sum(map(bool, caught))} of {len(caught)} deliberate bugs were caught")
+    for name in options.names:
+        print(f"{name}: {caught.get(name, 'SURVIVED')}")
+    print(f"{len(caught)} of {len(hunts)} deliberate bugs were caught")
     if unshown := [name for name in options.names if bugs[name].get("safety") == "unshown"]:
         print(f"No test yet shows a broken promise for {len(unshown)} safety bugs: {', '.join(unshown)}")
-    return 0 if all(caught) else 1
+    found = {name: [catch.program, catch.test] for name, catch in caught.items() if catch.program != EXPLORER}
+    if options.record:
+        header = CATCHERS.read_text().partition("\n")[0]
+        lines = [f"{name} = {json.dumps(test)}" for name, test in (catchers | found).items() if name in bugs]
+        CATCHERS.write_text("\n".join([header, *sorted(lines), ""]))
+    elif slow := [name for name in found if found[name] != catchers.get(name)]:
+        print(f"To spare the next hunt a search: tests/mutants/hunt.py --record {' '.join(slow)}")
+    return 0 if len(caught) == len(hunts) else 1
 
 
 if __name__ == "__main__":
