@@ -78,7 +78,9 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
                       100 * total(verdict.load[1]), tally.omissions);
   if (verdict.max_clock_error != Nanos{0})
     text += fmt::format("  clocks    at most {:.1f} us apart\n", verdict.max_clock_error.count() / 1e3);
-  text += fmt::format("  views     {}; slowest removal {}", tally.views, millis(verdict.max_removal));
+  text += fmt::format("  views     {}; ", tally.views);
+  text += verdict.max_removal > Nanos{0} ? "slowest removal " + millis(verdict.max_removal)
+                                         : "no node was removed while it was still faulty";
   if (verdict.max_removal > verdict.max_owed_removal) {
     text += ", of a babbler, which has no time limit";
   } else if (verdict.max_removal_paused > Nanos{0}) {
