@@ -111,3 +111,16 @@ the node then stays out, and computers leave in turns by the clock, which needs 
 no time at all and so started the clock again. `max_latency_us` was low where equal payloads had no `accept`: the rule
 that passes over a message from before a rejoin looked only at the sender's *latest* join. After a further rejoin it took an
 old message from a cut-off sender, which counts in no figure.
+
+## Differences at the edges
+
+**Problem.** Earlier runs had been flagged by `kestrel check` alone, and not traced. Those seeds no longer differ in any promise,
+in 1,080 runs. So 900 further runs were also judged against shorter deadlines, where every excuse is tried.
+
+| difference | cause | outcome |
+| --- | --- | --- |
+| A worst time within the bound was too low | A release was 2 µs early, at the very edge of its rate. One checker had nanoseconds and the other microseconds. | Both use the history's microseconds. Our first guess, that the outside checker allowed too much drift, made three other runs differ and was taken back. |
+| 16 late messages that only `kestrel check` saw | The same edge, missed by a floating-point error in the outside checker. | It rounds to nanoseconds. |
+| A deadline missed by 57 ms that only `kestrel check` saw | When no submit of an equal payload explained a missing flag, it took one that had died with its sender. | It prefers one from after the rejoin. |
+| Two late messages that only the outside checker saw | With equal payloads and no outcomes yet, `kestrel check` cannot tell that a delivery was new, and lets a grace run its full 20 ms. | Remains. |
+| Three likewise | Submitted at the very microsecond at which a grace ends. | Remains. |

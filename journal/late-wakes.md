@@ -98,3 +98,10 @@ Only running the handler can show that there is none, and that is the eager run.
 Seeds 7200396 and 9205272 had one cause. After more than k of its own frames have failed on a bus, a node greets at the next frame
 there, of whatever kind, if it is no longer sure of the plan. Its `Interest` now includes that bus. Both runs had been repeated, and
 had the eager history.
+
+| seed | cause | the `Interest` now |
+| --- | --- | --- |
+| 18001008 | A computer that was behind repeated an old commit. When its number came round, listeners did not hold back for that round. | A node that holds a commit for a coming round stays awake. |
+| 18126182 | Under a bid, an error counts towards the round's end although a vote has followed it, so the next vote prompted an ask. | It includes votes while a bid is open and the node may ask. |
+
+Each of the three has a run in `tests/regressions`. In 11,700 fresh seeds no history differed from the eager one.

@@ -117,12 +117,14 @@ Message* Matching::likeliest(const Doubt& doubt) const {
   // If the sender has left the group and joined again before the delivery, the message was probably lost.
   const Timeline& timeline = context_.situation.timeline();
   const auto inside = [&](const Conditions& one) { return contains(one.in_group, stream.sender); };
-  const auto likely = [&](const Message* message) {
+  const auto survives = [&](const Message* message) {
     const Nanos left = timeline.first(message->submitted, std::not_fn(inside));
-    return explains_flags(message) && timeline.first(left, inside) >= doubt.slot->first_at;
+    return timeline.first(left, inside) >= doubt.slot->first_at;
   };
+  const auto likely = [&](const Message* message) { return explains_flags(message) && survives(message); };
   auto found = std::ranges::find_if(candidates_, likely);
   if (found == candidates_.end()) found = std::ranges::find_if(candidates_, explains_flags);
+  if (found == candidates_.end()) found = std::ranges::find_if(candidates_, survives);
   return found != candidates_.end() ? *found : candidates_.front();
 }
 

@@ -16,21 +16,23 @@ constexpr Nanos kSurgeSlack = std::chrono::microseconds(1);
 void Rates::on_submit(const record::Event& submit, const Health& health) {
   const vehicle::Stream& stream = vehicle_.streams[submit.stream];
   Meter& meter = meters_[submit.stream];
+  // As the history has it, so that a run and its history get the same verdict.
+  const Nanos at = std::chrono::floor<std::chrono::microseconds>(submit.at);
   const Nanos gap = stream.min_gap.value_or(stream.period);
   const Nanos share = gap / stream.burst;
   const Nanos drift{
       static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_.hardware.clock_ppm * 1e-6)};
-  const Nanos filled = std::max(meter.drained_at, submit.at) + share - drift;
+  const Nanos filled = std::max(meter.drained_at, at) + share - drift;
   const bool surging = (health.surging >> stream.class_index & 1) != 0;
   const Nanos brim =
-      submit.at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_.bit_time());
+      at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_.bit_time());
   // An excess starts the count afresh. A bucket left full would overflow at the stream's next jitter.
-  meter.drained_at = filled <= brim ? filled : submit.at + gap;
+  meter.drained_at = filled <= brim ? filled : at + gap;
   if (filled <= brim) return;
 
-  if (meter.lapses.empty() || meter.lapses.back().to < submit.at) meter.lapses.push_back({submit.at});
-  meter.lapses.back().to = submit.at + kDeadlineRecovery;
-  while (meter.lapses.front().to < submit.at - kRemembered) meter.lapses.pop_front();
+  if (meter.lapses.empty() || meter.lapses.back().to < at) meter.lapses.push_back({at});
+  meter.lapses.back().to = at + kDeadlineRecovery;
+  while (meter.lapses.front().to < at - kRemembered) meter.lapses.pop_front();
 }
 
 bool Rates::kept(StreamId stream, Nanos from, Nanos to) const {

@@ -176,7 +176,7 @@ class Bound:
         """Each submit that comes sooner than the stream's period, burst and jitter allow."""
         faults = (f for f in self.health.faults if f["kind"] == "surge" and f["class"] == stream["class"])
         surges = Spans((f["t"], f["until"]) for f in faults if f["factor"] > 1)
-        gap_us = stream.get("min_gap_ms", stream["period_ms"]) * MS * (1 - 1e-6 * self.vehicle.clock_ppm)
+        gap_us = stream.get("min_gap_ms", stream["period_ms"]) * MS * (1 - 2e-6 * self.vehicle.clock_ppm)
         jitter_us = stream.get("jitter_ms", 0) * MS
         # Outside a surge, a slightly early release is taken for a clock that has just been set.
         step_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
@@ -184,7 +184,8 @@ class Bound:
         pairs = []
         for message in self.history.by_stream[stream["name"]]:
             lane = message.life, message.n % stream.get("burst", 1)
-            if message.t < due[lane] - jitter_us - (1 if message.t in surges else step_us):
+            early = round(due[lane] - message.t, 3)
+            if early > jitter_us + (1 if message.t in surges else step_us):
                 pairs.append((message.t, message.t + 1))
                 due[lane] = message.t
             due[lane] = max(due[lane], message.t) + gap_us

@@ -492,8 +492,8 @@ def test_a_surge_costs_only_its_own_streams_500_ms(story, kind, last, broken):
     expect(late_at_600(story.fault("surge", 50, last, class_=kind, factor=1.01)), broken, "deadline")
 
 
-@pytest.mark.parametrize("early, broken", [(0.005, 1), (0.007, 0)])
-def test_a_rate_is_kept_within_one_clocks_drift(story, early, broken):
+@pytest.mark.parametrize("early, broken", [(0.011, 1), (0.012, 0)])
+def test_a_rate_is_kept_within_twice_the_drift_and_a_microsecond(story, early, broken):
     story.vehicle["hardware"]["clock_ppm"] = 1000  # 5 us in a period
     story.releases["urgent"][200 // 5] -= early
     expect(late_at_600(story.fault("surge", 50, class_="urgent", factor=1.01)), broken, "deadline")

@@ -518,6 +518,24 @@ TEST_F(EqualPayloads, WithNoOutcomeADeliveryIsLateOnlyIfItIsLateForEverySubmit) 
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/late-flag"));
 }
 
+TEST_F(EqualPayloads, AMissingFlagIsNotBlamedOnAMessageFromBeforeARejoin) {
+  submit(kAngle);
+  fault(FaultKind::link_down, kSun, kBothBuses, 10ms);
+  wait(5ms);
+  excluded(kSun);
+  view(members);
+  wait(40ms);
+  view(kAll);
+  const record::Event second = submit(kAngle);
+  wait(1ms);
+  crash(kSun);
+  view(members);
+  order(second, 59ms);
+  wait(100ms);
+  EXPECT_THAT(breaches(), testing::Contains("no_silent_failure/late-flag"));
+  EXPECT_LT(judge().latency[1].worst_anywhere, 61ms) << "the first would have taken 105";
+}
+
 TEST_F(EqualPayloads, AMessageFromBeforeARejoinIsPassedOverAlthoughItsSenderRejoinsAgainLater) {
   const auto cut_off = [this] {
     fault(FaultKind::link_down, kSun, kBothBuses, 10ms);
