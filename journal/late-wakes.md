@@ -103,5 +103,8 @@ had the eager history.
 | --- | --- | --- |
 | 18001008 | A computer that was behind repeated an old commit. When its number came round, listeners did not hold back for that round. | A node that holds a commit for a coming round stays awake. |
 | 18126182 | Under a bid, an error counts towards the round's end although a vote has followed it, so the next vote prompted an ask. | It includes votes while a bid is open and the node may ask. |
+| 18213289 | A vote showed a listener that its ask was lost, and it asked again. | It includes votes while an ask is out. |
 
-Each of the three has a run in `tests/regressions`. In 11,700 fresh seeds no history differed from the eager one.
+All but the last have a run in `tests/regressions`. In 20,700 fresh seeds six had a late wake, and no history differed from the eager one.
+Two remain, in guesses that save many turns: that an urgent frame starts every node's hold-back (18207224, just after a restart of
+the group), and that a listener objects to thrift only when the computers do (18220129).

@@ -58,6 +58,8 @@ Interest Node::least_interest(bool callbacks) const {
   const bool bid = learner_.grasp() != Learner::Grasp::nothing && context_.is_bid(learner_.proposal().ballot);
   if (asker_.active() && (asker_.saw_error(0) || asker_.saw_error(1) || bid))
     interest.topics |= topics_of(Kind::accept, Kind::vote, Kind::commit);
+  // A vote shows that its ask was lost.
+  if (asker_.has_asked(0) || asker_.has_asked(1)) interest.topics |= topics_of(Kind::vote);
   if (thrift_.possible()) {
     // A listener that has seen what the computers have objects only when they do, and that wakes it.
     const bool alike = !context_.is_computer() && thrift_.has_both_buses();
