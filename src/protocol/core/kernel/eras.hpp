@@ -54,6 +54,7 @@ class Eras {
 
   [[nodiscard]] const Standing& standing() const { return standings_[self_]; }
   [[nodiscard]] const Standing& standing(Seat seat) const { return standings_[seat]; }
+  [[nodiscard]] bool joins() const { return joining_nonce_.has_value(); }
   [[nodiscard]] bool needs_disk() const { return backing_ && records_; }
   [[nodiscard]] Seat founder(Era era) const { return founder_of(era, seats_); }
   // They would be enough() if every disk worked.

@@ -44,8 +44,8 @@ class Arrears {
   void on_escort() { escorted_ = context_.now; }
   // Call when the learner has news of a round's end.
   void on_round();
-  // That computer has spoken as a voter.
-  void on_voter(Seat seat) { voters_[seat] = context_.now; }
+  // That computer has spoken as a voter, or said that it is none.
+  void on_voter(Seat seat, bool votes = true) { voters_[seat] = votes ? context_.now : kLongAgo; }
   // Since when a majority has.
   [[nodiscard]] Nanos heard_a_majority() const;
   // When the last round was heard to end, whether or not the node could follow.

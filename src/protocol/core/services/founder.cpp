@@ -2,6 +2,9 @@
 
 namespace kestrel::protocol::core {
 
+constexpr Nanos kRejoinLimit = std::chrono::milliseconds(200);
+constexpr Nanos kUsualRejoin = std::chrono::milliseconds(25);
+
 void Founder::start() {
   started_ = context_.now;
   eras_.start(keeper_.synced_era(), keeper_.blank(), draw());
@@ -21,7 +24,7 @@ Nonce Founder::draw() {
 void Founder::on_commit(Nanos until) {
   working_until_ = std::max(working_until_, until);
   if (said_at_ != kLongAgo) transmitter_.cancel(Kind::hello);
-  needed_since_ = kNever;
+  needed_since_ = quorum_since_ = kNever;
   said_at_ = kLongAgo;
   resigned_ = backed_ = false;
   // A voter leaves it to the round's own recovery, until it hears from a computer that has lost its vote.
@@ -37,13 +40,17 @@ void Founder::on_hello(const Header& header, const can::Event& event) {
   if (!read) return;
   const Hello& hello = *read;
   if (heard_[seat].at <= working_until_) last_news_ = event.at;
-  heard_[seat] = {event.at, hello.votes() ? event.at + 2 * context_.timing.hello : kLongAgo};
+  // One that backs this very era gets its vote with the news of the founding.
+  const bool votes = hello.votes() || (hello.stance == Hello::Stance::follows_a_call &&
+                                       tip_.id == RoundId{hello.standing.era, 0} && voter_.votes());
+  heard_[seat] = {event.at, votes ? event.at + 2 * context_.timing.hello : kLongAgo};
   if (seat == context_.seat) return;
   eras_.on_standing(seat, hello.standing);
   // A voter that finds the group stalled must learn who else can vote, even if they have got further.
   context_.timers.set_by(Timer::hello,
                          hello.votes() ? context_.now : std::max(context_.now, stranded_from()));
-  if (context_.now < stranded_from()) return;
+  // Whoever has given up may only have missed voters that this one hears.
+  if (context_.now < stranded_from() || has_voters()) return;
   if (hello.ends(tip_.id.era)) resign();
   const bool calls = hello.stance == Hello::Stance::follows_a_call && hello.standing.backs &&
                      eras_.founder(hello.standing.era) == seat;
@@ -96,45 +103,54 @@ std::optional<Foundings> Founder::on_timer(bool sure) {
   return found();
 }
 
-// A quorum is there, but too few of the computers can vote.
-bool Founder::era_is_over() const {
-  const Plan& plan = context_.plan;
-  const SeatSet seats = present();
-  int voters = 0;
-  SeatSet unheard = 0;
-  for (Seat seat = 0; seat < plan.seats(); ++seat) {
+SeatSet Founder::voters() const {
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     const bool votes = seat == context_.seat ? voter_.votes() : context_.now < heard_[seat].votes_until;
-    voters += votes;
-    unheard |= votes ? 0 : seat_bit(seat) & ~seats;
+    seats |= votes ? seat_bit(seat) : 0;
   }
-  if (context_.now < stranded_from() || voters >= plan.majority() || !eras_.quorum(seats)) return false;
-  if (voters + std::popcount(unheard) < plan.majority()) return true;
-  // Only a voter knows when each member last showed life, and sends enough to tell noise.
-  return voter_.votes() && are_gone(unheard);
+  return seats;
 }
 
-// They may have the vote that is missing. So they get time to answer its hello, after the frames of a round,
-// which outrank theirs. They must also have let a whole hello period pass on buses without a burst, unless
-// one bus seems to be noisy for good. A member must also have missed a life-sign.
-bool Founder::are_gone(SeatSet seats) const {
-  const Timing& timing = context_.timing;
-  const Nanos answered_by = std::max(last_news_, lines_.last_jam()) + timing.retry / 4 + timing.round;
-  Nanos silent_since = std::max(started_, std::min(lines_.last_disturbance(), last_news_ + timing.exclusion));
-  Nanos overdue = lines_.drowned() ? lines_.hides_until(timing.window) : kLongAgo;
-  Nanos news = last_news_;
+// A quorum is there, but too few of the computers can vote.
+bool Founder::era_is_over() {
+  const SeatSet seats = present();
+  if (context_.now < stranded_from() || !eras_.quorum(seats)) return false;
+  quorum_since_ = std::min(quorum_since_, context_.now);
+  SeatSet may_vote = voters();
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
-    if ((seats & seat_bit(seat)) == 0) continue;
-    silent_since = std::max(silent_since, heard_[seat].votes_until - timing.retry / 2);
-    news = std::max(news, heard_[seat].votes_until);
-    if (const NodeId node = context_.plan.computers[seat]; contains(tip_.view, node)) {
-      const Nanos period = context_.plan.life_sign(node) + timing.overdue;
-      overdue = std::max({overdue, presence_.heard(node) + period, lines_.hides_until(period)});
-    }
+    if ((seats & seat_bit(seat)) == 0 && !is_gone(seat)) may_vote |= seat_bit(seat);
   }
-  if (context_.now < std::min(lines_.hides_until(Nanos{0}), news + timing.exclusion)) return false;
-  if (context_.now < std::min(overdue, news + 2 * timing.exclusion)) return false;
-  return heard_[context_.seat].at > working_until_ &&
-         context_.now >= std::max(answered_by, silent_since + timing.hello * 3 / 2);
+  return std::popcount(may_vote) < context_.plan.majority();
+}
+
+// It gets time to answer this one's hello, after the frames of a round, which outrank its own. Either bus may
+// be its only one, so it must also have let a hello period pass, and a member its life-sign, with both
+// undisturbed. That wait ends only when Recovery has no more time to give.
+bool Founder::is_gone(Seat seat) const {
+  // Only a voter knows when each member last showed life, and sends enough to tell noise.
+  if (!voter_.votes() || heard_[context_.seat].at <= working_until_) return false;
+  const Timing& timing = context_.timing;
+  const NodeId node = context_.plan.computers[seat];
+  const Nanos hellos = timing.hello * 3 / 2;
+  Nanos last_word = std::max(started_, heard_[seat].votes_until - timing.retry / 2);
+  const Nanos answered_by =
+      std::max(std::max(last_news_, lines_.last_jam()) + timing.retry / 4 + timing.round, last_word + hellos);
+  Nanos hidden_until = std::max(lines_.last_disturbance() + hellos, lines_.hides_until(timing.window));
+  if (contains(tip_.view, node)) {
+    const Nanos period = context_.plan.life_sign(node) + timing.overdue;
+    last_word = std::max(last_word, presence_.heard(node));
+    hidden_until = std::max({hidden_until, presence_.heard(node) + period, lines_.hides_until(period)});
+  }
+  return context_.now >=
+         std::max(answered_by, std::min(hidden_until, std::max(quorum_since_, last_word) + patience()));
+}
+
+// A newcomer may have been about to join when the group stalled, and must still be a member in time.
+Nanos Founder::patience() const {
+  const Timing& timing = context_.timing;
+  const Nanos founding = 3 * timing.disk_sync + 2 * timing.hello + timing.gather;
+  return std::max(timing.exclusion, kRejoinLimit - kUsualRejoin - timing.longest_lull() - founding);
 }
 
 // The lowest seat calls first. The others follow in turn, in case it cannot reach a majority.

@@ -50,8 +50,11 @@ class Founder {
   [[nodiscard]] Nanos stranded_from() const { return working_until_ + context_.timing.longest_lull(); }
   [[nodiscard]] SeatSet present() const;
   [[nodiscard]] Nonce draw();
-  [[nodiscard]] bool era_is_over() const;
-  [[nodiscard]] bool are_gone(SeatSet seats) const;
+  [[nodiscard]] SeatSet voters() const;
+  [[nodiscard]] bool has_voters() const { return std::popcount(voters()) >= context_.plan.majority(); }
+  [[nodiscard]] bool era_is_over();
+  [[nodiscard]] bool is_gone(Seat seat) const;
+  [[nodiscard]] Nanos patience() const;
   void resign();
   void on_backed();
   void consider_calling();
@@ -69,7 +72,8 @@ class Founder {
   std::array<Heard, kMaxSeats> heard_{};
   Nanos started_{};
   Nanos working_until_ = kLongAgo;
-  Nanos last_news_ = kLongAgo;  // when the latest computer joined in the hellos
+  Nanos last_news_ = kLongAgo;   // when the latest computer joined in the hellos
+  Nanos quorum_since_ = kNever;  // in this standstill
   Nanos needed_since_ = kNever;
   Nanos backed_at_ = kLongAgo;
   Nanos said_at_ = kLongAgo;

@@ -50,6 +50,8 @@ class PlanCheck {
 
   // A majority of computers have greeted with another plan, and so its own group is over.
   [[nodiscard]] bool outnumbered() const { return std::popcount(unlike_) >= context_.plan.majority(); }
+  // Since when a majority of the computers have spoken, with a vote or without.
+  [[nodiscard]] Nanos heard_a_majority() const { return sure_at_; }
   [[nodiscard]] bool sure() const { return context_.now - sure_at_ < context_.timing.gather / 2; }
   // From then, unless a round ends first, the next call holds its messages back.
   [[nodiscard]] Nanos data_until() const { return data_until_; }
