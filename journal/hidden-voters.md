@@ -48,7 +48,7 @@ That is no outage, since b is whole. If C has crashed, Recovery needs B to be a 
 Order forbids one. So no protocol passes both once the babble lasts 200 ms, less the time to found an era.
 
 We keep 25 ms for a newcomer's wait before the standstill, and the rest of the margin for three syncs, two hello periods and the first
-round. That leaves about 135 ms at 1 Mbit/s, and 90 at 250 kbit/s. The babbles that we traced among the 15 were longer. Noise does the same at 250 kbit/s,
+round. That leaves about 135 ms at 1 Mbit/s, and 90 at 250 kbit/s. Noise does the same at 250 kbit/s,
 where each bus-off lasts 128 frames of a full bus, or 64 ms.
 
 The two campaign seeds that are left break Recovery first. A computer that has waited 200 ms counts towards the quorum, though it has no vote.

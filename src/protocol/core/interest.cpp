@@ -56,7 +56,7 @@ Interest Node::least_interest(bool callbacks) const {
   if (asker_.active()) interest.topics_after_loss |= topics_of(Kind::vote);
   // Under a bid, an error counts towards the round's end even after a vote has followed it.
   const bool bid = learner_.grasp() != Learner::Grasp::nothing && context_.is_bid(learner_.proposal().ballot);
-  if (asker_.active() && (asker_.saw_error(0) || asker_.saw_error(1) || bid))
+  if (asker_.active() && (asker_.saw_error(0) || asker_.saw_error(1) || bid || asker_.superseded()))
     interest.topics |= topics_of(Kind::accept, Kind::vote, Kind::commit);
   // A vote shows that its ask was lost.
   if (asker_.has_asked(0) || asker_.has_asked(1)) interest.topics |= topics_of(Kind::vote);
