@@ -17,8 +17,8 @@ a rule, so we drew runs with a bare majority of voters, and computers that resta
 ## The rule
 
 Calm on one bus was taken to show that an unheard voter was gone. But the other may be its only one. **Each bus is now judged
-alone, and a voter is gone only after both have been calm**, or when Recovery has no more time. One limit, worked out from what
-a founding takes, replaces three of 50 and 100 ms. These showed where else that was not followed:
+alone, and a voter is gone only after both have been calm**, or when Recovery has no more time. For a member that limit is worked out from what
+a founding takes, where it was 50 or 100 ms. These showed where else that was not followed:
 
 | an era ended because | rule now |
 | --- | --- |

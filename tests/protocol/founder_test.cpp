@@ -146,6 +146,29 @@ TEST_F(StalledVoter, ResignsForOneThatFollowsACallOnlyIfThatIsForALaterEra) {
   EXPECT_TRUE(founder.resigned());
 }
 
+TEST_F(StalledVoter, FollowsNoResignationWhileItHearsAMajorityOfVoters) {
+  hear(2, true, kAsked);
+  hear(1, {.standing = {.era = 1}, .stance = Hello::Stance::resigned}, kAsked);
+  EXPECT_FALSE(founder.resigned());
+}
+
+// Seat 2 may have no other bus than the babbler's, and a more urgent frame is no sign that the babble is
+// over.
+TEST_F(StalledVoter, WaitsForAMemberBehindABabblerForAsLongAsRecoveryAllows) {
+  node.tip.view = all_nodes(plan);
+  const auto resigns_amid_babble_by = [&](Nanos end) {
+    for (Nanos at = node.context.now; at < end; at += plan.timing.retry / 4) {
+      hear(1, false, at);
+      for (const std::uint32_t id : {2, 2, 2, 2, 1})
+        node.lines.on_frame({.at = at, .frame = {.id = id}}, false);
+      if (at > kAsked + plan.timing.retry && resigns_by(at)) return true;
+    }
+    return false;
+  };
+  EXPECT_FALSE(resigns_amid_babble_by(kAsked + 120ms));
+  EXPECT_TRUE(resigns_amid_babble_by(kAsked + 180ms));
+}
+
 TEST_F(StalledVoter, BacksNoCallThatItsFounderHasGivenUp) {
   node.tip.id.era = 1;
   const Standing call{.era = 2, .backs = true};

@@ -136,14 +136,17 @@ bool Founder::is_gone(Seat seat) const {
   Nanos last_word = std::max(started_, heard_[seat].votes_until - timing.retry / 2);
   const Nanos answered_by =
       std::max(std::max(last_news_, lines_.last_jam()) + timing.retry / 4 + timing.round, last_word + hellos);
-  Nanos hidden_until = std::max(lines_.last_disturbance() + hellos, lines_.hides_until(timing.window));
-  if (contains(tip_.view, node)) {
+  Nanos hidden_until = std::max(lines_.last_disturbance() + hellos,
+                                lines_.hides_until(lines_.drowned() ? timing.window : Nanos{0}));
+  // One outside the view has already been found to have failed.
+  const bool member = contains(tip_.view, node);
+  if (member) {
     const Nanos period = context_.plan.life_sign(node) + timing.overdue;
     last_word = std::max(last_word, presence_.heard(node));
     hidden_until = std::max({hidden_until, presence_.heard(node) + period, lines_.hides_until(period)});
   }
-  return context_.now >=
-         std::max(answered_by, std::min(hidden_until, std::max(quorum_since_, last_word) + patience()));
+  const Nanos latest = std::max(quorum_since_, last_word) + (member ? patience() : timing.exclusion);
+  return context_.now >= std::max(answered_by, std::min(hidden_until, latest));
 }
 
 // A newcomer may have been about to join when the group stalled, and must still be a member in time.
