@@ -52,7 +52,11 @@ bool is_stray(const Plan& plan, const can::Frame& frame) {
 void expect_nothing_wrong_or_lost(const verify::Verdict& verdict) {
   for (const Promise promise :
        {Promise::agreement, Promise::order, Promise::no_silent_failure, Promise::durability}) {
-    for (const verify::Violation& violation : verdict[promise].first) ADD_FAILURE() << violation.what;
+    for (const verify::Violation& violation : verdict[promise].first) {
+      ADD_FAILURE() << fmt::format("broken promise: {}/{}: {}",
+                                   verify::kPromiseNames[static_cast<std::size_t>(promise)], violation.check,
+                                   violation.what);
+    }
   }
 }
 

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 ROOT = Path(__file__).resolve().parents[2]
 CORE = ROOT / "src/protocol/core"
 CATCHERS = Path(__file__).with_name("catchers.toml")
-PROGRAMS = ("recoveries_test", "protocol_test", "deploy_test")
+PROGRAMS = ("recoveries_test", "protocol_test", "deploy_test", "campaign_test")
 EXPLORER = "kernel_explorer"
 BROKEN_SAFETY = re.compile(
     r"^broken promise: ((?:agreement|order|no_silent_failure|durability)/[a-z-]+)", re.M

@@ -73,6 +73,7 @@ void Player::conduct(std::vector<Block>& blocks) {
     for (const std::string& line : block.lines) {
       try {
         if (const Command command(line); !command.words().empty() && failures_.empty()) obey(command);
+        played_.push_back(line);
       } catch (const std::exception& error) {
         failures_.push_back(fmt::format("{}: {}", line, error.what()));
       }
@@ -94,6 +95,7 @@ void Player::obey(const Command& command) {
   if (verb == "fill") return fill(command);
   if (verb == "miss") return miss(command);
   if (verb == "save" || verb == "replay") return replay(command);
+  if (verb == "foresee") return foresee(command);
   if (verb == "until") return until(command);
   if (verb == "wait")
     return simulation_->advance(std::chrono::round<Nanos>(std::stod(command.word(1)) * 1ms));
@@ -165,6 +167,8 @@ void Player::replay(const Command& command) {
   first_replay_ = std::min(first_replay_, simulation_->vehicle_time());
   can::Frame frame = *saved_;
   if (command.words().back() == "garbled") frame.data[0] ^= 1;
+  for (const std::string& bit : command.option("bits"))
+    frame.data.at(std::stoi(bit) / 8) ^= 1 << std::stoi(bit) % 8;
   if (command.words().back() == "wrapped") await_wrap();
   wire::Wire& wire = engine().wire();
   wire.power_on(kGuest);
@@ -174,6 +178,18 @@ void Player::replay(const Command& command) {
     for (const std::string& gap : command.option("gap_ms")) simulation_->advance(std::stoi(gap) * 1ms);
   }
   wire.power_off(kGuest);
+}
+
+// A twin plays the same lines with the same seed, and so is in the same state.
+void Player::foresee(const Command& command) {
+  const std::string frame = fmt::format("{}", fmt::join(std::span(command.words()).subspan(1), " "));
+  std::vector<Block> future(1);
+  future.front().lines = played_;
+  for (const char* verb : {"until ", "save "}) future.front().lines.push_back(verb + frame);
+  Player twin(job_.vehicle, job_.scenario.seed);
+  if (const auto failures = twin.play(future); !failures.empty()) throw std::runtime_error(failures.front());
+  saved_ = twin.saved_;
+  saved_at_ = twin.saved_at_;
 }
 
 void Player::await_wrap(Nanos early) {
@@ -222,12 +238,14 @@ void Player::until_frame(const Command& command) {
   const wire::FrameFilter matches = filter(command, command.word(1));
   std::size_t next = attempts_.size();
   std::array<int, kBusCount> seen{};
+  Nanos limit = kNever;
+  for (const std::string& ms : command.option("or_ms")) limit = engine().now() + std::stoi(ms) * 1ms;
   run_until([&] {
     for (; next < attempts_.size(); ++next) {
       const record::Attempt& attempt = attempts_[next];
       seen[attempt.bus] += contains(buses_of(command), attempt.bus) && matches(attempt.frame) ? 1 : 0;
     }
-    return std::ranges::max(seen) >= command.times();
+    return std::ranges::max(seen) >= command.times() || engine().now() >= limit;
   });
 }
 

@@ -23,6 +23,7 @@ class Player {
   void fill(const Command& command);
   void miss(const Command& command);
   void replay(const Command& command);
+  void foresee(const Command& command);
   void await_wrap(Nanos early = {});
   void until(const Command& command);
   void until_frame(const Command& command);
@@ -47,6 +48,7 @@ class Player {
   sim::Simulation* simulation_ = nullptr;
   std::array<Strings, kMaxNodes> strings_;
   std::map<StreamId, std::vector<std::uint8_t>> submitted_;  // the latest
+  std::vector<std::string> played_;                          // the lines so far
   std::vector<record::Attempt> attempts_;
   std::size_t block_begins_ = 0;  // among those
   std::optional<can::Frame> saved_;
