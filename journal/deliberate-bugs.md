@@ -21,8 +21,47 @@ Three of the first 29 survived the first 34 scripts, each hidden behind a second
 that I took for safety bugs, only 15 broke a safety promise in any script. Nine new scripts carry nine more through to the
 harm, as by losing the two disks that an early `accept` rested on. They have no listings, so a change of frames leaves them
 alone. Two of the kernel's bugs go to the explorer. Campaigns of 120 seeds were no substitute: of ten bugs tried, one broke
-Agreement, and two met a needless restart that had nothing to do with them. Twenty remain `unshown`: a unit test or a listing
-catches each, but the breach needs a hash collision, or a second defence stops it first.
+Agreement, and two met a needless restart that had nothing to do with them.
+
+## The last fourteen safety bugs
+
+For these only a unit test or a listing failed. I wrote each script as a template with its times left open, played random
+fillings on the bug, and kept one that the true protocol passes. Eleven now break a promise.
+
+| bug | what it took | breaks |
+| --- | --- | --- |
+| A promise fits any history. | An old promise speaks for the only survivor that has voted. | Agreement |
+| A vote counts after a later commit, or a later accept. | A vote that its sender never cast. `foresee` takes it from a twin run, in place of a collision of 16 bits. | Agreement |
+| A wrapped stamp is believed. | A first replay before the stamp is old, and a dead sender. | Agreement |
+| A list may name a doubted payload. | A denial that comes after the list, and reaches no other computer. | Agreement |
+| Fragile frames are sent. | Nothing new: the hunt had not run the tests that aim two flips. | Agreement |
+| A skipped round ends a message. A guessed state is served. | One flipped bit in a list, and a message that no computer has yet. | No silent failure |
+| A minority of disks ends a search. | Over a second without the two disks that have the entry. | No silent failure |
+| An excluded sender accepts over a hole. | Over 337 ms alone, which is a member's patience. | Durability |
+| A run is accepted over a hole. | A hundred messages without an announcement, and then a new era. | Durability |
+
+My first tries at the last three failed because a computer with a full disk still holds the entry in memory, and fills the hole.
+
+Three are now ordinary bugs.
+
+- **An outsider orders messages.** `Computer::may_conclude` lets no round with a message end at a computer that does not
+  deliver it, so the bug only stalls that round. 400 variants of its script broke no safety promise. The rule is for progress.
+- **Salts leave a stamp's top bits alone.** `salted_turn` came later, and flips the bit before the stamp. With the bug, no
+  frame was fragile among 8.4 million: every identifier, 64 turns and the top six bits of a 10-bit stamp. Only a listing
+  catches it, by chance. `stamp_pattern` is probably needless.
+- **An orphan is withdrawn,** and so gets two outcomes. `Node::exclude` empties the outbox just before it makes orphans. The
+  only other maker is `Delivery`, when a member finds its own removal in the log. For that, a wrong list must have hidden the
+  removal, and the stop must be announced before the next commit excludes the member. I found no script: a node that was away for long enough
+  to be removed gives up before it would skip a round. That is an argument and no proof, so the rule and its unit test stay.
+
+## The hunt's time
+
+181 bugs took 373 s on 32 cores. Compiling one takes 3 s, whatever the optimisation, but each then played every script
+(35 s), and some the unit tests too (25 s). Stopping at the first failure left 5,000 s of processor time. Now `catchers.toml`
+names the test to try first, which leaves @CPU@ s. If that test misses, the whole search follows, so no verdict depends on the file.
+
+`scripts/test` ran its steps one after another, although one sanitized test alone takes three minutes and the system tests leave cores
+idle. With eight cores or more, the linters, both sets of unit tests and the hunt now run beside those, at a lower priority.
 
 ## On the former core: seeds
 
