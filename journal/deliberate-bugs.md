@@ -58,7 +58,7 @@ Three are now ordinary bugs.
 
 181 bugs took 373 s on 32 cores. Compiling one takes 3 s, whatever the optimisation, but each then played every script
 (35 s), and some the unit tests too (25 s). Stopping at the first failure left 5,000 s of processor time. Now `catchers.toml`
-names the test to try first, which leaves @CPU@ s. If that test misses, the whole search follows, so no verdict depends on the file.
+names the test to try first, which leaves 640 s. If that test misses, the whole search follows, so no verdict depends on the file.
 
 `scripts/test` ran its steps one after another, although one sanitized test alone takes three minutes and the system tests leave cores
 idle. With eight cores or more, the linters, both sets of unit tests and the hunt now run beside those, at a lower priority.
