@@ -61,7 +61,7 @@ Three are now ordinary bugs.
 names the test to try first, which leaves 640 s. If that test misses, the whole search follows, so no verdict depends on the file.
 
 `scripts/test` ran its steps one after another, although one sanitized test alone takes three minutes and the system tests leave cores
-idle. With eight cores or more, the linters, both sets of unit tests and the hunt now run beside those, at a lower priority.
+idle. With eight cores or more, the linters and both sets of unit tests now run beside those, at a lower priority.
 
 ## On the former core: seeds
 
