@@ -56,3 +56,8 @@ and the last two disks are replaced before it ends. Of 600 such runs:
 
 The restarted computer must be a member within 200 ms, and a group with a quorum must not restart. So once the copy takes longer than that,
 f lost disks take the only copies with them. Only senders that kept every payload until `accept` could supply them.
+
+## Folded receipts
+
+A sender that runs out of room folds its receipts into a run, and finds their positions in the log later. That path accepted a message as soon as f+1 disks had it,
+even above a hole that was being mended. No campaign showed it: a script written for a planted bug did. Both paths now share one rule for how long to wait.

@@ -170,6 +170,7 @@ bool Receipts::unfold(Receipt& run, const Page& page) {
     run.position = page.positions[i];
     if (!frontier_.safe(run.position) || (ended(run) && run.position >= ended_frontier_.position()))
       return false;
+    if (waits_for_a_hole(run)) return false;
     frontier_.raise(run.position + 1);
     context_.ports.listener.on_accept(run.stream, run.serial++, run.position, run.late);
     if (--run.count == 0) return true;
@@ -203,21 +204,21 @@ void Receipts::on_synced(Seat seat, Range range) {
   accept();
 }
 
+// How much longer it would wait for a hole below it. Beyond a cut, a computer may never hear that its entry
+// has been copied, so there is a limit.
+Nanos Receipts::patience(const Receipt& receipt) const {
+  const Nanos longest = 9 * context_.timing.sync_period + 8 * context_.timing.disk_sync;
+  return menders_ != 0 ? longest - (ticks() - receipt.placed_at) * kTick : Nanos{0};
+}
+
 // A message also waits for those before it, so that losing f disks leaves no hole below an accepted message.
 // But a member may never hear of some of those, so it waits only while a disk says that it is mending. One
 // that announces entries above a hole always does. In an era that has ended a hole may be there for good, and
 // nothing above it is accepted.
 void Receipts::accept() {
-  const Timing& timing = context_.timing;
-  const Nanos longest = 9 * timing.sync_period + 8 * timing.disk_sync;
   const auto safe = [&](const Receipt& receipt) {
     return receipt.stage == Stage::placed && std::popcount(receipt.holders) > context_.plan.crashes &&
            (!ended(receipt) || receipt.position < ended_frontier_.position());
-  };
-  const auto patience = [&](const Receipt& receipt) {
-    const Nanos waited = (ticks() - receipt.placed_at) * kTick;
-    // Beyond a cut, a computer may never hear that its entry has been copied.
-    return menders_ != 0 ? longest - waited : Nanos{0};
   };
   for (const Receipt& receipt : receipts_) {
     if (delivering_ && safe(receipt) && patience(receipt) <= Nanos{0}) frontier_.raise(receipt.position + 1);
@@ -292,7 +293,7 @@ std::optional<Position> Receipts::search_from() const {
     if (receipt.stage == Stage::orphan && !ended(receipt)) return receipt.position;
     if (receipt.stage == Stage::orphan && !oldest) oldest = receipt.position;
     const bool written = std::popcount<SeatSet>(receipt.holders | receipt.beyond) > context_.plan.crashes;
-    if (receipt.stage == Stage::run && written)
+    if (receipt.stage == Stage::run && written && !waits_for_a_hole(receipt))
       lowest = std::min(lowest.value_or(kEndOfLog), receipt.position);
   }
   return oldest ? oldest : lowest;

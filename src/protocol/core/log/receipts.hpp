@@ -114,6 +114,10 @@ class Receipts {
   [[nodiscard]] std::size_t reserve() const { return receipts_.capacity() / 8; }
   void place(Stage stage, Position from, Position position, const Entry& entry);
   void examine(Position from, Position position, Entry entry);
+  [[nodiscard]] Nanos patience(const Receipt& receipt) const;
+  [[nodiscard]] bool waits_for_a_hole(const Receipt& receipt) const {
+    return receipt.position > frontier_.position() && patience(receipt) > Nanos{0};
+  }
   void accept();
   [[nodiscard]] Ticks ticks() const { return static_cast<Ticks>(context_.now / kTick); }
   void advance(Position from, Position to);
