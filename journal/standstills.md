@@ -110,3 +110,17 @@ answers 8%, and polls, life-signs and hellos the rest. No snapshot got through, 
 | A pressing snapshot outranks slow asks, polls and hellos | 23 ms | 394 |
 | The same, and stop asking for the open round when an ask goes unanswered | 23 ms: each ask was answered, by the asker's own side | |
 | **The same, and an ask for a snapshot stands for the asks about its round** | 5 ms | |
+
+## A voter that will be needed next
+
+In `restart-without-need` a computer comes back from a 6.5 ms cut, and 2.2 ms later the leader is cut off. Its grace does not count against f, so
+deadlines still hold, and need its vote. It spent that time asking for a list that nobody kept, and the group then stood still for 8 ms.
+
+| option | seeds of the case that hold |
+| --- | --- |
+| as it was | 3 of 16, and 15 of 64 more |
+| A voter that has missed two round periods asks for a snapshot at the next commit | 3 of 12. The snapshot waited behind prompt data, and the next cut broke it off. |
+| A snapshot in answer to the first stale promise | Not built. Its six frames, an election and a round take 1.3 of the 1.5 ms that are left. |
+| **It asks at the first control frame, and the snapshot is pressing. Both only if the other computers in the view are a bare majority** | 15 of 16, and 62 of 64 |
+
+With a spare voter nothing changes, so prompt data gives way only when the next failure would stop the group.

@@ -85,6 +85,12 @@ TEST_F(StalledVoter, WaitsWhileErrorsOnOneBusMayHideAHelloButNotForEver) {
   EXPECT_TRUE(resigns_amid_errors_by(kAsked + 2 * plan.timing.exclusion));
 }
 
+TEST_F(StalledVoter, CountsThatWaitFromTheMissingVotersLastWord) {
+  EXPECT_FALSE(resigns_amid_errors_by(kAsked + plan.timing.exclusion * 4 / 5));
+  founder.on_promise(2, node.context.now);
+  EXPECT_FALSE(resigns_amid_errors_by(kAsked + plan.timing.exclusion * 3 / 2));
+}
+
 // Asks outrank hellos.
 TEST_F(StalledVoter, TakesAnAskInARoundForASignOfAVoter) {
   founder.on_ask(2, kAsked + plan.timing.retry);

@@ -4,7 +4,7 @@
 
 namespace kestrel::protocol::core {
 
-void SnapshotServer::on_ask(const Ask& ask, BusId bus, bool stalled) {
+void SnapshotServer::on_ask(const Ask& ask, BusId bus, bool stalled, bool pressing) {
   const Timing& timing = context_.timing;
   // An asker that seems further ahead than this may be counting the rounds of an earlier era.
   constexpr int kNearlyThere = 2;
@@ -12,12 +12,12 @@ void SnapshotServer::on_ask(const Ask& ask, BusId bus, bool stalled) {
   if (!tip_.known() || (ask.subject != Ask::kNoTip && ahead < kNearlyThere)) return;
   asked_on_ |= bus_bit(bus);
   if (context_.now - std::exchange(last_asked_, context_.now) > timing.exclusion / 2) owed_since_ = kNever;
-  owed_since_ = std::min(owed_since_, context_.now);
+  owed_since_ = std::min(owed_since_, pressing ? context_.now - patience() : context_.now);
   asked_for_ |= seat_bit(ask.asker != 0 ? ask.asker - 1 : tip_.leader);
   const bool seems_behind = stalled && ask.subject != Ask::kNoTip && ahead < Ask::kNoTip / 4;
   const int place = context_.place_after(tip_.leader) + (seems_behind ? context_.plan.seats() : 0);
   context_.timers.set_by(Timer::snapshot,
-                         context_.now + place * (stalled ? 2 * timing.frame : timing.retry / 2));
+                         context_.now + place * (stalled || pressing ? 2 * timing.frame : timing.retry / 2));
 }
 
 // Stalled voters may each have a different state. Each state gets its turn, and everyone keeps the latest.

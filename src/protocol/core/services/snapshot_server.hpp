@@ -20,8 +20,9 @@ class SnapshotServer {
         transmitter_(transmitter),
         words_(arena.take<Word>(Snapshot::size(context.plan))) {}
 
-  // `stalled`: it has not followed a round lately.
-  void on_ask(const Ask& ask, BusId bus, bool stalled);
+  // `stalled`: it has not followed a round lately. `pressing`: one more failure would leave no majority
+  // without the asker.
+  void on_ask(const Ask& ask, BusId bus, bool stalled, bool pressing = false);
   // `whole`: it completes a snapshot.
   void on_frame(const Header& header, const can::Event& event, bool whole, bool stalled);
   void on_founding(const Founding& founding);
