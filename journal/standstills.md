@@ -124,3 +124,6 @@ deadlines still hold, and need its vote. It spent that time asking for a list th
 | **It asks at the first control frame, and the snapshot is pressing. Both only if the other computers in the view are a bare majority** | 15 of 16, and 62 of 64 |
 
 With a spare voter nothing changes, so prompt data gives way only when the next failure would stop the group.
+
+That moved `short-cuts`, and showed a member whose gap had grown older than any that computers fill. Cuts kept putting off its giving up, so it delivered
+nothing for six seconds and left once they had ended. Such a gap now ends the membership at once.

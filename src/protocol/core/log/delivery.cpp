@@ -25,7 +25,8 @@ Delivery::Delivery(Context& context, const Tip& tip, Receipts& receipts, Arena& 
       tip_(tip),
       receipts_(receipts),
       ring_(arena.take<Slot>(ring_size(context.plan))),
-      bytes_(arena.take<std::uint8_t>(bytes_behind_a_gap(context.plan))) {}
+      bytes_(arena.take<std::uint8_t>(bytes_behind_a_gap(context.plan))),
+      oldest_gap_(kOldestGap * gap_capacity(context.plan)) {}
 
 void Delivery::start(Position view) {
   stop();
@@ -112,7 +113,8 @@ std::optional<Range> Delivery::gap() const {
 }
 
 Nanos Delivery::gap_since() const {
-  if (state_ == State::lost) return kLongAgo;
+  if (state_ == State::lost || (state_ == State::behind && next_ + oldest_gap_ < tip_.position))
+    return kLongAgo;
   return state_ == State::behind ? gap_since_ : kNever;
 }
 

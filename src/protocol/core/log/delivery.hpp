@@ -56,6 +56,7 @@ class Delivery {
   std::span<Slot> ring_;
   std::span<std::uint8_t> bytes_;  // of the long messages in it
   std::size_t bytes_used_ = 0;     // since it was last level
+  Position oldest_gap_;
   Position next_ = 0;
   Position end_ = 0;  // while it is behind: of what it knows to be ordered
   Position newest_gap_ = 0;

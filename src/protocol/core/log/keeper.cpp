@@ -86,7 +86,6 @@ void Keeper::on_request(const Header& header, const can::Event& event) {
   if (request.query == Query::inventory || context_.now - event.at > context_.timing.exclusion) return;
   // Entries go ahead of data only while they could fill a gap, so a replayed request soon costs nothing.
   const bool prompt = header.kind == Kind::catch_up;
-  constexpr Position kOldestGap = 10;  // a second of positions
   const bool fills_a_gap =
       request.query == Query::entries && request.from + kOldestGap * gap_capacity_ >= tip_.position;
   if (prompt && !fills_a_gap && request.query != Query::outcomes) return;

@@ -21,6 +21,8 @@ std::size_t positions_in(const Plan& plan, Nanos time);
 std::size_t awaited_positions(const Plan& plan);
 // How far behind the tip a member's deliveries may fall.
 std::size_t gap_capacity(const Plan& plan);
+// No computer fills a gap that began more than so many of those ago, which is a second of positions.
+inline constexpr Position kOldestGap = 10;
 
 // For how long after an era's start the computers tell how far their logs of the last one go.
 constexpr Nanos inquest_time(const Timing& timing) { return timing.gather + 3 * timing.sync_period; }
