@@ -40,7 +40,7 @@ class Sender : public OneComputer {
     const CellNo cell = pool_.cell_at(rank_, frame);
     ASSERT_TRUE(sends(frame));
     transmitter_.cancel({Kind::data, cell});
-    outbox_.on_carried(cell, {.at = context_.now});
+    outbox_.on_carried({cell}, {.at = context_.now});
   }
   // Rounds order none of its messages, until a resend is due.
   void be_passed_over() {

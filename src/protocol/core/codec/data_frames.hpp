@@ -1,7 +1,7 @@
 // A message on the wire. All eight bytes may be the application's, so the identifier says the rest:
 //
 //   short, 11 bits  the cell, and the submit time in coarse steps modulo a few
-//   long, 29 bits   the cell and its lap, the submit time in fine steps, and a salt
+//   long, 29 bits   the cell, whether it is hearsay, the lap, the submit time in fine steps, and a salt
 //
 // Stamps are vehicle time and not ages, so a frame stays true when it is repeated, by whoever repeats it.
 // Urgent messages are always long.
@@ -22,6 +22,7 @@ struct Message {
   bool lap = false;
   Word masked = 0;
   Nanos date{};  // vehicle time. It was submitted no earlier.
+  bool hearsay = false;  // a computer repeats it, and may have misread it. Only a long frame can say so.
 };
 
 // XORed onto a payload. Zeros then stuff like random data, and a constant payload differs from lap to lap.
@@ -46,8 +47,13 @@ constexpr Word pattern_of(std::uint32_t salt) {
   return (low_bits(salt, kSaltBits) + 1) * 0x9E3779B97F4A7C15U;
 }
 
+// A turn is a cell's place in its class, the mark of hearsay, and the lap. So a sender's frame outranks
+// hearsay.
+inline constexpr std::uint32_t kTurnsPerCell = 4;
+
 constexpr int long_ids_for(const ClassPlan& of_class) {
-  return ((2 * of_class.cells << (of_class.stamp_bits + kSaltBits)) + (1 << can::kExtensionBits) - 1) >>
+  return ((int{kTurnsPerCell} * of_class.cells << (of_class.stamp_bits + kSaltBits)) +
+          (1 << can::kExtensionBits) - 1) >>
          can::kExtensionBits;
 }
 
@@ -55,8 +61,8 @@ constexpr std::uint32_t long_fields(const IdUse& use, const can::Frame& frame) {
   return std::uint32_t{use.index} << can::kExtensionBits | low_bits(frame.id, can::kExtensionBits);
 }
 
-// A turn is twice a cell's place in its class, plus the lap. Two flips can change a few prefixes of a frame
-// whatever follows them, so the salt reaches the lap too. It is its own inverse.
+// Two flips can change a few prefixes of a frame whatever follows them, so the salt reaches the lap too. It
+// is its own inverse.
 constexpr std::uint32_t salted_turn(std::uint32_t turn, std::uint32_t salt) { return turn ^ (salt & 1U); }
 
 // A stamp in a frame that ended at `latest`, in vehicle time, as a date.
@@ -68,11 +74,14 @@ inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, c
   const ClassPlan& of_class = plan.classes[use.owner];
   const std::uint32_t fields = long_fields(use, frame);
   const std::uint32_t turn = salted_turn(fields >> (of_class.stamp_bits + kSaltBits), fields);
-  if (turn / 2 >= of_class.cells) return std::nullopt;
+  if (turn / kTurnsPerCell >= of_class.cells) return std::nullopt;
 
   return Message{
-      static_cast<CellNo>(of_class.first_cell + turn / 2), turn % 2 != 0,
-      frame.dlc == 0 ? turn % 2 : low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size())};
+      static_cast<CellNo>(of_class.first_cell + turn / kTurnsPerCell),
+      turn % 2 != 0,
+      frame.dlc == 0 ? turn % 2 : low_bits(word_of(frame.data) ^ pattern_of(fields), 8 * frame.size()),
+      {},
+      turn / 2 % 2 != 0};
 }
 
 // Whether two flipped bits could make that control frame pass for a message. `frail`: as for long_frame.

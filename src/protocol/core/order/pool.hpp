@@ -19,8 +19,8 @@ class Cell {
   [[nodiscard]] Nanos date() const { return date_ == kUndated ? kLongAgo : Nanos{date_}; }
   void set_date(Nanos date) { date_ = std::max<std::int64_t>(date.count(), kUndated); }
   // Of its first copy.
-  [[nodiscard]] Nanos arrived() const { return Nanos{arrived_}; }
-  void set_arrived(Nanos at) { arrived_ = at.count(); }
+  [[nodiscard]] Nanos arrived() const { return Nanos{static_cast<std::int64_t>(arrived_)}; }
+  void set_arrived(Nanos at) { arrived_ = static_cast<std::uint64_t>(std::max(at, Nanos{0}).count()); }
 
   Word masked = 0;
 
@@ -35,11 +35,12 @@ class Cell {
   BusSet carried : 2 = 0;
 
  private:
-  std::int64_t arrived_ : kTimeBits = 0;
+  std::uint64_t arrived_ : kTimeBits - 1 = 0;
 
  public:
   bool credible : 1 = false;  // nothing suggests a replay, so it may be proposed
   bool verified : 1 = false;  // by a proposal's hash, so nothing replaces it before its round ends
+  bool witnessed : 1 = false;  // it has these bytes from their sender, and not only by hearsay
   bool was_long : 1 = false;
   bool disputed : 1 = false;  // another payload has come for it too
 };

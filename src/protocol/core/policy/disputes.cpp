@@ -55,10 +55,7 @@ bool Disputes::sends(CellNo cell) const {
 void Disputes::on_accept() {
   const Batch& batch = learner_.batch();
   if (learner_.grasp() == Grasp::mismatched) compare();
-  if (batch.missing_count() != 1) return;
-  const CellNo cell = batch.missing().front();
-  if (sends(cell)) return attest(cell);
-  if (context_.plan.channel_of(cell).role == Role::stream && cell != vouched_) unheard_ = cell;
+  if (batch.missing_count() == 1 && sends(batch.missing().front())) attest(batch.missing().front());
 }
 
 void Disputes::on_rival(CellNo cell) {
@@ -70,7 +67,7 @@ void Disputes::on_rival(CellNo cell) {
 void Disputes::on_advance() {
   comparing_ = challenging_ = attesting_ = 0;
   deprived_ = challenged_ = false;
-  unheard_ = vouched_ = disowned_ = std::nullopt;
+  unanswered_ = disowned_ = std::nullopt;
   if (rivals_) challenge_next();
 }
 
@@ -150,7 +147,11 @@ std::optional<Disputes::Ruling> Disputes::on_frame(const Header& header, const c
   if (ask.asker == kAttester) return on_attestation(cell, event);
   challenged_ = true;
   if (cell == doubted_) challenging_ &= ~here;
-  if (sends(cell)) attest(cell);
+  if (sends(cell)) {
+    attest(cell);
+  } else if (context_.plan.channel_of(cell).role == Role::stream) {
+    unanswered_ = cell;
+  }
   return std::nullopt;
 }
 
@@ -218,8 +219,9 @@ std::optional<Disputes::Ruling> Disputes::on_attestation(CellNo number, const ca
   const bool right = cell.waiting() && print == print_in(learner_.tip().digest, cell.masked);
   if (right && cell.carried == 0) cell.carried = bus_bit(event.bus);
   deprived_ |= sent && !right;
-  (sent ? vouched_ : disowned_) = number;
-  if (sent && unheard_ == number) unheard_.reset();
+  cell.witnessed |= right;
+  if (unanswered_ == number) unanswered_.reset();
+  if (!sent) disowned_ = number;
   if (sent && disowned_ == number) disowned_.reset();
   comparing_ = 0;
   const bool awaited = number == doubted_ && cell.disputed;

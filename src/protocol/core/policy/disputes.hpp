@@ -3,6 +3,7 @@
 //
 //   compare    A node whose batch fails the accept's check says a sum from which the others find the cell.
 //   challenge  A node that differs there, or has heard two frames for the cell, asks its sender.
+//              So does a voter that has a message only by hearsay.
 //   attest     The sender says a hash of its bytes, or that it has sent none. Whoever holds others drops
 //   them.
 //
@@ -44,9 +45,9 @@ class Disputes {
 
   [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
   [[nodiscard]] bool active() const { return (comparing_ | challenging_ | attesting_) != 0; }
-  // The only message that it lacked of a proposal of this round, until its sender attests it.
-  [[nodiscard]] std::optional<CellNo> unheard() const { return unheard_; }
-  // Likewise, if its sender has said that there is none.
+  // The cell of this round's last challenge, until its sender replies.
+  [[nodiscard]] std::optional<CellNo> unanswered() const { return unanswered_; }
+  // A cell for which its sender has said in this round that there is no message.
   [[nodiscard]] std::optional<CellNo> disowned() const { return disowned_; }
   // It has learned in this round that it lacks a message which was sent.
   [[nodiscard]] bool deprived() const { return deprived_; }
@@ -70,8 +71,7 @@ class Disputes {
   Outbox& outbox_;
   CellNo doubted_ = 0;
   CellNo attested_ = 0;
-  std::optional<CellNo> unheard_;
-  std::optional<CellNo> vouched_;
+  std::optional<CellNo> unanswered_;
   std::optional<CellNo> disowned_;
   // Where each frame is still to be said.
   BusSet comparing_ = 0;

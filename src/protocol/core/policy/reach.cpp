@@ -22,6 +22,11 @@ bool Reach::lacks_anybody(BusId bus) const {
   return lacks;
 }
 
+bool Reach::bridged() const {
+  return ((absent_from(0) | absent_from(1)) & ~listeners(context_.plan)) != 0 && absent_from(0) != 0 &&
+         absent_from(1) != 0;
+}
+
 // A bus that lacks a node or two may still be the only one of some other node. One that lacks more is cut.
 // It is still needed if the other lacks anybody.
 BusSet Reach::uncut(BusSet buses) const {

@@ -21,6 +21,8 @@ class Reach {
   [[nodiscard]] Nanos heard(NodeId node) const { return std::ranges::max(members_[node].heard); }
   // The members that speak only on the other bus.
   [[nodiscard]] NodeSet absent_from(BusId bus) const { return absent_[bus] & tip_.view; }
+  // Both buses are damaged, and some computer hears some member only through the others' repeats.
+  [[nodiscard]] bool bridged() const;
   // Of those buses, the ones that are not cut. Never empty.
   [[nodiscard]] BusSet uncut(BusSet buses) const;
 
