@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <future>
 
 #include "can/bits.hpp"
@@ -114,9 +115,17 @@ std::optional<sim::Job> aim(const Setting& setting, std::uint64_t seed) {
 struct Tally {
   int aimed = 0;
   int noticed = 0;
-  std::vector<std::uint64_t> wrong;  // seeds, likewise below
-  std::vector<std::uint64_t> restarted;
+  std::vector<std::string> wrong;  // scenario files, likewise below
+  std::vector<std::string> restarted;
 };
+
+std::string save(const sim::Job& job, const Setting& setting) {
+  const std::string path =
+      fmt::format("{}phantom-{}-{}-{}{:d}{:d}-{}.toml", testing::TempDir(), setting.vehicle, setting.misled,
+                  static_cast<int>(setting.sender), setting.one_bus, setting.noise, job.scenario.seed);
+  std::ofstream(path) << vehicle::to_toml(job.scenario, job.vehicle);
+  return path;
+}
 
 Tally attack(const Setting& setting, std::uint64_t seeds) {
   Tally tally;
@@ -127,8 +136,8 @@ Tally attack(const Setting& setting, std::uint64_t seeds) {
     const auto& marks = verdict.end.marks;
     ++tally.aimed;
     tally.noticed += marks.at("challenge") + marks.at("digest_mismatch") + marks.at("leader_change") > 0;
-    if (!verdict[verify::Promise::agreement].first.empty()) tally.wrong.push_back(seed);
-    if (marks.at("cold_start") > 1) tally.restarted.push_back(seed);
+    if (!verdict[verify::Promise::agreement].first.empty()) tally.wrong.push_back(save(*job, setting));
+    if (marks.at("cold_start") > 1) tally.restarted.push_back(save(*job, setting));
   }
   return tally;
 }
