@@ -7,13 +7,6 @@ namespace {
 
 using Grasp = Learner::Grasp;
 
-// Askers that no seat is. An attestation's subject is one less than the cell, so it outranks the asks for
-// that cell.
-constexpr std::uint8_t kAttester = 12;
-constexpr std::uint8_t kComparer = 13;
-constexpr std::uint8_t kChallenger = 14;
-static_assert(kAttester > kMaxSeats);
-
 constexpr std::uint32_t kNothingSent = 0;
 constexpr int kSealBits = 28;  // the bits above them are a salt
 
@@ -138,7 +131,7 @@ std::optional<Disputes::Ruling> Disputes::on_frame(const Header& header, const c
   const BusSet here = bus_bit(event.bus);
   again_ = ask.again ? again_ & ~here : again_ | here;
   if (ask.asker == kComparer) {
-    on_comparison(ask, event);
+    if (ask.what == Ask::For::accept) on_comparison(ask, event);
     return std::nullopt;
   }
   const auto cell =

@@ -20,6 +20,13 @@ namespace kestrel::protocol::core {
 
 class Disputes {
  public:
+  // Askers that no seat is. An attestation's subject is one less than the cell, so it outranks the asks for
+  // that cell.
+  static constexpr std::uint8_t kAttester = 12;
+  static constexpr std::uint8_t kComparer = 13;  // a Witness too
+  static constexpr std::uint8_t kChallenger = 14;
+  static_assert(kAttester > kMaxSeats);
+
   // What an attestation has shown of this node's copy.
   struct Ruling {
     enum class Copy : std::uint8_t { right, wrong, lacking };

@@ -1,0 +1,79 @@
+#include "protocol/core/policy/witness.hpp"
+
+#include "can/bits.hpp"
+#include "protocol/core/policy/disputes.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+struct Testimony {
+  static constexpr int kSize = 4;
+
+  CellNo cell = 0;
+  BusId bus = 0;
+  std::uint16_t stamp = 0;
+  constexpr void each(auto field) { field(cell, 15), field(bus, 1), field(stamp, 16); }
+};
+
+}  // namespace
+
+// One that comes too soon after a frame has hidden no whole one, and would pass for that frame's.
+void Witness::on_error(const can::Event& event) {
+  const Timing& timing = context_.timing;
+  if (event.at - last_frame_[event.bus] <
+      (can::unstuffed_bits(0, false) - can::kIntermissionBits) * timing.bit)
+    return;
+  std::shift_right(errors_.begin(), errors_.end(), 1);
+  errors_.front() = {event.at, event.bus};
+}
+
+// A sender's answer would have outranked the hearsay.
+void Witness::on_message(const Message& message, bool news, const can::Event& event) {
+  const Cell& cell = pool_[message.cell];
+  if (message.masked != cell.masked) return;
+  if (message.hearsay) {
+    heard_[message.cell].known &= cell.witnessed;
+    if (asked_ == message.cell) testify(message.cell, event.bus);
+    return;
+  }
+  if (news)
+    heard_[message.cell] = {Recall::stamp(context_.timing, clock_.at(event.at)), event.bus, clock_.sound()};
+  if (message.cell == subject_) testifying_ &= ~bus_bit(event.bus);
+}
+
+void Witness::testify(CellNo cell, BusId bus) {
+  if (!heard_[cell].known || !pool_[cell].waiting() || !pool_[cell].witnessed) return;
+  testifying_ = (std::exchange(subject_, cell) == cell ? testifying_ : 0) | bus_bit(bus);
+}
+
+void Witness::on_dispute(const Header& header, const can::Event& event, std::optional<CellNo> unanswered) {
+  const auto ask = decode<Ask>(header.fields);
+  const BusSet here = bus_bit(event.bus);
+  if (ask.asker == Disputes::kChallenger && unanswered) testify(*unanswered, event.bus);
+  if (ask.asker == Disputes::kAttester && unanswered != subject_) testifying_ = 0;
+  if (ask.asker != Disputes::kComparer || ask.what != Ask::For::commit) return;
+  const auto testimony = decode<Testimony>(word_of(event.frame.data));
+  if (event.kind == can::EventKind::sent) again_ ^= here;
+  if (testimony.cell == subject_) testifying_ &= ~here;
+  if (testimony.cell >= heard_.size() || !clock_.sound()) return;
+  const auto hid_it = [&](const Error& error) {
+    return error.bus == testimony.bus && event.at - error.at < context_.timing.exclusion &&
+           Recall::is_at(context_.timing, testimony.stamp, clock_.at(error.at));
+  };
+  pool_[testimony.cell].witnessed |= std::ranges::any_of(errors_, hid_it);
+}
+
+void Witness::on_advance() {
+  asked_.reset();
+  testifying_ = 0;
+}
+
+std::optional<can::Frame> Witness::offer(BusId bus) const {
+  if (!has_bus(testifying_, bus)) return std::nullopt;
+  const Ask ask{Ask::For::commit, context_.seat, Disputes::kComparer, has_bus(again_, bus)};
+  return make_frame(context_.plan, {Kind::ask, 0, static_cast<std::uint32_t>(encode(ask)), true},
+                    encode(Testimony{subject_, heard_[subject_].bus, heard_[subject_].stamp}),
+                    Testimony::kSize);
+}
+
+}  // namespace kestrel::protocol::core

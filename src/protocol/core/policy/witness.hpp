@@ -1,0 +1,60 @@
+// A computer that has a message only by hearsay may have missed it, or may have got the frame that another
+// misread as it. If the sender says nothing, a computer that heard it *testifies* where and when. Whoever saw
+// an error just there has missed that frame, and may vote as if it had heard it. That saves an election.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/core/codec/round_frames.hpp"
+#include "protocol/core/order/pool.hpp"
+#include "protocol/core/services/vehicle_clock.hpp"
+
+namespace kestrel::protocol::core {
+
+class Witness {
+ public:
+  Witness(const Context& context, const VehicleClock& clock, Pool& pool, Arena& arena)
+      : context_(context),
+        clock_(clock),
+        pool_(pool),
+        heard_(arena.take<Heard>(context.plan.rank_of_cell.size())) {}
+
+  // Call for every frame.
+  void on_frame(const can::Event& event) { last_frame_[event.bus] = event.at; }
+  void on_error(const can::Event& event);
+  void on_message(const Message& message, bool news, const can::Event& event);
+  void on_ask(CellNo cell) { asked_ = cell; }
+  // Any frame that Disputes takes, after it has.
+  void on_dispute(const Header& header, const can::Event& event, std::optional<CellNo> unanswered);
+  void on_advance();
+
+  [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
+
+ private:
+  // The end of a frame.
+  struct Heard {
+    std::uint16_t stamp = 0;  // as a recall's
+    BusId bus = 0;
+    bool known = false;
+  };
+  struct Error {
+    Nanos at = kLongAgo;
+    BusId bus = 0;
+  };
+
+  void testify(CellNo cell, BusId bus);
+
+  const Context& context_;
+  const VehicleClock& clock_;
+  Pool& pool_;
+  std::span<Heard> heard_;         // by cell
+  std::array<Error, 8> errors_{};  // the latest first
+  std::array<Nanos, kBusCount> last_frame_{kLongAgo, kLongAgo};
+  std::optional<CellNo> asked_;
+  CellNo subject_ = 0;
+  BusSet testifying_ = 0;
+  BusSet again_ = 0;
+};
+
+}  // namespace kestrel::protocol::core
