@@ -17,14 +17,14 @@ struct Testimony {
 
 }  // namespace
 
-// One that comes too soon after a frame has hidden no whole one, and would pass for that frame's.
+// One that comes too soon after a frame or an error has hidden no whole frame, and would pass for the last
+// one's.
 void Witness::on_error(const can::Event& event) {
-  const Timing& timing = context_.timing;
-  if (event.at - last_frame_[event.bus] <
-      (can::unstuffed_bits(0, false) - can::kIntermissionBits) * timing.bit)
-    return;
-  std::shift_right(errors_.begin(), errors_.end(), 1);
-  errors_.front() = {event.at, event.bus};
+  constexpr int kShortest = can::unstuffed_bits(0, false) - can::kIntermissionBits;
+  Bus& bus = buses_[event.bus];
+  if (event.at - std::exchange(bus.last_event, event.at) < kShortest * context_.timing.bit) return;
+  std::shift_right(bus.errors.begin(), bus.errors.end(), 1);
+  bus.errors.front() = event.at;
 }
 
 // A sender's answer would have outranked the hearsay.
@@ -56,11 +56,11 @@ void Witness::on_dispute(const Header& header, const can::Event& event, std::opt
   if (event.kind == can::EventKind::sent) again_ ^= here;
   if (testimony.cell == subject_) testifying_ &= ~here;
   if (testimony.cell >= heard_.size() || !clock_.sound()) return;
-  const auto hid_it = [&](const Error& error) {
-    return error.bus == testimony.bus && event.at - error.at < context_.timing.exclusion &&
-           Recall::is_at(context_.timing, testimony.stamp, clock_.at(error.at));
+  const auto hid_it = [&](Nanos error) {
+    return event.at - error < context_.timing.exclusion &&
+           Recall::is_at(context_.timing, testimony.stamp, clock_.at(error));
   };
-  pool_[testimony.cell].witnessed |= std::ranges::any_of(errors_, hid_it);
+  pool_[testimony.cell].witnessed |= std::ranges::any_of(buses_[testimony.bus].errors, hid_it);
 }
 
 void Witness::on_advance() {

@@ -21,7 +21,7 @@ class Witness {
         heard_(arena.take<Heard>(context.plan.rank_of_cell.size())) {}
 
   // Call for every frame.
-  void on_frame(const can::Event& event) { last_frame_[event.bus] = event.at; }
+  void on_frame(const can::Event& event) { buses_[event.bus].last_event = event.at; }
   void on_error(const can::Event& event);
   void on_message(const Message& message, bool news, const can::Event& event);
   void on_ask(CellNo cell) { asked_ = cell; }
@@ -38,9 +38,9 @@ class Witness {
     BusId bus = 0;
     bool known = false;
   };
-  struct Error {
-    Nanos at = kLongAgo;
-    BusId bus = 0;
+  struct Bus {
+    Nanos last_event = kLongAgo;
+    std::array<Nanos, 4> errors{kLongAgo, kLongAgo, kLongAgo, kLongAgo};  // the latest first
   };
 
   void testify(CellNo cell, BusId bus);
@@ -48,9 +48,8 @@ class Witness {
   const Context& context_;
   const VehicleClock& clock_;
   Pool& pool_;
-  std::span<Heard> heard_;         // by cell
-  std::array<Error, 8> errors_{};  // the latest first
-  std::array<Nanos, kBusCount> last_frame_{kLongAgo, kLongAgo};
+  std::span<Heard> heard_;  // by cell
+  std::array<Bus, kBusCount> buses_{};
   std::optional<CellNo> asked_;
   CellNo subject_ = 0;
   BusSet testifying_ = 0;
