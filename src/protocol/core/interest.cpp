@@ -91,7 +91,7 @@ Interest Computer::least_interest(bool callbacks) const {
   const bool listens = !leads() && turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
                        learner_.grasp() == Learner::Grasp::nothing && !learner_.open_page().commit;
   const bool busy = (turns_.open() && !listens) || next_offer(0) || next_offer(1) || doubts ||
-                    transmitter_.shares() || detector_.polling() || !voter_.votes();
+                    witness_.asked() || transmitter_.shares() || detector_.polling() || !voter_.votes();
   const Timing& timing = context_.timing;
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::least_interest(callbacks);
   // The host only guesses when a node holds back, and for a computer that guess saves next to nothing.

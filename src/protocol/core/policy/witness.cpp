@@ -42,25 +42,31 @@ void Witness::on_message(const Message& message, bool news, const can::Event& ev
 }
 
 void Witness::testify(CellNo cell, BusId bus) {
-  if (!heard_[cell].known || !pool_[cell].waiting() || !pool_[cell].witnessed) return;
+  if (!heard_[cell].known || !pool_[cell].waiting() || !pool_[cell].witnessed || !pool_[cell].credible)
+    return;
   testifying_ = (std::exchange(subject_, cell) == cell ? testifying_ : 0) | bus_bit(bus);
 }
 
-void Witness::on_dispute(const Header& header, const can::Event& event, std::optional<CellNo> unanswered) {
+std::optional<CellNo> Witness::on_dispute(const Header& header, const can::Event& event,
+                                          std::optional<CellNo> unanswered) {
   const auto ask = decode<Ask>(header.fields);
   const BusSet here = bus_bit(event.bus);
   if (ask.asker == Disputes::kChallenger && unanswered) testify(*unanswered, event.bus);
   if (ask.asker == Disputes::kAttester && unanswered != subject_) testifying_ = 0;
-  if (ask.asker != Disputes::kComparer || ask.what != Ask::For::commit) return;
+  if (ask.asker != Disputes::kComparer || ask.what != Ask::For::commit) return std::nullopt;
   const auto testimony = decode<Testimony>(word_of(event.frame.data));
   if (event.kind == can::EventKind::sent) again_ ^= here;
   if (testimony.cell == subject_) testifying_ &= ~here;
-  if (testimony.cell >= heard_.size() || !clock_.sound()) return;
+  if (testimony.cell >= heard_.size() || !clock_.sound()) return std::nullopt;
   const auto hid_it = [&](Nanos error) {
     return event.at - error < context_.timing.exclusion &&
            Recall::is_at(context_.timing, testimony.stamp, clock_.at(error));
   };
-  pool_[testimony.cell].witnessed |= std::ranges::any_of(buses_[testimony.bus].errors, hid_it);
+  Cell& cell = pool_[testimony.cell];
+  if (!cell.waiting() || cell.witnessed || std::ranges::none_of(buses_[testimony.bus].errors, hid_it))
+    return std::nullopt;
+  cell.witnessed = true;
+  return testimony.cell;
 }
 
 void Witness::on_advance() {

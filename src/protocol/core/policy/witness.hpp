@@ -25,10 +25,12 @@ class Witness {
   void on_error(const can::Event& event);
   void on_message(const Message& message, bool news, const can::Event& event);
   void on_ask(CellNo cell) { asked_ = cell; }
-  // Any frame that Disputes takes, after it has.
-  void on_dispute(const Header& header, const can::Event& event, std::optional<CellNo> unanswered);
+  // Any frame that Disputes takes, after it has. Returns a message that it now knows it has missed.
+  std::optional<CellNo> on_dispute(const Header& header, const can::Event& event,
+                                   std::optional<CellNo> unanswered);
   void on_advance();
 
+  [[nodiscard]] bool asked() const { return asked_.has_value(); }
   [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
 
  private:
