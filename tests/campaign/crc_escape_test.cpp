@@ -143,6 +143,37 @@ TEST(CrcEscape, AnErrorPassiveSenderSendsNoMessageThatHasAnEscape) {
   }
 }
 
+// A computer also sends control frames, some of which have escapes, and repeats the messages of others.
+TEST(CrcEscape, NoPairOfFlipsAimedAtAnErrorPassiveSenderDoesHarm) {
+  int messages = 0;
+  int played = 0;
+  for (const char* name : {"imu", "camera", "fc-a", "fc-b"}) {
+    PassiveCase passive;
+    vehicle::Fault& fault = passive.job.scenario.faults.back();
+    fault.node =
+        static_cast<NodeId>(std::ranges::find(passive.job.vehicle.nodes, name, &vehicle::Node::name) -
+                            passive.job.vehicle.nodes.begin());
+    for (; passive.job.scenario.seed < 110; ++passive.job.scenario.seed) {
+      int frames = 0;
+      for (const record::Attempt& attempt : distinct_frames(passive.job)) {
+        if (attempt.senders != only(fault.node) || attempt.start < fault.at + *fault.length || ++frames > 24)
+          continue;
+        messages += attempt.purpose == can::Purpose::data ? 1 : 0;
+        for (const wire::Escape& escape : wire::passive_escapes(attempt.frame)) {
+          SCOPED_TRACE(fmt::format("{}: {} read as {}", name, wire::format_frame(attempt.frame),
+                                   wire::format_frame(escape.accepted)));
+          expect_nothing_wrong_or_lost(
+              misread(passive.job, attempt, escape.flips, passive.job.vehicle.all_nodes()));
+          ++played;
+        }
+      }
+    }
+  }
+  fmt::print("{} messages, {} pairs played\n", messages, played);
+  EXPECT_GT(messages, 0);
+  EXPECT_GT(played, 0);
+}
+
 TEST(CrcEscape, EveryControlFrameWithoutAPayloadIsSoundAndReadsBack) {
   const deploy::CoreLayout layout(escape_cases().back().job.vehicle);
   const Plan& plan = layout.plan();
