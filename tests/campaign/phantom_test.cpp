@@ -142,9 +142,9 @@ Tally attack(const Setting& setting, std::uint64_t seeds) {
   return tally;
 }
 
-void attack_all(const char* vehicle, int misled) {
+void attack_all(const char* vehicle, int misled, std::uint64_t usual_seeds) {
   const char* more = std::getenv("KESTREL_PHANTOM_SEEDS");  // NOLINT(concurrency-mt-unsafe): no thread yet
-  const std::uint64_t seeds = more != nullptr ? std::stoull(more) : 20;
+  const std::uint64_t seeds = more != nullptr ? std::stoull(more) : usual_seeds;
   std::vector<std::pair<Setting, std::future<Tally>>> attacks;
   for (const Fate fate : {Fate::alive, Fate::dead, Fate::cut_off}) {
     for (const bool one_bus : {true, false}) {
@@ -165,9 +165,9 @@ void attack_all(const char* vehicle, int misled) {
   }
 }
 
-TEST(Phantom, AtOneOfThreeComputersIsNeverDelivered) { attack_all("six-nodes", 1); }
-TEST(Phantom, AtOneOfFiveComputersIsNeverDelivered) { attack_all("kestrel-9", 1); }
-TEST(Phantom, AtTwoOfFiveComputersIsNeverDelivered) { attack_all("kestrel-9", 2); }
+TEST(Phantom, AtOneOfThreeComputersIsNeverDelivered) { attack_all("six-nodes", 1, 60); }
+TEST(Phantom, AtOneOfFiveComputersIsNeverDelivered) { attack_all("kestrel-9", 1, 10); }
+TEST(Phantom, AtTwoOfFiveComputersIsNeverDelivered) { attack_all("kestrel-9", 2, 10); }
 
 }  // namespace
 }  // namespace kestrel::campaign

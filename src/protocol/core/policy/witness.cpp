@@ -42,8 +42,6 @@ void Witness::on_message(const Message& message, bool news, const can::Event& ev
 }
 
 void Witness::testify(CellNo cell, BusId bus) {
-  if (!heard_[cell].known || !pool_[cell].waiting() || !pool_[cell].witnessed || !pool_[cell].credible)
-    return;
   testifying_ = (std::exchange(subject_, cell) == cell ? testifying_ : 0) | bus_bit(bus);
 }
 
@@ -75,7 +73,9 @@ void Witness::on_advance() {
 }
 
 std::optional<can::Frame> Witness::offer(BusId bus) const {
-  if (!has_bus(testifying_, bus)) return std::nullopt;
+  if (!has_bus(testifying_, bus) || !heard_[subject_].known) return std::nullopt;
+  // Its sender may have denied it meanwhile.
+  if (!pool_.first_hand(subject_) || !pool_[subject_].witnessed) return std::nullopt;
   const Ask ask{Ask::For::commit, context_.seat, Disputes::kComparer, has_bus(again_, bus)};
   return make_frame(context_.plan, {Kind::ask, 0, static_cast<std::uint32_t>(encode(ask)), true},
                     encode(Testimony{subject_, heard_[subject_].bus, heard_[subject_].stamp}),
