@@ -31,14 +31,17 @@ TEST(ControlEscape, NoneBecomesAMessageUnlessAPassiveSenderWouldWithholdIt) {
   const deploy::CoreLayout layout(job.vehicle);
   const Plan& plan = layout.plan();
   int withheld = 0;
-  for (const record::Attempt& attempt : distinct_frames(job)) {
-    const can::Frame& frame = attempt.frame;
-    const Kind kind = plan.ids[frame.base_id()].kind;
-    if (kind == Kind::data || kind == Kind::answer) continue;
-    EXPECT_FALSE(makes_a_message(plan, wire::escapes(frame))) << wire::format_frame(frame);
-    if (!makes_a_message(plan, wire::passive_escapes(frame, can::bit_after_arbitration(false)))) continue;
-    EXPECT_TRUE(passes_for_a_message(plan, frame, true)) << wire::format_frame(frame);
-    ++withheld;
+  // About one accept in 2,000 is withheld, so those of further seeds are tried until there has been one.
+  for (int run = 0; run < 20 && withheld == 0; ++run, ++job.scenario.seed) {
+    for (const record::Attempt& attempt : distinct_frames(job)) {
+      const can::Frame& frame = attempt.frame;
+      const Kind kind = plan.ids[frame.base_id()].kind;
+      if (kind == Kind::data || kind == Kind::answer || (run > 0 && kind != Kind::accept)) continue;
+      EXPECT_FALSE(makes_a_message(plan, wire::escapes(frame))) << wire::format_frame(frame);
+      if (!makes_a_message(plan, wire::passive_escapes(frame, can::bit_after_arbitration(false)))) continue;
+      EXPECT_TRUE(passes_for_a_message(plan, frame, true)) << wire::format_frame(frame);
+      ++withheld;
+    }
   }
   EXPECT_GT(withheld, 0);
 }
