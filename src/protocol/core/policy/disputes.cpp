@@ -214,7 +214,7 @@ std::optional<Disputes::Ruling> Disputes::on_attestation(CellNo number, const ca
   deprived_ |= sent && !right;
   cell.witnessed |= right;
   if (unanswered_ == number) unanswered_.reset();
-  if (!sent) disowned_ = number;
+  if (!sent) std::tie(disowned_, disowned_in_) = std::pair(number, learner_.proposal().value);
   if (sent && disowned_ == number) disowned_.reset();
   comparing_ = 0;
   const bool awaited = number == doubted_ && cell.disputed;

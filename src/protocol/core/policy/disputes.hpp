@@ -54,8 +54,12 @@ class Disputes {
   [[nodiscard]] bool active() const { return (comparing_ | challenging_ | attesting_) != 0; }
   // The cell of this round's last challenge, until its sender replies.
   [[nodiscard]] std::optional<CellNo> unanswered() const { return unanswered_; }
-  // A cell for which its sender has said in this round that there is no message.
-  [[nodiscard]] std::optional<CellNo> disowned() const { return disowned_; }
+  // A cell for which its sender has said in this round that there is no message. It may have sent one since,
+  // but not for the value that was proposed then.
+  [[nodiscard]] std::optional<CellNo> disowned() const {
+    const bool used = disowned_ && pool_[*disowned_].witnessed && learner_.proposal().value != disowned_in_;
+    return used ? std::nullopt : disowned_;
+  }
   // It has learned in this round that it lacks a message which was sent.
   [[nodiscard]] bool deprived() const { return deprived_; }
   // In this round some node has doubted a cell which its sender did not find at fault.
@@ -80,6 +84,7 @@ class Disputes {
   CellNo attested_ = 0;
   std::optional<CellNo> unanswered_;
   std::optional<CellNo> disowned_;
+  Value disowned_in_;
   // Where each frame is still to be said.
   BusSet comparing_ = 0;
   BusSet challenging_ = 0;
