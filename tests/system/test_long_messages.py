@@ -97,7 +97,7 @@ def example(root):
 def test_a_message_is_whole_or_absent_whenever_its_sender_dies(kestrel, tmp_path, size, deadline_ms):
     vehicle = write(tmp_path / "vehicle.toml", tracker(size, deadline_ms))
     run, fates = tmp_path / "run", set()
-    for step in range(12):
+    for step in range(18):
         crash = {"kind": "crash", "node": "st", "at_ms": round(10.1 + step * size / 320, 2)}
         scenario = write(tmp_path / "scenario.toml", {"duration_s": 0.1, "fault": [crash]})
         kestrel("run", vehicle, scenario, "--out", run)

@@ -11,7 +11,10 @@ void Reach::on_frame(NodeId node, const can::Event& event, bool prompt) {
   absent_[event.bus] &= ~only(node);
   if (prompt && event.at - member.heard[other] > longest_wait)
     member.missed[other] = std::min(member.missed[other], event.at);
-  if (event.at - member.missed[other] > longest_wait) absent_[other] |= only(node);
+  if (event.at - member.missed[other] <= longest_wait) return;
+  absent_[other] |= only(node);
+  const bool lacks_a_computer = ((absent_from(0) | absent_from(1)) & ~listeners(context_.plan)) != 0;
+  if (lacks_a_computer && absent_from(event.bus) != 0) bridged_at_ = event.at;
 }
 
 // A node that has just left the view needs its bus in order to rejoin.
@@ -22,10 +25,8 @@ bool Reach::lacks_anybody(BusId bus) const {
   return lacks;
 }
 
-bool Reach::bridged() const {
-  return ((absent_from(0) | absent_from(1)) & ~listeners(context_.plan)) != 0 && absent_from(0) != 0 &&
-         absent_from(1) != 0;
-}
+// The repeats themselves hide who is absent, so the last proof stands for a while.
+bool Reach::bridged() const { return context_.now - bridged_at_ < 4 * context_.timing.exclusion; }
 
 // A bus that lacks a node or two may still be the only one of some other node. One that lacks more is cut.
 // It is still needed if the other lacks anybody.

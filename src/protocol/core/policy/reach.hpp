@@ -38,6 +38,7 @@ class Reach {
   const Tip& tip_;
   std::span<Member> members_;
   std::array<NodeSet, kBusCount> absent_{};
+  Nanos bridged_at_ = kLongAgo;
 };
 
 }  // namespace kestrel::protocol::core

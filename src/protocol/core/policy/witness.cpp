@@ -28,17 +28,14 @@ void Witness::on_error(const can::Event& event) {
 }
 
 // A sender's answer would have outranked the hearsay.
-void Witness::on_message(const Message& message, bool news, const can::Event& event) {
-  const Cell& cell = pool_[message.cell];
-  if (message.masked != cell.masked) return;
-  if (message.hearsay) {
-    heard_[message.cell].known &= cell.witnessed;
-    if (asked_ == message.cell) testify(message.cell, event.bus);
+void Witness::on_message(CellNo number, bool hearsay, bool news, const can::Event& event) {
+  if (hearsay) {
+    if (!pool_[number].witnessed) heard_[number] = {};
+    if (asked_ == number) testify(number, event.bus);
     return;
   }
-  if (news)
-    heard_[message.cell] = {Recall::stamp(context_.timing, clock_.at(event.at)), event.bus, clock_.sound()};
-  if (message.cell == subject_) testifying_ &= ~bus_bit(event.bus);
+  if (news) heard_[number] = {static_cast<std::uint32_t>(event.at.count() >> Heard::kShift), event.bus, 1};
+  if (number == subject_) testifying_ &= ~bus_bit(event.bus);
 }
 
 void Witness::testify(CellNo cell, BusId bus) {
@@ -73,13 +70,16 @@ void Witness::on_advance() {
 }
 
 std::optional<can::Frame> Witness::offer(BusId bus) const {
-  if (!has_bus(testifying_, bus) || !heard_[subject_].known) return std::nullopt;
+  if (!has_bus(testifying_, bus) || !heard_[subject_].known || !clock_.sound()) return std::nullopt;
   // Its sender may have denied it meanwhile.
   if (!pool_.first_hand(subject_) || !pool_[subject_].witnessed) return std::nullopt;
+  const Heard heard = heard_[subject_];
+  const std::int64_t now = context_.now.count() >> Heard::kShift;
+  const auto age = static_cast<std::int64_t>(low_bits(now - heard.at, Heard::kBits));
+  const std::uint16_t stamp = Recall::stamp(context_.timing, clock_.at(Nanos{(now - age) << Heard::kShift}));
   const Ask ask{Ask::For::commit, context_.seat, Disputes::kComparer, has_bus(again_, bus)};
   return make_frame(context_.plan, {Kind::ask, 0, static_cast<std::uint32_t>(encode(ask)), true},
-                    encode(Testimony{subject_, heard_[subject_].bus, heard_[subject_].stamp}),
-                    Testimony::kSize);
+                    encode(Testimony{subject_, static_cast<BusId>(heard.bus), stamp}), Testimony::kSize);
 }
 
 }  // namespace kestrel::protocol::core

@@ -23,7 +23,8 @@ class Witness {
   // Call for every frame.
   void on_frame(const can::Event& event) { buses_[event.bus].last_event = event.at; }
   void on_error(const can::Event& event);
-  void on_message(const Message& message, bool news, const can::Event& event);
+  // A frame with the bytes that the cell holds.
+  void on_message(CellNo number, bool hearsay, bool news, const can::Event& event);
   void on_ask(CellNo cell) { asked_ = cell; }
   // Any frame that Disputes takes, after it has. Returns a message that it now knows it has missed.
   std::optional<CellNo> on_dispute(const Header& header, const can::Event& event,
@@ -36,9 +37,12 @@ class Witness {
  private:
   // The end of a frame.
   struct Heard {
-    std::uint16_t stamp = 0;  // as a recall's
-    BusId bus = 0;
-    bool known = false;
+    static constexpr int kBits = 30;
+    static constexpr int kShift = 10;  // to about a microsecond
+
+    std::uint32_t at : kBits = 0;
+    std::uint32_t bus : 1 = 0;
+    std::uint32_t known : 1 = 0;
   };
   struct Bus {
     Nanos last_event = kLongAgo;
