@@ -26,7 +26,7 @@ The times below are the adversary's worst for attitude under `crashes`, in µs, 
 An election is dear, and useless if the dead sender is a computer, since it may have voted. Testimony avoids it wherever an omission hid
 the frame: an error at that instant on that bus shows that this computer did not get the true frame there. It costs one frame of
 about 120 µs, and only when a sender does not answer. That is less than the ballot or call which the analysis charges for its crash.
-Of the same 16,000 campaign seeds, 224 failed before and 226 after. The load without faults is the same.
+Of the same 16,000 campaign seeds, 224 failed before and 226 after, or 240 with the last changes to bridging and others made meanwhile. The load without faults is the same.
 
 ## The conflict
 
