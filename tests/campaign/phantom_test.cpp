@@ -104,8 +104,7 @@ std::optional<sim::Job> aim(const Setting& setting, std::uint64_t seed) {
     if (contains(attempt.senders, sender) || std::popcount(receivers) < setting.misled) continue;
     const auto flips = flips_into(attempt.frame, model->frame, random);
     if (!flips) continue;
-    add_flips(job.scenario, bus, attempt.start, *flips,
-              draw_computers(receivers, setting.misled, random));
+    add_flips(job.scenario, bus, attempt.start, *flips, draw_computers(receivers, setting.misled, random));
     job.scenario.duration = attempt.start + 40ms;
     return job;
   }

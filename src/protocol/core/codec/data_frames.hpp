@@ -21,7 +21,7 @@ struct Message {
   CellNo cell = 0;
   bool lap = false;
   Word masked = 0;
-  Nanos date{};  // vehicle time. It was submitted no earlier.
+  Nanos date{};          // vehicle time. It was submitted no earlier.
   bool hearsay = false;  // a computer repeats it, and may have misread it. Only a long frame can say so.
 };
 

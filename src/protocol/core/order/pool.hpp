@@ -38,8 +38,8 @@ class Cell {
   std::uint64_t arrived_ : kTimeBits - 1 = 0;
 
  public:
-  bool credible : 1 = false;  // nothing suggests a replay, so it may be proposed
-  bool verified : 1 = false;  // by a proposal's hash, so nothing replaces it before its round ends
+  bool credible : 1 = false;   // nothing suggests a replay, so it may be proposed
+  bool verified : 1 = false;   // by a proposal's hash, so nothing replaces it before its round ends
   bool witnessed : 1 = false;  // it has these bytes from their sender, and not only by hearsay
   bool was_long : 1 = false;
   bool disputed : 1 = false;  // another payload has come for it too
