@@ -881,6 +881,79 @@ TEST(Refill, CopiesWhatHasFewestCopiesFirst) {
   EXPECT_EQ(bench[0].store->held_from(first)->first, first);
 }
 
+TEST(Refill, AsksAgainForAnInventoryThatItHasMissed) {
+  LogBench bench(3, 0);
+  bench.run(200ms);
+  bench.run(40ms, 1s);
+  bench.crash(0);
+  bench.restart(0);
+  for (const NodeId node : {1, 2}) bench.replace_disk(node);
+  bench.fault = [&](NodeId node, const can::Frame& frame) {
+    const IdUse use = bench.plan.ids[frame.base_id()];
+    return node == 0 && is_parcel_kind(use.kind) && use.owner == 2 ? 0 : 1;
+  };
+  bench.run(500ms);
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  bench.run(400ms);
+  EXPECT_TRUE(bench.whole(1));
+  EXPECT_TRUE(bench.whole(2));
+}
+
+// Lets `frames` of low priority through on each bus, every `period`.
+void trickle(LogBench& bench, int frames, Nanos period, Nanos time) {
+  for (const Nanos end = bench.now + time; bench.now < end;) {
+    bench.full_of_data = true;
+    bench.run(period - frames * LogBench::kSlot, 10ms);
+    bench.full_of_data = false;
+    bench.run(frames * LogBench::kSlot, 10ms);
+  }
+}
+
+TEST(Refill, UsesSpareTimeThatComesRarelyAndInLessThanAPage) {
+  LogBench bench(3, 0);
+  bench.run(200ms);
+  bench.replace_disk(2);
+  trickle(bench, 24, 150ms, 3s);
+  EXPECT_TRUE(bench.whole(2));
+}
+
+TEST(Refill, IsNotStarvedByTheQuestionsOfComputersThatLackAnInventory) {
+  LogBench bench(9, 0);
+  bench.run(50ms);
+  for (NodeId node = 0; node < 8; ++node) {
+    bench.crash(node);
+    bench.restart(node);
+  }
+  bench.replace_disk(1);
+  bench.fault = [&](NodeId, const can::Frame& frame) {
+    const IdUse use = bench.plan.ids[frame.base_id()];
+    return is_parcel_kind(use.kind) && use.owner == 8 ? 0 : 1;
+  };
+  bench.run(300ms, 10ms);
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  trickle(bench, 1, 10ms, 2s);
+  EXPECT_TRUE(bench.whole(1));
+}
+
+TEST(Refill, APageThatIsWaitingGoesAheadOnceItsEntriesAreScarce) {
+  LogBench bench(3, 0);
+  bench.run(500ms);
+  bench.full_of_data = true;
+  bench.replace_disk(2);
+  bench.run(200ms);
+  bench.replace_disk(1);
+  bench.run(200ms);
+  bench.full_of_data = false;
+  bench.carried.clear();
+  bench.run(10ms);
+  const auto carried = [&](Kind kind) {
+    return std::ranges::count(bench.carried, kind,
+                              [&](const can::Event& one) { return bench.kind_of(one.frame); });
+  };
+  EXPECT_GT(carried(Kind::rescue), 0);
+  EXPECT_EQ(carried(Kind::refill), 0);
+}
+
 TEST(Refill, ReachesAComputerOnOneBusWithMoreHolesThanAnInventoryLists) {
   LogBench bench(3, 0);
   bench[2].buses = 0;

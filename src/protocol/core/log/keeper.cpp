@@ -110,6 +110,7 @@ void Keeper::on_parcel_frame(const Header& header, const can::Event& event) {
 void Keeper::on_inventory(Seat seat, BusId bus, const Inventory& inventory) {
   if (escrow_.on_inventory(inventory)) send_inventory_soon();
   census_.on_inventory(seat, bus, inventory);
+  if (census_.unknown() != 0 && (census_.unknown() & ~inventory.asks) == 0) last_ask_ = context_.now;
   if ((inventory.asks & seat_bit(context_.seat)) == 0 || seat == context_.seat) return;
   // The other bus's copy of the question needs no second answer.
   if (context_.now - std::exchange(asked_by_[seat], context_.now) < context_.timing.sync_period / 2) return;
@@ -163,9 +164,11 @@ void Keeper::take_stock() {
   const Nanos period = inventory_period();
   const bool changed = missing != declared_missing_;
   const bool refilling = missing < declared_missing_ && context_.now - last_page_ < 2 * kSoon * period;
-  const int wait = census_.unknown() != 0 || repeats_ || escrow_.holds() || (changed && !refilling) ? kSoon
-                   : refilling ? kWhileRefilling
-                               : kOtherwise;
+  // One computer's question stands for all, since on a full bus the answer waits behind them.
+  const bool asks = census_.unknown() != 0 && context_.now - last_ask_ >= kSoon * period;
+  const int wait = asks || repeats_ || escrow_.holds() || (changed && !refilling) ? kSoon
+                   : refilling                                                    ? kWhileRefilling
+                                                                                  : kOtherwise;
   if (context_.now < std::min(next_inventory(), last_inventory_ + wait * period))
     return context_.timers.set(Timer::refill, next_inventory());
   // A newcomer must make itself known, since the others then sync at once.

@@ -71,6 +71,7 @@ class Keeper {
   NodeSet view_ = 0;
   std::uint64_t declared_missing_ = 0;
   Nanos last_inventory_ = kLongAgo;
+  Nanos last_ask_ = kLongAgo;   // that a bus carried for the inventories that it lacks
   Nanos last_page_ = kLongAgo;  // that it lacked
   Refill refill_;
   bool inventory_wanted_ = false;

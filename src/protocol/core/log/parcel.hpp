@@ -59,6 +59,8 @@ class ParcelSender {
 
   [[nodiscard]] bool busy() const { return kind_ != Kind::unused; }
   [[nodiscard]] Kind kind() const { return kind_; }
+  // Its next frame is waiting for the bus, and has not been dropped.
+  [[nodiscard]] bool queued() const { return transmitter_.pending(tag_at(std::countr_one(sent_))); }
   // When its last frame left, or it was begun.
   [[nodiscard]] Nanos moved() const { return moved_; }
 

@@ -25,23 +25,27 @@ bool Server::on_sent(const Header& header, const can::Frame& frame) {
   return !sender.busy();
 }
 
+// A parcel may wait long for its turn on a full bus. If it were given up for that, the last seat's would
+// never go.
 void Server::serve() {
   for (ParcelSender& sender : senders_) {
-    if (context_.now - sender.moved() >= 2 * context_.timing.exclusion) sender.abandon();
+    const bool stuck = context_.now - sender.moved() >= 2 * context_.timing.exclusion;
+    if (stuck && !(sender.queued() && has_bus(lines_.usable(), bus_))) sender.abandon();
   }
   if (!sender_of(Kind::recent).busy() && !answer(true)) send_newest_holes();
   if (!sender_of(Kind::fetched).busy() && !answer(false)) send_older_holes();
   review_refill();
 }
 
-// A page under way is finished, unless it is no longer needed or scarcer entries are in danger.
+// A page under way is finished, unless it is no longer needed, or its own or scarcer entries are in danger.
 void Server::review_refill() {
   ParcelSender& sender = sender_of(Kind::refill);
   const auto stretch = has_bus(lines_.usable(), bus_) ? census_.duty(bus_) : std::nullopt;
   if (sender.busy()) {
     const auto copies = census_.copies_under_way(bus_);
-    if (!copies || (stretch && stretch->copies() < std::min(*copies, context_.plan.crashes + 1)))
-      sender.abandon();
+    const int safe = context_.plan.crashes + 1;
+    const int taken_for = sender.kind() == Kind::refill ? safe : std::min(copies.value_or(0), safe);
+    if (!copies || (stretch && stretch->copies() < taken_for)) sender.abandon();
   }
   if (!sender.busy() && !sender_of(Kind::recent).busy()) census_.on_sending(bus_, {});
   if (stretch) copy(*stretch);
@@ -67,7 +71,7 @@ void Server::send_newest_holes() {
   if (!newest_below_) return;
   Inventory inventory =
       census_.inventory(*std::exchange(newest_below_, std::nullopt), Inventory::kMostRecent);
-  inventory.digests = std::exchange(digests_, {});
+  inventory.digests = std::exchange(digests_, {}).value_or(Inventory::Digests{});
   sender_of(Kind::recent).send(Kind::recent, inventory.write());
   if (inventory.cut_short) older_start_ = inventory.window.first;
 }
@@ -80,8 +84,11 @@ void Server::send_older_holes() {
   }
   if (!older_below_) return;
   Inventory inventory = census_.inventory(*std::exchange(older_below_, std::nullopt), Inventory::kMostRanges);
-  inventory.asks = 0;
-  if (!newest_below_) inventory.digests = std::exchange(digests_, {});
+  if (digests_ && !newest_below_) {
+    inventory.digests = *std::exchange(digests_, {});
+  } else {
+    inventory.asks = 0;  // the first part does
+  }
   sender_of(Kind::fetched).send(Kind::fetched, inventory.write());
   if (inventory.cut_short) older_below_ = inventory.window.first;
 }

@@ -50,8 +50,8 @@ class Server {
   // Where each part of an inventory that is still to be sent ends.
   std::optional<Position> newest_below_;
   std::optional<Position> older_below_;
-  std::optional<Position> older_start_;  // once the rest is over
-  Inventory::Digests digests_;           // for the first part to go
+  std::optional<Position> older_start_;        // once the rest is over
+  std::optional<Inventory::Digests> digests_;  // until the first part has gone
   Nanos older_rests_until_ = kLongAgo;
   BusId bus_;
 };
