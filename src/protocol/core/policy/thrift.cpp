@@ -45,9 +45,8 @@ int first_thrifty_class(const Plan& plan, Need need) {
   while (index < std::ssize(plan.classes) &&
          plan.classes[index].deadline < kLeastDeadline * plan.timing.round_period)
     ++index;
-  const Nanos hurried = busy_with(plan, plan.urgent_classes, index);
-  const bool too_little = 3 * hurried > timing.life_sign && hurried > 2 * busy_with(plan, index, classes);
-  return need == Need::rescue && too_little ? plan.urgent_classes : index;
+  const bool much_is_prompt = 3 * busy_with(plan, plan.urgent_classes, index) > timing.life_sign;
+  return need == Need::rescue && much_is_prompt ? plan.urgent_classes : index;
 }
 
 Thrift::Thrift(Context& context, const Pool& pool, const Lines& lines, Transmitter& transmitter, Arena& arena)

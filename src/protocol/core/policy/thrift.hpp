@@ -13,8 +13,9 @@
 
 namespace kestrel::protocol::core {
 
-// A `rescue` is a long refill of entries that more than f disks lack. Where most messages are prompt, it
-// takes their second copies too: a node that loses a bus just then is late once, but no entry is lost.
+// A `rescue` is a long refill of entries that more than f disks lack. Where prompt messages fill a third
+// of a bus, it takes their second copies too: a node that loses a bus just then is late once, but no entry is
+// lost.
 enum class Need : std::uint8_t { room, rescue };
 
 // This class and all less urgent ones take one bus.
