@@ -20,7 +20,11 @@ std::string millis(Nanos time) {
 }
 
 CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use)
-    : vehicle(std::move(described)), situation(vehicle, buses_in_use), rates(vehicle), format_(vehicle) {
+    : vehicle(std::move(described)),
+      situation(vehicle, buses_in_use),
+      rates(vehicle),
+      load(vehicle.bit_time()),
+      format_(vehicle) {
   lives.fill(1);
   verdict.latency.resize(vehicle.classes.size());
 }

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "record/json_lines.hpp"
+#include "verify/load_meter.hpp"
 #include "verify/rates.hpp"
 #include "verify/situation.hpp"
 #include "verify/verdict.hpp"
@@ -46,6 +47,7 @@ struct CheckContext {
   const vehicle::Vehicle vehicle;
   Situation situation;
   Rates rates;
+  LoadMeter load;
   std::array<std::uint32_t, kMaxNodes> lives{};
   Verdict verdict;
 

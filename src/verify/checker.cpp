@@ -68,7 +68,6 @@ struct Checker::State {
   Membership membership{context};
   Leavers leavers{context, submits};
   std::unique_ptr<Deliveries> deliveries;
-  LoadMeter load;
   Nanos next_sweep = kSweepEvery;
   Nanos progress{};
 };
@@ -139,7 +138,7 @@ void Checker::on_fault(const record::Fault& fault) {
 }
 
 void Checker::on_attempts(std::span<const record::Attempt> attempts) {
-  state_->load.add(attempts);
+  state_->context.load.add(attempts);
   state_->context.situation.on_attempts(attempts);
 }
 
@@ -165,7 +164,7 @@ Verdict Checker::finish(const RecoveredLog& log) {
   if (verdict.finished) state_->submits.finish();
   state_->deliveries->finish(log);
 
-  verdict.load = state_->load.until(verdict.end.submits_end);
+  verdict.load = state_->context.load.until(verdict.end.submits_end);
   verdict.quorum_lost_at = situation.quorum_lost_at();
   verdict.beyond_bound = situation.beyond_bound();
   if (situation.now() > Nanos{0}) {

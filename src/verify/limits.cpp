@@ -6,13 +6,13 @@
 namespace kestrel::verify {
 namespace {
 
-// Each entry is sent again as the plain frame that it first was, in the time that both buses have to spare.
+// In a second of bus time. Each entry is sent again as the plain frame that it first was.
 double refill_rate(const vehicle::Vehicle& vehicle) {
   double messages_per_second = 0;
   for (const vehicle::Stream& stream : vehicle.streams)
     messages_per_second += stream.burst / Seconds(stream.period).count();
   const double load = vehicle.application_load();
-  return load > 0 ? kBusCount * std::max(0.0, 1 - load) * messages_per_second / load : vehicle.bitrate;
+  return load > 0 ? messages_per_second / load : vehicle.bitrate;
 }
 
 }  // namespace
@@ -48,7 +48,8 @@ void Limits::refill(double entries) {
 
 void Limits::catch_up(std::uint64_t entries) {
   const Situation& situation = context_.situation;
-  refill(refill_per_second_ * Seconds(situation.now() - std::exchange(caught_up_, situation.now())).count());
+  const Nanos spare = std::max(spare_, context_.load.spare_before(situation.now()));
+  refill(refill_per_second_ * Seconds(spare - std::exchange(spare_, spare)).count());
   if (writing_ != 0) add(writing_, static_cast<double>(entries - std::exchange(entries_, entries)));
   writing_ = computers_ & situation.health().correct & ~situation.health().bad_disks;
 }
@@ -60,11 +61,9 @@ void Limits::on_fault(const record::Fault& fault, std::uint64_t entries) {
   if (harmed == 0) return;
   harmed_ |= harmed;
   ever_harmed_ |= harmed;
-  if (fault.disk == vehicle::DiskFate::old) {
-    old_ |= harmed;
-  } else {
-    for (const Stock& stock : std::exchange(stocks_, {})) add(stock.holders & ~harmed, stock.entries);
-  }
+  if (fault.disk == vehicle::DiskFate::old) old_ |= harmed;
+  // An old disk counts as a lost one does, however much it has kept.
+  for (const Stock& stock : std::exchange(stocks_, {})) add(stock.holders & ~harmed, stock.entries);
   if (std::popcount(harmed_) > context_.vehicle.bound.crashes) {
     pass("more than f disks were lost or old at once");
   } else if (std::popcount(ever_harmed_) > context_.vehicle.bound.crashes &&

@@ -36,7 +36,7 @@ class Limits {
   double refill_per_second_;
   std::vector<Stock> stocks_;
   NodeSet writing_;  // since the last catch-up
-  Nanos caught_up_{};
+  Nanos spare_{};    // bus time, until then
   std::uint64_t entries_ = 0;
   NodeSet ever_harmed_ = 0;
   NodeSet harmed_ = 0;  // lost or old, and not yet back in a view

@@ -14,15 +14,25 @@ void LoadMeter::add(std::span<const record::Attempt> attempts) {
   for (const record::Attempt& attempt : attempts) {
     if (attempt.start >= recent_.back().at + kSnapshotEvery) {
       recent_.push_back(
-          {attempt.start - attempt.start % kSnapshotEvery, std::ranges::max(free_from_), busy_});
+          {attempt.start - attempt.start % kSnapshotEvery, std::ranges::max(free_from_), busy_, spent_});
       if (recent_.size() > kSnapshots) recent_.pop_front();
     }
     // The segments of a cut cable carry frames at once; that time counts once.
     Nanos& free_from = free_from_[attempt.bus];
     if (attempt.end <= free_from) continue;
-    busy_[attempt.bus][use_of(attempt)] += attempt.end - std::max(attempt.start, free_from);
+    const Nanos start = std::max(attempt.start, free_from);
+    busy_[attempt.bus][use_of(attempt)] += attempt.end - start;
+    if (attempt.purpose != can::Purpose::transfer)
+      spent_ += attempt.end - (start - free_from < frame_ ? free_from : start);
     free_from = attempt.end;
   }
+}
+
+// Attempts come in batches, ahead of the history. Going by a snapshot gives the same answer for any batches.
+Nanos LoadMeter::spare_before(Nanos end) const {
+  const Nanos at = std::max(end - end % kSnapshotEvery - kSnapshotEvery, Nanos{0});
+  const auto after = std::ranges::lower_bound(recent_, at, {}, &Snapshot::at);
+  return kBusCount * at - (after != recent_.end() ? after->spent : spent_);
 }
 
 Load LoadMeter::until(Nanos end) const {

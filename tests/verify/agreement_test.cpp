@@ -267,6 +267,28 @@ TEST_F(Durability, ADiskCountsAsLostUntilTheBusesCouldHaveRefilledIt) {
   }
 }
 
+TEST_F(Durability, OnlyTransfersAndGapsThatHoldAFrameAreSpareCapacity) {
+  using can::Purpose;
+  for (const auto& [purpose, gap, passed] : {std::tuple(Purpose::data, 100us, true),
+                                             {Purpose::data, 200us, false},
+                                             {Purpose::transfer, 0us, false}}) {
+    Story story;
+    story.traffic(1s);
+    for (const NodeId node : {kFcA, kFcB, kFcC}) {
+      story.crash(node);
+      story.faults.back().disk = vehicle::DiskFate::empty;
+      story.restart(node);
+      story.view(kAll);
+      story.wait(200ms);
+    }
+    for (Nanos at{}; at < story.now; at += 130us + gap) {
+      for (BusId bus = 0; bus < kBusCount; ++bus)
+        story.attempts.push_back({.start = at, .end = at + 130us, .bus = bus, .purpose = purpose});
+    }
+    EXPECT_EQ(story.judge().passed_limit.has_value(), passed);
+  }
+}
+
 TEST_F(Durability, ARestartThatFindsMoreThanFComputersMissingOrOldIsPastALimit) {
   fault(FaultKind::power_cycle).side = only(kFcA);
   for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
