@@ -5,6 +5,7 @@ import tomllib
 
 import cases
 import pytest
+from judge import failed_by_summary
 
 FIRST_MS = 750
 AWAY_MS = 100
@@ -134,6 +135,58 @@ def test_entries_that_two_disks_take_with_them_leave_no_hole_below_an_accept(kes
     kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
     promises = json.loads((tmp_path / "run/summary.json").read_text())["promises"]
     assert promises["no_silent_failure"]["verdict"] == promises["durability"]["verdict"] == "held"
+
+
+def wrong_answers_after(kestrel, root, folder, scenario):
+    (folder / "losses.toml").write_text(scenario)
+    files = root / "vehicles/kestrel-9.toml", folder / "losses.toml"
+    kestrel("run", *files, "--in-process", "--out", folder / "run", status=None)
+    failed = failed_by_summary(json.loads((folder / "run/summary.json").read_text()))
+    return {check: what for check, what in failed.items() if not check.startswith("timeliness/")}
+
+
+def test_a_standstill_does_not_use_up_a_probation(kestrel, root, tmp_path):
+    """The quorum needs two computers that have just come back, and whose snapshot once took 180 ms."""
+    scenario = """duration_s = 0.919
+        seed = 143
+        fault = [
+          {kind = "pause", node = "fc-c", at_ms = 77.374, for_ms = 199.287},
+          {kind = "pause", node = "fc-b", at_ms = 77.377, for_ms = 199.287},
+          {kind = "crash", node = "dh-a", at_ms = 281.977, restart_after_ms = 2},
+          {kind = "crash", node = "dh-b", at_ms = 469.046, restart_after_ms = 10, disk = "empty"},
+          {kind = "crash", node = "fc-a", at_ms = 469.046, restart_after_ms = 10, disk = "empty"},
+        ]"""
+    assert wrong_answers_after(kestrel, root, tmp_path, scenario) == {}
+
+
+def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_known, tmp_path):
+    """No bus could copy it in the 200 ms within which dh-a must rejoin: see journal/probation.md."""
+    scenario = """duration_s = 1.8
+        fault = [
+          {kind = "sync_fail", node = "dh-a", at_ms = 90, for_ms = 1060},
+          {kind = "link_down", node = "fc-b", bus = "both", at_ms = 100, for_ms = 1000},
+          {kind = "link_down", node = "fc-c", bus = "both", at_ms = 100, for_ms = 1000},
+          {kind = "crash", node = "dh-a", at_ms = 1150, restart_after_ms = 2},
+          {kind = "crash", node = "fc-a", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
+          {kind = "crash", node = "dh-b", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
+        ]"""
+    expect_known("refill", {"never-on-three-disks": wrong_answers_after(kestrel, root, tmp_path, scenario)})
+
+
+def test_a_loss_on_buses_with_nothing_to_spare_is_a_breach_and_names_the_limit(kestrel, tmp_path):
+    vehicle = kestrel("generate", "--shape", "small-frames", "--load", 0.95).stdout
+    computers = [node["name"] for node in tomllib.loads(vehicle)["node"] if node.get("role") == "computer"]
+    scenario = "duration_s = 2.3\n"
+    for at_ms, nodes in ((500, computers[:2]), (1000, computers[2:4]), (2000, computers[4:])):
+        scenario += f'[[fault]]\nkind = "power_cycle"\nat_ms = {at_ms}\nfor_ms = 10\n'
+        scenario += f'nodes = {json.dumps(nodes)}\ndisk = "empty"\n'
+    files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+    for file, text in zip(files, (vehicle, scenario)):
+        file.write_text(text)
+    run = kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=1)
+    for verdict in (run, kestrel("check", tmp_path / "run", status=1)):
+        assert "the disks lack the message that was accepted" in verdict.stdout
+        assert "more than f disks were lost before both buses could have refilled them" in verdict.stdout
 
 
 def test_inventories_leave_a_slow_bus_time_for_the_refill(kestrel, root, tmp_path):
