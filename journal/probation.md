@@ -43,7 +43,7 @@ either a disk's own announcement overtook the hole before anybody said "mending"
 mended, 5,000 fresh runs left 2 holes. In both the group stood still for 100 ms, and probation ran out meanwhile.
 Since every announcement now vouches for what is below it, a sender no longer waits 42 ms on suspicion.
 
-## Left
+## How long probation may last
 
 Two computers are away for 60 to 250 ms, and the third holder crashes with a failing disk. The copy takes about as long as the absence did,
 and the last two disks are replaced before it ends. Of 600 such runs:
@@ -54,8 +54,44 @@ and the last two disks are replaced before it ends. Of 600 such runs:
 | **150 ms** | 9 | 18 |
 | Without end (`experiments/probation-without-end.patch`) | 7, now with a restart that the checker calls needless | 53 |
 
-The restarted computer must be a member within 200 ms, and a group with a quorum must not restart. So once the copy takes longer than that,
-f lost disks take the only copies with them. Only senders that kept every payload until `accept` could supply them.
+## The family, and its neighbours
+
+Kestrel-9, `six-nodes`, `nodes-3`, `hot-senders` and `loop-rates`. f computers are paused, cut off or down. Up to 60 ms after they
+return a further one may crash, and up to 220 ms after that the other f disks are replaced. Runs with a hole or a needless `unknown`, of 1,500 each:
+
+| the further computer | away for 3 to 60 ms | for 60 to 250 ms |
+| --- | --- | --- |
+| does not crash | 0 | 0 |
+| crashes | 0 | 0, and 1 of 1,000 before |
+| crashes, and could sync nothing since the others left | 0 | 64 |
+
+That one run stood still for 180 ms, because the snapshot that two returning voters needed [starved](standstills.md), and its probation ran out meanwhile.
+Stopping probation's clock would only have made the rejoin late. Letting the snapshot past hold-back cut the standstill to 50 ms, and
+letting it outrank asks, which we kept, to 20.
+
+None of the 64 was away for under 135 ms, or lost its disks before probation had run its 150 ms. Eight runs of that cell rejoin late.
+
+## What no protocol can keep
+
+`refill.never-on-three-disks` in the known failures. On Kestrel-9 two computers are away for a second, while a third cannot sync.
+
+1. That is within the bound, so all 6,000 messages must be taken and delivered. They reach two disks, and the third computer's memory.
+2. The two return. The third crashes 50 ms later, and must be a member again within 200 ms.
+3. Then the two disks are replaced, which is f. The quorum stands, so the group may not restart and no member may leave.
+4. The messages took 650 ms of a bus. In those 260 ms the application leaves both buses 182 ms, even to a protocol without overhead. So over
+   4,000 are on no disk. `accept` and `refuse` would be false, and a member may not be told `unknown`. Later messages must be accepted, above a hole.
+
+A protocol without overhead could survive an absence of 230 to 280 ms. Ours survives 135.
+
+| cure | why not |
+| --- | --- |
+| The copy goes ahead of all slow data. | It costs deadlines within the bound. With no data at all on either bus, an absence of 0.8 s still beats it. |
+| The restarted computer is a member on time, but has no vote until the copy ends. | The group then restarts although it has a quorum. |
+| Senders keep their payloads until `accept`. | That is up to 48 kB a second, and nothing limits the absence. The messages of the two computers that lose their disks, and the views, would still be gone. |
+| Senders say `unknown` while most disks cannot be reached or written, as they may. | Every such spell would end thousands of messages `unknown` that are now accepted, and the hole would stay. |
+| Senders refuse while fewer than f+1 disks can be written. | That breaks Timeliness in every such spell, to spare the few that go on to lose f disks. |
+
+After its crash the third disk is just what an `old` one is, and with it f+1 are lost or old at once. The promises do not say so, and neither does the checker.
 
 ## Folded receipts
 
