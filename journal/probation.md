@@ -81,7 +81,7 @@ None of the 64 was away for under 135 ms, or lost its disks before probation had
 4. The messages took 650 ms of a bus. In those 260 ms the application leaves both buses 182 ms, even to a protocol without overhead. So over
    4,000 are on no disk. `accept` and `refuse` would be false, and a member may not be told `unknown`. Later messages must be accepted, above a hole.
 
-A protocol without overhead could survive an absence of 230 to 280 ms. Ours survives 135.
+A protocol without overhead could survive an absence of 215 to 280 ms. Ours survives 135.
 
 | cure | why not |
 | --- | --- |
