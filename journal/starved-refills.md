@@ -42,3 +42,6 @@ A share for the refill ahead of data would cost deadlines, and on such a vehicle
 
 If every node is a computer and all send the same commit, nobody acknowledges it, and the bus is given up for 5 ms. An overloaded vehicle of three nodes
 loses most of its spare time so. Of 300 aimed runs with 3 to 17% of each bus idle, that cost one its 45 oldest messages.
+
+The changes moved `two-cable-cuts`, where one seed in 36 ended a message `unknown` before and after. A sender asked about positions that announcements
+had passed by one at a time, and waited 132 ms before each. The wait now counts from when it learned the position.

@@ -60,7 +60,10 @@ Nanos Fetcher::due(Job job) const {
   if (job != Job::doubt) return need_of(job) ? rests_until : kNever;
   // Announcements raise doubts without waking the node, so it looks whenever a receipt has waited this long.
   if (receipts_.empty()) return kNever;
-  return std::max(rests_until, receipts_.waiting_since() + 4 * context_.timing.sync_period);
+  // Old doubts do not each wait anew, or a few would outlast the time before a stop.
+  const auto doubt = receipts_.doubt();
+  const Nanos since = std::min(receipts_.waiting_since(), doubt ? doubt->placed : kNever);
+  return std::max(rests_until, since + 4 * context_.timing.sync_period);
 }
 
 // For the next frame of an answer. Outside a gap it waits behind all data.

@@ -307,7 +307,8 @@ bool Receipts::may_search() const {
 std::optional<Receipts::Doubt> Receipts::doubt() const {
   for (const Receipt& receipt : receipts_) {
     const auto seats = static_cast<SeatSet>(receipt.beyond & ~receipt.holders);
-    if (receipt.stage == Stage::placed && seats != 0) return Doubt{receipt.position, seats};
+    if (receipt.stage == Stage::placed && seats != 0)
+      return Doubt{receipt.position, seats, context_.now - (ticks() - receipt.placed_at) * kTick};
   }
   return std::nullopt;
 }

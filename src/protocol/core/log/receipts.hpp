@@ -57,6 +57,7 @@ class Receipts {
   struct Doubt {
     Position position = 0;
     SeatSet seats = 0;
+    Nanos placed{};  // when the position became known
   };
   [[nodiscard]] std::optional<Doubt> doubt() const;
   [[nodiscard]] bool any_ended() const { return !receipts_.empty() && ended(*receipts_.begin()); }
