@@ -38,10 +38,14 @@ the time in which a group restarts. Those come to 20 to 40 ms of bus time for ea
 
 A share for the refill ahead of data would cost deadlines, and on such a vehicle the log would still grow faster than its copy.
 
+## Many small holes
+
+In `two-cable-cuts` about one seed in 30 ended a message `unknown`: its sender needed its own disk for the third copy, and that had some
+hundred holes. A refill's sender keeps 24 in mind, and the buses then stood idle for 200 ms until the next inventory. After a longer list
+one now follows as soon as the pages pause. The sender also waited 132 ms before each question about a position that announcements had passed by. That
+wait now counts from when it learned the position, which by itself cured no seed.
+
 ## Left
 
 If every node is a computer and all send the same commit, nobody acknowledges it, and the bus is given up for 5 ms. An overloaded vehicle of three nodes
 loses most of its spare time so. Of 300 aimed runs with 3 to 17% of each bus idle, that cost one its 45 oldest messages.
-
-The changes moved `two-cable-cuts`, where one seed in 36 ended a message `unknown` before and after. A sender asked about positions that announcements
-had passed by one at a time, and waited 132 ms before each. The wait now counts from when it learned the position.

@@ -22,6 +22,8 @@ struct Stretch {
 
 class Census {
  public:
+  static constexpr std::size_t kMostDebts = Inventory::kMostRanges;  // to each computer
+
   Census(Context& context, const Tip& tip, Arena& arena);
 
   void on_announcement(Seat seat, BusId bus, const Announcement& announcement);
@@ -65,8 +67,6 @@ class Census {
   [[nodiscard]] SeatSet unknown() const { return heard(kBothBuses) & ~known_; }
 
  private:
-  static constexpr std::size_t kMostDebts = 24;
-
   struct Peer {
     std::array<Range, kMostDebts> debts{};  // falling
     std::size_t count = 0;

@@ -163,7 +163,9 @@ void Keeper::take_stock() {
   const std::uint64_t missing = census_.missing();
   const Nanos period = inventory_period();
   const bool changed = missing != declared_missing_;
-  const bool refilling = missing < declared_missing_ && context_.now - last_page_ < 2 * kSoon * period;
+  // A sender keeps only so many holes in mind, so after a longer list a pause means that it needs the rest.
+  const Nanos pause = declared_many_ ? period : 2 * kSoon * period;
+  const bool refilling = missing < declared_missing_ && context_.now - last_page_ < pause;
   // One computer's question stands for all, since on a full bus the answer waits behind them.
   const bool asks = census_.unknown() != 0 && context_.now - last_ask_ >= kSoon * period;
   const int wait = asks || repeats_ || escrow_.holds() || (changed && !refilling) ? kSoon
@@ -175,6 +177,7 @@ void Keeper::take_stock() {
   const bool pressing = last_inventory_ == kLongAgo || census_.lacks_awaited();
   repeats_ = missing > declared_missing_;
   declared_missing_ = missing;
+  declared_many_ = census_.inventory(tip_.position, Census::kMostDebts).cut_short;
   inventory_wanted_ = escrow_.holds() && census_.mending();
   last_inventory_ = context_.now;
   const Inventory::Digests digests = escrow_.take_digests();

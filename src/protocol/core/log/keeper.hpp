@@ -74,6 +74,7 @@ class Keeper {
   Nanos last_ask_ = kLongAgo;   // that a bus carried for the inventories that it lacks
   Nanos last_page_ = kLongAgo;  // that it lacked
   Refill refill_;
+  bool declared_many_ = false;  // more holes than a sender keeps in mind
   bool inventory_wanted_ = false;
   bool repeats_ = false;  // news of a loss goes twice
 };
