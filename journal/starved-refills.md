@@ -36,6 +36,8 @@ and gaps that would hold a frame. It also counts an old disk as lost. The breach
 It errs towards naming no limit. It copies an entry as a plain frame, where ours takes a tenth more, and counts as spare the inventories and
 the time in which a group restarts. Those come to 20 to 40 ms of bus time for each restart, which matters when the log is as short.
 
+One campaign seed in 51,000 still loses data so (14027616: thrift is on, and no page gets a turn in 2.7 s). The campaign takes the gaps inside rounds for spare.
+
 A share for the refill ahead of data would cost deadlines, and on such a vehicle the log would still grow faster than its copy.
 
 ## Many small holes
@@ -48,4 +50,4 @@ wait now counts from when it learned the position, which by itself cured no seed
 ## Left
 
 If every node is a computer and all send the same commit, nobody acknowledges it, and the bus is given up for 5 ms. An overloaded vehicle of three nodes
-loses most of its spare time so. Of 300 aimed runs with 3 to 17% of each bus idle, that cost one its 45 oldest messages.
+loses about half of its spare time so. Of 276 aimed runs with 3 to 17% of each bus idle, that cost one its 45 oldest messages.
