@@ -26,6 +26,12 @@ A computer that cannot end the round says its vote instead, which costs one fram
 where its listeners were still members. So a computer also ends a round if a listener that stays in the view has spoken since the proposal.
 Waiting first, for 2 or 9 round times or 4 ms, made no difference that 1,000 runs could show, and so there is no timer.
 
+**A listener that shows life may be behind.** Under repeated stalls and cuts, one such left on the first commit of the readmitted computers,
+and nobody ever delivered their removal. That commit said only that its own round was delivered. So for 500 ms after a view has been left to
+the listeners, the computers that saw it propose in the wide form, on whose commit no member gives up (`listeners_alone_have_a_view`). Asking the
+listener to prove that it is level was not built: it can be cut off the moment after, and one that is behind would cost a restart.
+If every such listener crashes or is removed before it has caught up, the position is still lost.
+
 **Not built:** readmitting a node in one round, without a removal. It would let computers that have all left go on by themselves. But a
 sender finds which of its messages were voided from its removal in the log, and there would be none.
 

@@ -58,7 +58,8 @@ Nanos Arrears::heard_a_majority() const {
 bool Arrears::was_away() const {
   constexpr int kRepairedInTime = 2;
   const Batch& batch = learner_.batch();
-  if (!learner_.decided() || learner_.grasp() != Learner::Grasp::incomplete || learner_.discarded() ||
+  if (!learner_.decided() || !is_short(*learner_.open_page().commit) ||
+      learner_.grasp() != Learner::Grasp::incomplete || learner_.discarded() ||
       std::cmp_less_equal(batch.missing_count(), std::max(context_.plan.omissions, kRepairedInTime)))
     return false;
   const Timing& timing = context_.timing;
