@@ -17,7 +17,7 @@ using protocol::core::Kind;
 using protocol::core::Plan;
 using verify::Promise;
 
-// Whether the kind's payload may be misread. Every kind's identifier is believed as it stands.
+// Whether the kind's payload may be misread. Every identifier but an accept's is believed as it stands.
 bool is_guarded(Kind kind) {
   switch (kind) {
     case Kind::accept:  // its check must match a hash of the history and of the payloads named
@@ -92,7 +92,9 @@ class Exhaustion {
                                  wire::format_frame(sent), wire::format_frame(accepted)));
         EXPECT_TRUE(can::fragile(sent));
         const bool same_identifier = accepted.arbitration_key() == sent.arbitration_key();
-        EXPECT_TRUE(is_stray(plan, accepted) || (same_identifier && is_guarded(kind)));
+        // An accept's check covers its round and ballot too, so it fails under another accept's identifier.
+        const bool still_an_accept = kind == Kind::accept && plan.ids[accepted.base_id()].kind == kind;
+        EXPECT_TRUE(is_stray(plan, accepted) || still_an_accept || (same_identifier && is_guarded(kind)));
         expect_nothing_wrong_or_lost(misread(job, attempt, flips, seen_by));
         ++played;
       }

@@ -557,7 +557,7 @@ TEST(Outcome, OfARunIsNotAcceptedAboveAHoleInAnEraThatHasEnded) {
     receipts.on_delivered(serial + 1, {&entry, 1});
   }
   receipts.begin_era(2);
-  Page page{.from = 1, .next = 2, .count = 1};
+  Page page{.from = 1, .next = 2, .synced = {}, .count = 1};
   page.positions[0] = 1;
   page.entries[0] = entry;
   for (const Position first : {1, 0}) {

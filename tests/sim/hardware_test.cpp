@@ -212,7 +212,7 @@ TEST(Jitter, MakesTimersLateAndTimestampsEarlyByUpToItsLimit) {
 }
 
 TEST(ReactionSpread, RepliesFillTheRangeAndNoMore) {
-  for (const auto [hardware, spread] :
+  for (const auto& [hardware, spread] :
        {std::pair{"clock_ppm = 0", 0us}, {"clock_ppm = 0, reaction_spread_us = 15", 15us}}) {
     Rig rig;
     rig.run("", hardware);
