@@ -42,3 +42,11 @@ for 50 ms, or had it removed. No node could deliver the next position then, and 
 
 A member that was stopped during a jam could be one position short without knowing it. It now reports `excluded` at a stop if it has
 followed no commit for 12 ms, which is several times the longest pause between commits within the bound.
+
+## A commit that nobody acknowledges
+
+With three computers and no listeners, both followers say commit. When one bus was about a frame behind, the leader had that commit from
+the other, and joined in. No node was left to acknowledge it, so all three rested the bus for up to 5 ms. On four tight vehicles that happened
+86 to 336 times in a run, and twice it slowed a refill enough to lose accepted messages. The leader's copy now waits like a slow frame,
+and none of those runs has an unacknowledged commit. Dropping the copy does as well there, but a newcomer that shares a bus only with the
+leader would hear no commits.

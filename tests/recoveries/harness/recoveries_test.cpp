@@ -36,6 +36,11 @@ vehicle::Vehicle vehicle_for(std::string_view script) {
   if (script.starts_with("clock_")) vehicle.hardware.time_source = vehicle::TimeSource::bus;
   if (script.starts_with("tick_")) vehicle.streams.front().offset = Nanos{0};
   if (script.starts_with("wide_")) vehicle.streams[1].period = std::chrono::microseconds(160);
+  if (script.starts_with("trio_")) {
+    vehicle.nodes.resize(3);
+    vehicle.bound.crashes = 1;
+    for (vehicle::Stream& stream : vehicle.streams) stream.sender %= 3;
+  }
   if (script.find("slow_bus") != std::string_view::npos) slow_down(vehicle);
   // Its snapshots take 36 frames.
   for (int index = 0; script.starts_with("wide_") && index < 1000; ++index) {
