@@ -51,7 +51,17 @@ We keep 25 ms for a newcomer's wait before the standstill, and the rest of the m
 round. That leaves about 135 ms at 1 Mbit/s, and 90 at 250 kbit/s. Noise does the same at 250 kbit/s,
 where each bus-off lasts 128 frames of a full bus, or 64 ms.
 
-The two campaign seeds that are left break Recovery first. A computer that has waited 200 ms counts towards the quorum, though it has no vote.
+## After a late rejoin
+
+A computer that has waited 200 ms counts towards the quorum, though it has no vote. So a late rejoin can make the next restart a needless
+one. Four campaign seeds were left:
+
+| seed | cause | now |
+| --- | --- | --- |
+| 11024159 | At 250 kbit/s a snapshot of 900 streams took 9 to 14 rounds, and a newcomer kept only nine. Two computers stayed out for 900 ms. | It follows 14, if the first one's commit fits the snapshot. The two rejoin in 114 and 268 ms, and the era goes on. |
+| 11030282 | Half of all frames were lost for 3.5 s at 250 kbit/s, and three computers could not rejoin in time. | Unchanged. |
+| 12009639, relentless | At 125 kbit/s a rejoin took 203 ms, and a second computer then crashed. | Unchanged. |
+| 32035209 | Half of all frames were lost on the only bus, at 125 kbit/s, which hid a voter for over 100 ms. | Unchanged: it is the case above. |
 
 ## Tried and dropped
 
