@@ -45,5 +45,8 @@ may have been chosen is finished. An owner that is bound to one in doubt first w
 Where both buses lack a member, some voters hear a sender only through repeats. Marked, each message would need an attestation
 carried across, which such a bus has no room for. So repeats go unmarked there, for 200 ms after the last proof (without that, `two-cable-cuts` accepted a third fewer messages), and only a living sender's denial guards them.
 
+We tried marking them all the same. In three seeds of `two-cable-cuts`, accepted messages fell from about 6,000 to 1,300 of 9,000. Two seeds then
+broke Recovery, and one of them also ended messages `unknown`. Those need only two cuts, where the unmarked repeat also needs a dead sender, three flips and a CRC collision.
+
 **Wrong guesses.** I took computers' answers to a recall for useless, since an owner cannot propose hearsay. Without them the bidders
 mistook the leader's wait for its death. And one list of errors for both buses was flushed by a bus that died.
