@@ -35,3 +35,9 @@ Together they cure 36 of the 66 shrunk failures, many by chance. On fresh seeds 
 - **A token bucket for all joining frames** was not built. A snapshot lasts about nine rounds, so pacing it only makes it go again.
 - **Refusing a message whose mailbox never won the bus** was not built, since it would rest safety on the controller's timing. So a vehicle
   that is overloaded enough can still stop with `unknown` outcomes.
+
+## A request that outlasts the first round
+
+A request to join an era's first round needs no listening, since nothing has been sent. A computer that started a millisecond before that round ended
+was admitted on it by the next, while still behind. It asked at every error, and with two omissions and no crash an attitude message took 1.99 ms. The first
+round now voids earlier requests, as a removal does, and that input takes 0.81 ms.

@@ -85,3 +85,9 @@ Two things did not work. Letting an excluded owner order no messages, against ac
 none of the failing runs: those rounds had been decided before the members gave up. And waiting out every burst's backlog
 before a removal kept correct nodes in (17 of 18 runs, against 6), but took 25 ms to remove a crashed one. It now waits only
 if several nodes depend on that bus, since the removal's clock is then paused.
+
+## Calls that look like babble
+
+A call was numbered within its ballot, so the first of every tick was the same frame. While a dead listener's ticks came 2.5 ms apart, the guardian stopped
+the third, and the silence deposed a living leader: three elections for one crashed sensor. The count now runs on across rounds. With this and the rule for
+[the first round](joining.md#a-request-that-outlasts-the-first-round), 349 of 24,000 campaign runs failed against 340, which is noise.

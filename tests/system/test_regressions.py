@@ -91,3 +91,36 @@ def test_a_node_back_from_a_babble_does_not_doubt_the_quorum(kestrel, root, tmp_
     kinds = [event["ev"] for event in back]
     assert kinds.index("submit") < kinds.index("excluded")
     assert "no_quorum" not in [event.get("reason") for event in back]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_calls_for_a_dead_listeners_ticks_depose_no_leader(kestrel, tmp_path, seed):
+    """They come so often that a guardian would stop the third, were they all alike."""
+    nodes = ", ".join(f'{{name = "n{n}", role = "{"computer" if n < 3 else "sensor"}"}}' for n in range(30))
+    streams = ", ".join(
+        f'{{name = "s{n}", sender = "n{n}", class = "attitude", bytes = 8, period_ms = 2.5, offset_ms = 1}}'
+        for n in (28, 29)
+    )
+    files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+    files[0].write_text(
+        f'name = "quiet"\nbitrate = 1_000_000\nnode = [{nodes}]\nstream = [{streams}]\n'
+        "bound = {omissions = 1, window_ms = 10, crashes = 1}\nclasses = {attitude = 4}\n"
+    )
+    files[1].write_text('duration_s = 0.1\nfault = [{kind = "crash", node = "n28", at_ms = 40}]\n')
+    assert run(kestrel, tmp_path / "run", *files, "--seed", seed)["marks"]["leader_change"] == 0
+
+
+def test_a_computer_that_starts_as_the_first_round_ends_listens_before_it_joins(kestrel, root, tmp_path):
+    """It has asked to join that round, which needs no listening, and would be admitted while behind."""
+    scenario = tmp_path / "late.toml"
+    starts = []
+    for restart_ms in range(25, 45):
+        fault = f'kind = "crash", node = "fc-c", at_power_on = true, restart_after_ms = {restart_ms}'
+        scenario.write_text(f"duration_s = 0.06\nfault = [{{{fault}}}]\n")
+        out = tmp_path / str(restart_ms)
+        run(kestrel, out, root / "vehicles/kestrel-9.toml", scenario)
+        events = [json.loads(line) for line in kestrel("history", out).stdout.splitlines()]
+        view = next(event for event in events if event["ev"] == "view" and event["node"] == "fc-c")
+        assert view["pos"] == 0 or view["t"] > 5000  # two further rounds
+        starts.append(view["pos"] == 0)
+    assert set(starts) == {True, False}
