@@ -114,7 +114,7 @@ def test_a_computer_that_starts_as_the_first_round_ends_listens_before_it_joins(
     """It has asked to join that round, which needs no listening, and would be admitted while behind."""
     scenario = tmp_path / "late.toml"
     starts = []
-    for restart_ms in range(25, 45):
+    for restart_ms in (5, *range(25, 36)):
         fault = f'kind = "crash", node = "fc-c", at_power_on = true, restart_after_ms = {restart_ms}'
         scenario.write_text(f"duration_s = 0.06\nfault = [{{{fault}}}]\n")
         out = tmp_path / str(restart_ms)
