@@ -1,5 +1,9 @@
 #include "record/reader.hpp"
 
+#include <fmt/format.h>
+
+#include <set>
+
 #include "record/attempt_codec.hpp"
 #include "record/chunk_file.hpp"
 #include "record/history_codec.hpp"
@@ -12,6 +16,21 @@ namespace {
 std::string_view text_of(ChunkReader& chunks) {
   const ByteSpan bytes = chunks.columns()[0];
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+// A fleet's folder has no record of its own. That of a shard need not have the first vehicle.
+std::filesystem::path record_in(const std::filesystem::path& directory) {
+  std::filesystem::path file = directory / kRecordFile;
+  std::error_code unreadable;
+  if (exists(file, unreadable)) return file;
+  std::set<std::filesystem::path> vehicles;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, unreadable)) {
+    if (entry.path().filename().string().starts_with("vehicle-") && entry.is_directory(unreadable))
+      vehicles.insert(entry.path());
+  }
+  if (vehicles.empty()) return file;
+  throw vehicle::InputError(fmt::format("{}: this is a fleet; each vehicle has a folder in it, such as {}",
+                                        directory.string(), vehicles.begin()->string()));
 }
 
 class LifeCounter final : public Observer {
@@ -32,7 +51,7 @@ class LifeCounter final : public Observer {
 
 }  // namespace
 
-Reader::Reader(const std::filesystem::path& directory) : file_(directory / kRecordFile) {
+Reader::Reader(const std::filesystem::path& directory) : file_(record_in(directory)) {
   ChunkReader chunks(file_);
   const auto header = chunks.next();
   if (!header || header->kind != ChunkKind::info) throw_damaged("it does not begin with its vehicle");

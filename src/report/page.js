@@ -4,6 +4,7 @@ const frameChart = new TimeChart(byId("frames"));
 
 const count = number => number.toLocaleString("en");
 const capital = name => name[0].toUpperCase() + words(name).slice(1);
+const slowestRemoval = ({ max_removal_us: time }) => (time ? ms(time) : "none while faulty");
 const row = (tag, cells) => element("tr", {}, ...cells.map(cell => (cell instanceof Node ? cell : element(tag, {}, cell))));
 const bar = parts => element("div", { className: "bar" }, ...parts.map(([share, colour, title = ""]) =>
   element("div", { style: `flex:none;width:${100 * share}%;background:${colour}`, title })));
@@ -34,7 +35,7 @@ function showFigures(summary) {
     submitted: count(summary.submitted), accepted: count(summary.accepted),
     "refused / unknown": `${count(summary.refused)} / ${count(summary.unknown)}`,
     "late: all / correct": `${count(summary.late)} / ${count(summary.late_between_correct)}`,
-    omissions: count(summary.omissions), "slowest removal": ms(summary.max_removal_us),
+    omissions: count(summary.omissions), "slowest removal": slowestRemoval(summary),
     "within the bound": percent(Math.floor(1000 * summary.share_within_bound) / 1000),
   };
   byId("figures").replaceChildren(...Object.entries(figures).map(([name, value]) => element("div", {}, element("b", {}, value), name)));
@@ -102,7 +103,7 @@ function showFleet() {
     name, summary.seed,
     element("td", { className: summary.violations ? "broken" : "held" },
       (summary.violations ? `broken (${count(summary.violations)})` : "held") + (summary.finished ? "" : " until it was killed")),
-    count(summary.submitted), count(summary.refused), count(summary.late), ms(urgent(summary).max), ms(summary.max_removal_us),
+    count(summary.submitted), count(summary.refused), count(summary.late), ms(urgent(summary).max), slowestRemoval(summary),
     percent(summary.share_within_bound)]));
   const choose = index => {
     rows.forEach((one, other) => one.classList.toggle("chosen", other === index));

@@ -33,6 +33,14 @@ def test_each_vehicle_is_the_run_of_its_own_seed_and_files(kestrel, six, root, t
     assert [folder.name for folder in tmp_path.glob("fleet/vehicle-*")] == ["vehicle-001"]
 
 
+def test_commands_that_read_one_run_point_to_a_fleets_vehicles(kestrel, six, tmp_path):
+    fleet = ["fleet", six, "--vehicles", 3, "--duration", 0.05, "--in-process"]
+    kestrel(*fleet, "--out", tmp_path / "fleet", "--shard", "2/2")
+    for command in ("check", "history", "log"):
+        assert str(tmp_path / "fleet/vehicle-002") in kestrel(command, tmp_path / "fleet", status=2).stderr
+        assert "not the folder of a run" in kestrel(command, tmp_path, status=2).stderr
+
+
 def test_shards_resume_and_merge_into_the_report_of_one_machine(kestrel, six, tmp_path):
     fleet = ["fleet", six, "--vehicles", 3, "--duration", 0.2, "--in-process"]
     kestrel(*fleet, "--out", tmp_path / "whole")

@@ -48,6 +48,7 @@ def test_a_run_shows_its_verdict_and_why_a_message_was_slow(kestrel, examples, t
     assert part("verdict").text == "All promises held"
     assert part("promises").text.count("held") == 7
     assert f"Bus a: {100 * summary['bus_load']['a']:.1f}%" in part("load").text
+    assert summary["max_removal_us"] > 0 and "none while faulty" not in part("figures").text
     assert "imu.rate" in part("why").text and "It waited" in part("why").text
     assert browser.execute_script("return performance.getEntriesByType('resource').length") == 0
 
@@ -99,5 +100,6 @@ def test_a_fleet_lists_its_vehicles_and_shows_the_chosen_one(kestrel, examples, 
     assert part("fleet-verdict").text == "All promises held"
     rows = part("vehicles").find_elements(By.TAG_NAME, "tr")
     assert len(rows) == 1 + 3
+    assert "none while faulty" in rows[1].text and "none while faulty" in part("figures").text
     rows[3].click()
     assert "seed 12" in part("about").text
