@@ -137,12 +137,11 @@ def test_entries_that_two_disks_take_with_them_leave_no_hole_below_an_accept(kes
     assert promises["no_silent_failure"]["verdict"] == promises["durability"]["verdict"] == "held"
 
 
-def wrong_answers_after(kestrel, root, folder, scenario):
+def failures_after(kestrel, root, folder, scenario):
     (folder / "losses.toml").write_text(scenario)
     files = root / "vehicles/kestrel-9.toml", folder / "losses.toml"
     kestrel("run", *files, "--in-process", "--out", folder / "run", status=None)
-    failed = failed_by_summary(json.loads((folder / "run/summary.json").read_text()))
-    return {check: what for check, what in failed.items() if not check.startswith("timeliness/")}
+    return failed_by_summary(json.loads((folder / "run/summary.json").read_text()))
 
 
 def test_a_standstill_does_not_use_up_a_probation(kestrel, root, tmp_path):
@@ -156,7 +155,7 @@ def test_a_standstill_does_not_use_up_a_probation(kestrel, root, tmp_path):
           {kind = "crash", node = "dh-b", at_ms = 469.046, restart_after_ms = 10, disk = "empty"},
           {kind = "crash", node = "fc-a", at_ms = 469.046, restart_after_ms = 10, disk = "empty"},
         ]"""
-    assert wrong_answers_after(kestrel, root, tmp_path, scenario) == {}
+    assert failures_after(kestrel, root, tmp_path, scenario) == {}
 
 
 def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_known, tmp_path):
@@ -170,7 +169,7 @@ def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_know
           {kind = "crash", node = "fc-a", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
           {kind = "crash", node = "dh-b", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
         ]"""
-    expect_known("refill", {"never-on-three-disks": wrong_answers_after(kestrel, root, tmp_path, scenario)})
+    expect_known("refill", {"never-on-three-disks": failures_after(kestrel, root, tmp_path, scenario)})
 
 
 def test_a_loss_on_buses_with_nothing_to_spare_is_a_breach_and_names_the_limit(kestrel, tmp_path):
