@@ -42,7 +42,7 @@ fillings on the bug, and kept one that the true protocol passes. Eleven now brea
 
 My first tries at the last three failed because a computer with a full disk still holds the entry in memory, and fills the hole.
 
-Three are now ordinary bugs.
+Two are now ordinary bugs. The third is still marked `unshown`.
 
 - **An outsider orders messages.** `Computer::may_conclude` lets no round with a message end at a computer that does not
   deliver it, so the bug only stalls that round. 400 variants of its script broke no safety promise. The rule is for progress.
@@ -53,6 +53,14 @@ Three are now ordinary bugs.
   only other maker is `Delivery`, when a member finds its own removal in the log. For that, a wrong list must have hidden the
   removal, and the stop must be announced before the next commit excludes the member. I found no script: a node that was away for long enough
   to be removed gives up before it would skip a round. That is an argument and no proof, so the rule and its unit test stay.
+
+## Scripts that passed without their fix
+
+Two scripts passed on the commit before their fix. `noise_on_a_voters_only_bus` needed more noise: it failed there from 70% of the frames.
+`phantom_then_a_message_in_its_cell` ended its round before any standstill, so `phantom_then_a_message_in_a_standstill` has the computers miss
+forty asks. The fix has several rules, and any one left out still passes that script, so unit tests hold two of them one by one.
+No script misses the third, that a computer still disputes in a standstill.
+Five rules of the log and of snapshots had no test at all, and now have one each.
 
 ## The hunt's time
 

@@ -162,6 +162,13 @@ TEST_P(LayoutOf, AMoreUrgentClassOutranksALessUrgentOne) {
   EXPECT_TRUE(std::ranges::is_sorted(classes_by_key, {}, [](const auto& each) { return each.second; }));
 }
 
+TEST_P(LayoutOf, APressingSnapshotOutranksWhatCanFillABusInAStandstill) {
+  using enum core::Kind;
+  const auto first_id = [&](core::Kind kind) { return plan_.first_id[static_cast<std::size_t>(kind)]; };
+  for (const core::Kind kind : {slow_ask, life_sign, poll, hello})
+    EXPECT_LT(first_id(pressing_snapshot), first_id(kind));
+}
+
 TEST_P(LayoutOf, AMessageReadsBackWithADateThatIsNeverTooLate) {
   for (const core::Message& message : messages()) {
     for (const can::Frame& frame : frames_of(message)) {
@@ -244,6 +251,19 @@ TEST_P(LayoutOf, ACellsLapAlternatesAcrossTheWrap) {
 INSTANTIATE_TEST_SUITE_P(Examples, LayoutOf,
                          testing::Values("kestrel-9.toml", "nodes-3.toml", "nodes-64.toml",
                                          "streams-1000.toml", "slow-bus.toml", "hot-senders.toml"));
+
+TEST(Rescue, TakesTheSecondCopiesOfPromptMessagesWhereTheyAreManyHoweverMuchBulkThereIs) {
+  for (const auto& [name, many] :
+       {std::pair("small-frames.toml", true), {"sporadic.toml", true}, {"kestrel-9.toml", false}}) {
+    const CoreLayout layout(
+        vehicle::load_vehicle(std::filesystem::path(KESTREL_SOURCE_DIR) / "vehicles" / name));
+    const core::Plan& plan = layout.plan();
+    const int usual = core::first_thrifty_class(plan, core::Need::room);
+    ASSERT_GT(usual, plan.urgent_classes) << name;
+    EXPECT_EQ(core::first_thrifty_class(plan, core::Need::rescue), many ? plan.urgent_classes : usual)
+        << name;
+  }
+}
 
 TEST(Counters, LowBitsGiveTheLatestValueAcrossAWrap) {
   EXPECT_EQ(core::latest_with(65, 1, 6), 65);

@@ -97,8 +97,9 @@ class Build:
             self.run(*command[: command.index("-o")], "-w", "-c", mutant, "-o", compiled)
             if "world" in bug:
                 return counterexample(self.link(EXPLORER, bug, compiled), bug["world"])
+            only_safety = bug.get("safety") is True
             for name, tests in filter(None, [last_catcher, *([program, "*"] for program in PROGRAMS)]):
-                if catch := first_failure(self.link(name, bug, compiled), tests, "safety" in bug):
+                if catch := first_failure(self.link(name, bug, compiled), tests, only_safety):
                     if first_failure(self.folder / name, catch.test):
                         sys.exit(f"{catch.test} fails without any bug, and would pass for a catch")
                     return catch
@@ -126,6 +127,8 @@ def main() -> int:
     for name in options.names:
         print(f"{name}: {caught.get(name, 'SURVIVED')}")
     print(f"{len(caught)} of {len(hunts)} deliberate bugs were caught")
+    if unshown := [name for name in options.names if bugs[name].get("safety") == "unshown"]:
+        print(f"No test yet shows a broken promise for these safety bugs: {', '.join(unshown)}")
     found = {name: [catch.program, catch.test] for name, catch in caught.items() if catch.program != EXPLORER}
     if options.record:
         header = CATCHERS.read_text().partition("\n")[0]

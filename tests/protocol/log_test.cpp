@@ -349,6 +349,26 @@ TEST(Accept, DoesNotComeForAMessageOnOneDiskWhenLaterOnesAreSafe) {
   EXPECT_FALSE(bench[kSensor].outcomes.contains(0));
 }
 
+// Announcements have passed its messages by. A hole above each keeps one answer from covering the next.
+TEST(Accept, OfSeveralMessagesInDoubtWaitsOnlyOnceBeforeItAsks) {
+  constexpr Serial kMessages = 4;
+  LogBench bench(3, 1);
+  bench.run(100ms);
+  bench.fault = [&](NodeId node, const can::Frame&) { return node == kSensor ? 0 : 1; };
+  for (Serial serial = 0; serial < kMessages; ++serial) {
+    bench[kSensor].log.on_launched(kSensor, serial);
+    bench.order(kSensor);
+    for (const NodeId node : {0, 1, 2}) bench[node].follows = false;
+    bench.order(0);
+    for (const NodeId node : {0, 1, 2}) bench.skip(node);
+  }
+  bench.run(500ms);
+  bench.fault = [](NodeId, const can::Frame&) { return 1; };
+  bench.run(50ms);
+  for (Serial serial = 0; serial < kMessages; ++serial)
+    EXPECT_EQ(outcome(bench[kSensor], serial).word, Outcome::accepted);
+}
+
 TEST(Accept, IsNotMisledByOldOrDamagedAnnouncements) {
   LogBench bench(3, 1);
   bench.run(100ms);
@@ -732,6 +752,20 @@ TEST(Gap, ThatOutgrowsTheQueueIsFetchedInFull) {
   expect_the_log(bench[kSensor].delivered, bench.agreed);
 }
 
+TEST(Gap, CountsAsHopelessOnceNoComputerWouldFillIt) {
+  LogBench bench(3, 1);
+  const Nanos start = bench.now;
+  bench[kSensor].follows = false;
+  const Position first = bench.order(0);
+  bench.skip(kSensor);
+  while (bench.tip.position < first + kOldestGap * gap_capacity(bench.plan)) bench.order(0);
+  EXPECT_EQ(bench[kSensor].log.gap_since(), start);
+  bench.order(0);
+  EXPECT_EQ(bench[kSensor].log.gap_since(), kLongAgo);
+  bench.run(100ms);
+  EXPECT_EQ(bench[kSensor].delivered.size(), 1) << "only its view, since the computers ignore it";
+}
+
 TEST(Fetch, ReplayReadsTheUnionOfTheDisksAcrossEras) {
   LogBench bench(3, 1);
   bench.fault = [&](NodeId node, const can::Frame&) { return node == kSensor ? 1 : 0; };
@@ -966,6 +1000,23 @@ TEST(Refill, ReachesAComputerOnOneBusWithMoreHolesThanAnInventoryLists) {
   bench[0].buses = 1;
   bench[2].buses = 2;
   bench.run(1s);
+  EXPECT_TRUE(bench.whole(2));
+}
+
+TEST(Refill, OfMoreHolesThanASenderKeepsInMindGoesOnWithoutLongPauses) {
+  constexpr int kLists = 5;
+  LogBench bench(3, 0);
+  bench[2].log.on_excluded();  // or it would fetch them as a member's gaps
+  bench[2].buses = 0;
+  for (std::size_t hole = 0; hole < kLists * Census::kMostDebts; ++hole) {
+    bench[2].follows = false;
+    bench.run(2ms);
+    bench.skip(2);
+    bench.run(2ms);
+  }
+  bench.run(500ms);
+  bench[2].buses = kBothBuses;
+  bench.run(kLists * 3 * bench.plan.timing.sync_period);
   EXPECT_TRUE(bench.whole(2));
 }
 
