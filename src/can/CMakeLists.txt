@@ -1,1 +1,2 @@
 kestrel_folder(can)
+target_compile_definitions(kestrel_can PRIVATE KESTREL_KEEP_CLEARED)

@@ -7,6 +7,7 @@
 #include <bit>
 
 #include "can/bits.hpp"
+#include "can/cleared.hpp"
 #include "can/fragility.hpp"
 
 namespace kestrel::can {
@@ -124,6 +125,7 @@ class Search {
     append(crc, kCrcBits);
     counts_[tail_] = static_cast<std::uint8_t>(count);
     for (; count < length_ + kOverrun; ++count) sums_[count + 1] = sums_[count] ^ kWeight[count];
+    for (std::size_t byte = 1; byte <= sizeof head_; ++byte) head_ = head_ << 8 | wire_[byte];
     firsts_ = wire_bit(harm == nullptr ? length_ - kCrcBits : kBaseRtrBit);
   }
 
@@ -134,14 +136,19 @@ class Search {
       const Window alone(sent, Window::kFirst, flip == 0);
       const bool disturbs = alone.restuffs() || sets_length(counts_[flip]);
       const Error error{.residue = kWeight[counts_[flip]]};
+      const int length =
+          disturbs && counts_[flip] < header_ ? length_of(header_read(flip, kNoFlip)) : length_;
       if (flip < firsts_ &&
           (escapes_with_near(flip, sent) ||
-           (!alone.broken && escapes_from(flip, disturbs ? play(flip, alone) : error, disturbs))))
+           (!alone.broken && escapes_from(flip, disturbs ? play(flip, alone) : error, disturbs, length))))
         return true;
-      if (flip > 0 && disturbs && file(flip, alone)) return true;
+      if (flip > 0 && disturbs && file(flip, alone, length)) return true;
     }
     return false;
   }
+
+  // It has found some misreading, harmful or not.
+  [[nodiscard]] bool misread() const { return misread_; }
 
  private:
   // A second flip that upsets the stuffing, filed under its error. Small, since a sensor's stack holds these.
@@ -200,14 +207,13 @@ class Search {
 
   // Files it as a second flip, and looks for a first that only changes a bit. The frame may end before the
   // receiver is back in step, so every stage counts. A full file counts as an escape.
-  bool file(int flip, const Window& window) {
-    const int length = counts_[flip] < header_ ? length_of(header_read(flip, kNoFlip)) : length_;
+  bool file(int flip, const Window& window, int length) {
     Error error;
     for (std::uint32_t changes = changes_in(window); changes != 0;) {
       const bool plain = (changes & Window::kFirst) != 0;  // bit_of finds that stage
       apply(error, flip, window, changes);
       const int end = length - error.shift;
-      if (any_sum(end, [&](Residue sum) {
+      if ((passive_ || end == length_) && any_sum(end, [&](Residue sum) {
             const int bit = bit_of(sum ^ error.residue);
             const int first = bit == kNoFlip || bit + error.shift < 0 ? flip : wire_bit(bit + error.shift);
             return counts_if_far(first, flip, length, end);
@@ -240,9 +246,13 @@ class Search {
     return {kShortest, kMostContent - kOverrun, kLengthStep};
   }
 
-  // Visits each sum that a receiver with that shift may end at, and its place.
+  // Visits each sum that a receiver with that shift may end at after two flips, and its place.
   [[gnu::always_inline]] bool any_end(Lengths lengths, int shift, auto visit) const {
     int end = lengths.least - shift;
+    if (!passive_) {
+      return end <= length_ && length_ + shift <= lengths.most && (length_ - end) % lengths.step == 0 &&
+             visit(sums_[length_], length_);
+    }
     for (const int last = std::min(lengths.most - shift, length_ + 1); end <= last; end += lengths.step) {
       if (visit(sums_[end], end)) return true;
     }
@@ -275,9 +285,7 @@ class Search {
 
   // Its `error` is that of a receiver which is back in step. Unless it `disturbs` the stuffing or the length,
   // the second flip has looked for it.
-  [[nodiscard]] bool escapes_from(int first, Error error, bool disturbs) const {
-    const bool any_length = disturbs && counts_[first] < header_;
-    const int own_length = any_length ? length_of(header_read(first, kNoFlip)) : length_;
+  [[nodiscard]] bool escapes_from(int first, Error error, bool disturbs, int own_length) const {
     const int own_end = own_length - error.shift;
     const auto passes = [&](Residue sum) {
       return sum == error.residue && counts(first, kNoFlip, own_length, own_end);
@@ -347,7 +355,9 @@ class Search {
     if (first >= firsts_ || !(passive_ || end == length_ || (end < length_ && second == kNoFlip)))
       return false;
     const Frame read = header_read(first, second);
-    return length_of(read) == length && (harm_ == nullptr || harm_->done_by(read));
+    if (length_of(read) != length) return false;
+    misread_ = true;
+    return harm_ == nullptr || harm_->done_by(read);
   }
 
   [[nodiscard]] bool counts_if_far(int first, int second, int length, int end) const {
@@ -361,11 +371,11 @@ class Search {
   // As those flips leave it.
   [[nodiscard]] Frame header_read(int first, int second) const {
     constexpr std::uint64_t kTop = std::uint64_t{1} << 63;
-    std::uint64_t bits = 0;
-    for (std::size_t byte = 1; byte <= sizeof bits; ++byte) bits = bits << 8 | wire_[byte];
+    std::uint64_t bits = head_;
     for (const int flip : {first, second}) bits ^= flip >= 0 && flip < 64 ? kTop >> flip : 0;
     bits <<= std::countl_one(bits);
-    for (std::uint64_t stuffed = runs_of_five(bits) << (kRun - 1) >> kRun; stuffed != 0;) {
+    for (std::uint64_t stuffed = runs_of_five(bits) << (kRun - 1) >> kRun;
+         stuffed >> (64 - kExtendedHeaderBits) != 0;) {
       const std::uint64_t after = std::bit_floor(stuffed) - 1;
       bits = (bits & ~(2 * after + 1)) | (bits & after) << 1;
       stuffed = (stuffed & after) << 1;
@@ -384,26 +394,38 @@ class Search {
   int length_;
   bool passive_;
   const Harm* harm_;
-  int tail_ = 0;  // the wire bit after the CRC
-  int firsts_;    // a first flip comes before this wire bit
+  int tail_ = 0;            // the wire bit after the CRC
+  int firsts_;              // a first flip comes before this wire bit
+  std::uint64_t head_ = 0;  // the first wire bits
   std::array<std::uint8_t, kMostWire / 8 + 6> wire_;
   std::array<std::uint8_t, kMostWire> counts_;        // of content bits before each wire bit
   std::array<std::uint16_t, kMostContent + 1> sums_;  // of the content bits before each
   std::array<Edit, 256> edits_{};                     // by the key's low byte, or in the next free place
   std::size_t filed_ = 0;
+  mutable bool misread_ = false;
 };
 
 // Inlined, its tables would stay on the call stack under all else that its caller does.
-[[gnu::noinline]] bool search(const Frame& frame, bool passive, const Harm* harm) {
-  return Search(frame, passive, harm).run();
+[[gnu::noinline]] bool search(const Frame& frame, bool passive, const Harm* harm, Cleared& cleared) {
+  Search all(frame, passive, harm);
+  if (all.run()) return true;
+  if (!all.misread()) cleared.keep();  // whatever counts as harm
+  return false;
 }
 
 }  // namespace
 
-bool fragile_if_passive(const Frame& frame) { return search(frame, true, nullptr); }
+bool fragile_if_passive(const Frame& frame) {
+  Cleared cleared(frame, Clearance::sturdy_if_passive);
+  return !cleared.known() && search(frame, true, nullptr, cleared);
+}
 
 bool mistakable(const Frame& frame, bool passive, const Harm& harm) {
-  return (passive || fragile(frame)) && search(frame, passive, &harm);
+  Cleared cleared(frame, passive ? Clearance::unmistakable_if_passive : Clearance::unmistakable);
+  if (cleared.known()) return false;
+  if (passive || fragile(frame)) return search(frame, passive, &harm, cleared);
+  cleared.keep();
+  return false;
 }
 
 }  // namespace kestrel::can

@@ -2,6 +2,7 @@
 #include "can/fragility.hpp"
 
 #include <random>
+#include <thread>
 
 #include "bench.hpp"
 #include "wire/escapes.hpp"
@@ -173,6 +174,34 @@ bool misleads_from_passive(const can::Frame& frame, Flips flips, NodeSet second_
   bench.run(1ms);
   return std::ranges::any_of(bench.received(kX),
                              [&](const can::Frame& got) { return got != frame && got != kFrame; });
+}
+
+// A frame that has passed one search is remembered, and that must not answer for another search or frame.
+TEST(Fragility, AnAnswerDoesNotDependOnWhatWasAskedBefore) {
+  struct Any final : can::Harm {
+    bool harmful = false;
+    [[nodiscard]] bool done_by(const can::Frame& /*misread*/) const override { return harmful; }
+  };
+  const auto ask = [](const can::Frame& frame, int question) {
+    Any harm;
+    harm.harmful = question >= 2;
+    return question == 4 ? can::fragile_if_passive(frame) : can::mistakable(frame, question % 2 != 0, harm);
+  };
+  int mistaken = 0;
+  for (std::uint32_t id = 0; id < can::kBaseIdCount; id += 3) {
+    for (const can::Frame frame :
+         {can::Frame{.id = id}, can::Frame{.id = id, .remote = true}, can::Frame{.id = id, .extended = true},
+          can::Frame{.id = id, .dlc = 2}, can::Frame{.id = id, .dlc = 2, .data = {0x0F}}}) {
+      for (int question = 0; question < 5; ++question) {
+        bool afresh = false;
+        std::thread([&] { afresh = ask(frame, question); }).join();  // each thread has its own memory
+        ASSERT_EQ(ask(frame, question), afresh) << id << ' ' << question;
+        ASSERT_EQ(ask(frame, question), afresh) << id << ' ' << question;
+        mistaken += afresh && question == 3 ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(mistaken, 0);
 }
 
 TEST(Fragility, ThePassiveEscapesListedIncludeAllThatTheWholeWireAllows) {
