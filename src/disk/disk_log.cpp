@@ -25,7 +25,9 @@ DiskLog::DiskLog(std::shared_ptr<Medium> medium, LogOptions options)
       archive_(*medium_),
       stamp_(archive_.contents().stamp),
       held_(archive_.contents().held),
-      commissioned_(archive_.found_blocks() && held_.ranges().empty() && stamp_ == Stamp{}) {}
+      commissioned_(archive_.found_blocks() && held_.ranges().empty() && stamp_ == Stamp{}) {
+  if (!held_.ranges().empty()) debt_ = Debt{};  // the last life may have left one
+}
 
 void commission(const std::shared_ptr<Medium>& medium) {
   if (!medium->segments().empty()) return;
@@ -65,15 +67,45 @@ void DiskLog::keep(Position first, std::span<const Entry> entries) {
 
 void DiskLog::write_era(std::uint32_t era) { stamp_.era = std::max(stamp_.era, era); }
 
-void DiskLog::sync() {
+bool DiskLog::sync_quietly() {
+  const auto end_of = [this](const RangeSet& set) {
+    return retained(set.below(~Position{0}), stamp_).value_or(Range{}).end;
+  };
+  if (end_of(held_) == end_of(archive_.contents().held)) return false;
+  begin_sync(true);
+  return true;
+}
+
+void DiskLog::begin_sync(bool quietly) {
   const bool tail_is_done = archive_.tail().size >= options_.segment_bytes || archive_.tail().given_up;
   if (fault_ != DiskFault::full && tail_is_done) seal_tail();
   // A new stamp goes in two blocks of its own, so that it survives damage to any one.
   // Those of era 0 mark a commissioned disk, so a blank one must not write them.
   const bool stamps = stamp_on_disk_ != stamp_ && stamp_ != Stamp{};
   Batch& batch = batch_.emplace(Batch{stamp_, unsynced_.size(), stamps ? 2U : 0U, {}, false});
-  batch.failed = fault_ == DiskFault::full || !write_batch(batch) || fault_ == DiskFault::failing_sync;
-  medium_->begin_sync();
+  // An era counts as soon as its sync ends, with no question asked.
+  if (quietly && !stamps && !tail_is_done && !medium_fails_) batch.quiet.emplace();
+  const bool owes_again = medium_fails_ && debt_ && !debt_->bytes.empty();
+  batch.failed = fault_ == DiskFault::full ||
+                 (owes_again && !medium_->write(debt_->segment, debt_->offset, debt_->bytes)) ||
+                 !write_batch(batch) || fault_ == DiskFault::failing_sync;
+  if (batch.failed) batch.quiet.reset();
+  if (!batch.quiet) medium_->begin_sync();
+}
+
+bool DiskLog::finish_medium_sync() const {
+  // After a failure, only what has been written afresh can be trusted to the next sync.
+  const bool unwritten = medium_fails_ && batch_ && batch_->failed;
+  medium_fails_ = !medium_->finish_sync() || unwritten;
+  if (!medium_fails_) debt_.reset();
+  return !medium_fails_;
+}
+
+void DiskLog::add_debt(const Batch& batch) {
+  if (!debt_) debt_ = {.from = ~Position{0}};
+  if (debt_->bytes.empty()) debt_ = {debt_->from, archive_.tail().id, archive_.tail().size};
+  for (std::size_t i = 0; i < batch.runs; ++i) debt_->from = std::min(debt_->from, unsynced_[i].first);
+  debt_->bytes.insert(debt_->bytes.end(), batch.quiet->begin(), batch.quiet->end());
 }
 
 // The summary is only a shortcut: a segment without one is scanned. So failing to write it is no failure.
@@ -100,6 +132,7 @@ bool DiskLog::write_batch(Batch& batch) {
     batch.sizes.push_back(bytes.size() - before);
     if (bytes.size() < kWriteBytes && i + 1 < blocks) continue;
     if (!medium_->write(tail.id, offset, bytes)) return false;
+    if (batch.quiet) batch.quiet->insert(batch.quiet->end(), bytes.begin(), bytes.end());
     offset += bytes.size();
     bytes.clear();
   }
@@ -107,13 +140,15 @@ bool DiskLog::write_batch(Batch& batch) {
 }
 
 bool DiskLog::finish_sync() {
-  const Batch batch = std::move(batch_.value());
+  const bool medium_works = batch_.value().quiet ? !medium_fails_ : finish_medium_sync();
+  const Batch batch = std::move(*batch_);
   batch_.reset();
-  if (!medium_->finish_sync() || batch.failed) {
+  if (!medium_works || batch.failed) {
     // After a failed sync the kernel may call pages clean that never reached the disk: write them afresh.
     medium_->truncate(archive_.tail().id, archive_.tail().size);
     return false;
   }
+  if (batch.quiet) add_debt(batch);
   for (std::size_t i = 0; i < batch.sizes.size(); ++i) {
     const bool has_entries = i >= batch.stamp_blocks;
     archive_.extend_tail(batch.stamp, has_entries ? unsynced_.front() : Run{}, batch.sizes[i]);
@@ -129,7 +164,7 @@ bool DiskLog::finish_sync() {
 
 void DiskLog::lose_power(std::uint64_t seed) {
   if (!batch_) return;
-  static_cast<void>(medium_->finish_sync());
+  if (!batch_->quiet) static_cast<void>(medium_->finish_sync());
   const SegmentIndex& tail = archive_.tail();
   const std::size_t written = std::reduce(batch_->sizes.begin(), batch_->sizes.end());
   // Half of the time nothing reached the disk; otherwise a part or all of it.
@@ -167,6 +202,11 @@ std::optional<Range> DiskLog::held_below(Position limit) const {
 }
 
 std::optional<Range> DiskLog::synced_below(Position limit) const {
+  if (debt_ && debt_->from < limit && !medium_fails_) {
+    if (!batch_ || batch_->quiet) medium_->begin_sync();
+    finish_medium_sync();
+  }
+  if (debt_) limit = std::min(limit, debt_->from);
   return retained(archive_.contents().held.below(limit), stamp_);
 }
 

@@ -3,6 +3,10 @@
 // Writes stay in this object's memory until a sync begins, so destroying it (or killing its process) loses
 // them. The host's duties: after each call into the stack, if syncing() and it has not yet noted so, it waits
 // the disk's sync time and then calls stack.on_synced(now, log.finish_sync()).
+//
+// A quiet sync hands its writes to the medium, where they outlast this process, but leaves the medium's own
+// sync, which is costly, as a debt. The next ordinary sync pays it. So does synced_below, before it counts
+// any such entry: nothing is ever said to be synced that a power cut of the host could take.
 #pragma once
 
 #include "disk/archive.hpp"
@@ -28,7 +32,8 @@ class DiskLog final : public protocol::Store {
 
   void write(Position first, std::span<const Entry> entries) override;
   void write_era(std::uint32_t era) override;
-  void sync() override;
+  void sync() override { begin_sync(false); }
+  bool sync_quietly() override;
   [[nodiscard]] std::uint32_t era() const override { return stamp_.era; }
   [[nodiscard]] std::optional<Range> held_below(Position limit) const override;
   [[nodiscard]] std::optional<Range> held_from(Position from) const override;
@@ -55,8 +60,19 @@ class DiskLog final : public protocol::Store {
     std::size_t stamp_blocks = 0;    // written before them
     std::vector<std::size_t> sizes;  // of each block
     bool failed = false;
+    std::optional<Buffer> quiet{};  // what it wrote, if it leaves a debt
+  };
+  // Blocks of the archive that the medium has yet to sync.
+  struct Debt {
+    Position from = 0;  // none of their entries is lower
+    SegmentId segment = 0;
+    std::size_t offset = 0;
+    Buffer bytes{};  // to write again if that fails
   };
 
+  void begin_sync(bool quietly);
+  bool finish_medium_sync() const;
+  void add_debt(const Batch& batch);
   void keep(Position first, std::span<const Entry> entries);
   void seal_tail();
   bool write_batch(Batch& batch);
@@ -74,6 +90,8 @@ class DiskLog final : public protocol::Store {
   std::deque<Run> unsynced_;
   std::vector<std::shared_ptr<const Buffer>> lent_;  // the bytes of the long messages last read
   std::optional<Batch> batch_;
+  mutable std::optional<Debt> debt_;
+  mutable bool medium_fails_ = false;  // its last sync did
   DiskFault fault_ = DiskFault::none;
   std::uint64_t losses_seen_ = 0;
   std::uint64_t syncs_ = 0;

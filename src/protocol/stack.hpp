@@ -99,6 +99,14 @@ class Store {
   // Starts a sync of all writes so far. The host calls Stack::on_synced when it ends. One at a time.
   // After a failure the next sync covers the same writes again.
   virtual void sync() = 0;
+  // Starts a sync if the highest entry lacks one, and says whether it did. Nobody will be told what it saved,
+  // except through synced_below.
+  virtual bool sync_quietly() {
+    constexpr Position kAll = ~Position{0};
+    if (held_below(kAll).value_or(Range{}).end == synced_below(kAll).value_or(Range{}).end) return false;
+    sync();
+    return true;
+  }
   // The highest era written, or 0.
   [[nodiscard]] virtual std::uint32_t era() const = 0;
   // The highest unbroken range held below `limit`, and the lowest at or above `from`, each cut at that point.

@@ -84,13 +84,12 @@ void Journal::begin_sync() {
     next_announced_ =
         context_.now + (spreads ? pace() * (context_.seat + 1) / context_.plan.seats() : pace());
     last_announced_ = context_.now;
-  } else if (store.held_below(kEndOfLog).value_or(Range{}).end ==
-             store.synced_below(kEndOfLog).value_or(Range{}).end) {
+    store.sync();
+  } else if (!store.sync_quietly()) {
     return;  // an idle disk is free for whatever ends the lull, such as a new era
   }
   syncing_ = true;
   syncing_era_ = written_era_;
-  store.sync();
 }
 
 void Journal::on_synced(bool ok) {

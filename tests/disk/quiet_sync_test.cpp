@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "disk/disk_log.hpp"
+
+namespace kestrel::disk {
+namespace {
+
+// A disk behind a page cache. As on Linux, a failed sync forgets what was still to be written.
+class CachedMedium final : public Medium {
+ public:
+  std::vector<SegmentId> segments() override { return cache_->segments(); }
+  std::size_t size(SegmentId segment) override { return cache_->size(segment); }
+  Buffer read(SegmentId segment, std::size_t offset, std::size_t size) override {
+    return cache_->read(segment, offset, size);
+  }
+  bool write(SegmentId segment, std::size_t offset, std::span<const std::uint8_t> bytes) override {
+    EXPECT_FALSE(syncing_);
+    dirty_.push_back({segment, offset, bytes.size()});
+    return cache_->write(segment, offset, bytes);
+  }
+  void truncate(SegmentId segment, std::size_t size) override { cache_->truncate(segment, size); }
+  void remove(SegmentId segment) override { cache_->remove(segment); }
+  void begin_sync() override {
+    EXPECT_FALSE(std::exchange(syncing_, true));
+    ++syncs;
+    synced_ = !fails;
+    for (const auto& [segment, offset, size] : std::exchange(dirty_, {})) {
+      if (!synced_) break;
+      EXPECT_TRUE(platter->write(segment, offset, cache_->read(segment, offset, size)));
+    }
+  }
+  bool finish_sync() override {
+    syncing_ = false;
+    return synced_;
+  }
+
+  std::shared_ptr<Medium> platter = memory_medium();  // what a power cut of the host would leave
+  int syncs = 0;
+  bool fails = false;
+
+ private:
+  struct Dirty {
+    SegmentId segment;
+    std::size_t offset;
+    std::size_t size;
+  };
+
+  std::shared_ptr<Medium> cache_ = memory_medium();
+  std::vector<Dirty> dirty_;
+  bool syncing_ = false;
+  bool synced_ = true;
+};
+
+constexpr Position kAll = ~Position{0};
+
+Position synced_end(const DiskLog& log) { return log.synced_below(kAll).value_or(Range{}).end; }
+Position unbroken_end(const std::shared_ptr<Medium>& medium) {
+  const Range lowest = DiskLog(medium).held_from(0).value_or(Range{});
+  return lowest.first == 0 ? lowest.end : 0;
+}
+
+void append(DiskLog& log, std::size_t count) {
+  log.write(log.held_below(kAll).value_or(Range{}).end, std::vector(count, Entry::view(1)));
+}
+
+bool append_quietly(DiskLog& log, std::size_t count) {
+  append(log, count);
+  return log.sync_quietly() && log.finish_sync();
+}
+
+TEST(QuietSync, OutlastsTheProcessAndCostsNothingUntilItIsToldOf) {
+  const auto medium = std::make_shared<CachedMedium>();
+  DiskLog log(medium);
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(append_quietly(log, 10));
+  EXPECT_FALSE(log.sync_quietly());
+  append(log, 5);
+  EXPECT_EQ(unbroken_end(medium), 30);
+  EXPECT_EQ(medium->syncs, 0);
+  EXPECT_EQ(synced_end(log), 30);
+  EXPECT_EQ(unbroken_end(medium->platter), 30);
+  EXPECT_EQ(synced_end(log), 30);
+  EXPECT_EQ(medium->syncs, 1);
+}
+
+TEST(QuietSync, TheNextLifePaysTheDebt) {
+  const auto medium = std::make_shared<CachedMedium>();
+  DiskLog log(medium);
+  ASSERT_TRUE(append_quietly(log, 10));
+  EXPECT_EQ(synced_end(DiskLog(medium)), 10);
+  EXPECT_EQ(unbroken_end(medium->platter), 10);
+}
+
+TEST(QuietSync, AnEraIsNeverLeftOwing) {
+  const auto medium = std::make_shared<CachedMedium>();
+  DiskLog log(medium);
+  log.write_era(3);
+  ASSERT_TRUE(append_quietly(log, 10));
+  EXPECT_EQ(DiskLog(medium->platter).era(), 3);
+}
+
+TEST(QuietSync, WhateverFailsAllThatIsCalledSyncedIsOnThePlatterAndNothingIsLost) {
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto medium = std::make_shared<CachedMedium>();
+    DiskLog log(medium, {.retain_entries = {}, .segment_bytes = 1000});
+    Position told = 0;
+    for (int step = 0; step < 200; ++step) {
+      medium->fails = random() % 5 == 0;
+      log.inject(random() % 10 == 0 ? DiskFault::full : DiskFault::none);
+      append(log, random() % 4);
+      if (random() % 3 == 0) {
+        const Position end = synced_end(log);
+        ASSERT_GE(end, std::exchange(told, end)) << seed;
+        ASSERT_LE(end, unbroken_end(medium->platter)) << seed;
+      } else if (log.syncing()) {
+        log.finish_sync();
+      } else if (random() % 4 == 0) {
+        log.sync();
+      } else {
+        log.sync_quietly();
+      }
+    }
+    medium->fails = false;
+    log.inject(DiskFault::none);
+    if (log.syncing()) log.finish_sync();
+    log.sync();
+    ASSERT_TRUE(log.finish_sync());
+    EXPECT_EQ(unbroken_end(medium->platter), log.held_below(kAll)->end) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::disk
