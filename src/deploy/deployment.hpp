@@ -41,7 +41,7 @@ class Deployment {
   [[nodiscard]] virtual std::uint32_t message_offset(const can::Frame& /*frame*/) const { return 0; }
   // A node that loads such a frame may have found what every node will, so all are woken with it.
   [[nodiscard]] virtual bool alarms(const can::Frame& /*frame*/) const { return false; }
-  // Of the nodes whose Interest has its topic, only these may act on it.
+  // Of the nodes whose Interest has its topic, always or after a loss, only these may act on it.
   [[nodiscard]] virtual NodeSet addressees(const can::Frame& /*frame*/) const { return ~NodeSet{0}; }
   [[nodiscard]] virtual protocol::Rounds rounds() const { return {}; }
   // For how long a lost frame, an error or a fault may make a node act, at the least.

@@ -51,7 +51,8 @@ std::byte* Board::reply_room(NodeId node) const {
 void Board::post(NodeId node, const node::Turn& turn, const Fd& bell) {
   head_->seats[node].turn = turn;
   head_->unanswered.fetch_or(only(node));
-  ::eventfd_write(bell.get(), 1);
+  const eventfd_t once = 1;
+  ::syscall(SYS_write, bell.get(), &once, sizeof once);
 }
 
 std::optional<Message> Board::await_reply(NodeId node, std::chrono::milliseconds patience) {
@@ -85,7 +86,8 @@ bool Board::sleep_for(NodeId node, std::chrono::milliseconds patience) {
 
 const node::Turn& Board::await_turn(NodeId node, const Fd& bell) {
   eventfd_t rings = 0;
-  while (::eventfd_read(bell.get(), &rings) != 0) {
+  // A process that has just been switched in pays for each page it touches, and eventfd_read takes three.
+  while (::syscall(SYS_read, bell.get(), &rings, sizeof rings) < 0) {
     if (errno != EINTR) checked(-1, "eventfd_read");
   }
   return head_->seats[node].turn;

@@ -115,7 +115,7 @@ NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loade
     vigil.not_before = report.event.at;
     retime_vigil(node);
   });
-  NodeSet keen = (on.always & addressed) | (on.if_loaded & loaded) | (on.after_loss & lossy_) | buses_[bus];
+  NodeSet keen = ((on.always | (on.after_loss & lossy_)) & addressed) | (on.if_loaded & loaded) | buses_[bus];
   for_each_node(report.senders, [&](NodeId sender) { keen |= followers_[sender]; });
   return (reached & keen) | (report.senders & sent_);
 }

@@ -78,6 +78,13 @@ TEST(WakeIndex, WakesForASenderOrForAFrameAddressedToTheNode) {
   EXPECT_EQ(woken(2, 1, 0), 0U);
 }
 
+TEST(WakeIndex, ALossWakesOnlyThoseThatAFrameIsAddressedTo) {
+  WakeIndex index(3, 1ms);
+  for (const NodeId node : {0, 1, 2}) index.set(node, {.topics_after_loss = 1});
+  index.note_loss(only(0) | only(1), 0ns);
+  EXPECT_EQ(index.woken_by({.event = {}, .receivers = 7}, 0, 0, only(1) | only(2)), only(1));
+}
+
 class Held : public testing::Test {
  protected:
   enum Topic : std::uint8_t { opening, closing, repairing };
