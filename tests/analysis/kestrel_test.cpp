@@ -278,6 +278,23 @@ TEST(Advice, TheLargestProofIsProvedAndOneMoreOmissionIsNot) {
   EXPECT_FALSE(analyzer.proves(faults));
 }
 
+TEST(Advice, AVerdictThatStopsAtTheFirstMissIsThatOfTheWholeAnalysisAndLeavesItWhole) {
+  std::array<int, 2> verdicts{};
+  for (const char* name : {"six-nodes", "kestrel-9", "hot-senders", "long-messages"}) {
+    for (const int omissions : {0, 1, 3}) {
+      const auto vehicle = load(name, omissions, 0);
+      const Analysis whole = bounds(vehicle);
+      Analyzer analyzer(vehicle, "kestrel");
+      const bool proved = analyzer.proves(whole.faults);
+      ++verdicts[proved ? 1 : 0];
+      EXPECT_EQ(proved, schedulable(vehicle, whole)) << name << ' ' << omissions;
+      EXPECT_TRUE(std::ranges::equal(analyzer.under(whole.faults).streams, whole.streams, {},
+                                     &StreamBound::worst, &StreamBound::worst));
+    }
+  }
+  EXPECT_THAT(verdicts, testing::Each(testing::Gt(0)));
+}
+
 // One error a second, so a window holds 0.01 of them.
 TEST(ErrorRate, FollowsThePoissonTail) {
   const Excesses rates = excesses({.omissions = 1}, 10ms, 10'000, 1e-4);
