@@ -16,7 +16,6 @@ constexpr std::uint64_t kPowerLossDraw = 0x746F'726E'00;
 constexpr std::uint64_t kFlipDraw = 0x666C'6970'00;
 constexpr std::uint64_t kEntropyDraw = 0x6E6F'6973'6500;
 constexpr int kMostTimersAnInstant = 100'000;
-constexpr std::uint64_t kReportsAhead = 12;
 
 // The retention time as a count of positions, at the fastest that the streams may go.
 disk::LogOptions log_options(const vehicle::Vehicle& vehicle) {
@@ -75,7 +74,7 @@ Reply Software::take(const Turn& turn, EventRing log) {
 
   switch (turn.order) {
     case Order::run:
-      run(turn, log);
+      disk_ ? run<true>(turn, log) : run<false>(turn, log);
       break;
     case Order::start:
       start(turn);
@@ -155,35 +154,41 @@ void Software::start(const Turn& turn) {
   follow_up();
 }
 
+// All the nodes' messages together outgrow a core's cache.
+void Software::send_for_messages(EventRing reports) const {
+  const std::span<const std::byte> messages = stack_->message_memory();
+  for (const wire::Report& report : reports) {
+    if (report.message_offset < messages.size()) __builtin_prefetch(&messages[report.message_offset], 1);
+  }
+}
+
 // The hot path: every node passes here for every frame on either bus.
+template <bool kComputer>
 void Software::run(const Turn& turn, EventRing log) {
   const NodeSet me = only(node_);
-  const std::uint64_t mask = log.size() - 1;
-  // All the nodes' messages together outgrow a core's cache, so each is sent for a few frames ahead.
-  const std::span<const std::byte> messages = stack_->message_memory();
-  const std::uint64_t end = turn.log_end;
-  const auto send_for = [&](std::uint64_t i) {
-    const std::size_t offset = log[i & mask].message_offset;
-    if (offset < messages.size()) __builtin_prefetch(&messages[offset], 1);
-  };
-  for (std::uint64_t i = turn.log_from; i != std::min(turn.log_from + kReportsAhead, end); ++i) send_for(i);
-  for (std::uint64_t i = turn.log_from; i != end; ++i) {
-    send_for(i + kReportsAhead);
-    const wire::Report& report = log[i & mask];
-    if (((report.receivers | report.senders) & me) == 0) continue;
-    const Nanos at = report.event.at;
-    const Nanos local = clock_.local(at);
-    if (stack_->next_timer() <= local || own_timer_ < at) [[unlikely]] {
-      fire_timers_through(at - Nanos{1});
-      if (report.edge == wire::Edge::none) fire_timers_through(at - Nanos{1}, true);
+  const protocol::Stack& stack = *stack_;
+  for (std::uint64_t next = turn.log_from; next != turn.log_end;) {
+    const EventRing to_wrap = log.subspan(next & (log.size() - 1));
+    const EventRing reports = to_wrap.first(std::min(to_wrap.size(), turn.log_end - next));
+    next += reports.size();
+    send_for_messages(reports);
+    for (const wire::Report& report : reports) {
+      if (((report.receivers | report.senders) & me) == 0) continue;
+      const Nanos at = report.event.at;
+      const Nanos local = clock_.local(at);
+      if (stack.next_timer() <= local || own_timer_ < at) [[unlikely]] {
+        fire_timers_through(at - Nanos{1});
+        if (report.edge == wire::Edge::none) fire_timers_through(at - Nanos{1}, true);
+      }
+      if (report.edge != wire::Edge::none) {
+        take_edge(report);
+        continue;
+      }
+      now_ = at;
+      if (kComputer && report.event.kind == can::EventKind::received)
+        lines_[report.event.bus] = {.since = at};
+      feed(report, local, kComputer);
     }
-    if (report.edge != wire::Edge::none) {
-      take_edge(report);
-      continue;
-    }
-    now_ = at;
-    if (report.event.kind == can::EventKind::received) lines_[report.event.bus] = {.since = at};
-    feed(report, local);
   }
 }
 
@@ -193,7 +198,7 @@ void Software::resume(const Turn& turn, EventRing log) {
     if (report.edge != wire::Edge::none) {
       take_edge(report);
     } else {
-      feed(report, clock_.local(now_));
+      feed(report, clock_.local(now_), disk_ != nullptr);
     }
   }
 }
@@ -202,15 +207,18 @@ void Software::take_edge(const wire::Report& report) {
   lines_[report.event.bus] = {report.event.started, report.edge == wire::Edge::busy};
 }
 
-inline void Software::feed(const wire::Report& report, Nanos local_now) {
+[[gnu::always_inline]] inline void Software::feed(const wire::Report& report, Nanos local_now,
+                                                  bool computer) {
   can::Event event = report.event;
   event.at = last_stamp_ = std::max(stamp(event.at, event.bus), last_stamp_);
   const bool own = contains(report.senders, node_);
-  event.started = own || disk_ ? stamp(event.started, event.bus) : event.at;
+  event.started = own || computer ? stamp(event.started, event.bus) : event.at;
   if (own && event.kind == can::EventKind::received) [[unlikely]]
     event.kind = can::EventKind::sent;
   stack_->on_event(local_now, event);
-  if (disk_ || !requests_.empty() || application_clock_.corrected()) follow_up();
+  const bool sync_begun = computer && sync_ends_ == kNever && disk_->syncing();
+  if (sync_begun || !requests_.empty() || application_clock_.corrected()) [[unlikely]]
+    follow_up();
 }
 
 // A driver serves a timer that has expired before it passes on a later event, which cuts that timer's

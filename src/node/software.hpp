@@ -49,10 +49,17 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
     Range range{};
   };
 
+  struct Stamped {
+    Nanos instant = kLongAgo;
+    Nanos stamp{};
+  };
+
   void start(const Turn& turn);
+  template <bool kComputer>
   void run(const Turn& turn, EventRing log);
+  void send_for_messages(EventRing reports) const;
   void resume(const Turn& turn, EventRing log);
-  void feed(const wire::Report& report, Nanos local_now);
+  void feed(const wire::Report& report, Nanos local_now, bool computer);
   void take_edge(const wire::Report& report);
   void fire_timers_through(Nanos last, bool event_follows = false);
   [[nodiscard]] Nanos stamp(Nanos instant, BusId bus) const {
@@ -126,8 +133,9 @@ class Software final : Host, can::Controllers, protocol::Listener, protocol::Pul
   ApplicationClock application_clock_;
   Nanos next_look_ = kNever;
   Nanos sync_ends_ = kNever;
-  Nanos own_timer_ = kNever;                      // the earliest of those three, in bus time
-  std::array<can::Activity, kBusCount> lines_{};  // in bus time
+  Nanos own_timer_ = kNever;                              // the earliest of those three, in bus time
+  std::array<can::Activity, kBusCount> lines_{};          // in bus time
+  mutable std::array<Stamped, kBusCount> line_stamps_{};  // a computer reads its lines several times a step
   bool reacts_ = true;
   bool fetching_ = false;
   bool check_failed_ = false;

@@ -77,9 +77,11 @@ void Software::offer(BusId bus, int mailbox, const can::Frame& frame, Nanos wind
 }
 
 can::Activity Software::activity(BusId bus) const {
-  if (!vehicle().nodes[node_].is_computer())
-    throw std::logic_error("only a computer can read a line's activity");
-  return {std::min(stamp(lines_[bus].since, bus), clock_.local(now_)), lines_[bus].busy};
+  if (!disk_) throw std::logic_error("only a computer can read a line's activity");
+  const auto [since, busy] = lines_[bus];
+  if (line_stamps_[bus].instant != since) line_stamps_[bus] = {since, stamp(since, bus)};
+  const Nanos stamped = line_stamps_[bus].stamp;
+  return {since <= now_ ? stamped : std::min(stamped, clock_.local(now_)), busy};
 }
 
 Nanos Software::vehicle_time(Nanos local) const {
