@@ -65,6 +65,7 @@ struct Hello {
     votes,           // in the era that it last followed
     resigned,        // it has found that no era up to its own number can go on
     follows_a_call,  // for the era of that number, which may since have been founded
+    stranded,        // it votes, but hears too few others who do, and has given up its membership
   };
   Stance stance = Stance::waits;
   bool sure = false;  // that no group has another plan
@@ -72,12 +73,13 @@ struct Hello {
   std::uint32_t seal = 0;
   constexpr void each(auto field) {
     field(standing.era, kEraBits), field(standing.nonce, kBackingNonceBits), field(standing.backs, 1),
-        field(standing.blank, 1), field(standing.unfit, 1), field(stance, 2), field(sure, 1), field(count, 1),
-        field(seal, 17);
+        field(standing.blank, 1), field(standing.unfit, 1), field(stance, 3), field(sure, 1), field(count, 1),
+        field(seal, 16);
   }
 
   bool operator==(const Hello&) const = default;
-  [[nodiscard]] bool votes() const { return stance == Stance::votes; }
+  [[nodiscard]] bool votes() const { return stance == Stance::votes || stance == Stance::stranded; }
+  [[nodiscard]] bool strands(Era era) const { return stance == Stance::stranded && era <= standing.era; }
   [[nodiscard]] bool ends(Era era) const {
     return stance == Stance::resigned ? era <= standing.era
                                       : stance == Stance::follows_a_call && era < standing.era;

@@ -114,14 +114,35 @@ SeatSet Founder::voters() const {
 
 // A quorum is there, but too few of the computers can vote.
 bool Founder::era_is_over() {
-  const SeatSet seats = present();
-  if (context_.now < stranded_from() || !eras_.quorum(seats)) return false;
+  if (context_.now < stranded_from() || !eras_.quorum(present())) return false;
   quorum_since_ = std::min(quorum_since_, context_.now);
+  return lacks_voters(&Founder::is_gone);
+}
+
+bool Founder::stranded() const {
+  return voter_.votes() && heard_[context_.seat].at > working_until_ && context_.now >= stranded_from() &&
+         std::popcount(present()) >= context_.plan.majority() && lacks_voters(&Founder::seems_gone);
+}
+
+bool Founder::lacks_voters(bool (Founder::*lost)(Seat) const) const {
   SeatSet may_vote = voters();
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
-    if ((seats & seat_bit(seat)) == 0 && !is_gone(seat)) may_vote |= seat_bit(seat);
+    if ((present() & seat_bit(seat)) == 0 && !(this->*lost)(seat)) may_vote |= seat_bit(seat);
   }
   return std::popcount(may_vote) < context_.plan.majority();
+}
+
+// Noise can hide a voter at any time, but seldom for the whole of a standstill. If this one misjudges, the
+// other is still a member, and carries the era on.
+bool Founder::seems_gone(Seat seat) const {
+  const Timing& timing = context_.timing;
+  const Nanos last_word =
+      std::max(presence_.heard(context_.plan.computers[seat]), heard_[seat].votes_until - timing.retry / 2);
+  const Nanos unhindered = std::max(lines_.last_burst(), lines_.last_babble()) + timing.hello * 3 / 2;
+  const Nanos answered_by = std::max(unhindered, last_news_ + timing.retry / 4 + timing.round);
+  return is_gone(seat) ||
+         (last_word < stranded_from() &&
+          context_.now > std::max(std::max(last_word, working_until_) + timing.catch_up, answered_by));
 }
 
 // It gets time to answer this one's hello, after the frames of a round, which outrank its own. Either bus may
@@ -177,7 +198,7 @@ void Founder::consider_calling() {
 
 void Founder::say_hello(bool sure) {
   using enum Hello::Stance;
-  Hello hello{eras_.standing(), voter_.votes() ? votes
+  Hello hello{eras_.standing(), voter_.votes() ? (this->stranded() ? stranded : votes)
                                 : backed_      ? follows_a_call
                                 : resigned_    ? Hello::Stance::resigned
                                                : waits};

@@ -40,6 +40,9 @@ class Founder {
 
   // It has given up its vote, because the era cannot go on.
   [[nodiscard]] bool resigned() const { return resigned_; }
+  // It keeps its vote, in case a bus hides the voters that are missing. But they have probably failed, and no
+  // member may keep a view with them for as long as it takes to be sure.
+  [[nodiscard]] bool stranded() const;
 
  private:
   struct Heard {
@@ -53,6 +56,8 @@ class Founder {
   [[nodiscard]] SeatSet voters() const;
   [[nodiscard]] bool has_voters() const { return std::popcount(voters()) >= context_.plan.majority(); }
   [[nodiscard]] bool era_is_over();
+  [[nodiscard]] bool lacks_voters(bool (Founder::*lost)(Seat) const) const;
+  [[nodiscard]] bool seems_gone(Seat seat) const;
   [[nodiscard]] bool is_gone(Seat seat) const;
   [[nodiscard]] Nanos patience() const;
   void resign();
