@@ -53,7 +53,7 @@ struct StalledVoter : testing::Test {
   }
   bool resigns_by(Nanos at) {
     node.context.now = at;
-    founder.on_timer(true);
+    founder.on_timer(true, 0);
     return founder.resigned();
   }
 

@@ -26,7 +26,7 @@ void Founder::on_commit(Nanos until) {
   if (said_at_ != kLongAgo) transmitter_.cancel(Kind::hello);
   needed_since_ = quorum_since_ = kNever;
   said_at_ = kLongAgo;
-  resigned_ = backed_ = false;
+  stranded_ = resigned_ = backed_ = false;
   // A voter leaves it to the round's own recovery, until it hears from a computer that has lost its vote.
   context_.timers.set(Timer::hello, voter_.votes() ? working_until_ + context_.timing.retry * 4
                                                    : std::max(context_.now, stranded_from()));
@@ -96,8 +96,9 @@ SeatSet Founder::present() const {
   return seats;
 }
 
-std::optional<Foundings> Founder::on_timer(bool sure) {
+std::optional<Foundings> Founder::on_timer(bool sure, NodeSet toggles) {
   consider_calling();
+  stranded_ = is_stranded(toggles);
   say_hello(sure);
   context_.timers.set(Timer::hello, context_.now + context_.timing.retry / 4);
   return found();
@@ -112,24 +113,28 @@ SeatSet Founder::voters() const {
   return seats;
 }
 
+bool Founder::lacks_voters(auto is_lost) const {
+  SeatSet may_vote = voters();
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    if ((present() & seat_bit(seat)) == 0 && !is_lost(seat)) may_vote |= seat_bit(seat);
+  }
+  return std::popcount(may_vote) < context_.plan.majority();
+}
+
 // A quorum is there, but too few of the computers can vote.
 bool Founder::era_is_over() {
   if (context_.now < stranded_from() || !eras_.quorum(present())) return false;
   quorum_since_ = std::min(quorum_since_, context_.now);
-  return lacks_voters(&Founder::is_gone);
+  return lacks_voters([&](Seat seat) { return is_gone(seat); });
 }
 
-bool Founder::stranded() const {
+// A voter that the open round removes could not carry the era on.
+bool Founder::is_stranded(NodeSet toggles) const {
+  const auto lost = [&](Seat seat) {
+    return seems_gone(seat) && !contains(toggles, context_.plan.computers[seat]);
+  };
   return voter_.votes() && heard_[context_.seat].at > working_until_ && context_.now >= stranded_from() &&
-         std::popcount(present()) >= context_.plan.majority() && lacks_voters(&Founder::seems_gone);
-}
-
-bool Founder::lacks_voters(bool (Founder::*lost)(Seat) const) const {
-  SeatSet may_vote = voters();
-  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
-    if ((present() & seat_bit(seat)) == 0 && !(this->*lost)(seat)) may_vote |= seat_bit(seat);
-  }
-  return std::popcount(may_vote) < context_.plan.majority();
+         std::popcount(present()) >= context_.plan.majority() && lacks_voters(lost);
 }
 
 // Noise can hide a voter at any time, but seldom for the whole of a standstill. If this one misjudges, the
@@ -198,7 +203,7 @@ void Founder::consider_calling() {
 
 void Founder::say_hello(bool sure) {
   using enum Hello::Stance;
-  Hello hello{eras_.standing(), voter_.votes() ? (this->stranded() ? stranded : votes)
+  Hello hello{eras_.standing(), voter_.votes() ? (stranded_ ? stranded : votes)
                                 : backed_      ? follows_a_call
                                 : resigned_    ? Hello::Stance::resigned
                                                : waits};

@@ -35,14 +35,15 @@ class Founder {
   void on_promise(Seat seat, Nanos at);
   void on_ask(Seat seat, Nanos at);
   void on_synced();
-  // Returns the news, if it has now founded an era. `sure` is for its hello.
-  std::optional<Foundings> on_timer(bool sure);
+  // Returns the news, if it has now founded an era. `sure` is for its hello. The open round may be bound to
+  // those `toggles` of the view.
+  std::optional<Foundings> on_timer(bool sure, NodeSet toggles);
 
   // It has given up its vote, because the era cannot go on.
   [[nodiscard]] bool resigned() const { return resigned_; }
   // It keeps its vote, in case a bus hides the voters that are missing. But they have probably failed, and no
   // member may keep a view with them for as long as it takes to be sure.
-  [[nodiscard]] bool stranded() const;
+  [[nodiscard]] bool stranded() const { return stranded_; }
 
  private:
   struct Heard {
@@ -56,7 +57,8 @@ class Founder {
   [[nodiscard]] SeatSet voters() const;
   [[nodiscard]] bool has_voters() const { return std::popcount(voters()) >= context_.plan.majority(); }
   [[nodiscard]] bool era_is_over();
-  [[nodiscard]] bool lacks_voters(bool (Founder::*lost)(Seat) const) const;
+  [[nodiscard]] bool is_stranded(NodeSet toggles) const;
+  [[nodiscard]] bool lacks_voters(auto is_lost) const;
   [[nodiscard]] bool seems_gone(Seat seat) const;
   [[nodiscard]] bool is_gone(Seat seat) const;
   [[nodiscard]] Nanos patience() const;
@@ -84,6 +86,7 @@ class Founder {
   Nanos said_at_ = kLongAgo;
   Hello said_;
   int count_ = 0;
+  bool stranded_ = false;
   bool resigned_ = false;
   bool backed_ = false;  // a call, since it last heard of a round
 };
