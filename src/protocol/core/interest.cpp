@@ -18,14 +18,9 @@ Interest Node::least_interest(bool callbacks) const {
   // Whatever else a listener comes to send, now or in a later core, may depend on any frame.
   const bool sends_more =
       !context_.is_computer() && !transmitter_.wants_only(topics_of(Kind::data, Kind::life_sign));
-  // A stale commit that bears a coming round's number keeps that round's accept from starting hold-back.
-  bool stale_commit = false;
-  for (int ahead = 0; ahead < kRoundsNamed - Learner::kRoundsKept; ++ahead)
-    stale_commit |= learner_.page(learner_.open_round() + ahead).commit.has_value();
-  const bool calm = membership_.member() && !being_removed && !stale_commit && intent_ == Intent::stay &&
-                    !asker_.lacking() && !disputes_.active() && !asker_.offer(0) && !asker_.offer(1) &&
-                    !transmitter_.offering() && !outbox_.owes() && log_.gap_since() == kNever &&
-                    !sends_more && plan_check_.may_found();
+  const bool calm = membership_.member() && !being_removed && intent_ == Intent::stay && !asker_.lacking() &&
+                    !disputes_.active() && !asker_.offer(0) && !asker_.offer(1) && !transmitter_.offering() &&
+                    !outbox_.owes() && log_.gap_since() == kNever && !sends_more && plan_check_.may_found();
   if (!calm) return Interest::everything(timers.next());
   const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
   Interest interest{

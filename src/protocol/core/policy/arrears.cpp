@@ -2,17 +2,12 @@
 
 namespace kestrel::protocol::core {
 
-void Arrears::on_lapse(Nanos from, Nanos until) {
-  const bool same_fault = from - lapse_.until < context_.timing.round_period;
-  lapse_ = {same_fault ? std::min(lapse_.from, from) : from, std::max(lapse_.until, until)};
-}
-
 // Its events have waited, nobody has acknowledged it, or it has heard nothing. A jam can do the last two.
 void Arrears::on_return(Nanos last_frame) {
   const bool deaf = context_.now - last_frame > context_.timing.longest_lull();
   if (deaf) deaf_until_ = context_.now;
-  if (context_.stale()) on_lapse(context_.now - context_.delay, context_.now);
-  if ((lines_.away() && !in_burst()) || (deaf && !jammed(last_frame))) on_lapse(last_frame, context_.now);
+  if (context_.stale() || (lines_.away() && !in_burst()) || (deaf && !jammed(last_frame)))
+    back_at_ = context_.now;
 }
 
 // A node that reaches a majority hears something of every round, if only errors, or its bus is busy.
@@ -28,7 +23,7 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   const bool unheard = lines_.away(context_.now - committed_) && !in_burst();
   // The group may have stood still since it came back, so the rounds that it missed date its return.
   const Nanos back = std::min(context_.now, committed_ + (step + 1) * context_.timing.round_period);
-  if (skips && (calm || unheard) && learner_.tip().id.round > 0) on_lapse(committed_, back);
+  if (skips && (calm || unheard) && learner_.tip().id.round > 0) back_at_ = std::max(back_at_, back);
   committed_ = context_.now;
   round_ = round;
   errors_ = 0;
@@ -43,7 +38,7 @@ bool Arrears::in_burst() const {
 }
 
 void Arrears::on_round() {
-  if (lines_.drowned()) drowned_ = context_.now;
+  if (lines_.drowned() && !lines_.lately_alone()) drowned_ = context_.now;
   if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;
 }
 
@@ -73,15 +68,12 @@ bool Arrears::was_away() const {
          (calm && std::ranges::none_of(batch.cells(), old) && context_.now - silent_until_ < timing.catch_up);
 }
 
-// A single repair always gets its time. Without a fault of its own it gives up only on what is not coming,
-// although the group is at work.
+// Without a fault of its own it gives up only on what is not coming, although the group is at work.
 bool Arrears::too_long(Nanos since, RoundTag commit, Nanos progress) const {
   if (since == kLongAgo) return true;
   // The errors of its own cut count for a window.
-  const bool deadlines_hold = drowned_ <= lapse_.until + context_.timing.window;
-  if (in_grace() && is_short(commit) && deadlines_hold &&
-      context_.now - lapse_.from >= context_.timing.catch_up)
-    return since < context_.now - 2 * context_.timing.round;
+  const bool deadlines_hold = drowned_ <= back_at_ + context_.timing.window;
+  if (in_grace() && is_short(commit) && deadlines_hold) return since <= context_.now;
   // What does come gets nearly the 500 ms in which deadlines must hold again.
   const Nanos hindered = std::max({since, resumed_, lines_.last_jam(), drowned_});
   const Nanos exclusion = context_.timing.exclusion;

@@ -1,6 +1,6 @@
 // Whether a member that owes its application deliveries should give up. One that has lately been stalled or
-// cut off may, and does so rather than make up for more than a frame or two: it would be late, and its
-// repairs would make others late. Any other member stays, and fetches what it lacks from a log.
+// cut off may, and does so as soon as a round ends without it: it would be late, and its repairs would make
+// others late. Any other member stays, and fetches what it lacks from a log.
 //
 // It decides only on news of a round's end. A round ends only at a node that delivers it, so whatever this
 // member gives up, another has delivered.
@@ -31,7 +31,7 @@ class Arrears {
     if (++errors_ > 2 * few_errors()) burst_[bus] = context_.now;
   }
   void on_babble(BusId bus) { burst_[bus] = context_.now; }
-  void on_admitted() { lapse_ = {}; }
+  void on_admitted() { back_at_ = kLongAgo; }
   // Call for those, and for its own frames too. Until `held`, hold-back explains a silence.
   void on_traffic(Nanos held) {
     const Nanos last = std::max(std::exchange(traffic_, context_.now), held);
@@ -55,7 +55,7 @@ class Arrears {
     return context_.now - received_ > context_.timing.longest_lull() ? context_.now : deaf_until_;
   }
   // When it last came back from a stall or a cut, as far as it can tell.
-  [[nodiscard]] Nanos back_at() const { return lapse_.until; }
+  [[nodiscard]] Nanos back_at() const { return back_at_; }
   // That was so lately that it may still leave.
   [[nodiscard]] bool in_grace() const { return context_.now - back_at() <= context_.timing.catch_up * 4 / 3; }
   // The open round has ended, and names more that it never heard than omissions explain.
@@ -64,14 +64,7 @@ class Arrears {
   [[nodiscard]] bool too_long(Nanos since, RoundTag commit, Nanos progress = kLongAgo) const;
 
  private:
-  // A time in which it was stalled or cut off.
-  struct Lapse {
-    Nanos from = kLongAgo;
-    Nanos until = kLongAgo;
-  };
-
   void on_return(Nanos last_frame);
-  void on_lapse(Nanos from, Nanos until);
   // The omissions, and a frame that each end of a cut destroys.
   [[nodiscard]] int few_errors() const { return kBusCount * (context_.plan.omissions + 2); }
   // A bus that has not died has lately had a babbler, or more errors than come from a cut.
@@ -87,7 +80,7 @@ class Arrears {
   const Lines& lines_;
   std::array<Nanos, kMaxSeats> voters_{};
   Latest<RoundTag, 4> commits_;
-  Lapse lapse_;
+  Nanos back_at_ = kLongAgo;
   Nanos received_ = kLongAgo;
   Nanos deaf_until_ = kLongAgo;
   Nanos traffic_ = kLongAgo;
