@@ -18,8 +18,8 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   const bool answer = step >= kRoundsNamed - Learner::kRoundsKept / 2 && !lull;
   if (answer || learner_.ended_before(round, tag)) return true;
   const bool skips = step > 2 || (step == 2 && !learner_.page(round + kRoundsNamed - 1).accept);
-  const bool calm =
-      errors_ <= few_errors() && !jammed(committed_) && !in_burst() && silent_until_ > committed_;
+  const bool calm = errors_ <= few_errors() && !jammed(committed_) && !in_burst() && !escorted() &&
+                    silent_until_ > committed_;
   const bool unheard = lines_.away(context_.now - committed_) && !in_burst();
   // The group may have stood still since it came back, so the rounds that it missed date its return.
   const Nanos back = std::min(context_.now, committed_ + (step + 1) * context_.timing.round_period);
@@ -38,7 +38,10 @@ bool Arrears::in_burst() const {
 }
 
 void Arrears::on_round() {
-  if (lines_.drowned() && !lines_.lately_alone()) drowned_ = context_.now;
+  if (lines_.drowned()) {
+    if (!lately_drowned()) drowned_since_ = context_.now;
+    drowned_ = context_.now;
+  }
   if (context_.now - std::exchange(heard_, context_.now) > context_.timing.catch_up) resumed_ = context_.now;
 }
 
@@ -58,8 +61,8 @@ bool Arrears::was_away() const {
       std::cmp_less_equal(batch.missing_count(), std::max(context_.plan.omissions, kRepairedInTime)))
     return false;
   const Timing& timing = context_.timing;
-  const bool calm = !in_burst() && context_.now - drowned_ > timing.exclusion &&
-                    context_.now - escorted_ > timing.longest_hold;
+  const bool own_errors = lines_.lately_alone() && !troubled();
+  const bool calm = !in_burst() && (!lately_drowned() || own_errors) && !escorted();
   // That silence may be longer ago than a grace, if the round names messages that have waited so long.
   const auto old = [&](CellNo cell) {
     return pool_[cell].waiting() && context_.now - pool_[cell].arrived() > timing.catch_up;
@@ -73,7 +76,9 @@ bool Arrears::too_long(Nanos since, RoundTag commit, Nanos progress) const {
   if (since == kLongAgo) return true;
   // The errors of its own cut count for a window.
   const bool deadlines_hold = drowned_ <= back_at_ + context_.timing.window;
-  if (in_grace() && is_short(commit) && deadlines_hold) return since <= context_.now;
+  // Where faults keep coming others are leaving too, so a repair first gets its time.
+  const Nanos patience = troubled() ? context_.timing.catch_up - context_.timing.longest_lull() : Nanos{0};
+  if (in_grace() && is_short(commit) && deadlines_hold) return since <= context_.now - patience;
   // What does come gets nearly the 500 ms in which deadlines must hold again.
   const Nanos hindered = std::max({since, resumed_, lines_.last_jam(), drowned_});
   const Nanos exclusion = context_.timing.exclusion;

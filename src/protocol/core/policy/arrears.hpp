@@ -69,6 +69,12 @@ class Arrears {
   [[nodiscard]] int few_errors() const { return kBusCount * (context_.plan.omissions + 2); }
   // A bus that has not died has lately had a babbler, or more errors than come from a cut.
   [[nodiscard]] bool in_burst() const;
+  [[nodiscard]] bool lately_drowned() const { return context_.now - drowned_ <= context_.timing.exclusion; }
+  // For longer than one cut explains.
+  [[nodiscard]] bool troubled() const {
+    return lately_drowned() && drowned_ - drowned_since_ > context_.timing.window;
+  }
+  [[nodiscard]] bool escorted() const { return context_.now - escorted_ <= context_.timing.longest_hold; }
   // A jam since then, or shortly before, may explain whatever it has missed.
   [[nodiscard]] bool jammed(Nanos since) const {
     return lines_.last_jam() + context_.timing.catch_up >= since;
@@ -87,6 +93,7 @@ class Arrears {
   Nanos silent_until_ = kLongAgo;  // for long enough to have missed some frames
   Nanos resumed_ = kLongAgo;       // after a long time without commits
   Nanos drowned_ = kLongAgo;       // errors were past the bound on every bus
+  Nanos drowned_since_ = kLongAgo;
   std::array<Nanos, kBusCount> burst_{kLongAgo, kLongAgo};
   Nanos escorted_ = kLongAgo;
   Nanos heard_ = kLongAgo;
