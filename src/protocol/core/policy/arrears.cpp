@@ -18,8 +18,8 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   const bool answer = step >= kRoundsNamed - Learner::kRoundsKept / 2 && !lull;
   if (answer || learner_.ended_before(round, tag)) return true;
   const bool skips = step > 2 || (step == 2 && !learner_.page(round + kRoundsNamed - 1).accept);
-  const bool calm = errors_ <= few_errors() && !jammed(committed_) && !in_burst() && !escorted() &&
-                    silent_until_ > committed_;
+  const bool calm =
+      errors_ <= few_errors() && !jammed(committed_) && !in_burst() && silent_until_ > committed_;
   const bool unheard = lines_.away(context_.now - committed_) && !in_burst();
   // The group may have stood still since it came back, so the rounds that it missed date its return.
   const Nanos back = std::min(context_.now, committed_ + (step + 1) * context_.timing.round_period);
@@ -62,7 +62,8 @@ bool Arrears::was_away() const {
     return false;
   const Timing& timing = context_.timing;
   const bool own_errors = lines_.lately_alone() && !troubled();
-  const bool calm = !in_burst() && (!lately_drowned() || own_errors) && !escorted();
+  const bool calm =
+      !in_burst() && (!lately_drowned() || own_errors) && context_.now - escorted_ > timing.longest_hold;
   // That silence may be longer ago than a grace, if the round names messages that have waited so long.
   const auto old = [&](CellNo cell) {
     return pool_[cell].waiting() && context_.now - pool_[cell].arrived() > timing.catch_up;

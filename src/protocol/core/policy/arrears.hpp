@@ -74,7 +74,6 @@ class Arrears {
   [[nodiscard]] bool troubled() const {
     return lately_drowned() && drowned_ - drowned_since_ > context_.timing.window;
   }
-  [[nodiscard]] bool escorted() const { return context_.now - escorted_ <= context_.timing.longest_hold; }
   // A jam since then, or shortly before, may explain whatever it has missed.
   [[nodiscard]] bool jammed(Nanos since) const {
     return lines_.last_jam() + context_.timing.catch_up >= since;
