@@ -88,3 +88,54 @@ def test_a_member_that_noise_keeps_behind_to_the_end_reports_it(kestrel, root, t
     summary = run(kestrel, tmp_path / "run", root / "vehicles/streams-1000.toml", scenario, "--seed", seed)
     verdicts = {name.lower(): promise["verdict"] for name, promise in summary["promises"].items()}
     assert (verdicts["agreement"], verdicts["order"], verdicts["durability"]) == ("held", "held", "held")
+
+
+def released_together(count, size, deadline_ms, period_ms):
+    """One urgent stream on a 5 ms tick, and slow ones whose first releases all fall on it."""
+    nodes = [{"name": f"n{i}", "role": "computer" if i < 5 else "device"} for i in range(9)]
+    streams = [{"name": "tick", "sender": "n5", "class": "attitude", "bytes": 8, "period_ms": 5}]
+    streams += [
+        {"name": f"s{i}", "sender": f"n{i % 9}", "class": "slow", "bytes": size, "period_ms": period_ms(i)}
+        for i in range(count)
+    ]
+    return {
+        "name": "together",
+        "bitrate": 1_000_000,
+        "bound": {"omissions": 1, "window_ms": 10, "crashes": 2},
+        "classes": {"attitude": 2, "slow": deadline_ms},
+        "node": nodes,
+        "stream": [stream | {"offset_ms": 0} for stream in streams],
+    }
+
+
+BURSTS = {
+    "the last gets a round before the tick": (released_together(55, 8, 10, lambda i: 100), 10),
+    "neighbours are cheap to name": (released_together(400, 2, 50, lambda i: 100), 42),
+    "lists take what an accept left out": (released_together(100, 4, 14, lambda i: 400 + i), 7),
+    "full lists bring a round": (released_together(500, 0, 50, lambda i: 400 + i), 27),
+}
+
+
+@pytest.mark.parametrize("name", BURSTS)
+def test_a_burst_is_ordered_as_fast_as_the_bus_carries_it(kestrel, tmp_path, name):
+    """See journal/naming-a-burst.md."""
+    vehicle, most_ms = BURSTS[name]
+    (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
+    summary = run(kestrel, tmp_path / "run", tmp_path / "vehicle.toml", "--duration", 0.5)
+    assert summary["accepted"] == summary["submitted"] > 100
+    assert summary["late"] == summary["counters"]["late_wakes"] == 0
+    assert summary["max_latency_us"]["slow"] < 1000 * most_ms
+
+
+def test_computers_that_begin_the_same_page_send_it_once(kestrel, root, tmp_path):
+    """So early in an era none has another's inventory. Four copies of the page kept telemetry for 50 ms."""
+    (tmp_path / "scenario.toml").write_text(
+        """duration_s = 0.034
+        seed = 133759
+        fault = [
+          { kind = "crash", node = "dh-a", at_power_on = true },
+          { kind = "crash", node = "dh-a", at_ms = 10.66, restart_after_ms = 0.154 },
+        ]"""
+    )
+    summary = run(kestrel, tmp_path / "run", root / "vehicles/kestrel-9.toml", tmp_path / "scenario.toml")
+    assert summary["violations"] == 0 and summary["max_latency_us"]["telemetry"] < 35_000

@@ -100,6 +100,7 @@ Interest Computer::least_interest(bool callbacks) const {
   interest.alarm |= keeper_.failing() && context_.now - keeper_.announced() < 4 * timing.frame;
   // These only inform it.
   TopicSet informing = topics_of(Kind::life_sign, Kind::data, Kind::disk);
+  if (proposer_.pressed()) informing &= ~topics_of(Kind::data);
   if (listens) informing |= kUrgentData;
   if (listens && transmitter_.empty()) informing |= topics_of(Kind::list, Kind::time);
   interest.topics |= ~informing;

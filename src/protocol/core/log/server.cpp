@@ -32,6 +32,9 @@ void Server::serve() {
     const bool stuck = context_.now - sender.moved() >= 2 * context_.timing.exclusion;
     if (stuck && !(sender.queued() && has_bus(lines_.usable(), bus_))) sender.abandon();
   }
+  // Computers that lack each other's inventories all begin the same page, and the first to finish serves.
+  if (mends_ && !census_.copies_under_way(bus_)) sender_of(Kind::recent).abandon();
+  mends_ &= sender_of(Kind::recent).busy();
   if (!sender_of(Kind::recent).busy() && !answer(true)) send_newest_holes();
   if (!sender_of(Kind::fetched).busy() && !answer(false)) send_older_holes();
   review_refill();
@@ -111,6 +114,7 @@ void Server::copy(const Stretch& stretch) {
   // Its own disk has turned out to be damaged there.
   if (page.count == 0) return census_.on_copied(bus_, {from, std::min(page.next, range.end)});
   census_.on_sending(bus_, {from, page.next});
+  mends_ = stretch.awaited;
   sender.send(kind, page.write(context_.plan));
 }
 

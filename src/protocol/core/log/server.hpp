@@ -54,6 +54,7 @@ class Server {
   std::optional<Inventory::Digests> digests_;  // until the first part has gone
   Nanos older_rests_until_ = kLongAgo;
   BusId bus_;
+  bool mends_ = false;  // the page under way has awaited entries
 };
 
 }  // namespace kestrel::protocol::core
