@@ -18,6 +18,8 @@ class FaultDraw {
   [[nodiscard]] vehicle::Fault deception(const vehicle::Fault& last_bit) const;
   // A node crashes, pauses, is cut off, goes bus-off or babbles, for a moment or for good.
   vehicle::Fault node_failure();
+  // When a node should restart, for some step of its return to meet the frame.
+  Nanos restart();
   // A node crashes some time before, and is back about now.
   vehicle::Fault comeback();
   // The other bus dies, sticks, bursts, splits or loses a node, as the model allows.

@@ -15,6 +15,8 @@ constexpr int kSettling = 10'000;
 constexpr int kShortestHorizon = 20'000;
 constexpr int kLongestHorizon = 100'000;
 constexpr int kAftermath = 12'000;
+// A computer that has missed so much gets a refill for which the others make room.
+constexpr int kLongAbsence = 280'000;
 
 struct PileUp {
   Nanos backlog{};
@@ -22,7 +24,8 @@ struct PileUp {
 };
 
 // The most bus time that is ever waiting in classes up to `last_class`, on a bus that carries nothing else.
-PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint64_t seed, Nanos horizon) {
+PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint64_t seed, Nanos from,
+                     Nanos horizon) {
   std::vector<std::pair<Nanos, Nanos>> releases;  // when, and how much
   for (StreamId id = 0; id < vehicle.streams.size(); ++id) {
     const vehicle::Stream& stream = vehicle.streams[id];
@@ -30,7 +33,7 @@ PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint6
     const Nanos work = stream.burst * can::frames_for(stream.bytes) *
                        can::worst_bits(std::min(stream.bytes, 8)) * vehicle.bit_time();
     node::ReleaseSchedule schedule(stream, id, seed);
-    schedule.skip_to(kSettling * vehicle.bit_time());
+    schedule.skip_to(from);
     for (; schedule.next() < horizon; schedule.advance()) {
       releases.emplace_back(schedule.next(), work);
     }
@@ -65,6 +68,7 @@ Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int 
   const int pair = climb / 2;
   setting.early = pair % 4 == 2;
   if (pair % 4 == 3 && budget.absent > 0) {
+    if (pair % 12 == 11 && budget.nodes_return) setting.refill = kLongAbsence * vehicle.bit_time();
     // Mostly they leave room for a computer to fail.
     const int most = budget.absent - (budget.absent > 1 && budget.faults.crashes > 0 && random.chance(0.7));
     for_each_node(random.pick_nodes(vehicle.computers(), random.between(1, most)), [&](NodeId node) {
@@ -72,6 +76,7 @@ Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int 
       absence.node = node;
       if (budget.nodes_return && random.chance(0.3))
         absence.restart_after = random.between(kShortestHorizon, kLongestHorizon) * vehicle.bit_time();
+      if (setting.refill > 0ns) absence.restart_after = setting.refill - kLongestHorizon / 2 * vehicle.bit_time();
     });
   }
   return setting;
@@ -81,7 +86,7 @@ vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const 
                           vehicle::Random& random) {
   const Nanos bit = vehicle.bit_time();
   const Nanos deadline = target.class_index ? vehicle.classes[*target.class_index].deadline : 0ns;
-  const Nanos horizon = random.between(
+  const Nanos horizon = setting.refill + random.between(
       kShortestHorizon * bit, std::clamp(10 * deadline, 2 * kShortestHorizon * bit, kLongestHorizon * bit));
   vehicle::Scenario scenario{
       .duration = horizon + 40ms, .seed = random.below(1'000'000), .faults = setting.at_power_on};
@@ -95,7 +100,7 @@ vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const 
   Nanos most{0};
   for (int tried = random.between(1, kSeedsTried); tried > 0; --tried) {
     const std::uint64_t seed = random.below(1'000'000);
-    const PileUp found = worst_pile_up(vehicle, *target.class_index, seed, horizon);
+    const PileUp found = worst_pile_up(vehicle, *target.class_index, seed, setting.refill + kSettling * bit, horizon);
     if (found.backlog <= most) continue;
     most = found.backlog;
     scenario.seed = seed;

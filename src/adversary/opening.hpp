@@ -10,6 +10,7 @@ namespace kestrel::adversary {
 struct Setting {
   std::vector<vehicle::Fault> at_power_on;  // a bus that is out, and computers that are outside the view
   bool early = false;                       // the run ends after the first releases
+  Nanos refill{};  // if not 0, an absent computer is back by then, and its disk is being refilled
 };
 
 // The first climbs have every computer and a run of ordinary length.

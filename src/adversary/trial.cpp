@@ -44,6 +44,7 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   Tape tape;
   const verify::Verdict verdict = sim::run_in_memory(job, {{&tape}, {}, &deployment});
   Trial trial{.scenario = std::move(job.scenario), .attempts = std::move(tape.attempts)};
+  for (const record::Fault& fault : tape.faults) trial.power_on = std::min(trial.power_on, fault.at);
   if (verdict.share_within_bound < 1 || !budget.covers(tape.faults, tape.views)) return trial;
   trial.violations = verdict.violations();
   if (target.class_index) {
