@@ -76,7 +76,8 @@ Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int 
       absence.node = node;
       if (budget.nodes_return && random.chance(0.3))
         absence.restart_after = random.between(kShortestHorizon, kLongestHorizon) * vehicle.bit_time();
-      if (setting.refill > 0ns) absence.restart_after = setting.refill - kLongestHorizon / 2 * vehicle.bit_time();
+      if (setting.refill > 0ns)
+        absence.restart_after = setting.refill - kLongestHorizon / 2 * vehicle.bit_time();
     });
   }
   return setting;
@@ -86,8 +87,9 @@ vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const 
                           vehicle::Random& random) {
   const Nanos bit = vehicle.bit_time();
   const Nanos deadline = target.class_index ? vehicle.classes[*target.class_index].deadline : 0ns;
-  const Nanos horizon = setting.refill + random.between(
-      kShortestHorizon * bit, std::clamp(10 * deadline, 2 * kShortestHorizon * bit, kLongestHorizon * bit));
+  const Nanos horizon = setting.refill + random.between(kShortestHorizon * bit,
+                                                        std::clamp(10 * deadline, 2 * kShortestHorizon * bit,
+                                                                   kLongestHorizon * bit));
   vehicle::Scenario scenario{
       .duration = horizon + 40ms, .seed = random.below(1'000'000), .faults = setting.at_power_on};
   if (setting.early) {
@@ -100,7 +102,8 @@ vehicle::Scenario opening(const vehicle::Vehicle& vehicle, Target target, const 
   Nanos most{0};
   for (int tried = random.between(1, kSeedsTried); tried > 0; --tried) {
     const std::uint64_t seed = random.below(1'000'000);
-    const PileUp found = worst_pile_up(vehicle, *target.class_index, seed, setting.refill + kSettling * bit, horizon);
+    const PileUp found =
+        worst_pile_up(vehicle, *target.class_index, seed, setting.refill + kSettling * bit, horizon);
     if (found.backlog <= most) continue;
     most = found.backlog;
     scenario.seed = seed;

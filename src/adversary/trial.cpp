@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace kestrel::adversary {
 namespace {
@@ -44,7 +45,11 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   Tape tape;
   const verify::Verdict verdict = sim::run_in_memory(job, {{&tape}, {}, &deployment});
   Trial trial{.scenario = std::move(job.scenario), .attempts = std::move(tape.attempts)};
-  for (const record::Fault& fault : tape.faults) trial.power_on = std::min(trial.power_on, fault.at);
+  trial.power_on = -std::chrono::microseconds(verdict.end.counters.at("boot_us"));
+  // A record has no times before the first view, and gives 0 for what was injected at power-on.
+  const auto at_power_on =
+      std::ranges::count(trial.scenario.faults, vehicle::kAtPowerOn, &vehicle::Fault::at);
+  for (record::Fault& fault : tape.faults | std::views::take(at_power_on)) fault.at = trial.power_on;
   if (verdict.share_within_bound < 1 || !budget.covers(tape.faults, tape.views)) return trial;
   trial.violations = verdict.violations();
   if (target.class_index) {

@@ -20,7 +20,7 @@ struct Trial {
   std::uint64_t violations = 0;
   Nanos from{};  // the stretch in which that time was spent
   Nanos to{};
-  Nanos power_on{};  // in vehicle time, if the scenario has a fault then
+  Nanos power_on{};  // in vehicle time
   std::vector<record::Attempt> attempts;
 };
 

@@ -146,6 +146,48 @@ TEST(Budget, AFailedNodeCountsUntilAViewLeavesItOut) {
   EXPECT_FALSE(budget.covers(crashes, std::array{ViewChange{10ms, only(1)}}));
 }
 
+TEST(Budget, ANodeThatIsOutsideTheViewCanFailAgainForNothing) {
+  using enum record::FaultKind;
+  const Budget budget{.faults = {.crashes = 0}};
+  const std::array crash_of_first{record::Fault{.at = 5ms, .kind = crash, .node = 0}};
+  EXPECT_TRUE(budget.covers(crash_of_first, std::array{ViewChange{0ms, only(1)}}));
+  EXPECT_FALSE(budget.covers(crash_of_first, std::array{ViewChange{0ms, only(0) | only(1)}}));
+}
+
+// The record dates it 0, like a crash in the first view.
+TEST(Adversary, AComputerThatIsDeadAtPowerOnIsNoneOfTheFailedNodes) {
+  const auto vehicle = load("six-nodes", 1, 1);
+  const Budget budget{.faults = {0, 0, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
+  const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
+  const auto worst = [&](Nanos at, std::optional<Nanos> restart_after) {
+    vehicle::Fault crash;
+    crash.node = 2;
+    crash.at = at;
+    crash.restart_after = restart_after;
+    return run_trial({vehicle, {.duration = 20ms, .faults = {crash}}}, *deployment, {0}, budget).worst;
+  };
+  EXPECT_GT(worst(vehicle::kAtPowerOn, std::nullopt), 500us);
+  EXPECT_GT(worst(vehicle::kAtPowerOn, 1ms), 500us);
+  EXPECT_EQ(worst(0ms, std::nullopt), 0us);
+}
+
+TEST(Adversary, BringsAnAbsentComputerBackJustBeforeTheSlowestMessage) {
+  const auto vehicle = load("six-nodes", 1, 1);
+  const Budget budget{.faults = {0, 0, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
+  const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
+  vehicle::Fault absence;
+  absence.node = 2;
+  absence.at = vehicle::kAtPowerOn;
+  const Trial calm = run_trial({vehicle, {.duration = 40ms, .faults = {absence}}}, *deployment, {0}, budget);
+  vehicle::Random random(1, 0);
+  int near = 0;
+  for (int draw = 0; draw < 1000; ++draw) {
+    const auto back = mutate(vehicle, budget, calm, random).faults.front().restart_after;
+    near += back && std::chrono::abs(calm.power_on + *back - calm.from) < 1ms ? 1 : 0;
+  }
+  EXPECT_GT(near, 10);
+}
+
 TEST(Adversary, ItsResultIsAScenarioFileThatReplaysOnAnyNumberOfThreads) {
   const auto vehicle = load("six-nodes", 2, 1);
   Search options = brief_search(60);
