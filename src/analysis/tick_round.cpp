@@ -14,6 +14,7 @@ using core::Kind;
 using core::Recall;
 
 constexpr int kLastBitErrorBits = 17;
+constexpr int kTestimonyBytes = 4;
 constexpr int kMostSenders = 10;
 
 NodeSet senders_of(const Plan& plan, std::span<const Rank> ranks) {
@@ -143,7 +144,8 @@ Nanos TickRound::omission(bool behind) const {
   const Nanos ask = rounds_.reply(0, true);
   const Nanos slow_frame = rounds_.gap + timing_.frame;
   const Nanos called = reply(Kind::recall, 2) + answers_ * (answer_ + (behind ? slow_frame : Nanos{0}));
-  const Nanos message = flag + std::max(ask + slow_frame, called);
+  // Unless the sender answers, a computer then testifies that it heard the message.
+  const Nanos message = flag + std::max(ask + slow_frame, called) + rounds_.reply(kTestimonyBytes, true);
   const Nanos accept = std::max(flag, timing_.turn) + (behind ? 2 : 1) * (ask + reply(Kind::accept, 8));
   return std::max({message, accept, slow_frame + reply(Kind::commit, core::kWideTagBytes)});
 }
