@@ -121,22 +121,6 @@ std::optional<Nanos> TickRound::call_for(NodeSet silent) const {
   return rounds_.call() + std::max(-saved, alone() - slip());
 }
 
-// A guardian stops the third like frame in a row. The leader's first call is the same in every round that
-// lacks the same streams, and it is deposed if it cannot make it.
-bool TickRound::call_may_be_refused(NodeSet silent) const {
-  const Plan& plan = rounds_.plan;
-  const Nanos remembered = plan.class_of(static_cast<Rank>(plan.list - 1)).deadline + timing_.round_period;
-  if (rounds_.shortest_lull() >= remembered) return false;
-  for (const Rank rank : tick_.ranks) {
-    if (!contains(silent, plan.channels[rank].node)) continue;
-    if (rounds_.urgent[rank - 1].period < remembered) return true;
-    for (Rank other = Plan::kLead + 1; other < plan.list && faults_.crashes > 0; ++other) {
-      if (other != rank && Recall::bit_of(other) == Recall::bit_of(rank)) return true;
-    }
-  }
-  return false;
-}
-
 // A destroyed frame, or a lost promise or vote, costs less than any of these. A computer that is `behind`
 // answers a call with older messages, and spends each error on an ask of its own.
 Nanos TickRound::omission(bool behind) const {
@@ -158,16 +142,12 @@ Nanos TickRound::ask_after_commit() const {
 // Until the first promise, less the gap that any reply has.
 Nanos TickRound::silence() const { return timing_.first_turn + 2 * (timing_.turn + timing_.jitter); }
 
-// A leader that lives proposes in its last turn. That can be too late, unless one vote is enough.
-Nanos TickRound::election(bool leader_lives) const {
-  const int speakers = rounds_.plan.majority() - 1;
-  const Nanos in_vain =
-      speakers > 1 ? reply(Kind::accept, 8) + (speakers - 1) * reply(Kind::vote, core::kTagBytes) : Nanos{0};
-  return silence() + speakers * reply(Kind::vote, core::kWideTagBytes) + (leader_lives ? in_vain : Nanos{0});
+Nanos TickRound::election() const {
+  return silence() + (rounds_.plan.majority() - 1) * reply(Kind::vote, core::kWideTagBytes);
 }
 
 // The bidder speaks in the turn in which the leader would repeat its accept. It has no vote in its bid.
-Nanos TickRound::bid() const { return election(false) + reply(Kind::vote, core::kWideTagBytes); }
+Nanos TickRound::bid() const { return election() + reply(Kind::vote, core::kWideTagBytes); }
 
 // Polls that have waited a round period are no longer held back, and two fit in front of each reply.
 Nanos TickRound::unheld_polls() const {
@@ -179,61 +159,50 @@ Nanos TickRound::unheld_polls() const {
   return needed > timing_.round_period ? std::min(2 * plan.majority(), polls) * poll : Nanos{0};
 }
 
-// What a node that is no sender or voter in the round puts in its way.
-Nanos TickRound::intrusion(const Case& faults, bool calls, bool elects) const {
-  const Plan& plan = rounds_.plan;
+// What a node that has no part in the round puts in its way.
+Nanos TickRound::intrusion(const Case& faults, bool elects) const {
   const Nanos restart = recovery_.restart(elects ? silence() + rounds_.gap : Nanos{0});
   const Nanos failed = faults.failing != 0 ? std::max(unheld_polls(), restart) : Nanos{0};
   if (faults.newcomer == Newcomer::none) return failed;
   if (faults.newcomer == Newcomer::in_step)
     return std::max({failed, restart, faults.overtaken ? recovery_.escorts() : Nanos{0}});
-  // It answers each call with the last message of every stream that the call may mean.
-  const bool ambiguous = plan.list - 1 > std::popcount(Recall::kAllStreams);
-  const int stale = calls && ambiguous ? (faults_.one_bus_out ? 1 : 2) * answers_ : 0;
-  // Its ask hides from the others that the accept is lost. A bidder that lacks a message waits a turn longer.
-  const bool outbid = !calls && faults.omissions > 0 && plan.bidders() > 0;
-  return std::max({restart, stale * (rounds_.gap + timing_.frame), outbid ? bid() : Nanos{0}});
+  // Its ask hides from the others that the accept is lost.
+  return std::max(restart, faults.omissions > 0 && rounds_.plan.bidders() > 0 ? bid() : Nanos{0});
 }
 
 std::vector<Term> TickRound::terms_of(const Case& faults) const {
-  const NodeSet silent = faults.failing | (faults.newcomer == Newcomer::silent ? computers_ : 0);
-  const std::optional<Nanos> call = call_for(silent);
-  const bool deposed = call && call_may_be_refused(silent);
-  const bool elects = deposed || (faults.failing & computers_) != 0;
-  const bool behind = faults.newcomer >= Newcomer::behind;
+  const std::optional<Nanos> call = call_for(faults.failing);
+  const bool elects = (faults.failing & computers_) != 0;
+  const bool behind = faults.newcomer == Newcomer::behind;
 
   // A node may learn only from the commit what it has lost: if it lacks a message, or another's ask comes
   // between, or its own is lost too where no vote comes first. One that has had the other bus's accept has
   // lost nothing.
   const int unwarned = (call || behind ? 1 : 0) + (rounds_.plan.majority() <= 2 ? faults.omissions / 2 : 0);
   const int late_asks = faults.overtaken ? 0 : std::min(unwarned, faults.omissions);
-  const Nanos late = late_asks * std::max(ask_after_commit() - omission(behind), Nanos{0});
 
   // The owner calls again while the other bus may yet bring something.
   const Nanos second_call = reply(Kind::recall, 2) + 2 * timing_.turn;
   const Nanos wait = std::max(elects ? recovery_.stuck_bus() : Nanos{0}, call ? second_call : Nanos{0});
+  const Nanos other_bus = faults.overtaken ? recovery_.copies() : wait;
   return {{"omissions", faults.omissions * omission(behind)},
-          {"calls for a silent sender", std::max(call.value_or(Nanos{0}), Nanos{0})},
-          {"an election", elects ? election(deposed) : Nanos{0}},
-          {"polls, or a node that comes back", intrusion(faults, call.has_value(), elects)},
-          {"the other bus", faults_.one_bus_out ? Nanos{0}
-                            : faults.overtaken  ? recovery_.copies()
-                                                : wait},
-          {"asks after the commit", late}};
+          {"a call for a dead sender", std::max(call.value_or(Nanos{0}), Nanos{0})},
+          {"an election", elects ? election() : Nanos{0}},
+          {"polls, or a node that comes back", intrusion(faults, elects)},
+          {"the other bus", faults_.one_bus_out ? Nanos{0} : other_bus},
+          {"asks after the commit", late_asks * std::max(ask_after_commit() - omission(behind), Nanos{0})}};
 }
 
 // Successors bid wherever more than one computer may be out, so a failed one leaves no room for a newcomer.
 std::vector<TickRound::Case> TickRound::cases(int omissions) const {
   const NodeSet failing = faults_.crashes > 0 ? rounds_.vehicle.all_nodes() : 0;
+  const bool returns = rounds_.plan.crashes > 0;
   std::vector<Case> found;
   for (const bool overtaken : {false, !faults_.one_bus_out}) {
     found.push_back({omissions, failing & computers_, Newcomer::none, overtaken});
-    if (rounds_.plan.crashes == 0) continue;
-    found.push_back({omissions, failing & ~computers_, Newcomer::in_step, overtaken});
+    if (returns) found.push_back({omissions, failing & ~computers_, Newcomer::in_step, overtaken});
   }
-  for (const Newcomer newcomer : {Newcomer::behind, Newcomer::silent}) {
-    if (rounds_.plan.crashes > 0) found.push_back({omissions, 0, newcomer, false});
-  }
+  if (returns) found.push_back({omissions, 0, Newcomer::behind, false});
   return found;
 }
 

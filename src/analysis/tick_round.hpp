@@ -25,9 +25,8 @@ class TickRound {
   [[nodiscard]] Nanos after_commit(int omissions) const;
 
  private:
-  // A computer that comes back from outside the view. One that starts during the first round can be admitted
-  // while it is behind, and is then silent on its own ticks too.
-  enum class Newcomer : std::uint8_t { none, in_step, behind, silent };
+  // A computer that comes back from outside the view. After its snapshot it is behind for a while.
+  enum class Newcomer : std::uint8_t { none, behind, in_step };
 
   struct Case {
     int omissions = 0;
@@ -38,20 +37,19 @@ class TickRound {
 
   [[nodiscard]] std::vector<Case> cases(int omissions) const;
   [[nodiscard]] std::vector<Term> terms_of(const Case& faults) const;
-  [[nodiscard]] Nanos intrusion(const Case& faults, bool calls, bool elects) const;
+  [[nodiscard]] Nanos intrusion(const Case& faults, bool elects) const;
   [[nodiscard]] Nanos reply(protocol::core::Kind kind, int size) const {
     return rounds_.gap + rounds_.control_frame(kind, size);
   }
   [[nodiscard]] Nanos omission(bool behind) const;
   [[nodiscard]] Nanos ask_after_commit() const;
   [[nodiscard]] Nanos silence() const;
-  [[nodiscard]] Nanos election(bool leader_lives) const;
+  [[nodiscard]] Nanos election() const;
   [[nodiscard]] Nanos bid() const;
   [[nodiscard]] Nanos unheld_polls() const;
   [[nodiscard]] Nanos frames_of(NodeSet senders) const;
   [[nodiscard]] Nanos alone() const;
   [[nodiscard]] std::optional<Nanos> call_for(NodeSet silent) const;
-  [[nodiscard]] bool call_may_be_refused(NodeSet silent) const;
 
   const Rounds& rounds_;
   const Trigger& tick_;

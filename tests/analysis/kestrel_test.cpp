@@ -245,55 +245,11 @@ TEST(Kestrel, AFailedNodeAndAnOmissionLeaveAnUrgentClassABoundOnlyIfNodesJustCra
     const auto vehicle = quiet_vehicle(3, 4ms, offset);
     const Nanos both = attitude_bound(vehicle, crashes(1, 1));
     EXPECT_GT(both, std::max(attitude_bound(vehicle, crashes(1, 0)), attitude_bound(vehicle, crashes(0, 1))));
-    // On ticks that are this close, a dead sender can cost a living leader its place.
-    EXPECT_LT(both, 2100us);
-    auto spaced = vehicle;
-    for (vehicle::Stream& stream : spaced.streams) stream.period = 10ms;
-    EXPECT_LT(attitude_bound(spaced, crashes(1, 1)), 2ms);
+    EXPECT_LT(both, 2ms);
     const StreamBound bound = bounds(vehicle, {false, 1, 1, FaultModel::all, true}).streams[0];
     EXPECT_EQ(bound.worst, kNever);
     EXPECT_THAT(std::string(bound.why_none), testing::HasSubstr("hold-back"));
   }
-}
-
-Nanos term_of(const StreamBound& bound, std::string_view cause) {
-  const auto term = std::ranges::find(bound.terms, cause, &Term::cause);
-  return term == bound.terms.end() ? Nanos{0} : term->time;
-}
-
-// The adversary has found 1,993 us, with two omissions and a computer that started during the first round.
-TEST(Kestrel, AComputerThatComesBackCostsTimeWithoutAnyFailedNode) {
-  const Narrowing faults{false, 2, 0, FaultModel::crashes, true};
-  const StreamBound bound = bounds(load("kestrel-9", 2, 2), faults).streams[0];
-  EXPECT_GT(bound.worst - bound.flag_margin, 1993us);
-  EXPECT_LT(bound.worst, 2500us);
-  EXPECT_LT(attitude_bound(load("kestrel-9", 2, 0), faults), 1600us);
-}
-
-// A guardian stops the third like call in a row. The adversary has found 1,345 us for that, with two frames a
-// tick.
-TEST(Kestrel, ADeadSenderCanDeposeALivingLeaderOnlyIfItsTicksAreClose) {
-  auto vehicle = quiet_vehicle(5, 2ms, 1ms);
-  vehicle.bound.crashes = 1;
-  const StreamBound close = bounds(vehicle, crashes(0, 1)).streams[0];
-  EXPECT_GT(close.worst - close.flag_margin, 1345us);
-  for (vehicle::Stream& stream : vehicle.streams) stream.period = 10ms;
-  EXPECT_GT(close.worst - attitude_bound(vehicle, crashes(0, 1)), 200us);
-}
-
-TEST(Kestrel, ShortAndLongMessagesOnATickAreRepairedOnce) {
-  auto vehicle = load("six-nodes", 1, 0);
-  const auto thrust = [&](int bytes) {
-    vehicle.streams[1].bytes = bytes;
-    return bounds(vehicle, crashes(1, 0)).streams[2];
-  };
-  const StreamBound usual = thrust(8);
-  // An empty message can be over before the last of its tick is released.
-  EXPECT_GT(term_of(thrust(0), "a slower frame on the bus"), term_of(usual, "a slower frame on the bus"));
-  EXPECT_LT(thrust(0).worst, usual.worst + 100us);
-  // A call draws every part.
-  EXPECT_GE(term_of(thrust(16), "omissions"), term_of(usual, "omissions") + 131us);
-  EXPECT_LT(thrust(16).worst, usual.worst + 320us);
 }
 
 TEST(Kestrel, StreamsThatShareAWaitEachGetAtLeastTheirOwn) {
