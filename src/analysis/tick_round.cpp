@@ -110,7 +110,9 @@ Nanos TickRound::slip() const {
 std::optional<Nanos> TickRound::call_for(NodeSet silent) const {
   const Plan& plan = rounds_.plan;
   // A message is due until its deadline, so a later tick's round can wait for it too.
-  if (silent != 0 && rounds_.shortest_lull() < plan.class_of(static_cast<Rank>(plan.list - 1)).deadline)
+  const auto sends = [&](const Trigger& tick) { return (senders_of(plan, tick.ranks) & silent) != 0; };
+  if (std::ranges::any_of(rounds_.triggers, sends) &&
+      rounds_.shortest_lull() < plan.class_of(static_cast<Rank>(plan.list - 1)).deadline)
     return rounds_.call();
   if ((silent & senders_) == 0 || std::popcount(senders_) < 2) return std::nullopt;
   Nanos saved = kNever;

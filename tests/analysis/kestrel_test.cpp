@@ -252,6 +252,65 @@ TEST(Kestrel, AFailedNodeAndAnOmissionLeaveAnUrgentClassABoundOnlyIfNodesJustCra
   }
 }
 
+Nanos term_of(const StreamBound& bound, std::string_view cause) {
+  const auto term = std::ranges::find(bound.terms, cause, &Term::cause);
+  return term == bound.terms.end() ? Nanos{0} : term->time;
+}
+
+// The adversary has found 1,993 us, with two omissions and a computer that was behind.
+TEST(Kestrel, AComputerThatComesBackCostsTimeWithoutAnyFailedNode) {
+  const Narrowing faults{false, 2, 0, FaultModel::crashes, true};
+  const StreamBound bound = bounds(load("kestrel-9", 2, 2), faults).streams[0];
+  EXPECT_GT(bound.worst - bound.flag_margin, 1993us);
+  EXPECT_LT(bound.worst, 2600us);
+  EXPECT_LT(attitude_bound(load("kestrel-9", 2, 0), faults), 1850us);
+  EXPECT_LE(attitude_bound(load("kestrel-9", 2, 2), crashes(1, 0)), 2ms);
+}
+
+// One bus has taken 1,035 us, as a computer that knew of no thrift put two bulk frames ahead of the accept.
+TEST(Kestrel, TheSlowerBusCountsIfTheOtherCanDie) {
+  const StreamBound bound = bounds(load("six-nodes", 2, 1), crashes(0, 0)).streams[1];
+  EXPECT_GT(bound.worst - bound.flag_margin, 1035us);
+  EXPECT_LT(attitude_bound(load("six-nodes", 2, 1), {false, 0, 0, FaultModel::crashes, true}), 1035us);
+}
+
+TEST(Kestrel, ShortAndLongMessagesOnATickAreRepairedOnce) {
+  auto vehicle = load("six-nodes", 1, 0);
+  const auto thrust = [&](int bytes) {
+    vehicle.streams[1].bytes = bytes;
+    return bounds(vehicle, crashes(1, 0)).streams[2];
+  };
+  const StreamBound usual = thrust(8);
+  // An empty message can be over before the last of its tick is released.
+  EXPECT_GT(term_of(thrust(0), "a slower frame on the bus"), term_of(usual, "a slower frame on the bus"));
+  EXPECT_LT(thrust(0).worst, usual.worst + 100us);
+  // A call draws every part.
+  EXPECT_GE(term_of(thrust(16), "omissions"), term_of(usual, "omissions") + 131us);
+  EXPECT_LT(thrust(16).worst, usual.worst + 320us);
+}
+
+// The adversary has made such a message take 1,947 us without an omission or a crash.
+TEST(Kestrel, MessagesOffTheTicksCanGoTwiceWithoutAnyFault) {
+  auto vehicle = quiet_vehicle(5, 4ms, 0ms);
+  for (vehicle::Stream& stream : vehicle.streams) stream.offset.reset();
+  const StreamBound bound = bounds(vehicle, {false, 0, 0, FaultModel::crashes, true}).streams[0];
+  EXPECT_EQ(term_of(bound, "a second round"), 2 * 141us);
+}
+
+// On an overfull bus, a computer that had rejoined took 200 ms to deliver an urgent message.
+TEST(Kestrel, ALongMessageThatMayBeLateLeavesNoBoundWhereNodesRejoin) {
+  for (const int failed : {0, 1}) {
+    auto vehicle = load("six-nodes", 0, failed);
+    vehicle::Stream& image = vehicle.streams.back();
+    image.burst = 1;
+    image.bytes = 64;
+    image.period = 20ms;
+    EXPECT_LT(attitude_bound(vehicle, crashes(0, 0)), 2ms);
+    image.period = 1ms;
+    EXPECT_EQ(attitude_bound(vehicle, crashes(0, 0)) == kNever, failed > 0);
+  }
+}
+
 TEST(Kestrel, StreamsThatShareAWaitEachGetAtLeastTheirOwn) {
   auto few = quiet_vehicle(3, 200ms, 0ms);
   few.streams[0].period = few.streams[1].period = 1s;
