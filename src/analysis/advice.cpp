@@ -247,13 +247,21 @@ std::vector<std::string> remedies(Analyzer& analyzer, const Faults& faults) {
   return analyzer.proves(faults) ? std::vector<std::string>{} : Adviser(analyzer, faults).run();
 }
 
-std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults) {
+std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults,
+                                    std::optional<int> class_index) {
+  const Vehicle& vehicle = analyzer.vehicle();
+  const auto proves = [&](const Faults& some) {
+    if (!class_index) return analyzer.proves(some);
+    const Analysis& analysis = analyzer.under(some);
+    return !analysis.obstacle &&
+           worst_of_class(vehicle, analysis, *class_index) <= vehicle.classes[*class_index].deadline;
+  };
   for (int f = faults.crashes; f >= 0; --f) {
     const auto with = [&](int k, FaultModel model) { return Faults{k, f, model, faults.one_bus_out}; };
     const auto tried = std::views::iota(0, faults.omissions + 1);
-    const auto proved = [&](int k) { return analyzer.proves(with(k, FaultModel::crashes)); };
+    const auto proved = [&](int k) { return proves(with(k, FaultModel::crashes)); };
     const int k = static_cast<int>(std::ranges::partition_point(tried, proved) - tried.begin()) - 1;
-    if (k >= 0) return with(k, analyzer.proves(with(k, faults.model)) ? faults.model : FaultModel::crashes);
+    if (k >= 0) return with(k, proves(with(k, faults.model)) ? faults.model : FaultModel::crashes);
   }
   return std::nullopt;
 }

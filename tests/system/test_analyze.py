@@ -49,6 +49,13 @@ def test_run_warns_of_a_vehicle_that_is_not_proved(kestrel, tmp_path):
     assert "not proved" in result.stderr
 
 
+def test_run_names_the_one_class_of_kestrel_9_that_is_proved(kestrel, root, tmp_path):
+    options = ["--in-process", "--duration", 0.01, "--out", tmp_path / "run"]
+    warning = kestrel("run", root / "vehicles/kestrel-9.toml", *options).stderr
+    assert 'attitude deadline is proved for faults "crashes" with k = 1 in 10 ms and f = 0' in warning
+    assert "only tested for the whole bound, k = 2 in 10 ms and f = 2" in warning
+
+
 def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_path):
     vehicle, scenario = root / "vehicles/six-nodes.toml", tmp_path / "worst.toml"
     scenario.write_text(kestrel("adversary", vehicle, "--omissions", 1, "--crashes", 0, "--climbs", 2).stdout)
