@@ -247,14 +247,9 @@ std::vector<std::string> remedies(Analyzer& analyzer, const Faults& faults) {
   return analyzer.proves(faults) ? std::vector<std::string>{} : Adviser(analyzer, faults).run();
 }
 
-std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults,
-                                    std::optional<int> class_index) {
-  const Vehicle& vehicle = analyzer.vehicle();
+std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults, bool first_class_only) {
   const auto proves = [&](const Faults& some) {
-    if (!class_index) return analyzer.proves(some);
-    const Analysis& analysis = analyzer.under(some);
-    return !analysis.obstacle &&
-           worst_of_class(vehicle, analysis, *class_index) <= vehicle.classes[*class_index].deadline;
+    return first_class_only ? analyzer.proves_first_class(some) : analyzer.proves(some);
   };
   for (int f = faults.crashes; f >= 0; --f) {
     const auto with = [&](int k, FaultModel model) { return Faults{k, f, model, faults.one_bus_out}; };

@@ -10,8 +10,7 @@ namespace kestrel::analysis {
 std::vector<std::string> remedies(Analyzer& analyzer, const Faults& faults);
 
 // The largest part of those faults that the vehicle is proved for as it is: most crashes first, then most
-// omissions, then the wider model. With a class, only its deadline counts.
-std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults,
-                                    std::optional<int> class_index = {});
+// omissions, then the wider model.
+std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults, bool first_class_only = false);
 
 }  // namespace kestrel::analysis
