@@ -46,7 +46,7 @@ class Sender : public OneComputer {
   void be_passed_over() {
     context_.now += plan_.class_of(rank_).resend;
     outbox_.on_advance(Outbox::Counters::current);
-    outbox_.on_timer(context_.now);
+    outbox_.on_timer(context_.now, false);
   }
   // Keeps its messages out of the mailboxes from now on.
   void crowd_out() {

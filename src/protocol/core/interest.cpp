@@ -22,13 +22,11 @@ Interest Node::least_interest(bool callbacks) const {
                     !disputes_.active() && !asker_.offer(0) && !asker_.offer(1) && !transmitter_.offering() &&
                     !outbox_.owes() && log_.gap_since() == kNever && !sends_more && plan_check_.may_found();
   if (!calm) return Interest::everything(timers.next());
-  const bool soon_after_commit = timers.at(Timer::resend) - last_commit_ < context_.timing.hold;
   Interest interest{
       .at = std::min({timers.next_except<Timer::hold, Timer::turn, Timer::poll, Timer::standing,
                                          Timer::resend, Timer::life_sign, Timer::time>(),
                       std::max(timers.at(Timer::standing), give_up_at()),
-                      outbox_.soonest_urgent_resend(soon_after_commit ? context_.now : hold_.until(),
-                                                    hold_.least_until())}),
+                      outbox_.soonest_urgent_resend(hold_.until(), hold_.least_until())}),
       .unless_held =
           std::min({timers.at(Timer::life_sign), timers.at(Timer::time), outbox_.soonest_slow_resend()}),
       .topics = ~kRoutine,

@@ -81,6 +81,7 @@ template <class T, std::size_t Size>
 class Latest {
  public:
   [[nodiscard]] bool has(T value) const { return std::ranges::find(values_, value) != values_.end(); }
+  [[nodiscard]] const std::array<T, Size>& values() const { return values_; }
   // Returns whether it was there already.
   bool add(T value) {
     const auto place = std::find(values_.begin(), values_.end() - 1, value);

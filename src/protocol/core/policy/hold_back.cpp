@@ -13,14 +13,17 @@ void HoldBack::extend(BusSet buses, Nanos from, Nanos length) {
     const bool stalled = from - committed_ > timing.round_period + timing.longest_hold / 2;
     if (bus.until < from && !(resting && stalled)) bus = {.since = from};
     bus.since = std::max(bus.since, committed_ - timing.hold);
-    bus.until = std::clamp(from + length, bus.until, bus.since + timing.longest_hold);
+    const Nanos limit = std::max({bus.until, bus.since + timing.longest_hold, urgent_until_});
+    bus.until = std::clamp(from + length, bus.until, limit);
   }
   update();
 }
 
-// The first since a commit has the whole of the longest hold, whatever has used some up before it.
+// The first since a commit has two of the longest holds, whatever has used some up before it. Among slow
+// frames an election takes several times as long, and none of them can be ordered until it is over.
 void HoldBack::on_urgent_message() {
-  if (std::exchange(urgent_at_, context_.now) > committed_) return;
+  if (urgent_until_ != kLongAgo) return;
+  urgent_until_ = context_.now + 2 * context_.timing.longest_hold;
   for (Bus& bus : buses_) bus.since = context_.now;
 }
 

@@ -25,14 +25,16 @@ void SnapshotServer::on_frame(const Header& header, const can::Event& event, boo
   const auto id = decode<Snapshot::Id>(header.fields);
   const BusSet here = bus_bit(event.bus);
   last_asked_ = context_.now;  // nobody asks meanwhile
-  busy_until_ = event.at + (whole ? Nanos{0} : context_.timing.longest_lull());
+  // The rest of its own is still waiting, or has been withdrawn.
+  const bool over = whole || header.owner == context_.seat;
+  busy_until_ = event.at + (over ? Nanos{0} : context_.timing.longest_lull());
   if (whole && header.kind == Kind::pressing_snapshot) owed_since_ = kNever;
   // Receivers take one at a time, and the lower seat's wins the bus.
   for (std::uint16_t index = 0; header.owner < context_.seat && index < words_.size(); ++index) {
     if (transmitter_.pending({Kind::snapshot, index})) asked_on_ |= here;
     transmitter_.cancel({Kind::snapshot, index}, here);
   }
-  if (!stalled || id.serial == serial()) asked_on_ &= ~here;
+  if (!stalled || (whole && id.serial == serial())) asked_on_ &= ~here;
   if (asked_on_ != 0) context_.timers.set_by(Timer::snapshot, context_.now + context_.timing.round);
 }
 
