@@ -59,7 +59,16 @@ void Bridge::on_message(CellNo cell, bool news, const can::Event& event) {
   const BusId other = other_bus(event.bus);
   if (news && pool_[cell].credible && pool_[cell].carried != kBothBuses && misses(channel.node, other) &&
       !lines_.down(other))
-    diffuser_.relay(cell, other);
+    relay(cell, other);
+}
+
+// While the sender's own bus joins everybody, nobody needs a slow message on the other. A relay is longer
+// than the sender's frame, and would hold up the copies that rounds do wait for.
+void Bridge::relay(CellNo cell, BusId bus) {
+  const Rank rank = context_.plan.rank_of_cell[cell];
+  const ChannelPlan& channel = context_.plan.channels[rank];
+  const bool slow = channel.role == Role::stream && !context_.plan.urgent(rank);
+  if (!slow || has_bus(required_of(channel.node, kBothBuses), bus)) diffuser_.relay(cell, bus);
 }
 
 // A sender repeats what stays unordered. The leader may have missed or doubted the last relay, so this copy
@@ -93,10 +102,11 @@ void Bridge::review(CellNo number) {
   const bool orphaned = channel.role == Role::stream && cell.waiting() && channel.node != context_.self &&
                         context_.now - cell.arrived() > of_class.deadline / 2 &&
                         context_.now - reach_.heard(channel.node) > of_class.deadline / 2;
-  if (!orphaned) diffuser_.relay(number, missing);
+  if (!orphaned) relay(number, missing);
   // Senders rest during a burst, which is no sign that they have lost the bus.
   if (channel.role != Role::stream || lines_.past_bound(missing)) return;
   if (thrift_.excuses(channel.class_index, cell.arrived())) return;
+  if (reach_.gets_through(channel.node, missing, cell.arrived())) return;
   // A sender that has died between its two copies sends nothing after that is found out.
   Nanos& skipped = buses_[missing].skipped[channel.node];
   if (skipped < cell.arrived() && context_.now - skipped < context_.timing.exclusion)
@@ -128,8 +138,11 @@ NodeSet Bridge::limping() const {
   return senders;
 }
 
+// One that is merely behind must not count. Relays outrank its own copies, and would keep it behind.
 bool Bridge::misses(NodeId sender, BusId bus) const {
-  return has_bus(lame(), bus) && context_.now - buses_[bus].skipped[sender] < context_.timing.exclusion;
+  const Nanos skipped = buses_[bus].skipped[sender];
+  return has_bus(lame(), bus) && context_.now - skipped < context_.timing.exclusion &&
+         !reach_.gets_through(sender, bus, skipped);
 }
 
 BusSet Bridge::required_of(NodeId sender, BusSet required) const {

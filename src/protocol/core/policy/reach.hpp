@@ -19,6 +19,10 @@ class Reach {
   void on_frame(NodeId node, const can::Event& event, bool prompt);
 
   [[nodiscard]] Nanos heard(NodeId node) const { return std::ranges::max(members_[node].heard); }
+  // Its own frames have got through there since then. Where repeats go unmarked, nothing shows that.
+  [[nodiscard]] bool gets_through(NodeId node, BusId bus, Nanos since) const {
+    return members_[node].heard[bus] > since && !bridged();
+  }
   // The members that speak only on the other bus.
   [[nodiscard]] NodeSet absent_from(BusId bus) const { return absent_[bus] & tip_.view; }
   // Both buses are damaged, and some computer hears some member only through the others' repeats.
