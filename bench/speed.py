@@ -126,6 +126,17 @@ def other_loads(bench: Bench) -> Iterator[str]:
         yield f"{name}: {speeds}, {wakes:.0f} wakes/s"
 
 
+def programs(bench: Bench) -> Iterator[str]:
+    """Kestrel-9 with a program at every node."""
+    os.environ["PYTHONPATH"] = str(bench.binary.parent / "python")
+    vehicle = bench.out.with_name("programs.toml")
+    commands = {"C++": [bench.binary.parent / "traffic"], "Python": [ROOT / "bench/traffic.py", KESTREL_9]}
+    for language, command in commands.items():
+        line = f"program = {json.dumps(list(map(str, command)))}"
+        vehicle.write_text(KESTREL_9.read_text().replace("[[node]]", f"[[node]]\n{line}"))
+        yield f"{language} programs, one core: {bench.run(1, 'run', vehicle, MISSION)['speed']:.2f}x"
+
+
 PARTS = {
     "one": one_vehicle,
     "fleets": fleets,
@@ -135,6 +146,7 @@ PARTS = {
     "memory-hour": memory_hour,
     "readers": readers,
     "other-loads": other_loads,
+    "programs": programs,
 }
 
 

@@ -11,6 +11,22 @@ namespace py = pybind11;
 namespace kestrel::python {
 namespace {
 
+py::object owned(PyObject* result) {
+  if (result == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(result);
+}
+
+// Fills it in as tuple.__new__ does. The type's own constructor is written in Python, and is slow.
+template <class... Objects>
+py::object named_tuple(const py::object& type, const Objects&... fields) {
+  auto* tuple_type = reinterpret_cast<PyTypeObject*>(type.ptr());
+  py::object made = owned(tuple_type->tp_alloc(tuple_type, sizeof...(fields)));
+  Py_ssize_t index = 0;
+  for (const py::handle field : {py::handle(fields)...})
+    PyTuple_SET_ITEM(made.ptr(), index++, field.inc_ref().ptr());
+  return made;
+}
+
 // Python may keep its Node past the end of the run, when the host is gone.
 class Node {
  public:
@@ -68,18 +84,17 @@ class Forwarder final : public node::Application {
     target_.attr("node") = node_;
     call("on_start");
   }
-  void on_timer() override { call("on_timer"); }
+  void on_timer() override { call(on_timer_); }
   void on_entries(node::Position first, std::span<const node::Entry> entries) override {
-    for (const node::Entry& entry : entries) {
-      call(entry.is_view() ? "on_view" : "on_deliver", convert(first++, entry));
-    }
+    for (const node::Entry& entry : entries)
+      call(entry.is_view() ? on_view_ : on_deliver_, convert(first++, entry));
   }
   void on_excluded() override { call("on_excluded"); }
   void on_leaving() override { call("on_leaving"); }
   void on_left() override { call("on_left"); }
   void on_wrong_plan() override { call("on_wrong_plan"); }
   void on_accept(StreamId stream, node::Serial n, node::Position position, bool late) override {
-    call("on_accept", streams_[stream], n, position, late);
+    call(on_accept_, streams_[stream], py::int_(n), py::int_(position), py::bool_(late));
   }
   void on_refuse(StreamId stream, node::Serial n, node::Refusal reason) override {
     call("on_refuse", streams_[stream], n, kRefusalNames.at(static_cast<std::size_t>(reason)));
@@ -102,21 +117,32 @@ class Forwarder final : public node::Application {
   void call(const char* method, const Arguments&... arguments) {
     target_.attr(method)(arguments...);
   }
+  // For the frequent ones: this makes no name, bound method or tuple of arguments.
+  template <class... Objects>
+  void call(const py::object& method, const Objects&... arguments) {
+    const std::array stack{target_.ptr(), arguments.ptr()...};
+    owned(PyObject_VectorcallMethod(method.ptr(), stack.data(), stack.size(), nullptr));
+  }
 
   [[nodiscard]] py::object convert(node::Position position, const node::Entry& entry) const {
     if (!entry.is_view()) {
       const py::bytes data(reinterpret_cast<const char*>(entry.bytes().data()), entry.bytes().size());
-      return message_type_(position, streams_[entry.stream], data, entry.late);
+      return named_tuple(message_type_, py::int_(position), streams_[entry.stream], data,
+                         py::bool_(entry.late));
     }
     py::list members;
     for_each_node(entry.members(),
                   [&](NodeId id) { members.append(node_->host().vehicle().nodes[id].name); });
-    return view_type_(position, py::tuple(members));
+    return named_tuple(view_type_, py::int_(position), py::tuple(members));
   }
 
   py::object target_;
   py::object message_type_ = py::module_::import("kestrel.application").attr("Message");
   py::object view_type_ = py::module_::import("kestrel.application").attr("View");
+  py::object on_timer_ = owned(PyUnicode_InternFromString("on_timer"));
+  py::object on_deliver_ = owned(PyUnicode_InternFromString("on_deliver"));
+  py::object on_view_ = owned(PyUnicode_InternFromString("on_view"));
+  py::object on_accept_ = owned(PyUnicode_InternFromString("on_accept"));
   std::shared_ptr<Node> node_ = std::make_shared<Node>();
   std::vector<py::str> streams_;
 };

@@ -1,9 +1,14 @@
 """Write a node's software in Python, and drive simulated vehicles from scripts and tests."""
 
+from importlib import import_module
+from typing import TYPE_CHECKING
+
 from kestrel._core import Node
 from kestrel.application import MS, SECOND, US, Application, Message, Refusal, View, run
 from kestrel.signals import Signal
-from kestrel.simulation import Fault, KestrelError, ProgramFailed, Run, Simulation, analyze
+
+if TYPE_CHECKING:
+    from kestrel.simulation import Fault, KestrelError, ProgramFailed, Run, Simulation, analyze
 
 __all__ = [
     "MS",
@@ -23,3 +28,15 @@ __all__ = [
     "analyze",
     "run",
 ]
+
+
+def __getattr__(name: str) -> object:
+    """Loads `simulation` on demand. It is slow to import, and a node's program has no use for it."""
+    if name not in (*__all__, "simulation"):
+        raise AttributeError(f"module 'kestrel' has no attribute {name!r}")
+    simulation = import_module("kestrel.simulation")
+    return simulation if name == "simulation" else getattr(simulation, name)
+
+
+def __dir__() -> list[str]:
+    return sorted({*globals(), *__all__})
