@@ -15,7 +15,22 @@ constexpr std::size_t kReplyStride = kLongestReply + 17 * 64;
 
 constexpr int kMostYields = 4;
 constexpr std::chrono::microseconds kCostlyYield{700};
+constexpr std::chrono::microseconds kLongTurn{50};
 constexpr int kYieldPause = 30;  // times as long as a costly yield took
+
+// A process that has just been switched in pays for each page that it touches, and a call into the C library
+// takes three. Returns the error's number, negated.
+long call_kernel(long call, int fd = 0, eventfd_t* rings = nullptr) {
+#ifdef __x86_64__
+  asm volatile("syscall"
+               : "+a"(call)
+               : "D"(long{fd}), "S"(rings), "d"(sizeof *rings)
+               : "rcx", "r11", "memory");
+  return call;
+#else
+  return ::syscall(call, fd, rings, sizeof *rings) < 0 ? -errno : 0;
+#endif
+}
 
 }  // namespace
 
@@ -51,8 +66,8 @@ std::byte* Board::reply_room(NodeId node) const {
 void Board::post(NodeId node, const node::Turn& turn, const Fd& bell) {
   head_->seats[node].turn = turn;
   head_->unanswered.fetch_or(only(node));
-  const eventfd_t once = 1;
-  ::syscall(SYS_write, bell.get(), &once, sizeof once);
+  eventfd_t once = 1;
+  call_kernel(SYS_write, bell.get(), &once);
 }
 
 std::optional<Message> Board::await_reply(NodeId node, std::chrono::milliseconds patience) {
@@ -65,10 +80,11 @@ std::optional<Message> Board::await_reply(NodeId node, std::chrono::milliseconds
 // whole time slice, so after a slow yield the bus does without for a while.
 void Board::step_aside(NodeId node) {
   const WallClock::time_point began = WallClock::now();
+  const Nanos expected = std::popcount(head_->unanswered.load()) * kLongTurn;
   for (int yields = 0; yields < kMostYields && !answered(node) && began >= no_yield_until_; ++yields) {
-    ::sched_yield();
+    call_kernel(SYS_sched_yield);
     const WallClock::duration taken = WallClock::now() - began;
-    if (taken > kCostlyYield)
+    if (taken > expected + kCostlyYield)
       no_yield_until_ = began + kYieldPause * std::min<Nanos>(taken, 10 * kCostlyYield);
   }
 }
@@ -86,8 +102,8 @@ bool Board::sleep_for(NodeId node, std::chrono::milliseconds patience) {
 
 const node::Turn& Board::await_turn(NodeId node, const Fd& bell) {
   eventfd_t rings = 0;
-  // A process that has just been switched in pays for each page it touches, and eventfd_read takes three.
-  while (::syscall(SYS_read, bell.get(), &rings, sizeof rings) < 0) {
+  for (long result = 0; (result = call_kernel(SYS_read, bell.get(), &rings)) < 0;) {
+    errno = static_cast<int>(-result);
     if (errno != EINTR) checked(-1, "eventfd_read");
   }
   return head_->seats[node].turn;

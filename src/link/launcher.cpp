@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <malloc.h>
 #include <poll.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -11,6 +13,22 @@
 #include <cstring>
 
 namespace kestrel::link {
+namespace {
+
+// A forked node would scatter its data over the holes in this heap, and pays in every turn for each page that
+// it touches. The allocator keeps holes by size, and goes to the top of the heap once it has none that fits.
+std::vector<std::vector<std::byte>> plug_heap() {
+  constexpr std::size_t kMostPlugs = 4096;
+  std::vector<std::vector<std::byte>> plugs;
+  plugs.reserve(kMostPlugs);
+  const std::byte* top = static_cast<std::byte*>(::sbrk(0)) - ::mallinfo2().keepcost;
+  for (int size = 1032; size > 16 && plugs.size() < kMostPlugs;) {
+    if (plugs.emplace_back(size).data() >= top) size -= 16;
+  }
+  return plugs;
+}
+
+}  // namespace
 
 pid_t spawn(const std::string& name, const std::function<int()>& body) {
   std::fflush(nullptr);
@@ -36,7 +54,8 @@ Launcher::Launcher(Channel channel, Attachment attachment, const node::Setup& se
       attachment_(std::move(attachment)),
       setup_(setup),
       deployment_(deployment),
-      debugged_(debugged) {}
+      debugged_(debugged),
+      plugs_(plug_heap()) {}
 
 Launcher::~Launcher() {
   for_each_node(running_, [&](NodeId node) { reap(node); });
@@ -98,6 +117,8 @@ int Launcher::become(NodeId node) const {
     arguments.push_back(python);
   for (const std::string& word : named.program) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
+  // With the library at one address in all, a core's branch predictor learns from each node for the next.
+  ::personality(::personality(~0U) | ADDR_NO_RANDOMIZE);
   ::execvp(arguments[0], arguments.data());
   fmt::print(stderr, "kestrel: {}: {}: {}\n", named.name, named.program[0], std::strerror(errno));
   return kCannotRun;

@@ -46,6 +46,7 @@ class Launcher {
   std::array<Child, kMaxNodes> children_;
   NodeSet debugged_;
   NodeSet running_ = 0;
+  std::vector<std::vector<std::byte>> plugs_;  // in the holes of the heap
 };
 
 }  // namespace kestrel::link
