@@ -35,7 +35,8 @@ Engine::Engine(const node::Setup& setup, const deploy::Deployment& deployment, l
              .every_bit = options_.every_bit,
              .watchers = computers_,
              .forgetful = forgetful_ ? vehicle_.all_nodes() : 0}),
-      wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon(), deployment.rounds()),
+      wakes_(static_cast<int>(vehicle_.nodes.size()), deployment.loss_horizon(), deployment.rounds(),
+             vehicle_.hardware.reaction),
       ring_(crew.event_ring()),
       recent_(ring_.size()) {
   counters_.late_wakes = options_.late_wakes.size();

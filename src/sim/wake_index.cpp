@@ -10,8 +10,8 @@ void assign(NodeSet& set, NodeId node, bool member) { set = (set & ~only(node)) 
 
 }  // namespace
 
-WakeIndex::WakeIndex(int nodes, Nanos loss_horizon, protocol::Rounds rounds)
-    : nodes_(nodes), loss_horizon_(loss_horizon), rounds_(rounds) {
+WakeIndex::WakeIndex(int nodes, Nanos loss_horizon, protocol::Rounds rounds, Nanos reaction)
+    : nodes_(nodes), loss_horizon_(loss_horizon), rounds_(rounds), reaction_(reaction) {
   times_.fill(kNever);
 }
 
@@ -90,9 +90,12 @@ void WakeIndex::follow_round(const can::Event& event, int topic) {
   if ((rounds_.repairing >> topic & 1) != 0) {
     distrust_rounds(event.at + loss_horizon_);
   } else if ((rounds_.closing >> topic & 1) != 0) {
+    closed_ = event.at;
     opened_.fill(kNever);
     held_until_ = kLongAgo;
   } else if ((rounds_.opening >> topic & 1) != 0) {
+    // It may repeat what that round has ordered, if its sender has had no time to withdraw it.
+    if (event.started <= closed_ + reaction_) return;
     opened_[event.bus] = std::min(opened_[event.bus], event.at);
     const auto [first, last] = std::ranges::minmax(opened_);
     if (last != kNever && first >= distrusted_until_) held_until_ = first + rounds_.hold;

@@ -11,7 +11,7 @@ namespace kestrel::sim {
 
 class WakeIndex {
  public:
-  WakeIndex(int nodes, Nanos loss_horizon, protocol::Rounds rounds = {});
+  WakeIndex(int nodes, Nanos loss_horizon, protocol::Rounds rounds = {}, Nanos reaction = {});
 
   void set(NodeId node, const protocol::Interest& interest);
   void clear(NodeId node) { set(node, {}); }
@@ -52,6 +52,8 @@ class WakeIndex {
   int nodes_;
   Nanos loss_horizon_;
   protocol::Rounds rounds_;
+  Nanos reaction_;
+  Nanos closed_ = kLongAgo;
   std::array<Nanos, kBusCount> opened_{kNever, kNever};  // by the first frame since the last round closed
   Nanos held_until_ = kLongAgo;
   Nanos distrusted_until_ = kLongAgo;

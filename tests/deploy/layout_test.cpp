@@ -8,6 +8,7 @@
 #include "../protocol/log_bench.hpp"
 #include "can/fragility.hpp"
 #include "deploy/core_guardian.hpp"
+#include "deploy/deployment.hpp"
 #include "protocol/core/codec/group_frames.hpp"
 #include "protocol/core/codec/round_frames.hpp"
 #include "protocol/core/order/learner.hpp"
@@ -269,6 +270,19 @@ TEST(Counters, LowBitsGiveTheLatestValueAcrossAWrap) {
   EXPECT_EQ(core::latest_with(65, 1, 6), 65);
   EXPECT_EQ(core::latest_with(65, 62, 6), 62);
   EXPECT_EQ(core::latest_with(2, 60, 6), -4);
+}
+
+TEST(Topics, AFrameOfAnotherPlanIsNotRoutineWhateverItsIdentifier) {
+  const auto deployment =
+      deploy(vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/six-nodes.toml"), kDefaultProtocol);
+  int tried = 0;
+  for (std::uint32_t id = 0; id < can::kBaseIdCount; ++id) {
+    if (deployment->label({.id = id, .dlc = 2}).name != "vote") continue;
+    ++tried;
+    EXPECT_EQ(deployment->topic({.id = id << 18, .extended = true, .dlc = 2}),
+              static_cast<int>(core::Kind::unused));
+  }
+  EXPECT_GT(tried, 0);
 }
 
 }  // namespace

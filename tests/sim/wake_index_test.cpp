@@ -91,14 +91,14 @@ class Held : public testing::Test {
 
   Held() { index_.set(0, {.unless_held = 200us}); }
   void frame(Nanos at, BusId bus, Topic topic) {
-    index_.woken_by({.event = {.at = at, .bus = bus}, .receivers = 1}, topic, 0);
+    index_.woken_by({.event = {.at = at, .started = at - 50us, .bus = bus}, .receivers = 1}, topic, 0);
   }
   void open() {
     frame(100us, 0, opening);
     frame(110us, 1, opening);
   }
 
-  WakeIndex index_{1, 1ms, {.opening = 1, .closing = 2, .repairing = 4, .hold = 500us}};
+  WakeIndex index_{1, 1ms, {.opening = 1, .closing = 2, .repairing = 4, .hold = 500us}, 20us};
 };
 
 TEST_F(Held, ATimerWaitsForTheEndOfTheRound) {
@@ -117,6 +117,12 @@ TEST_F(Held, ATimerWaitsNoLongerThanTheHold) {
 
 TEST_F(Held, OneBusOpensNoRound) {
   frame(100us, 0, opening);
+  EXPECT_EQ(index_.due(200us), 1U);
+}
+
+TEST_F(Held, AFrameThatWasLoadedBeforeTheLastRoundEndedOpensNoOther) {
+  frame(47us, 0, closing);
+  open();
   EXPECT_EQ(index_.due(200us), 1U);
 }
 
