@@ -1,0 +1,56 @@
+# Members of an era that may be over
+
+**Problem.** Of 90,000 campaign seeds, 391 removed a failed node late and 22 lost a correct member. `bench/late_removals.py` sorts
+such runs by their records: did the group restart, did the view come in time, and did rounds stop meanwhile?
+
+| kind | runs | of them in noise of 20% or more |
+| --- | --- | --- |
+| The quorum needed a restarted computer, and members kept the old view until the era ended | 161 | 82 |
+| The view came in time, but a member was behind | 108 | 24 |
+| No round ended for 6 ms or more | 86 | 43 |
+| Rounds went on, and the verdict was late | 21 | 6 |
+
+The other 15 had changed with a later commit, or also lost a member. [Waiting for hidden voters](hidden-voters.md) then made the
+first kind larger still.
+
+**Wrong guess.** We first sorted the shrunk runs. But a shrinker slides to any failure of the same check, and showed causes that the
+drawn runs did not have.
+
+## Leaving is not resigning
+
+A voter that has crashed and one that noise hides look alike for up to 135 ms. Ending the era sooner breaks Order, and keeping the view for
+so long breaks Membership. But those are two decisions. A voter that hears a quorum with too few votes now *leaves* after 12 ms and says so,
+and the listeners follow it. It keeps its vote, and resigns no sooner than before. If the other voter was only hidden, it is still a member, and the era
+goes on with it. That exclusion is beyond the bound. The era is lost only if every voter has left.
+
+We drew 1,500 runs with a bare majority in 30 to 50% noise, and the same again with one voter crashed.
+
+| a missing voter seems gone | needless restarts | late removals, where it crashed |
+| --- | --- | --- |
+| only after calm, as before | 1 | 1,031 |
+| after 12 ms of silence | 24 | 40 |
+| **the same, if it has been silent since the standstill began** | 3 | 54 |
+| the same, only while both buses are past the bound | 3 | 230 |
+| only if silent since the last commit | 2 | 436 |
+
+In the second row voters left one after another, each at its own unlucky moment of a long standstill. With 8 ms, one of 86 campaign runs
+restarted without need. Late rejoins where the voter had crashed rose from 125 to 144, since the 200 ms now start sooner.
+
+Two cases are left out. Under a babbler without a guardian, a voter is hidden for certain, and in 3 of 400 runs it did not carry the era on. And a
+voter that the open round removes could not: `noise_on_a_voters_only_bus` showed that.
+
+On 15,000 campaign seeds late removals fell from 93 to 50, and failing runs from 223 to 192.
+
+## Rounds that order nothing
+
+Seven of the 22 lost members had one cause. The leader lacked the time or its log, and so ordered no message. The sender repeated its overdue
+messages at every commit, each copy began a round, and the frames that would have mended the leader never got the bus.
+
+| option | of those seven, cured |
+| --- | --- |
+| A message that many rounds have left out is repeated less often, with a count for each | 7 |
+| **After two rounds that ordered no urgent message, overdue ones wait for a round that was not hurried** | 7 |
+
+A script then failed by luck, and showed an older fault. One salt in thirty is unfit and is passed over, so a message's next copy could equal its
+last, and the guardian stopped it for 4 ms.
+
