@@ -18,9 +18,12 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   const bool answer = step >= kRoundsNamed - Learner::kRoundsKept / 2 && !lull;
   if (answer || learner_.ended_before(round, tag)) return true;
   const bool skips = step > 2 || (step == 2 && !learner_.page(round + kRoundsNamed - 1).accept);
+  // A node that is back may send old commits, so the numbers alone must not make the whole group leave.
+  const bool calm = errors_ <= few_errors() && !jammed(committed_) && silent_until_ > committed_;
+  const bool absent = (lull || calm || lines_.away(context_.now - committed_)) && !in_burst();
   // The group may have stood still since it came back, so the rounds that it missed date its return.
   const Nanos back = std::min(context_.now, committed_ + (step + 1) * context_.timing.round_period);
-  if (skips && !in_burst() && learner_.tip().id.round > 0) back_at_ = std::max(back_at_, back);
+  if (skips && absent && learner_.tip().id.round > 0) back_at_ = std::max(back_at_, back);
   committed_ = context_.now;
   round_ = round;
   errors_ = 0;
