@@ -54,3 +54,34 @@ messages at every commit, each copy began a round, and the frames that would hav
 A script then failed by luck, and showed an older fault. One salt in thirty is unfit and is passed over, so a message's next copy could equal its
 last, and the guardian stopped it for 4 ms.
 
+## Cuts that keep moving
+
+In six seeds of `tests/outside`, seven scripts held all the Membership failures. We ran those in one process with eight seeds, which is 448 of 2,304 runs.
+One variant differs from another by about eight runs through luck alone. The letters are those of `experiments/removal-rules.patch`.
+
+A node on the small side of a cut hears its neighbours, and the two sides collide when the cut ends. So it saw neither the silence nor the calm that
+told it of its own absence. It stayed, and was behind for 25 to 60 ms.
+
+| option | runs that break Membership | of them, lose a correct member | needless restarts |
+| --- | --- | --- | --- |
+| none | 145 | 32 | 0 |
+| G: missed commits mean a cut, unless a burst explains them | 127 | 35 | 1 |
+| G, and Tt: one that is behind leaves while both buses need bridging | 127 | 45 | 3 |
+| those, and V: the first vouch has everybody polled | 115 | 44 | 2 |
+| G, Tt, M: a removal of more than f has everybody polled, and v: a vouch has the computers polled | 120 | 39 | 3 |
+| those, and l, K, I: four removals in an accept, lean batches for 12 ms, free asks after a second stall | 113 | 44 | 2 |
+
+Under G a node that came back sent an old commit, which made every member leave at once. **So we kept G only after a lull** in the commits.
+The rest buy 14 runs with three more rules, and lose more members. On earlier commits, where about 140 runs failed:
+
+| option | |
+| --- | --- |
+| R: one that owes a removal leaves within its grace, however noisy the buses | 121 with G and A, against 122 for G alone |
+| A: another node's bus-off hides no cut of one's own | needless restarts in `lost_quorums` |
+| Missed commits mean a cut even in a burst, and whoever is behind in its grace leaves | 25 of 150 runs lost a member, against 8 |
+| Any member that skips a round leaves | 139, and 65 lost a member, against 26 |
+| P: pressing snapshots after f + 1 suspicions | 141, against 139 |
+| A voter says hello 8 ms sooner, and a stalled group's snapshot does not put off a newcomer's | 2 of 86 campaign runs, and none |
+
+Each rule that makes members leave sooner swaps a late view for a lost member, or for a restart when the last member is then cut off.
+
