@@ -50,6 +50,36 @@ flow during its own hold-back.
 | small rules only | 2 of 800 cuts | 2 of 800 |
 | with these | 0 of 2,000 cuts, 0 of 2,000 pauses | see docs/figures.md |
 
+## Leaving at once
+
+One cut in 900 still made a control message late, always a cut of the leader. It knew of its lapse, yet spent up to 12 ms making up: asks and
+their answers, stale messages that each took a round or idled the bus for 1.2 ms, old accepts and polls. Then it left anyway. Only 40% of the bus is spare
+above control, so each millisecond of that delays control by 2.5. **A member in its grace now leaves at the first commit that it cannot follow.** A cut that hides
+one round now costs a rejoin, where it used to cost one late delivery.
+
+| 1,500 cuts of 0.1 to 10 ms, half of them the leader's, half with one bus | fail | control over 9 ms | worst |
+| --- | --- | --- | --- |
+| before | 5 | 14 | 10.7 ms |
+| a successor no longer announces a time origin that all have (6 time frames, from 10) | 2 | 10 | 10.5 ms |
+| leaving at once | 1 | 2 | 10.4 ms |
+| **both** | 0 | 0 | 8.6 ms |
+| and it withdraws its urgent messages while it is cut off | 0 | 0 | the same, so not kept |
+| and a leader that is behind does not poll | 0 | 0 | the same, so not kept |
+
+What remains at 8.6 ms is a control message that the leader missed in a silent cut: its sender repeats it after 5 ms.
+
+| further kind | rule | evidence |
+| --- | --- | --- |
+| Under unending faults all computers left within a millisecond, and a view went undelivered. | Once errors have outlasted a window, a repair first gets 8 ms. | `stalled-leaders`: holes in 2 of 3,000 runs without it, 2 of 12,000 with it, and none of about 14,000 before leaving at once. In both that remain every member was behind for 50 ms. |
+| Its own two failed attempts passed for noise, so it stayed and was 9 ms late. | They excuse no missing payload. | `short_cut_on_the_only_bus` |
+| A cut link's missing acknowledgements, and two on the other bus, passed for a cut. | A bus that is given up tells nothing. | Two campaign seeds. Asking for k+1 failures on each bus made 2 of the 1,500 fail. |
+| A follower that was back called for a whole tick, and attitude took 1.97 ms. | It does not call if it is out of touch, nor for over k messages after a vote or a failed attempt. | `restart-without-need`: 4 of 20 seeds failed, and now 3 of 100. A cut with none of those signs still costs up to 1.9 ms. |
+| A stale commit with a coming round's number stopped that round's hold-back. | Only a commit that fits the accept does. | `old_commit_of_a_coming_round` |
+| After an outage one computer's bus-off passed for a jam, and put off the new era. | Nobody waits for hidden members once the whole view has said hello without showing life. | `slow-bus-timers` failed on 47 of 100 seeds, and now on 2. Calling only k+3 errors a jam cured all 47, but cost a needless restart and a member in 30,000 campaign runs. |
+
+**A rest after each snapshot,** as long as the snapshot, was meant as a budget for joining. On `streams-1000` with one bus it changed nothing: control took 40 to 48 ms
+of its 50 on 18 seeds either way. Two restarts bring 11 ms of snapshots and 6 ms of awaited entries, and both outrank that class.
+
 ## What failed
 
 - **Naming only what a bus has carried in the last 12 ms,** for every message. It makes both admission and the evidence sound by construction, and cured every

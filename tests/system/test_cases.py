@@ -60,6 +60,8 @@ ONCE_FAILED = {
     "unknown-at-shutdown": (27, 30, 38, 41),
     "fast-stream-hides-breach": (13, 16, 17, 18),
     "two-cable-cuts": (1, 3, 9),
+    "slow-bus-timers": (105, 106, 126, 127),
+    "restart-without-need": (101, 102, 122, 128),
 }
 
 

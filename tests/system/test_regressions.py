@@ -34,6 +34,18 @@ def test_nothing_is_late_or_refused_within_the_bound(kestrel, root, tmp_path, sc
     assert 0 < summary["max_removal_us"] < 20_000
 
 
+def test_a_follower_that_returns_in_a_round_does_not_call_for_its_tick(kestrel, root, tmp_path):
+    """Every message of the tick then came twice more, and attitude took 1.97 ms."""
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text(
+        'duration_s = 0.15\nseed = 800294\n'
+        'fault = [{ kind = "bus_down", bus = "b", stuck = "dominant", at_ms = 5 },'
+        '{ kind = "split", side = ["dh-b"], bus = "both", for_ms = 1.645, at_ms = 128.935 }]'
+    )
+    summary = run(kestrel, tmp_path / "run", root / "vehicles/kestrel-9.toml", scenario)
+    assert summary["max_latency_within_bound_us"]["attitude"] < 1600
+
+
 def test_a_storm_refuses_and_flags_but_breaks_nothing(kestrel, root, tmp_path):
     summary = run(kestrel, tmp_path, root / "vehicles/kestrel-9.toml", root / "scenarios/storm.toml")
     assert summary["violations"] == 0

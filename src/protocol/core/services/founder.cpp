@@ -96,6 +96,13 @@ SeatSet Founder::present() const {
   return seats;
 }
 
+NodeSet Founder::greeted_since(Nanos time) const {
+  NodeSet nodes = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
+    nodes |= heard_[seat].at > time ? only(context_.plan.computers[seat]) : 0;
+  return nodes;
+}
+
 std::optional<Foundings> Founder::on_timer(bool sure, NodeSet toggles) {
   consider_calling();
   stranded_ = is_stranded(toggles);

@@ -44,6 +44,8 @@ class Founder {
   // It keeps its vote, in case a bus hides the voters that are missing. But they have probably failed, and no
   // member may keep a view with them for as long as it takes to be sure.
   [[nodiscard]] bool stranded() const { return stranded_; }
+  // The computers whose hello it has heard since then.
+  [[nodiscard]] NodeSet greeted_since(Nanos time) const;
 
  private:
   struct Heard {
