@@ -70,7 +70,7 @@ What remains at 8.6 ms is a control message that the leader missed in a silent c
 
 | further kind | rule | evidence |
 | --- | --- | --- |
-| Under unending faults all computers left within a millisecond, and a view went undelivered. | Once errors have outlasted a window, a repair first gets 8 ms. | `stalled-leaders`: holes in 2 of 3,000 runs without it, 2 of 12,000 with it, and none of about 14,000 before leaving at once. In both that remain every member was behind for 50 ms. |
+| Under unending faults all computers left within a millisecond, and a view went undelivered. | Once errors have outlasted a window, a repair first gets 8 ms. | `stalled-leaders`: holes in 2 of 3,000 runs without it, 2 of 12,000 with it, and none of 15,000 before leaving at once. In both that remain every member was behind for 50 ms. |
 | Its own two failed attempts passed for noise, so it stayed and was 9 ms late. | They excuse no missing payload. | `short_cut_on_the_only_bus` |
 | A cut link's missing acknowledgements, and two on the other bus, passed for a cut. | A bus that is given up tells nothing. | Two campaign seeds. Asking for k+1 failures on each bus made 2 of the 1,500 fail. |
 | A follower that was back called for a whole tick, and attitude took 1.97 ms. | It does not call if it is out of touch, nor for over k messages after a vote or a failed attempt. | `restart-without-need`: 4 of 20 seeds failed, and now 3 of 100. A cut with none of those signs still costs up to 1.9 ms. |
