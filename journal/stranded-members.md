@@ -66,13 +66,14 @@ told it of its own absence. It stayed, and was behind for 25 to 60 ms.
 | --- | --- | --- | --- |
 | none | 145 | 32 | 0 |
 | G: missed commits mean a cut, unless a burst explains them | 127 | 35 | 1 |
+| G, only after a lull in the commits, on a later commit | 140 | 27 | 1 |
 | G, and Tt: one that is behind leaves while both buses need bridging | 127 | 45 | 3 |
 | those, and V: the first vouch has everybody polled | 115 | 44 | 2 |
 | G, Tt, M: a removal of more than f has everybody polled, and v: a vouch has the computers polled | 120 | 39 | 3 |
 | those, and l, K, I: four removals in an accept, lean batches for 12 ms, free asks after a second stall | 113 | 44 | 2 |
 
-Under G a node that came back sent an old commit, which made every member leave at once. **So we kept G only after a lull** in the commits.
-The rest buy 14 runs with three more rules, and lose more members. On earlier commits, where about 140 runs failed:
+**We kept none.** Under G a node that came back sent an old commit, which made every member leave at once, and the era ended. Asking for a lull
+first lost most of the gain, and a stalled group still left. The rest buy 14 runs with several more rules, and lose more members. On earlier commits, where about 140 runs failed:
 
 | option | |
 | --- | --- |

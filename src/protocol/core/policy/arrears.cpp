@@ -10,7 +10,7 @@ void Arrears::on_return(Nanos last_frame) {
     back_at_ = context_.now;
 }
 
-// A node that reaches a majority hears something of every round, unless a burst or a babbler has its bus.
+// A node that reaches a majority hears something of every round, if only errors, or its bus is busy.
 bool Arrears::on_commit(int round, RoundTag tag) {
   if (commits_.add(tag)) return false;
   const int step = (round - round_ + kRoundsNamed) % kRoundsNamed;
@@ -18,12 +18,12 @@ bool Arrears::on_commit(int round, RoundTag tag) {
   const bool answer = step >= kRoundsNamed - Learner::kRoundsKept / 2 && !lull;
   if (answer || learner_.ended_before(round, tag)) return true;
   const bool skips = step > 2 || (step == 2 && !learner_.page(round + kRoundsNamed - 1).accept);
-  // A node that is back may send old commits, so the numbers alone must not make the whole group leave.
-  const bool calm = errors_ <= few_errors() && !jammed(committed_) && silent_until_ > committed_;
-  const bool absent = (lull || calm || lines_.away(context_.now - committed_)) && !in_burst();
+  const bool calm =
+      errors_ <= few_errors() && !jammed(committed_) && !in_burst() && silent_until_ > committed_;
+  const bool unheard = lines_.away(context_.now - committed_) && !in_burst();
   // The group may have stood still since it came back, so the rounds that it missed date its return.
   const Nanos back = std::min(context_.now, committed_ + (step + 1) * context_.timing.round_period);
-  if (skips && absent && learner_.tip().id.round > 0) back_at_ = std::max(back_at_, back);
+  if (skips && (calm || unheard) && learner_.tip().id.round > 0) back_at_ = std::max(back_at_, back);
   committed_ = context_.now;
   round_ = round;
   errors_ = 0;
