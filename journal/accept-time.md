@@ -7,7 +7,7 @@
 | A lazy sync | A disk works for 15 to 33 ms after a delivery and then fails, before its sync. | Cured. |
 | A needed disk has a small hole | Its inventory waited out a 33 ms rest, and the newest entries were copied first. | Cured. |
 | A needed disk has been away | One disk fails while another returns. | Left. |
-| A slow bus | At 125 and 250 kbit/s a rejoin's asks, snapshots and time frames keep announcements off the bus for 25 to 45 ms. | Left. |
+| A slow bus | At 125 and 250 kbit/s a rejoin's asks, snapshots and time frames keep announcements off the bus for 25 to 45 ms. | Mostly cured: see [What is still late](what-is-still-late.md). |
 
 ## Options
 
