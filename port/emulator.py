@@ -9,6 +9,7 @@ import unicorn
 from unicorn import arm_const as arm
 
 RETURN, FLASH, RAM, ARENA, STACK, CALL, END = 0x100, 0x1000, 0x100000, 0x200000, 0x380000, 0x390000, 0x400000
+DOORBELL = 0x3F0000  # tape_ports.hpp writes it at each command to a controller
 STACK_BYTES = 0x10000
 ARENA_BYTES = STACK - STACK_BYTES - ARENA
 FLASH_LINE_BYTES, CACHED_LINES = 16, 64
@@ -30,9 +31,14 @@ class Processor:
         self.core.mem_write(FLASH, firmware.with_suffix(".bin").read_bytes())
         self.core.mem_write(STACK - STACK_BYTES, PAINT * STACK_BYTES)
         self.blocks: list[tuple[int, int]] = []  # that the last call ran: address and size
+        self.replied: int | None = None  # how many of them by its last command
         self.addresses_in = cache(self._addresses_in)
         if counts:
             self.core.hook_add(unicorn.UC_HOOK_BLOCK, lambda _, at, size, __: self.blocks.append((at, size)))
+            self.core.hook_add(unicorn.UC_HOOK_MEM_WRITE, self._on_command, begin=DOORBELL, end=DOORBELL + 3)
+
+    def _on_command(self, *_: object) -> None:
+        self.replied = len(self.blocks)
 
     def _addresses_in(self, block: tuple[int, int]) -> list[int]:
         start, size = block
@@ -45,7 +51,7 @@ class Processor:
 
     def call(self, function: str, tape: bytes, *arguments: int) -> int:
         """Calls `function` with a pointer to `tape`, and then `arguments`."""
-        self.blocks = []
+        self.blocks, self.replied = [], None
         self.core.mem_write(CALL, tape)
         for register, value in zip(ARGUMENTS, (CALL, *arguments), strict=False):
             self.core.reg_write(register, value)
@@ -54,13 +60,13 @@ class Processor:
         self.core.emu_start(self.symbols[function] | 1, RETURN)
         return int(self.core.reg_read(arm.UC_ARM_REG_R0))
 
-    def instructions(self) -> int:
-        """How many the last call took."""
-        return sum(map(len, map(self.addresses_in, self.blocks)))
+    def instructions(self, blocks: int | None = None) -> int:
+        """How many the last call took, or its first so many blocks."""
+        return sum(map(len, map(self.addresses_in, self.blocks[:blocks])))
 
-    def visits(self) -> Counter[int]:
+    def visits(self, blocks: int | None = None) -> Counter[int]:
         """How often the last call ran the instruction at each address."""
-        return Counter(address for block in self.blocks for address in self.addresses_in(block))
+        return Counter(address for block in self.blocks[:blocks] for address in self.addresses_in(block))
 
     def flash_reads(self) -> int:
         """How many lines of code the last call had to fetch, through a cache that began empty."""

@@ -51,6 +51,7 @@ class Replay:
     """What one scenario cost one node."""
 
     counts: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))  # by kind of step
+    replies: dict[str, list[int]] = field(default_factory=lambda: defaultdict(list))  # to their last commands
     longest: dict[str, Counter[int]] = field(default_factory=dict)  # visits to each address, by kind of step
     flash_reads: dict[str, int] = field(default_factory=dict)  # in those longest steps
     member_s: float = 0
@@ -105,15 +106,20 @@ def replay(record: list[str | Path], node: int, firmware: Path) -> Replay:
         if step not in result.longest or count > result.longest[step].total():
             result.longest[step] = processor.visits()
             result.flash_reads[step] = processor.flash_reads()
+        if processor.replied is not None:
+            reply = processor.instructions(processor.replied)
+            if reply > max(result.replies[step], default=0):
+                result.longest[f"reply to {step}"] = processor.visits(processor.replied)
+            result.replies[step].append(reply)
         result.member_s += (int(now_ns) - before_ns) / 1e9 if step != "joining" else 0
         before_ns = int(now_ns)
     result.stack_bytes = processor.stack_used()
     return result
 
 
-def instructions(replays: list[Replay]) -> dict[str, dict[str, int]]:
-    steps = sorted({step for each in replays for step in each.counts})
-    counts = {step: [count for each in replays for count in each.counts.get(step, [])] for step in steps}
+def instructions(*tables: dict[str, list[int]]) -> dict[str, dict[str, int]]:
+    steps = sorted({step for each in tables for step in each})
+    counts = {step: [count for each in tables for count in each.get(step, [])] for step in steps}
     return {
         step: {"calls": len(each), "median": median_low(each), "most": max(each)}
         for step, each in counts.items()
@@ -158,7 +164,7 @@ def longest_of(replays: list[Replay], steps: Container[str]) -> dict[str, int]:
 def cost(firmware: Path, calm: Replay, faulty: Replay) -> dict[str, object]:
     text, data, bss = map(int, output("arm-none-eabi-size", firmware).split()[6:9])
     stack_bytes = max(calm.stack_bytes, faulty.stack_bytes)
-    steps = instructions([calm, faulty])
+    steps = instructions(calm.counts, faulty.counts)
     return {
         "longest_urgent_step": longest_of([calm, faulty], URGENT_STEPS),
         "longest_step_as_a_member": longest_of([calm, faulty], steps.keys() - {"joining"}),
@@ -169,7 +175,9 @@ def cost(firmware: Path, calm: Replay, faulty: Replay) -> dict[str, object]:
         "processor_share": calm.processor_share(),
         "processor_share_under_faults": faulty.processor_share(),
         "instructions": steps,
-        "instructions_without_faults": instructions([calm]),
+        "instructions_without_faults": instructions(calm.counts),
+        "to_the_reply": instructions(calm.replies, faulty.replies),
+        "to_the_reply_without_faults": instructions(calm.replies),
     }
 
 
@@ -209,7 +217,9 @@ def main() -> None:
     parser.add_argument("nodes", nargs="+", metavar="node")
     parser.add_argument("--build", type=Path, default=ROOT / "build/release", help="where kestrel was built")
     parser.add_argument("--faults", type=Path, default=PORT / "faults.toml", help="the scenario with faults")
-    parser.add_argument("--profile", action="append", metavar="STEP", help="break down the longest such step")
+    parser.add_argument(
+        "--profile", action="append", metavar="STEP", help="break down the longest STEP, or 'reply to STEP'"
+    )
     options = parser.parse_args()
     workers = min(8, len(sched_getaffinity(0)))
     try:

@@ -23,8 +23,23 @@ Value answer(Question question, std::uint64_t argument = 0) {
   return value;
 }
 
+// The emulator notes when this is written, as a controller's registers would be.
+inline volatile int& doorbell() { return *reinterpret_cast<volatile int*>(0x3F0000); }
+
 class Devices final : public Outputs, public protocol::Pulse {
  public:
+  void load(BusId bus, int mailbox, const can::Frame& frame) override {
+    Outputs::load(bus, mailbox, frame);
+    doorbell() = 1;
+  }
+  void abort(BusId bus, int mailbox) override {
+    Outputs::abort(bus, mailbox);
+    doorbell() = 1;
+  }
+  void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override {
+    Outputs::offer(bus, mailbox, frame, window);
+    doorbell() = 1;
+  }
   can::Activity activity(BusId bus) const override { return answer<can::Activity>(Question::activity, bus); }
   Nanos vehicle_time(Nanos local) const override {
     return answer<Nanos>(Question::vehicle_time, local.count());
