@@ -14,7 +14,8 @@ bool fragile_if_passive(const Frame& frame);
 // Neither fragile, nor stuffed with more than so many bits.
 bool sturdy(const Frame& frame, int most_stuff_bits);
 
-// Says which frames must not be made of another. It is shown only their headers.
+// Says which frames must not be made of another. It is shown only their headers, and for an active sender
+// also some that turn out not to pass the CRC.
 class Harm {
  public:
   [[nodiscard]] virtual bool done_by(const Frame& misread) const = 0;

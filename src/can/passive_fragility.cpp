@@ -24,7 +24,8 @@ constexpr int kShortest = kBaseHeaderBits + kCrcBits;
 constexpr int kLengthStep = 4;  // between the lengths that headers can announce
 constexpr int kBaseRtrBit = 12;
 constexpr int kIdeBit = 13;
-constexpr int kLengthBits = 7;  // RTR to the end of the header
+constexpr int kBaseHeaderReach = 25;  // the last wire bit that an 11-bit header may be read from
+constexpr int kLengthBits = 7;        // RTR to the end of the header
 
 constexpr Residue times_x(Residue value) { return value << 1 ^ (value >> 14) * 0xC599U; }
 constexpr Residue over_x(Residue value) { return (value ^ (value & 1U) * 0xC599U) >> 1; }
@@ -101,20 +102,24 @@ class Search {
     sums_[0] = 0;
     std::uint32_t recent = wire_[0];
     int count = 0;
-    const auto send = [&](bool level) {
-      counts_[tail_] = static_cast<std::uint8_t>(count);
-      recent = recent << 1 | (level ? 1U : 0U);
-      if (!level) wire_[1 + tail_ / 8] ^= 0x80U >> tail_ % 8;
-      ++tail_;
-    };
     const auto append = [&](std::uint32_t bits, int size) {
-      for (std::uint32_t bit = 1U << (size - 1); bit != 0; bit >>= 1) {
-        const bool level = (bits & bit) != 0;
+      // Copies, which the stores of single bytes do not make the compiler load again.
+      std::uint32_t wire = recent;
+      int sent = tail_;
+      int taken = count;
+      const auto send = [&](std::uint32_t level) __attribute__((always_inline)) {
+        wire = wire << 1 | level;
+        counts_[sent] = static_cast<std::uint8_t>(taken);
+        if (++sent % 8 == 0) wire_[sent / 8] = static_cast<std::uint8_t>(wire);
+      };
+      for (Residue sum = sums_[taken]; size-- > 0;) {
+        const std::uint32_t level = bits >> size & 1U;
         send(level);
-        sums_[count + 1] = sums_[count] ^ (level ? kWeight[count] : 0);
-        ++count;
-        if (((recent + 1) & 0b11110) == 0) send(!level);
+        sum ^= level * kWeight[taken];
+        sums_[++taken] = static_cast<std::uint16_t>(sum);
+        if (((wire + 1) & 0b11110) == 0) send(level ^ 1U);
       }
+      recent = wire, tail_ = sent, count = taken;
     };
     const std::uint64_t header = header_bits(frame);
     append(header >> 16, header_ - 16);
@@ -123,15 +128,31 @@ class Search {
     Residue crc = sums_[count];
     for (int bit = 1; bit < length_; ++bit) crc = times_x(crc);
     append(crc, kCrcBits);
+    wire_[1 + tail_ / 8] = static_cast<std::uint8_t>((recent << 8 | 0xFFU) >> tail_ % 8);
     counts_[tail_] = static_cast<std::uint8_t>(count);
     for (; count < length_ + kOverrun; ++count) sums_[count + 1] = sums_[count] ^ kWeight[count];
     for (std::size_t byte = 1; byte <= sizeof head_; ++byte) head_ = head_ << 8 | wire_[byte];
     firsts_ = wire_bit(harm == nullptr ? length_ - kCrcBits : kBaseRtrBit);
   }
 
-  // From the back, so that the flips on file are those after the first. One within the CRC changes no data.
+  // An active sender's frame must keep its length, so two flips must shift it by nothing in sum. If the
+  // second is past the header, the first alone must leave a harmful header of the same length. That is rare,
+  // and until it shows, only the header is searched. But a lost start of frame can drop leading ones too.
   bool run() {
-    for (int flip = tail_ - 1; flip >= 0; --flip) {
+    const bool leading_one = (wire_[1] & 0b01000000U) != 0;
+    if (!passive_ && harm_ != nullptr && header_ == kBaseHeaderBits && !leading_one) {
+      header_only_ = true;
+      if (run_from(kBaseHeaderReach)) return true;
+      if (header_only_) return false;
+      edits_ = {};
+      filed_ = 0;
+    }
+    return run_from(tail_ - 1);
+  }
+
+  // From the back, so that the flips on file are those after the first. One within the CRC changes no data.
+  bool run_from(int last) {
+    for (int flip = last; flip >= 0; --flip) {
       const std::uint32_t sent = bits_around(flip);
       const Window alone(sent, Window::kFirst, flip == 0);
       const bool disturbs = alone.restuffs() || sets_length(counts_[flip]);
@@ -142,12 +163,12 @@ class Search {
           (escapes_with_near(flip, sent) ||
            (!alone.broken && escapes_from(flip, disturbs ? play(flip, alone) : error, disturbs, length))))
         return true;
-      if (flip > 0 && disturbs && file(flip, alone, length)) return true;
+      if (flip > (passive_ ? 0 : kRun) && disturbs && file(flip, alone, length)) return true;
     }
     return false;
   }
 
-  // It has found some misreading, harmful or not.
+  // It has asked about some misreading, harmful or not.
   [[nodiscard]] bool misread() const { return misread_; }
 
  private:
@@ -266,6 +287,7 @@ class Search {
   // A second flip that comes before the receiver is back in step is played out. If the two neither shift the
   // content nor change its length, they are a burst shorter than the CRC.
   [[nodiscard]] bool escapes_with_near(int first, std::uint32_t sent) const {
+    if (!passive_ && first > 0) return false;  // they would have to shift nothing
     const bool in_header = counts_[first] < header_;
     const Lengths lengths = lengths_after(first);
     for (int apart = first == 0 ? kRun + 1 : kRun; apart > 0; --apart) {
@@ -285,13 +307,17 @@ class Search {
 
   // Its `error` is that of a receiver which is back in step. Unless it `disturbs` the stuffing or the length,
   // the second flip has looked for it.
-  [[nodiscard]] bool escapes_from(int first, Error error, bool disturbs, int own_length) const {
+  [[nodiscard]] bool escapes_from(int first, Error error, bool disturbs, int own_length) {
     const int own_end = own_length - error.shift;
     const auto passes = [&](Residue sum) {
       return sum == error.residue && counts(first, kNoFlip, own_length, own_end);
     };
     if (any_sum(own_end, passes) || passes_cut_off(error, first, own_length)) return true;
     if (!disturbs) return false;
+    if (header_only_ && error.shift != 0 && own_length == length_) {
+      misread_ = true;
+      header_only_ = !harm_->done_by(header_read(first, kNoFlip));
+    }
     const std::array shifted{over_x(error.residue), error.residue, times_x(error.residue)};
     const Lengths lengths = lengths_after(first);
     for (int shift = -1; shift <= 1; ++shift) {
@@ -402,6 +428,7 @@ class Search {
   std::array<std::uint16_t, kMostContent + 1> sums_;  // of the content bits before each
   std::array<Edit, 256> edits_{};                     // by the key's low byte, or in the next free place
   std::size_t filed_ = 0;
+  bool header_only_ = false;
   mutable bool misread_ = false;
 };
 
