@@ -73,9 +73,13 @@ What remains at 8.6 ms is a control message that the leader missed in a silent c
 | Under unending faults all computers left within a millisecond, and a view went undelivered. | Once errors have outlasted a window, a repair first gets 8 ms. | `stalled-leaders`: holes in 2 of 3,000 runs without it, 2 of 12,000 with it, and none of 15,000 before leaving at once. In both that remain every member was behind for 50 ms. |
 | Its own two failed attempts passed for noise, so it stayed and was 9 ms late. | They excuse no missing payload. | `short_cut_on_the_only_bus` |
 | A cut link's missing acknowledgements, and two on the other bus, passed for a cut. | A bus that is given up tells nothing. | Two campaign seeds. Asking for k+1 failures on each bus made 2 of the 1,500 fail. |
-| A follower that was back called for a whole tick, and attitude took 1.97 ms. | It does not call if it is out of touch, nor for over k messages after a vote or a failed attempt. | `restart-without-need`: 4 of 20 seeds failed, and now 3 of 100. A cut with none of those signs still costs up to 1.9 ms. |
+| A follower that was back called for a whole tick, and attitude took 1.97 ms. | It does not call if it is out of touch, nor for over k messages after a vote or a failed attempt. | `restart-without-need`: 4 of 20 seeds failed, and then 3 of 100. A cut with none of those signs still costs up to 1.9 ms. |
+| A long message that had waited since before a newcomer listened was named, and the newcomer was 5.9 ms late. | Its last part must have come since, as any short message must. | `test_promises_hold_with_long_messages[leaves]` |
 | A stale commit with a coming round's number stopped that round's hold-back. | Only a commit that fits the accept does. | `old_commit_of_a_coming_round` |
 | After an outage one computer's bus-off passed for a jam, and put off the new era. | Nobody waits for hidden members once the whole view has said hello without showing life. | `slow-bus-timers` failed on 47 of 100 seeds, and now on 2. Calling only k+3 errors a jam cured all 47, but cost a needless restart and a member in 30,000 campaign runs. |
+
+Leaving at once has a price with three computers under moving cuts: 6 of 1,000 such runs restarted the group, against 1. Letting a computer
+wait 8 ms where computers are few made no difference (11 of 600, against 12, on later code), and was not kept.
 
 **A rest after each snapshot,** as long as the snapshot, was meant as a budget for joining. On `streams-1000` with one bus it changed nothing: control took 40 to 48 ms
 of its 50 on 18 seeds either way. Two restarts bring 11 ms of snapshots and 6 ms of awaited entries, and both outrank that class.
