@@ -76,10 +76,9 @@ What remains at 8.6 ms is a control message that the leader missed in a silent c
 | A follower that was back called for a whole tick, and attitude took 1.97 ms. | It does not call if it is out of touch, nor for over k messages after a vote or a failed attempt. | `restart-without-need`: 4 of 20 seeds failed, and then 3 of 100. A cut with none of those signs still costs up to 1.9 ms. |
 | A long message that had waited since before a newcomer listened was named, and the newcomer was 5.9 ms late. | Its last part must have come since, as any short message must. | `test_promises_hold_with_long_messages[leaves]` |
 | A stale commit with a coming round's number stopped that round's hold-back. | Only a commit that fits the accept does. | `old_commit_of_a_coming_round` |
-| After an outage one computer's bus-off passed for a jam, and put off the new era. | Nobody waits for hidden members once the whole view has said hello without showing life. | `slow-bus-timers` failed on 47 of 100 seeds, and now on 2. Calling only k+3 errors a jam cured all 47, but cost a needless restart and a member in 30,000 campaign runs. |
+| After an outage one computer's bus-off passed for a jam, and put off the new era. | Nobody waits for hidden members once the whole view has said hello without showing life. | `slow-bus-timers` failed on 47 of 100 seeds, and now on none of 60. Without a whole exclusion time first, 2% of moving cuts restarted the group. Calling only k+3 errors a jam cured all 47, but cost a needless restart and a member in 30,000 campaign runs. |
 
-Leaving at once has a price with three computers under moving cuts: 6 of 1,000 such runs restarted the group, against 1. Letting a computer
-wait 8 ms where computers are few made no difference (11 of 600, against 12, on later code), and was not kept.
+**Refusing no stale urgent message for a whole grace** kept them on the bus after an outage, and `removal-across-outage-48` failed on 8 of 40 seeds, against 3.
 
 **A rest after each snapshot,** as long as the snapshot, was meant as a budget for joining. On `streams-1000` with one bus it changed nothing: control took 40 to 48 ms
 of its 50 on 18 seeds either way. Two restarts bring 11 ms of snapshots and 6 ms of awaited entries, and both outrank that class.
