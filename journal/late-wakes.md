@@ -106,5 +106,10 @@ had the eager history.
 | 18213289 | A vote showed a listener that its ask was lost, and it asked again. | It includes votes while an ask is out. |
 
 All but the last have a run in `tests/regressions`. In 20,700 fresh seeds six had a late wake, and no history differed from the eager one.
-Two remain, in guesses that save many turns: that an urgent frame starts every node's hold-back (18207224, just after a restart of
-the group), and that a listener objects to thrift only when the computers do (18220129).
+Two remained, in guesses that save many turns. At ebda0ab, 18220129 no longer has one, but its guess stands: that a listener objects
+to thrift only when the computers do. The other is mended, with the only one that 8,000 fresh seeds showed there.
+
+| seed | cause | the engine now |
+| --- | --- | --- |
+| 18207224 | An urgent frame just behind a commit repeated what that had ordered, so nobody held back for it. | A frame that starts within a reaction time of a commit opens no round. |
+| 22024229 | Another plan's frame had the identifier of a routine kind, and made a listener greet. | A foreign frame wakes every node. |
