@@ -61,7 +61,7 @@ computers ignored a request for so old a gap. A unit test showed it.
 ## What is left
 
 - A member that is behind when the view changes, mostly among cuts that keep moving on a full bus.
-- A needed restart in lasting noise, or in a burst that few senders use up. A voter must [hear calm](hidden-voters.md), or it would restart without need.
+- A needed restart in lasting noise, or in a burst that few senders use up. A voter must [hear calm](hidden-voters.md), or it would restart without need. Members now [leave first](stranded-members.md).
   In `forgetful-voter`, at 125 kbit/s, the first hello comes after 25 ms, since a lull between rounds may be that long.
 - A removal that was voted for before a jam must be decided after it, even if the node is well by then.
 - A node whose only working bus has a babbler without a guardian hears nobody, and leaves. The checker counts it as correct.

@@ -86,3 +86,27 @@ first lost most of the gain, and a stalled group still left. The rest buy 14 run
 
 Each rule that makes members leave sooner swaps a late view for a lost member, or for a restart when the last member is then cut off.
 
+## What is left
+
+Of 30,000 fresh campaign seeds from 50,000,000, 280 fail (0.93%), with other changes to the core. 98 remove a node late, and 12 lose a correct member.
+
+| late removals | runs | in noise | cause |
+| --- | --- | --- | --- |
+| A member was behind | 26 | 7 | It needs a snapshot and then the log, behind prompt data. It may not leave, or does not know that it was cut off. |
+| The group restarted | 26 | 7 | The second failure came too late for 12 ms of silence, a babbler hid the voter, or a leaving node waited for its outcomes. |
+| No round ended | 12 | 12 | A needed voter was rounds behind, or half of all frames were lost. |
+| The verdict was late | 6 | 1 | A second fault, or many failures at once. |
+
+The counts in noise are further runs, and one more also lost a member. The causes are read from earlier seeds of each kind.
+
+Seven members were removed, and five left. We sorted these by their faults, and did not trace them. Six went within about 25 ms of the end of a jam, a babble or
+noise, as did those that we traced before, on verdicts or votes from during it. In two of the earlier ones the node could not answer polls,
+since it had to [greet](../src/protocol/core/services/plan_check.hpp) first. Three had only one bus. One followed a standstill of 500 ms. So **"no correct member
+lost" is missed.**
+
+**So is 3% of the outside runs.** In one process, 70 of 1,056 break Membership (6.6%): 23 of 32 `moving_cuts`, 20 of 32 `two_cuts`, 7 of 32 `leaders_in_turn` and 20 others.
+19 lose a correct member. Each run has up to 50 cuts on a bus at 65% load, so one late removal in a dozen fails nearly all. In `two_cuts` a bus counts as minor only
+after a life-sign period, and a member that has been behind for the whole cut gives up just after it heals.
+
+`forgetful-voter` still fails. At 125 kbit/s its members leave after 32 to 34 ms. A lull between rounds may last 28 ms there, and nobody says hello sooner. That is
+our timers' limit, and not the bus's: the frames would take about 10 ms.
