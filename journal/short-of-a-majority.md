@@ -54,3 +54,31 @@ when an urgent one waits. It changed none of these replays, and comes from a tra
 
 **Wrong guesses.** That the time source was the worst kind: that input no longer reproduces, and none of the slow climbs that I read was about
 the clock. And that stepping in shows a node to be back: one that was still cut off took its own silence for the others'.
+
+A wrong rule got as far as a campaign. Two voters that had been cut off for 64 ms drew each other's accept and commit, the majority took those for eight
+missed rounds, and the era ended. Only a round of the last eight periods is now sent (`stale-voters-push-a-round`).
+
+## Result
+
+The aim of 4 ms is missed. Times are in ms, for climbs of 1,500 steps on Kestrel-9. The seeds differ between rows, and the last two have other changes too.
+
+| build | climbs | median | over 4 ms | worst |
+| --- | --- | --- | --- | --- |
+| before | 240 | 2.5 | 22% | 43 |
+| most of these rules, with nominations | 176 | 2.5 | 9% | 42 |
+| those, and the rule on hearsay | 220 | 3.1 | 29% | 45 |
+| as chosen: seeds 1 to 3, of which one climb had not ended | 191 | 3.0 | 27% | 157, 67 and 76 |
+
+So the rule on hearsay costs more than these gain. Its own searches were too short to show that. Under `crashes` it took the worst from 2.09 to 7.2 ms
+(87 climbs of 2,500 steps), and with these rules 48 climbs find 3.6. Of 45,000 campaign seeds 664 failed without these rules, and 676 with a late draft of them.
+
+| what is left | ms | cause |
+| --- | --- | --- |
+| A member has a gap | 27 to 157 | It skips a round of which it lacks over four payloads, and may not leave, since it knows of no fault of its own or a burst hides that. It then needs every later entry from a log too, on a bus with almost no room. Seven of the eight worst: `experiments/gap-is-filled-slowly.toml`. |
+| The clock lapses | 67 | A computer's clock stops being sound, and a message of that instant reaches nobody for 67 ms. I did not trace why no new source took over: `experiments/clock-lapses.toml`. |
+| Hearsay with three voters | 6 to 15 | A sender dies after a last-bit error, or a cut makes relays come first. Each challenge and testimony takes 0.25 ms, and a new owner may name the same message again. |
+| A needed voter lacks a dozen slow payloads | 7 | It asks for each, at 0.25 ms. |
+| A node stalls just after missing a deadline | up to 3 more | The miss is real, but the figure includes the stall. So with a failure to spare, any miss of 2 ms can pass 4. |
+
+**Not tried.** Keeping the entries that follow a gap, so that only the gap is fetched. Having an elected owner set aside a message for which there was
+testimony. Short batches whenever the view has no voter to spare.

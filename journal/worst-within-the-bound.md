@@ -21,6 +21,8 @@ to hold an election among errors.
 
 **Not tried.** Ranking a member's answers above a newcomer's snapshot, and letting the second time source take over at once.
 
+[Later work](short-of-a-majority.md) sorted these into kinds, with longer searches.
+
 ## What the last campaigns found
 
 Three runs in 14,000 ended `unknown` in ways that no earlier campaign had shown.
