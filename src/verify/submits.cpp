@@ -110,9 +110,10 @@ bool Submits::any_open(NodeId node) const {
 
 void Submits::sweep() {
   const Nanos horizon = context_.situation.now() - kKept;
-  // A stalled node may still deliver what nobody else did.
-  const Conditions lately = context_.situation.timeline().throughout(horizon, kNever);
-  const bool stalled = (context_.vehicle.all_nodes() & lately.alive & ~lately.correct) != 0;
+  // A stalled node may still deliver what nobody else did, or have done so just before it crashed.
+  const Timeline& timeline = context_.situation.timeline();
+  const bool stalled = (context_.vehicle.all_nodes() & timeline.throughout(horizon, horizon).alive &
+                        ~timeline.throughout(horizon, kNever).correct) != 0;
   for (Stream& stream : streams_) {
     std::vector<Message>& messages = stream.messages;
     const auto last = std::find_if(messages.rbegin(), messages.rend(),
