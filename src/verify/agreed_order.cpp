@@ -62,6 +62,8 @@ void AgreedOrder::on_delivery(const record::Delivery& delivery) {
     }
     if (!slot->filled()) fill(*slot, delivery.at, node, position, entry);
     if (!slot->entry.same_content(entry)) {
+      // A restart that uses positions again has no view past the last.
+      if (entry.is_view()) limits_.on_new_view(entry.members(), entries());
       context_.breach(Promise::agreement, "same-position", delivery.at, [&]() -> Description {
         return {fmt::format("{} delivered something other than {}", context_.names(delivery.nodes),
                             context_.line(slot->first_at, slot->first_node, position, slot->entry)),

@@ -300,6 +300,17 @@ TEST_F(Durability, ARestartThatFindsMoreThanFComputersMissingOrOldIsPastALimit) 
               testing::Optional(testing::Field(&PassedLimit::limit, HasSubstr("restarted"))));
 }
 
+TEST_F(Durability, ARestartThatUsesPositionsAgainIsPastThatLimitToo) {
+  fault(FaultKind::power_cycle).side = only(kFcA);
+  faults.front().disk = vehicle::DiskFate::old;
+  for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
+  wait(50ms);
+  next = 0;
+  view(kAll & ~only(kFcC));
+  EXPECT_THAT(breaches(), Contains("agreement/same-position"));
+  EXPECT_TRUE(judge().passed_limit);
+}
+
 TEST_F(Durability, CatchesAnAcceptThatNamesTheWrongPosition) {
   events.back().position = 0;
   EXPECT_THAT(breaches(), Contains("durability/accept-position"));
