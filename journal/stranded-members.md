@@ -104,7 +104,7 @@ noise, as did those that we traced before, on verdicts or votes from during it. 
 since it had to [greet](../src/protocol/core/services/plan_check.hpp) first. Three had only one bus. One followed a standstill of 500 ms. So **"no correct member
 lost" is missed.**
 
-**So is 3% of the outside runs.** In one process, 70 of 1,056 break Membership (6.6%): 23 of 32 `moving_cuts`, 20 of 32 `two_cuts`, 7 of 32 `leaders_in_turn` and 20 others.
+**So is 3% of the outside runs.** With real processes and seed 701, 20 of 288 break Membership. In one process, 70 of 1,056 do (6.6%): 23 of 32 `moving_cuts`, 20 of 32 `two_cuts`, 7 of 32 `leaders_in_turn` and 20 others.
 19 lose a correct member. Each run has up to 50 cuts on a bus at 65% load, so one late removal in a dozen fails nearly all. In `two_cuts` a bus counts as minor only
 after a life-sign period, and a member that has been behind for the whole cut gives up just after it heals.
 
