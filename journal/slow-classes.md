@@ -1,8 +1,9 @@
 # Proving the slow classes under a crash
 
-These rules are in `experiments/slow-classes.patch`, and not in the product. With it, six-nodes and the examples are proved at k = 1, f = 1.
-It changes the frames on which three tests of corruption rest, so those no longer reach their cases: `TheCaseOfTwoFlipsStillHits`,
-`TheCaseOfThreeFlipsStillHitsTheLeader` and `NoneBecomesAMessageUnlessAPassiveSenderWouldWithholdIt`. They need new cases first.
+These rules are in `experiments/slow-classes.patch`, and not in the product. With it, six-nodes, the examples, two vehicles of thirty nodes and
+5 of 200 generated ones passed the analysis at k = 1, f = 1, and 5,100 campaign runs on ten of them had no failure. But that analysis lacked
+[five later findings](tick-cases.md#what-longer-searches-then-found), which must be cured first, and a search beat it on one vehicle at 125 kbit/s.
+Of the unit tests only `AListenerBackFromBusOffSeesItsOwnRemoval` fails, on its precondition. The system tests were not run.
 
 **Problem.** With the urgent class bounded, no generated vehicle was proved at k = 1, f = 1. Six-nodes' control took over 20 ms on
 paper against 10, and telemetry 98 against 50. Most of that was waiting, and not bus time.
@@ -32,11 +33,28 @@ frames hurry, so the simulator need not wake computers for short ones.
 - **Slow buses.** Two of 2,400 runs inside a proof failed, at 125 kbit/s. In the one that I read, the clock's first source died at once. It restarted, was admitted after
   100 ms without a clock, and refused messages. The protocol did that before too. Such vehicles are now not proved for a crash.
 
+## What further changes would buy
+
+These are the analysis's own what-ifs, each on top of the patch and of those above it. Times are Kestrel-9's attitude in ms.
+
+| change | k=1, f=0 | k=2, f=0 | k=1, f=1 | k=2, f=2 | of 200 at k=1, f=1: attitude | everything |
+| --- | --- | --- | --- | --- | --- | --- |
+| The patch alone | 2.12 | none | none | none | 13 | 5 |
+| A computer that is behind keeps out of urgent rounds | 1.88 | 2.29 | none | none | 13 | 5 |
+| A newcomer escorts nothing | 1.72 | 2.13 | none | none | 14 | 5 |
+| Greetings, requests to join and polls are always held back | 1.57 | 1.98 | none | none | 34 | 10 |
+| No ask comes after the commit | | | none | none | 50 | 13 |
+| A bid never fails | | | 2.06 | | 58 | 13 |
+| No testimony | 1.43 | 1.70 | 1.93 | 2.23 | 71 | 14 |
+| Slow classes: cheaper repairs, no wait for copies, clock frames below control, life-signs in slots | | | | | 71 | 22 |
+
+With all of them Kestrel-9's control is still 28.5 ms at k = 1, f = 1, and its removal 29.4.
+
 ## Kestrel-9 is not proved
 
 It has no `[proof]`, since it passes none. At k = 1, f = 1 control takes several times its deadline on paper, the removal 31 ms, and the slower classes have no
 bound. The life-signs of 42 nodes can fall due together, and the analysis cannot count on a message to stand in for one, so the worst load
-is over 100%. Life-signs in slots of the shared clock would cure that. They were not built.
+is over 100%. Life-signs in slots of the shared clock would give bounds, but no proof. They were not built.
 
 ## The bus was not won back
 

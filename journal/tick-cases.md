@@ -42,6 +42,21 @@ deposed it: 2.02 ms for one crash. And a computer that started during an era's f
 
 The case analysis now also covers ticks with long messages, and with frames so short that one can end before the last is released.
 
+## What longer searches then found
+
+Each of these beat the bounds above. All are faults of the protocol that could be cured there; until then the analysis charges them.
+
+| faults | what happens | found, against | charged |
+| --- | --- | --- | --- |
+| k = 2 | A follower lacks one message of a tick and the leader another. The follower's call replaces the leader's, who proposes before the second answer. | 3.28 ms, 2.26. Even without any absent computer: 2.13, 1.95 | A resend and a second round. No 2 ms class with several messages to a tick is proved. |
+| k = 1, f = 1 | A tick's only sender dies when just followers have its message, and then the bus that carried it. They elect while nobody holds back. | 2.84 ms, 1.82 | The same. Six-nodes loses its proof, though 4,000 aimed runs did not reproduce it there. Attitude is now proved on 4 of 200. |
+| f = 1 | The leader dies, and a stream that fills its window comes back a few messages at a time. | 165 ms, 133 | A resend for each place in the window. |
+| k = 1, f = 1 | A long message lacks a part, a bus dies and a computer restarts. | 881 ms, 231 | No bound. |
+| f = 1, slow bus | The clock's first source dies at once. | 5 of 7,420 campaign runs failed | Not proved. |
+
+Not charged: 7 searches on proved vehicles made a computer that had restarted flag a timely message `late`, and one had a correct member refused.
+A recall of 4.6 ms against 2.5 at k = 1, with two newcomers, did not recur once the start-up admission was cured.
+
 ## What is not true
 
 - **Kestrel-9's attitude with a failed node.** On vehicles like it, a bid failed without any omission, in 1.84 ms. The computer that was no bidder

@@ -32,6 +32,15 @@ Nanos attitude_bound(const vehicle::Vehicle& vehicle, const Narrowing& buses = k
   return worst_of_class(vehicle, bounds(vehicle, buses), 0);
 }
 
+Nanos term_of(const StreamBound& bound, std::string_view cause) {
+  const auto term = std::ranges::find(bound.terms, cause, &Term::cause);
+  return term == bound.terms.end() ? Nanos{0} : term->time;
+}
+
+Nanos without_left_out(const StreamBound& bound) {
+  return bound.worst - term_of(bound, "a message that its tick leaves out");
+}
+
 TEST(Kestrel, ProvesEveryTimeOfSixNodesWithoutFaults) {
   const auto vehicle = load("six-nodes", 0, 0);
   EXPECT_TRUE(schedulable(vehicle, bounds(vehicle)));
@@ -55,9 +64,18 @@ TEST(Kestrel, ARemovalWaitsOutABurstOnlyWhereThereIsAnotherBus) {
   EXPECT_LE(bounds(vehicle, kOneOut).removal->worst, 20ms);
 }
 
-TEST(Kestrel, ProvesKestrel9sAttitudeUnderTwoOmissionsOnOneBus) {
+// With two messages on a tick and two omissions, the adversary has found 3,275 us.
+TEST(Kestrel, OnlyAMessageThatItsTickLeavesOutKeepsKestrel9sAttitudeFromAProofUnderTwoOmissions) {
   EXPECT_LE(attitude_bound(load("kestrel-9", 0, 0)), 1150us);
-  EXPECT_LE(attitude_bound(load("kestrel-9", 2, 0)), 2ms);
+  EXPECT_LE(attitude_bound(load("kestrel-9", 1, 0)), 2ms);
+  const auto vehicle = load("kestrel-9", 2, 0);
+  EXPECT_GT(attitude_bound(vehicle), 3275us);
+  const std::vector<StreamBound> streams = bounds(vehicle, kOneOut).streams;
+  for (std::size_t stream = 0; stream < streams.size(); ++stream) {
+    if (vehicle.streams[stream].class_index == 0) {
+      EXPECT_LE(without_left_out(streams[stream]), 2ms);
+    }
+  }
 }
 
 TEST(Kestrel, EveryFaultAndEverySlowerPartRaisesTheBound) {
@@ -252,19 +270,32 @@ TEST(Kestrel, AFailedNodeAndAnOmissionLeaveAnUrgentClassABoundOnlyIfNodesJustCra
   }
 }
 
-Nanos term_of(const StreamBound& bound, std::string_view cause) {
-  const auto term = std::ranges::find(bound.terms, cause, &Term::cause);
-  return term == bound.terms.end() ? Nanos{0} : term->time;
-}
-
 // The adversary has found 1,993 us, with two omissions and a computer that was behind.
 TEST(Kestrel, AComputerThatComesBackCostsTimeWithoutAnyFailedNode) {
   const Narrowing faults{false, 2, 0, FaultModel::crashes, true};
   const StreamBound bound = bounds(load("kestrel-9", 2, 2), faults).streams[0];
-  EXPECT_GT(bound.worst - bound.flag_margin, 1993us);
-  EXPECT_LT(bound.worst, 2600us);
-  EXPECT_LT(attitude_bound(load("kestrel-9", 2, 0), faults), 1850us);
+  EXPECT_GT(without_left_out(bound) - bound.flag_margin, 1993us);
+  EXPECT_LT(without_left_out(bound), 2600us);
+  EXPECT_LT(without_left_out(bounds(load("kestrel-9", 2, 0), faults).streams[0]), 1850us);
   EXPECT_LE(attitude_bound(load("kestrel-9", 2, 2), crashes(1, 0)), 2ms);
+}
+
+// The adversary has found 2,835 us on a vehicle whose tick has one sender, as the imu's has.
+TEST(Kestrel, ATicksOnlySenderCanDieUnheardByTheLeader) {
+  const auto vehicle = load("six-nodes", 1, 1);
+  EXPECT_GT(attitude_bound(vehicle, crashes(1, 1)), 2835us);
+  EXPECT_LE(attitude_bound(vehicle, crashes(0, 1)), 2ms);
+  EXPECT_LE(attitude_bound(vehicle, {false, 1, 1, FaultModel::crashes, true}), 2ms);
+}
+
+TEST(Kestrel, ASlowBusIsNotProvedForACrashSinceANewcomerMayLackTheClock) {
+  auto vehicle = load("six-nodes", 1, 1);
+  EXPECT_FALSE(bounds(vehicle, crashes(0, 1)).obstacle);
+  vehicle.bitrate = 125'000;
+  for (auto& each : vehicle.classes) each.deadline *= 8;
+  for (vehicle::Stream& stream : vehicle.streams) stream.period *= 8;
+  EXPECT_TRUE(bounds(vehicle, crashes(0, 1)).obstacle);
+  EXPECT_FALSE(bounds(vehicle, crashes(1, 0)).obstacle);
 }
 
 // One bus has taken 1,035 us, as a computer that knew of no thrift put two bulk frames ahead of the accept.

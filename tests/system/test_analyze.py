@@ -179,11 +179,25 @@ def test_at_full_rates_the_adversary_stays_within_bounds_for_k_1_and_f_1(kestrel
     assert_the_adversary_stays_within_bounds(kestrel, six_nodes_proving(root, tmp_path, 1, 1))
 
 
+SECOND_SENDER = """
+[[stream]]
+name = "thruster.position"
+sender = "thruster"
+class = "attitude"
+bytes = 8
+period_ms = 5
+offset_ms = 0
+jitter_ms = 0.05
+"""
+
+
 @pytest.mark.parametrize("k, f, at_full_rates", [(1, 0, True), (0, 1, True), (1, 1, False)])
 def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(
     kestrel, root, tmp_path, k, f, at_full_rates
 ):
     vehicle = six_nodes_proving(root, tmp_path, k, f)
+    if k and f:  # no urgent deadline is proved while the imu is its tick's only sender
+        vehicle.write_text(vehicle.read_text() + SECOND_SENDER)
     advice = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=1).stdout)["advice"]
     line = next(line for line in advice if (line.startswith("raise") if at_full_rates else "raise" in line))
     text = vehicle.read_text()
