@@ -75,10 +75,14 @@ So the rule on hearsay costs more than these gain. Its own searches were too sho
 | what is left | ms | cause |
 | --- | --- | --- |
 | A member has a gap | 27 to 157 | It skips a round of which it lacks over four payloads, and may not leave, since it knows of no fault of its own or a burst hides that. It then needs every later entry from a log too, on a bus with almost no room. Seven of the eight worst: `experiments/gap-is-filled-slowly.toml`. |
-| The clock lapses | 67 | A computer's clock stops being sound, and a message of that instant reaches nobody for 67 ms. I did not trace why no new source took over: `experiments/clock-lapses.toml`. |
+| The clock lapses | 67 | The lead moves 15 ms after a new source's term began, and before the new leader has a sample of that term. It may not succeed the source, and must wait until every lease has lapsed. Meanwhile no clock is sound, no stamp is believed, and rounds are empty: `experiments/clock-lapses.toml`. |
 | Hearsay with three voters | 6 to 15 | A sender dies after a last-bit error, or a cut makes relays come first. Each challenge and testimony takes 0.25 ms, and a new owner may name the same message again. |
 | A needed voter lacks a dozen slow payloads | 7 | It asks for each, at 0.25 ms. |
 | A node stalls just after missing a deadline | up to 3 more | The miss is real, but the figure includes the stall. So with a failure to spare, any miss of 2 ms can pass 4. |
+
+In the worst of those the gap is a symptom. One computer has only bus b, and snapshots and life-signs put that bus a few frames behind. The leader then names
+prompt messages that b has not carried, and computers bring each across as an answer, which outranks the sender's own copy. So b falls further behind: answers take 22% of it, and
+data 17%. A cure would have to tell a bus that is behind from one that is cut.
 
 **Not tried.** Keeping the entries that follow a gap, so that only the gap is fetched. Having an elected owner set aside a message for which there was
 testimony. Short batches whenever the view has no voter to spare.
