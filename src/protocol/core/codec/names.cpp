@@ -9,10 +9,12 @@ namespace {
 // trailing noes are free and a code that has reached the bottom of its interval has nothing more to say.
 //
 // A round asks about a hundred questions, so all of this is inlined, and the interval stays in registers.
+// `kWide`: it may be 48 bits or more, as only a list's is.
+template <bool kWide>
 struct Interval {
   explicit Interval(int bytes) : width(bytes == 8 ? UINT64_MAX : std::uint64_t{1} << 8 * bytes) {}
   [[nodiscard, gnu::always_inline]] std::uint64_t yes_width(std::uint32_t odds) const {
-    return width >> 48 != 0 ? (width >> 16) * odds : width * odds >> 16;
+    return kWide && width >> 48 != 0 ? (width >> 16) * odds : width * odds >> 16;
   }
 
   std::uint64_t width;
@@ -43,6 +45,7 @@ template <class Coder>
   }
 }
 
+template <bool kWide>
 class Encoder {
  public:
   Encoder(std::span<const Rank> ranks, int bytes) : rest_(ranks), interval_(bytes) {}
@@ -72,7 +75,7 @@ class Encoder {
   }
 
   std::span<const Rank> rest_;
-  Interval interval_;
+  Interval<kWide> interval_;
   std::uint64_t code_ = 0;
 };
 
@@ -102,17 +105,22 @@ class Decoder {
 
   Rank* next_;
   Rank* end_;
-  Interval interval_;
+  Interval<true> interval_;
   std::uint64_t code_;
 };
+
+template <bool kWide>
+Packed encode(const Plan& plan, std::span<const Rank> ranks, int bytes) {
+  Encoder<kWide> encoder(ranks, bytes);
+  walk(plan, encoder, bytes);
+  const int spare_bits = std::max<int>(std::bit_width(encoder.width()) - 1, 0);
+  return {{encoder.code(), static_cast<std::uint8_t>(bytes)}, ranks.size() - encoder.left(), spare_bits / 8};
+}
 
 }  // namespace
 
 Packed pack_in(const Plan& plan, std::span<const Rank> ranks, int bytes) {
-  Encoder encoder(ranks, bytes);
-  walk(plan, encoder, bytes);
-  const int spare_bits = std::max<int>(std::bit_width(encoder.width()) - 1, 0);
-  return {{encoder.code(), static_cast<std::uint8_t>(bytes)}, ranks.size() - encoder.left(), spare_bits / 8};
+  return 8 * bytes < 48 ? encode<false>(plan, ranks, bytes) : encode<true>(plan, ranks, bytes);
 }
 
 // A wider interval stays the wider, so whatever fits in some bytes also fits in more. The width that is left
@@ -132,7 +140,7 @@ Packed pack(const Plan& plan, std::span<const Rank> ranks, int most_bytes) {
   return best;
 }
 
-std::size_t unpack(const Plan& plan, Names names, std::span<Rank> into) {
+std::size_t decode_names(const Plan& plan, Names names, std::span<Rank> into) {
   Decoder decoder(names, into);
   walk(plan, decoder, names.size);
   return into.size() - decoder.room();

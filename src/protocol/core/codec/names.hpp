@@ -29,6 +29,9 @@ Packed pack_in(const Plan& plan, std::span<const Rank> ranks, int bytes);
 // Uses the fewest bytes that hold all of `ranks`, or else `most_bytes` for as many as fit.
 Packed pack(const Plan& plan, std::span<const Rank> ranks, int most_bytes);
 // Returns how many ranks it wrote. It stops when `into` is full.
-std::size_t unpack(const Plan& plan, Names names, std::span<Rank> into);
+std::size_t decode_names(const Plan& plan, Names names, std::span<Rank> into);
+inline std::size_t unpack(const Plan& plan, Names names, std::span<Rank> into) {
+  return (plan.shared_names != nullptr ? plan.shared_names : decode_names)(plan, names, into);
+}
 
 }  // namespace kestrel::protocol::core
