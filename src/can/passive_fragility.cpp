@@ -419,6 +419,8 @@ class Search {
   int header_;
   int length_;
   bool passive_;
+  bool header_only_ = false;
+  mutable bool misread_ = false;
   const Harm* harm_;
   int tail_ = 0;            // the wire bit after the CRC
   int firsts_;              // a first flip comes before this wire bit
@@ -428,8 +430,6 @@ class Search {
   std::array<std::uint16_t, kMostContent + 1> sums_;  // of the content bits before each
   std::array<Edit, 256> edits_{};                     // by the key's low byte, or in the next free place
   std::size_t filed_ = 0;
-  bool header_only_ = false;
-  mutable bool misread_ = false;
 };
 
 // Inlined, its tables would stay on the call stack under all else that its caller does.

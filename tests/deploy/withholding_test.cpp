@@ -88,11 +88,13 @@ TEST_F(Withholding, AnActiveNodeNeitherOffersNorQueuesSuchAFrame) {
   std::vector<IdUse> ids(IdTable::kIds);
   ids[0x135] = {Kind::accept};
   own_plan_.ids.expanded = ids;
-  own_.offer(0, frame, false);
+  // Another transmitter, since no plan changes under one.
+  Transmitter(own_context_, own_lines_, arena_).offer(0, frame, false);
   EXPECT_EQ(loaded_[0], frame);
 
   ids[0x26A] = plan_.ids[empty->first_id];
   own_.offer(0, frame, false);
+  own_.offer(1, frame, false);
   own_.want({Kind::accept}, frame, {});
   own_.flush();
   EXPECT_THAT(loaded_, testing::Each(std::nullopt));

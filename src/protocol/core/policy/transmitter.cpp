@@ -25,7 +25,8 @@ Transmitter::Transmitter(Context& context, Lines& lines, Arena& arena)
       lines_(lines),
       wants_(arena, most_wants(context)),
       mailboxes_{arena.take<Mailbox>(queue_mailboxes(context.plan)),
-                 arena.take<Mailbox>(queue_mailboxes(context.plan))} {}
+                 arena.take<Mailbox>(queue_mailboxes(context.plan))},
+      passed_(arena.take<std::optional<can::Frame>>(context.is_computer() ? 2 : 0)) {}
 
 void Transmitter::want(Tag tag, const can::Frame& frame, Terms terms) {
   lines_.give_up_silent();
@@ -138,10 +139,14 @@ void Transmitter::on_frail() {
 }
 
 // A message's form is its maker's to choose. A control frame that is withheld is as good as lost on the wire.
-bool Transmitter::withholds(const can::Frame& frame, BusId bus) const {
+bool Transmitter::withholds(const can::Frame& frame, BusId bus) {
+  const bool frail = lines_.frail(bus);
+  if (!passed_.empty() && passed_[frail ? 1 : 0] == frame) return false;
   const Kind kind = context_.plan.ids[frame.base_id()].kind;
-  return kind != Kind::data && kind != Kind::answer &&
-         passes_for_a_message(context_.plan, frame, lines_.frail(bus));
+  if (kind == Kind::data || kind == Kind::answer) return false;
+  if (passes_for_a_message(context_.plan, frame, frail)) return true;
+  if (!passed_.empty()) passed_[frail ? 1 : 0] = frame;
+  return false;
 }
 
 // The test for a frail sender takes long, so it waits until the frame is to be loaded. A message that fails

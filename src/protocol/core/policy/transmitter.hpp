@@ -120,6 +120,8 @@ class Transmitter {
   [[nodiscard]] bool offer_stands() const {
     return std::max(offers_[0].until, offers_[1].until) > context_.now;
   }
+  // Nothing is on offer or out of scope, and the mailboxes hold what it wants.
+  [[nodiscard]] bool at_rest() const { return !offer_stands() && !dirty_ && scope_ == Scope::all; }
   [[nodiscard]] bool offering() const { return offers_[0].frame || offers_[1].frame; }
 
  private:
@@ -149,7 +151,7 @@ class Transmitter {
 
   [[nodiscard]] Want* find(Tag tag) const { return std::ranges::find(wants_, tag, &Want::tag); }
   std::optional<Tag> tick_off(const can::Event& event);
-  [[nodiscard]] bool withholds(const can::Frame& frame, BusId bus) const;
+  [[nodiscard]] bool withholds(const can::Frame& frame, BusId bus);
   std::uint32_t next_number() { return numbered_ = std::max(numbered_ + 1, std::uint32_t{1}); }
   bool may_load(Want& want, BusId bus);
   void change_scope(Scope scope);
@@ -163,6 +165,9 @@ class Transmitter {
   List<Want> wants_;  // by place
   std::array<std::span<Mailbox>, kBusCount> mailboxes_;
   std::array<Offer, kBusCount> offers_{};
+  // The last control frames that a computer found fit for an active and a frail sender. A round's go on both
+  // buses. A sensor has no memory to spare.
+  std::span<std::optional<can::Frame>> passed_;
   Nanos withdrawn_ = kLongAgo;  // when a frame was last taken out of a mailbox
   std::uint32_t numbered_ = 0;
   BusSet held_ = 0;
