@@ -15,7 +15,8 @@ void Frontier::on_synced(Seat seat, Range range) {
 }
 
 void Frontier::raise(Position position) {
-  position_ = std::max(position_, position);
+  if (position <= position_) return;
+  position_ = position;
   advance();
 }
 
@@ -31,14 +32,16 @@ void Frontier::advance() {
 }
 
 Position Frontier::reach() const {
-  std::array<Position, kMaxSeats> ends{};
-  for (std::size_t seat = 0; seat < claims_.size(); ++seat) {
-    for (const Range& claim : claims_[seat]) {
-      if (claim.first <= position_) ends[seat] = std::max(ends[seat], claim.end);
-    }
+  std::array<Position, kMaxSeats> ends;
+  auto* last = ends.begin();
+  for (const Claims& claims : claims_) {
+    // No two of one seat's claims touch.
+    const auto* claim = std::ranges::find_if(claims, [&](Range range) { return covers(range, position_); });
+    if (claim != claims.end()) *last++ = claim->end;
   }
-  for (int i = 0; i < crashes_; ++i) *std::ranges::max_element(ends) = 0;
-  return std::ranges::max(ends);
+  if (last - ends.begin() <= crashes_) return position_;
+  for (int i = 0; i < crashes_; ++i) *std::max_element(ends.begin(), last) = 0;
+  return *std::max_element(ends.begin(), last);
 }
 
 }  // namespace kestrel::protocol::core

@@ -33,12 +33,6 @@ void PlanCheck::renew(Nanos until) {
   if (context_.now < speaks_until_) transmitter_.confine(tip_.known() ? Scope::all : Scope::hellos);
 }
 
-void PlanCheck::review() {
-  transmitter_.hold_data(context_.now >= data_until_);
-  if (outnumbered()) sure_at_ = speaks_until_ = kLongAgo;
-  if (context_.now >= speaks_until_) transmitter_.confine(Scope::greetings);
-}
-
 // "The group has this plan." It has a greeting's shape, and to a node with another plan it is a rebuff.
 can::Frame PlanCheck::assurance(bool again) const {
   const Ask fields{Ask::For::cell, static_cast<std::uint16_t>(context_.plan.fingerprint & Ask::kNoTip),

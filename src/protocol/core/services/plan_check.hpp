@@ -46,10 +46,16 @@ class PlanCheck {
   // Call before the node sends. A new group takes nothing until it has gathered, so a node that has missed
   // the greetings is silent by then. Its data waits for a round, without which nothing could be ordered
   // anyway.
-  void review();
+  void review() {
+    transmitter_.hold_data(context_.now >= data_until_);
+    if (outnumbered()) sure_at_ = speaks_until_ = kLongAgo;
+    if (context_.now >= speaks_until_) transmitter_.confine(Scope::greetings);
+  }
 
   // A majority of computers have greeted with another plan, and so its own group is over.
-  [[nodiscard]] bool outnumbered() const { return std::popcount(unlike_) >= context_.plan.majority(); }
+  [[nodiscard]] bool outnumbered() const {
+    return unlike_ != 0 && std::popcount(unlike_) >= context_.plan.majority();
+  }
   // Since when a majority of the computers have spoken, with a vote or without.
   [[nodiscard]] Nanos heard_a_majority() const { return sure_at_; }
   [[nodiscard]] bool sure() const { return context_.now - sure_at_ < context_.timing.gather / 2; }
