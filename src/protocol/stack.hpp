@@ -148,6 +148,9 @@ struct Ports {
   // Stack::vehicle_time, so that time goes on after a power cycle.
   std::optional<Nanos> battery_offset{};
   Nanos battery_set_at = kNever;  // on the node's own clock, if the host knows. It has drifted since.
+  // The stack takes no short cuts, and must do just the same. That takes half as long again, so it is only
+  // for the test of those short cuts: journal/cost-of-a-node.md.
+  bool thorough = false;
 };
 
 struct VehicleTime {

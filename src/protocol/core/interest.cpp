@@ -83,8 +83,9 @@ Interest Computer::least_interest(bool callbacks) const {
   // Until the leader has proposed, or has let its turn pass in silence, a follower only listens.
   const bool listens = !leads() && turns_.suspicions() == 0 && voter_.promised().ballot == 0 &&
                        learner_.grasp() == Learner::Grasp::nothing && !learner_.open_page().commit;
-  const bool busy = (turns_.open() && !listens) || next_offer(0) || next_offer(1) || doubts ||
-                    witness_.asked() || transmitter_.shares() || detector_.polling() || !voter_.votes();
+  const bool busy = (turns_.open() && !listens) || (may_speak() && (next_offer(0) || next_offer(1))) ||
+                    doubts || witness_.asked() || transmitter_.shares() || detector_.polling() ||
+                    !voter_.votes();
   const Timing& timing = context_.timing;
   Interest interest = busy ? Interest::everything(context_.timers.next()) : Node::least_interest(callbacks);
   // The host only guesses when a node holds back, and for a computer that guess saves next to nothing.

@@ -65,8 +65,39 @@ constexpr std::uint32_t long_fields(const IdUse& use, const can::Frame& frame) {
 // is its own inverse.
 constexpr std::uint32_t salted_turn(std::uint32_t turn, std::uint32_t salt) { return turn ^ (salt & 1U); }
 
-// A stamp in a frame that ended at `latest`, in vehicle time, as a date.
-Nanos date_of(const Plan& plan, const IdUse& use, const can::Frame& frame, CellNo cell, Nanos latest);
+// The pattern's top bits, which differ from salt to salt. So no run of stamps begins with a fragile prefix.
+Word stamp_pattern(const ClassPlan& of_class, std::uint32_t salt);
+
+// Of a short frame.
+inline int short_stamp(const ClassPlan& of_class, const ChannelPlan& channel, CellNo cell,
+                       const can::Frame& frame) {
+  const int index = static_cast<int>(frame.id) - channel.first_id;
+  return of_class.banded() ? channel.stamps - 1 - index / of_class.band_ids
+                           : index - (cell - channel.first_cell) * channel.stamps;
+}
+inline int short_stamp(const Plan& plan, CellNo cell, const can::Frame& frame) {
+  return short_stamp(plan.class_of(plan.rank_of_cell[cell]), plan.channel_of(cell), cell, frame);
+}
+
+// A stamp in a frame that ended at `latest`, in vehicle time, as the latest date that fits it.
+inline Nanos date_of(const ClassPlan& of_class, const ChannelPlan& channel, IdUse use,
+                     const can::Frame& frame, Nanos latest) {
+  const auto latest_step = [&](int stamp, int stamps, Nanos step) {
+    const Nanos age = (latest - stamp * step) % (stamps * step);
+    return latest - (age < Nanos{0} ? age + stamps * step : age);
+  };
+  if (use.extended) {
+    const std::uint32_t fields = long_fields(use, frame);
+    const Word stamp = low_bits(fields >> kSaltBits ^ stamp_pattern(of_class, fields), of_class.stamp_bits);
+    return latest_step(static_cast<int>(stamp), 1 << of_class.stamp_bits, of_class.fine_step);
+  }
+  const int stamp = short_stamp(of_class, channel, use.index, frame);
+  if (of_class.banded()) return latest - (stamp + 1) * of_class.coarse_step;
+  return latest_step(stamp, channel.stamps, of_class.coarse_step);
+}
+inline Nanos date_of(const Plan& plan, IdUse use, const can::Frame& frame, CellNo cell, Nanos latest) {
+  return date_of(plan.classes[use.owner], plan.channel_of(cell), use, frame, latest);
+}
 
 // Without its date. A short frame has no lap either.
 inline std::optional<Message> read_message(const Plan& plan, const IdUse& use, const can::Frame& frame) {
@@ -89,7 +120,6 @@ bool passes_for_a_message(const Plan& plan, const can::Frame& control, bool frai
 
 // These need a channel that has short identifiers.
 std::uint32_t short_id(const Plan& plan, CellNo cell, int stamp);
-int short_stamp(const Plan& plan, CellNo cell, const can::Frame& frame);
 // For a class that is not banded.
 int stamp_of(const Plan& plan, const Message& message);
 can::Frame short_frame(const Plan& plan, const Message& message, int stamp);

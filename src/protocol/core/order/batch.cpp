@@ -22,6 +22,18 @@ void Batch::read(std::span<const Rank> ranks, NodeSet view) {
   weigh();
 }
 
+void Batch::copy(const Batch& other) {
+  std::ranges::copy(other.cells(), cells_.begin());
+  size_ = other.size_;
+  missing_ = other.missing_;
+  missing_count_ = other.missing_count_;
+  payloads_ = other.payloads_;
+  lists_ = other.lists_;
+  toggles_ = other.toggles_;
+  lead_ = other.lead_;
+  readable_ = other.readable_;
+}
+
 void Batch::read_lists(int count, NodeSet view) {
   std::array<Rank, kListWindow> lists{};
   lists.fill(plan_.list);

@@ -17,6 +17,8 @@ class Batch {
 
   void read(Names names, NodeSet view);
   void read(std::span<const Rank> ranks, NodeSet view);
+  // As if it had read the same names.
+  void copy(const Batch& other);
   // As if an accept named the next so many lists, and nothing else.
   void read_lists(int count, NodeSet view);
 

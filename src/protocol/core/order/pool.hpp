@@ -14,13 +14,20 @@ class Cell {
  public:
   enum class State : std::uint8_t { empty, waiting, ordered };
 
+  Cell() = default;
+  // It holds that message, waiting, and with no flag set.
+  Cell(Word payload, Nanos date, Nanos arrived) : masked(payload), state(State::waiting) {
+    set_date(date);
+    set_arrived(arrived);
+  }
+
   [[nodiscard]] bool waiting() const { return state == State::waiting; }
   // In vehicle time.
   [[nodiscard]] Nanos date() const { return date_ == kUndated ? kLongAgo : Nanos{date_}; }
-  void set_date(Nanos date) { date_ = std::max<std::int64_t>(date.count(), kUndated); }
+  void set_date(Nanos date) { date_ = date.count() > kUndated ? date.count() : kUndated; }
   // Of its first copy.
   [[nodiscard]] Nanos arrived() const { return Nanos{static_cast<std::int64_t>(arrived_)}; }
-  void set_arrived(Nanos at) { arrived_ = static_cast<std::uint64_t>(std::max(at, Nanos{0}).count()); }
+  void set_arrived(Nanos at) { arrived_ = static_cast<std::uint64_t>(at.count() > 0 ? at.count() : 0); }
 
   Word masked = 0;
 
@@ -80,12 +87,17 @@ class Pool {
     const ChannelPlan& channel = plan_.channels[rank];
     return (cell - channel.first_cell - next_[rank]) & (channel.cells() - 1);
   }
-  [[nodiscard, gnu::always_inline]] bool next_lap(Rank rank) const {
-    return (next_[rank] & plan_.channels[rank].cells()) != 0;
+  [[nodiscard]] bool in_window(Rank rank, const ChannelPlan& stream, CellNo cell) const {
+    return ((cell - stream.first_cell - next_[rank]) & stream.window) == 0;
+  }
+  [[nodiscard, gnu::always_inline]] bool next_lap(Rank rank, const ChannelPlan& channel) const {
+    return (next_[rank] & channel.cells()) != 0;
   }
   [[nodiscard]] bool coming_lap(CellNo cell) const {
     const Rank rank = plan_.rank_of_cell[cell];
-    return ((next_[rank] + distance(cell)) & plan_.channels[rank].cells()) != 0;
+    const ChannelPlan& channel = plan_.channels[rank];
+    // The cells before the next message's have already had this lap's.
+    return ((cell - channel.first_cell - next_[rank]) & channel.cells()) != 0;
   }
   [[nodiscard]] Cell& operator[](CellNo cell) const { return cells_[cell]; }
   [[nodiscard]] std::span<Cell> cells() const { return cells_; }
@@ -127,7 +139,8 @@ class Pool {
       const Cell& cell = cells_[cells[end]];
       if (!cell.waiting() || !cell.credible || cell.carried == 0) break;
     }
-    return (end - ahead) / plan_.channels[rank].parts;
+    const int parts = plan_.channels[rank].parts;
+    return parts > 1 ? (end - ahead) / parts : end - ahead;
   }
   [[nodiscard]] bool proposable(Rank rank, int ahead) const { return count_proposable(rank, ahead) > 0; }
   // It holds a message there that passed for its sender's own frame.
@@ -135,33 +148,35 @@ class Pool {
     return cells_[cell].waiting() && cells_[cell].credible && plan_.channel_of(cell).role == Role::stream;
   }
   // No message of the channel has an earlier date than the last that was ordered.
-  [[nodiscard]] Nanos floor(Rank rank) const { return floor_[plan_.channels[rank].stream].date(); }
+  [[nodiscard]] Nanos floor(const ChannelPlan& channel) const { return floor_[channel.stream].date(); }
   // It has followed this era from its start, so an empty cell has never been used.
   [[nodiscard]] bool complete() const { return complete_; }
 
   // Of the counters, and of the waiting messages that a bus has carried.
   [[nodiscard]] std::uint64_t digest() const;
 
-  // The cell then holds that message, waiting, and with no flag set.
+  Cell& put(Rank rank, Cell& cell, const Cell& fresh) {
+    stir(rank);
+    return cell = fresh;
+  }
   Cell& put(CellNo number, Word masked, Nanos date, Nanos arrived) {
-    stir(plan_.rank_of_cell[number]);
-    Cell& cell = cells_[number] = {};
-    cell.masked = masked;
-    cell.state = Cell::State::waiting;
-    cell.set_date(date);
-    cell.set_arrived(arrived);
-    return cell;
+    return put(plan_.rank_of_cell[number], cells_[number], {masked, date, arrived});
   }
   // The channel's next message, which is in that cell, has been ordered.
-  [[gnu::always_inline]] void consume(Rank rank, Cell& cell) {
-    const ChannelPlan& channel = plan_.channels[rank];
+  // `verified`: by the round's hash.
+  [[gnu::always_inline]] void consume(Rank rank, const ChannelPlan& channel, Cell& cell, bool verified) {
     const bool waiting = cell.waiting();
-    if (waiting && cell.verified && channel.role == Role::stream) floor_[channel.stream] = Floor(cell.date());
+    const auto next = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * channel.cells() - 1));
+    if (waiting && verified && channel.role == Role::stream) floor_[channel.stream] = Floor(cell.date());
     cell.state = waiting ? Cell::State::ordered : Cell::State::empty;
-    next_[rank] = static_cast<std::uint8_t>((next_[rank] + 1) & (2 * channel.cells() - 1));
+    cell.verified = verified;
     stir(rank);
+    next_[rank] = next;
   }
-  void consume(Rank rank) { consume(rank, cells_[cell_at(rank, 0)]); }
+  void consume(Rank rank) {
+    Cell& cell = cells_[cell_at(rank, 0)];
+    consume(rank, plan_.channels[rank], cell, cell.verified);
+  }
   // Passes over everything that may be in flight, so that no late copy is taken for a new message.
   void void_window(Rank rank);
   // Nothing of the channel that came before `arrived`, or bears a date before `date`, may be proposed.
@@ -176,6 +191,18 @@ class Pool {
     stir(rank);
   }
 
+  // Tests the next message of each urgent stream, if that is waiting, until one passes.
+  template <class Test>
+  bool any_urgent_next(Test test) const {
+    const ChannelPlan* const channels = plan_.channels.data();
+    const std::uint8_t* const next = next_.data();
+    const Cell* const cells = cells_.data();
+    for (std::size_t rank = Plan::kLead + 1, end = plan_.list; rank < end; ++rank) {
+      const Cell& cell = cells[channels[rank].first_cell + (next[rank] & (2 * channels[rank].window - 1))];
+      if (cell.waiting() && test(static_cast<Rank>(rank), cell)) return true;
+    }
+    return false;
+  }
   // Visits, in rising order, the channels from `first` and before `end` that have a message waiting.
   template <class Visit>
   void for_each_busy(std::size_t first, std::size_t end, Visit visit) const {
@@ -192,13 +219,18 @@ class Pool {
   class [[gnu::packed]] Floor {
    public:
     Floor() : Floor(Nanos{}) {}
-    explicit Floor(Nanos date) : ticks_(std::max<std::int64_t>(date.count() >> kShift, kNone)) {}
-    [[nodiscard]] Nanos date() const { return Nanos{std::int64_t{ticks_} << kShift}; }
+    explicit Floor(Nanos date) {
+      const std::int64_t ticks = date.count() >> kShift > kNone ? date.count() >> kShift : kNone;
+      low_ = static_cast<std::uint32_t>(ticks);
+      high_ = static_cast<std::int16_t>(ticks >> 32);
+    }
+    [[nodiscard]] Nanos date() const { return Nanos{(std::int64_t{high_} << 32 | low_) << kShift}; }
 
    private:
     static constexpr int kShift = 12;
     static constexpr std::int64_t kNone = -(std::int64_t{1} << 47);
-    std::int64_t ticks_ : 48;
+    std::uint32_t low_;
+    std::int16_t high_;
   };
 
   // No lower than `end`, if there is none.

@@ -31,6 +31,7 @@ class Witness {
                                    std::optional<CellNo> unanswered);
   void on_advance();
 
+  [[nodiscard]] bool testifying() const { return testifying_ != 0; }
   [[nodiscard]] bool asked() const { return asked_.has_value(); }
   [[nodiscard]] std::optional<can::Frame> offer(BusId bus) const;
 
