@@ -55,7 +55,10 @@ Each of these beat the bounds above. All are faults of the protocol that could b
 | f = 1, slow bus | The clock's first source dies at once. | 5 of 7,420 campaign runs failed | Not proved. |
 
 Not charged: 7 searches on proved vehicles made a computer that had restarted flag a timely message `late`, and one had a correct member refused.
-A recall of 4.6 ms against 2.5 at k = 1, with two newcomers, did not recur once the start-up admission was cured.
+Two computers that return together are outside the assumptions, but the adversary tries them. On generated vehicle 96, at k = 1 and f = 0, they gave
+3.1 ms against a bound of 2.5, and 4.6 on an earlier commit. That bound proves no deadline, and the same searches beat none on Kestrel-9.
+
+With all this charged, 5,000 runs of `campaign --proof` had no failure. They were on 40 generated vehicles, with deadlines raised past a second to be proved.
 
 ## What is not true
 
