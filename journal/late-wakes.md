@@ -107,9 +107,18 @@ had the eager history.
 
 All but the last have a run in `tests/regressions`. In 20,700 fresh seeds six had a late wake, and no history differed from the eager one.
 Two remained, in guesses that save many turns. At ebda0ab, 18220129 no longer has one, but its guess stands: that a listener objects
-to thrift only when the computers do. The other is mended, with the only one that 8,000 fresh seeds showed there.
+to thrift only when the computers do. The other is mended, with the only one that 10,000 fresh seeds showed there.
 
 | seed | cause | the engine now |
 | --- | --- | --- |
 | 18207224 | An urgent frame just behind a commit repeated what that had ordered, so nobody held back for it. | A frame that starts within a reaction time of a commit opens no round. |
 | 22024229 | Another plan's frame had the identifier of a routine kind, and made a listener greet. | A foreign frame wakes every node. |
+
+At dad1792 none of 20,000 fresh seeds differed from its eager history, and four had a late wake.
+
+| seed | cause | the engine now |
+| --- | --- | --- |
+| 23012799 | A listener took itself for loaded. Its topics then counted only for frames addressed to it, and others' messages no longer are. | They count for every frame. |
+| 23014422 | Two computers had the same wrong plan, and answered frames that the bus sorts by the right one. | A node with a wrong plan is eager. |
+| 23012788 | An announcement made a listener fetch. | Not mended. To wake for every announcement would cost up to a fifth more turns. |
+| 23018208 | A listener objected to thrift before any computer did. | Not mended: it is the guess above. |

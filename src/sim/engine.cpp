@@ -197,7 +197,7 @@ void Engine::serve(NodeSet nodes, node::Turn turn) {
   for_each_node(nodes, [&](NodeId node) {
     const bool reads_log = turn.order == node::Order::run || turn.order == node::Order::resume;
     turn.log_from = reads_log ? std::exchange(seats_[node].cursor, log_end_) : log_end_;
-    turn.eager = !lazy() || (now_ < troubled_until_ && contains(computers_, node));
+    turn.eager = !lazy() || seats_[node].wrong_plan || (now_ < troubled_until_ && contains(computers_, node));
     crew_.post(node, turn);
   });
   for_each_node(nodes, [&](NodeId node) {
@@ -231,7 +231,7 @@ void Engine::take_reply(NodeId node, const node::Turn& turn, const node::Reply& 
   protocol::Interest interest = reply.node_state->interest;
   alarmed_ |= interest.alarm;
   // Of two equal frames, a stack may take the wrong one for sent.
-  if (interest.loaded && !contains(loaded(), node)) interest.topics |= interest.topics_if_loaded;
+  interest.loaded &= !contains(loaded(), node);
   wakes_.set(node, interest);
   const node::MediumState medium = reply.node_state->medium;
   if (std::exchange(seat.medium, medium) != medium && on_medium)

@@ -134,6 +134,7 @@ class Engine {
     std::uint64_t holdings = 0;
     protocol::Marks marks;
     bool leaving = false;
+    bool wrong_plan = false;  // so its frames' topics are not ours
     node::MediumState medium = node::MediumState::untried;
     int stalls = 0;
     std::uint64_t stall_number = 0;

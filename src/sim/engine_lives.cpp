@@ -7,6 +7,7 @@ void Engine::start(NodeId node, node::Turn turn) {
   seats_[node] = {};
   seats_[node].cursor = log_end_;
   seats_[node].caught_up = now_;
+  seats_[node].wrong_plan = turn.wrong_plan;
   alive_ |= only(node);
   wire_.power_on(node);
   wakes_.note_loss(only(node), now_);

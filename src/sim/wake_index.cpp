@@ -29,6 +29,7 @@ void WakeIndex::set(NodeId node, const protocol::Interest& interest) {
   for (BusId bus = 0; bus < kBusCount; ++bus) assign(buses_[bus], node, (interest.buses >> bus & 1) != 0);
   assign(sent_, node, interest.sent);
   assign(errors_, node, interest.errors);
+  assign(thought_loaded_, node, interest.loaded);
   old = interest;
   timers_[node] = {interest.at, interest.unless_held};
   assign(held_, node, false);
@@ -118,7 +119,8 @@ NodeSet WakeIndex::woken_by(const wire::Report& report, int topic, NodeSet loade
     vigil.not_before = report.event.at;
     retime_vigil(node);
   });
-  NodeSet keen = ((on.always | (on.after_loss & lossy_)) & addressed) | (on.if_loaded & loaded) | buses_[bus];
+  NodeSet keen = ((on.always | (on.after_loss & lossy_)) & addressed) |
+                 (on.if_loaded & (loaded | thought_loaded_)) | buses_[bus];
   for_each_node(report.senders, [&](NodeId sender) { keen |= followers_[sender]; });
   return (reached & keen) | (report.senders & sent_);
 }

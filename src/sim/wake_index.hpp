@@ -64,6 +64,7 @@ class WakeIndex {
   std::array<NodeSet, kMaxNodes> followers_{};  // by sender
   NodeSet sent_ = 0;
   NodeSet errors_ = 0;
+  NodeSet thought_loaded_ = 0;  // by their stacks alone
   NodeSet vigilant_ = 0;
   std::array<NodeSet, kBusCount> line_busy_{};
   std::array<std::array<Nanos, kBusCount>, kMaxNodes> idle_since_{};

@@ -85,6 +85,13 @@ TEST(WakeIndex, ALossWakesOnlyThoseThatAFrameIsAddressedTo) {
   EXPECT_EQ(index.woken_by({.event = {}, .receivers = 7}, 0, 0, only(1) | only(2)), only(1));
 }
 
+TEST(WakeIndex, ANodeThatTakesItselfForLoadedWakesWhoeverAFrameIsAddressedTo) {
+  WakeIndex index(2, 1ms);
+  index.set(0, {.topics_if_loaded = 1, .loaded = true});
+  index.set(1, {.topics_if_loaded = 1});
+  EXPECT_EQ(index.woken_by({.event = {}, .receivers = 3}, 0, 0, 0), only(0));
+}
+
 class Held : public testing::Test {
  protected:
   enum Topic : std::uint8_t { opening, closing, repairing };
