@@ -59,3 +59,7 @@ The kinds come from the records, and only a few runs of each were traced.
 | 5 | A prompt message is late | Mostly just after a computer has restarted and taken the lead. |
 | 14 | A rejoin under noise or a babbler | Not traced. |
 | 13 | A rejoin at 250 kbit/s or less | Not traced. The bus is mostly full. |
+
+**A cure that broke Recovery.** Leaving out the relays "while the sender's bus joins everybody" judged only members, and only by proof that repeats can hide. With crosswise links a computer
+left, could follow no round, and stayed out for 600 ms. The campaign did not show it, and the outside scripts did: late rejoins rose from 0.5% to 4% of their runs. Of 24 runs
+of three such inputs 7 still failed when relays went on while the sender's own bus was lame, and 1 when they also went on while any node was outside the view.

@@ -68,7 +68,9 @@ void Bridge::relay(CellNo cell, BusId bus) {
   const Rank rank = context_.plan.rank_of_cell[cell];
   const ChannelPlan& channel = context_.plan.channels[rank];
   const bool slow = channel.role == Role::stream && !context_.plan.urgent(rank);
-  if (!slow || has_bus(required_of(channel.node, kBothBuses), bus)) diffuser_.relay(cell, bus);
+  // Repeats hide whom that bus lacks, and nothing shows where a node outside the view is.
+  const bool in_doubt = has_bus(lame(), other_bus(bus)) || reach_.anybody_outside();
+  if (!slow || in_doubt || has_bus(required_of(channel.node, kBothBuses), bus)) diffuser_.relay(cell, bus);
 }
 
 // A sender repeats what stays unordered. The leader may have missed or doubted the last relay, so this copy

@@ -25,6 +25,7 @@ class Reach {
   }
   // The members that speak only on the other bus.
   [[nodiscard]] NodeSet absent_from(BusId bus) const { return absent_[bus] & tip_.view; }
+  [[nodiscard]] bool anybody_outside() const { return tip_.view != all_nodes(context_.plan); }
   // Both buses are damaged, and some computer hears some member only through the others' repeats.
   [[nodiscard]] bool bridged() const;
   // Of those buses, the ones that are not cut. Never empty.
