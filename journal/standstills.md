@@ -127,3 +127,8 @@ With a spare voter nothing changes, so prompt data gives way only when the next 
 
 That moved `short-cuts`, and showed a member whose gap had grown older than any that computers fill. Cuts kept putting off its giving up, so it delivered
 nothing for six seconds and left once they had ended. Such a gap now ends the membership at once.
+
+## A false lag that nothing corrects
+
+A voter took a snapshot of the stalled round, and old frames made it seem seven rounds behind. A lag is doubted when an ask for the round goes unanswered, but beyond six
+rounds it asks only for snapshots, which told it nothing new. The group stood still for 500 ms, and 57 messages ended `unknown`. A promise for its own open round now ends such a lag.
