@@ -17,6 +17,15 @@ instructions, and a leader to go from urgent data to its accept in 22,000. No hi
 | `analyze`; 15 | 11.7 | 4.7 | 30 |
 | `campaign` of four seeds; 2.0 | | 4.0, and 27 with the shrinking of seed 1, which fails | 4.0 |
 
+Wall seconds for the whole mission on one core of an otherwise idle machine, in seven alternating runs, all shown:
+
+| 003adcf | 3b0dc56, trained | speed, by the medians |
+| --- | --- | --- |
+| 2.16, 2.25, 2.15, 2.45, 2.65, 2.29, 2.22 | 2.65, 2.74, 2.28, 2.73, 2.61, 2.22, 2.39 | 0.86 |
+
+So it has a tenth fewer instructions, and is still the slower. By `cachegrind`, a draft of it missed a 1 MiB cache a fifth more
+often, and mispredicted a third more branches. `Wire::load` has 3% of the time with 1% of the instructions, and was not touched.
+
 No sensor had a frame to withdraw at an accept in the measured runs. It now does that before it reads the batch. Its whole
 step still takes up to 7,200, and it reloads only 8,900 after a commit.
 
@@ -35,13 +44,13 @@ The short mission hands 1.5 million events to 48 stacks, and they follow 39,000 
 | To follow a round of 14 messages | 6,500 | 4,400 | 1,500 |
 
 Listeners now take about 950 million, computers 650, and the bus, record and checker 450. The profile is flat: only the host's
-loop and `look_on_message` have more than 4%. So 1.4 times needs listeners at half their cost, which is near that floor. That
+loop and `look_on_message` have more than 4%. So by instructions alone, 1.4 times needs listeners at half their cost, which is near that floor. That
 takes a frame decoded once by the bus, the host's loop inlined into the stack, and a batch shared among nodes. None is the
 firmware's code, and none was built.
 
 ## What each change gains
 
-In 10⁶ instructions of the short mission, from the functions that it touches, with the changes above it in place.
+In 10⁶ instructions of the short mission, estimated from the profiles of the functions that it touches. They were not each built alone.
 
 | change | simulator | Cortex-M4 |
 | --- | --- | --- |
