@@ -187,6 +187,12 @@ TEST_P(LayoutOf, AMessageReadsBackWithADateThatIsNeverTooLate) {
   }
 }
 
+TEST(Salts, ReachTheTopBitsOfAStamp) {
+  const protocol::core::ClassPlan of_class{.stamp_bits = 12};
+  const auto top = [&](std::uint32_t salt) { return stamp_pattern(of_class, salt) >> 8; };
+  EXPECT_TRUE(top(1) != top(0) || top(2) != top(0) || top(3) != top(0));
+}
+
 TEST_P(LayoutOf, ASensorsGuardianPassesOnlyItsOwnDataAndNoVote) {
   std::vector<std::pair<can::Frame, NodeId>> senders;
   for (const core::Message& message : messages()) {

@@ -69,7 +69,7 @@ TEST(WakeIndex, WakesForASenderOrForAFrameAddressedToTheNode) {
   WakeIndex index(3, 0ns);
   index.set(0, {.topics = 1, .senders = only(2)});
   const auto woken = [&](NodeId sender, int topic, NodeSet addressed) {
-    return index.woken_by({.receivers = 1, .senders = only(sender)}, topic, 0, addressed);
+    return index.woken_by({.event = {}, .receivers = 1, .senders = only(sender)}, topic, 0, addressed);
   };
   EXPECT_EQ(woken(1, 0, only(0)), 1U);
   EXPECT_EQ(woken(1, 0, only(2)), 0U);

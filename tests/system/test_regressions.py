@@ -38,7 +38,7 @@ def test_a_follower_that_returns_in_a_round_does_not_call_for_its_tick(kestrel, 
     """Every message of the tick then came twice more, and attitude took 1.97 ms."""
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(
-        'duration_s = 0.15\nseed = 800294\n'
+        "duration_s = 0.15\nseed = 800294\n"
         'fault = [{ kind = "bus_down", bus = "b", stuck = "dominant", at_ms = 5 },'
         '{ kind = "split", side = ["dh-b"], bus = "both", for_ms = 1.645, at_ms = 128.935 }]'
     )
