@@ -68,6 +68,7 @@ The aim of 4 ms is missed. Times are in ms, for climbs of 1,500 steps on Kestrel
 | most of these rules, with nominations | 176 | 2.5 | 9% | 42 |
 | those, and the rule on hearsay | 220 | 3.1 | 29% | 45 |
 | as chosen: seeds 1 to 3, of which one climb had not ended | 191 | 3.0 | 27% | 157, 67 and 76 |
+| 033dca3, seeds 11 to 13 | 192 | 3.1 | 29% | 40, 12 and 102 |
 
 So the rule on hearsay costs more than these gain. Its own searches were too short to show that. Under `crashes` it took the worst from 2.09 to 7.2 ms
 (87 climbs of 2,500 steps), and with these rules 48 climbs find 3.6. Of 45,000 campaign seeds 664 failed without these rules, and 676 with a late draft of them.
