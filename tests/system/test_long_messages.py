@@ -226,7 +226,9 @@ def test_a_slow_long_message_costs_the_urgent_class_nothing(kestrel, example, tm
 def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_path):
     def bound_us(size):
         vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
-        return json.loads(kestrel("analyze", vehicle, "--json").stdout)["streams"][0]["worst_us"]
+        # The run below has no crash, so it must keep to this tighter bound.
+        analysis = kestrel("analyze", vehicle, "--json", "--crashes", 0)
+        return json.loads(analysis.stdout)["streams"][0]["worst_us"]
 
     assert bound_us(8) + 31 * 111 < (bound := bound_us(256))
     faults = [{"kind": "bus_down", "bus": "b"}]
@@ -236,6 +238,10 @@ def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_
     assert (
         32 * 111 < json.loads((tmp_path / "run/summary.json").read_text())["max_latency_us"]["only"] < bound
     )
+
+
+def test_the_longest_message_is_proved_for_the_whole_bound(kestrel, tmp_path):
+    kestrel("analyze", write(tmp_path / "vehicle.toml", tracker(256, 100)))
 
 
 def test_257_bytes_are_refused(kestrel, tmp_path):
