@@ -224,13 +224,14 @@ def test_a_slow_long_message_costs_the_urgent_class_nothing(kestrel, example, tm
 
 
 def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_path):
-    def bound_us(size):
+    def bound_us(size, *narrowing):
         vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
-        # The run below has no crash, so it must keep to this tighter bound.
-        analysis = kestrel("analyze", vehicle, "--json", "--crashes", 0)
-        return json.loads(analysis.stdout)["streams"][0]["worst_us"]
+        return json.loads(kestrel("analyze", vehicle, "--json", *narrowing).stdout)["streams"][0]["worst_us"]
 
-    assert bound_us(8) + 31 * 111 < (bound := bound_us(256))
+    assert bound_us(8) >= bound_us(8, "--omissions", 0)
+    assert bound_us(8, "--omissions", 0) + 31 * 111 < bound_us(256, "--omissions", 0)
+    # The run below has no crash, so it must keep to this tighter bound.
+    assert bound_us(8, "--crashes", 0) + 31 * 111 < (bound := bound_us(256, "--crashes", 0))
     faults = [{"kind": "bus_down", "bus": "b"}]
     faults += [{"kind": "last_bit", "bus": "a", "class": "only", "rejected_by": 1, "every_ms": 5.3}]
     scenario = write(tmp_path / "scenario.toml", {"duration_s": 3, "fault": faults})
@@ -241,7 +242,8 @@ def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_
 
 
 def test_the_longest_message_is_proved_for_the_whole_bound(kestrel, tmp_path):
-    kestrel("analyze", write(tmp_path / "vehicle.toml", tracker(256, 100)))
+    vehicle = write(tmp_path / "vehicle.toml", tracker(256, 100))
+    assert kestrel("analyze", vehicle, status=None).returncode == 0
 
 
 def test_257_bytes_are_refused(kestrel, tmp_path):
