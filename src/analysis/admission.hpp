@@ -4,12 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "analysis/rounds.hpp"
-
 namespace kestrel::analysis {
-
-// The share of one bus that the messages, their rounds, life-signs and disk announcements ask for.
-double one_bus_demand(const Rounds& rounds);
 
 constexpr bool overloads(double demand) { return demand >= 1; }
 // One sentence, if it does.

@@ -6,7 +6,7 @@
 #include <ranges>
 #include <utility>
 
-#include "deploy/core_timing.hpp"
+#include "deploy/core_layout.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::analysis {

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.hpp"
-#include "deploy/core_guardian.hpp"
-#include "deploy/plan_source.hpp"
+#include "deploy/core.hpp"
+#include "deploy/core_layout.hpp"
 #include "deploy/vehicle_source.hpp"
 #include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -14,10 +14,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json guardians(const vehicle::Vehicle& vehicle, const protocol::core::Plan& plan) {
+Json guardians(const vehicle::Vehicle& vehicle, const deploy::CoreLayout& layout) {
   Json tables;
-  for (NodeId node = 0; node < plan.nodes; ++node) {
-    for (const can::GuardianRule& rule : deploy::core_guardian(plan, node)) {
+  for (NodeId node = 0; node < layout.plan().nodes; ++node) {
+    for (const can::GuardianRule& rule : layout.guardian_rules(node)) {
       tables[vehicle.nodes[node].name].push_back({{"first_key", rule.first_key},
                                                   {"last_key", rule.last_key},
                                                   {"period_ns", rule.period.count()},
@@ -26,7 +26,7 @@ Json guardians(const vehicle::Vehicle& vehicle, const protocol::core::Plan& plan
                                                   {"repeat_gap_ns", rule.repeat_gap.count()}});
     }
   }
-  return {{"watchdog_ns", plan.timing.watchdog.count()}, {"nodes", tables}};
+  return {{"watchdog_ns", layout.watchdog().count()}, {"nodes", tables}};
 }
 
 class PlanCommand final : public Command {
@@ -49,8 +49,7 @@ class PlanCommand final : public Command {
     const deploy::CoreLayout layout(vehicle);
     if (guardians_ && !vehicle.hardware.guardian)
       throw vehicle::InputError(fmt::format("{} has no guardians: it says guardian = false", vehicle.name));
-    fmt::print("{}", guardians_ ? guardians(vehicle, layout.plan()).dump(2) + "\n"
-                                : deploy::to_source(layout.plan()));
+    fmt::print("{}", guardians_ ? guardians(vehicle, layout).dump(2) + "\n" : deploy::plan_source(vehicle));
     return kExitOk;
   }
 

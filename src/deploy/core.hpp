@@ -1,4 +1,4 @@
-// The default protocol as a deployment.
+// The chain protocol as a deployment.
 #pragma once
 
 #include "deploy/deployment.hpp"
@@ -6,5 +6,6 @@
 namespace kestrel::deploy {
 
 std::unique_ptr<Deployment> make_core_deployment(const vehicle::Vehicle& vehicle);
+std::string plan_source(const vehicle::Vehicle& vehicle);
 
 }  // namespace kestrel::deploy

@@ -2,28 +2,21 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
+#include "protocol/core/codec/hash.hpp"
+#include "protocol/core/memory.hpp"
 #include "protocol/core/plan.hpp"
-#include "protocol/core/timers.hpp"
-#include "protocol/stack.hpp"
+
+// For the path that every node of a simulation takes for every frame. What it seldom calls is
+// `gnu::noinline`.
+#ifdef __OPTIMIZE_SIZE__
+#define KESTREL_FLAT
+#else
+#define KESTREL_FLAT [[gnu::flatten]]
+#endif
 
 namespace kestrel::protocol::core {
-
-inline constexpr int kClockTermBits = 24;
-constexpr std::uint32_t term_after(std::uint32_t term) { return (term + 1) % (1U << kClockTermBits); }
-
-// The agreed state after a round. Only the Learner changes it.
-struct Tip {
-  RoundId id;             // era 0 until the node has had a snapshot
-  Digest digest = 0;      // of the era's whole history
-  Position position = 0;  // of the next entry
-  NodeSet view = 0;
-  Seat leader = 0;  // owns the next round's first ballot
-  RoundNo last_removal = 0;
-  std::uint32_t clock_term = 0;  // how often the shared clock has changed its source
-
-  [[nodiscard]] bool known() const { return id.era != 0; }
-};
 
 struct Context {
   Context(const Plan& vehicle_plan, NodeId node, Ports node_ports, Marks& node_marks)
@@ -32,23 +25,43 @@ struct Context {
     if (found != plan.computers.end()) seat = static_cast<Seat>(found - plan.computers.begin());
   }
 
-  // After a stall it learns from what is in its queues, but it is too late to reply.
-  [[nodiscard]] bool stale() const { return delay > timing.hold; }
-  [[nodiscard]] bool is_computer() const { return seat != kNoSeat; }
-  [[nodiscard]] bool is_bid(Ballot ballot) const { return ballot > 0 && ballot <= bidders; }
-  // Computers take their turns in this order, in which the leader's own place is 0.
-  [[nodiscard]] int place_after(Seat leader) const { return (seat + plan.seats() - leader) % plan.seats(); }
+  // No two calls give the same, in this life or another, except by chance.
+  std::uint64_t draw() { return hash(ports.entropy, ++draws); }
 
-  Nanos now{};    // on the node's own clock, as all times are unless they are called vehicle time
-  Nanos delay{};  // for which the event in hand has waited
+  Nanos now{};  // on the node's own clock, as all times are unless they are called vehicle time
   const Plan& plan;
   const Timing& timing;
   Ports ports;
   Marks& marks;
   NodeId self;
   Seat seat = kNoSeat;
-  std::uint8_t bidders = static_cast<std::uint8_t>(plan.bidders());
-  Timers timers;
+  std::uint32_t draws = 0;
+};
+
+// A queue of fixed capacity. Callers check full() before they add.
+template <class T>
+class Queue {
+ public:
+  Queue() = default;
+  Queue(Arena& arena, std::size_t capacity) : room_(arena.take<T>(capacity)) {}
+
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] bool empty() const { return size_ == 0; }
+  [[nodiscard]] bool full() const { return size_ == room_.size(); }
+  T& operator[](std::size_t i) const {
+    return room_[head_ + i - (head_ + i >= room_.size() ? room_.size() : 0)];
+  }
+  T& push() { return (*this)[size_++]; }
+  void pop() {
+    if (++head_ == room_.size()) head_ = 0;
+    --size_;
+  }
+  void keep_first(std::size_t count) { size_ = count; }
+
+ private:
+  std::span<T> room_;
+  std::size_t head_ = 0;
+  std::size_t size_ = 0;
 };
 
 }  // namespace kestrel::protocol::core

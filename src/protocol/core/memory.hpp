@@ -78,23 +78,4 @@ class List {
   std::size_t size_ = 0;
 };
 
-// The last few distinct values.
-template <class T, std::size_t Size>
-class Latest {
- public:
-  [[nodiscard]] bool has(T value) const { return std::ranges::find(values_, value) != values_.end(); }
-  [[nodiscard]] const std::array<T, Size>& values() const { return values_; }
-  // Returns whether it was there already.
-  bool add(T value) {
-    const auto place = std::find(values_.begin(), values_.end() - 1, value);
-    const bool known = *place == value;
-    std::copy_backward(values_.begin(), place, place + 1);
-    values_.front() = value;
-    return known;
-  }
-
- private:
-  std::array<T, Size> values_{};  // the latest first
-};
-
 }  // namespace kestrel::protocol::core

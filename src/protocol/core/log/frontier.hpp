@@ -1,35 +1,56 @@
-// How far the announcements show the log to be on f+1 disks, without a hole.
+// How far the era's entries are on f+1 disks.
+//
+// A computer's announcement says that each entry below it is either safe already or synced on its own disk.
+// So the (f+1)th highest is safe, whatever holes the disks have further back.
 #pragma once
 
-#include <array>
+#include <functional>
 
-#include "protocol/core/log/messages.hpp"
+#include "protocol/core/codec/control.hpp"
 
 namespace kestrel::protocol::core {
 
 class Frontier {
  public:
-  Frontier(const Plan& plan, Arena& arena)
-      : claims_(arena.take<Claims>(plan.computers.size())), crashes_(plan.crashes) {}
+  explicit Frontier(const Plan& plan) : plan_(plan) {}
 
-  void on_synced(Seat seat, Range range);
-  // Passes over any hole below.
-  void raise(Position position);
+  // Another node knows that this much of the era is safe.
+  void learn(Era era, Position safe) {
+    if (std::exchange(era_, era) != era) {
+      ends_ = {};
+      safe_ = 0;
+    }
+    safe_ = std::max(safe_, safe);
+  }
+  // `near` is any recent position.
+  void on_announcement(Seat seat, const can::Frame& frame, Position near) {
+    const int bits = kAnnouncement.value_bits - 1;
+    const auto limit = static_cast<std::int64_t>(near) + (std::int64_t{1} << (bits - 1));
+    const auto end = static_cast<Position>(latest_with(limit, kAnnouncement.value(frame) >> 1, bits));
+    if (!kAnnouncement.fits(frame, hash(era_, end))) return;
+    ends_[seat] = std::max(ends_[seat], end);
+    auto sorted = ends_;
+    std::ranges::sort(sorted, std::greater{});
+    safe_ = std::max(safe_, sorted[plan_.crashes]);
+  }
 
-  [[nodiscard]] Position position() const { return position_; }
-  // It is on f+1 disks, whatever holes lie below.
-  [[nodiscard]] bool safe(Position position) const;
+  [[nodiscard]] can::Frame announcement(Seat seat, Position end, bool failing) const {
+    return kAnnouncement.frame(plan_.id(Kind::disk, seat), end << 1 | (failing ? 1 : 0), hash(era_, end));
+  }
+  static bool tells_of_failure(const can::Frame& frame) { return (kAnnouncement.value(frame) & 1) != 0; }
+  [[nodiscard]] Era era() const { return era_; }
+  [[nodiscard]] Position safe() const { return safe_; }
+  // No more is safe before so many more announcements.
+  [[nodiscard]] int to_move() const {
+    return plan_.crashes + 1 -
+           static_cast<int>(std::ranges::count_if(ends_, [&](Position end) { return end > safe_; }));
+  }
 
  private:
-  using Claims = std::array<Range, Announcement::kMostAtOnce>;
-
-  void advance();
-  // How far f+1 disks go on from here.
-  [[nodiscard]] Position reach() const;
-
-  std::span<Claims> claims_;  // by seat
-  Position position_ = 0;
-  int crashes_;
+  const Plan& plan_;
+  Era era_ = 0;
+  Position safe_ = 0;
+  std::array<Position, kMaxComputers> ends_{};
 };
 
 }  // namespace kestrel::protocol::core

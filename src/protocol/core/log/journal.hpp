@@ -1,71 +1,58 @@
-// Group commit, off the deadline path, and the announcement of what it has made safe.
-//
-// A disk may fail at any moment, so no entry waits for more than two syncs' time for its own to begin. That
-// costs the bus nothing: only about one sync in a period is *announced*. A sender needs f+1 announcements, so
-// they come more often as disks run short.
+// A computer's disk: when it is synced, and what is announced of it.
 #pragma once
 
-#include "protocol/core/log/census.hpp"
-#include "protocol/core/policy/thrift.hpp"
+#include "protocol/core/bus/transmitter.hpp"
+#include "protocol/core/log/frontier.hpp"
 
 namespace kestrel::protocol::core {
 
 class Journal {
  public:
-  Journal(Context& context, const Tip& tip, const Thrift& thrift, Transmitter& transmitter,
-          const Census& census)
-      : context_(context),
-        tip_(tip),
-        thrift_(thrift),
-        transmitter_(transmitter),
-        census_(census),
-        awaited_(awaited_positions(context.plan)) {}
+  Journal(Context& context, const Frontier& frontier, Transmitter& transmitter)
+      : context_(context), frontier_(frontier), transmitter_(transmitter) {}
 
   void start();
   void record_era(Era era);
-  // Such a sync is announced.
-  void sync_now();
-  void sync_soon();
-  void on_timer();
-  void on_synced(bool ok);
-  void schedule();
+  // Somebody is waiting for the next announcement.
+  void hurry() { hurried_ = true; }
+  // Likewise, once the entries before that position are confirmed.
+  void hurry_past(Position position) { awaited_ = position; }
+  void on_announcement(const can::Event& event);
+  // `end`: of the entries that it has had from the era at work, if it follows one.
+  void on_synced(bool ok, std::optional<Position> end);
+  // Returns when to call again.
+  Nanos poll(std::optional<Position> end);
 
+  [[nodiscard]] Era era() const { return era_; }
   [[nodiscard]] Era synced_era() const { return synced_era_; }
-  [[nodiscard]] bool failing() const { return failures_ > 0; }
+  [[nodiscard]] bool blank() const { return blank_; }
+  [[nodiscard]] bool failing() const { return failing_; }
+  // The sync that is under way, or else the next, is one that somebody waits for.
+  [[nodiscard]] bool awaited() const {
+    return failing_ || era_ > synced_era_ || hurried_ || context_.now < brisk_until_ ||
+           (syncing_ ? announces_ : next_sync_ >= next_announced_);
+  }
+  void on_vote() { blank_ = false; }
 
  private:
-  // What it has announced of the era before `era`.
-  struct LastWords {
-    Era era = 0;
-    Nanos until = kLongAgo;
-    Position end = 0;
-    int times = 0;
-  };
-
-  [[nodiscard]] bool hurried() const { return context_.now < hurried_until_; }
-  [[nodiscard]] Nanos pace() const;
-  [[nodiscard]] Nanos next_sync() const;
-  void begin_sync();
-  void announce();
-  void announce_ended_era(bool soon);
+  void announce(Position end);
 
   Context& context_;
-  const Tip& tip_;
-  const Thrift& thrift_;
+  const Frontier& frontier_;
   Transmitter& transmitter_;
-  const Census& census_;
-  Position awaited_;
-  Nanos last_sync_ = kLongAgo;
-  Nanos last_announced_ = kLongAgo;  // when that sync began
-  Nanos next_announced_ = kNever;
-  Nanos hurried_until_ = kLongAgo;
-  LastWords last_words_;
-  Era written_era_ = 0;
+  Era era_ = 0;
   Era syncing_era_ = 0;
   Era synced_era_ = 0;
-  int failures_ = 0;                            // in a row
-  BusId last_bus_ = context_.seat % kBusCount;  // of an announcement in a thrift
+  Nanos next_sync_{};
+  Nanos next_announced_{};  // the first sync that begins after this is announced
+  Nanos brisk_until_ = kLongAgo;
+  Position awaited_ = kNoPosition;
+  Position announced_ = 0;
   bool syncing_ = false;
+  bool announces_ = false;  // that sync
+  bool hurried_ = false;
+  bool blank_ = false;  // it was found empty, and this computer has had no vote since
+  bool failing_ = false;
 };
 
 }  // namespace kestrel::protocol::core

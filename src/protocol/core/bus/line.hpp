@@ -1,0 +1,68 @@
+// What this node has seen of the channel: whether it is jammed, how its own controller fares, and how long an
+// urgent frame can have been waiting.
+#pragma once
+
+#include "protocol/core/context.hpp"
+
+namespace kestrel::protocol::core {
+
+// The driver restarts a controller that has this many transmit errors, at its next success.
+inline constexpr int kRestartAt = 64;
+
+class Line {
+ public:
+  explicit Line(Context& context) : context_(context) {}
+
+  void on_frame(const can::Event& event, IdUse use);
+  void on_error(const can::Event& event);
+  void on_state(const can::Event& event);
+  // Tells the gates how this node stands. Returns when to call again.
+  Nanos poll(bool member);
+
+  // No urgent frame was waiting in any mailbox at this time, since a slower one began or the bus was idle.
+  [[nodiscard]] Nanos last_lull() const { return last_lull_; }
+  // If nothing more is heard, the others will by then take the bus to have been idle after `since`.
+  [[nodiscard]] Nanos seems_idle_at(Nanos since) const;
+  // When this node last had a reason why its own urgent frame might not have contended.
+  [[nodiscard]] Nanos last_hindered() const { return passive() ? context_.now : last_hindered_; }
+  // When it last came back from a pause in which its mailboxes were emptied.
+  [[nodiscard]] Nanos last_resumed() const { return last_resumed_; }
+  // It was bus-off, or nobody acknowledged it several times running, so it may have missed frames.
+  [[nodiscard]] Nanos last_cut_off() const { return last_cut_off_; }
+  // A burst or a babbler was keeping the others from being heard.
+  [[nodiscard]] Nanos last_jam(Nanos now) const;
+  [[nodiscard]] bool after_error() const { return errors_in_a_row_ != 0; }
+  [[nodiscard]] bool in_burst() const { return errors_in_a_row_ > context_.plan.errors_in_a_row; }
+  // It sends nothing before this, so that a burst is shared among the senders and drives none bus-off.
+  [[nodiscard]] Nanos rests_until() const { return rests_until_; }
+  // With the first kept frame, which also ends every rest.
+  [[nodiscard]] Nanos burst_ended() const { return burst_ended_; }
+  [[nodiscard]] bool passive() const { return transmit_errors_ >= 128; }
+
+ private:
+  void note_start(Nanos earliest, bool urgent);
+  void note_computer(SeatSet& heard, Seat seat, Nanos at);
+
+  Context& context_;
+  can::Frame last_frame_;
+  Nanos last_event_ = kLongAgo;
+  Nanos last_kept_ = kLongAgo;
+  Nanos last_lull_ = kLongAgo;
+  Nanos last_hindered_ = kLongAgo;
+  Nanos last_resumed_ = kLongAgo;
+  Nanos last_cut_off_ = kLongAgo;
+  Nanos last_jam_ = kLongAgo;
+  Nanos last_error_ = kLongAgo;
+  Nanos rests_until_ = kLongAgo;
+  Nanos burst_ended_ = kLongAgo;
+  Nanos doubts_at_ = kLongAgo;  // that this medium reaches a majority
+  SeatSet vouching_ = 0;        // since the last majority that did
+  SeatSet greeting_ = 0;        //
+  bool member_ = false;         // as far as the gates know
+  int errors_in_a_row_ = 0;
+  int unheard_in_a_row_ = 0;  // attempts that nobody acknowledged
+  int babble_in_a_row_ = 0;
+  int transmit_errors_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,66 @@
+// A run of bytes from one computer, in as many frames as it takes: a head, and then the parts one at a time.
+// The parts hold its size, the bytes and a checksum. If one is missed the parcel is lost, and is asked for
+// again.
+#pragma once
+
+#include "protocol/core/bus/transmitter.hpp"
+#include "protocol/core/codec/control.hpp"
+
+namespace kestrel::protocol::core {
+
+constexpr bool is_head(const can::Frame& frame) { return frame.dlc == kHead.size; }
+
+class ParcelSender {
+ public:
+  ParcelSender(Context& context, Transmitter& transmitter, Kind head, Kind part, std::size_t most,
+               Arena& arena);
+
+  // Once the head has gone, the owner writes into room() and calls fill().
+  void begin();
+  [[nodiscard]] std::span<std::uint8_t> room() const;
+  void fill(std::size_t size);
+  void on_part_sent();
+  // Returns when to call again.
+  Nanos poll();
+  [[nodiscard]] bool waits_for_lull() const { return look_at_ != kNever && line_busy_; }
+  void cancel();
+  [[nodiscard]] bool busy() const {
+    return next_ < size_ || transmitter_.has(head_) || transmitter_.has(part_);
+  }
+
+ private:
+  void send_part();
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Kind head_;
+  Kind part_;
+  std::span<std::uint8_t> bytes_;
+  std::size_t size_ = 0;
+  std::size_t next_ = 0;
+  bool line_busy_ = false;
+  Nanos look_at_ = kNever;  // whether the bus is idle
+  std::uint8_t serial_ = 0;
+};
+
+class ParcelReader {
+ public:
+  ParcelReader(const Plan& plan, std::size_t most, Arena& arena);
+
+  void on_head() {
+    size_ = 0;
+    open_ = true;
+  }
+  // Returns the bytes once they are whole. They last until the next head.
+  std::optional<ByteSpan> on_part(const can::Frame& frame);
+  void close() { open_ = false; }
+  [[nodiscard]] bool open() const { return open_; }
+
+ private:
+  const Plan* plan_;
+  std::span<std::uint8_t> bytes_;
+  std::size_t size_ = 0;
+  bool open_ = false;
+};
+
+}  // namespace kestrel::protocol::core

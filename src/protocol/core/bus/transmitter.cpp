@@ -1,0 +1,91 @@
+#include "protocol/core/bus/transmitter.hpp"
+
+namespace kestrel::protocol::core {
+
+void Transmitter::want(Tag tag, const can::Frame& frame) {
+  if (Wanted* old = find(tag); old != wanted_.end()) {
+    if (old->frame == frame) return;
+    wanted_.erase(old);
+  }
+  if (wanted_.full()) __builtin_trap();  // its owner has sized it for every tag
+  const std::uint32_t key = frame.arbitration_key();
+  wanted_.insert(
+      std::find_if(wanted_.begin(), wanted_.end(), [&](const Wanted& one) { return one.key > key; }),
+      {frame, key, tag});
+  changed_ = true;
+}
+
+void Transmitter::cancel(Tag tag) {
+  Wanted* old = find(tag);
+  if (old == wanted_.end()) return;
+  wanted_.erase(old);
+  changed_ = true;
+}
+
+void Transmitter::cancel_data() {
+  changed_ |= wanted_.erase_if([](const Wanted& one) { return one.tag.is_data(); });
+}
+
+[[gnu::noinline]] void Transmitter::on_sent(const can::Frame& frame) {
+  wanted_.erase_if([&](const Wanted& one) { return one.frame == frame; });
+  for (std::optional<Wanted>& box : boxes_) {
+    if (box && box->frame == frame) box.reset();
+  }
+  changed_ = true;
+}
+
+[[gnu::noinline]] void Transmitter::on_emptied() {
+  for (int box = 0; box < context_.plan.mailboxes; ++box) context_.ports.controllers.abort(0, box);
+  boxes_ = {};
+  changed_ = true;
+}
+
+void Transmitter::fill_mailboxes(bool rests) {
+  changed_ = false;
+  resting_ = rests;
+  const Plan& plan = context_.plan;
+  const int boxes = plan.mailboxes;
+  int chosen = 0;
+  for (int slow = 0; !rests && chosen < boxes && chosen < std::ssize(wanted_); ++chosen) {
+    const bool hurried = wanted_.begin()[chosen].frame.base_id() < plan.id(Kind::member);
+    if (!hurried && ++slow > std::max(boxes - 1, 1)) break;
+  }
+
+  placed_ = chosen;
+  unsigned kept = 0;    // mailboxes
+  unsigned placed = 0;  // chosen frames
+  const auto place = [&](int box, int which) {
+    kept |= 1U << box;
+    placed |= 1U << which;
+    const Wanted& wanted = wanted_.begin()[which];
+    if (boxes_[box] && boxes_[box]->frame != wanted.frame) replaced_at_ = context_.now;
+    if (!boxes_[box] || boxes_[box]->frame != wanted.frame)
+      context_.ports.controllers.load(0, box, wanted.frame);
+    boxes_[box] = wanted;
+  };
+  // A new form of a message takes the old one's place, or both might go. A new vouch should follow a stale
+  // one.
+  for (int box = 0; box < boxes; ++box) {
+    for (int i = 0; boxes_[box] && i < chosen; ++i) {
+      const Wanted& wanted = wanted_.begin()[i];
+      const bool same =
+          wanted.tag.is_data() ? wanted.tag == boxes_[box]->tag : wanted.frame == boxes_[box]->frame;
+      if (same && (placed >> i & 1) == 0) place(box, i);
+    }
+  }
+  // The empty mailboxes come first, since what another holds may be on the wire.
+  for (const bool empty : {true, false}) {
+    for (int box = 0; box < boxes; ++box) {
+      if ((kept >> box & 1) != 0 || boxes_[box].has_value() == empty) continue;
+      if (!empty) replaced_at_ = context_.now;
+      if (const int next = std::countr_one(placed); next < chosen) {
+        place(box, next);
+      } else if (!empty) {
+        boxes_[box].reset();
+        context_.ports.controllers.abort(0, box);
+      }
+    }
+  }
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,78 @@
+// Keeps the most urgent of the frames that this node wants to send in its controller's mailboxes.
+//
+// A frame is wanted until it has been sent or is cancelled. One mailbox is kept for urgent data and vouches,
+// so that loading them never has to wait for the node's own slow frame to end.
+#pragma once
+
+#include "protocol/core/bus/line.hpp"
+
+namespace kestrel::protocol::core {
+
+// Whose frame it is. There is one at most for each.
+struct Tag {
+  constexpr Tag(Kind kind = Kind::foreign)
+      : value(static_cast<std::uint32_t>(kind)) {}  // NOLINT: a kind is a tag
+  constexpr Tag(StreamId stream, int count) : value((stream + 1U) << 16 | static_cast<unsigned>(count)) {}
+  constexpr Tag(Kind kind, int which) : value(static_cast<std::uint32_t>(kind) | (which + 1U) << 8) {}
+  [[nodiscard]] constexpr bool is_data() const { return value >> 16 != 0; }
+  bool operator==(const Tag&) const = default;
+
+  std::uint32_t value;
+};
+
+class Transmitter {
+ public:
+  Transmitter(Context& context, const Line& line, Arena& arena, std::size_t capacity)
+      : context_(context), line_(line), wanted_(arena, capacity) {}
+
+  void want(Tag tag, const can::Frame& frame);
+  void cancel(Tag tag);
+  void cancel_data();
+  [[nodiscard]] bool has(Tag tag) const { return find(tag) != wanted_.end(); }
+
+  [[nodiscard]] std::uint32_t wanted() const { return static_cast<std::uint32_t>(wanted_.size()); }
+  [[nodiscard]] bool wants_any_from(Kind first, Kind last) const {
+    return std::any_of(wanted_.begin(), wanted_.end(), [&](const Wanted& one) {
+      const auto kind = static_cast<Kind>(one.tag.value & 0xFF);
+      return !one.tag.is_data() && kind >= first && kind <= last;
+    });
+  }
+  [[nodiscard]] bool waits_for_mailbox() const { return placed_ < wanted(); }
+  // A frame that it has taken out of a mailbox may still be on the wire.
+  [[nodiscard]] bool lately_replaced() const {
+    return context_.now < replaced_at_ + 2 * context_.timing.frame;
+  }
+
+  void on_sent(const can::Frame& frame);
+  // The controller has emptied its mailboxes, or may have.
+  void on_emptied();
+  // Gives the controller its commands. Returns when to call again.
+  Nanos poll() {
+    const bool rests = context_.now < line_.rests_until();
+    if (changed_ || rests != resting_) fill_mailboxes(rests);
+    return rests ? line_.rests_until() : kNever;
+  }
+
+ private:
+  struct Wanted {
+    can::Frame frame;
+    std::uint32_t key = 0;
+    Tag tag;
+  };
+
+  [[nodiscard]] Wanted* find(Tag tag) const {
+    return std::find_if(wanted_.begin(), wanted_.end(), [&](const Wanted& one) { return one.tag == tag; });
+  }
+  void fill_mailboxes(bool rests);
+
+  Context& context_;
+  const Line& line_;
+  List<Wanted> wanted_;  // by priority
+  std::array<std::optional<Wanted>, can::kMaxMailboxes> boxes_{};
+  Nanos replaced_at_ = kLongAgo;
+  std::uint32_t placed_ = 0;
+  bool changed_ = false;
+  bool resting_ = false;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,45 @@
+// Fields of any width in a run of bytes, low bits first.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+namespace kestrel::protocol::core {
+
+// The caller sees to it that there is room.
+class BitWriter {
+ public:
+  explicit BitWriter(std::span<std::uint8_t> bytes) : bytes_(bytes) {}
+
+  void put(std::uint64_t value, int bits) {
+    for (int i = 0; i < bits; ++i, ++at_) {
+      if (at_ % 8 == 0) bytes_[at_ / 8] = 0;
+      bytes_[at_ / 8] |= static_cast<std::uint8_t>((value >> i & 1) << at_ % 8);
+    }
+  }
+  [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
+  [[nodiscard]] std::size_t bits_left() const { return 8 * bytes_.size() - at_; }
+
+ private:
+  std::span<std::uint8_t> bytes_;
+  std::size_t at_ = 0;
+};
+
+// Past the end it reads zeros.
+class BitReader {
+ public:
+  explicit BitReader(std::span<const std::uint8_t> bytes) : bytes_(bytes) {}
+
+  std::uint64_t get(int bits) {
+    std::uint64_t value = 0;
+    for (int i = 0; i < bits && at_ < 8 * bytes_.size(); ++i, ++at_)
+      value |= std::uint64_t{bytes_[at_ / 8] >> at_ % 8 & 1U} << i;
+    return value;
+  }
+
+ private:
+  std::span<const std::uint8_t> bytes_;
+  std::size_t at_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

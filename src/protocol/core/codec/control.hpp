@@ -1,0 +1,66 @@
+// The frames that carry no message. Each has an 11-bit identifier, and its payload is one little-endian word.
+#pragma once
+
+#include <optional>
+
+#include "protocol/core/context.hpp"
+
+namespace kestrel::protocol::core {
+
+constexpr std::uint64_t word_of(const can::Frame& frame) { return std::bit_cast<std::uint64_t>(frame.data); }
+
+constexpr can::Frame frame_of(std::uint32_t id, int size = 0, std::uint64_t word = 0) {
+  return {.id = id,
+          .dlc = static_cast<std::uint8_t>(size),
+          .data = std::bit_cast<can::Bytes>(low_bits(word, 8 * size))};
+}
+
+// A value in the low bits, and in the rest a hash of it, of the identifier and of something that the reader
+// must already know.
+struct Sealed {
+  int size;
+  int value_bits;
+
+  [[nodiscard]] constexpr can::Frame frame(std::uint32_t id, std::uint64_t value, std::uint64_t known) const {
+    value = low_bits(value, value_bits);
+    return frame_of(id, size, value | hash(known, id, value) << value_bits);
+  }
+  [[nodiscard]] constexpr std::uint64_t value(const can::Frame& read) const {
+    return low_bits(word_of(read), value_bits);
+  }
+  [[nodiscard]] constexpr bool fits(const can::Frame& read, std::uint64_t known) const {
+    return read == frame(read.id, value(read), known);
+  }
+};
+
+inline constexpr int kVouchLengthBits = 5;
+inline constexpr Sealed kVouch{4, 7};          // the log's length and a salt; its hash
+inline constexpr Sealed kTime{8, 50};          // vehicle time at the last beat; the log's hash there
+inline constexpr Sealed kAnnouncement{5, 24};  // a position, and whether the disk fails; the whole position
+inline constexpr Sealed kHello{8, 44};         // see Standing; the plan's fingerprint
+inline constexpr Sealed kFounding{7, 40};      // an era and its call; the plan's fingerprint
+inline constexpr Sealed kHead{3, 8};           // of a parcel: a serial number; the plan's fingerprint
+inline constexpr int kTimeShift = 8;           // a reading counts in 256 ns
+
+// A `carry` frame's size says what it is. Each begins with the low bits of a length, and ends with a salt.
+inline constexpr int kPlaceBits = 9;
+inline constexpr Sealed kStand{
+    7, 31};  // confirmed, vouched for, held, whether it calls; the digest at the first
+inline constexpr Sealed kProbe{4, 16};  // a length and a seat; the term
+inline constexpr Sealed kPrint{8, 44};  // a length and half the digest there; the digest of its stand
+inline constexpr Sealed kCarry{6, 21};  // a length and the heirs; the digest there
+constexpr bool is_call(const can::Frame& frame) {
+  return frame.dlc == kStand.size && (kStand.value(frame) >> 3 * kPlaceBits & 1) != 0;
+}
+
+// A `member` frame's size says what it is.
+inline constexpr int kGoodbyeSize = 1;
+inline constexpr int kJoinSize = 4;  // a nonce
+
+// A node has one identifier for its life-sign, and four for the stream that rides in its slot.
+inline constexpr int kLifeIds = 5;
+
+// A computer has one identifier for each count of the beats.
+inline constexpr int kBeatCounts = 4;
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,204 @@
+#include "protocol/core/group/carrier.hpp"
+
+#include "protocol/core/codec/control.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr int kProbedSeatBits = 4;
+constexpr int kTurnBits = 3;  // a guardian would not pass the same frame again
+
+std::uint64_t field(std::uint64_t value, int index) {
+  return low_bits(value >> index * kPlaceBits, kPlaceBits);
+}
+std::uint32_t print_of(std::uint64_t digest) { return static_cast<std::uint32_t>(digest >> 32); }
+
+}  // namespace
+
+// No log outside this one extends both's.
+bool Carrier::Witness::parts_from(const Witness& other) const {
+  const bool same_place = differs == same + 1 && other.differs == differs && other.same == same;
+  return differs <= other.same || other.differs <= same || (same_place && print != other.print);
+}
+
+void Carrier::begin() {
+  witnesses_ = {};
+  on_step(true);
+}
+
+void Carrier::on_step(bool carry) {
+  const Plan& plan = context_.plan;
+  const SeatSet seated = plan.seats_in(machine_.roster().view());
+  const SeatSet renewed = seated & ~std::exchange(seated_, seated);
+  for (Seat seat = 0; seat < plan.seats(); ++seat) {
+    Witness& witness = witnesses_[seat];
+    if (carry || (renewed & seat_bit(seat)) != 0) witness = {chain_.length(), witness.lapsed};
+    const bool lapsed = machine_.roster().lapsed(plan.computers[seat]);
+    witness.lapsed = lapsed ? std::min(witness.lapsed, chain_.length()) : kNoLength;
+  }
+}
+
+void Carrier::stand(Length offered) {
+  keep(offered);
+  stood_at_ = called_at_ = context_.now;
+}
+
+void Carrier::keep(Length offered) {
+  // Under a carry that is not confirmed it has had its one vote.
+  if (!chain_.settled()) return;
+  term_ = machine_.term();
+  era_ = machine_.era();
+  confirmed_ = chain_.confirmed();
+  last_ = std::max(offered, confirmed_);
+  for (Length length = confirmed_; length <= last_; ++length)
+    digests_[length % Chain::kRoom] = chain_.digest(length);
+}
+
+void Carrier::sit() {
+  term_.reset();
+  for (const Sealed form : {kStand, kProbe, kPrint, kCarry}) transmitter_.cancel({Kind::carry, form.size});
+}
+
+void Carrier::send(Sealed form, std::uint64_t value, std::uint64_t known) {
+  value |= std::uint64_t{++salt_} << (form.value_bits - kTurnBits);
+  transmitter_.want({Kind::carry, form.size},
+                    form.frame(context_.plan.id(Kind::carry, context_.seat), value, known));
+}
+
+void Carrier::on_frame(Seat seat, const can::Event& event) {
+  const can::Frame& frame = event.frame;
+  if (seat == context_.seat) return;
+  if (frame.dlc == kStand.size) on_stand(seat, frame, event.at);
+  if (frame.dlc == kPrint.size) on_print(seat, frame, event.at);
+  if (!term_ || !kProbe.fits(frame, *term_)) return;
+  probed_at_ = progress_at_ = event.at;
+  const Length length = confirmed_ + field(kProbe.value(frame) - confirmed_, 0);
+  if (low_bits(field(kProbe.value(frame), 1), kProbedSeatBits) != context_.seat || length > last_) return;
+  const std::uint64_t print = print_of(digests_[length % Chain::kRoom]);
+  send(kPrint, field(length, 0) | print << kPlaceBits, digests_[confirmed_ % Chain::kRoom]);
+}
+
+void Carrier::on_stand(Seat seat, const can::Frame& frame, Nanos at) {
+  const std::uint64_t value = kStand.value(frame);
+  const bool calls = is_call(frame);
+  if (calls) called_at_ = at;
+  Witness& witness = witnesses_[seat];
+  const auto confirmed = chain_.place_of(kStand, frame);
+  if (!confirmed || *confirmed < witness.joined) return;
+  if (*confirmed > witness.confirmed) {
+    witness = {witness.joined, witness.lapsed, *confirmed, *confirmed + field(value, 1), *confirmed};
+    stood_at_ = progress_at_ = at;
+  }
+  witness.heard_at = at;
+  const Length length = *confirmed + field(value, 2);
+  witness.ahead = calls && (length > chain_.length() || (length == chain_.length() && seat < context_.seat));
+}
+
+void Carrier::on_print(Seat seat, const can::Frame& frame, Nanos at) {
+  Witness& witness = witnesses_[seat];
+  if (!chain_.holds(witness.confirmed) || !kPrint.fits(frame, chain_.digest(witness.confirmed))) return;
+  const Length length = witness.confirmed + field(kPrint.value(frame) - witness.confirmed, 0);
+  if (length <= witness.same || length >= witness.differs || length > chain_.length()) return;
+  const auto print = static_cast<std::uint32_t>(kPrint.value(frame) >> kPlaceBits);
+  if (print == print_of(chain_.digest(length))) {
+    witness.same = length;
+  } else {
+    witness.differs = length;
+    witness.print = print;
+  }
+  progress_at_ = at;
+  asked_at_ = kLongAgo;
+}
+
+bool Carrier::no_fork_can_win() const {
+  const Plan& plan = context_.plan;
+  const auto suspects = [&](const Witness& fork) {
+    int count = 0;
+    for (Seat seat = 0; seat < plan.seats(); ++seat) {
+      const Witness& one = witnesses_[seat];
+      const bool cleared = seat == context_.seat || one.lapsed <= chain_.confirmed() || one.inside() ||
+                           fork.differs <= chain_.vouched(seat) || one.parts_from(fork);
+      count += cleared ? 0 : 1;
+    }
+    return count;
+  };
+  // Those who have not told are no majority by themselves, since there are heirs enough.
+  return std::ranges::none_of(witnesses_, [&](const Witness& one) {
+    return one.confirmed != 0 && !one.inside() && suspects(one) >= plan.majority();
+  });
+}
+
+// Those that are likely to hold this log come first.
+SeatSet Carrier::choose_heirs() const {
+  const Plan& plan = context_.plan;
+  SeatSet heirs = 0;
+  for (const bool inside : {true, false}) {
+    for (Seat seat = 0; seat < plan.seats() && std::popcount(heirs) + 1 < plan.majority(); ++seat) {
+      const Witness& one = witnesses_[seat];
+      const bool present = context_.now < one.heard_at + 3 * context_.timing.hello;
+      if (present && one.stands() && one.inside() == inside) heirs |= seat_bit(seat);
+    }
+  }
+  return heirs;
+}
+
+// It finds where each fork begins by halving, but only until it knows enough.
+Nanos Carrier::try_to_carry() {
+  const Plan& plan = context_.plan;
+  const Timing& timing = context_.timing;
+  // One that vouches for another log and has not stood yet may be ahead too.
+  bool yields = false;
+  for (Seat seat = 0; seat < plan.seats(); ++seat) {
+    const Witness& one = witnesses_[seat];
+    yields |= one.confirmed != 0 ? one.ahead : (chain_.differing() & seat_bit(seat)) != 0;
+  }
+  const Nanos turn = std::max(stood_at_, probed_at_) + (yields ? timing.confirm : timing.lull);
+  const SeatSet heirs = choose_heirs();
+  if (std::popcount(heirs) + 1 < plan.majority() || transmitter_.has({Kind::carry, kCarry.size}))
+    return kNever;
+  if (context_.now < turn) return turn;
+  if (no_fork_can_win()) {
+    send(kCarry, field(chain_.length(), 0) | std::uint64_t{heirs} << kPlaceBits,
+         chain_.digest(chain_.length()));
+    return kNever;
+  }
+  if (context_.now < asked_at_ + timing.hello / 2) return asked_at_ + timing.hello / 2;
+  for (int i = 0; i < plan.seats(); ++i) {
+    const Length seat = (salt_ + i) % plan.seats();
+    const Witness& one = witnesses_[seat];
+    const Length most = std::min({one.last, chain_.length(), one.differs - 1});
+    if (one.confirmed == 0 || most <= one.same) continue;
+    const Length length = one.differs == kNoLength ? most : (one.same + 1 + most) / 2;
+    send(kProbe, field(length, 0) | seat << kPlaceBits, *term_);
+    asked_at_ = context_.now;
+    return asked_at_ + timing.hello / 2;
+  }
+  return kNever;
+}
+
+Nanos Carrier::poll(bool trusted, bool calls, bool whole) {
+  if (!calls) transmitter_.cancel({Kind::carry, kCarry.size});
+  if (!term_ || (!calls && called_at_ <= said_at_)) return kNever;
+  // Whatever it has vouched for is by now confirmed, or at odds with what is.
+  if (trusted && machine_.era() == era_ && chain_.confirmed() > confirmed_ && chain_.confirmed() >= last_)
+    keep(0);
+  // One call at a time keeps the members waiting. Any more would crowd out the prints.
+  const Nanos hello = context_.timing.hello;
+  const auto due = [&] {
+    if (stood_at_ > said_at_) return said_at_ + hello / 2;
+    return std::min(said_at_ + hello * 3 / 2, calls ? std::max(said_at_, called_at_) + hello / 2 : kNever);
+  };
+  if (context_.now >= due()) {
+    said_at_ = context_.now;
+    const Length length = calls ? chain_.length() - confirmed_ : 0;
+    send(kStand,
+         field(confirmed_, 0) | (last_ - confirmed_) << kPlaceBits | length << 2 * kPlaceBits |
+             std::uint64_t{calls} << 3 * kPlaceBits,
+         digests_[confirmed_ % Chain::kRoom]);
+  }
+  // Its own stand too must be newer than its admission, which could yet give it a vote in this term.
+  const bool may_carry = calls && whole && confirmed_ >= witnesses_[context_.seat].joined;
+  return std::min(due(), may_carry ? try_to_carry() : kNever);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,98 @@
+// Carries a log on when its majority has forked, so that the era need not end.
+//
+// A *carry* is a frame that ends one *term* of the log and begins the next. No vouch counts across it.
+//
+//   - A computer whose log is stuck *stands*: it vouches for nothing more in this term, keeps the digests of
+//     all that it has vouched for beyond its confirmed prefix, and tells them to whoever asks.
+//   - One that stands may carry its own log if no fork of it can ever be confirmed: those that may have
+//     vouched for one and the same fork, with those that have not told, are fewer than a majority. A computer
+//     whose vote has lapsed in the confirmed log does not count.
+//   - Each computer votes under at most one carry out of a term, so at most one is confirmed. After a restart
+//     it does not know whether it has, and so takes no part until it has had a vote again.
+//   - Only the carry's *heirs*, which are fewer than a majority, may vote without holding every entry that is
+//     not yet safe. So no majority can go on past a hole.
+#pragma once
+
+#include "protocol/core/bus/transmitter.hpp"
+#include "protocol/core/order/chain.hpp"
+
+namespace kestrel::protocol::core {
+
+class Carrier {
+ public:
+  Carrier(Context& context, const Machine& machine, const Chain& chain, Transmitter& transmitter,
+          Arena& arena)
+      : context_(context),
+        machine_(machine),
+        chain_(chain),
+        transmitter_(transmitter),
+        digests_(arena.take<std::uint64_t>(Chain::kRoom)) {}
+
+  void begin();
+  // The chain has just taken a beat or a carry.
+  void on_step(bool carry);
+  void on_frame(Seat seat, const can::Event& event);
+  // It has stopped vouching. `offered`: the longest log that it has vouched for.
+  void stand(Length offered);
+  // It has a vote again.
+  void sit();
+  [[nodiscard]] bool stands() const { return term_.has_value(); }
+  // The log's last carry is out of the term in which it stands.
+  [[nodiscard]] bool may_follow() const { return term_ == machine_.last_term(); }
+  [[nodiscard]] bool another_stands() const { return std::ranges::any_of(witnesses_, &Witness::stands); }
+  // When another computer last told it something new.
+  [[nodiscard]] Nanos progress_at() const { return progress_at_; }
+  // `calls`: it still has the log with which it stood. `whole`: and every entry of it that is not yet safe.
+  // Returns when to call again.
+  Nanos poll(bool trusted, bool calls, bool whole);
+
+ private:
+  static constexpr Length kNoLength = ~Length{0};
+
+  // What one computer has vouched for, against this log.
+  struct Witness {
+    Length joined = 0;          // it may have had a new vote here, so only a stand from here on counts
+    Length lapsed = kNoLength;  // it has had none since
+    Length confirmed = 0;       // 0 unless it stands
+    Length last = 0;            // of its vouches
+    Length same = 0;            // its log is known to be this one up to here
+    Length differs = kNoLength;
+    std::uint32_t print = 0;  // there
+    Nanos heard_at = kLongAgo;
+    bool ahead = false;  // it has missed fewer frames, so more members are likely to have its log
+
+    [[nodiscard]] bool stands() const { return confirmed != 0 && lapsed == kNoLength; }
+    [[nodiscard]] bool inside() const { return confirmed != 0 && same >= last; }
+    [[nodiscard]] bool parts_from(const Witness& other) const;
+  };
+
+  void keep(Length offered);
+  void on_stand(Seat seat, const can::Frame& frame, Nanos at);
+  void on_print(Seat seat, const can::Frame& frame, Nanos at);
+  void send(Sealed form, std::uint64_t value, std::uint64_t known);
+  [[nodiscard]] bool no_fork_can_win() const;
+  [[nodiscard]] SeatSet choose_heirs() const;
+  Nanos try_to_carry();
+
+  Context& context_;
+  const Machine& machine_;
+  const Chain& chain_;
+  Transmitter& transmitter_;
+  std::array<Witness, kMaxComputers> witnesses_{};
+  SeatSet seated_ = 0;
+  // Its own stand. It lasts until its next vote, whatever becomes of the log.
+  std::optional<Term> term_;
+  Era era_ = 0;
+  Length confirmed_ = 0;
+  Length last_ = 0;
+  std::span<std::uint64_t> digests_;  // by length
+  Nanos said_at_ = kLongAgo;
+  Nanos called_at_ = kLongAgo;
+  Nanos stood_at_ = kLongAgo;   // it or another, for the first time
+  Nanos probed_at_ = kLongAgo;  // by another
+  Nanos asked_at_ = kLongAgo;
+  Nanos progress_at_ = kLongAgo;
+  unsigned salt_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

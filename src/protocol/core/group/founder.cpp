@@ -1,0 +1,162 @@
+#include "protocol/core/group/founder.hpp"
+
+#include <functional>
+
+namespace kestrel::protocol::core {
+namespace {
+
+// One missing, one blank and one old disk can hide eras from a majority. Each of those eras was founded with
+// no blank disk present, and so took the next free number.
+constexpr Era kCallsSkippedInDoubt = 256;
+constexpr Era kLastEra = Era{1} << 23;
+
+}  // namespace
+
+std::optional<Era> founded_by(const Plan& plan, const can::Frame& frame) {
+  if (!kFounding.fits(frame, plan.fingerprint)) return std::nullopt;
+  return static_cast<Era>(low_bits(kFounding.value(frame), kEraBits));
+}
+
+std::uint64_t Founder::Standing::word() const {
+  const std::uint64_t flags = (follows ? 1 : 0) | (backs ? 2 : 0) | (blank ? 4 : 0) | (unfit ? 8 : 0);
+  return era | std::uint64_t{call} << kEraBits | flags << kFounding.value_bits;
+}
+
+Founder::Standing Founder::Standing::read(std::uint64_t word) {
+  const auto flag = [&](int bit) { return (word >> (kFounding.value_bits + bit) & 1) != 0; };
+  return {static_cast<Era>(low_bits(word, kEraBits)),
+          static_cast<std::uint16_t>(word >> kEraBits),
+          flag(0),
+          flag(1),
+          flag(2),
+          flag(3)};
+}
+
+void Founder::start() {
+  heard_at_.fill(kLongAgo);
+  vouched_at_.fill(context_.now);
+}
+
+// A majority has vouched lately, so a snapshot is the quicker way back.
+Nanos Founder::working_until() const {
+  auto times = vouched_at_;
+  std::sort(times.begin(), times.begin() + context_.plan.seats(), std::greater{});
+  return times[context_.plan.majority() - 1] + 2 * context_.timing.beat;
+}
+
+SeatSet Founder::present() const {
+  SeatSet seats = seat_bit(context_.seat);
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
+    seats |= context_.now < heard_at_[seat] + 3 * context_.timing.hello ? seat_bit(seat) : 0;
+  return seats;
+}
+
+SeatSet Founder::those(bool Standing::*flag) const {
+  SeatSet seats = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
+    seats |= standings_[seat].*flag ? seat_bit(seat) : 0;
+  return seats;
+}
+
+// Disks that are all blank hide nothing.
+bool Founder::in_doubt() const {
+  const int blank = std::popcount(those(&Standing::blank));
+  return blank > 0 && blank < context_.plan.seats();
+}
+
+bool Founder::enough(SeatSet seats) const {
+  const Plan& plan = context_.plan;
+  const int written = std::popcount<SeatSet>(seats & ~those(&Standing::blank));
+  const int knowing = std::popcount<SeatSet>(seats & ~those(&Standing::unfit));
+  return (written >= plan.majority() || std::popcount(seats) == plan.seats()) &&
+         plan.seats() - knowing < plan.majority();
+}
+
+void Founder::on_hello(Seat seat, const can::Event& event) {
+  if (seat == context_.seat || !kHello.fits(event.frame, context_.plan.fingerprint)) return;
+  if ((present() & seat_bit(seat)) == 0) said_at_ = kLongAgo;
+  heard_at_[seat] = event.at;
+  standings_[seat] = Standing::read(kHello.value(event.frame));
+}
+
+void Founder::follow(Era era, std::uint16_t call) {
+  own() = {era, call, true, false, own().blank, own().unfit};
+  followed_at_ = context_.now;
+  // With an era on it, a blank disk would pass for a whole one after the next restart.
+  records_ = !(own().blank && in_doubt());
+  if (records_) journal_.record_era(era);
+}
+
+// The lowest seat calls first. The others follow in turn, in case it cannot reach a majority.
+void Founder::consider_calling() {
+  const SeatSet seats = present();
+  enough_since_ = enough(seats) ? std::min(enough_since_, context_.now) : kNever;
+  const Nanos patience = std::popcount(seats) == context_.plan.seats() ? Nanos{0} : context_.timing.hello;
+  const int place = std::popcount<SeatSet>(seats & (seat_bit(context_.seat) - 1));
+  if (context_.now < std::max(enough_since_ + patience, followed_at_ + attempt()) + place * attempt()) return;
+  Era era = std::ranges::max(standings_, {}, &Standing::era).era + 1;
+  skipped_ = in_doubt();
+  if (skipped_) era += kCallsSkippedInDoubt * context_.plan.seats();
+  while (founder_of(era) != context_.seat) ++era;
+  if (era <= kLastEra) follow(era, static_cast<std::uint16_t>(context_.draw()));
+}
+
+bool Founder::consider_founding() {
+  if (!own().backs || founder_of(own().era) != context_.seat || (in_doubt() && !skipped_)) return false;
+  SeatSet backers = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    const Standing& other = standings_[seat];
+    // A higher era may have been founded, and a backer's old disk have forgotten it.
+    if (other.era > own().era) return false;
+    if (other.backs && other.era == own().era && other.call == own().call) backers |= seat_bit(seat);
+  }
+  if (!enough(backers & present())) return false;
+  const Plan& plan = context_.plan;
+  transmitter_.want(Kind::hello,
+                    kFounding.frame(plan.id(Kind::hello, context_.seat), own().word(), plan.fingerprint));
+  return true;
+}
+
+Nanos Founder::poll(bool in_era) {
+  if (std::exchange(active_, !in_era) && in_era) stand_down();
+  if (in_era) return kNever;
+  if (context_.now < working_until()) {
+    enough_since_ = kNever;
+    return working_until();
+  }
+  if (journal_.era() > own().era) own() = {journal_.era()};
+  own().blank = journal_.blank();
+  own().unfit = journal_.failing();
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    const Standing& other = standings_[seat];
+    const bool calls = (present() & seat_bit(seat)) != 0 && other.follows && founder_of(other.era) == seat;
+    if (calls && other.era > own().era) follow(other.era, other.call);
+  }
+  consider_calling();
+  own().backs |= own().follows && (!records_ || own().unfit || journal_.synced_era() >= own().era);
+
+  const Timing& timing = context_.timing;
+  if (!consider_founding() && (own().word() != said_ || context_.now >= said_at_ + timing.hello)) {
+    said_ = own().word();
+    said_at_ = context_.now;
+    const Plan& plan = context_.plan;
+    transmitter_.want(Kind::hello,
+                      kHello.frame(plan.id(Kind::hello, context_.seat), said_, plan.fingerprint));
+  }
+  return context_.now + timing.hello / 4;
+}
+
+bool Founder::follows(const can::Frame& founding) const {
+  const Standing& standing = standings_[context_.seat];
+  return standing.follows && kFounding.value(founding) == low_bits(standing.word(), kFounding.value_bits);
+}
+
+void Founder::stand_down() {
+  own().follows = own().backs = false;
+  heard_at_.fill(kLongAgo);
+  enough_since_ = kNever;
+  followed_at_ = kLongAgo;
+  transmitter_.cancel(Kind::hello);
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,78 @@
+// Starts a new era once a majority of the computers have no vote, so that the old one cannot go on.
+//
+// Only a computer with no vote and no trusted log takes part. One *calls* a number above all that it has
+// heard of, the others *back* it by syncing that number, and a majority of backers founds it. Eras have
+// positions of their own.
+//
+//   - A computer backs only eras above every one that it has recorded.
+//   - Blank disks count towards the majority only when every computer takes part.
+//   - Missing and failing disks are together a minority, so every later quorum knows of the era.
+//   - Where some disks are blank, the call skips any era that they may have held.
+#pragma once
+
+#include "protocol/core/bus/transmitter.hpp"
+#include "protocol/core/codec/control.hpp"
+#include "protocol/core/log/journal.hpp"
+
+namespace kestrel::protocol::core {
+
+// The era that a `hello` frame founds, if it does.
+std::optional<Era> founded_by(const Plan& plan, const can::Frame& frame);
+
+class Founder {
+ public:
+  Founder(Context& context, Journal& journal, Transmitter& transmitter)
+      : context_(context), journal_(journal), transmitter_(transmitter) {}
+
+  void start();
+  void on_vouch(Seat seat, Nanos at) { vouched_at_[seat] = at; }
+  void on_hello(Seat seat, const can::Event& event);
+  // That is the founding of the call that it follows.
+  [[nodiscard]] bool follows(const can::Frame& founding) const;
+  // `in_era`: it has a vote, or a log that may bring it one. Returns when to call again.
+  Nanos poll(bool in_era);
+
+ private:
+  struct Standing {
+    Era era = 0;             // the highest that it has recorded or followed
+    std::uint16_t call = 0;  // the founder's nonce. One that has lost its disk may call the same era again.
+    bool follows = false;    // that call
+    bool backs = false;      // and its disk has the era, is blank or fails
+    bool blank = false;
+    bool unfit = false;  // its disk fails
+
+    [[nodiscard]] std::uint64_t word() const;
+    static Standing read(std::uint64_t word);
+  };
+
+  Standing& own() { return standings_[context_.seat]; }
+  [[nodiscard]] Seat founder_of(Era era) const {
+    return static_cast<Seat>((era - 1) % context_.plan.seats());
+  }
+  [[nodiscard]] Nanos working_until() const;
+  [[nodiscard]] SeatSet present() const;
+  [[nodiscard]] SeatSet those(bool Standing::*flag) const;
+  [[nodiscard]] bool in_doubt() const;
+  [[nodiscard]] bool enough(SeatSet seats) const;
+  [[nodiscard]] Nanos attempt() const { return 3 * context_.timing.disk_sync + 2 * context_.timing.hello; }
+  void follow(Era era, std::uint16_t call);
+  void consider_calling();
+  bool consider_founding();
+  void stand_down();
+
+  Context& context_;
+  Journal& journal_;
+  Transmitter& transmitter_;
+  std::array<Standing, kMaxComputers> standings_{};
+  std::array<Nanos, kMaxComputers> heard_at_{};
+  std::array<Nanos, kMaxComputers> vouched_at_{};
+  std::uint64_t said_ = 0;
+  Nanos said_at_ = kLongAgo;
+  Nanos enough_since_ = kNever;
+  Nanos followed_at_ = kLongAgo;
+  bool active_ = false;
+  bool records_ = false;  // the call that it follows
+  bool skipped_ = false;  // its own call allowed for hidden eras
+};
+
+}  // namespace kestrel::protocol::core

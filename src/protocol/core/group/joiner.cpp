@@ -1,0 +1,73 @@
+#include "protocol/core/group/joiner.hpp"
+
+namespace kestrel::protocol::core {
+
+constexpr int kRetriesSkippedForWrongPlan = 50;
+
+void Joiner::reset() {
+  reader_.close();
+  plead_at_ = kLongAgo;
+  transmitter_.cancel(Kind::plea);
+}
+
+std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
+  switch (use.kind) {
+    case Kind::plea:
+      transmitter_.cancel(Kind::plea);
+      plead_at_ = std::max(plead_at_, event.at + context_.timing.retry);
+      break;
+    case Kind::anchor:
+      on_anchor(use.owner, event);
+      break;
+    case Kind::hello:
+      if (use.owner == server_) reader_.close();
+      break;
+    case Kind::carry:
+      if (event.frame.dlc == kCarry.size) reader_.close();  // its sender serves the next
+      break;
+    case Kind::snapshot:
+      if (use.owner != server_ || !reader_.open()) break;
+      heard_at_ = event.at;
+      plead_at_ = event.at + context_.timing.retry;
+      return reader_.on_part(event.frame);
+    case Kind::vouch:
+    case Kind::beat:
+      last_vouch_ = event.at;
+      [[fallthrough]];
+    case Kind::data:
+    case Kind::life:
+    case Kind::member:
+    case Kind::disk:
+      if (passed_.full()) reader_.close();
+      if (reader_.open()) passed_.push({event.frame, event.at});
+      break;
+    default:
+      break;
+  }
+  return std::nullopt;
+}
+
+void Joiner::on_anchor(Seat seat, const can::Event& event) {
+  if (!kHead.fits(event.frame, context_.plan.fingerprint)) {
+    if (!std::exchange(wrong_plan_, true)) context_.ports.listener.on_wrong_plan();
+    plead_at_ = event.at + kRetriesSkippedForWrongPlan * context_.timing.retry;
+    return;
+  }
+  if (collecting() && seat != server_) return;
+  server_ = seat;
+  heard_at_ = event.at;
+  reader_.on_head();
+  passed_.clear();
+  plead_at_ = event.at + context_.timing.retry;
+  transmitter_.cancel(Kind::plea);
+}
+
+// Only a group that is at work can answer.
+Nanos Joiner::poll() {
+  if (context_.now < plead_at_) return plead_at_;
+  if (context_.now < last_vouch_ + context_.timing.stall)
+    transmitter_.want(Kind::plea, frame_of(context_.plan.id(Kind::plea, context_.self)));
+  return kNever;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,48 @@
+#include "protocol/core/group/pacer.hpp"
+
+namespace kestrel::protocol::core {
+
+constexpr int kBeatsPerReading = 12;
+
+Nanos Pacer::next_beat() const {
+  const Timing& timing = context_.timing;
+  return clock_.known() ? clock_.next_on_grid(midway_, timing.beat, timing.phase) : midway_ + timing.beat / 2;
+}
+
+// A beat that was held up does not put off the next, but none is made up for after a standstill.
+void Pacer::on_beat(bool new_view, Nanos at) {
+  const Nanos half = context_.timing.beat / 2;
+  midway_ = std::clamp(next_beat() + half, at - half, at + half);
+  owes_reading_ = new_view || ++beats_ % kBeatsPerReading == 0;
+  transmitter_.cancel(Kind::time);
+}
+
+bool Pacer::reads_next() const { return (beats_ + 1) % kBeatsPerReading == 0; }
+
+Nanos Pacer::next_turn() const {
+  const Nanos turn = next_beat() + context_.timing.lead;
+  return context_.now < turn ? turn : turn + context_.timing.beat;
+}
+
+Turn Pacer::poll(int rank) {
+  const Plan& plan = context_.plan;
+  const Timing& timing = context_.timing;
+  const Seat seat = context_.seat;
+  if (std::exchange(owes_reading_, false) && rank == 0 && clock_.known())
+    transmitter_.want(Kind::time, clock_.reading(plan.id(Kind::time, seat)));
+
+  const Roster& roster = machine_.roster();
+  const std::uint32_t plain = plan.id(Kind::vouch, seat);
+  if ((roster.beaters() & seat_bit(seat)) != 0) return {plain};
+  // A member that rests in a burst is not contending, so a plain vouch wakes it first. Only once for each
+  // beat, since a faulty sender's attempts look the same.
+  const Nanos grid = next_beat();
+  if (line_.in_burst() && line_.burst_ended() < grid) return {plain, grid + timing.lead};
+  // An era's first view waits for all that are asking to join.
+  const Nanos held = roster.view() == 0 ? last_member_ + timing.lull : kLongAgo;
+  const bool counts = context_.now >= std::max(grid, held);
+  return {counts ? plan.id(Kind::beat, seat * kBeatCounts + roster.next_count()) : plain,
+          std::max(grid + timing.lead, held)};
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,52 @@
+// When a computer's vouch counts towards a beat, and when it sends a reading of the clock.
+//
+// Beats lie on a grid of vehicle time, on the ticks, so that one round of vouches serves both.
+#pragma once
+
+#include "protocol/core/bus/transmitter.hpp"
+#include "protocol/core/group/clock.hpp"
+#include "protocol/core/order/machine.hpp"
+
+namespace kestrel::protocol::core {
+
+// What the next beat asks of this computer.
+struct Turn {
+  std::uint32_t id = 0;  // for a vouch that is loaded now
+  Nanos due = kNever;    // of a vouch, if nothing else has caused one
+};
+
+class Pacer {
+ public:
+  Pacer(Context& context, const Machine& machine, const Clock& clock, const Line& line,
+        Transmitter& transmitter)
+      : context_(context), machine_(machine), clock_(clock), line_(line), transmitter_(transmitter) {}
+
+  void begin() { midway_ = context_.now + context_.timing.beat / 2; }
+  // The others have been waiting for its vouch to complete a beat.
+  void hurry() { midway_ = context_.now - context_.timing.beat; }
+  void on_member_frame(Nanos at) { last_member_ = at; }
+  void on_beat(bool new_view, Nanos at);
+  // Only while it has a vote.
+  Turn poll(int rank);
+  // The next beat will be followed by a reading.
+  [[nodiscard]] bool reads_next() const;
+  // The next beat is so late that the one after it may be due as soon as it passes.
+  [[nodiscard]] bool overdue() const { return context_.now >= next_beat() + context_.timing.beat; }
+  // When a vouch is due for the next beat or, if that time is past, for the one after it.
+  [[nodiscard]] Nanos next_turn() const;
+
+ private:
+  [[nodiscard]] Nanos next_beat() const;
+
+  Context& context_;
+  const Machine& machine_;
+  const Clock& clock_;
+  const Line& line_;
+  Transmitter& transmitter_;
+  Nanos midway_{};  // between the last beat and the next
+  Nanos last_member_ = kLongAgo;
+  int beats_ = 0;
+  bool owes_reading_ = false;
+};
+
+}  // namespace kestrel::protocol::core

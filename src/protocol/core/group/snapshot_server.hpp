@@ -1,0 +1,55 @@
+// Answers pleas. One snapshot serves every node that hears its anchor.
+#pragma once
+
+#include "protocol/core/bus/parcel.hpp"
+#include "protocol/core/log/frontier.hpp"
+#include "protocol/core/order/machine.hpp"
+
+namespace kestrel::protocol::core {
+
+class SnapshotServer {
+ public:
+  SnapshotServer(Context& context, const Machine& machine, const Frontier& frontier, Transmitter& transmitter,
+                 Arena& arena)
+      : context_(context),
+        machine_(machine),
+        frontier_(frontier),
+        sender_(context, transmitter, Kind::anchor, Kind::snapshot, context.plan.snapshot_bytes, arena) {}
+
+  void on_frame(Kind kind, const can::Event& event) {
+    if (kind == Kind::plea) {
+      pleaded_at_ = std::min(pleaded_at_, event.at);
+      return;
+    }
+    last_part_ = event.at;
+    if (kind == Kind::anchor) pleaded_at_ = kNever;
+    if (event.kind != can::EventKind::sent) return;
+    if (kind == Kind::snapshot) return sender_.on_part_sent();
+    BitWriter out(sender_.room());
+    out.put(frontier_.safe(), kPositionBits);
+    machine_.save(out);
+    sender_.fill(out.size());
+    context_.marks.hit(Mark::snapshot);
+  }
+  void volunteer() { pleaded_at_ = last_part_ = kLongAgo; }
+  void cancel() { sender_.cancel(); }
+  // Only while it has a vote. Returns when to call again.
+  Nanos poll(int rank) {
+    if (pleaded_at_ == kNever || sender_.busy()) return kNever;
+    const Nanos turn =
+        std::max(pleaded_at_, last_part_ + context_.timing.beat) + rank * context_.timing.retry;
+    if (context_.now < turn) return turn;
+    sender_.begin();
+    return kNever;
+  }
+
+ private:
+  Context& context_;
+  const Machine& machine_;
+  const Frontier& frontier_;
+  ParcelSender sender_;
+  Nanos pleaded_at_ = kNever;
+  Nanos last_part_ = kLongAgo;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,127 @@
+#include "protocol/core/log/pages.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr int kSeatBits = 4;
+constexpr int kQueryBits = 2;
+constexpr int kNodeBits = 6;
+constexpr int kSizeBits = 9;
+constexpr Position kLastPosition = (Position{1} << kPositionBits) - 1;
+constexpr Position kMostScanned = 2048;
+constexpr std::size_t kEntryOverheadBits = 2 * kPositionBits + 32;  // and the page's end
+
+int stream_bits(const Plan& plan) { return static_cast<int>(std::bit_width(plan.streams.size())); }
+
+// An entry begins with 1 if it follows the last and has its stream's size, and else with 01 and what differs.
+// 00 ends them.
+class PageWriter {
+ public:
+  PageWriter(const Plan& plan, BitWriter& out, Position from) : plan_(plan), out_(out), next_(from) {}
+
+  bool add(Position position, const Entry& entry) {
+    if (out_.bits_left() < 8U * entry.size + kEntryOverheadBits) return false;
+    const bool view = entry.is_view();
+    if (!view && entry.stream >= plan_.streams.size()) return true;
+    if (position == next_ && entry.size == (view ? 8 : plan_.streams[entry.stream].bytes)) {
+      out_.put(1, 1);
+    } else {
+      out_.put(2, 2);
+      out_.put(position, kPositionBits);
+      out_.put(entry.size, kSizeBits);
+    }
+    out_.put(view ? plan_.streams.size() : entry.stream, stream_bits(plan_));
+    for (const std::uint8_t byte : entry.bytes()) out_.put(byte, 8);
+    next_ = position + 1;
+    return true;
+  }
+
+ private:
+  const Plan& plan_;
+  BitWriter& out_;
+  Position next_;
+};
+
+Position write_latest(const Plan& plan, Store& store, const Ask& ask, PageWriter& page) {
+  Position stream = ask.from;
+  for (Entry entry; stream < plan.streams.size(); ++stream) {
+    const auto position = store.latest(static_cast<StreamId>(stream));
+    if (position && store.read(*position, {&entry, 1}) == 1 && !page.add(*position, entry)) break;
+  }
+  return stream;
+}
+
+Position write_entries(const Plan& plan, Store& store, NodeId asker, const Ask& ask, PageWriter& page) {
+  const Position end = ask.from + std::min(Position{1} << ask.scale, kMostScanned);
+  Position position = ask.from;
+  for (Entry entry; position < end && store.read(position, {&entry, 1}) == 1; ++position) {
+    const bool removes = entry.is_view() && !contains(entry.members(), asker);
+    const bool wanted = ask.query != Query::own || removes ||
+                        (!entry.is_view() && plan.streams[entry.stream].sender == asker);
+    if (wanted && !page.add(position, entry)) break;
+    if (ask.query == Query::own && removes) return position + 1;
+  }
+  return position;
+}
+
+}  // namespace
+
+can::Frame Ask::frame(std::uint32_t id) const {
+  can::Frame made{.id = id, .dlc = 8};
+  BitWriter out(made.data);
+  out.put(static_cast<unsigned>(query), kQueryBits);
+  out.put(server, kSeatBits);
+  out.put(from, kPositionBits);
+  out.put(scale, 5);
+  return made;
+}
+
+Ask Ask::read(const can::Frame& frame) {
+  BitReader in(frame.data);
+  return {static_cast<Query>(in.get(kQueryBits)), static_cast<Seat>(in.get(kSeatBits)), in.get(kPositionBits),
+          static_cast<int>(in.get(5))};
+}
+
+std::size_t write_page(const Plan& plan, Store& store, NodeId asker, const Ask& ask,
+                       std::span<std::uint8_t> room) {
+  const Position held = store.held_from(ask.from).value_or(Range{kLastPosition}).first;
+  const bool lacks = ask.query != Query::latest && held != ask.from;
+  BitWriter out(room);
+  out.put(asker, kNodeBits);
+  out.put(static_cast<unsigned>(ask.query), kQueryBits);
+  out.put(ask.from, kPositionBits);
+  out.put(lacks ? 1 : 0, 1);
+  out.put(lacks && ask.from < store.retained_from() ? 1 : 0, 1);
+  PageWriter page(plan, out, ask.from);
+  const Position next = lacks                        ? held
+                        : ask.query == Query::latest ? write_latest(plan, store, ask, page)
+                                                     : write_entries(plan, store, asker, ask, page);
+  out.put(0, 2);
+  out.put(next, kPositionBits);
+  return out.size();
+}
+
+Page::Page(const Plan& plan, ByteSpan bytes) : plan_(plan), in_(bytes) {
+  asker = static_cast<NodeId>(in_.get(kNodeBits));
+  query = static_cast<Query>(in_.get(kQueryBits));
+  next = from = in_.get(kPositionBits);
+  lacks = in_.get(1) != 0;
+  forgotten = in_.get(1) != 0;
+}
+
+bool Page::read(Position& position, Entry& entry) {
+  const bool usual = in_.get(1) != 0;
+  const bool ends = !usual && in_.get(1) == 0;
+  if (!usual) next = in_.get(kPositionBits);
+  if (ends) return false;
+  std::size_t size = usual ? 0 : std::min<std::size_t>(in_.get(kSizeBits), body_.size());
+  const auto stream = static_cast<StreamId>(in_.get(stream_bits(plan_)));
+  const bool view = stream >= plan_.streams.size();
+  if (usual) size = view ? 8 : plan_.streams[stream].bytes;
+  for (std::size_t i = 0; i < size; ++i) body_[i] = static_cast<std::uint8_t>(in_.get(8));
+  entry = Entry::message(view ? kViewStream : stream, std::span(body_).first(size));
+  position = next++;
+  return true;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,85 @@
+// How much of this node's log a majority of the computers has vouched for. All of the order's safety is here.
+//
+// A vouch says "my first n frames have this digest". A computer's log only grows for as long as it has a
+// vote, so all its vouches are for prefixes of one log. Two majorities share a computer, so any two
+// *confirmed* prefixes agree. The entries of frames that are not yet confirmed wait here.
+#pragma once
+
+#include "protocol/core/codec/control.hpp"
+#include "protocol/core/order/machine.hpp"
+
+namespace kestrel::protocol::core {
+
+class Chain {
+ public:
+  static constexpr std::size_t kRoom = 512;  // frames that are not yet confirmed
+
+  Chain(const Plan& plan, Arena& arena);
+
+  // From the machine's present state, of which nothing is confirmed yet.
+  void begin(const Machine& machine);
+  // The machine has just taken a frame. `due`: when its entry, if any, is no longer provably on time.
+  void append(const Machine& machine, const Step& step, Nanos due);
+  // That frame was a carry, so no earlier vouch counts any more.
+  void begin_term();
+  // The length in this term with which such a frame begins, if it is sealed with this log's digest there.
+  [[nodiscard]] std::optional<Length> place_of(Sealed form, const can::Frame& frame) const;
+  // Returns the length that it is for, if it matches this log.
+  std::optional<Length> on_vouch(Seat seat, const can::Frame& frame);
+  // The next run of confirmed entries, which begins at given(). It lasts until the next append().
+  std::span<const Entry> give(Nanos now);
+  // A run of those that it has given, again. They last until it is `forgetful`.
+  [[nodiscard]] std::span<const Entry> given_from(Position from) const {
+    return entries_.subspan(from % kRoom, std::min(given_ - from, kRoom - from % kRoom));
+  }
+  [[nodiscard]] bool forgetful() const { return length_ - first_ >= kRoom - 1; }
+
+  [[nodiscard]] can::Frame vouch(std::uint32_t id, const can::Frame& unlike) const;
+  [[nodiscard]] Length length() const { return length_; }
+  [[nodiscard]] Length confirmed() const { return confirmed_; }
+  [[nodiscard]] Position given() const { return given_; }
+  // A majority has vouched for the state that it began with.
+  [[nodiscard]] bool trusted() const { return confirmed_ >= first_; }
+  // And for the last carry in it.
+  [[nodiscard]] bool settled() const { return confirmed_ >= term_from_; }
+  [[nodiscard]] bool holds(Length length) const {
+    return length >= term_from_ && length <= length_ && length_ - length < kRoom;
+  }
+  [[nodiscard]] std::uint64_t digest(Length length) const { return link(length).digest; }
+  [[nodiscard]] bool full() const { return length_ - confirmed_ >= kRoom - 1; }
+  [[nodiscard]] bool crowded() const { return length_ - confirmed_ >= kRoom / 2; }
+  // So many computers have another log that this one can have no majority.
+  [[nodiscard]] bool hopeless() const { return plan_.seats() - std::popcount(differing_) < plan_.majority(); }
+  [[nodiscard]] int unconfirmed_frames(StreamId stream) const;
+  [[nodiscard]] bool awaits_urgent() const;
+  [[nodiscard]] SeatSet differing() const { return differing_; }
+  [[nodiscard]] Length vouched(Seat seat) const { return vouched_[seat]; }
+  [[nodiscard]] SeatSet vouchers_for(Length length) const;
+
+ private:
+  // The log after one frame.
+  struct Link {
+    std::uint64_t digest = 0;
+    Position position = 0;
+    StreamId stream = kNoStream;
+  };
+
+  [[nodiscard]] Link& link(Length length) const { return links_[length % kRoom]; }
+  can::Bytes keep_bytes(ByteSpan bytes);  // returns what a long entry has in their place
+
+  const Plan& plan_;
+  std::span<Link> links_;
+  std::span<Entry> entries_;  // by position
+  std::span<Nanos> dues_;     //
+  std::span<std::uint8_t> bodies_;
+  std::size_t next_byte_ = 0;
+  Length first_ = 1;
+  Length term_from_ = 1;
+  Length length_ = 0;
+  Length confirmed_ = 0;
+  Position given_ = 0;
+  std::array<Length, kMaxComputers> vouched_{};
+  SeatSet differing_ = 0;  // by their latest vouch since more was confirmed
+};
+
+}  // namespace kestrel::protocol::core

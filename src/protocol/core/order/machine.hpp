@@ -1,0 +1,83 @@
+// The state machine that turns frames into messages and views. It reads no clock, so equal logs give equal
+// entries at every node.
+//
+// It takes each frame as it comes off the wire. A frame that changes nothing is *void*, and is no part of the
+// log. Nothing is ever undone: a node whose log turns out not to be the majority's throws the whole state
+// away.
+//
+// A babbler repeats the last frame that it sent with some identifier, perhaps in an earlier life. So a short
+// frame is void if it looks like the last, and an admission gives a node's streams new counts. A removal
+// voids their short frames that outrank a request to join, as a new era does, until a primer has taken the
+// place of whatever came before.
+#pragma once
+
+#include "protocol/core/codec/data.hpp"
+#include "protocol/core/order/roster.hpp"
+
+namespace kestrel::protocol::core {
+
+inline constexpr StreamId kNoStream = 0xFFFE;
+
+// What one frame did.
+struct Step {
+  bool taken = false;
+  StreamId stream = kNoStream;   // if it was data
+  std::optional<Entry> entry{};  // a long message's bytes last until the next frame
+};
+
+class Machine {
+ public:
+  Machine(const Plan& plan, Arena& arena);
+
+  // The log of a new era has one frame, its founding.
+  void begin(Era era, const can::Frame& founding);
+  Step take(IdUse use, const can::Frame& frame);
+
+  void save(BitWriter& out) const;
+  void load(BitReader& in);
+
+  [[nodiscard]] Era era() const { return era_; }
+  [[nodiscard]] Length length() const { return length_; }
+  [[nodiscard]] std::uint64_t digest() const { return digest_; }  // of every frame in the log
+  [[nodiscard]] Position position() const { return position_; }   // of the next entry
+  [[nodiscard]] Term term() const { return term_; }
+  [[nodiscard]] Term last_term() const { return last_term_; }
+  [[nodiscard]] SeatSet heirs() const { return heirs_; }  // of the carry between those two
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+  // Of the stream's next frame.
+  [[nodiscard]] int count(StreamId stream) const { return counts_[stream]; }
+  // Such a short frame is void, since it may be a copy of the last with its identifier.
+  [[nodiscard]] bool looks_repeated(const StreamPlan& stream, int place, const can::Frame& frame) const {
+    return !primed(stream, place) || prints_[stream.first_print + place] == print_of(frame);
+  }
+  [[nodiscard]] bool primed(const StreamPlan& stream, int place) const {
+    return place < first_primed(stream) || prints_[stream.first_print + place] != kUnprimed;
+  }
+  // The next that the stream lacks.
+  [[nodiscard]] std::optional<can::Frame> primer(const StreamPlan& stream) const;
+
+ private:
+  Step take_data(IdUse use, const can::Frame& frame);
+  Step take_life_sign(NodeId node);
+  Step take_member(NodeId node, const can::Frame& frame);
+  Step take_beat(IdUse use, const can::Frame& frame);
+  Step take_primer(const StreamPlan& stream, const can::Frame& frame);
+  void begin_term(const can::Frame& carry);
+  [[nodiscard]] SeatSet lapsed() const;
+  void restart_streams(NodeSet senders);
+
+  const Plan& plan_;
+  Era era_ = 0;
+  Length length_ = 0;
+  std::uint64_t digest_ = 0;
+  Position position_ = 0;
+  Term term_ = 0;
+  Term last_term_ = 0;
+  SeatSet heirs_ = 0;
+  Roster roster_;
+  std::span<std::uint16_t> counts_;  // by stream
+  std::span<std::uint8_t> prints_;   // by short identifier
+  std::span<std::uint8_t> bodies_;   // of long messages, as far as they have come
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,59 @@
+#include "protocol/core/order/roster.hpp"
+
+#include "protocol/core/codec/control.hpp"
+
+namespace kestrel::protocol::core {
+
+constexpr int kSilenceBits = 4;
+static_assert(kLapseBeats < 1 << kSilenceBits);
+
+bool Roster::on_join(NodeId node) {
+  if (contains(view_ | joining_, node)) return false;
+  joining_ |= only(node);
+  return true;
+}
+
+bool Roster::on_goodbye(NodeId node) {
+  if (!contains(staying(), node)) return false;
+  leaving_ |= only(node);
+  return true;
+}
+
+bool Roster::on_beat(const Plan& plan, Seat seat, int count) {
+  if (count != count_ || (beaters_ & seat_bit(seat)) != 0) return false;
+  on_life(plan.computers[seat]);
+  beaters_ |= seat_bit(seat);
+  if (std::popcount(beaters_) < plan.majority()) return true;
+  beaters_ = 0;
+  count_ = (count_ + 1) % kBeatCounts;
+  slot_ = static_cast<std::uint8_t>((slot_ + 1) % plan.quiet_beats);
+  view_ = staying();
+  for (const NodeId node : plan.computers) silent_[node] += !contains(view_, node) && !lapsed(node) ? 1 : 0;
+  called_ |= plan.slots[slot_];
+  for_each_node(view_, [&](NodeId node) {
+    silent_[node] = contains(joining_, node) ? 0 : silent_[node] + 1;
+    if (silent_[node] == plan.quiet_beats) called_ |= only(node);
+    if (silent_[node] > plan.quiet_beats) view_ &= ~only(node);
+  });
+  called_ &= view_;
+  joining_ = leaving_ = 0;
+  return true;
+}
+
+void Roster::save(BitWriter& out, int nodes) const {
+  for (const NodeSet set : {view_, joining_, leaving_, called_}) out.put(set, nodes);
+  out.put(beaters_, kMaxComputers);
+  out.put(count_, 4);
+  out.put(slot_, 4);
+  for (int node = 0; node < nodes; ++node) out.put(silent_[node], kSilenceBits);
+}
+
+void Roster::load(BitReader& in, int nodes) {
+  for (NodeSet* set : {&view_, &joining_, &leaving_, &called_}) *set = in.get(nodes);
+  beaters_ = static_cast<SeatSet>(in.get(kMaxComputers));
+  count_ = static_cast<std::uint8_t>(in.get(4));
+  slot_ = static_cast<std::uint8_t>(in.get(4));
+  for (int node = 0; node < nodes; ++node) silent_[node] = static_cast<std::uint8_t>(in.get(kSilenceBits));
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,67 @@
+// The agreed membership: a function of the frames in the log, and of nothing else.
+//
+// Time is counted in beats, and one passes when a majority of the computers has vouched for it. A member is
+// *called* in its slot, if it has one, and whenever it has been silent for `quiet_beats`. It must then send a
+// life-sign. One more silent beat removes it. Beats rank below life-signs, so none can pass a living member
+// that is waiting for the bus. Joins and goodbyes take effect at the next beat, so that many make one view.
+#pragma once
+
+#include "protocol/core/codec/bits.hpp"
+#include "protocol/core/context.hpp"
+
+namespace kestrel::protocol::core {
+
+inline constexpr int kLapseBeats = kMostQuietBeats + 4;
+
+class Roster {
+ public:
+  // Each returns false if the frame is void.
+  // The beats and primers of a computer that is out of the view must not keep its vote from lapsing.
+  bool on_life(NodeId node) {
+    if (!contains(view_, node)) return false;
+    on_heir(node);
+    return true;
+  }
+  bool on_join(NodeId node);
+  bool on_goodbye(NodeId node);
+  bool on_beat(const Plan& plan, Seat seat, int count);
+  // It counts as heard, whether or not it is in the view.
+  void on_heir(NodeId node) {
+    silent_[node] = 0;
+    called_ &= ~only(node);
+  }
+
+  void save(BitWriter& out, int nodes) const;
+  void load(BitReader& in, int nodes);
+
+  [[nodiscard]] NodeSet view() const { return view_; }
+  [[nodiscard]] NodeSet called() const { return called_; }
+  [[nodiscard]] NodeSet joining() const { return joining_; }
+  // In the view or about to be, with no goodbye yet.
+  [[nodiscard]] NodeSet staying() const { return (view_ | joining_) & ~leaving_; }
+  // It has been out of the view for so long that it has no vote, until it is admitted again.
+  [[nodiscard]] bool lapsed(NodeId node) const { return silent_[node] == kLapseBeats; }
+  // The next beat may change the view.
+  [[nodiscard]] bool changing(const Plan& plan) const {
+    bool overdue = false;
+    for_each_node(called_, [&](NodeId node) { overdue |= silent_[node] == plan.quiet_beats; });
+    return overdue || (joining_ | leaving_) != 0;
+  }
+  [[nodiscard]] int silent(NodeId node) const { return silent_[node]; }
+  [[nodiscard]] int slot() const { return slot_; }
+  [[nodiscard]] int next_count() const { return count_; }
+  // Those that have vouched for the next beat.
+  [[nodiscard]] SeatSet beaters() const { return beaters_; }
+
+ private:
+  NodeSet view_ = 0;
+  NodeSet joining_ = 0;
+  NodeSet leaving_ = 0;
+  NodeSet called_ = 0;
+  SeatSet beaters_ = 0;
+  std::uint8_t count_ = 0;
+  std::uint8_t slot_ = 0;
+  std::array<std::uint8_t, kMaxNodes> silent_{};  // beats since its last frame
+};
+
+}  // namespace kestrel::protocol::core

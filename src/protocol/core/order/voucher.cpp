@@ -1,0 +1,94 @@
+#include "protocol/core/order/voucher.hpp"
+
+#include "protocol/core/codec/control.hpp"
+
+namespace kestrel::protocol::core {
+
+void Voucher::begin() {
+  arrived_.fill(kLongAgo);
+  sent_at_ = kLongAgo;
+  confirmed_ = chain_.confirmed();
+  regulars_ = seat_bit(static_cast<Seat>(context_.plan.seats())) - 1;
+  offered_ = sent_ = 0;
+  yields_until_ = kLongAgo;
+  dues_[chain_.length() % Chain::kRoom] = context_.now;
+}
+
+void Voucher::on_step(const Step& step, bool urgent, Nanos at, Nanos due) {
+  const Timing& timing = context_.timing;
+  Nanos by = at + timing.beat + timing.confirm;  // inside the bound a beat comes first
+  if (step.entry && step.entry->is_view()) {
+    by = at;
+  } else if (step.entry && urgent) {
+    const StreamPlan& stream = context_.plan.streams[step.stream];
+    by = std::popcount(stream.tick) > 1 ? at + wait_for_tick(stream, at) : std::max(at, due - timing.reserve);
+  }
+  dues_[chain_.length() % Chain::kRoom] = by;
+}
+
+// A vouch that is loaded between two frames of a tick goes out stale, and is wasted.
+Nanos Voucher::wait_for_tick(const StreamPlan& stream, Nanos at) {
+  if (stream.tick_bit != 0) arrived_[std::countr_zero(stream.tick_bit)] = at;
+  int missing = 0;
+  for_each_node(stream.tick, [&](int other) { missing += arrived_[other] + stream.deadline < at ? 1 : 0; });
+  missing_ = missing;
+  tick_ends_ = at + stream.deadline;
+  const bool waits = missing > 0 && !transmitter_.has(Kind::vouch);
+  return waits ? missing * context_.timing.frame + context_.timing.reaction : Nanos{0};
+}
+
+void Voucher::on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at) {
+  const Plan& plan = context_.plan;
+  if (seat == context_.seat) {
+    sent_ = std::max(sent_, length);
+    sent_at_ = at;
+  }
+  if (std::exchange(confirmed_, chain_.confirmed()) != chain_.confirmed())
+    regulars_ = chain_.vouchers_for(confirmed_);
+  const int heard = std::popcount(chain_.vouchers_for(length));
+  const int missing = plan.majority() - (beaters == 0 ? heard : std::min(heard, std::popcount(beaters)));
+  const Timing& timing = context_.timing;
+  const bool nearly =
+      missing > 0 && missing <= 1 + timing.reaction / (can::unstuffed_bits(kVouch.size) * timing.bit);
+  const bool enough = first_due_after(length) > at && (regulars_ & seat_bit(context_.seat)) == 0;
+  yields_until_ = nearly && enough ? at + missing * timing.vouch : kLongAgo;
+}
+
+int Voucher::rank() const {
+  const SeatSet below = seat_bit(context_.seat) - 1;
+  if ((regulars_ & seat_bit(context_.seat)) != 0) return std::popcount<SeatSet>(regulars_ & below);
+  return std::popcount(regulars_) + std::popcount<SeatSet>(~regulars_ & below);
+}
+
+Nanos Voucher::first_due_after(Length length) const {
+  Nanos first = kNever;
+  while (length < chain_.length()) first = std::min(first, dues_[++length % Chain::kRoom]);
+  return first;
+}
+
+Nanos Voucher::poll(Turn turn, bool reluctant) {
+  const Timing& timing = context_.timing;
+  const Nanos oldest = first_due_after(chain_.confirmed());
+  Nanos due = sent_ > chain_.confirmed() ? first_due_after(sent_) : oldest;
+  // While its last is still needed for something that is due, the others go first.
+  if (sent_ > chain_.confirmed() && oldest <= sent_at_) due = std::max(due, sent_at_ + timing.confirm / 4);
+  due = std::max(std::min(due, turn.due), yields_until_);
+  if (reluctant) due += timing.confirm / 8;
+  // Somebody may have missed its last one.
+  due = std::min(due, std::max(oldest, sent_at_) + timing.beat);
+  if (context_.now < due) {
+    transmitter_.cancel(Kind::vouch);
+    return due;
+  }
+  // One that is waiting for the bus is left alone, unless it lacks a frame that is due.
+  const bool waiting = transmitter_.has(Kind::vouch) && offered_id_ == turn.id;
+  const Nanos stale_at = waiting ? first_due_after(std::max(offered_, chain_.confirmed())) : kLongAgo;
+  const Nanos beat_at = context_.now < turn.due ? turn.due : kNever;
+  if (context_.now < stale_at) return std::min(stale_at, beat_at);
+  offered_id_ = turn.id;
+  offered_ = chain_.length();
+  transmitter_.want(Kind::vouch, chain_.vouch(turn.id, last_plain_));
+  return beat_at;
+}
+
+}  // namespace kestrel::protocol::core

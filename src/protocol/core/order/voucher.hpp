@@ -1,0 +1,75 @@
+// When a computer vouches. This buys time only: a vouch is true whenever it is sent.
+//
+// Each frame has a time by which it should be vouched for: at once for a view or the last urgent message of a
+// tick. The rest wait for the next beat. Then every computer loads a vouch, so a dead
+// one costs no time. Those that made the last majority are the *regulars*. The others take theirs back when a
+// majority is about to be complete, since afterwards would be too late to stop one more.
+#pragma once
+
+#include "protocol/core/codec/control.hpp"
+#include "protocol/core/group/pacer.hpp"
+#include "protocol/core/order/chain.hpp"
+
+namespace kestrel::protocol::core {
+
+class Voucher {
+ public:
+  Voucher(Context& context, const Chain& chain, Transmitter& transmitter, Arena& arena)
+      : context_(context), chain_(chain), transmitter_(transmitter), dues_(arena.take<Nanos>(Chain::kRoom)) {}
+
+  void begin();
+  // The chain has just taken a frame, whose entry is provably on time until `due`.
+  void on_step(const Step& step, bool urgent, Nanos at, Nanos due);
+  // A vouch that matches this log, its own or another's.
+  void on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at);
+  void on_plain_sent(const can::Frame& frame) { last_plain_ = frame; }
+  // Only while it has a vote. If `reluctant`, it lets the others try first. Returns when to call again.
+  Nanos poll(Turn turn, bool reluctant);
+
+  // That computer has carried the log on, and so takes the first turn at every job.
+  void follow(Seat seat) { regulars_ = seat_bit(seat); }
+
+  [[nodiscard]] Length offered() const { return offered_; }
+  // Since when a vouch has been due, if its own has gone and made no majority.
+  [[nodiscard]] Nanos in_vain_since() const {
+    return sent_ > chain_.confirmed() ? first_due_after(chain_.confirmed()) : kNever;
+  }
+  [[nodiscard]] SeatSet regulars() const { return regulars_; }
+  // No vouch is due at once before so many more urgent messages.
+  [[nodiscard]] std::uint32_t to_come() const {
+    if (transmitter_.has(Kind::vouch)) return 1;
+    return context_.now <= tick_ends_ && missing_ != 0 ? 1 + (missing_ - 1) % context_.plan.least_tick
+                                                       : context_.plan.least_tick;
+  }
+  // So many more vouches may make it take its own back.
+  [[nodiscard]] int before_yield() const {
+    const Timing& timing = context_.timing;
+    const auto nearly = 1 + timing.reaction / (can::unstuffed_bits(kVouch.size) * timing.bit);
+    return std::max<int>(
+        context_.plan.majority() - std::popcount(chain_.vouchers_for(chain_.confirmed() + 1)) - nearly, 1);
+  }
+  // Its turn at a job that any computer could do: the regulars come first.
+  [[nodiscard]] int rank() const;
+
+ private:
+  [[nodiscard]] Nanos first_due_after(Length length) const;
+  [[nodiscard]] Nanos wait_for_tick(const StreamPlan& stream, Nanos at);
+
+  Context& context_;
+  const Chain& chain_;
+  Transmitter& transmitter_;
+  std::span<Nanos> dues_;  // by length
+  Nanos sent_at_ = kLongAgo;
+  Length confirmed_ = 0;
+  SeatSet regulars_ = 0;
+  Length offered_ = 0;
+  std::uint32_t offered_id_ = 0;
+  Length sent_ = 0;
+  can::Frame last_plain_;
+  Nanos yields_until_ = kLongAgo;    // by when the rest of a majority should have been heard
+  std::array<Nanos, 64> arrived_{};  // by tick bit
+  Nanos tick_ends_ = kLongAgo;
+  int missing_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

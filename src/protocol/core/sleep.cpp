@@ -1,0 +1,120 @@
+// For how long a node may leave its mailboxes as they are. Only a calm member sleeps at all.
+//
+// It does not react to an error that is not its own, to a vouch that differs, to its removal or to the end of
+// a quiet sync. It finds those in its state when it next settles: a computer within a beat, and another
+// node by the time that its next life-sign is due.
+#include "protocol/core/computer.hpp"
+#include "protocol/core/topics.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr std::uint32_t kUncounted = ~0U;
+constexpr TopicSet kAnything = ~TopicSet{0};
+constexpr TopicSet kVouches = bit(Topic::vouch) | bit(Topic::beat);
+
+// Makes `wake` end no later than `count` frames on `topics` would.
+void add(Wake& wake, TopicSet topics, int count) {
+  wake.count = std::min<std::uint32_t>(wake.topics != 0 ? wake.count : kUncounted, std::max(count, 1));
+  wake.topics |= topics;
+}
+
+}  // namespace
+
+Sleep Node::act(Nanos now, bool callbacks) {
+  context_.now = now;
+  asleep_ = false;
+  can_wait_ = kNever;
+  settle();
+  asleep_ = true;
+  const Nanos timer = std::max(std::exchange(next_timer_, log_timer()), now + Nanos{1});
+  const bool calm = member_ && contains(machine_.roster().view(), context_.self) && clock_.known() &&
+                    chain_.settled() && doubted_at_ == kNever && !leaving_ && fetcher_.idle() &&
+                    !outbox_.awaits_vouches() && !line_.passive() && now >= line_.rests_until() &&
+                    !(outbox_.watches_line() && line_.after_error());
+  Sleep sleep{{std::min(timer, std::max(can_wait_, now + Nanos{1})), kAnything}};
+  if (!calm || !doze(sleep, timer)) return sleep;
+  if (outbox_.holds_back() || transmitter_.waits_for_mailbox()) {
+    sleep.frames = 1;
+    sleep.then = {};
+  }
+  if (outbox_.watches_line()) add(sleep.also, TopicSet{1} << kErrorTopic, 1);
+  if (!callbacks) return sleep;
+  add(sleep.also, kVouches,
+      context_.plan.majority() - std::popcount(chain_.vouchers_for(chain_.confirmed() + 1)));
+  if (receipts_.empty()) return sleep;
+  for (Wake* wake :
+       context_.seat == kNoSeat ? std::array{&sleep.wake, &sleep.then} : std::array{&sleep.also, &sleep.also})
+    add(*wake, bit(Topic::disk), frontier_.to_move());
+  return sleep;
+}
+
+int Node::vouches_for(int beats) const {
+  return beats * context_.plan.majority() - std::popcount(machine_.roster().beaters());
+}
+
+// 0 if it has none.
+int Node::beats_to_slot() const {
+  const Plan& plan = context_.plan;
+  for (int beats = 1; beats <= plan.quiet_beats; ++beats) {
+    if (contains(plan.slots[(machine_.roster().slot() + beats) % plan.quiet_beats], context_.self))
+      return beats;
+  }
+  return 0;
+}
+
+// One that has been called already cannot be called again before it has been heard.
+int Node::beats_to_call() const {
+  const Roster& roster = machine_.roster();
+  const int slot = beats_to_slot();
+  const int quiet = context_.plan.quiet_beats -
+                    (contains(roster.called(), context_.self) ? 0 : roster.silent(context_.self));
+  return slot == 0 ? quiet : std::min(slot, quiet);
+}
+
+bool Node::doze(Sleep& sleep, Nanos timer) const {
+  const Plan& plan = context_.plan;
+  const Nanos latest = context_.now + (plan.quiet_beats + 2) * context_.timing.beat;  // should the beats stop
+  sleep.wake = {std::min(timer, latest)};
+  add(sleep.wake, bit(Topic::beat), vouches_for(beats_to_call()));
+  // Once its frames are out it has no timer, and has just been heard, perhaps in the middle of a beat. Its
+  // slot does not move. A frame that it has replaced may yet go.
+  sleep.frames = transmitter_.wanted();
+  sleep.then = {latest};
+  if (const int slot = beats_to_slot(); slot != 0) {
+    add(sleep.also, bit(Topic::beat), vouches_for(slot));
+  } else {
+    add(sleep.then, bit(Topic::beat), (plan.quiet_beats - 1) * plan.majority() + 1);
+  }
+  if (transmitter_.lately_replaced()) {
+    sleep.frames = 1;
+    sleep.then = {};
+  }
+  return true;
+}
+
+bool Computer::doze(Sleep& sleep, Nanos timer) const {
+  const Plan& plan = context_.plan;
+  const Timing& timing = context_.timing;
+  if (!votes_ || context_.now < shy_until_ || carrier_.another_stands() || pacer_.overdue()) return false;
+  // Any frame but an urgent one waits for the next beat.
+  sleep.wake = {std::min(timer, pacer_.next_turn()), bit(Topic::urgent) | bit(Topic::summons)};
+  if (refiller_.busy()) sleep.wake.topics |= bit(Topic::reply);
+  sleep.wake.delay = (plan.least_tick - 1) * timing.frame + timing.reaction;
+  sleep.wake.count = voucher_.to_come();
+  if (transmitter_.has(Kind::vouch) && (voucher_.regulars() & seat_bit(context_.seat)) == 0)
+    add(sleep.also, kVouches, voucher_.before_yield());
+  if (journal_.awaited()) sleep.wake.topics |= TopicSet{1} << kSyncTopic;
+  // A view is vouched for at once, and a reading is good only until the next beat.
+  if (machine_.roster().changing(plan) || (voucher_.rank() == 0 && pacer_.reads_next()))
+    add(sleep.also, bit(Topic::beat), vouches_for(1));
+  if (server_.waits_for_lull()) add(sleep.also, TopicSet{1} << kLullTopic, 1);
+  // Three beats take longer than it ever sleeps.
+  if (beats_to_call() < 3) add(sleep.also, bit(Topic::beat), vouches_for(beats_to_call()));
+  if (transmitter_.wants_any_from(Kind::anchor, Kind::hello) ||
+      transmitter_.wants_any_from(Kind::pressing_ask, Kind::reply))
+    sleep.frames = 1;
+  return true;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,5 +1,0 @@
-file(GLOB sources CONFIGURE_DEPENDS harness/*.cpp)
-add_executable(recoveries_test ${sources})
-target_link_libraries(recoveries_test PRIVATE kestrel_sim GTest::gtest_main)
-target_compile_definitions(recoveries_test PRIVATE KESTREL_SCRIPTS="${CMAKE_CURRENT_SOURCE_DIR}")
-kestrel_test(recoveries)
