@@ -24,9 +24,13 @@ struct Spec {
   std::int64_t duration_ns = 0;  // zero: as long as each run's faults need
   Scope scope = Scope::anything;
   Kinds kinds = every_kind();
+  // In every run.
+  bool no_guardian = false;
+  bool no_monitor = false;
+  bool any_recent = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
-                                   vehicle, duration_ns, scope, kinds)
+                                   vehicle, duration_ns, scope, kinds, no_guardian, no_monitor, any_recent)
 
 class Suite {
  public:
@@ -69,7 +73,8 @@ class Suite {
   [[nodiscard]] bool draws_everything() const {
     return spec_.scope == Scope::anything && spec_.kinds == every_kind();
   }
-  void draw_any_faults(sim::Job& job, vehicle::Random& random) const;
+  void strip(vehicle::Hardware& hardware) const;
+  void draw_any_faults(sim::Job& job, vehicle::Random& random, std::uint64_t seed) const;
   void draw_chosen_faults(sim::Job& job, vehicle::Random& random) const;
   [[nodiscard]] std::optional<Nanos> duration() const;
 

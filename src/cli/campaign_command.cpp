@@ -27,6 +27,9 @@ class CampaignCommand : public Command {
             {"--protocol", &spec_.protocol, "The protocol on trial, judged on what it claims"},
             {"--relentless", &spec_.relentless, "Many more faults, with no time to recover between them"},
             {"--kinds", &kinds_, "Only these kinds of fault, such as crash,pause"},
+            {"--no-guardian", &spec_.no_guardian, "Every vehicle has guardian = false"},
+            {"--no-monitor", &spec_.no_monitor, "Every vehicle has monitor = false"},
+            {"--any-recent", &spec_.any_recent, "Every run has babblers that repeat any recent frame"},
             {"--within-bound", &within_bound_, "Only faults that stay inside the vehicle's [bound]"},
             {"--proof", &proof_,
              "Only faults that stay inside the vehicle's [proof]; without a vehicle, ones proved at k = 1, f "
@@ -83,6 +86,10 @@ class CampaignCommand : public Command {
       throw InputError("--exhaustive has its own faults, and takes no --kinds, --within-bound or --proof");
     if (spec_.relentless && (within_bound_ || proof_))
       throw InputError("--relentless is beyond the bound, and takes no --within-bound or --proof");
+    if ((spec_.no_guardian || spec_.no_monitor || spec_.any_recent) &&
+        (spec_.exhaustive || within_bound_ || proof_))
+      throw InputError(
+          "--no-guardian, --no-monitor and --any-recent take no --exhaustive, --within-bound or --proof");
     if (within_bound_) spec_.scope = campaign::Scope::bound;
     if (proof_) spec_.scope = campaign::Scope::proof;
     spec_.kinds = campaign::kinds_named(kinds_);

@@ -99,7 +99,7 @@ Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
   if (fault.every && is_on_bus(fault.kind) && !lasts(fault.kind) &&
       engine_.wire().faults_waiting() >= kMostWaiting)
     return "too many faults are still waiting for their frames";
-  if (fault.kind == FaultKind::pause || fault.kind == FaultKind::babble) return stall(fault);
+  if (fault.kind == FaultKind::pause || fault.kind == FaultKind::babble) return stall(fault, random);
   if (fault.kind == FaultKind::leave) return leave(fault);
   if (fault.kind == FaultKind::wrong_plan) return load_wrong_plan(fault);
   if (fault.kind == FaultKind::crash) {
@@ -123,7 +123,9 @@ Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
 
 NodeId Injector::resolve(const Fault& fault, vehicle::Random& random) {
   engine_.survey();
-  const NodeSet eligible = engine_.running() & (on_disk(fault.kind) ? vehicle_.computers() : ~NodeSet{0});
+  // While no computer stands out, or under a protocol that has no leader, the group depends on all alike.
+  const bool computer = on_disk(fault.kind) || fault.node == vehicle::kLeaderNode;
+  const NodeSet eligible = engine_.running() & (computer ? vehicle_.computers() : ~NodeSet{0});
   const NodeId chief = fault.node == vehicle::kLeaderNode ? leader() : kNoNode;
   if (chief != kNoNode && contains(eligible, chief)) return chief;
   NodeSet members = 0;
@@ -188,6 +190,8 @@ wire::FaultTag Injector::remember(const Fault& fault) {
 }
 
 record::Fault Injector::line(const Fault& fault) const {
+  const bool one_controller = fault.kind == FaultKind::babble && deployment_.joins_buses();
+  const BusSet buses = one_controller ? kBothBuses : buses_of(fault.bus);
   return {.at = engine_.now(),
           .until = fault.length ? engine_.now() + *fault.length : kNever,
           .side = fault.nodes,
@@ -196,7 +200,7 @@ record::Fault Injector::line(const Fault& fault) const {
           .class_index = static_cast<std::int16_t>(fault.class_index.value_or(-1)),
           .kind = fault.kind,
           .node = fault.node,
-          .buses = is_on_bus(fault.kind) ? buses_of(fault.bus) : BusSet{0},
+          .buses = is_on_bus(fault.kind) ? buses : BusSet{0},
           .disk = fault.disk,
           .dominant = fault.stuck == vehicle::Stuck::dominant};
 }

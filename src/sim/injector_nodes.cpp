@@ -82,7 +82,15 @@ NodeSet Injector::start(NodeSet nodes) {
   return launched;
 }
 
-Injector::Miss Injector::stall(const Fault& fault) {
+std::vector<can::Frame> Injector::babbled_frames(const Fault& fault) const {
+  const can::Frame top_priority{.id = 0, .dlc = 8};
+  if (!fault.own_frames) return {top_priority};
+  if (std::vector<can::Frame> last = engine_.last_frames(fault.node); fault.any_recent && !last.empty())
+    return last;
+  return {engine_.most_urgent_recent_frame(fault.node, fault.newest).value_or(top_priority)};
+}
+
+Injector::Miss Injector::stall(const Fault& fault, vehicle::Random& random) {
   const NodeId id = fault.node;
   const bool babbles = fault.kind == FaultKind::babble;
   if (!contains(engine_.alive(), id)) return name(id) + " is dead";
@@ -93,16 +101,13 @@ Injector::Miss Injector::stall(const Fault& fault) {
   recorder_.add(noted);
   engine_.stall(id);
   if (babbles) {
-    const can::Frame top_priority{.id = 0, .dlc = 8};
     ++node.babbles;
-    engine_.babble(id, noted.buses,
-                   fault.own_frames
-                       ? engine_.most_urgent_recent_frame(id, fault.newest).value_or(top_priority)
-                       : top_priority);
+    engine_.babble(id, noted.buses, babbled_frames(fault),
+                   vehicle::Random(fault.any_recent ? random.next() : 0));
   }
   at_end_of(fault, [this, id, babbles, deaths = node.deaths, number = node.babbles] {
     if (nodes_[id].deaths != deaths) return;
-    if (babbles && nodes_[id].babbles == number) engine_.babble(id, 0, std::nullopt);
+    if (babbles && nodes_[id].babbles == number) engine_.babble(id, 0, {});
     engine_.unstall(id, *this);
   });
   return std::nullopt;

@@ -1,6 +1,8 @@
 // What each node has put on the wire lately, in this life or an earlier one, for a babbler to repeat.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <vector>
 
 #include "wire/report.hpp"
@@ -9,6 +11,8 @@ namespace kestrel::sim {
 
 class RecentFrames {
  public:
+  static constexpr std::size_t kLastFrames = 32;  // to repeat an older one would be a forgery
+
   // `reach`: how many controller events back it remembers.
   explicit RecentFrames(std::size_t reach) : ring_(reach) {}
 
@@ -18,6 +22,17 @@ class RecentFrames {
     const bool attempt = kind == can::EventKind::received || kind == can::EventKind::send_failed;
     ring_[next_] = {attempt ? report.senders : 0, report.event.frame};
     if (++next_ == ring_.size()) next_ = 0;
+    for_each_node(attempt ? report.senders : 0, [&](NodeId node) {
+      Last& last = last_[node];
+      const bool retry = last.count > 0 && last.frames[(last.count - 1) % kLastFrames] == report.event.frame;
+      if (!retry) last.frames[last.count++ % kLastFrames] = report.event.frame;
+    });
+  }
+
+  // However long ago, and in no order.
+  [[nodiscard]] std::vector<can::Frame> last_of(NodeId node) const {
+    const Last& last = last_[node];
+    return {last.frames.begin(), last.frames.begin() + std::min(last.count, kLastFrames)};
   }
 
   // The newest first.
@@ -36,6 +51,12 @@ class RecentFrames {
     can::Frame frame;
   };
 
+  struct Last {
+    std::array<can::Frame, kLastFrames> frames{};
+    std::size_t count = 0;
+  };
+
+  std::vector<Last> last_{kMaxNodes};
   std::vector<Sent> ring_;
   std::size_t next_ = 0;
 };

@@ -28,7 +28,7 @@ inline constexpr auto kPayloadNames = std::to_array<std::string_view>({"random",
 
 // Values of Fault::node that are resolved when the fault strikes.
 inline constexpr NodeId kAnyNode = 0xFE;     // a running member (a computer, for the disk faults)
-inline constexpr NodeId kLeaderNode = 0xFD;  // any node if there is no leader
+inline constexpr NodeId kLeaderNode = 0xFD;  // always a computer
 
 // A value of Fault::at: before the nodes boot, and so before time 0. Its other times count from power-on.
 inline constexpr Nanos kAtPowerOn{-1};
@@ -62,6 +62,7 @@ struct Fault {
   int frames = 1;                  // burst
   bool own_frames = false;         // babble
   bool newest = false;             // babble, with own_frames
+  bool any_recent = false;         // babble, with own_frames
   double factor = 1;               // surge
 
   bool operator==(const Fault&) const = default;

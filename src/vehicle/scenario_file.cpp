@@ -53,7 +53,7 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::burst:
       return {{"frames"}, {"bus", "class", "skip"}};
     case FaultKind::babble:
-      return {{"node"}, {"bus", "own_frames", "newest", "for_ms"}};
+      return {{"node"}, {"bus", "own_frames", "newest", "any_recent", "for_ms"}};
     case FaultKind::surge:
       return {{"class", "factor"}, {"for_ms"}};
     case FaultKind::power_cycle:
@@ -68,6 +68,7 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::resume:
     case FaultKind::left:
     case FaultKind::plan_refused:
+    case FaultKind::misled:
       break;  // not among kScenarioKinds
   }
   return {};
@@ -144,6 +145,8 @@ void check_sense(const Fault& fault, const TomlTable& table, const Vehicle& vehi
     table.fail("node", toml_string(vehicle.nodes[fault.node].name) + " is not a computer, so it has no disk");
   }
   if (fault.newest && !fault.own_frames) table.fail("newest", "newest needs own_frames = true");
+  if (fault.any_recent && !fault.own_frames) table.fail("any_recent", "any_recent needs own_frames = true");
+  if (fault.any_recent && fault.newest) table.fail("any_recent", "give either any_recent or newest");
   if (fault.kind == FaultKind::power_cycle && fault.disk != DiskFate::kept && fault.nodes == 0) {
     table.fail("disk", "say whose disks with nodes = [...]");
   }
@@ -184,6 +187,7 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   fault.frames = table.integer("frames", 1, 1'000'000'000).value_or(1);
   fault.own_frames = table.flag("own_frames").value_or(false);
   fault.newest = table.flag("newest").value_or(false);
+  fault.any_recent = table.flag("any_recent").value_or(false);
   fault.ends = read_kind(table, "ends");
   fault.factor = table.number("factor", 0.001, 1000).value_or(1);
   check_sense(fault, table, vehicle);
@@ -226,6 +230,7 @@ std::vector<std::pair<std::string_view, std::string>> values_of(const Fault& fau
   put(true, "frames", fault.frames);
   put(fault.own_frames, "own_frames", true);
   put(fault.newest, "newest", true);
+  put(fault.any_recent, "any_recent", true);
   put(true, "factor", fault.factor);
   put(fault.restart_after.has_value(), "restart_after_ms", toml_time(fault.restart_after.value_or(0ns), 1ms));
   put(fault.length.has_value(), "for_ms", toml_time(fault.length.value_or(0ns), 1ms));

@@ -21,6 +21,12 @@ struct Taps {
     holding = mailboxes[node].empty() ? holding & ~only(node) : holding | only(node);
   }
 
+  [[nodiscard]] NodeSet passive(NodeSet nodes) const {
+    NodeSet found = 0;
+    for_each_node(nodes, [&](NodeId node) { found |= controllers[node].passive() ? only(node) : 0; });
+    return found;
+  }
+
   // Of nodes that have begun an attempt, those with the lowest arbitration key.
   [[nodiscard]] NodeSet winners(NodeSet contenders) const {
     NodeSet best = 0;
