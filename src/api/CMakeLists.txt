@@ -17,7 +17,10 @@ target_link_options(kestrel_api PRIVATE LINKER:-Bsymbolic-functions)
 install(FILES kestrel.hpp DESTINATION ${headers} COMPONENT common)
 install(FILES ../node/application.hpp DESTINATION ${headers}/node COMPONENT common)
 install(FILES ../vehicle/vehicle.hpp ../vehicle/signal.hpp DESTINATION ${headers}/vehicle COMPONENT common)
-install(DIRECTORY ../can ../protocol DESTINATION ${headers} COMPONENT common FILES_MATCHING PATTERN *.hpp)
+install(FILES ../protocol/stack.hpp ../protocol/marks.hpp ../protocol/wake.hpp
+  DESTINATION ${headers}/protocol COMPONENT common)
+install(FILES ../can/controller.hpp ../can/frame.hpp ../can/refusal.hpp ../can/units.hpp
+  DESTINATION ${headers}/can COMPONENT common)
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/Kestrel)
 # A wheel holds no symbolic links.

@@ -107,8 +107,7 @@ std::vector<Argument> RunArguments::common() {
           {"--stall-limit", &stall_limit_s,
            "Drop a node that computes or sleeps for this many seconds in one turn"},
           {"--eager", &eager, "Wake every node for every event (slower, same history)"},
-          {"--every-bit", &every_bit, "Take no short cuts on the wire (slower, same history)"},
-          {"--verbose", &verbose, "Print the command that a node missed when it was woken too late"}};
+          {"--every-bit", &every_bit, "Take no short cuts on the wire (slower, same history)"}};
 }
 
 void RunArguments::add_node_arguments(std::vector<Argument>& to) {
@@ -140,7 +139,6 @@ sim::Job RunArguments::job() const {
                 .protocol = protocol,
                 .eager = eager,
                 .every_bit = every_bit,
-                .verbose = verbose,
                 .trace = trace ? stdout : nullptr};
   if (!scenario.empty()) made.scenario = vehicle::load_scenario(scenario, made.vehicle);
   made.injections =

@@ -18,7 +18,6 @@ struct RunArguments {
   bool resume = false;
   bool eager = false;
   bool every_bit = false;
-  bool verbose = false;
   double stall_limit_s = 30;
   // Only where the command starts the nodes.
   bool in_process = false;

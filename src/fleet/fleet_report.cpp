@@ -22,7 +22,7 @@ void raise(Json& most, const Json& figure) {
 Json summarize(const shard::Merged& merged) {
   Json fleet{{"vehicles", merged.job.items},     {"finished", merged.results.size()},
              {"missing", merged.missing},        {"program_failures", Json::array()},
-             {"simulator_slips", Json::array()}, {"runs", Json::array()}};
+             {"runs", Json::array()}};
   for (const char* key :
        {"simulated_s", "wall_s", "violations", "submitted", "accepted", "refused", "late"}) {
     fleet[key] = 0;
@@ -50,10 +50,6 @@ Json summarize(const shard::Merged& merged) {
     for (Json failure : run.at("program_failures")) {
       failure["folder"] = row["folder"];
       fleet["program_failures"].push_back(failure);
-    }
-    for (Json slip : run.value("simulator_slips", Json::array())) {
-      slip["folder"] = row["folder"];
-      fleet["simulator_slips"].push_back(slip);
     }
     fleet["runs"].push_back(row);
   }
@@ -105,10 +101,6 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   for (const Json& failure : fleet["program_failures"]) {
     fmt::print("PROGRAM FAILED: {}: {}\n", failure["folder"].get<std::string>(),
                failure["text"].get<std::string>());
-  }
-  if (const Json& slips = fleet["simulator_slips"]; !slips.empty()) {
-    fmt::print("SIMULATOR SLIPPED: first in {}: {}. That excuses nothing; `kestrel check` there says more.\n",
-               slips[0]["folder"].get<std::string>(), slips[0]["text"].get<std::string>());
   }
   if (wall_s && !merged.missing.empty())
     fmt::print("INCOMPLETE: {} did not finish\n", fmt::join(merged.missing, ", "));

@@ -9,7 +9,7 @@
 
 namespace kestrel::link {
 
-inline constexpr int kLinkVersion = 3;
+inline constexpr int kLinkVersion = 4;
 inline constexpr std::size_t kLongestHello = 64 << 10;
 inline constexpr std::size_t kLongestWelcome = 8 << 20;
 inline constexpr std::size_t kLongestReply = 8 << 20;
@@ -78,7 +78,6 @@ struct Asked {
   NodeId node = 0;
   std::uint32_t life = 0;
   Nanos earliest{};    // vehicle time, of its history
-  Nanos last_until{};  // of its previous turn
   node::Turn turn;
 };
 // The reply points into the message, which must be aligned to eight bytes. Throws what the node threw.

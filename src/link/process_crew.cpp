@@ -27,7 +27,6 @@ void ProcessCrew::post(NodeId node, const node::Turn& turn) {
   Asked& asked = seat.asked;
   if (turn.order == node::Order::start) asked = {.node = node, .life = turn.life, .turn = turn};
   asked.earliest = std::max(asked.turn.until - asked.turn.zero, Nanos{0});
-  asked.last_until = asked.turn.until;
   asked.turn = turn;
   exits_.on_turn(node, asked);
   if (seat.bell) return board_.post(node, turn, seat.bell);

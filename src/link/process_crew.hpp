@@ -41,9 +41,6 @@ class ProcessCrew final : public Crew {
   [[nodiscard]] NodeSet away() const { return setup_.vehicle.all_nodes() & ~(offered() | seated_); }
   // Those that somebody may be about to bring back: they are away, or no scenario ended their last process.
   [[nodiscard]] NodeSet missing() const { return (away() | dropped_) & ~setup_.vehicle.retired_nodes(); }
-  // Lets the launchers go without telling them that the run is over, so that they attach again. False, and
-  // nothing is done, if some process has no launcher to start it again.
-  bool recall_launchers();
   // Those that have attached over TCP at some time.
   [[nodiscard]] NodeSet remote() const { return remote_; }
 

@@ -55,12 +55,6 @@ void ProcessCrew::dismiss_launchers() {
   }
 }
 
-bool ProcessCrew::recall_launchers() {
-  if ((ever_seated_ & ~offered()) != 0) return false;
-  dismissed_ = true;
-  return true;
-}
-
 void ProcessCrew::muster(std::chrono::milliseconds patience) {
   const WallClock::time_point deadline = WallClock::now() + patience;
   while (away() != 0 && WallClock::now() < deadline && !options_.interrupted()) {

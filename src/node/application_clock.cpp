@@ -63,8 +63,4 @@ Nanos ApplicationClock::aim(Nanos now) const {
   return std::max(guess + (timer_ - read(guess).now), now);
 }
 
-Nanos ApplicationClock::wake(Nanos now) const {
-  return stack_ != nullptr && due_ != kNever && due_ - now > kNear ? due_ - kNear / 2 : earliest_;
-}
-
 }  // namespace kestrel::node

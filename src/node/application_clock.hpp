@@ -28,10 +28,6 @@ class ApplicationClock {
   [[nodiscard]] Nanos timer() const { return timer_; }
   // In bus time.
   [[nodiscard]] Nanos due() const { return due_; }
-  // No correction that a sleeping node takes makes the timer due before this.
-  [[nodiscard]] Nanos wake(Nanos now) const;
-  // The next correction may move the timer by any amount, so the node must not sleep.
-  [[nodiscard]] bool may_leap() const { return stack_ != nullptr && timer_ != kNever && !anchored_; }
 
  private:
   [[nodiscard]] Nanos aim(Nanos now) const;

@@ -18,9 +18,6 @@ class Clock {
 
   [[nodiscard]] Nanos local(Nanos bus) const { return origin_ + bus + gained(bus); }
 
-  // Never more than the bus time in which this clock advances by `length`.
-  [[nodiscard]] Nanos at_least(Nanos length) const { return length - gained(length) - Nanos{2}; }
-
   // The first bus time at which this clock shows `reading` or more.
   [[nodiscard]] Nanos bus(Nanos reading) const {
     if (reading >= kNever / 2) return kNever;

@@ -8,37 +8,19 @@
 namespace kestrel::protocol {
 
 enum class Mark : std::uint8_t {
-  repair,
-  relay,
-  resend,
-  digest_mismatch,
-  leader_change,
-  reproposal,
-  removal,
-  rejoin,
-  cold_start,
-  backoff,
-  refill,
-  outcome_query,
-  recall,
-  skipped_round,
-  snapshot,
-  vouch,
-  suspicion,
-  time_ask,
-  time_source,
-  thrift,
-  objection,
-  challenge,
-  repudiation,
-  bid,
+  founding,  // a computer follows a new era
+  carry,     // a computer carries a stuck group's log on
+  stall,     // a node gives up a log that nobody vouches for
+  mismatch,  // a node finds that its log differs from the vouched one
+  removal,   // a member delivers a view without itself; in CANELy, without any node
+  rejoin,    // a node is admitted
+  snapshot,  // a computer sends its state to those who would join
+  refill,    // a disk takes a page from another
+  relay,     // CANELy: a node diffuses another's message
 };
 
 inline constexpr auto kMarkNames = std::to_array<std::string_view>(
-    {"repair",      "relay",         "resend",     "digest_mismatch", "leader_change", "reproposal",
-     "removal",     "rejoin",        "cold_start", "backoff",         "refill",        "outcome_query",
-     "recall",      "skipped_round", "snapshot",   "vouch",           "suspicion",     "time_ask",
-     "time_source", "thrift",        "objection",  "challenge",       "repudiation",   "bid"});
+    {"founding", "carry", "stall", "mismatch", "removal", "rejoin", "snapshot", "refill", "relay"});
 
 struct Marks {
   std::array<std::uint32_t, kMarkNames.size()> counts{};

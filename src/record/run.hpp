@@ -44,16 +44,6 @@ struct ProgramFailure {
   [[nodiscard]] std::string text() const;
 };
 
-// The simulator gave a node its turn too late, in a run that it could not repeat. So that node's commands
-// reached its controllers late. It is no fault of the vehicle's, and excuses nothing.
-struct Slip {
-  Nanos at{};
-  Nanos delay{};
-  std::string node;
-
-  [[nodiscard]] std::string text() const;
-};
-
 // Written when a run ends in good order.
 struct RunEnd {
   Nanos at{};           // bus time when the last node had stopped
@@ -62,7 +52,6 @@ struct RunEnd {
   std::map<std::string, std::uint64_t> marks;      // how often each rare path of the protocol ran
   std::map<std::string, std::uint64_t> counters;   // the simulator's own, such as wake-ups and syncs
   std::vector<ProgramFailure> program_failures{};  // by time
-  std::vector<Slip> slips{};                       // the first few
 };
 
 }  // namespace kestrel::record

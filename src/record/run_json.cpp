@@ -15,11 +15,6 @@ std::string ProgramFailure::text() const {
   return fmt::format("{} (life {}) failed at {:.6f} s: {}", node, life, Seconds(at).count(), error);
 }
 
-std::string Slip::text() const {
-  return fmt::format("the simulator woke {} {:.3f} ms late at {:.3f} s", node, Seconds(delay).count() * 1e3,
-                     Seconds(at).count());
-}
-
 std::string to_json(const RunInfo& info) {
   json identifiers = json::array();
   for (const Identifier& one : info.identifiers)
@@ -37,15 +32,12 @@ std::string to_json(const RunEnd& end) {
   json failures = json::array();
   for (const ProgramFailure& one : end.program_failures)
     failures.push_back({one.at.count(), one.node, one.life, one.cause, one.error});
-  json slips = json::array();
-  for (const Slip& one : end.slips) slips.push_back({one.at.count(), one.delay.count(), one.node});
   return json{{"at_ns", end.at.count()},
               {"submits_end_ns", end.submits_end.count()},
               {"wall_s", end.wall_s},
               {"marks", end.marks},
               {"counters", end.counters},
-              {"program_failures", failures},
-              {"slips", slips}}
+              {"program_failures", failures}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
@@ -66,16 +58,12 @@ RunEnd parse_run_end(std::string_view text) {
   std::vector<ProgramFailure> failures;
   for (const json& one : fields.value("program_failures", json::array()))
     failures.push_back({Nanos{one.at(0).get<std::int64_t>()}, one.at(1), one.at(2), one.at(3), one.at(4)});
-  std::vector<Slip> slips;
-  for (const json& one : fields.value("slips", json::array()))
-    slips.push_back({Nanos{one.at(0).get<std::int64_t>()}, Nanos{one.at(1).get<std::int64_t>()}, one.at(2)});
   return {Nanos{fields.at("at_ns").get<std::int64_t>()},
           Nanos{fields.at("submits_end_ns").get<std::int64_t>()},
           fields.at("wall_s"),
           fields.at("marks"),
           fields.at("counters"),
-          failures,
-          slips};
+          failures};
 }
 
 }  // namespace kestrel::record

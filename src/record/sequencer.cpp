@@ -26,12 +26,6 @@ Sequencer::Sequencer(std::vector<Observer*> observers)
   lives_.fill(1);
 }
 
-void Sequencer::rewind() {
-  const Extent given = released_.until > given_before_.until ? released_ : given_before_;
-  *this = Sequencer(std::move(observers_));
-  given_before_ = given;
-}
-
 // A node's own order wins over its timestamps, should they ever step back.
 Sequencer::Turn Sequencer::next_turn(NodeId node, std::uint32_t life, Nanos at) {
   Turn& turn = turns_.at(node);
@@ -102,10 +96,9 @@ void Sequencer::rebuild_chains() {
 }
 
 void Sequencer::watermark(Nanos at) {
-  if (at < released_.until + kReleaseEvery) return;
+  if (at < released_until_ + kReleaseEvery) return;
   release(at);
-  released_.until = at;
-  if (at <= given_before_.until) return;
+  released_until_ = at;
   for (Observer* observer : observers_) observer->on_progress(at);
 }
 
@@ -134,9 +127,7 @@ void Sequencer::release(Nanos before) {
     if (left.first != right.first) return left.first < right.first;
     return tie_break(left.second) < tie_break(right.second);
   });
-  for (const auto& [at, index] : order_) {
-    if (++released_.items > given_before_.items) emit(pending_.items[index]);
-  }
+  for (const auto& [at, index] : order_) emit(pending_.items[index]);
 
   std::swap(pending_, held_);
   held_.items.clear();
@@ -150,9 +141,7 @@ void Sequencer::release(Nanos before) {
 void Sequencer::release_attempts(Nanos before) {
   const auto later = std::ranges::find_if(attempts_, [&](const Attempt& one) { return one.end > before; });
   const std::span<const Attempt> due(attempts_.begin(), later);
-  released_.attempts += due.size();
-  const std::size_t fresh = released_.attempts - std::min(released_.attempts, given_before_.attempts);
-  for (Observer* observer : observers_) observer->on_attempts(due.last(std::min(fresh, due.size())));
+  for (Observer* observer : observers_) observer->on_attempts(due);
   attempts_.erase(attempts_.begin(), later);
 }
 

@@ -19,8 +19,6 @@ namespace kestrel::record {
 class Sequencer {
  public:
   explicit Sequencer(std::vector<Observer*> observers);
-  // Forgets what it holds, to be fed the same run again. The observers are given nothing twice.
-  void rewind();
 
   // Each node's events and batches must come in its own order. Nodes may interleave in any way.
   void add(const Event& event);
@@ -62,13 +60,6 @@ class Sequencer {
     Bodies bodies;
   };
 
-  // A stretch from the start of the run.
-  struct Extent {
-    std::size_t items = 0;
-    std::size_t attempts = 0;
-    Nanos until = kLongAgo;
-  };
-
   Turn next_turn(NodeId node, std::uint32_t life, Nanos at);
   std::uint32_t& chain_of(const Item& item);
   void rebuild_chains();
@@ -86,8 +77,7 @@ class Sequencer {
   std::array<Turn, kMaxNodes> turns_{};
   std::array<std::uint32_t, kMaxNodes> lives_{};
   std::uint32_t fault_count_ = 0;
-  Extent released_;
-  Extent given_before_;  // the last rewind
+  Nanos released_until_ = kLongAgo;
   std::vector<Attempt> attempts_;
 };
 

@@ -87,8 +87,7 @@ function showRun(run) {
   document.title = `${summary.vehicle}: Kestrel report`;
   byId("title").textContent = runs.length > 1 ? `${run.name}: ${summary.vehicle}` : summary.vehicle;
   byId("about").textContent = `Protocol ${summary.protocol}, seed ${summary.seed}, ${summary.simulated_s.toFixed(2)} s of bus time` +
-    (summary.finished ? "" : ", killed before its end") +
-    summary.simulator_slips.slice(0, 1).map(slip => `; ${slip.text}`).join("");
+    (summary.finished ? "" : ", killed before its end");
   byId("replay").textContent = summary.replay;
   showBadge("verdict", [summary]);
   for (const show of [showPromises, showFigures, showLatency, showLoad]) show(summary);

@@ -93,8 +93,7 @@ class BusProcess {
                               .visit = [this](Simulation& simulation) { visit(simulation); },
                               .tap = guest_.tap,
                               .finish = guest_.finish,
-                              .on_miss = std::bind_front(&BusProcess::on_miss, this),
-                              .on_late_wake = std::bind_front(&BusProcess::on_late_wake, this)};
+                              .on_miss = std::bind_front(&BusProcess::on_miss, this)};
     Simulation simulation(job_, setup_, deployment_, *crew, sink, attendant, resume);
     simulation_ = &simulation;
     record::RunEnd end = simulation.run();
@@ -179,17 +178,6 @@ class BusProcess {
                Seconds(simulation_->vehicle_time()).count(), why);
   }
 
-  void on_late_wake(const LateWake& late) {
-    const bool repeat =
-        !live() && simulation_->undisturbed() && (processes_ == nullptr || processes_->recall_launchers());
-    line_.clear();
-    const record::Slip slip{simulation_->vehicle_time() - (late.woken - late.due), late.woken - late.due,
-                            setup_.vehicle.nodes[late.node].name};
-    fmt::print(stderr, "kestrel: {}: {}; {}\n", options_.folder.string(), slip.text(),
-               repeat ? "the run starts again" : "the run cannot start again, so that is reported as a slip");
-    if (repeat) throw late;
-  }
-
   void on_held(NodeId node, link::WallClock::duration waited) {
     const bool debugged = contains(options_.debugged, node);
     if (debugged) pacer_.start_again();
@@ -260,18 +248,10 @@ class BusProcess {
 
 }  // namespace
 
-int run_bus(Job job, const node::Setup& setup, const deploy::Deployment& deployment,
+int run_bus(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
             const RunOptions& options, link::Acceptor& acceptor) {
   catch_interrupts();
-  // Such a run cannot be repeated, and in one process a turn costs little.
-  job.eager |= options.nodes == Nodes::in_process && (options.realtime || options.resume);
-  for (;; clear_results(options.folder)) {
-    try {
-      return BusProcess(job, setup, deployment, options, acceptor).run();
-    } catch (const LateWake& late) {
-      job.learn_from(late);
-    }
-  }
+  return BusProcess(job, setup, deployment, options, acceptor).run();
 }
 
 }  // namespace kestrel::sim

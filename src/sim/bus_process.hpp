@@ -7,7 +7,7 @@
 namespace kestrel::sim {
 
 // Returns the exit status.
-int run_bus(Job job, const node::Setup& setup, const deploy::Deployment& deployment,
+int run_bus(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
             const RunOptions& options, link::Acceptor& acceptor);
 
 }  // namespace kestrel::sim

@@ -14,9 +14,7 @@ struct Extras {
   Attendant attendant{};
 };
 
-// The verdict's `end` holds the marks and the counters, "late_wakes" among them. After a late wake the
-// run is repeated, unless the attendant has an on_late_wake. The observers see it once; the other extras must
-// do the same each time.
-verify::Verdict run_in_memory(Job job, Extras extras = {});
+// The verdict's `end` holds the marks and the counters.
+verify::Verdict run_in_memory(const Job& job, Extras extras = {});
 
 }  // namespace kestrel::sim

@@ -31,7 +31,6 @@ class Injector final : public Witness {
 
   [[nodiscard]] std::uint64_t misses() const { return misses_; }
   // Some process has died, been stopped or arrived, or a disk has failed, by no fault of the scenario's.
-  [[nodiscard]] bool had_news() const { return had_news_; }
   // If set, it is told of the first miss of each fault.
   std::function<void(const vehicle::Fault&, const std::string& why)> on_miss;
 
@@ -117,7 +116,6 @@ class Injector final : public Witness {
   std::uint64_t misses_ = 0;
   std::uint64_t faults_scheduled_ = 0;
   Nanos cease_ = kNever;
-  bool had_news_ = false;
 };
 
 }  // namespace kestrel::sim

@@ -170,7 +170,6 @@ void Injector::on_resumed(NodeId node) { tell_conditions(only(node)); }
 // A disk that really fails is the same fault to its computer as one that is made to.
 void Injector::on_medium(NodeId node, bool works) {
   if (std::exchange(nodes_[node].medium_fails, !works) != works) return;
-  had_news_ = true;
   record::Fault noted{.at = engine_.now(), .kind = FaultKind::sync_fail, .node = node};
   if (works) noted.ends = std::exchange(noted.kind, FaultKind::repair);
   recorder_.add(noted);
@@ -186,7 +185,6 @@ void Injector::tell_mishap(FaultKind kind, NodeId node, std::optional<FaultKind>
 }
 
 void Injector::on_news(const link::News& news) {
-  had_news_ = true;
   for_each_node(news.died & engine_.alive(), [&](NodeId node) {
     crash(node, {});
     tell_mishap(FaultKind::crash, node);

@@ -66,14 +66,10 @@ void require_room(const fs::path& folder) {
       fmt::format("{}: cannot resume: its file system is full. Nothing was changed.", folder.string()));
 }
 
-void clear_results(const fs::path& folder) {
-  for (const char* name : {"summary.json", "record.kr", "disks", "logs", "pids.json", "id", "report.html"})
-    fs::remove_all(folder / name);
-}
-
 void clear_run(const fs::path& folder) {
-  clear_results(folder);
-  fs::remove_all(folder / "token");
+  for (const char* name :
+       {"summary.json", "record.kr", "disks", "logs", "pids.json", "id", "report.html", "token"})
+    fs::remove_all(folder / name);
 }
 
 void remove_run(const fs::path& folder) {

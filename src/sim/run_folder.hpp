@@ -15,8 +15,6 @@ void claim_folder(const std::filesystem::path& folder, std::string_view kind);
 void require_room(const std::filesystem::path& folder);
 // Removes what an earlier run wrote, and nothing that its user added.
 void clear_run(const std::filesystem::path& folder);
-// Likewise, but for the token. Launchers then take the run for a new one.
-void clear_results(const std::filesystem::path& folder);
 // Likewise, and then the folder too if nothing is left in it.
 void remove_run(const std::filesystem::path& folder);
 

@@ -13,14 +13,10 @@ struct Job {
   std::string protocol{deploy::kDefaultProtocol};
   bool eager = false;          // wake every node for every event: slower, with the same history
   bool every_bit = false;      // no short cuts on the wire: likewise
-  bool verbose = false;        // print what each late wake missed
   std::FILE* trace = nullptr;  // print every frame and fault
   // Each strikes at its time just as one from `kestrel inject` does, after all else of that instant.
   std::vector<vehicle::Fault> injections{};
-  std::vector<LateWake> late_wakes{};  // of earlier tries: every node is kept awake around those times
 
-  // Makes the next try at this job get past that late wake.
-  void learn_from(const LateWake& late);
   [[nodiscard]] node::Setup setup() const { return {vehicle, protocol, scenario.seed, scenario.payload}; }
   [[nodiscard]] record::RunInfo info() const;
 };
@@ -42,7 +38,6 @@ struct Attendant {
   std::function<void()> finish{};
   std::function<void(const vehicle::Fault&, const std::string& why)> on_miss{};
   std::function<void(Simulation&)> conduct{};           // called at time 0, and free to advance() the run
-  std::function<void(const LateWake&)> on_late_wake{};  // see Engine
 };
 
 class Simulation {
@@ -66,8 +61,6 @@ class Simulation {
   [[nodiscard]] Nanos duration() const {
     return under_way() ? submits_end_ - began_ : job_.scenario.duration;
   }
-  // Nothing has happened but what the job says, so the same job would do the same again.
-  [[nodiscard]] bool undisturbed() const { return !resume_ && !disturbed_ && !injector_.had_news(); }
   [[nodiscard]] bool under_way() const { return began_ != kNever; }
   [[nodiscard]] bool program_failed() const {
     return crew_.program_failed() || !recorder_.checks().failures().empty();
@@ -104,7 +97,6 @@ class Simulation {
   std::array<LoadSample, 2> load_samples_{};         // the older first
   std::multimap<Nanos, vehicle::Fault> injections_;  // to come, by bus time
   std::vector<Intrusion> intrusions_;
-  bool disturbed_ = false;
   Nanos next_tidy_{};
   Nanos next_visit_{};
 };

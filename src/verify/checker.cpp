@@ -147,7 +147,6 @@ void Checker::on_progress(Nanos at) { state_->progress = at; }
 void Checker::on_end(const record::RunEnd& end) {
   state_->context.verdict.end = end;
   std::ranges::copy(end.program_failures, std::back_inserter(state_->context.verdict.program_failures));
-  std::ranges::copy(end.slips, std::back_inserter(state_->context.verdict.slips));
   state_->context.verdict.finished = true;
   check_clocks(end, state_->context);
 }

@@ -206,10 +206,6 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                                            {"error", one.error},
                                            {"text", one.text()}});
   }
-  summary["simulator_slips"] = Json::array();
-  for (const record::Slip& one : verdict.slips)
-    summary["simulator_slips"].push_back(
-        {{"t", micros(one.at)}, {"node", one.node}, {"late_us", micros(one.delay)}, {"text", one.text()}});
   summary["marks"] = verdict.end.marks;
   summary["counters"] = verdict.end.counters;
   summary["replay"] = info.replay_command;
@@ -237,13 +233,7 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
     text += fmt::format("PROGRAM FAILED: {}\n", failure.text());
     breached = true;
   }
-  if (!verdict.slips.empty()) {
-    text += fmt::format(
-        "SIMULATOR SLIPPED: {}. That excuses nothing, but may have caused or hidden a later breach. "
-        "The replay is not paced, and so can undo a slip.\n",
-        verdict.slips.front().text());
-  }
-  if ((breached || !verdict.slips.empty()) && !info.replay_command.empty())
+  if (breached && !info.replay_command.empty())
     text += fmt::format("Replay with: {}\n", info.replay_command);
   return text + last_line(info, verdict);
 }

@@ -84,7 +84,6 @@ struct Verdict {
   bool finished = false;  // the run ended in good order, and was not killed
   record::RunEnd end;
   std::vector<record::ProgramFailure> program_failures;  // of every part of a resumed run
-  std::vector<record::Slip> slips;                       // likewise
 
   [[nodiscard]] const Finding& operator[](Promise promise) const {
     return findings[static_cast<std::size_t>(promise)];

@@ -88,11 +88,11 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheRoundEnds) {
           const verify::Verdict verdict = misread(brief, attempt, flips, minority, {&standstill});
           EXPECT_LT(standstill.longest, 5ms);
           const auto& marks = verdict.end.marks;
-          EXPECT_GT(marks.at("digest_mismatch") + marks.at("challenge"), 0) << "the flips hit nothing";
+          EXPECT_GT(marks.at("mismatch"), 0) << "the flips hit nothing";
           for (const auto& finding : verdict.findings) {
             for (const auto& violation : finding.first) ADD_FAILURE() << violation.what;
           }
-          EXPECT_EQ(marks.at("cold_start"), 1);
+          EXPECT_EQ(marks.at("founding"), 1);
         }
       }
     }
@@ -110,7 +110,7 @@ TEST(Misread, TheCaseOfThreeFlipsStillHitsTheLeader) {
   });
   ASSERT_NE(aim, frames.end());
   const verify::Verdict three = misread(job, *aim, *three_flips(aim->frame), only(0));
-  EXPECT_GT(three.end.marks.at("digest_mismatch") + three.end.marks.at("challenge"), 0);
+  EXPECT_GT(three.end.marks.at("mismatch"), 0);
   EXPECT_EQ(three.violations(), 0);
 }
 

@@ -134,9 +134,9 @@ Tally attack(const Setting& setting, std::uint64_t seeds) {
     const verify::Verdict verdict = sim::run_in_memory(*job);
     const auto& marks = verdict.end.marks;
     ++tally.aimed;
-    tally.noticed += marks.at("challenge") + marks.at("digest_mismatch") + marks.at("leader_change") > 0;
+    tally.noticed += marks.at("mismatch") + marks.at("carry") > 0;
     if (!verdict[verify::Promise::agreement].first.empty()) tally.wrong.push_back(save(*job, setting));
-    if (marks.at("cold_start") > 1) tally.restarted.push_back(save(*job, setting));
+    if (marks.at("founding") > 1) tally.restarted.push_back(save(*job, setting));
   }
   return tally;
 }

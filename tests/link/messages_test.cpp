@@ -108,7 +108,7 @@ TEST_F(Replies, AreRefusedIfTheyActInThePast) {
 TEST_F(Replies, ThatSurviveFuzzingAreSafeToActOn) {
   const int refused = fuzz(good, 100'000, [&](const Bytes& bytes) {
     const node::Reply reply = decode_reply(bytes, vehicle, asked);
-    ASSERT_GT(reply.node_state->interest.at, 10ms);
+    ASSERT_GT(reply.node_state->sleep.ends(), 10ms);
     for (const node::Command& command : reply.commands) {
       ASSERT_TRUE(command.node == 1 && command.bus < 2 && command.mailbox < 3 &&
                   command.frame.base_id() < 2048);
@@ -129,8 +129,8 @@ TEST(Greetings, PassWholeAndSurviveFuzzing) {
 TEST(Greetings, OfAnyShapeAreRefused) {
   const std::string deep = std::string(30'000, '[') + std::string(30'000, ']');
   for (const std::string& text : std::vector<std::string>{
-           "", "7", "[]", deep, R"({"kestrel": 9, "role": "node"})", R"({"kestrel": 3, "role": "root"})",
-           R"({"kestrel": 3, "role": "node", "names": )" + deep + "}"}) {
+           "", "7", "[]", deep, R"({"kestrel": 9, "role": "node"})", R"({"kestrel": 4, "role": "root"})",
+           R"({"kestrel": 4, "role": "node", "names": )" + deep + "}"}) {
     EXPECT_THROW(decode_hello(bytes_of(text)), LinkError) << text.substr(0, 60);
   }
 }

@@ -14,7 +14,6 @@ struct ClockOnly final : protocol::Stack {
   void on_synced(Nanos /*now*/, bool /*ok*/) override {}
   void submit(Nanos /*now*/, StreamId /*stream*/, protocol::Serial /*serial*/, ByteSpan /*data*/) override {}
   void stop(Nanos /*now*/) override {}
-  [[nodiscard]] protocol::Interest interest(bool /*callbacks*/) const override { return {}; }
   [[nodiscard]] protocol::Status status() const override { return {}; }
   [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override {
     return {local + offset, error};

@@ -61,8 +61,8 @@ struct Rig final : deploy::Deployment {
       ports_.listener.on_refuse(stream, n, protocol::Refusal::no_quorum);
     }
     void stop(Nanos /*now*/) override {}
-    [[nodiscard]] protocol::Interest interest(bool /*callbacks*/) const override {
-      return {.at = node_ == 0 ? next_timer_ : kNever};
+    protocol::Sleep act(Nanos /*now*/, bool /*callbacks*/) override {
+      return {{node_ == 0 ? next_timer_ : kNever}};
     }
     [[nodiscard]] protocol::Status status() const override { return {.member = true, .view = 7}; }
 
@@ -100,7 +100,7 @@ struct Rig final : deploy::Deployment {
     Extras extras;
     extras.deployment = this;
     calls = {};
-    EXPECT_EQ(run_in_memory(job, extras).end.counters.at("late_wakes"), 0U);
+    EXPECT_FALSE(run_in_memory(job, extras).end.counters.contains("held_commands"));
   }
 
   [[nodiscard]] std::vector<Call> of_kind(NodeId node, std::optional<EventKind> kind) const {

@@ -58,70 +58,21 @@ struct Answers final : record::Observer {
   std::uint64_t on_time = 0;
 };
 
-TEST(Host, CountsEachTurnThatAnInterestLeftTooLate) {
-  Probe honest;
-  honest.echoes = true;
-  honest.interest_of_b.topics = 1;
-  Answers prompt;
-  EXPECT_EQ(honest.run("", &prompt).at("late_wakes"), 0U);
-  EXPECT_GE(prompt.on_time, 100U);
-  Probe forgetful;
-  forgetful.echoes = true;
-  Answers tardy;
-  const std::uint64_t late_wakes = forgetful.run("", &tardy).at("late_wakes");
-  EXPECT_LT(tardy.on_time, 10U);
-  EXPECT_GT(late_wakes, 0U);
-  EXPECT_EQ(late_wakes, tardy.all - tardy.on_time + 1)
-      << "it oversleeps every turn, and the last ends the run";
-}
-
-TEST(Host, TopicsAfterLossCountOnlyAfterOne) {
-  const auto wakes = [](const std::string& faults, protocol::TopicSet topics) {
+TEST(Host, ACommandWaitsForTheEndOfTheSleepHoweverTheNodeIsWoken) {
+  const auto answers_when_woken_by = [](std::uint32_t frames, bool eager) {
     Probe probe;
-    probe.interest_of_b.topics_after_loss = topics;
-    return probe.run(faults).at("wakes");
-  };
-  const std::uint64_t after_start = wakes("", 1) - wakes("", 0);
-  EXPECT_LE(after_start, 12U);
-  const std::string loss = R"({kind = "link_down", node = "b", at_ms = 50.5, for_ms = 1})";
-  const std::uint64_t extra = wakes(loss, 1) - wakes(loss, 0) - after_start;
-  EXPECT_TRUE(extra >= 1 && extra <= 12) << extra;
-  EXPECT_LE(wakes(loss, 1) - wakes("", 1), 20U) << "with the computers' own wakes after a fault";
-}
-
-TEST(Host, ANodeStaysAlertUntilItHoldsWhatTheComputersHold) {
-  const auto late_wakes_and_frames_on_time = [](std::uint64_t holdings) {
-    Probe probe;
+    probe.eager = eager;
     probe.echoes = true;
-    probe.interest_of_b.topics_after_loss = 1;
-    probe.holdings_of_b = holdings;
+    probe.wake_of_b = {.at = kNever, .topics = 1, .count = frames};
     Answers answers;
-    const std::uint64_t late_wakes = probe.run("", &answers).at("late_wakes");  // a start counts as a loss
-    return std::pair(late_wakes, answers.on_time);
+    const bool held = probe.run("", &answers).contains("held_commands");
+    return std::tuple(answers.all, answers.on_time, held);
   };
-  EXPECT_THAT(late_wakes_and_frames_on_time(1), testing::Pair(0U, testing::Ge(100)));
-  EXPECT_THAT(late_wakes_and_frames_on_time(0), testing::Pair(testing::Gt(0U), testing::Lt(50)));
-}
-
-TEST(Host, AComputerIsWokenForEverythingAfterAFault) {
-  const auto late_wakes = [](const std::string& faults) {
-    Probe probe;
-    probe.echoes = true;
-    probe.echoes_if = [](const auto& seen) { return seen.back().frame.data[0] == 52; };
-    return probe.run(faults).at("late_wakes");
-  };
-  EXPECT_EQ(late_wakes(R"({kind = "link_down", node = "c", bus = "b", at_ms = 50.5})"), 0U);
-  EXPECT_EQ(late_wakes(""), 1U);
-}
-
-TEST(Host, AComputerIsWokenForEverythingAfterAnError) {
-  Probe probe;
-  probe.echoes = true;
-  probe.echoes_if = [](const auto& seen) {
-    return seen.size() > 1 && seen[seen.size() - 2].kind == EventKind::error;
-  };
-  EXPECT_EQ(probe.run(R"({kind = "noise", bus = "a", frame_error_rate = 0.1})").at("late_wakes"), 0U);
-  EXPECT_GT(std::ranges::count(probe.notes[1].events, EventKind::sent, &Seen::kind), 3);
+  EXPECT_THAT(answers_when_woken_by(1, false), testing::FieldsAre(testing::Ge(100), testing::Ge(100), false));
+  EXPECT_THAT(answers_when_woken_by(11, false),
+              testing::FieldsAre(testing::AllOf(testing::Ge(9), testing::Le(11)), testing::Ge(9), true));
+  for (const std::uint32_t frames : {1, 11})
+    EXPECT_EQ(answers_when_woken_by(frames, true), answers_when_woken_by(frames, false));
 }
 
 TEST(Host, AShortPauseQueuesFrames) {

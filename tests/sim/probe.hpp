@@ -41,8 +41,7 @@ struct Probe final : deploy::Deployment {
     }
     void on_event(Nanos now, const can::Event& event) override {
       notes().events.push_back({now - started_, now - event.at, event.kind, event.frame});
-      if (node_ == 1 && event.kind == can::EventKind::received && probe_.echoes &&
-          probe_.echoes_if(notes().events)) {
+      if (node_ == 1 && event.kind == can::EventKind::received && probe_.echoes) {
         ports_.controllers.load(1, 0, {.id = 0x200});
       }
     }
@@ -55,15 +54,12 @@ struct Probe final : deploy::Deployment {
       ports_.listener.on_refuse(stream, n, protocol::Refusal::no_quorum);
     }
     void stop(Nanos /*now*/) override {}
-    [[nodiscard]] protocol::Interest interest(bool /*callbacks*/) const override {
-      protocol::Interest wanted = node_ == 1 ? probe_.interest_of_b : protocol::Interest{};
-      wanted.at = next_timer_;
-      return wanted;
+    protocol::Sleep act(Nanos /*now*/, bool /*callbacks*/) override {
+      return {.wake = {next_timer_}, .also = node_ == 1 ? probe_.wake_of_b : protocol::Wake{kNever}};
     }
     [[nodiscard]] protocol::Status status() const override {
       return {.member = true, .view = 7, .leader = 1, .successor = 2};
     }
-    [[nodiscard]] std::uint64_t holdings() const override { return node_ == 1 ? probe_.holdings_of_b : 0; }
 
    private:
     Notes& notes() { return probe_.notes[node_]; }
@@ -81,7 +77,6 @@ struct Probe final : deploy::Deployment {
   }
   [[nodiscard]] deploy::FrameLabel label(const can::Frame& /*frame*/) const override { return {}; }
   [[nodiscard]] Nanos watchdog() const override { return 3ms; }
-  [[nodiscard]] Nanos loss_horizon() const override { return 2ms; }
 
   // Returns the run's counters.
   std::map<std::string, std::uint64_t> run(const std::string& faults, record::Observer* observer = nullptr) {
@@ -93,20 +88,18 @@ struct Probe final : deploy::Deployment {
       stream = [{name = "s", sender = "c", class = "slow", bytes = 1, period_ms = 10, offset_ms = 1}])"),
             {},
             "native"};
+    job.eager = eager;
     job.scenario = vehicle::parse_scenario("duration_s = 0.1\nfault = [" + faults + "]", job.vehicle);
     Extras extras;
     extras.deployment = this;
-    if (!repeats) extras.attendant.on_late_wake = [](const LateWake& /*late*/) {};
     if (observer != nullptr) extras.observers.push_back(observer);
     return run_in_memory(job, extras).end.counters;
   }
 
-  bool repeats = false;       // the run, after a late wake
+  bool eager = false;
   bool echoes = false;        // node 1 answers each frame on bus b
   std::uint32_t id_step = 0;  // from each of node 0's frames to the next
-  std::function<bool(const std::vector<Seen>&)> echoes_if = [](const auto& /*seen*/) { return true; };
-  protocol::Interest interest_of_b;
-  std::uint64_t holdings_of_b = 0;
+  protocol::Wake wake_of_b{kNever};
   mutable std::array<Notes, 3> notes;
 };
 

@@ -123,7 +123,7 @@ def test_a_burst_is_ordered_as_fast_as_the_bus_carries_it(kestrel, tmp_path, nam
     (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
     summary = run(kestrel, tmp_path / "run", tmp_path / "vehicle.toml", "--duration", 0.5)
     assert summary["accepted"] == summary["submitted"] > 100
-    assert summary["late"] == summary["counters"]["late_wakes"] == 0
+    assert summary["late"] == 0
     assert summary["max_latency_us"]["slow"] < 1000 * most_ms
 
 

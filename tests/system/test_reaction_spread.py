@@ -1,7 +1,5 @@
 """Replies that come anywhere within the reaction time."""
 
-import json
-
 import pytest
 
 
@@ -14,7 +12,6 @@ def fly(kestrel, root, tmp_path):
         result = kestrel("run", *files, "--duration", 1.5, "--out", tmp_path / "run", *options, status=status)
         if status != 0:
             return result.stderr
-        assert json.loads((tmp_path / "run/summary.json").read_text())["counters"]["late_wakes"] == 0
         return kestrel("history", tmp_path / "run").stdout
 
     return run

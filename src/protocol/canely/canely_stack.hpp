@@ -36,10 +36,6 @@ class CanelyStack : public Stack {
   void on_synced(Nanos /*now*/, bool /*ok*/) final {}
   void submit(Nanos now, StreamId stream, Serial serial, ByteSpan data) final;
   void stop(Nanos now) final;
-  // Any frame may need an echo.
-  [[nodiscard]] Interest interest(bool /*callbacks*/) const final {
-    return Interest::everything(next_timer_);
-  }
   [[nodiscard]] Status status() const final;
 
  protected:

@@ -1,0 +1,25 @@
+"""A program that says that it never reacts, and does. Its history must not depend on how it is woken."""
+
+import json
+
+import pytest
+
+REACTS_AFTER_ALL = """
+    reacts = False
+    def on_deliver(self, message):
+        if message.stream == "thermometer.reading":
+            self.node.submit("heater.state", b"1")
+    """
+
+
+@pytest.mark.parametrize("way", ["", "--transport tcp", "--realtime"])
+def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, heater, environment, tmp_path, way):
+    vehicle = heater(REACTS_AFTER_ALL)
+
+    def fly(out, *options):
+        kestrel("run", vehicle, "--duration", 0.7, "--out", out, *options, env=environment)
+        summary = json.loads((out / "summary.json").read_text())
+        assert summary["submitted"] >= 4 and summary["counters"]["held_commands"] > 0
+        return kestrel("history", out).stdout, kestrel("log", out).stdout
+
+    assert fly(tmp_path / "lazy", *way.split()) == fly(tmp_path / "eager", "--eager")
