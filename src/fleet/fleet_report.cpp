@@ -20,8 +20,10 @@ void raise(Json& most, const Json& figure) {
 }
 
 Json summarize(const shard::Merged& merged) {
-  Json fleet{{"vehicles", merged.job.items},     {"finished", merged.results.size()},
-             {"missing", merged.missing},        {"program_failures", Json::array()},
+  Json fleet{{"vehicles", merged.job.items},
+             {"finished", merged.results.size()},
+             {"missing", merged.missing},
+             {"program_failures", Json::array()},
              {"runs", Json::array()}};
   for (const char* key :
        {"simulated_s", "wall_s", "violations", "submitted", "accepted", "refused", "late"}) {

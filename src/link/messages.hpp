@@ -77,7 +77,7 @@ void encode(const Thrown& thrown, std::byte* into);
 struct Asked {
   NodeId node = 0;
   std::uint32_t life = 0;
-  Nanos earliest{};    // vehicle time, of its history
+  Nanos earliest{};  // vehicle time, of its history
   node::Turn turn;
 };
 // The reply points into the message, which must be aligned to eight bytes. Throws what the node threw.

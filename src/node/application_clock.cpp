@@ -3,17 +3,10 @@
 #include <algorithm>
 
 namespace kestrel::node {
-namespace {
-
-// A timer that is further off than this follows every correction. A member wakes for a life-sign at least
-// once in half of it.
-constexpr Nanos kNear = std::chrono::milliseconds(40);
-
-}  // namespace
 
 void ApplicationClock::set_zero(Nanos zero) {
   zero_ = zero;
-  if (stack_ == nullptr) earliest_ = due_ = aim(zero);
+  if (stack_ == nullptr) due_ = aim(zero);
 }
 
 protocol::VehicleTime ApplicationClock::read(Nanos now) const {
@@ -30,26 +23,19 @@ Nanos ApplicationClock::shown(Nanos now) const {
 void ApplicationClock::set_timer(Nanos now, Nanos at) {
   floor_ = shown(now);
   timer_ = at;
-  anchored_ = proved_;
   due_ = aim(now);
-  earliest_ = due_ == kNever || stack_ == nullptr ? due_ : due_ - leeway_;
 }
 
 // A timer that a pause or a leap of the clock made late does not hide that.
 void ApplicationClock::fire(Nanos now) {
   floor_ = std::max(now == due_ ? timer_ : read(now).now, floor_);
   fired_at_ = now;
-  timer_ = due_ = earliest_ = kNever;
+  timer_ = due_ = kNever;
 }
 
 void ApplicationClock::on_correction(Nanos now) {
   changes_ = stack_->clock_changes();
-  const bool free = due_ - now > kNear || !anchored_;
-  proved_ = read(now).error != kNever;
-  anchored_ |= proved_;
-  const Nanos due = aim(now);
-  if (free) earliest_ = due == kNever ? kNever : due - leeway_;
-  due_ = std::max(due, earliest_);
+  due_ = aim(now);
 }
 
 // The two clocks run at almost the same rate, so each guess is better than the last by that much.

@@ -9,7 +9,7 @@ namespace kestrel::node {
 // Arguments named `now` are bus time.
 class ApplicationClock {
  public:
-  // `leeway`: how far a correction may bring a timer forward once it is near.
+  // `leeway`: a timer that a correction has left no further behind than this is still on time.
   ApplicationClock(const Clock& clock, Nanos leeway) : clock_(clock), leeway_(leeway) {}
 
   // Until this is called, vehicle time is the bus time since `zero`.
@@ -38,13 +38,9 @@ class ApplicationClock {
   Nanos zero_ = kNever;
   Nanos timer_ = kNever;  // vehicle time
   Nanos due_ = kNever;
-  Nanos earliest_ = kNever;
   Nanos floor_{};  // vehicle time
   Nanos fired_at_ = kNever;
   std::uint32_t changes_ = 0;
-  bool proved_ = false;  // after the last correction
-  // It has been proved since the timer was set. That must last, or a node could lose the proof in its sleep.
-  bool anchored_ = false;
 };
 
 }  // namespace kestrel::node

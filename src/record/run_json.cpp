@@ -32,12 +32,9 @@ std::string to_json(const RunEnd& end) {
   json failures = json::array();
   for (const ProgramFailure& one : end.program_failures)
     failures.push_back({one.at.count(), one.node, one.life, one.cause, one.error});
-  return json{{"at_ns", end.at.count()},
-              {"submits_end_ns", end.submits_end.count()},
-              {"wall_s", end.wall_s},
-              {"marks", end.marks},
-              {"counters", end.counters},
-              {"program_failures", failures}}
+  return json{{"at_ns", end.at.count()},  {"submits_end_ns", end.submits_end.count()},
+              {"wall_s", end.wall_s},     {"marks", end.marks},
+              {"counters", end.counters}, {"program_failures", failures}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 

@@ -37,7 +37,7 @@ struct Attendant {
   Tap tap{};
   std::function<void()> finish{};
   std::function<void(const vehicle::Fault&, const std::string& why)> on_miss{};
-  std::function<void(Simulation&)> conduct{};           // called at time 0, and free to advance() the run
+  std::function<void(Simulation&)> conduct{};  // called at time 0, and free to advance() the run
 };
 
 class Simulation {

@@ -233,8 +233,7 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
     text += fmt::format("PROGRAM FAILED: {}\n", failure.text());
     breached = true;
   }
-  if (breached && !info.replay_command.empty())
-    text += fmt::format("Replay with: {}\n", info.replay_command);
+  if (breached && !info.replay_command.empty()) text += fmt::format("Replay with: {}\n", info.replay_command);
   return text + last_line(info, verdict);
 }
 

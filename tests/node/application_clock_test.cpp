@@ -23,7 +23,7 @@ struct ClockOnly final : protocol::Stack {
   Nanos error = 30us;
 };
 
-TEST(ApplicationClock, NoCorrectionBringsATimerBeforeTheWakeThatWasDeclared) {
+TEST(ApplicationClock, ATimerFollowsEveryCorrectionAndOnlyALeapShowsAsLateness) {
   const Clock clock(1, 0, 1, 0);
   ClockOnly stack;
   stack.offset = -clock.local(0ns);
@@ -31,17 +31,20 @@ TEST(ApplicationClock, NoCorrectionBringsATimerBeforeTheWakeThatWasDeclared) {
   application.follow(stack);
   application.on_correction(0ms);
   application.set_timer(0ms, 10ms);
-  ASSERT_FALSE(application.may_leap());
-  const Nanos wake = application.wake(0ms);
+  stack.offset += 100us;
+  application.on_correction(1ms);
+  EXPECT_EQ(application.due(), 9900us);
 
-  stack.error = kNever;
-  for (const Nanos now : {1ms, 2ms}) {
-    stack.offset += 100us;
-    application.on_correction(now);
-    EXPECT_EQ(application.due(), wake);
-  }
-  application.set_timer(3ms, 20ms);
-  EXPECT_TRUE(application.may_leap());
+  stack.offset += 8us;
+  application.on_correction(9895us);
+  application.fire(9895us);
+  EXPECT_EQ(application.shown(9895us), 10ms);
+
+  application.set_timer(10ms, 20ms);
+  stack.offset += 50ms;
+  application.on_correction(11ms);
+  application.fire(11ms);
+  EXPECT_EQ(application.shown(11ms), 61108us);
 }
 
 }  // namespace

@@ -26,8 +26,7 @@ bool comes_to_harm(const EscapeCase& escape_case) {
     if (attempt.purpose != can::Purpose::data) continue;
     for (const wire::Escape& escape : wire::escapes(attempt.frame)) {
       const verify::Verdict verdict = misread(escape_case.job, attempt, escape.flips, escape_case.seen_by);
-      if (delivered_wrong_data(verdict) || (may_restart && verdict.end.marks.at("founding") > 1))
-        return true;
+      if (delivered_wrong_data(verdict) || (may_restart && verdict.end.marks.at("founding") > 1)) return true;
     }
   }
   return false;
