@@ -19,6 +19,6 @@ so the wall times are loose; [the speed page](../docs/speed.md) has the careful 
 
 Without faults it had 17.7% overhead and a worst attitude delivery of 729 µs; on `one-bus-edge.toml`, 1,428 µs
 over five seeds. It was far from right: 190 of the first 1,000 campaign seeds failed
-([protocol-bugs.md](protocol-bugs.md)).
+([protocol-bugs.md](rounds-core/protocol-bugs.md)).
 
 An earlier commit, `83e9306`, passed seeds 1 to 3 and looked finished. Seeds 5, 6 and 9 took 2.16 to 2.23 ms.

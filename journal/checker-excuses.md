@@ -88,7 +88,7 @@ So it excuses `unknown` and nothing else, and two promises can then ask the impo
   delivered, and accepted within 50 ms, on at most f disks. A power cycle with those f lost then breaks Durability.
 - **Rejoin.** With f = 1, a is down, b has restarted and c cannot write. {b, c} is a quorum and must restart the group,
   which only b can record. If b then dies and c restarts, {a, c} is a quorum that knows nothing of it, and uses the same
-  positions. Only one computer was missing each time, and no disk was lost. See [eras](eras.md#failing-disks).
+  positions. Only one computer was missing each time, and no disk was lost. See [eras](rounds-core/eras.md#failing-disks).
 
 Both stayed breaches, under names of their own, until the promises were reworded to wait for f+1 disks. The names had been
 given after any instant of shortage, and so hid real faults: see [needless restarts](needless-restarts.md).

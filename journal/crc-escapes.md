@@ -125,4 +125,4 @@ Against the decoder, the search missed none of 1,543 frames with an escape.
 Followers believed the leader for 50 ms after any error. Now the error must come after the message's stamp. That alone changed nothing:
 the leader's repeat of an urgent message looks like its sender's, so the next owner proposed it. With two buses that needed no error at
 all. An owner now leaves out what it lacked without reason when the accept came. A repeat that comes before any accept still passes.
-Only asking the sender of every message that came on one bus would stop it, which I did not build. [Hearsay](hearsay.md) has since replaced these rules.
+Only asking the sender of every message that came on one bus would stop it, which I did not build. [Hearsay](rounds-core/hearsay.md) has since replaced these rules.

@@ -1,4 +1,4 @@
-"""Vehicles that nearly fill a bus keep their deadlines, and come out of an overload (journal/bus-load.md)."""
+"""Vehicles that nearly fill a bus keep their deadlines, and come out of an overload (journal/rounds-core/bus-load.md)."""
 
 import json
 import re
@@ -118,7 +118,7 @@ BURSTS = {
 
 @pytest.mark.parametrize("name", BURSTS)
 def test_a_burst_is_ordered_as_fast_as_the_bus_carries_it(kestrel, tmp_path, name):
-    """See journal/naming-a-burst.md."""
+    """See journal/rounds-core/naming-a-burst.md."""
     vehicle, most_ms = BURSTS[name]
     (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
     summary = run(kestrel, tmp_path / "run", tmp_path / "vehicle.toml", "--duration", 0.5)

@@ -159,7 +159,7 @@ def test_a_standstill_does_not_use_up_a_probation(kestrel, root, tmp_path):
 
 
 def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_known, tmp_path):
-    """No bus could copy it in the 200 ms within which dh-a must rejoin: see journal/probation.md."""
+    """No bus could copy it in the 200 ms within which dh-a must rejoin: see journal/rounds-core/probation.md."""
     scenario = """duration_s = 1.8
         fault = [
           {kind = "sync_fail", node = "dh-a", at_ms = 90, for_ms = 1060},

@@ -24,6 +24,7 @@ def anchors(page):
 
 def test_pages_link_to_files_and_headings_that_exist(root):
     pages = [*root.glob("*.md"), *root.glob("docs/*.md"), *root.glob("journal/*.md")]
+    pages += root.glob("*/rounds-core/README.md")
     broken = [
         f"{page.relative_to(root)}: {target}#{anchor}"
         for page in pages
@@ -39,3 +40,11 @@ def test_installed_pages_link_only_to_what_is_installed_with_them(root):
     assert [target for target in manual if target.startswith("..")] == []
     front = [target for name in ("README.md", "CHANGELOG.md") for target, _ in links(root / name)]
     assert [target for target in front if target and not target.startswith(("docs/", "LICENSE"))] == []
+
+
+def test_each_journal_entry_has_one_line_in_its_index(root):
+    for folder in (root / "journal", root / "journal/rounds-core"):
+        listed = re.findall(
+            r"^\| \[[^]]+\]\(([^)]+)\)(?: \| [^|]+){2,3} \|$", (folder / "README.md").read_text(), re.M
+        )
+        assert sorted(listed) == sorted(page.name for page in folder.glob("*.md") if page.name != "README.md")

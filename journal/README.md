@@ -1,0 +1,46 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what went wrong. An entry's figures
+are of the commit that it was written at. The entries of [the rounds core](rounds-core/README.md), which 0.4.0 replaced,
+have an index of their own.
+
+## The core
+
+| entry | question | lesson | status |
+| --- | --- | --- | --- |
+| [replacing-the-core](replacing-the-core.md) | Should the rounds core be pruned, or replaced? | Replaced, once replays, one bad bus and timeouts can do no harm. | decided |
+| [swapping-cores](swapping-cores.md) | What goes with the old core, and what stays? | All around it stays. Faults that are timed to the microsecond miss once frames move. | done |
+| [chain-prototype](chain-prototype.md) | Does a vouched hash chain keep the promises? | A quarter of the size and quicker, but at first it kept fewer. | became the core |
+| [what-one-channel-can-prove](what-one-channel-can-prove.md) | What is the least delay and overhead on one channel? | Thirteen rules prove Kestrel-9 on paper, given five omissions and equal logs. | calculation |
+| [slots-and-beats](slots-and-beats.md) | Does that calculation hold in runs? | Within 0.04 ms, wherever the channel keeps to its omissions. | in use |
+| [carrying-a-forked-log](carrying-a-forked-log.md) | Can a stuck group go on without a restart? | Yes, if no fork can have had a majority. | in use |
+| [sleep](sleep.md) | Can lazy waking be right by construction? | Yes, if it is an interrupt mask and not a forecast. | in use |
+
+## Around it
+
+| entry | question | lesson | status |
+| --- | --- | --- | --- |
+| [baseline](baseline.md) | Which commit is speed compared with? | 40e5d7b. One that passed three seeds had looked finished. | in use |
+| [canely-baseline](canely-baseline.md) | Is CANELy a fair baseline? | Every open choice favours it, and it is still limited by the bits that it sends. | in use |
+| [wire-short-cuts](wire-short-cuts.md) | How is a bit-true wire cheap? | Leap over clean frames, and replay them bit by bit when anything happens. | in use |
+| [crc-escapes](crc-escapes.md) | Can two flips pass the CRC? | Yes, by moving a stuff bit. A sender can search for such pairs. | the search is in use |
+| [uneven-replies](uneven-replies.md) | What if a node replies sooner than its reaction time? | Draw the haste from the instant, so that shrinking still works. | in use |
+| [checker](checker.md) | How are promises checked live, in flat memory? | One timeline of conditions, which each check asks about its own stretch. | in use |
+| [checker-excuses](checker-excuses.md) | What may the checker excuse? | Only what the promises say. Each other excuse had been added to quiet an alarm. | in use |
+| [outside-checker](outside-checker.md) | Why did two checkers miss the same breaches? | They shared their excuses. Write the second from the text alone. | in use |
+| [needless-restarts](needless-restarts.md) | When is a restart of the group an excuse? | Never when the group brought it about by itself. | the rule has since changed |
+| [campaigns](campaigns.md) | How are faults drawn? | In episodes, since faults that are spread evenly never meet. | in use |
+| [run-record](run-record.md) | How is each node's history kept, cheaply? | Merge equal batches, and never assume the agreement that is to be checked. | in use |
+| [disk-log](disk-log.md) | How does a log survive kills and flipped bytes? | Blocks that describe themselves. Unsynced writes stay in the process. | in use |
+| [final-replays](final-replays.md) | When is a replay final? | The client proves each stretch, and is told what is provisional. | in use |
+| [changing-a-vehicle](changing-a-vehicle.md) | How do nodes with another plan keep apart? | They find out by themselves. Names keep their index for good. | in use |
+| [compatibility](compatibility.md) | Can users of a release upgrade? | Test with what the released program wrote. | in use |
+| [application-api](application-api.md) | How does a user's program run in virtual time? | The protocol runs in its process, and it has only callbacks. | in use |
+| [program-failures](program-failures.md) | How does a program's failure reach the verdict? | The bus and the launcher each know half of it. | in use |
+| [hand-over](hand-over.md) | How is one core handed between processes? | Wake all and yield. Vehicles must not share a core turn by turn. | in use |
+| [outside-signals](outside-signals.md) | What does a real stop signal do to a node? | It finishes its turn under ptrace, and its pause begins there. | in use |
+| [real-machines](real-machines.md) | What do real power losses show? | A missing sync, which no simulated one could. | in use |
+| [live-fleet](live-fleet.md) | How is a running fleet asked? | Vehicles publish to shared memory, since they may be waiting for a core. | in use |
+| [signals](signals.md) | Where do DBC signals live? | In the vehicle file, with one implementation of packing. | in use |
+| [socketcand](socketcand.md) | How do CAN tools attach? | Polled by the bus itself, with no thread. | in use |
+| [packaging](packaging.md) | How is it installed with pip? | By a backend of our own, which needs no index. | in use |
