@@ -99,7 +99,7 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   if (!votes_ || context_.now < shy_until_ || carrier_.another_stands() || pacer_.overdue()) return false;
   // Any frame but an urgent one waits for the next beat.
   sleep.wake = {std::min(timer, pacer_.next_turn()), bit(Topic::urgent) | bit(Topic::summons)};
-  if (refiller_.busy()) sleep.wake.topics |= bit(Topic::reply);
+  if (mender_.busy() || refiller_.busy()) sleep.wake.topics |= bit(Topic::reply);
   sleep.wake.delay = (plan.least_tick - 1) * timing.frame + timing.reaction;
   sleep.wake.count = voucher_.to_come();
   if (transmitter_.has(Kind::vouch) && (voucher_.regulars() & seat_bit(context_.seat)) == 0)

@@ -1,41 +1,50 @@
-// What any node reads from the disks: the fate of the messages that were open when it gave up its log, and
-// whatever its application asks for.
+// What any node reads from the disks: the fate of its own messages, and whatever its application asks for.
 #pragma once
 
-#include "protocol/core/log/receipts.hpp"
-#include "protocol/core/log/walk.hpp"
+#include "protocol/core/log/inquiry.hpp"
+#include "protocol/core/log/replayer.hpp"
 
 namespace kestrel::protocol::core {
 
 class Fetcher {
  public:
-  Fetcher(Context& context, Transmitter& transmitter, Receipts& receipts)
-      : context_(context),
-        receipts_(receipts),
-        inquiry_(context, transmitter),
-        replay_(context, transmitter) {}
+  Fetcher(Context& context, const Frontier& frontier, Transmitter& transmitter, Receipts& receipts,
+          Arena& arena)
+      : inquiry_(context, frontier, transmitter, receipts, arena),
+        replayer_(context, frontier, transmitter, arena) {}
 
-  bool fetch(Query query, Range range);
-  void on_part(Seat seat, Nanos at);
-  void on_page(Seat seat, Page page);
-  // `end`: of the confirmed entries. Returns when to call again.
-  Nanos poll(SeatSet seats, Position end, bool may_inquire);
-
-  [[nodiscard]] bool fetching() const { return fetching_; }
-  [[nodiscard]] bool idle() const {
-    return !fetching_ && !inquiry_.active() && receipts_.first_search() == Receipts::kLive;
+  bool fetch(Query query, Range range) { return replayer_.begin(query, range); }
+  // The node has a new log, or the view has other computers. So a disk may have come or gone.
+  void start_over() {
+    inquiry_.start_over();
+    replayer_.start_over();
+  }
+  void accept_safe() { inquiry_.accept_safe(); }
+  void on_ask(const can::Event& event) {
+    inquiry_.on_ask(Ask::read(event.frame), event.at);
+    replayer_.on_ask(Ask::read(event.frame), event.at);
+  }
+  void on_part(Seat seat, Nanos at) {
+    inquiry_.on_part(seat, at);
+    replayer_.on_part(seat, at);
+  }
+  void on_page(Seat seat, const Page& page) {
+    inquiry_.on_page(seat, page);
+    replayer_.on_page(seat, page);
+  }
+  // `seats`: the view's computers. `end`: of the confirmed entries. Returns when to call again.
+  Nanos poll(SeatSet seats, Position end, bool removed) {
+    if (seats == 0) return kNever;
+    const Nanos due = inquiry_.poll(seats, end, removed);
+    return std::min(due, replayer_.poll(seats, end));
   }
 
- private:
-  void read_own(Seat seat, Page& page);
-  Nanos inquire(SeatSet seats, Position end);
+  [[nodiscard]] bool fetching() const { return replayer_.active(); }
+  [[nodiscard]] bool idle() const { return !fetching() && inquiry_.idle(); }
 
-  Context& context_;
-  Receipts& receipts_;
-  Walk inquiry_;
-  Walk replay_;
-  Nanos inquire_at_ = kLongAgo;
-  bool fetching_ = false;
+ private:
+  Inquiry inquiry_;
+  Replayer replayer_;
 };
 
 }  // namespace kestrel::protocol::core

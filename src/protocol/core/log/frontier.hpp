@@ -22,12 +22,11 @@ class Frontier {
     }
     safe_ = std::max(safe_, safe);
   }
-  // `near` is any recent position.
+  // `near`: where this node's log ends. A frame that passes the hash by chance is thus taken for an old one.
   void on_announcement(Seat seat, const can::Frame& frame, Position near) {
-    const int bits = kAnnouncement.value_bits - 1;
-    const auto limit = static_cast<std::int64_t>(near) + (std::int64_t{1} << (bits - 1));
-    const auto end = static_cast<Position>(latest_with(limit, kAnnouncement.value(frame) >> 1, bits));
-    if (!kAnnouncement.fits(frame, hash(era_, end))) return;
+    const Position end =
+        near - low_bits(near - (kAnnouncement.value(frame) >> 1), kAnnouncement.value_bits - 1);
+    if (end > near || !kAnnouncement.fits(frame, hash(era_, end))) return;
     ends_[seat] = std::max(ends_[seat], end);
     auto sorted = ends_;
     std::ranges::sort(sorted, std::greater{});
@@ -40,6 +39,8 @@ class Frontier {
   static bool tells_of_failure(const can::Frame& frame) { return (kAnnouncement.value(frame) & 1) != 0; }
   [[nodiscard]] Era era() const { return era_; }
   [[nodiscard]] Position safe() const { return safe_; }
+  [[nodiscard]] Position base() const { return era_ == 0 ? 0 : era_base(era_); }
+  [[nodiscard]] Range safe_range() const { return {base(), safe_}; }
   // No more is safe before so many more announcements.
   [[nodiscard]] int to_move() const {
     return plan_.crashes + 1 -

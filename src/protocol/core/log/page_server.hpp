@@ -17,20 +17,22 @@ class PageServer {
   void on_ask(NodeId node, const can::Frame& frame) {
     const Ask ask = Ask::read(frame);
     waiting_.erase_if([&](const Waiting& one) { return one.node == node && one.ask.query == ask.query; });
-    if (ask.server == context_.seat && frame.dlc == 8) waiting_.push({node, ask});
+    const bool named = ask.query < Query::inventory && ask.server == context_.seat;
+    if (frame.dlc == 8 && (named || ask.query == Query::inventory)) waiting_.push({node, ask});
   }
-  void on_sent(const can::Frame& frame) {
+  void on_sent(const can::Frame& frame, Keeper keeper) {
     if (!is_head(frame)) return sender_.on_part_sent();
     if (waiting_.empty()) return;
     const Waiting first = *waiting_.begin();
-    sender_.fill(write_page(context_.plan, *context_.ports.store, first.node, first.ask, sender_.room()));
+    sender_.fill(
+        write_page(context_.plan, *context_.ports.store, keeper, first.node, first.ask, sender_.room()));
     waiting_.erase_if([&](const Waiting& one) {
       return one.ask.query == first.ask.query && one.ask.from == first.ask.from &&
              (one.node == first.node || one.ask.query != Query::own);
     });
   }
-  // Returns when to call again.
   [[nodiscard]] bool waits_for_lull() const { return sender_.waits_for_lull(); }
+  // Returns when to call again.
   Nanos poll() {
     if (!waiting_.empty() && !sender_.busy()) sender_.begin();
     return sender_.poll();

@@ -4,11 +4,12 @@ namespace kestrel::protocol::core {
 namespace {
 
 constexpr int kSeatBits = 4;
-constexpr int kQueryBits = 2;
+constexpr int kQueryBits = 3;
+constexpr int kScaleBits = 4;
 constexpr int kNodeBits = 6;
 constexpr int kSizeBits = 9;
 constexpr Position kLastPosition = (Position{1} << kPositionBits) - 1;
-constexpr Position kMostScanned = 2048;
+constexpr int kWidthBits = 6;
 constexpr std::size_t kEntryOverheadBits = 2 * kPositionBits + 32;  // and the page's end
 
 int stream_bits(const Plan& plan) { return static_cast<int>(std::bit_width(plan.streams.size())); }
@@ -52,16 +53,46 @@ Position write_latest(const Plan& plan, Store& store, const Ask& ask, PageWriter
 }
 
 Position write_entries(const Plan& plan, Store& store, NodeId asker, const Ask& ask, PageWriter& page) {
-  const Position end = ask.from + std::min(Position{1} << ask.scale, kMostScanned);
+  const Position end = ask.from + (Position{1} << std::min(ask.scale, kLargestScale));
   Position position = ask.from;
   for (Entry entry; position < end && store.read(position, {&entry, 1}) == 1; ++position) {
     const bool removes = entry.is_view() && !contains(entry.members(), asker);
     const bool wanted = ask.query != Query::own || removes ||
-                        (!entry.is_view() && plan.streams[entry.stream].sender == asker);
+                        (entry.stream < plan.streams.size() && plan.streams[entry.stream].sender == asker);
     if (wanted && !page.add(position, entry)) break;
     if (ask.query == Query::own && removes) return position + 1;
   }
   return position;
+}
+
+void put_number(BitWriter& out, Position number) {
+  const auto width = static_cast<int>(std::bit_width(number));
+  out.put(width, kWidthBits);
+  out.put(number, width);
+}
+
+Position get_number(BitReader& in) { return in.get(static_cast<int>(in.get(kWidthBits))); }
+
+// Of an unbroken range, only the highest synced part is called so.
+Inventory::Run run_from(const Store& store, Position from) {
+  const Range held = store.held_from(from).value_or(Range{kLastPosition});
+  if (held.first > from) return {held.first, Inventory::none};
+  const Range synced = store.synced_below(held.end).value_or(Range{});
+  if (synced.first > from) return {synced.first, Inventory::written};
+  return synced.end > from ? Inventory::Run{synced.end, Inventory::synced}
+                           : Inventory::Run{held.end, Inventory::written};
+}
+
+void write_inventory(const Store& store, Keeper keeper, Position from, BitWriter& out) {
+  out.put(keeper.era, kEraBits);
+  out.put(keeper.failing ? 1 : 0, 1);
+  put_number(out, store.retained_from());
+  for (std::size_t i = 0; i < Inventory{}.runs.size() && from < kLastPosition; ++i) {
+    const Inventory::Run run = run_from(store, from);
+    out.put(run.copy, 2);
+    put_number(out, run.end == kLastPosition ? 0 : run.end - from);
+    from = run.end;
+  }
 }
 
 }  // namespace
@@ -72,17 +103,17 @@ can::Frame Ask::frame(std::uint32_t id) const {
   out.put(static_cast<unsigned>(query), kQueryBits);
   out.put(server, kSeatBits);
   out.put(from, kPositionBits);
-  out.put(scale, 5);
+  out.put(scale, kScaleBits);
   return made;
 }
 
 Ask Ask::read(const can::Frame& frame) {
   BitReader in(frame.data);
   return {static_cast<Query>(in.get(kQueryBits)), static_cast<Seat>(in.get(kSeatBits)), in.get(kPositionBits),
-          static_cast<int>(in.get(5))};
+          static_cast<int>(in.get(kScaleBits))};
 }
 
-std::size_t write_page(const Plan& plan, Store& store, NodeId asker, const Ask& ask,
+std::size_t write_page(const Plan& plan, Store& store, Keeper keeper, NodeId asker, const Ask& ask,
                        std::span<std::uint8_t> room) {
   const Position held = store.held_from(ask.from).value_or(Range{kLastPosition}).first;
   const bool lacks = ask.query != Query::latest && held != ask.from;
@@ -92,6 +123,10 @@ std::size_t write_page(const Plan& plan, Store& store, NodeId asker, const Ask& 
   out.put(ask.from, kPositionBits);
   out.put(lacks ? 1 : 0, 1);
   out.put(lacks && ask.from < store.retained_from() ? 1 : 0, 1);
+  if (ask.query == Query::inventory) {
+    write_inventory(store, keeper, ask.from, out);
+    return out.size();
+  }
   PageWriter page(plan, out, ask.from);
   const Position next = lacks                        ? held
                         : ask.query == Query::latest ? write_latest(plan, store, ask, page)
@@ -107,6 +142,16 @@ Page::Page(const Plan& plan, ByteSpan bytes) : plan_(plan), in_(bytes) {
   next = from = in_.get(kPositionBits);
   lacks = in_.get(1) != 0;
   forgotten = in_.get(1) != 0;
+}
+
+void Page::read(Inventory& inventory) {
+  inventory = {{static_cast<Era>(in_.get(kEraBits)), in_.get(1) != 0}, get_number(in_)};
+  for (Inventory::Run& run : inventory.runs) {
+    if (next == kLastPosition) return;
+    run.copy = static_cast<Inventory::Copy>(in_.get(2));
+    const Position length = get_number(in_);
+    run.end = next = length == 0 ? kLastPosition : next + length;
+  }
 }
 
 bool Page::read(Position& position, Entry& entry) {

@@ -9,12 +9,16 @@ namespace kestrel::protocol::core {
 inline constexpr std::size_t kPageBytes = 480;
 
 enum class Query : std::uint8_t {
-  own,      // the asker's messages, up to the first view without it
-  entries,  // all, for an application
-  refill,   // all, for every disk that lacks them
-  latest,   // each stream's last. `from` and `next` are then streams.
+  own,        // the asker's messages, up to the first view without it
+  entries,    // all, for an application
+  refill,     // all, for every disk that lacks them
+  latest,     // each stream's last. `from` and `next` are then streams.
+  inventory,  // which positions a disk holds. Every computer answers.
 };
-inline constexpr int kQueries = 4;
+inline constexpr int kQueries = 5;
+inline constexpr int kLargestScale = 11;
+
+constexpr bool is_ask(Kind kind) { return kind == Kind::ask || kind == Kind::pressing_ask; }
 
 struct Ask {
   Query query = Query::own;
@@ -26,8 +30,27 @@ struct Ask {
   static Ask read(const can::Frame& frame);
 };
 
+// How the computer that answers stands.
+struct Keeper {
+  Era era = 0;  // of its log, if that is trusted
+  bool failing = false;
+};
+
+// One disk from some position on, as far as so many runs reach.
+struct Inventory {
+  enum Copy : std::uint8_t { none, written, synced };
+  struct Run {
+    Position end : 62;
+    Copy copy : 2;
+  };
+
+  Keeper keeper;
+  Position retained_from = 0;
+  std::array<Run, 24> runs{};  // any that are not needed end at 0
+};
+
 // Returns its size.
-std::size_t write_page(const Plan& plan, Store& store, NodeId asker, const Ask& ask,
+std::size_t write_page(const Plan& plan, Store& store, Keeper keeper, NodeId asker, const Ask& ask,
                        std::span<std::uint8_t> room);
 
 class Page {
@@ -36,6 +59,7 @@ class Page {
 
   // A long message's bytes last until the next call.
   bool read(Position& position, Entry& entry);
+  void read(Inventory& inventory);
 
   NodeId asker;
   Query query;

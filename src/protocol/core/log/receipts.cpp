@@ -29,18 +29,20 @@ void Receipts::on_ordered(Position search, StreamId stream, Position position, b
     if (i == book.first_unordered && (!waits || receipt.position == search)) ++book.first_unordered;
     if (!waits || receipt.position != search) continue;
     receipt = {position, receipt.serial, true, late};
+    oldest_ = std::min(oldest_, position);
     return;
   }
 }
 
 void Receipts::settle(auto tell) {
-  first_search_ = kLive;
+  first_search_ = oldest_ = kLive;
   for (Book& book : books_) {
     for (std::size_t i = 0; i < book.receipts.size(); ++i) {
       Receipt& receipt = book.receipts[i];
       if (receipt.told) continue;
       receipt.told = tell(book.stream, receipt);
       if (receipt.told) --open_;
+      if (!receipt.told) oldest_ = std::min(oldest_, receipt.position);
       if (!receipt.told && !receipt.ordered) first_search_ = std::min(first_search_, receipt.position);
     }
     for (; !book.receipts.empty() && book.receipts[0].told; book.receipts.pop())
@@ -56,14 +58,6 @@ void Receipts::on_removed(Position search) {
   });
 }
 
-void Receipts::on_forgotten(Position search) {
-  settle([&](StreamId stream, const Receipt& receipt) {
-    if (receipt.ordered || receipt.position != search) return false;
-    context_.ports.listener.on_unknown(stream, receipt.serial);
-    return true;
-  });
-}
-
 void Receipts::move_search(Position search, Position to) {
   settle([&](StreamId /*stream*/, Receipt& receipt) {
     if (!receipt.ordered && receipt.position == search) receipt.position = to;
@@ -71,17 +65,18 @@ void Receipts::move_search(Position search, Position to) {
   });
 }
 
-void Receipts::on_safe(Position safe) {
-  if (empty()) return;
+void Receipts::on_safe(Range safe) {
+  if (oldest_ >= safe.end) return;
   settle([&](StreamId stream, const Receipt& receipt) {
-    if (!receipt.ordered || receipt.position >= safe) return false;
+    if (!receipt.ordered || !includes(safe, receipt.position)) return false;
     context_.ports.listener.on_accept(stream, receipt.serial, receipt.position, receipt.late);
     return true;
   });
 }
 
-void Receipts::give_up() {
+void Receipts::on_lost(Range lost) {
   settle([&](StreamId stream, const Receipt& receipt) {
+    if (!includes(lost, receipt.position)) return false;
     context_.ports.listener.on_unknown(stream, receipt.serial);
     return true;
   });

@@ -2,12 +2,16 @@
 //
 // A stream's messages are ordered in turn, so the next entry of the stream is the next message. It is
 // accepted once its position is safe, and refused if a view without this node comes first. A node that gives
-// up its log reads on from where it stopped, once it is back. Only a new era makes an outcome unknown.
+// up its log reads on from where it stopped, once it is back. See Inquiry.
 #pragma once
 
 #include "protocol/core/context.hpp"
 
 namespace kestrel::protocol::core {
+
+constexpr bool includes(Range range, Position position) {
+  return range.first <= position && position < range.end;
+}
 
 class Receipts {
  public:
@@ -20,16 +24,22 @@ class Receipts {
   // The rest concern the messages that are being looked for from `search`.
   void on_ordered(Position search, StreamId stream, Position position, bool late);
   void on_removed(Position search);
-  void on_forgotten(Position search);
   void move_search(Position search, Position to);
 
-  void on_safe(Position safe);
-  void give_up();
+  void on_safe(Range safe);
+  // Those that lie there, or are looked for from there, end `unknown`.
+  void on_lost(Range lost);
+  void give_up() {
+    move_search(kLive, 0);
+    on_lost({0, kLive});
+  }
 
   [[nodiscard]] bool has_room(StreamId stream) const { return !books_[book_of_[stream]].receipts.full(); }
   [[nodiscard]] bool empty() const { return open_ == 0; }
   // The earliest position from which messages must be looked for, or kLive.
   [[nodiscard]] Position first_search() const { return first_search_; }
+  // Likewise, counting the positions of those that have been found.
+  [[nodiscard]] Position oldest() const { return oldest_; }
 
  private:
   struct Receipt {
@@ -53,6 +63,7 @@ class Receipts {
   std::span<std::uint16_t> book_of_;  // by stream
   std::size_t open_ = 0;
   Position first_search_ = kLive;
+  Position oldest_ = kLive;
 };
 
 }  // namespace kestrel::protocol::core

@@ -3,71 +3,98 @@
 namespace kestrel::protocol::core {
 
 // A disk may find at any time that it has lost a block.
-constexpr Nanos kSurveyPeriod = std::chrono::seconds(1);
+constexpr Nanos kCensusPeriod = std::chrono::seconds(4);
 
-// The others announce after an anchor, as soon as the sync under way and another are over.
-void Refiller::begin() {
-  const Timing& timing = context_.timing;
-  press_at_ = context_.now + 2 * timing.disk_sync + timing.confirm;
+void Refiller::start_over() {
   walk_.stop();
-  start_over();
+  census_.stop();
+  census_at_ = kLongAgo;
+  outdated_ = true;
 }
 
-bool Refiller::on_page(Seat seat, Page page) {
-  if (page.query != Query::refill) return false;
-  Store& store = *context_.ports.store;
-  Position position = 0;
-  const bool beyond_hole = has_hole_below(page.from);
-  for (Entry entry; page.read(position, entry);) {
-    if (!beyond_hole) store.write(position, {&entry, 1});
-  }
-  if (!page.lacks) context_.marks.hit(Mark::refill);
-  const bool awaited = !page.lacks && page.next > frontier_.safe();
-  if (!walk_.awaits(page)) return awaited;
-  walk_.on_page(seat, page);
-  // Another computer may have asked for what comes next.
-  const auto held = store.held_from(walk_.range().first);
-  if (held && held->first == walk_.range().first) walk_.skip_to(held->end);
-  return awaited;
+void Refiller::begin_census(Position end) {
+  walk_.stop();
+  census_.begin({0, end});
+  needs_.clear();
+  counted_ = {};
 }
 
-// The first from there on. It is empty if there is none.
-Range Refiller::hole_from(Position from, Position end) const {
-  const Store& store = *context_.ports.store;
-  auto held = store.held_from(from);
-  if (held && held->first == from) held = store.held_from(from = held->end);
-  return {from, held ? std::min(held->first, end) : end};
+void Refiller::on_ask(const Ask& ask, Nanos at, Position end) {
+  if (ask.query == Query::inventory && ask.from == 0 && !(asks_ && census_.active())) begin_census(end);
+  census_.on_ask(ask, at);
 }
 
-void Refiller::choose_next_hole() {
-  const Store& store = *context_.ports.store;
-  while (below_ > store.retained_from() && !walk_.active()) {
-    const Range held = store.held_below(below_).value_or(Range{store.retained_from(), store.retained_from()});
-    walk_.begin(Query::refill, {held.end, below_}, false);
-    below_ = held.first;
-  }
+void Refiller::on_part(Seat seat, Nanos at) {
+  walk_.on_part(seat, at);
+  census_.on_part(at);
 }
 
-Nanos Refiller::poll(SeatSet others, Position end) {
-  const Timing& timing = context_.timing;
-  if (const auto next = walk_.active() ? walk_.hole_end(others) : std::nullopt) walk_.skip_to(*next);
-  if (walk_.pressing() && walk_.range().first < frontier_.safe()) walk_.skip_to(frontier_.safe());
-  const bool presses = walk_.active() && walk_.pressing();
-  if (!presses && context_.now >= press_at_) {
-    const Range hole = hole_from(frontier_.safe(), end);
-    press_at_ = hole.first < hole.end ? context_.now + timing.retry : kNever;
-    if (press_at_ != kNever) {
-      walk_.begin(Query::refill, hole, true);
-      start_over();
-    }
+void Refiller::on_page(Seat seat, const Page& page) {
+  census_.on_page(seat, page);
+  if (walk_.awaits(page)) walk_.on_page(seat, page);
+  if (page.query != Query::refill || page.lacks || census_.active()) return;
+  needs_.erase_if([&](Need& need) {
+    if (need.range.first < page.from || need.range.first >= page.next) return false;
+    const Position done = std::min(page.next, need.range.end) - need.range.first;
+    need.range.first += done;
+    shortfall_.to_refill -= done;
+    shortfall_.short_of_copies -= need.rescues ? done : 0;
+    copied_ = true;
+    return need.range.first == need.range.end;
+  });
+}
+
+// Of two with as many copies the newer goes first, since outcomes and replays may be waiting for it.
+void Refiller::count(const Stretch& stretch, SeatSet seats) {
+  if (stretch.holders == 0 || stretch.forgotten) return;
+  const auto copies = [&](SeatSet holders) {
+    return std::popcount<SeatSet>(stretch.synced | (holders & ~stretch.failing));
+  };
+  const int now = copies(stretch.holders);
+  const int f = context_.plan.crashes;
+  const Position size = stretch.range.end - stretch.range.first;
+  counted_.short_of_copies += now <= f ? size : 0;
+  if ((seats & ~stretch.holders) == 0) return;
+  counted_.to_refill += size;
+  Need* place = std::ranges::find_if(needs_, [&](const Need& other) { return other.copies >= now; });
+  if (needs_.full() && place == needs_.end()) return;
+  if (needs_.full()) needs_.erase(needs_.end() - 1);
+  needs_.insert(place, {stretch.range, stretch.holders, now, now <= f && copies(seats) > f});
+}
+
+Nanos Refiller::poll(SeatSet seats, Era era, Position end) {
+  if (seats == 0) return kNever;
+  asks_ = std::countr_zero(seats) == context_.seat;
+  // Some disk may have missed a page, and some needs had no room.
+  if (needs_.empty() && copied_) census_at_ = std::min(census_at_, counted_at_ + context_.timing.announce);
+  if (asks_ && !census_.active() && context_.now >= census_at_) begin_census(end);
+  while (const auto stretch = census_.next(seats, era)) {
+    count(*stretch, seats);
+    if (census_.active()) continue;
+    shortfall_ = counted_;
+    outdated_ = copied_ = false;
+    counted_at_ = context_.now;
+    census_at_ = context_.now + kCensusPeriod;
   }
-  if (!walk_.active() && context_.now >= survey_at_) {
-    below_ = end;
-    survey_at_ = context_.now + kSurveyPeriod;
+  if (!asks_) return kNever;
+  if (census_.active()) return census_.poll();
+  if (needs_.empty()) {
+    walk_.stop();
+    return census_at_;
   }
-  choose_next_hole();
-  const Nanos due = walk_.active() ? walk_.poll(others) : survey_at_;
-  return press_at_ > context_.now ? std::min(due, press_at_) : due;
+  const Need& need = *needs_.begin();
+  if (walk_.range().first != need.range.first || !walk_.active()) walk_.begin(Query::refill, need.range);
+  if (walk_.hole_end(need.holders & seats)) {
+    needs_.erase(needs_.begin());
+    copied_ = true;
+    return context_.now;
+  }
+  return std::min(walk_.poll(need.holders & seats), census_at_);
+}
+
+Shortfall Refiller::shortfall() const {
+  return {std::max<Position>(shortfall_.short_of_copies, outdated_ ? 1 : 0),
+          std::max<Position>(shortfall_.to_refill, outdated_ || copied_ ? 1 : 0)};
 }
 
 }  // namespace kestrel::protocol::core

@@ -1,43 +1,59 @@
-// Fills the holes in a computer's disk from the others, newest first, in the time that nothing else wants. A
-// hole above the frontier goes ahead of slow data, unless the other disks soon carry the frontier past it.
+// Gives every disk what it lacks, fewest copies first, in the time that nothing else wants.
+//
+// Every computer takes a *census* from the same inventories, and writes every page that passes. Only the
+// first of the view asks, so one page serves all and no lesser need takes a share of the bus.
 #pragma once
 
-#include "protocol/core/log/frontier.hpp"
 #include "protocol/core/log/walk.hpp"
 
 namespace kestrel::protocol::core {
 
 class Refiller {
  public:
-  Refiller(Context& context, const Frontier& frontier, Transmitter& transmitter)
-      : context_(context), frontier_(frontier), walk_(context, transmitter) {}
+  Refiller(Context& context, Transmitter& transmitter, Arena& arena)
+      : context_(context),
+        walk_(context, transmitter, Errand::refill),
+        census_(context, transmitter, Errand::census, arena),
+        needs_(arena, kMostNeeds) {}
 
-  // The computer has begun a log, and lacks what came just before.
-  void begin();
-  // Another computer may hold what the rest lacked.
-  void start_over() { survey_at_ = kLongAgo; }
-  [[nodiscard]] bool busy() const { return walk_.active(); }
-  void on_part(Seat seat, Nanos at) { walk_.on_part(seat, at); }
-  // Returns whether the frontier was waiting for it.
-  bool on_page(Seat seat, Page page);
-  // The disk lacks some entry between the frontier and there.
-  [[nodiscard]] bool has_hole_below(Position end) const {
-    const Range hole = hole_from(frontier_.safe(), end);
-    return hole.first < hole.end;
-  }
-  // `end`: of the confirmed entries. Returns when to call again.
-  Nanos poll(SeatSet others, Position end);
+  // The computer has a new log, or the view has other computers.
+  void start_over();
+  // `end`: of the confirmed entries.
+  void on_ask(const Ask& ask, Nanos at, Position end);
+  void on_part(Seat seat, Nanos at);
+  // A page of entries has been read to its end.
+  void on_page(Seat seat, const Page& page);
+  // `seats`: the view's computers. Returns when to call again.
+  Nanos poll(SeatSet seats, Era era, Position end);
+
+  [[nodiscard]] bool busy() const { return asks_ && (census_.active() || walk_.active()); }
+  // Neither figure is 0 before a census has shown it.
+  [[nodiscard]] Shortfall shortfall() const;
 
  private:
-  [[nodiscard]] Range hole_from(Position from, Position end) const;
-  void choose_next_hole();
+  static constexpr std::size_t kMostNeeds = 16;
+
+  struct Need {
+    Range range;
+    SeatSet holders = 0;
+    int copies = 0;        // on disks that work
+    bool rescues = false;  // copying it gives it f+1
+  };
+
+  void begin_census(Position end);
+  void count(const Stretch& stretch, SeatSet seats);
 
   Context& context_;
-  const Frontier& frontier_;
   Walk walk_;
-  Position below_ = 0;  // the holes above this have been tried
-  Nanos survey_at_ = kLongAgo;
-  Nanos press_at_ = kNever;
+  Survey census_;
+  List<Need> needs_;  // the most pressing first
+  Shortfall shortfall_;
+  Shortfall counted_;  // so far
+  Nanos census_at_ = kLongAgo;
+  Nanos counted_at_ = kLongAgo;
+  bool asks_ = false;
+  bool outdated_ = true;
+  bool copied_ = false;  // since the last census
 };
 
 }  // namespace kestrel::protocol::core

@@ -4,30 +4,35 @@ namespace kestrel::protocol::core {
 
 // The lowest priority can wait long for the bus.
 constexpr int kPatienceInRetries = 4;
-constexpr int kLargestScale = 31;
 
-void Walk::begin(Query query, Range range, bool pressing) {
-  stop();
-  query_ = query;
-  range_ = range;
-  pressing_ = pressing;
+void Asker::ask(Query query, Seat server) {
+  const int scale = std::min(static_cast<int>(std::bit_width(range_.end - range_.first - 1)), kLargestScale);
+  transmitter_.want(tag_,
+                    Ask{query, server, range_.first, scale}.frame(context_.plan.id(kind_, context_.self)));
+  asked_ = true;
 }
 
-void Walk::stop() {
-  range_ = {};
-  skip_to(0);
+void Asker::withdraw() {
+  transmitter_.cancel(tag_);
+  asked_ = false;
+}
+
+Nanos Asker::silent_at() {
+  if (transmitter_.has(tag_)) heard_at_ = context_.now;
+  return heard_at_ + context_.timing.retry * (kind_ == Kind::ask ? kPatienceInRetries : 1);
+}
+
+void Walk::begin(Query query, Range range) {
+  query_ = query;
+  range_ = range;
+  skip_to(range.first);
 }
 
 void Walk::skip_to(Position position) {
-  transmitter_.cancel(tag());
+  withdraw();
   range_.first = position;
-  asked_ = false;
   lacking_ = 0;
   least_next_ = kNoPosition;
-}
-
-void Walk::on_part(Seat seat, Nanos at) {
-  if (seat == server_) heard_at_ = at;
 }
 
 bool Walk::awaits(const Page& page) const {
@@ -45,19 +50,68 @@ void Walk::on_page(Seat seat, const Page& page) {
 Nanos Walk::poll(SeatSet seats) {
   const SeatSet hopeful = seats & ~lacking_;
   if (!active() || hopeful == 0) return kNever;
-  const Plan& plan = context_.plan;
-  const Nanos patience = context_.timing.retry * (pressing_ ? 1 : kPatienceInRetries);
-  if (transmitter_.has(tag())) heard_at_ = context_.now;
-  const bool silent = asked_ && context_.now >= heard_at_ + patience;
-  if (asked_ && !silent && (hopeful & seat_bit(server_)) != 0) return heard_at_ + patience;
+  const bool silent = asked_ && context_.now >= silent_at();
+  if (asked_ && !silent && (hopeful & seat_bit(server_)) != 0) return silent_at();
   if (silent) ++server_;
-  while ((hopeful & seat_bit(server_ %= plan.seats())) == 0) ++server_;
-  const int scale = std::min(static_cast<int>(std::bit_width(range_.end - range_.first - 1)), kLargestScale);
-  const Ask ask{query_, server_, range_.first, scale};
-  transmitter_.want(tag(), ask.frame(plan.id(pressing_ ? Kind::pressing_ask : Kind::ask, context_.self)));
+  while ((hopeful & seat_bit(server_ %= context_.plan.seats())) == 0) ++server_;
+  ask(query_, server_);
+  return silent_at();
+}
+
+void Survey::begin(Range range) {
+  withdraw();
+  range_ = range;
+  from_ = range.first;
+  answered_ = 0;
+}
+
+void Survey::on_ask(const Ask& ask, Nanos at) {
+  if (!active() || ask.query != Query::inventory || ask.from != from_) return;
+  withdraw();
   asked_ = true;
-  heard_at_ = context_.now;
-  return heard_at_ + patience;
+  heard_at_ = at;
+}
+
+void Survey::on_page(Seat seat, Page page) {
+  if (!active() || page.query != Query::inventory || page.from != from_ || range_.first != from_) return;
+  page.read(inventories_[seat]);
+  answered_ |= seat_bit(seat);
+}
+
+std::optional<Stretch> Survey::next(SeatSet seats, Era era) {
+  if (!active() || answered_ == 0 || (seats & ~answered_) != 0) return std::nullopt;
+  withdraw();
+  Stretch found{range_};
+  int present = 0;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    if ((answered_ & seat_bit(seat)) == 0) continue;
+    const Inventory& disk = inventories_[seat];
+    const auto* run = std::ranges::find_if(disk.runs, [&](auto one) { return one.end > range_.first; });
+    if (run == disk.runs.end()) {
+      begin(range_);
+      return std::nullopt;
+    }
+    const bool forgotten = range_.first < disk.retained_from;
+    found.range.end =
+        std::min({found.range.end, Position{run->end}, forgotten ? disk.retained_from : kNoPosition});
+    found.holders |= run->copy != Inventory::none ? seat_bit(seat) : 0;
+    found.synced |= run->copy == Inventory::synced ? seat_bit(seat) : 0;
+    found.failing |= disk.keeper.failing ? seat_bit(seat) : 0;
+    found.forgotten |= forgotten;
+    present += disk.keeper.era == era ? 1 : 0;
+  }
+  found.gone = found.holders == 0 && present == context_.plan.seats() && found.range.end <= era_base(era);
+  range_.first = found.range.end;
+  return found;
+}
+
+Nanos Survey::poll() {
+  if (!active()) return kNever;
+  if (!asked_ || context_.now >= silent_at()) {
+    if (range_.first != from_) begin(range_);
+    ask(Query::inventory, 0);
+  }
+  return silent_at();
 }
 
 PageReaders::PageReaders(const Plan& plan, Arena& arena) {

@@ -1,5 +1,4 @@
-// Reads a range of the log from the computers, page by page. It stays with one computer for as long as that
-// has the entries and answers, and then tries the next.
+// The two ways of reading the disks over the bus: a walk for entries, and a survey of who holds them.
 #pragma once
 
 #include "protocol/core/bus/parcel.hpp"
@@ -7,42 +6,94 @@
 
 namespace kestrel::protocol::core {
 
-class Walk {
- public:
-  Walk(Context& context, Transmitter& transmitter) : context_(context), transmitter_(transmitter) {}
+// Why a node asks. Outcomes wait for the first three, which therefore go ahead of the slowest data.
+enum class Errand : std::uint8_t { inquiry, settlement, mending, replay, proof, refill, census };
+inline constexpr int kErrands = 7;
 
-  void begin(Query query, Range range, bool pressing);
-  void stop();
+// One question at a time, about the range that is left.
+class Asker {
+ public:
+  Asker(Context& context, Transmitter& transmitter, Errand errand)
+      : context_(context),
+        transmitter_(transmitter),
+        kind_(errand <= Errand::mending ? Kind::pressing_ask : Kind::ask),
+        tag_(kind_, static_cast<int>(errand)) {}
+
+  [[nodiscard]] bool active() const { return range_.first < range_.end; }
+  [[nodiscard]] Range range() const { return range_; }
+
+ protected:
+  void ask(Query query, Seat server);
+  void withdraw();
+  // When it takes the question or the answer for lost.
+  Nanos silent_at();
+
+  Context& context_;
+  Transmitter& transmitter_;
+  Kind kind_;
+  Tag tag_;
+  bool asked_ = false;
+  Range range_{};
+  Nanos heard_at_{};
+};
+
+// It stays with one computer for as long as that has the entries and answers, and then tries the next.
+class Walk : public Asker {
+ public:
+  using Asker::Asker;
+
+  void begin(Query query, Range range);
+  void stop() { begin(query_, {}); }
   // Any part of any page from that computer.
-  void on_part(Seat seat, Nanos at);
+  void on_part(Seat seat, Nanos at) { heard_at_ = seat == server_ ? at : heard_at_; }
   [[nodiscard]] bool awaits(const Page& page) const;
   // The page that it awaited has been read.
   void on_page(Seat seat, const Page& page);
   void skip_to(Position position);
   // `seats`: those that may be asked. Returns when to call again.
   Nanos poll(SeatSet seats);
-
-  [[nodiscard]] bool active() const { return range_.first < range_.end; }
-  [[nodiscard]] bool pressing() const { return pressing_; }
-  [[nodiscard]] Range range() const { return range_; }
   // If none of them holds its first position: the next that any does.
   [[nodiscard]] std::optional<Position> hole_end(SeatSet seats) const {
-    return (seats & ~lacking_) == 0 ? std::optional(least_next_) : std::nullopt;
+    return active() && (seats & ~lacking_) == 0 ? std::optional(least_next_) : std::nullopt;
   }
 
  private:
-  [[nodiscard]] Tag tag() const { return {Kind::ask, static_cast<int>(query_)}; }
-
-  Context& context_;
-  Transmitter& transmitter_;
   Query query_ = Query::own;
-  Range range_{};
-  bool pressing_ = false;
-  bool asked_ = false;
   Seat server_ = 0;
   SeatSet lacking_ = 0;
   Position least_next_ = kNoPosition;
-  Nanos heard_at_{};
+};
+
+// Positions that all have the same copies.
+struct Stretch {
+  Range range;
+  SeatSet holders = 0;
+  SeatSet synced = 0;
+  SeatSet failing = 0;     // disks, whether they hold it or not
+  bool forgotten = false;  // by some disk, under the retention limit
+  bool gone = false;       // no computer holds it, and all have left its era, so none ever will
+};
+
+// Merges the computers' inventories. One answer from each serves every node that surveys from that position.
+class Survey : public Asker {
+ public:
+  Survey(Context& context, Transmitter& transmitter, Errand errand, Arena& arena)
+      : Asker(context, transmitter, errand), inventories_(arena.take<Inventory>(context.plan.seats())) {}
+
+  void begin(Range range);
+  void stop() { begin({}); }
+  void on_ask(const Ask& ask, Nanos at);
+  void on_part(Nanos at) { heard_at_ = at; }
+  void on_page(Seat seat, Page page);
+  // The next in the range, if all of `seats` have answered for it. `era` is the one at work.
+  std::optional<Stretch> next(SeatSet seats, Era era);
+  // Once there is no next. Returns when to call again.
+  Nanos poll();
+
+ private:
+  std::span<Inventory> inventories_;  // by seat
+  Position from_ = 0;                 // of those
+  SeatSet answered_ = 0;
 };
 
 // Puts together the pages that pass, from every computer and at both priorities.

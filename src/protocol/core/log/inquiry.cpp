@@ -1,0 +1,95 @@
+#include "protocol/core/log/inquiry.hpp"
+
+namespace kestrel::protocol::core {
+
+// A healthy computer is a member within this.
+constexpr Nanos kRejoinTime = std::chrono::milliseconds(200);
+
+void Inquiry::start_over() {
+  survey_.stop();
+  survey_at_ = kLongAgo;
+  waits_until_ = context_.now + kRejoinTime;
+}
+
+[[gnu::noinline]] void Inquiry::accept_safe() {
+  const Range live = frontier_.safe_range();
+  if (receipts_.oldest() >= live.first) {
+    safe_ = live;
+  } else {
+    receipts_.on_safe(safe_);
+  }
+  receipts_.on_safe(live);
+}
+
+void Inquiry::on_part(Seat seat, Nanos at) {
+  walk_.on_part(seat, at);
+  survey_.on_part(at);
+}
+
+void Inquiry::on_page(Seat seat, Page page) {
+  survey_.on_page(seat, page);
+  if (!walk_.awaits(page)) return;
+  Position position = 0;
+  for (Entry entry; page.read(position, entry);) {
+    if (entry.is_view()) {
+      receipts_.on_removed(page.from);
+    } else {
+      receipts_.on_ordered(page.from, entry.stream, position, true);
+    }
+  }
+  if (!page.lacks) receipts_.move_search(page.from, page.next);
+  if (page.forgotten) receipts_.on_lost({page.from, page.from + 1});
+  walk_.on_page(seat, page);
+  accept_safe();
+}
+
+Nanos Inquiry::settle_era(SeatSet seats) {
+  if (receipts_.oldest() >= frontier_.base()) {
+    survey_.stop();
+    return kNever;
+  }
+  if (!survey_.active()) {
+    if (context_.now < survey_at_) return survey_at_;
+    const Era era = era_at(receipts_.oldest());
+    if (safe_.first != era_base(era)) safe_ = {era_base(era), era_base(era)};
+    held_end_ = safe_.end;
+    survey_.begin({era_base(era), era_base(era + 1)});
+  }
+  while (const auto stretch = survey_.next(seats, frontier_.era())) {
+    const Range range = stretch->range;
+    if (range.end <= safe_.end) continue;
+    if (stretch->holders == 0) {
+      if (stretch->gone || context_.now >= waits_until_)
+        receipts_.on_lost({range.first, survey_.range().end});
+      survey_.stop();
+      break;
+    }
+    held_end_ = range.end;
+    if (range.first > safe_.end || std::popcount(stretch->synced) <= context_.plan.crashes) continue;
+    safe_.end = range.end;
+    receipts_.on_safe(safe_);
+  }
+  survey_at_ =
+      context_.now + context_.timing.announce + context_.timing.sync;  // for the refill, and its sync
+  return survey_.active() ? survey_.poll() : survey_at_;
+}
+
+Nanos Inquiry::search(SeatSet seats, Position end) {
+  const Position from = receipts_.first_search();
+  // The computer that holds the entries may be away.
+  const bool in_vain = walk_.hole_end(seats).has_value();
+  if (in_vain) search_at_ = context_.now + context_.timing.retry;
+  if (in_vain || walk_.range().first != from) walk_.stop();
+  if (from >= end) return kNever;
+  if (context_.now < search_at_) return search_at_;
+  if (!walk_.active()) walk_.begin(Query::own, {from, end});
+  return walk_.poll(seats);
+}
+
+Nanos Inquiry::poll(SeatSet seats, Position end, bool removed) {
+  const Nanos due = settle_era(seats);
+  const bool ended = receipts_.first_search() < frontier_.base();
+  return std::min(due, search(seats, ended ? held_end_ : removed ? end : 0));
+}
+
+}  // namespace kestrel::protocol::core

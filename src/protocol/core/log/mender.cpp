@@ -1,0 +1,56 @@
+#include "protocol/core/log/mender.hpp"
+
+namespace kestrel::protocol::core {
+
+// An absent computer may have it. A sender has room for a second of open messages.
+constexpr Nanos kWaitForMissingEntry = std::chrono::milliseconds(500);
+
+// The others announce after an anchor, as soon as the sync under way and another are over.
+void Mender::begin() {
+  mend_at_ = context_.now + 2 * context_.timing.disk_sync + context_.timing.confirm;
+  walk_.stop();
+}
+
+bool Mender::on_page(Seat seat, Page& page) {
+  if (page.query != Query::refill) return false;
+  Position position = 0;
+  const bool beyond_hole = has_hole_below(page.from);
+  for (Entry entry; page.read(position, entry);) {
+    if (!beyond_hole) context_.ports.store->write(position, {&entry, 1});
+  }
+  if (walk_.awaits(page)) walk_.on_page(seat, page);
+  if (page.lacks) return false;
+  context_.marks.hit(Mark::refill);
+  return page.next > frontier_.safe();
+}
+
+// The first from there on. It is empty if there is none.
+Range Mender::hole_from(Position from, Position end) const {
+  const Store& store = *context_.ports.store;
+  from = std::max(from, store.retained_from());
+  auto held = store.held_from(from);
+  if (held && held->first == from) held = store.held_from(from = held->end);
+  return {from, held ? std::min(held->first, end) : end};
+}
+
+Nanos Mender::poll(SeatSet others, Position end) {
+  if (context_.now < mend_at_) return mend_at_;
+  const Range hole = hole_from(frontier_.safe(), end);
+  if (hole.first >= hole.end) {
+    walk_.stop();
+    return mend_at_ = kNever;
+  }
+  if (!walk_.active() || walk_.range().first != hole.first) walk_.begin(Query::refill, hole);
+  if (!walk_.hole_end(others)) return walk_.poll(others);
+  if (std::exchange(missing_, hole.first) != hole.first) missing_since_ = context_.now;
+  missed_at_ = context_.now;
+  walk_.stop();
+  return mend_at_ = context_.now + context_.timing.retry;
+}
+
+bool Mender::hopeless() const {
+  return missed_at_ >= missing_since_ + kWaitForMissingEntry && missing_ >= frontier_.safe() &&
+         has_hole_below(missing_ + 1);
+}
+
+}  // namespace kestrel::protocol::core

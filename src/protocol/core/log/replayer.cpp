@@ -1,0 +1,116 @@
+#include "protocol/core/log/replayer.hpp"
+
+namespace kestrel::protocol::core {
+
+constexpr int kAnnouncementsAwaited = 4;
+
+bool Replayer::begin(Query query, Range range) {
+  if (job_) return false;
+  job_ = {query, range};
+  return true;
+}
+
+void Replayer::start_over() {
+  survey_.stop();
+  if (job_ && job_->query == Query::latest) walk_.stop();
+}
+
+void Replayer::on_part(Seat seat, Nanos at) {
+  walk_.on_part(seat, at);
+  survey_.on_part(at);
+}
+
+void Replayer::on_page(Seat seat, Page page) {
+  survey_.on_page(seat, page);
+  const bool latest = page.query == Query::latest;
+  if (!walk_.awaits(page) || (latest && seat != fullest_)) return;
+  Position position = 0;
+  for (Entry entry; page.read(position, entry);) {
+    if (!latest && position >= walk_.range().end) continue;
+    if (latest && position < whole_from_[seat]) doubt(0);
+    ++job_->answers;
+    context_.ports.listener.on_fetched(position, entry);
+  }
+  walk_.on_page(seat, page);
+  if (!latest) return;
+  job_->left.first = page.next;
+  if (job_->answers < page.next && whole_from_[seat] > 0) doubt(0);
+}
+
+std::optional<Nanos> Replayer::replay(SeatSet seats) {
+  Range& left = job_->left;
+  Range& unsafe = job_->unsafe;
+  for (;;) {
+    if (const auto next = walk_.hole_end(seats)) {
+      doubt(walk_.range().first);
+      walk_.skip_to(*next);
+    }
+    if (walk_.active()) return walk_.poll(seats);
+    if (left.first >= left.end) break;
+    if (left.first >= frontier_.base()) {
+      unsafe = std::exchange(left, {});
+      walk_.begin(Query::entries, unsafe);
+      continue;
+    }
+    if (context_.now < survey_at_) return survey_at_;
+    if (!survey_.active()) survey_.begin({left.first, std::min(left.end, frontier_.base())});
+    const auto stretch = survey_.next(seats, frontier_.era());
+    if (!stretch) return survey_.poll();
+    const bool safe = std::popcount(stretch->synced) > context_.plan.crashes;
+    if (stretch->holders != 0 && !safe && context_.now < job_->patient_until) {
+      survey_.stop();
+      survey_at_ = context_.now + context_.timing.announce;
+      continue;
+    }
+    if (!safe && (!stretch->gone || stretch->forgotten)) doubt(left.first);
+    if (stretch->holders != 0) walk_.begin(Query::entries, stretch->range);
+    left.first = stretch->range.end;
+  }
+  if (unsafe.first >= frontier_.base()) unsafe.first = std::max(unsafe.first, frontier_.safe());
+  if (unsafe.first >= unsafe.end) return std::nullopt;
+  if (context_.now < job_->patient_until) return job_->patient_until;
+  doubt(unsafe.first);
+  return std::nullopt;
+}
+
+std::optional<Nanos> Replayer::find_latest(SeatSet seats, Position end) {
+  if (job_->left.first >= job_->left.end) return std::nullopt;
+  if (!walk_.active()) {
+    if (!survey_.active()) {
+      survey_.begin({0, end});
+      whole_from_ = {};
+    }
+    while (const auto stretch = survey_.next(seats, frontier_.era())) {
+      for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+        const bool lacks = (stretch->holders & seat_bit(seat)) == 0;
+        if (lacks && (!stretch->gone || stretch->forgotten)) whole_from_[seat] = stretch->range.end;
+      }
+    }
+    if (survey_.active()) return survey_.poll();
+    fullest_ = static_cast<Seat>(std::countr_zero(seats));
+    for_each_node(seats,
+                  [&](Seat seat) { fullest_ = whole_from_[seat] < whole_from_[fullest_] ? seat : fullest_; });
+    walk_.begin(Query::latest, job_->left);
+  }
+  return walk_.poll(seat_bit(fullest_));
+}
+
+Nanos Replayer::poll(SeatSet seats, Position end) {
+  if (!job_) return kNever;
+  const bool latest = job_->query == Query::latest;
+  if (Range& left = job_->left; job_->patient_until == kNever) {
+    job_->patient_until = context_.now + kAnnouncementsAwaited * context_.timing.announce;
+    if (!latest && left.end > std::max(left.first, end)) {
+      doubt(std::max(left.first, end));
+      left.end = end;
+    }
+  }
+  if (const auto due = latest ? find_latest(seats, end) : replay(seats)) return *due;
+  const Position provisional = job_->provisional;
+  job_.reset();
+  if (provisional != kNoPosition) context_.ports.listener.on_provisional(provisional);
+  context_.ports.listener.on_fetch_done();
+  return kNever;
+}
+
+}  // namespace kestrel::protocol::core

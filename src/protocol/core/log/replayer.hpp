@@ -1,0 +1,57 @@
+// Answers an application's replay or fetch_latest, and says from where the answer is *provisional*.
+//
+// An entry is final once f+1 disks have synced it, and a hole once it is gone. The frontier proves that for
+// the era at work, and a survey for earlier ones. The survey comes first, or an entry could turn up between
+// the two. A stream's latest message is asked of the one disk that lacks least.
+#pragma once
+
+#include "protocol/core/log/frontier.hpp"
+#include "protocol/core/log/walk.hpp"
+
+namespace kestrel::protocol::core {
+
+class Replayer {
+ public:
+  Replayer(Context& context, const Frontier& frontier, Transmitter& transmitter, Arena& arena)
+      : context_(context),
+        frontier_(frontier),
+        walk_(context, transmitter, Errand::replay),
+        survey_(context, transmitter, Errand::proof, arena) {}
+
+  // False if it is at work already.
+  bool begin(Query query, Range range);
+  void start_over();
+  void on_ask(const Ask& ask, Nanos at) { survey_.on_ask(ask, at); }
+  void on_part(Seat seat, Nanos at);
+  void on_page(Seat seat, Page page);
+  // `end`: of the confirmed entries. Returns when to call again.
+  Nanos poll(SeatSet seats, Position end);
+
+  [[nodiscard]] bool active() const { return job_.has_value(); }
+
+ private:
+  struct Job {
+    Query query = Query::entries;
+    Range left;                          // that no walk has taken on; or, streams that have had no answer
+    Range unsafe{};                      // walked without a survey, and not yet below the frontier
+    Position provisional = kNoPosition;  //
+    Nanos patient_until = kNever;        // for copies to be synced
+    std::size_t answers = 0;
+  };
+
+  // Each returns when to call again, or nothing once it is done.
+  std::optional<Nanos> replay(SeatSet seats);
+  std::optional<Nanos> find_latest(SeatSet seats, Position end);
+  void doubt(Position from) { job_->provisional = std::min(job_->provisional, from); }
+
+  Context& context_;
+  const Frontier& frontier_;
+  Walk walk_;
+  Survey survey_;
+  std::optional<Job> job_;
+  Nanos survey_at_ = kLongAgo;
+  std::array<Position, kMaxComputers> whole_from_{};  // that disk has all that any may have
+  Seat fullest_ = 0;
+};
+
+}  // namespace kestrel::protocol::core
