@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Runs a vehicle through one node fault at a time, at drawn phases and lengths, with recovery and rejoin.
+"""Runs a vehicle through one fault at a time, at drawn phases and lengths, with recovery and rejoin.
 
 Prints the runs that break a promise, by check, and leaves their scenarios in --keep. Exits 1 if there is one.
+A run depends on its seed alone, so machines share the work by --seed and --runs.
 """
 
 import argparse
@@ -18,8 +19,9 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parents[1]
-KINDS = ("babble", "pause", "cut", "split", "crash")
+KINDS = ("babble", "pause", "cut", "split", "crash", "burst")
 BUSES = ("both", "one")
+COUNTS = ("group_restarts", "exclusions", "misled")
 RECOVERY_MS = 250  # the time allowed for rejoining, and some of the time after it
 
 Fault = dict[str, Any]
@@ -30,6 +32,7 @@ class Outcome:
     seed: int
     checks: list[str]
     latency_us: dict[str, int]
+    counts: dict[str, int]
 
 
 def draw_node(vehicle: dict[str, Any], draw: random.Random) -> str:
@@ -63,6 +66,13 @@ def draw_faults(
         fault = {"kind": kind, "side": [node], "bus": "both", "for_ms": length}
     elif kind == "crash":
         fault = {"kind": kind, "node": node, "mid_frame": draw.random() < 0.5, "restart_after_ms": length}
+    elif kind == "burst":
+        fault = {"kind": kind, "bus": "both", "frames": draw.randint(1, 50)}
+        if buses == "both" and draw.random() < 0.4:
+            fault["bus"] = draw.choice("ab")
+        if draw.random() < 0.4:
+            fault["class"] = draw.choice(list(vehicle["classes"]))
+        length = 500  # deadlines must hold again by then
     faults = [fault | {"at_ms": at}]
     if kind == "babble" and draw.random() < 0.4:  # an omission first, so that it repeats an ask or a repair
         missed = {"kind": "last_bit", "bus": "both", "class": draw.choice(list(vehicle["classes"]))}
@@ -71,6 +81,8 @@ def draw_faults(
     if buses == "one":
         stuck = draw.choice(["recessive", "dominant"])
         faults.append({"kind": "bus_down", "bus": draw.choice("ab"), "stuck": stuck, "at_ms": 5})
+    if fault.get("own_frames") and not fault["newest"] and draw.random() < 0.5:
+        faults[0]["any_recent"] = True
     return faults, at + length
 
 
@@ -94,7 +106,8 @@ def run(scenario: Path, seed: int, options: argparse.Namespace) -> Outcome:
     checks |= {"program failure"} if summary["program_failures"] else set()
     if not checks:
         scenario.unlink()
-    return Outcome(seed, sorted(checks), summary["max_latency_within_bound_us"])
+    counts = {name: summary[name] for name in COUNTS}
+    return Outcome(seed, sorted(checks), summary["max_latency_within_bound_us"], counts)
 
 
 def measure(kind: str, buses: str, options: argparse.Namespace) -> int:
@@ -118,6 +131,7 @@ def measure(kind: str, buses: str, options: argparse.Namespace) -> int:
         latency, seed = max((outcome.latency_us.get(name, 0), outcome.seed) for outcome in outcomes)
         worst.append(f"{name} {latency / 1000:.2f} (seed {seed})")
     print(f"{kind}-{buses}: {failed} of {options.runs} failed; worst ms: {', '.join(worst)}")
+    print(" ", ", ".join(f"{name} {sum(outcome.counts[name] for outcome in outcomes)}" for name in COUNTS))
     for check, failing in sorted(seeds.items()):
         print(f"  {check} {len(failing)}:", *failing[:10], flush=True)
     return failed
