@@ -1,0 +1,88 @@
+"""The inputs whose faults must meet a certain frame, aimed afresh by tests/aims/aims.toml.
+
+A rehearsal finds the frame. Each run is left as `aimed.toml` in the test's folder.
+"""
+
+import copy
+import subprocess
+import tomllib
+
+import pytest
+from cases import to_toml
+from inputs import TESTS, files_of
+from judge import failed_by_summary
+from runs import json_lines, summary_of
+
+AIMS = tomllib.loads((TESTS / "aims/aims.toml").read_text())
+ON_ONE_FRAME = {"flip", "last_bit", "burst"}
+PATIENCE_MS = 250
+
+
+def matches(attempt, aim, fault):
+    return (
+        all(attempt.get(key) == aim[key] for key in ("stream", "class", "frame") if key in aim)
+        and ("sender" not in aim or aim["sender"] in attempt["senders"])
+        and fault.get("bus", "both") in ("both", "any", attempt["bus"])
+    )
+
+
+def delayed(scenario, since_ms, by_ms):
+    """The faults from that time on keep their distances."""
+    scenario = copy.deepcopy(scenario)
+    for fault in scenario["fault"]:
+        if fault.get("at_ms", 0) >= since_ms:
+            fault["at_ms"] = round(fault["at_ms"] + by_ms, 6)
+    scenario["duration_s"] = round(scenario["duration_s"] + by_ms / 1000, 9)
+    return scenario
+
+
+@pytest.fixture
+def play(kestrel, binary, tmp_path):
+    def run(vehicle, scenario):
+        file, out = tmp_path / "aimed.toml", tmp_path / "run"
+        file.write_text(to_toml(scenario))
+        result = kestrel("run", vehicle, file, "--in-process", "--out", out, status=None)
+        assert result.returncode in (0, 1), result.stderr
+        listed = subprocess.check_output([binary.with_name("list_attempts"), out], text=True)
+        return summary_of(out), sorted(json_lines(listed), key=lambda attempt: attempt["start_ns"])
+
+    return run
+
+
+def take_aim(play, vehicle, scenario, aim, turn):
+    """The scenario with that fault on its frame, and the frame."""
+    fault = scenario["fault"][aim["fault"]]
+    since = fault["at_ms"]
+    rehearsal = delayed(scenario, since, 2 * PATIENCE_MS) | {"duration_s": (since + PATIENCE_MS) / 1000}
+    found = {
+        attempt["start_ns"]: attempt
+        for attempt in play(vehicle, rehearsal)[1]
+        if attempt["start_ns"] > since * 1e6 and matches(attempt, aim, fault)
+    }
+    assert len(found) > turn, f"no frame for {aim}"
+    target = list(found.values())[turn]
+    at_ns = target["start_ns"] - 1
+    if "before_end_us" in aim:
+        first, step = aim["before_end_us"]
+        at_ns = target["end_ns"] - 1000 * (first + turn * step)
+    return delayed(scenario, since, at_ns / 1e6 - since), target
+
+
+@pytest.mark.parametrize("name", AIMS)
+def test_the_faults_hit_and_every_promise_holds(play, expect_known, name):
+    vehicle, file = files_of(name)
+    failed = {}
+    for turn in range(AIMS[name].get("turns", 3)):
+        scenario, targets = tomllib.loads(file.read_text()), []
+        for aim in AIMS[name]["aims"]:
+            scenario, target = take_aim(play, vehicle, scenario, aim, turn)
+            targets.append(target)
+        summary, attempts = play(vehicle, scenario)
+        for aim, target in zip(AIMS[name]["aims"], targets):
+            fault = scenario["fault"][aim["fault"]]
+            hit = [one for one in attempts if one["start_ns"] == target["start_ns"] and matches(one, aim, fault)]
+            assert hit, f"{aim} missed its frame"
+            assert fault["kind"] not in ON_ONE_FRAME or not all(one["clean"] for one in hit), f"{aim} did no harm"
+        if failed := failed_by_summary(summary):
+            break
+    expect_known("aimed", {name.rpartition("/")[2]: failed})
