@@ -20,6 +20,7 @@ class Printer : public record::Observer {
       nlohmann::json line{{"start_ns", attempt.start.count()},
                           {"end_ns", attempt.end.count()},
                           {"bus", attempt.bus == 0 ? "a" : "b"},
+                          {"purpose", record::name_of(attempt.purpose, record::kPurposeNames)},
                           {"frame", attempt.kind.data()},
                           {"senders", senders},
                           {"clean", attempt.clean()}};

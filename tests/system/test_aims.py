@@ -4,6 +4,7 @@ A rehearsal finds the frame. Each run is left as `aimed.toml` in the test's fold
 """
 
 import copy
+import functools
 import subprocess
 import tomllib
 
@@ -15,12 +16,13 @@ from runs import json_lines, summary_of
 
 AIMS = tomllib.loads((TESTS / "aims/aims.toml").read_text())
 ON_ONE_FRAME = {"flip", "last_bit", "burst"}
-PATIENCE_MS = 250
+INTO_FRAME_NS = 30_000
+PATIENCE_MS = 30, 300
 
 
 def matches(attempt, aim, fault):
     return (
-        all(attempt.get(key) == aim[key] for key in ("stream", "class", "frame") if key in aim)
+        all(attempt.get(key) == aim[key] for key in ("stream", "class", "purpose", "frame") if key in aim)
         and ("sender" not in aim or aim["sender"] in attempt["senders"])
         and fault.get("bus", "both") in ("both", "any", attempt["bus"])
     )
@@ -38,9 +40,10 @@ def delayed(scenario, since_ms, by_ms):
 
 @pytest.fixture
 def play(kestrel, binary, tmp_path):
+    @functools.cache
     def run(vehicle, scenario):
         file, out = tmp_path / "aimed.toml", tmp_path / "run"
-        file.write_text(to_toml(scenario))
+        file.write_text(scenario)
         result = kestrel("run", vehicle, file, "--in-process", "--out", out, status=None)
         assert result.returncode in (0, 1), result.stderr
         listed = subprocess.check_output([binary.with_name("list_attempts"), out], text=True)
@@ -53,15 +56,19 @@ def take_aim(play, vehicle, scenario, aim, turn):
     """The scenario with that fault on its frame, and the frame."""
     fault = scenario["fault"][aim["fault"]]
     since = fault["at_ms"]
-    rehearsal = delayed(scenario, since, 2 * PATIENCE_MS) | {"duration_s": (since + PATIENCE_MS) / 1000}
-    found = {
-        attempt["start_ns"]: attempt
-        for attempt in play(vehicle, rehearsal)[1]
-        if attempt["start_ns"] > since * 1e6 and matches(attempt, aim, fault)
-    }
+    for patience in PATIENCE_MS:
+        rehearsal = delayed(scenario, since, 2 * patience) | {"duration_s": (since + patience) / 1000}
+        found = {
+            attempt["start_ns"]: attempt
+            for attempt in play(vehicle, to_toml(rehearsal))[1]
+            if since < attempt["start_ns"] / 1e6 < since + patience and matches(attempt, aim, fault)
+        }
+        if len(found) > turn:
+            break
     assert len(found) > turn, f"no frame for {aim}"
     target = list(found.values())[turn]
-    at_ns = target["start_ns"] - 1
+    # A cut that came sooner would keep the frame off the wire.
+    at_ns = target["start_ns"] + (-1 if fault["kind"] in ON_ONE_FRAME else INTO_FRAME_NS)
     if "before_end_us" in aim:
         first, step = aim["before_end_us"]
         at_ns = target["end_ns"] - 1000 * (first + turn * step)
@@ -77,12 +84,14 @@ def test_the_faults_hit_and_every_promise_holds(play, expect_known, name):
         for aim in AIMS[name]["aims"]:
             scenario, target = take_aim(play, vehicle, scenario, aim, turn)
             targets.append(target)
-        summary, attempts = play(vehicle, scenario)
+        summary, attempts = play(vehicle, to_toml(scenario))
         for aim, target in zip(AIMS[name]["aims"], targets):
             fault = scenario["fault"][aim["fault"]]
-            hit = [one for one in attempts if one["start_ns"] == target["start_ns"] and matches(one, aim, fault)]
+            hit = [one for one in attempts if one["start_ns"] == target["start_ns"]]
+            hit = [one for one in hit if matches(one, aim, fault)]
             assert hit, f"{aim} missed its frame"
-            assert fault["kind"] not in ON_ONE_FRAME or not all(one["clean"] for one in hit), f"{aim} did no harm"
+            if fault["kind"] in ON_ONE_FRAME:
+                assert not all(one["clean"] for one in hit), f"{aim} left its frame whole"
         if failed := failed_by_summary(summary):
             break
     expect_known("aimed", {name.rpartition("/")[2]: failed})
