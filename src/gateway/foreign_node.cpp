@@ -32,7 +32,7 @@ std::optional<std::string_view> ForeignNode::objection(const can::Frame& frame) 
 }
 
 void ForeignNode::queue(BusId bus, const can::Frame& frame, ClientId client) {
-  Lane& lane = lanes_.at(bus);
+  Lane& lane = lanes_.at(lane_of(bus));
   lane.queue.push({frame, client, lane.time_blocked});
 }
 
@@ -79,7 +79,7 @@ void ForeignNode::switch_on(wire::Wire& wire) const {
 }
 
 std::optional<ClientId> ForeignNode::witness(const record::Attempt& attempt) {
-  Lane& lane = lanes_.at(attempt.bus);
+  Lane& lane = lanes_.at(lane_of(attempt.bus));
   if (!lane.loaded || lane.loaded->frame != attempt.frame) return {};
   lane.blocked = !attempt.sent || !attempt.accepted;
   lane.witnessed |= attempt.sent;

@@ -1,4 +1,5 @@
-// The one extra controller on each bus through which all outside clients send, and its guardian.
+// The one extra node through which all outside clients send, and its guardian. Like the vehicle's nodes, it has
+// a controller on each bus or, where the protocol joins them, one that drives both.
 #pragma once
 
 #include <array>
@@ -28,7 +29,7 @@ class ForeignNode {
   std::optional<ClientId> witness(const record::Attempt& attempt);
 
   [[nodiscard]] bool has_room(BusId bus, ClientId client) const {
-    return lanes_.at(bus).queue.has_room(client);
+    return lanes_.at(lane_of(bus)).queue.has_room(client);
   }
   [[nodiscard]] std::size_t unsent() const;
 
@@ -46,6 +47,7 @@ class ForeignNode {
     Nanos time_blocked{};
   };
 
+  [[nodiscard]] BusId lane_of(BusId bus) const { return deployment_.joins_buses() ? 0 : bus; }
   void feed(wire::Wire& wire, BusId bus, std::vector<Parcel>& expired);
   void switch_on(wire::Wire& wire) const;
 

@@ -1,6 +1,6 @@
 """The inputs whose faults must meet a certain frame, aimed afresh by tests/aims/aims.toml.
 
-A rehearsal finds the frame. Each run is left as `aimed.toml` in the test's folder.
+A rehearsal finds the frame. Each run replaces `aimed.toml` in the test's folder, so a failing one stays.
 """
 
 import copy
@@ -20,12 +20,9 @@ INTO_FRAME_NS = 30_000
 PATIENCE_MS = 30, 300
 
 
-def matches(attempt, aim, fault):
-    return (
-        all(attempt.get(key) == aim[key] for key in ("stream", "class", "purpose", "frame") if key in aim)
-        and ("sender" not in aim or aim["sender"] in attempt["senders"])
-        and fault.get("bus", "both") in ("both", "any", attempt["bus"])
-    )
+def matches(attempt, aim):
+    alike = all(attempt.get(key) == aim[key] for key in ("stream", "class", "purpose", "frame") if key in aim)
+    return alike and ("sender" not in aim or aim["sender"] in attempt["senders"])
 
 
 def delayed(scenario, since_ms, by_ms):
@@ -61,7 +58,9 @@ def take_aim(play, vehicle, scenario, aim, turn):
         found = {
             attempt["start_ns"]: attempt
             for attempt in play(vehicle, to_toml(rehearsal))[1]
-            if since < attempt["start_ns"] / 1e6 < since + patience and matches(attempt, aim, fault)
+            if since < attempt["start_ns"] / 1e6 < since + patience
+            and fault.get("bus", "both") in ("both", "any", attempt["bus"])
+            and matches(attempt, aim)
         }
         if len(found) > turn:
             break
@@ -76,8 +75,9 @@ def take_aim(play, vehicle, scenario, aim, turn):
 
 
 @pytest.mark.parametrize("name", AIMS)
-def test_the_faults_hit_and_every_promise_holds(play, expect_known, name):
+def test_the_faults_hit_and_every_promise_holds(play, expect_known, tmp_path, name):
     vehicle, file = files_of(name)
+    print(f"kestrel run {vehicle} {tmp_path / 'aimed.toml'} --in-process --out replay")
     failed = {}
     for turn in range(AIMS[name].get("turns", 3)):
         scenario, targets = tomllib.loads(file.read_text()), []
@@ -87,8 +87,7 @@ def test_the_faults_hit_and_every_promise_holds(play, expect_known, name):
         summary, attempts = play(vehicle, to_toml(scenario))
         for aim, target in zip(AIMS[name]["aims"], targets):
             fault = scenario["fault"][aim["fault"]]
-            hit = [one for one in attempts if one["start_ns"] == target["start_ns"]]
-            hit = [one for one in hit if matches(one, aim, fault)]
+            hit = [one for one in attempts if one["start_ns"] == target["start_ns"] and matches(one, aim)]
             assert hit, f"{aim} missed its frame"
             if fault["kind"] in ON_ONE_FRAME:
                 assert not all(one["clean"] for one in hit), f"{aim} left its frame whole"

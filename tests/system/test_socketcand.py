@@ -12,6 +12,7 @@ from contextlib import contextmanager
 
 import can
 import pytest
+from running import eventually
 
 EPOCH = 1_000_000_000
 
@@ -80,6 +81,10 @@ def receive_for(bus, seconds):
     end = bus.recv(30).timestamp + seconds
     while bus.recv(30).timestamp < end:
         pass
+
+
+def vehicle_time(kestrel, run):
+    return json.loads(kestrel("status", run.folder, "--json").stdout)["time_s"]
 
 
 def read_until(client, pattern, count=1):
@@ -182,7 +187,7 @@ def test_frames_sent_while_time_stands_still_each_appear_once(start):
                 sender.send(numbered(number))
             time.sleep(0.2)
         assert [m.data for m in receive(watcher, 0x7E0, 10)] == [numbered(n).data for n in range(10)]
-    assert re.findall(r" 7E0#(\w+)", run.finish()) == [f"{n:04X}" for n in range(10)]
+    assert re.findall(r"can0 7E0#(\w+)", run.finish()) == [f"{n:04X}" for n in range(10)]
 
 
 def test_a_remote_frame_never_becomes_a_data_frame(start):
@@ -208,7 +213,7 @@ def test_a_client_that_closes_at_once_loses_no_frame_unreported(start, count):
             for number in range(count):
                 sender.send(numbered(number))
         receive_for(watcher, 1)
-    sent = re.findall(r" 7E0#(\w+)", run.finish())
+    sent = re.findall(r"can0 7E0#(\w+)", run.finish())
     assert sent == [f"{number:04X}" for number in range(len(sent))]
     assert len(sent) == count or f"closed while sending: {len(sent)} frames arrived" in run.log.read_text()
 
@@ -222,22 +227,22 @@ def test_a_client_that_waits_before_it_closes_gets_no_warning(start):
             receive(watcher, 0x7E0, 20)
             receive_for(watcher, 0.1)
         receive_for(watcher, 0.1)
-    assert run.finish().count(" 7E0#") == 20 and "closed while" not in run.log.read_text()
+    assert run.finish().count("can0 7E0#") == 20 and "closed while" not in run.log.read_text()
 
 
 @pytest.mark.parametrize(
     "fault", [["bus_down"], ["bus_down", "stuck=dominant"], ["noise", "frame_error_rate=1"]], ids=" ".join
 )
-def test_frames_for_a_bus_that_takes_none_are_dropped_and_not_sent_late(start, kestrel, fault):
+def test_frames_for_buses_that_take_none_are_dropped_and_not_sent_late(start, kestrel, fault):
     run = start("nodes-3")
     with run.raw() as client:
         read_until(client, b"< frame ")
-        kestrel("inject", run.folder, *fault, "bus=a")
+        kestrel("inject", run.folder, *fault, "bus=both")
         client.sendall(b"".join(b"< send 7E1 1 %x >" % number for number in range(50)) + b"< echo >")
         replies = read_until(client, b"< echo >")
-        with run.bus("can1") as other_bus:
-            receive_for(other_bus, 2)
-        said = kestrel("inject", run.folder, "repair", "bus=a").stdout
+        end = vehicle_time(kestrel, run) + 2
+        eventually(lambda: vehicle_time(kestrel, run) > end, "two seconds")
+        said = kestrel("inject", run.folder, "repair", "bus=both").stdout
         back = EPOCH + float(re.search(r"at (\S+) s", said)[1])
         with run.bus() as watcher:
             while watcher.recv(30).timestamp < back + 0.1:
@@ -252,6 +257,18 @@ def test_frames_for_a_bus_that_takes_none_are_dropped_and_not_sent_late(start, k
     assert f"{told} frames were dropped" in run.log.read_text()
 
 
+@pytest.mark.parametrize("dead, working", [("a", "can1"), ("b", "can0")])
+def test_frames_for_a_dead_bus_go_on_the_other(start, kestrel, dead, working):
+    run = start("nodes-3")
+    with run.bus(working) as watcher, run.bus(dead) as sender:
+        assert watcher.recv(30)
+        kestrel("inject", run.folder, "bus_down", f"bus={dead}")
+        for number in range(20):
+            sender.send(numbered(number))
+        receive(watcher, 0x7E0, 20)
+    assert re.findall(r"(can.) 7E0#(\w+)", run.finish()) == [(working, f"{n:04X}") for n in range(20)]
+
+
 def test_one_clients_backlog_does_not_hold_up_anothers_frame(start):
     run = start("nodes-3")
     with run.bus() as watcher, run.raw() as flooder, run.raw() as sender:
@@ -259,7 +276,7 @@ def test_one_clients_backlog_does_not_hold_up_anothers_frame(start):
             flooder.sendall(b"< send 7E1 0 >" * 250)
             sender.sendall(b"< send 7E0 0 >")
         receive(watcher, 0x7E0, 1)
-    assert run.finish().partition(" 7E0#")[0].count(" 7E1#") <= 1
+    assert run.finish().partition("can0 7E0#")[0].count("can0 7E1#") <= 1
 
 
 def test_watching_does_not_change_the_run(start, kestrel, root, tmp_path):
@@ -311,7 +328,7 @@ def test_bad_requests_and_garbage_harm_neither_the_run_nor_other_clients(start):
         sender.send(can.Message(arbitration_id=0x7E2, data=[]))
         sender.shutdown()
         assert receive(watcher, 0x7E2, 1)[0].data == b""
-    assert run.finish().count(" 7E2#") == 1
+    assert re.findall(r"(can.) 0*7E2#", run.finish()) == ["can0", "can1"]
 
 
 def test_a_port_in_use_and_bad_options_are_refused(kestrel, root, tmp_path):
