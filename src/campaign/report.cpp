@@ -225,6 +225,8 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
   }
   if (count(sources["simulator"]) != 0)
     fmt::print("The simulator failed in {} runs.\n", count(sources["simulator"]));
+  fmt::print("Excused or not, the group restarted {} times, with {} exclusions and {} misled nodes.\n",
+             tally.group_restarts, tally.exclusions, tally.misled);
   fmt::print("{} of {} runs failed.\n", tally.failed_runs, tally.runs);
 }
 
@@ -261,6 +263,9 @@ std::uint64_t report(const Suite& suite, const shard::Merged& merged, const fs::
                      {"vehicle_hours", tally.hours()},
                      {"share_within_bound", share},
                      {"messages", tally.messages},
+                     {"group_restarts", tally.group_restarts},
+                     {"exclusions", tally.exclusions},
+                     {"misled", tally.misled},
                      {"faults", tally.faults},
                      {"marks", tally.marks},
                      {"judged_runs", tally.judged},

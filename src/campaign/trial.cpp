@@ -46,13 +46,16 @@ Tally tally_of(const vehicle::Vehicle& vehicle, verify::Verdict verdict, const O
   tally.simulated_us = verdict.end.at / 1us;
   tally.within_bound_us = std::llround(static_cast<double>(tally.simulated_us) * verdict.share_within_bound);
   tally.messages = verdict.tally.submitted;
+  tally.group_restarts = verdict.tally.group_restarts;
+  tally.exclusions = verdict.tally.exclusions;
+  tally.misled = verdict.tally.misled;
   tally.steps = verdict.end.counters["events"] + verdict.end.counters["wakes"];
   tally.marks = verdict.end.marks;
   tally.runs_past_a_limit = verdict.passed_limit ? 1 : 0;
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
     const verify::Finding& finding = verdict.findings[promise];
     if (!finding.claimed) continue;
-    if (finding.checked) tally.judged[std::string(verify::kPromiseNames[promise])] = 1;
+    if (finding.checked && !finding.waived) tally.judged[std::string(verify::kPromiseNames[promise])] = 1;
     std::set<std::string> checks;
     for (const verify::Violation& breach : finding.first) {
       if (!checks.insert(breach.check).second) continue;
@@ -86,6 +89,9 @@ Tally& Tally::operator+=(const Tally& other) {
   simulated_us += other.simulated_us;
   within_bound_us += other.within_bound_us;
   messages += other.messages;
+  group_restarts += other.group_restarts;
+  exclusions += other.exclusions;
+  misled += other.misled;
   steps += other.steps;
   for (const auto& [name, count] : other.marks) marks[name] += count;
   for (const auto& [name, count] : other.faults) faults[name] += count;

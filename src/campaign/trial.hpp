@@ -53,6 +53,9 @@ struct Tally {
   std::uint64_t simulated_us = 0;
   std::uint64_t within_bound_us = 0;
   std::uint64_t messages = 0;
+  std::uint64_t group_restarts = 0;  // these three, excused or not
+  std::uint64_t exclusions = 0;
+  std::uint64_t misled = 0;
   std::uint64_t steps = 0;  // the simulator's events, and the turns that it gave to nodes
   Counts marks;
   Counts faults;  // as scripted, by kind
@@ -64,8 +67,8 @@ struct Tally {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, runs_in_proof, overloaded_runs, failed_runs,
                                    runs_past_a_limit, runs_beyond_bound, runs_past_proofs_k,
-                                   runs_out_of_scope, redraws, simulated_us, within_bound_us, messages, steps,
-                                   marks, faults, judged, failures)
+                                   runs_out_of_scope, redraws, simulated_us, within_bound_us, messages,
+                                   group_restarts, exclusions, misled, steps, marks, faults, judged, failures)
 
 Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 

@@ -20,20 +20,10 @@ AgreedOrder::AgreedOrder(CheckContext& context, Submits& submits, Membership& me
       submits_(submits),
       membership_(membership),
       timeliness_(context, submits),
-      matching_(context, submits, timeliness_),
+      matching_(context, submits, timeliness_, slots_),
       unknowns_(context),
       durability_(context),
       limits_(context) {}
-
-Slot* AgreedOrder::find(Position position) {
-  const Position number = position / kPageSlots;
-  if (last_page_.second == nullptr || last_page_.first != number) {
-    const auto page = pages_.find(number);
-    if (page == pages_.end()) return nullptr;
-    last_page_ = {number, page->second.get()};
-  }
-  return &(*last_page_.second)[position % kPageSlots];
-}
 
 Slot* AgreedOrder::find_or_add(Position position) {
   Slot* slot = find(position);
@@ -43,31 +33,30 @@ Slot* AgreedOrder::find_or_add(Position position) {
     const auto hole = holes_.upper_bound(position);
     if (hole == holes_.end() || position < hole->second) return nullptr;
   }
-  if (slot == nullptr) pages_[position / kPageSlots] = std::make_unique<Page>();
-  return find(position);
+  return slot != nullptr ? slot : &slots_.add(position);
 }
 
 void AgreedOrder::on_delivery(const record::Delivery& delivery) {
+  if ((delivery.nodes & ~joined_) != 0) [[unlikely]]
+    notice_restart_backwards(delivery);
   advance_nodes(delivery);
   const NodeId node = lowest(delivery.nodes);
   for (Position next = delivery.first; const HistoryEntry& entry : delivery.entries) {
     const Position position = next++;
     Slot* slot = find_or_add(position);
     if (slot == nullptr) {
-      context_.breach(Promise::agreement, "stale-position", delivery.at, [&]() -> Description {
+      context_->breach(Promise::agreement, "stale-position", delivery.at, [&]() -> Description {
         return {"a position that the group left behind long ago was delivered",
-                context_.line(delivery.at, node, position, entry)};
+                context_->line(delivery.at, node, position, entry)};
       });
       continue;
     }
     if (!slot->filled()) fill(*slot, delivery.at, node, position, entry);
     if (!slot->entry.same_content(entry)) {
-      // A restart that uses positions again has no view past the last.
-      if (entry.is_view()) limits_.on_new_view(entry.members(), entries());
-      context_.breach(Promise::agreement, "same-position", delivery.at, [&]() -> Description {
-        return {fmt::format("{} delivered something other than {}", context_.names(delivery.nodes),
-                            context_.line(slot->first_at, slot->first_node, position, slot->entry)),
-                context_.line(delivery.at, node, position, entry)};
+      context_->breach(Promise::agreement, "same-position", delivery.at, [&]() -> Description {
+        return {fmt::format("{} delivered something other than {}", context_->names(delivery.nodes),
+                            context_->line(slot->first_at, slot->first_node, position, slot->entry)),
+                context_->line(delivery.at, node, position, entry)};
       });
     } else {
       matching_.on_delivery(delivery.at, delivery.nodes, position, entry, *slot);
@@ -85,15 +74,15 @@ void AgreedOrder::advance_nodes(const record::Delivery& delivery) {
   });
   if (const NodeSet joining = delivery.nodes & ~joined_; joining != 0) {
     joined_ |= joining;
-    context_.situation.on_joined(joining);
+    context_->situation.on_joined(joining);
   }
 }
 
 void AgreedOrder::on_jump(const record::Delivery& delivery, NodeId node) {
   const HistoryEntry& entry = delivery.entries.front();
   const auto report = [&](Promise promise, const char* check, const std::string& what) {
-    context_.breach(promise, check, delivery.at, [&]() -> Description {
-      return {context_.name(node) + ' ' + what, context_.line(delivery.at, node, delivery.first, entry)};
+    context_->breach(promise, check, delivery.at, [&]() -> Description {
+      return {context_->name(node) + ' ' + what, context_->line(delivery.at, node, delivery.first, entry)};
     });
   };
   if (delivery.first < next_[node]) {
@@ -114,12 +103,22 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   slot.entry = entry;
   slot.first_node = node;
   slot.first_at = at;
-  if (position > used_ && used_ != 0 && quorum_was_lost(used_at_, at)) unknowns_.on_restart(position, at);
-  if (position >= used_) used_at_ = at;
-  if (position < used_) unknowns_.on_gap_closed(position + 1);
+  if (position >= used_) {
+    const bool jumped = position > used_ && used_ != 0;
+    if (jumped && entry.is_view()) limits_.on_restart(position, entry.members());
+    const bool restarted = jumped && restart_excused(position, slot, used_at_);
+    if (restarted) unknowns_.on_restart(position, at);
+    used_at_ = at;
+    context_->situation.on_newest_position();
+    membership_->on_progress(restarted);
+  } else {
+    unknowns_.on_gap_closed(position + 1);
+    limits_.on_gap_closed(position + 1);
+    context_->situation.crosswise().refund(position + 1);
+  }
   used_ = std::max(used_, position + 1);
   if (position < settled_) durability_.on_delivered(position, entry);
-  ++(entry.is_view() ? context_.verdict.tally.views : context_.verdict.tally.delivered);
+  ++(entry.is_view() ? context_->verdict.tally.views : context_->verdict.tally.delivered);
   std::erase_if(early_accepts_, [&](const EarlyAccept& early) {
     return early.event.position == position && early.content.same_content(entry);
   });
@@ -128,15 +127,16 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
 }
 
 void AgreedOrder::on_view(const record::Delivery& delivery, Position position, const HistoryEntry& view) {
-  membership_.on_view(delivery.nodes, view.members());
+  membership_->on_view(delivery.nodes, view.members());
   if (position >= view_end_) {
     view_end_ = position + 1;
     for_each_node(view.members(), [&](NodeId node) { last_view_with_[node] = position; });
-    membership_.on_new_view(delivery.at, lowest(delivery.nodes), position, view);
+    if (!context_->situation.crosswise().spent_on(position))
+      membership_->on_new_view(delivery.at, lowest(delivery.nodes), position, view);
     limits_.on_new_view(view.members(), entries());
-    context_.situation.on_new_view(view.members());
+    context_->situation.on_new_view(view.members());
   }
-  membership_.update();
+  membership_->update();
 }
 
 void AgreedOrder::on_outcome(const record::Event& event, Message& message) {
@@ -158,15 +158,15 @@ void AgreedOrder::on_accept(const record::Event& event, Message& message) {
   }
   if (Slot* slot = find(message.position)) slot->accepted_at = event.at;
   if (message.position == event.position) return;
-  context_.breach(Promise::durability, "accept-position", event.at, [&]() -> Description {
-    return {fmt::format("{} was delivered at position {}", submits_.name(message), message.position),
-            context_.line(event)};
+  context_->breach(Promise::durability, "accept-position", event.at, [&]() -> Description {
+    return {fmt::format("{} was delivered at position {}", submits_->name(message), message.position),
+            context_->line(event)};
   });
 }
 
 // Members that all leave the group without a fault of their own are no excuse.
 bool AgreedOrder::had_correct_member(Nanos at) const {
-  const Timeline& timeline = context_.situation.timeline();
+  const Timeline& timeline = context_->situation.timeline();
   bool found = false;
   for_each_node(timeline.throughout(at, at).in_group, [&](NodeId node) {
     const Nanos left =
@@ -183,19 +183,20 @@ void AgreedOrder::judge_early_accepts(Nanos before) {
     const Slot* slot = find(accept.position);
     const bool filled = slot != nullptr && slot->filled();
     const Nanos submitted = early_accepts_.front().submitted;
-    const bool quorum_lost = !context_.situation.timeline().throughout(submitted, accept.at).group_stands;
+    const bool quorum_lost = !context_->situation.timeline().throughout(submitted, accept.at).group_stands;
     if (!filled && quorum_lost && !had_correct_member(submitted)) continue;
-    context_.breach(Promise::durability, "accepted-undelivered", accept.at, [&]() -> Description {
-      return {"no member delivered this message at its position", context_.line(accept)};
+    context_->breach(Promise::durability, "accepted-undelivered", accept.at, [&]() -> Description {
+      return {"no member delivered this message at its position", context_->line(accept)};
     });
   }
 }
 
 void AgreedOrder::settle(Nanos before) {
-  for (auto page = pages_.lower_bound(settled_ / kPageSlots); page != pages_.end(); ++page) {
+  auto& pages = slots_.pages();
+  for (auto page = pages.lower_bound(settled_ / kPageSlots); page != pages.end(); ++page) {
     const Position first = page->first * kPageSlots;
     for (Position position = std::max(settled_, first); position - first < kPageSlots; ++position) {
-      Slot& slot = (*page->second)[position - first];
+      Slot& slot = page->second[position - first];
       if (!slot.filled()) continue;
       if (slot.undecided) return;
       if (std::max(slot.first_at + kAcceptTime, slot.matched ? slot.deadline : kLongAgo) >= before) return;
@@ -209,43 +210,66 @@ void AgreedOrder::settle(Nanos before) {
 }
 
 // The view that ends the gap may itself leave out a majority of the old voters, and is no excuse.
-bool AgreedOrder::quorum_was_lost(Nanos from, Nanos before) const {
-  return !context_.situation.timeline().throughout(from, before - Nanos{1}).group_stands;
+bool AgreedOrder::restart_excused(Position position, const Slot& slot, Nanos from) {
+  Situation& situation = context_->situation;
+  if (!situation.timeline().throughout(from, slot.first_at - Nanos{1}).group_stands) return true;
+  return slot.entry.is_view() && (!context_->vehicle.hardware.monitor ||
+                                  situation.crosswise().excuse_restart(position, slot.entry.members(), from));
 }
 
 void AgreedOrder::settle_hole(Position position, const Slot& slot) {
   holes_[position] = settled_;
-  const Nanos from = std::min(settled_at_, slot.first_at);  // a stalled node may have delivered the last one
-  if (quorum_was_lost(from, slot.first_at)) return;
-  context_.breach(Promise::order, "hole", slot.first_at, [&]() -> Description {
-    return {fmt::format("positions jumped from {} although the group had kept its quorum", settled_ - 1),
-            context_.line(slot.first_at, slot.first_node, position, slot.entry)};
-  });
+  const bool restart = slot.entry.is_view();
+  if (restart) ++context_->verdict.tally.group_restarts;
+  // A stalled node may have delivered the last one.
+  if (restart_excused(position, slot, std::min(settled_at_, slot.first_at))) return;
+  context_->breach(
+      Promise::order, restart ? "needless-restart" : "hole", slot.first_at, [&]() -> Description {
+        return {restart ? fmt::format("the group restarted after position {}, and no fault excuses that",
+                                      settled_ - 1)
+                        : fmt::format("positions jumped from {} although the group had kept its quorum",
+                                      settled_ - 1),
+                context_->line(slot.first_at, slot.first_node, position, slot.entry)};
+      });
+}
+
+// A restart that finds too few disks may use positions again, or ones below them.
+void AgreedOrder::notice_restart_backwards(const record::Delivery& delivery) {
+  const HistoryEntry& view = delivery.entries.front();
+  if (!view.is_view() || delivery.first > used_ || used_ == 0 || went_back_to_ == delivery.first) return;
+  if (context_->situation.timeline().now().group_stands) return;
+  const Slot* slot = find(delivery.first);
+  const bool known = slot != nullptr && slot->filled() && slot->entry.same_content(view);
+  // A node that was stalled as it joined delivers a view that is known, and past its own last position.
+  if (delivery.first >= next_[lowest(delivery.nodes)] && (known || delivery.first == used_)) return;
+  went_back_to_ = delivery.first;
+  ++context_->verdict.tally.group_restarts;
+  limits_.on_restart(delivery.first, view.members());
 }
 
 // Pages are counted rather than positions, since these jump when the group restarts.
 void AgreedOrder::forget_pages() {
   // A stalled node may carry on from where it stopped or, if it was joining, from the view that admitted it.
   std::vector<Position> pins;
-  const NodeSet in_group = context_.situation.timeline().now().in_group;
-  for_each_node(context_.vehicle.all_nodes(), [&](NodeId node) {
+  const NodeSet in_group = context_->situation.timeline().now().in_group;
+  for_each_node(context_->vehicle.all_nodes(), [&](NodeId node) {
     pins.push_back(next_[node]);
     if (!contains(in_group, node)) pins.push_back(last_view_with_[node]);
   });
-  auto page = pages_.lower_bound(settled_ / kPageSlots);
-  for (Position kept = 0; kept < kKeptPositions && page != pages_.begin(); kept += kPageSlots) --page;
-  const Position recent = page == pages_.end() ? 0 : page->first;
-  std::erase_if(pages_, [&](const auto& old) {
+  auto& pages = slots_.pages();
+  auto page = pages.lower_bound(settled_ / kPageSlots);
+  for (Position kept = 0; kept < kKeptPositions && page != pages.begin(); kept += kPageSlots) --page;
+  const Position recent = page == pages.end() ? 0 : page->first;
+  std::erase_if(pages, [&](const auto& old) {
     const Position first = old.first * kPageSlots;
     return old.first < recent && std::ranges::none_of(pins, [&](Position pin) {
              return first + kKeptPositions > pin && first < pin + kKeptPositions;
            });
   });
-  last_page_ = {};
 }
 
 void AgreedOrder::sweep() {
-  const Nanos now = context_.situation.now();
+  const Nanos now = context_->situation.now();
   matching_.sweep(now - kRemembered / 2);
   unknowns_.sweep();
   timeliness_.settle_refusals(now);
@@ -258,31 +282,32 @@ void AgreedOrder::sweep() {
 // What a correct member lacks at the end, it will never deliver.
 void AgreedOrder::judge_final_position(NodeId node) {
   if (highest_accept_ && next_[node] <= highest_accept_->position) {
-    context_.breach(Promise::durability, "member-behind", highest_accept_->at, [&]() -> Description {
-      return {context_.name(node) + " stayed a correct member, but never delivered this message",
-              context_.line(*highest_accept_)};
+    context_->breach(Promise::durability, "member-behind", highest_accept_->at, [&]() -> Description {
+      return {context_->name(node) + " stayed a correct member, but never delivered this message",
+              context_->line(*highest_accept_)};
     });
   }
   // A position from the run's last moments may still be on its way.
   const Slot* next = find(next_[node]);
   if (next == nullptr || !next->filled()) return;
-  if (next->first_at + context_.vehicle.bound.grace() >= context_.situation.now()) return;
-  context_.breach(Promise::agreement, "stopped-short", next->first_at, [&]() -> Description {
-    return {context_.name(node) + " stayed a correct member, but never delivered this",
-            context_.line(next->first_at, next->first_node, next_[node], next->entry)};
+  if (next->first_at + context_->vehicle.bound.grace() >= context_->situation.now()) return;
+  context_->breach(Promise::agreement, "stopped-short", next->first_at, [&]() -> Description {
+    return {context_->name(node) + " stayed a correct member, but never delivered this",
+            context_->line(next->first_at, next->first_node, next_[node], next->entry)};
   });
 }
 
 void AgreedOrder::finish(const RecoveredLog& log) {
+  membership_->on_progress(false);
   matching_.sweep(kNever);
   unknowns_.sweep();
   timeliness_.settle_refusals(kNever);
   judge_early_accepts(kNever);
   settle(kNever);
   timeliness_.settle_slow_accepts(kNever);
-  const Nanos end = context_.situation.now();
-  const NodeSet stayed = context_.situation.timeline().throughout(end, end).bound_by_deadlines();
-  if (context_.verdict.finished) for_each_node(stayed, [&](NodeId node) { judge_final_position(node); });
+  const Nanos end = context_->situation.now();
+  const NodeSet stayed = context_->situation.timeline().throughout(end, end).bound_by_deadlines();
+  if (context_->verdict.finished) for_each_node(stayed, [&](NodeId node) { judge_final_position(node); });
   durability_.finish(log);
   limits_.finish();
 }

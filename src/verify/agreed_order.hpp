@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
 
 #include "verify/deliveries.hpp"
 #include "verify/durability.hpp"
@@ -38,37 +37,40 @@ class AgreedOrder final : public Deliveries {
   void on_view(const record::Delivery& delivery, record::Position position, const record::HistoryEntry& view);
   void on_accept(const record::Event& event, Message& message);
   void settle(Nanos before);
-  [[nodiscard]] bool quorum_was_lost(Nanos from, Nanos before) const;
+  // Whether the group may have restarted between the two, to go on with this entry.
+  bool restart_excused(record::Position position, const Slot& slot, Nanos from);
+  void notice_restart_backwards(const record::Delivery& delivery);
   void settle_hole(record::Position position, const Slot& slot);
   void forget_pages();
   void judge_early_accepts(Nanos before);
   void judge_final_position(NodeId node);
   [[nodiscard]] bool had_correct_member(Nanos at) const;
   [[nodiscard]] std::uint64_t entries() const {
-    return context_.verdict.tally.delivered + context_.verdict.tally.views;
+    return context_->verdict.tally.delivered + context_->verdict.tally.views;
   }
 
-  Slot* find(record::Position position);
+  Slot* find(record::Position position) { return slots_.find(position); }
   // Null if the position has been forgotten.
   Slot* find_or_add(record::Position position);
 
-  CheckContext& context_;
-  Submits& submits_;
-  Membership& membership_;
+  Link<CheckContext> context_;
+  Link<Submits> submits_;
+  Link<Membership> membership_;
+  Slots slots_;
   Timeliness timeliness_;
   Matching matching_;
   Unknowns unknowns_;
   Durability durability_;
   Limits limits_;
 
-  std::map<record::Position, std::unique_ptr<Page>> pages_;
-  std::pair<record::Position, Page*> last_page_{};
   record::Position used_ = 0;                           // one past the highest delivered
   Nanos used_at_ = kLongAgo;                            // when that was first delivered
   record::Position settled_ = 0;                        // positions below this have been judged
   Nanos settled_at_ = kLongAgo;                         // when the last of them was first delivered
   record::Position view_end_ = 0;                       // one past the latest view
   std::map<record::Position, record::Position> holes_;  // one past the last position, to the first
+
+  std::optional<record::Position> went_back_to_;  // by the last restart that did not pass `used_`
 
   NodeSet joined_ = 0;
   std::array<record::Position, kMaxNodes> next_{};

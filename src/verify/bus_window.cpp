@@ -39,10 +39,10 @@ void BusWindow::add_burst(Nanos at, int frames) {
   burst_until_ = at + burst_silence_;
 }
 
-void BusWindow::add_omission(Nanos at) {
-  all_.add(at, bound_);
+void BusWindow::add_omission(Nanos at, bool counts) {
+  if (counts) all_.add(at, bound_);
   const bool in_burst = burst_left_ > 0;
-  if (!in_burst || burst_total_ > kToleratedBurst) outside_bursts_.add(at, bound_);
+  if (counts && (!in_burst || burst_total_ > kToleratedBurst)) outside_bursts_.add(at, bound_);
   if (!in_burst) return;
   last_in_burst_ = at;
   burst_until_ = at + (--burst_left_ > 0 ? burst_silence_ : Nanos{0});
@@ -53,28 +53,21 @@ void BusWindow::add_aimed_error(Nanos at) {
   if (gap <= longest_attempt_) aimed_until_ = at + longest_attempt_;
 }
 
-void BusWindow::add_attempt(const record::Attempt& attempt) {
-  // A sender that nobody hears is cut off from this bus, which counts only while the cut lasts.
-  if (attempt.error == record::WireError::acknowledgement) return;
-  const bool failed = attempt.error != record::WireError::none;
+void BusWindow::add_attempt(Nanos end, NodeSet senders, bool failed) {
   if (failed) {
-    failures_.add(attempt.end, bound_);
+    failures_.add(end, bound_);
     // Failures past k break the bound by themselves, and must not keep it broken once they have stopped.
-    if (attempt.end < failures_.clear_from) return;
+    if (end < failures_.clear_from) return;
   }
-  const NodeSet before = faulty_ahead_;
-  for_each_node(failed ? attempt.senders : attempt.senders & counting_, [&](NodeId node) {
+  for_each_node(failed ? senders : senders & counting_, [&](NodeId node) {
     int& count = transmit_errors_[node];
     count = (count + (failed ? 8 : -1)) % kBusOff;
     counting_ = (counting_ & ~only(node)) | (count > 0 ? only(node) : 0);
-    faulty_ahead_ = (faulty_ahead_ & ~only(node)) | (count >= kErrorPassive ? only(node) : 0);
+    faulty_ = (faulty_ & ~only(node)) | (count >= kErrorPassive ? only(node) : 0);
   });
-  if (faulty_ahead_ != before) coming_.push_back({attempt.end, faulty_ahead_});
 }
 
-bool BusWindow::good(Nanos now, NodeSet correct) {
-  for (; !coming_.empty() && coming_.front().from <= now; coming_.pop_front())
-    faulty_ = coming_.front().nodes;
+bool BusWindow::good(Nanos now, NodeSet correct) const {
   return now >= joined_since_ + bound_.window && now >= all_.clear_from && (faulty_ & correct) == 0;
 }
 
@@ -84,7 +77,7 @@ bool BusWindow::good_but_for_a_burst(Nanos now, NodeSet correct) const {
 }
 
 Nanos BusWindow::next_change(Nanos now) const {
-  Nanos next = coming_.empty() ? kNever : std::max(now, coming_.front().from);
+  Nanos next = kNever;
   for (const Nanos at : {joined_since_ + bound_.window, all_.clear_from, outside_bursts_.clear_from,
                          burst_until_, aimed_until_}) {
     if (at > now) next = std::min(next, at);

@@ -14,13 +14,16 @@ class BusWindow {
   explicit BusWindow(const vehicle::Vehicle& vehicle);
 
   void set_joining(Nanos now, bool joining);
-  void add_omission(Nanos at);
+  // One that does not count still uses up a burst.
+  void add_omission(Nanos at, bool counts);
   void add_burst(Nanos at, int frames);
   void add_aimed_error(Nanos at);
-  void add_attempt(const record::Attempt& attempt);
+  void add_attempt(Nanos end, NodeSet senders, bool failed);
+  // Senders that fail more than one attempt in ten.
+  [[nodiscard]] NodeSet faulty_senders() const { return faulty_; }
 
   // Whether the window that ends now is good.
-  [[nodiscard]] bool good(Nanos now, NodeSet correct);
+  [[nodiscard]] bool good(Nanos now, NodeSet correct) const;
   // The same, not counting one burst of up to 50 frames, which must never get a node removed.
   [[nodiscard]] bool good_but_for_a_burst(Nanos now, NodeSet correct) const;
   // In a burst, or with an error aimed at one frame after another.
@@ -36,11 +39,6 @@ class BusWindow {
     void add(Nanos at, const vehicle::Bound& bound);
   };
 
-  struct FaultySenders {
-    Nanos from{};
-    NodeSet nodes = 0;
-  };
-
   vehicle::Bound bound_;
   Nanos longest_attempt_;
   Nanos burst_silence_;
@@ -54,13 +52,10 @@ class BusWindow {
   Nanos last_aimed_ = kLongAgo;
   Nanos aimed_until_ = kLongAgo;
 
-  // "One attempt in ten": CAN's transmit error counter, replayed from the attempts. These come ahead of the
-  // history, so changes wait in a queue for their time.
+  // "One attempt in ten": CAN's transmit error counter, replayed from the attempts.
   Omissions failures_;
   std::array<int, kMaxNodes> transmit_errors_{};
   NodeSet counting_ = 0;
-  NodeSet faulty_ahead_ = 0;
-  std::deque<FaultySenders> coming_;
   NodeSet faulty_ = 0;
 };
 

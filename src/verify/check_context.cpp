@@ -26,6 +26,8 @@ CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use)
       load(vehicle.bit_time()),
       format_(vehicle) {
   lives.fill(1);
+  for (const Promise promise : {Promise::timeliness, Promise::membership, Promise::recovery})
+    verdict[promise].waived = !vehicle.hardware.monitor;
   verdict.latency.resize(vehicle.classes.size());
 }
 

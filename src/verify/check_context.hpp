@@ -27,13 +27,14 @@ struct CheckContext {
   template <class Describe>
   void breach(Promise promise, const char* check, Nanos at, Describe describe) {
     Finding& finding = verdict[promise];
+    if (finding.waived) return;
     ++finding.breaches;
     if (is_shown(finding, check, at)) keep(finding, check, at, describe());
   }
 
   // Whether Timeliness is promised to a stream over all of a stretch.
   [[nodiscard]] bool timely(StreamId stream, Nanos from, Nanos to) const {
-    return situation.timely(from, to) && rates.kept(stream, from, to);
+    return vehicle.hardware.monitor && situation.timely(from, to) && rates.kept(stream, from, to);
   }
 
   // "imu-a", or "imu-a and 3 more".
@@ -44,7 +45,7 @@ struct CheckContext {
   [[nodiscard]] std::string line(Nanos at, NodeId node, record::Position position,
                                  const record::HistoryEntry& entry) const;
 
-  const vehicle::Vehicle vehicle;
+  vehicle::Vehicle vehicle;
   Situation situation;
   Rates rates;
   LoadMeter load;

@@ -1,79 +1,27 @@
 #include "verify/checker.hpp"
 
 #include <algorithm>
+#include <tuple>
 
-#include "verify/agreed_order.hpp"
-#include "verify/clocks.hpp"
-#include "verify/leavers.hpp"
-#include "verify/local_orders.hpp"
+#include "verify/reading.hpp"
 
 namespace kestrel::verify {
 namespace {
 
-// Sweeps fall on fixed times, so a live check and one from the record give the same verdict.
-constexpr Nanos kSweepEvery = std::chrono::milliseconds(100);
+// Readings that have passed so far and differ only in a choice that long ago will not differ again.
+constexpr Nanos kChoiceMatters = std::chrono::seconds(1);
+constexpr std::size_t kMostReadings = 16;
 
-// The published protocols run on bus a, keep no log and make at most these two of our promises.
-struct PublishedClaims {
-  std::string_view protocol;
-  bool agreement = false;
-  bool order = false;
-};
-constexpr auto kPublished = std::to_array<PublishedClaims>(
-    {{"native", false, false}, {"edcan", true, false}, {"relcan", true, false}, {"totcan", true, true}});
-
-const PublishedClaims* published(std::string_view protocol) {
-  const auto* found = std::ranges::find(kPublished, protocol, &PublishedClaims::protocol);
-  return found != kPublished.end() ? found : nullptr;
+// One that passes, or else the one that is nearest to what the product did.
+auto rank(const std::unique_ptr<Reading>& reading) {
+  const std::uint64_t violations = reading->verdict().violations();
+  return std::tuple(violations != 0, reading->situation().time_passed_over(), violations);
 }
 
 }  // namespace
 
-bool keeps_log(std::string_view protocol) { return published(protocol) == nullptr; }
-
-struct Checker::State {
-  State(const vehicle::Vehicle& vehicle, const PublishedClaims* claims)
-      : context(vehicle, claims != nullptr ? 1 : kBothBuses) {
-    if (claims == nullptr) {
-      deliveries = std::make_unique<AgreedOrder>(context, submits, membership);
-      return;
-    }
-    deliveries = std::make_unique<LocalOrders>(context, submits, membership);
-    for (Finding& finding : context.verdict.findings) finding.claimed = false;
-    context.verdict[Promise::agreement].claimed = claims->agreement;
-    context.verdict[Promise::order].claimed = claims->order;
-  }
-
-  // Lets time pass, stopping wherever a fault ends or something falls due.
-  void advance(Nanos to) {
-    Situation& situation = context.situation;
-    for (;;) {
-      const Nanos stop = std::min({situation.next_change(), membership.next_due(), next_sweep});
-      situation.move_to(std::min(stop, to));
-      if (stop > to) return;
-      if (stop == next_sweep) {
-        deliveries->sweep();
-        submits.sweep();
-        // A stretch with no lines at all needs no sweeps.
-        next_sweep = std::max(next_sweep, to - to % kSweepEvery - 10 * kSweepEvery) + kSweepEvery;
-      } else {
-        situation.refresh();
-        membership.update();
-      }
-    }
-  }
-
-  CheckContext context;
-  Submits submits{context};
-  Membership membership{context};
-  Leavers leavers{context, submits};
-  std::unique_ptr<Deliveries> deliveries;
-  Nanos next_sweep = kSweepEvery;
-  Nanos progress{};
-};
-
-Checker::Checker(const record::RunInfo& info)
-    : state_(std::make_unique<State>(info.vehicle, published(info.protocol))) {
+Checker::Checker(const record::RunInfo& info) {
+  readings_.push_back(std::make_unique<Reading>(info.vehicle, info.protocol));
   for_each_node(info.vehicle.all_nodes() & ~info.first_nodes, [&](NodeId node) {
     on_fault({.at = kLongAgo, .kind = vehicle::FaultKind::crash, .node = node});
   });
@@ -81,95 +29,70 @@ Checker::Checker(const record::RunInfo& info)
 
 Checker::~Checker() = default;
 
+void Checker::advance(Nanos to) {
+  if (readings_.size() == 1 && readings_.front()->advance(to)) [[likely]]
+    return;
+  for (Nanos choice = next_choice(to); choice != kNever; choice = next_choice(to)) {
+    keep_best(kMostReadings / 2);
+    for (std::size_t index = readings_.size(); index-- > 0;) readings_.push_back(readings_[index]->fork());
+    chosen_at_ = choice;
+  }
+  if (to < chosen_at_ + kChoiceMatters) return;
+  const auto passes = [](const auto& reading) { return reading->verdict().violations() == 0; };
+  const bool over = to - kChoiceMatters >= readings_.front()->situation().crosswise().ended();
+  keep_best(over ? 1 : std::max<std::size_t>(1, std::ranges::count_if(readings_, passes)));
+}
+
+// Which nodes are correct depends on the choice, but when there is one to make does not.
+Nanos Checker::next_choice(Nanos to) {
+  bool arrived = true;
+  for (const auto& reading : readings_) arrived &= reading->advance(to);
+  return arrived ? kNever : readings_.front()->situation().now();
+}
+
+void Checker::keep_best(std::size_t count) {
+  if (readings_.size() <= count) return;
+  std::ranges::stable_sort(readings_, {}, rank);
+  readings_.resize(count);
+}
+
 void Checker::on_life(Nanos at, NodeId node, std::uint32_t life) {
-  state_->advance(at);
-  state_->context.lives[node] = life;
-  state_->submits.on_life(node);
-  state_->deliveries->on_left(node);
-  state_->membership.on_left(node);
-  state_->context.situation.on_start(node);
-  state_->membership.update();
+  advance(at);
+  for (const auto& reading : readings_) reading->on_life(node, life);
 }
 
 void Checker::on_event(const record::Event& event) {
-  state_->advance(event.at);
-  Situation& situation = state_->context.situation;
-  if (event.kind == record::EventKind::submit) {
-    state_->context.rates.on_submit(event, situation.health());
-    state_->submits.on_submit(event);
-  } else if (event.kind == record::EventKind::excluded) {
-    if (contains(state_->leavers.leaving(), event.node)) {
-      state_->leavers.on_excluded(event);
-    } else {
-      state_->membership.on_excluded(event);
-    }
-    state_->membership.on_left(event.node);
-    state_->deliveries->on_left(event.node);
-    situation.on_excluded(event.node);
-    state_->membership.update();
-  } else if (Message* message = state_->submits.on_outcome(event)) {
-    state_->leavers.on_outcome(event, *message);
-    state_->deliveries->on_outcome(event, *message);
-  }
+  advance(event.at);
+  for (const auto& reading : readings_) reading->on_event(event);
 }
 
 void Checker::on_delivery(const record::Delivery& delivery) {
-  state_->advance(delivery.at);
-  state_->leavers.on_delivery(delivery);
-  state_->deliveries->on_delivery(delivery);
+  advance(delivery.at);
+  for (const auto& reading : readings_) reading->on_delivery(delivery);
 }
 
 void Checker::on_fault(const record::Fault& fault) {
-  using vehicle::FaultKind;
-  state_->advance(fault.at);
-  CheckContext& context = state_->context;
-  if (fault.kind == FaultKind::omission) ++context.verdict.tally.omissions;
-  state_->leavers.on_fault(fault);
-  if (fault.node != kNoNode) {
-    if (fault.kind == FaultKind::plan_refused) context.verdict.plans_refused |= only(fault.node);
-    if (fault.kind == FaultKind::crash) state_->submits.on_crash(only(fault.node));
-  }
-  if (fault.kind == FaultKind::power_cycle) state_->submits.on_crash(context.vehicle.all_nodes());
-
-  context.verdict.finished = false;  // a run that goes on after its end has been resumed
-  context.situation.on_fault(fault);
-  state_->deliveries->on_fault(fault);
-  state_->membership.on_fault(fault);
+  advance(fault.at);
+  for (const auto& reading : readings_) reading->on_fault(fault);
 }
 
 void Checker::on_attempts(std::span<const record::Attempt> attempts) {
-  state_->context.load.add(attempts);
-  state_->context.situation.on_attempts(attempts);
+  for (const auto& reading : readings_) reading->on_attempts(attempts);
 }
-
-void Checker::on_progress(Nanos at) { state_->progress = at; }
 
 void Checker::on_end(const record::RunEnd& end) {
-  state_->context.verdict.end = end;
-  std::ranges::copy(end.program_failures, std::back_inserter(state_->context.verdict.program_failures));
-  state_->context.verdict.finished = true;
-  check_clocks(end, state_->context);
+  for (const auto& reading : readings_) reading->on_end(end);
 }
 
-const Verdict& Checker::so_far() const { return state_->context.verdict; }
+const Verdict& Checker::so_far() const { return (*std::ranges::min_element(readings_, {}, rank))->verdict(); }
 
 Verdict Checker::finish(const RecoveredLog& log) {
-  Verdict& verdict = state_->context.verdict;
-  Situation& situation = state_->context.situation;
-  if (!verdict.finished)
-    verdict.end.at = verdict.end.submits_end = std::max(state_->progress, situation.now());
-  state_->advance(verdict.finished ? verdict.end.at : verdict.end.at - Nanos{1});
-  situation.end();
-  if (verdict.finished) state_->submits.finish();
-  state_->deliveries->finish(log);
-
-  verdict.load = state_->context.load.until(verdict.end.submits_end);
-  verdict.quorum_lost_at = situation.quorum_lost_at();
-  verdict.beyond_bound = situation.beyond_bound();
-  if (situation.now() > Nanos{0}) {
-    verdict.share_within_bound = 1 - Seconds(situation.time_beyond_bound()) / situation.now();
-  }
-  return verdict;
+  const Reading& any = *readings_.front();
+  const bool finished = any.verdict().finished;
+  const Nanos end = finished ? any.verdict().end.at : std::max(progress_, any.situation().now());
+  advance(finished ? end : end - Nanos{1});
+  for (const auto& reading : readings_) reading->finish(end, log);
+  return so_far();
 }
 
 }  // namespace kestrel::verify

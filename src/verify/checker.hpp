@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "record/observer.hpp"
 #include "verify/recovered_log.hpp"
@@ -12,6 +13,9 @@ namespace kestrel::verify {
 // The published protocols do not.
 bool keeps_log(std::string_view protocol);
 
+class Reading;
+
+// Where the buses are crosswise the product may keep either segment, so both readings of the run are judged.
 class Checker final : public record::Observer {
  public:
   explicit Checker(const record::RunInfo& info);
@@ -22,7 +26,7 @@ class Checker final : public record::Observer {
   void on_delivery(const record::Delivery& delivery) override;
   void on_fault(const record::Fault& fault) override;
   void on_attempts(std::span<const record::Attempt> attempts) override;
-  void on_progress(Nanos at) override;
+  void on_progress(Nanos at) override { progress_ = at; }
   void on_end(const record::RunEnd& end) override;
 
   // For progress lines: the findings so far.
@@ -31,8 +35,14 @@ class Checker final : public record::Observer {
   [[nodiscard]] Verdict finish(const RecoveredLog& log);
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  void advance(Nanos to);
+  // Advances every reading. Returns where they stopped short for a choice, or kNever.
+  Nanos next_choice(Nanos to);
+  void keep_best(std::size_t count);
+
+  std::vector<std::unique_ptr<Reading>> readings_;
+  Nanos chosen_at_ = kLongAgo;
+  Nanos progress_{};
 };
 
 }  // namespace kestrel::verify

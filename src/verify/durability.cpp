@@ -9,35 +9,35 @@ constexpr Nanos kSampleEvery = std::chrono::milliseconds(10);
 
 void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content,
                            Nanos submitted) {
-  if (const std::optional<Nanos> retention = context_.vehicle.hardware.disk_retention) {
+  if (const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention) {
     if (young_.empty() || submitted >= young_.rbegin()->first + kSampleEvery)
       young_[submitted] = accept.position;
     young_.erase(young_.begin(), young_.lower_bound(accept.at - *retention));
   }
   if (accepted_.add(accept.position, content)) return;
-  context_.breach(Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
-    return {"another message was already accepted at this position", context_.line(accept)};
+  context_->breach(Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
+    return {"another message was already accepted at this position", context_->line(accept)};
   });
 }
 
 void Durability::report(Promise promise, const char* check, const BlockDigests::Discrepancy& found,
                         const char* what) {
   if (found.count == 0) return;
-  context_.breach(promise, check, context_.situation.now(), [&]() -> CheckContext::Description {
+  context_->breach(promise, check, context_->situation.now(), [&]() -> CheckContext::Description {
     return {fmt::format("{} {} position {}{}", what, found.exact ? "at" : "in the block from", found.first,
                         found.count > 1 ? fmt::format(", and at {} more", found.count - 1) : "")};
   });
 }
 
 record::Position Durability::first_promised(const RecoveredLog& log) const {
-  const std::optional<Nanos> retention = context_.vehicle.hardware.disk_retention;
+  const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention;
   if (!retention) return 0;
-  const auto oldest = young_.lower_bound(context_.situation.now() - *retention);
+  const auto oldest = young_.lower_bound(context_->situation.now() - *retention);
   return oldest == young_.end() ? log.retained_from : std::min(log.retained_from, oldest->second);
 }
 
 void Durability::finish(const RecoveredLog& log) {
-  context_.verdict[Promise::durability].checked = static_cast<bool>(log.scan);
+  context_->verdict[Promise::durability].checked = static_cast<bool>(log.scan);
   if (!log.scan) return;
   BlockDigests::Discrepancy conflicts;
   BlockDigests::Discrepancy holes;

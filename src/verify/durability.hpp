@@ -24,7 +24,7 @@ class Durability {
   [[nodiscard]] record::Position first_promised(const RecoveredLog& log) const;
   void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found, const char* what);
 
-  CheckContext& context_;
+  Link<CheckContext> context_;
   BlockDigests accepted_;
   BlockDigests delivered_;
   // A sample of the accepted messages that the retention limit does not yet let go, by time of submit.

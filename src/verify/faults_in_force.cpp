@@ -11,13 +11,6 @@ using vehicle::FaultKind;
 
 NodeSet node_of(const Fault& fault) { return fault.node == kNoNode ? 0 : only(fault.node); }
 
-// All that share a segment with one of `nodes`.
-NodeSet neighbours(NodeSet nodes, const std::vector<NodeSet>& segments) {
-  NodeSet reached = nodes;
-  for (const NodeSet segment : segments) reached |= (segment & nodes) != 0 ? segment : 0;
-  return reached;
-}
-
 }  // namespace
 
 NodeSet disks_harmed(const Fault& fault) {
@@ -26,7 +19,11 @@ NodeSet disks_harmed(const Fault& fault) {
 }
 
 FaultsInForce::FaultsInForce(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
-    : all_(vehicle.all_nodes()), computers_(vehicle.computers()), buses_in_use_(buses_in_use) {}
+    : all_(vehicle.all_nodes()),
+      retired_(vehicle.retired_nodes()),
+      computers_(vehicle.computers()),
+      buses_in_use_(buses_in_use),
+      crosswise_(vehicle.bound.grace()) {}
 
 void FaultsInForce::add(const Fault& fault) {
   const auto end = [this](FaultKind kind, NodeSet nodes) {
@@ -72,15 +69,13 @@ void FaultsInForce::add(const Fault& fault) {
     case FaultKind::sync_fail:
       lasting_.push_back(fault);
       break;
+    case FaultKind::misled:
+      lasting_.push_back(fault);
+      lasting_.back().until = std::max(fault.until == kNever ? fault.at : fault.until, fault.at + Nanos{1});
+      break;
     default:  // the others count only through the omissions that they cause
       break;
   }
-}
-
-Nanos FaultsInForce::next_end() const {
-  Nanos next = kNever;
-  for (const Fault& fault : lasting_) next = std::min(next, fault.until);
-  return next;
 }
 
 BusSet FaultsInForce::noisy_buses() const {
@@ -104,9 +99,9 @@ NodeSet FaultsInForce::unplugged(BusId bus) const {
   return nodes;
 }
 
-std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
+std::vector<NodeSet> FaultsInForce::segments(BusId bus) const {
   if ((buses_in_use_ >> bus & 1) == 0) return {};
-  std::vector<NodeSet> parts{able & ~unplugged(bus)};
+  std::vector<NodeSet> parts{all_ & ~unplugged(bus)};
   for (const Fault& fault : lasting_) {
     if ((fault.buses >> bus & 1) == 0) continue;
     if (fault.kind == FaultKind::bus_down) return {};
@@ -119,26 +114,13 @@ std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet able) const {
   return parts;
 }
 
-// A node's own pause does not count: the disks are there for it to ask when it wakes.
-void FaultsInForce::find_reach(Health& health) const {
-  const NodeSet answering = computers_ & ~(health.crashed | health.paused | health.babbling);
-  const std::array by_bus{segments(0, all_), segments(1, all_)};
-  for_each_node(all_, [&](NodeId node) {
-    const NodeSet on_a = neighbours(only(node), by_bus[0]);
-    const NodeSet on_b = neighbours(only(node), by_bus[1]);
-    for (BusSet jammed = 0; const NodeSet reached : {on_a | on_b, on_b, on_a, only(node)})
-      health.in_reach[jammed++][node] = reached & answering;
-  });
-}
-
-Health FaultsInForce::health_at(Nanos now) {
-  std::erase_if(lasting_, [&](const Fault& fault) { return fault.until <= now; });
-  Health health;
-  health.crashed = crashed_ | wrong_plan_;
-  health.leaving = leaving_;
-  health.broken = kBothBuses & ~buses_in_use_;
+void FaultsInForce::add_lasting(Health& health) const {
+  BusSet dead = 0;
+  bool others = (health.crashed & ~retired_) != 0;
   for (const Fault& fault : lasting_) {
+    health.next_change = std::min(health.next_change, fault.until);
     if (fault.kind == FaultKind::pause) health.paused |= node_of(fault);
+    if (fault.kind == FaultKind::misled) health.misled |= node_of(fault);
     if (fault.kind == FaultKind::babble) {
       health.babbling |= node_of(fault);
       health.babbled |= fault.buses;
@@ -148,28 +130,57 @@ Health FaultsInForce::health_at(Nanos now) {
       health.surging |= std::uint64_t{1} << fault.class_index;
     if (fault.kind == FaultKind::disk_full || fault.kind == FaultKind::sync_fail)
       health.bad_disks |= node_of(fault);
+    if (fault.kind == FaultKind::bus_down) dead |= fault.buses;
+    others |= fault.kind != FaultKind::bus_down && fault.kind != FaultKind::noise &&
+              fault.kind != FaultKind::misled;
   }
-  health.noisy = noisy_buses();
-  find_reach(health);
+  health.only_dead_buses = dead == kBothBuses && !others;
+}
 
-  const NodeSet awake = all_ & ~health.crashed & ~health.paused;
-  const std::array by_bus{segments(0, awake), segments(1, awake)};
-  std::vector<NodeSet> both = by_bus[0];
-  both.insert(both.end(), by_bus[1].begin(), by_bus[1].end());
-  NodeSet reaching = 0;
-  for_each_node(awake, [&](NodeId node) {
-    const NodeSet reached = neighbours(only(node), both) & ~health.babbling;
-    if (majority(reached, computers_)) reaching |= only(node);
-  });
-  health.disabled = (all_ & ~awake) | health.babbling | (unplugged(0) & unplugged(1));
-  health.correct = reaching & ~health.babbling;
-  health.hindered = all_ & ~health.crashed & ~reaching;
-  health.failed = all_ & ~reaching;
+void FaultsInForce::find_correct(Nanos now, Health& health) {
+  const NodeSet running = all_ & ~health.crashed;
+  const Cuts cuts{segments(0), segments(1)};
+  std::array<NodeSet, kBusCount> quorate{};
   for (BusId bus = 0; bus < kBusCount; ++bus) {
-    if (std::ranges::any_of(by_bus[bus], [&](NodeSet part) { return (health.correct & ~part) == 0; })) {
-      health.joining |= 1U << bus;
+    for (const NodeSet segment : cuts[bus]) {
+      if (majority(segment & health.answering, computers_)) quorate[bus] = segment & running;
     }
   }
+  const bool crosswise = (quorate[0] & ~quorate[1]) != 0 && (quorate[1] & ~quorate[0]) != 0;
+  health.next_change = std::min(health.next_change, crosswise_.follow(now, crosswise, cuts));
+
+  NodeSet kept = 0;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    for_each_node(all_, [&](NodeId node) { health.segment_of[bus][node] = only(node); });
+    if ((crosswise_.usable() & bus_bit(bus)) == 0) continue;
+    kept |= quorate[bus];
+    for (const NodeSet segment : cuts[bus])
+      for_each_node(segment, [&](NodeId node) { health.segment_of[bus][node] = segment; });
+  }
+  health.passed_over = (quorate[0] | quorate[1]) & ~kept;
+  health.cut_off = running & ~kept;
+  health.failed = all_ & ~(kept & ~health.paused);
+  health.hindered = running & (health.failed | health.misled);
+  health.connected = kept & ~health.paused & ~health.babbling;
+  health.correct = health.connected & ~health.misled;
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    if (std::ranges::any_of(cuts[bus], [&](NodeSet segment) { return (health.correct & ~segment) == 0; }))
+      health.joining |= bus_bit(bus);
+  }
+}
+
+Health FaultsInForce::health_at(Nanos now) {
+  std::erase_if(lasting_, [&](const Fault& fault) { return fault.until <= now; });
+  Health health;
+  health.crashed = crashed_ | wrong_plan_;
+  health.leaving = leaving_;
+  health.broken = kBothBuses & ~buses_in_use_;
+  health.noisy = noisy_buses();
+  add_lasting(health);
+  const NodeSet silent = health.crashed | health.paused | health.babbling;
+  health.answering = computers_ & ~silent;
+  health.disabled = (all_ & silent) | health.misled | (unplugged(0) & unplugged(1));
+  find_correct(now, health);
   return health;
 }
 

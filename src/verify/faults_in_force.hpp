@@ -6,26 +6,34 @@
 
 #include "record/events.hpp"
 #include "vehicle/vehicle.hpp"
+#include "verify/crosswise.hpp"
 
 namespace kestrel::verify {
 
 struct Health {
   NodeSet correct = 0;
-  NodeSet failed = 0;    // crashed, paused, cut off or bus-off on both buses: these must be removed
-  NodeSet hindered = 0;  // running, but paused or cut off
-  NodeSet disabled = 0;  // not correct, whatever the others do
+  NodeSet connected = 0;  // correct, or only misled
+  NodeSet failed = 0;     // crashed, paused, cut off or bus-off on both buses: these must be removed
+  NodeSet hindered = 0;   // running, but paused, cut off or misled
+  NodeSet cut_off = 0;    // running, and on no segment that counts
+  NodeSet disabled = 0;   // not correct, whatever the others do
   NodeSet crashed = 0;
   NodeSet leaving = 0;  // on purpose
   NodeSet babbling = 0;
   NodeSet paused = 0;
-  NodeSet bad_disks = 0;      // full, or failing to sync
-  std::uint64_t surging = 0;  // classes
-  BusSet joining = 0;         // the buses that each join all correct nodes
-  BusSet broken = 0;          // down or cut
-  BusSet noisy = 0;           // losing over half their frames
-  BusSet babbled = 0;         // with or without a guardian
-  // For each set of buses that may be jammed, and each node: the computers that could answer it.
-  std::array<std::array<NodeSet, kMaxNodes>, kBothBuses + 1> in_reach{};
+  NodeSet misled = 0;
+  NodeSet answering = 0;         // computers that run, and are not paused or babbling
+  NodeSet passed_over = 0;       // on the one of two crosswise segments that was not kept
+  NodeSet bad_disks = 0;         // full, or failing to sync
+  std::uint64_t surging = 0;     // classes
+  BusSet joining = 0;            // the buses that each join all correct nodes
+  BusSet broken = 0;             // down or cut
+  BusSet noisy = 0;              // losing over half their frames
+  BusSet babbled = 0;            // with or without a guardian
+  bool only_dead_buses = false;  // both are, and there is no other fault
+  Nanos next_change = kNever;
+  // Each node's segment, which is itself alone if it cannot use that bus.
+  std::array<std::array<NodeSet, kMaxNodes>, kBusCount> segment_of{};
 };
 
 constexpr bool majority(NodeSet nodes, NodeSet computers) {
@@ -43,21 +51,25 @@ class FaultsInForce {
   void mark_running(NodeId node) { crashed_ &= ~only(node); }
   // Drops the faults that have ended by `now`.
   Health health_at(Nanos now);
-  [[nodiscard]] Nanos next_end() const;
+  Crosswise& crosswise() { return crosswise_; }
+  [[nodiscard]] const Crosswise& crosswise() const { return crosswise_; }
 
  private:
-  [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet able) const;
-  void find_reach(Health& health) const;
+  [[nodiscard]] std::vector<NodeSet> segments(BusId bus) const;
+  void add_lasting(Health& health) const;
+  void find_correct(Nanos now, Health& health);
   [[nodiscard]] NodeSet unplugged(BusId bus) const;
   [[nodiscard]] BusSet noisy_buses() const;
 
   NodeSet all_;
+  NodeSet retired_;
   NodeSet computers_;
   BusSet buses_in_use_;
   NodeSet crashed_ = 0;
   NodeSet leaving_ = 0;
   NodeSet wrong_plan_ = 0;  // to the group, these are as good as crashed
   std::vector<record::Fault> lasting_;
+  Crosswise crosswise_;
 };
 
 }  // namespace kestrel::verify

@@ -13,32 +13,32 @@ void Leavers::on_fault(const record::Fault& fault) {
   }
   if (fault.kind == FaultKind::left) left_ |= only(fault.node);
   if (fault.kind == FaultKind::restart) left_ &= ~only(fault.node);
-  if (fault.kind != FaultKind::crash || !contains(left_, fault.node) || !submits_.any_open(fault.node))
+  if (fault.kind != FaultKind::crash || !contains(left_, fault.node) || !submits_->any_open(fault.node))
     return;
-  context_.breach(Promise::no_silent_failure, "left-early", fault.at, [&]() -> Description {
-    return {fmt::format("{} left before all its messages had their outcomes", context_.name(fault.node)),
-            context_.line(fault)};
+  context_->breach(Promise::no_silent_failure, "left-early", fault.at, [&]() -> Description {
+    return {fmt::format("{} left before all its messages had their outcomes", context_->name(fault.node)),
+            context_->line(fault)};
   });
 }
 
 void Leavers::on_outcome(const record::Event& event, const Message& message) {
   if (!contains(leaving(), event.node) || message.submitted <= asked_at_[event.node]) return;
   if (message.refused() && event.at == message.submitted) return;
-  context_.breach(Promise::membership, "leave-refusal", event.at, [&]() -> Description {
+  context_->breach(Promise::membership, "leave-refusal", event.at, [&]() -> Description {
     return {
-        fmt::format("{} was not refused at once, although its sender was leaving", submits_.name(message)),
-        context_.line(event)};
+        fmt::format("{} was not refused at once, although its sender was leaving", submits_->name(message)),
+        context_->line(event)};
   });
 }
 
 void Leavers::on_excluded(const record::Event& event) {
   const bool again = contains(reported_, event.node);
   reported_ |= only(event.node);
-  if (!again && !submits_.any_open(event.node)) return;
-  context_.breach(Promise::membership, "leave-excluded", event.at, [&]() -> Description {
-    return {fmt::format("{} was leaving, and reported `excluded` {}", context_.name(event.node),
+  if (!again && !submits_->any_open(event.node)) return;
+  context_->breach(Promise::membership, "leave-excluded", event.at, [&]() -> Description {
+    return {fmt::format("{} was leaving, and reported `excluded` {}", context_->name(event.node),
                         again ? "twice" : "before all its messages had their outcomes"),
-            context_.line(event)};
+            context_->line(event)};
   });
 }
 
@@ -46,9 +46,10 @@ void Leavers::on_delivery(const record::Delivery& delivery) {
   const NodeSet back = delivery.nodes & reported_ & leaving();
   if (back == 0) return;
   reported_ &= ~back;
-  context_.breach(Promise::membership, "leave-rejoin", delivery.at, [&]() -> Description {
-    return {fmt::format("{} was leaving and had reported `excluded`, but joined again", context_.names(back)),
-            context_.line(delivery.at, lowest(back), delivery.first, delivery.entries.front())};
+  context_->breach(Promise::membership, "leave-rejoin", delivery.at, [&]() -> Description {
+    return {
+        fmt::format("{} was leaving and had reported `excluded`, but joined again", context_->names(back)),
+        context_->line(delivery.at, lowest(back), delivery.first, delivery.entries.front())};
   });
 }
 

@@ -16,11 +16,11 @@ class Leavers {
   void on_excluded(const record::Event& event);
   void on_delivery(const record::Delivery& delivery);
 
-  [[nodiscard]] NodeSet leaving() const { return context_.situation.health().leaving; }
+  [[nodiscard]] NodeSet leaving() const { return context_->situation.health().leaving; }
 
  private:
-  CheckContext& context_;
-  Submits& submits_;
+  Link<CheckContext> context_;
+  Link<Submits> submits_;
   std::array<Nanos, kMaxNodes> asked_at_{};
   NodeSet reported_ = 0;  // `excluded`, since they were asked
   NodeSet left_ = 0;      // so switching them off excuses nothing

@@ -2,6 +2,7 @@
 // The other two limits, on clock drift and forged frames, do not show in a history.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "verify/check_context.hpp"
@@ -16,6 +17,9 @@ class Limits {
   void on_fault(const record::Fault& fault, std::uint64_t entries);
   // Call before the situation takes note.
   void on_new_view(NodeSet members, std::uint64_t entries);
+  // Call before on_new_view, with the first view of a restart or of what may be one.
+  void on_restart(record::Position position, NodeSet members);
+  void on_gap_closed(record::Position position) { restarts_.erase(position); }
   // Adds the limit to each later breach of a promise that holds "always".
   void finish();
 
@@ -26,12 +30,19 @@ class Limits {
     double entries = 0;
   };
 
+  struct Restart {
+    Nanos at{};
+    Nanos waits_until{};  // a computer that starts by then is not missing
+    NodeSet missing = 0;
+    NodeSet old = 0;
+  };
+
   void catch_up(std::uint64_t entries);
   void refill(double entries);
   void add(NodeSet holders, double entries);
-  void pass(std::string limit);
+  void pass(Nanos at, std::string limit);
 
-  CheckContext& context_;
+  Link<CheckContext> context_;
   NodeSet computers_;
   double refill_per_second_;
   std::vector<Stock> stocks_;
@@ -41,6 +52,8 @@ class Limits {
   NodeSet ever_harmed_ = 0;
   NodeSet harmed_ = 0;  // lost or old, and not yet back in a view
   NodeSet old_ = 0;
+  std::array<Nanos, kMaxNodes> started_at_{};
+  std::map<record::Position, Restart> restarts_;  // those that may be past the limit
 };
 
 }  // namespace kestrel::verify

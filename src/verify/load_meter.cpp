@@ -22,9 +22,11 @@ void LoadMeter::add(std::span<const record::Attempt> attempts) {
     if (attempt.end <= free_from) continue;
     const Nanos start = std::max(attempt.start, free_from);
     busy_[attempt.bus][use_of(attempt)] += attempt.end - start;
-    if (attempt.purpose != can::Purpose::transfer)
-      spent_ += attempt.end - (start - free_from < frame_ ? free_from : start);
     free_from = attempt.end;
+    if (attempt.end <= channel_free_from_) continue;
+    if (attempt.purpose != can::Purpose::transfer)
+      spent_ += attempt.end - (start - channel_free_from_ < frame_ ? channel_free_from_ : start);
+    channel_free_from_ = attempt.end;
   }
 }
 
@@ -32,7 +34,7 @@ void LoadMeter::add(std::span<const record::Attempt> attempts) {
 Nanos LoadMeter::spare_before(Nanos end) const {
   const Nanos at = std::max(end - end % kSnapshotEvery - kSnapshotEvery, Nanos{0});
   const auto after = std::ranges::lower_bound(recent_, at, {}, &Snapshot::at);
-  return kBusCount * at - (after != recent_.end() ? after->spent : spent_);
+  return at - (after != recent_.end() ? after->spent : spent_);
 }
 
 Load LoadMeter::until(Nanos end) const {

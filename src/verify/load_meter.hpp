@@ -29,7 +29,7 @@ class LoadMeter {
   void add(std::span<const record::Attempt> attempts);
   // `end` must be within two seconds of the last attempt, or after it.
   [[nodiscard]] Load until(Nanos end) const;
-  // What both buses had left for copying the log, up to a few milliseconds before that: the time of
+  // What the channel had left for copying the log, up to a few milliseconds before that: the time of
   // transfers, and of every gap that would hold a full frame.
   [[nodiscard]] Nanos spare_before(Nanos end) const;
 
@@ -43,6 +43,7 @@ class LoadMeter {
 
   Nanos frame_;
   Nanos spent_{};  // all that was not spare
+  Nanos channel_free_from_{};
   ByBusAndUse<Nanos> busy_{};
   std::array<Nanos, kBusCount> free_from_{};
   std::deque<Snapshot> recent_{{}};  // the end of submitting is known only afterwards

@@ -24,22 +24,23 @@ void Matching::add(record::Position position, Slot& slot, bool may_wait) {
   slot.undecided = true;
   // A stalled node may deliver the end of an old era after the next has begun. Submit order follows position.
   std::deque<Doubt>& doubts = doubts_[stream];
-  doubts.insert(std::ranges::upper_bound(doubts, position, {}, &Doubt::position), {position, &slot, {}});
+  doubts.insert(std::ranges::upper_bound(doubts, position, {}, &Doubt::position), {position, {}});
 }
 
 void Matching::on_delivery(Nanos at, NodeSet nodes, record::Position position,
                            const record::HistoryEntry& entry, Slot& slot) {
   if (slot.matched) {
-    timeliness_.on_delivery(at, nodes, position, entry, slot);
+    timeliness_->on_delivery(at, nodes, position, entry, slot);
   } else if (slot.undecided) {
     std::deque<Doubt>& doubts = doubts_.at(entry.stream);
     std::ranges::find(std::views::reverse(doubts), position, &Doubt::position)
         ->sightings.push_back({at, nodes, entry});
-    // A grace cannot wait for the outcomes. It ends now if it would whichever submit this is.
-    if ((nodes & context_.situation.catching_up()) == 0) return;
-    find_candidates(doubts.front().position, *doubts.front().slot);
+    // A grace, or being behind, cannot wait for the outcomes. It ends now if it would whichever submit this
+    // is.
+    if ((nodes & context_->situation.awaiting_deliveries()) == 0) return;
+    find_candidates(doubts.front().position, slot_of(doubts.front()));
     if (const Message* oldest = candidates_.empty() ? nullptr : oldest_at(position, *candidates_[0], doubts))
-      timeliness_.end_grace(at, nodes, entry.stream, oldest->submitted);
+      timeliness_->on_caught_up(at, nodes, entry.stream, oldest->submitted);
   }
 }
 
@@ -52,11 +53,11 @@ void Matching::decide(StreamId stream, Nanos stale) {
   if (found == doubts_.end()) return;
   for (std::deque<Doubt>& doubts = found->second; !doubts.empty(); doubts.pop_front()) {
     const Doubt& doubt = doubts.front();
-    Slot& slot = *doubt.slot;
+    Slot& slot = slot_of(doubt);
     find_candidates(doubt.position, slot);
     const auto open = [](const Message* message) { return message->ended == kNever; };
     const bool more_may_come =
-        slot.first_at + kLaterPositions > context_.situation.now() || std::ranges::any_of(candidates_, open);
+        slot.first_at + kLaterPositions > context_->situation.now() || std::ranges::any_of(candidates_, open);
     if (candidates_.size() > 1 && slot.first_at >= stale && more_may_come) return;
     while (candidates_.size() > 1 &&
            oldest_at(doubts.back().position, *candidates_.back(), doubts) == nullptr)
@@ -71,7 +72,7 @@ void Matching::decide(StreamId stream, Nanos stale) {
 // The messages with this data that come after the stream's last delivered one. An accept settles the matter,
 // since it names the position.
 void Matching::find_candidates(record::Position position, const Slot& slot) {
-  std::vector<Message>& messages = submits_.of_stream(slot.entry.stream);
+  std::vector<Message>& messages = submits_->of_stream(slot.entry.stream);
   const auto last = std::find_if(messages.rbegin(), messages.rend(), [&](const Message& message) {
     return message.delivered() && message.position < position;
   });
@@ -91,14 +92,14 @@ void Matching::find_candidates(record::Position position, const Slot& slot) {
 // The oldest message that a position can hold if the first in doubt is taken for this one. Null if none can.
 const Message* Matching::oldest_at(record::Position position, const Message& taken,
                                    const std::deque<Doubt>& doubts) const {
-  const std::vector<Message>& messages = submits_.of_stream(taken.stream);
+  const std::vector<Message>& messages = submits_->of_stream(taken.stream);
   auto last = messages.begin() + (&taken - messages.data());
   for (auto doubt = doubts.begin() + 1; std::prev(doubt)->position != position; ++doubt) {
     last = std::find_if(last + 1, messages.end(), [&](const Message& message) {
-      return message.carries(doubt->slot->entry) && !message.refused() &&
+      return message.carries(slot_of(*doubt).entry) && !message.refused() &&
              (message.outcome != record::EventKind::accept || message.position == doubt->position);
     });
-    if (last == messages.end() || last->submitted > doubt->slot->first_at) return nullptr;
+    if (last == messages.end() || last->submitted > slot_of(*doubt).first_at) return nullptr;
   }
   return &*last;
 }
@@ -106,20 +107,20 @@ const Message* Matching::oldest_at(record::Position position, const Message& tak
 // No outcome will tell, so it is the oldest that explains the late flags. That leaves most for later
 // positions.
 Message* Matching::likeliest(const Doubt& doubt) const {
-  const vehicle::Stream& stream = context_.vehicle.streams[doubt.slot->entry.stream];
+  const vehicle::Stream& stream = context_->vehicle.streams[slot_of(doubt).entry.stream];
   const auto explains_flags = [&](const Message* message) {
-    const Nanos deadline = message->submitted + context_.vehicle.deadline(stream);
+    const Nanos deadline = message->submitted + context_->vehicle.deadline(stream);
     return std::ranges::none_of(doubt.sightings, [&](const Sighting& one) {
       return one.at > deadline && !one.entry.late &&
-             timeliness_.must_flag(stream.sender, message->submitted, one.at);
+             timeliness_->must_flag(stream.sender, message->submitted, one.at);
     });
   };
   // If the sender has left the group and joined again before the delivery, the message was probably lost.
-  const Timeline& timeline = context_.situation.timeline();
+  const Timeline& timeline = context_->situation.timeline();
   const auto inside = [&](const Conditions& one) { return contains(one.in_group, stream.sender); };
   const auto survives = [&](const Message* message) {
     const Nanos left = timeline.first(message->submitted, std::not_fn(inside));
-    return timeline.first(left, inside) >= doubt.slot->first_at;
+    return timeline.first(left, inside) >= slot_of(doubt).first_at;
   };
   const auto likely = [&](const Message* message) { return explains_flags(message) && survives(message); };
   auto found = std::ranges::find_if(candidates_, likely);
@@ -135,7 +136,7 @@ void Matching::attach(record::Position position, Slot& slot, Message* message) {
   message->position = position;
   slot.matched = true;
   slot.submitted = message->submitted;
-  slot.deadline = message->submitted + context_.vehicle.deadline(context_.vehicle.streams[message->stream]);
+  slot.deadline = message->submitted + context_->vehicle.deadline(context_->vehicle.streams[message->stream]);
   slot.life = message->life;
   slot.n = message->n;
   if (message->outcome == record::EventKind::accept) slot.accepted_at = message->ended;
@@ -147,7 +148,7 @@ Message* Matching::explain(record::Position position, const Slot& slot) {
   Message* overtaken = nullptr;
   const Message* repeated = nullptr;
   const Message* refused = nullptr;
-  for (Message& message : submits_.of_stream(entry.stream)) {
+  for (Message& message : submits_->of_stream(entry.stream)) {
     if (!message.carries(entry) || message.submitted > slot.first_at) continue;
     if (message.refused()) {
       refused = &message;
@@ -158,23 +159,23 @@ Message* Matching::explain(record::Position position, const Slot& slot) {
     }
   }
   const auto report = [&](Promise promise, const char* check, const std::string& what) {
-    context_.breach(promise, check, slot.first_at, [&]() -> CheckContext::Description {
-      return {what, context_.line(slot.first_at, slot.first_node, position, entry)};
+    context_->breach(promise, check, slot.first_at, [&]() -> CheckContext::Description {
+      return {what, context_->line(slot.first_at, slot.first_node, position, entry)};
     });
   };
   if (overtaken != nullptr && overtaken->outcome == record::EventKind::accept &&
       overtaken->position != position) {
     report(Promise::durability, "accept-position",
-           fmt::format("{} was accepted at position {}", submits_.name(*overtaken), overtaken->position));
+           fmt::format("{} was accepted at position {}", submits_->name(*overtaken), overtaken->position));
   } else if (overtaken != nullptr) {
     report(Promise::order, "stream-order",
-           fmt::format("{} is out of its stream's submit order", submits_.name(*overtaken)));
+           fmt::format("{} is out of its stream's submit order", submits_->name(*overtaken)));
   } else if (repeated != nullptr) {
-    report(
-        Promise::agreement, "twice",
-        fmt::format("{} was already delivered at position {}", submits_.name(*repeated), repeated->position));
+    report(Promise::agreement, "twice",
+           fmt::format("{} was already delivered at position {}", submits_->name(*repeated),
+                       repeated->position));
   } else if (refused != nullptr) {
-    report(Promise::no_silent_failure, "refused-delivered", submits_.name(*refused) + " had been refused");
+    report(Promise::no_silent_failure, "refused-delivered", submits_->name(*refused) + " had been refused");
   } else {
     report(Promise::agreement, "not-submitted",
            "no message of this stream with this data was waiting to be delivered");

@@ -11,10 +11,10 @@ namespace kestrel::verify {
 
 class Matching {
  public:
-  Matching(CheckContext& context, Submits& submits, Timeliness& timeliness)
-      : context_(context), submits_(submits), timeliness_(timeliness) {}
+  Matching(CheckContext& context, Submits& submits, Timeliness& timeliness, Slots& slots)
+      : context_(context), submits_(submits), timeliness_(timeliness), slots_(slots) {}
 
-  // Call for the first delivery of each message. The slot must stay where it is while it is `undecided`.
+  // Call for the first delivery of each message. The slot must be kept while it is `undecided`.
   void add(record::Position position, Slot& slot, bool may_wait);
   void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
@@ -31,10 +31,10 @@ class Matching {
   };
   struct Doubt {
     record::Position position = 0;
-    Slot* slot = nullptr;
     std::vector<Sighting> sightings;
   };
 
+  [[nodiscard]] Slot& slot_of(const Doubt& doubt) const { return *slots_->find(doubt.position); }
   void decide(StreamId stream, Nanos stale);
   // Fills candidates_, oldest first.
   void find_candidates(record::Position position, const Slot& slot);
@@ -44,9 +44,10 @@ class Matching {
   void attach(record::Position position, Slot& slot, Message* message);
   Message* explain(record::Position position, const Slot& slot);
 
-  CheckContext& context_;
-  Submits& submits_;
-  Timeliness& timeliness_;
+  Link<CheckContext> context_;
+  Link<Submits> submits_;
+  Link<Timeliness> timeliness_;
+  Link<Slots> slots_;
   std::map<StreamId, std::deque<Doubt>> doubts_;
   std::vector<Message*> candidates_;
 };

@@ -1,5 +1,7 @@
 #include "verify/membership.hpp"
 
+#include <utility>
+
 namespace kestrel::verify {
 
 using namespace std::chrono_literals;
@@ -7,21 +9,22 @@ using namespace std::chrono_literals;
 Membership::Membership(CheckContext& context) : context_(context) { update(); }
 
 Membership::Onset Membership::onset(const PausingClock& clock) const {
-  return {std::max(context_.situation.now(), 0ns), clock.time};
+  return {std::max(context_->situation.now(), 0ns), clock.time};
 }
 
 void Membership::on_fault(const record::Fault& fault) {
-  if (fault.kind != vehicle::FaultKind::omission) {
+  if (fault.kind != vehicle::FaultKind::omission && fault.kind != vehicle::FaultKind::misled) {
     last_fault_ = fault;
     // Without a quorum every node counts as cut off, but this one's own fault is what it will be removed for.
-    if (fault.node != kNoNode && failures_[fault.node].onset.clock == context_.situation.removal_clock().time)
+    if (fault.node != kNoNode &&
+        failures_[fault.node].onset.clock == context_->situation.removal_clock().time)
       failed_ &= ~only(fault.node);
   }
   update();
 }
 
 void Membership::update() {
-  const Situation& situation = context_.situation;
+  const Situation& situation = context_->situation;
   for_each_node(situation.health().failed & ~failed_, [&](NodeId node) {
     // One fault that ends at the instant when another begins, as at a restart with the wrong plan, is no
     // break.
@@ -35,7 +38,7 @@ void Membership::update() {
   for_each_node(babbling & ~babbling_,
                 [&](NodeId node) { babbles_[node] = onset(situation.removal_clock()); });
   babbling_ = babbling;
-  for_each_node(context_.vehicle.all_nodes() & ~situation.health().babbling,
+  for_each_node(context_->vehicle.all_nodes() & ~situation.health().babbling,
                 [&](NodeId node) { babbles_[node].at = kNever; });
 
   const Conditions& conditions = situation.timeline().now();
@@ -52,7 +55,7 @@ void Membership::update() {
 }
 
 bool Membership::expired(const Onset& onset, const PausingClock& clock, Nanos allowed) {
-  const Situation& situation = context_.situation;
+  const Situation& situation = context_->situation;
   const Nanos left = allowed - (clock.time - onset.clock);
   if (left < 0ns) return true;
   // While the clock is paused, the next change of situation is soon enough to look again.
@@ -62,39 +65,40 @@ bool Membership::expired(const Onset& onset, const PausingClock& clock, Nanos al
 
 // The loss of a quorum has paused the clock, so it earns no grace on top.
 NodeSet Membership::owing_views() const {
-  return context_.situation.timeline().now().members() & ~context_.situation.recovering_alone();
+  if (context_->situation.crosswise().unsettled()) return 0;
+  return context_->situation.timeline().now().members() & ~context_->situation.recovering_alone();
 }
 
 void Membership::judge_removal(NodeId node) {
   Failure& failure = failures_[node];
-  const Nanos allowed = context_.vehicle.bound.removal;
-  const Situation& situation = context_.situation;
+  const Nanos allowed = context_->vehicle.bound.removal;
+  const Situation& situation = context_->situation;
   const PausingClock clock = situation.removal_clock();
   if (failure.reported || !expired(failure.onset, clock, allowed) || !clock.runs) return;
   const NodeSet slow = owing_views() & counted_by_[node];
   if (slow == 0) return;
   failure.reported = true;
   const Nanos now = situation.now();
-  context_.breach(Promise::membership, "removal-time", now - 1ns, [&]() -> CheckContext::Description {
+  context_->breach(Promise::membership, "removal-time", now - 1ns, [&]() -> CheckContext::Description {
     const Nanos paused = now - failure.onset.at - (clock.time - failure.onset.clock);
     return {
         fmt::format(
-            "{} failed at {}, and {} later{} was still in the view of {}", context_.name(node),
+            "{} failed at {}, and {} later{} was still in the view of {}", context_->name(node),
             millis(failure.onset.at), millis(now - failure.onset.at),
             paused > 0ns ? fmt::format(", {} of it in an outage or without a quorum,", millis(paused)) : "",
-            context_.names(slow)),
-        context_.line(failure.cause)};
+            context_->names(slow)),
+        context_->line(failure.cause)};
   });
 }
 
 void Membership::judge_return(NodeId node) {
-  if (!expired(waits_[node], context_.situation.rejoin_clock(), kRejoinTime)) return;
+  if (!expired(waits_[node], context_->situation.rejoin_clock(), kRejoinTime)) return;
   late_back_ |= only(node);
-  context_.situation.on_overdue(node);
-  const Nanos due = context_.situation.now() - 1ns;
-  context_.breach(Promise::recovery, "rejoin-time", due, [&]() -> CheckContext::Description {
+  context_->situation.on_overdue(node);
+  const Nanos due = context_->situation.now() - 1ns;
+  context_->breach(Promise::recovery, "rejoin-time", due, [&]() -> CheckContext::Description {
     return {fmt::format("{} was healthy and had a quorum from {}, but was not a member {} later",
-                        context_.name(node), millis(waits_[node].at), millis(due - waits_[node].at))};
+                        context_->name(node), millis(waits_[node].at), millis(due - waits_[node].at))};
   });
 }
 
@@ -103,17 +107,17 @@ void Membership::on_left(NodeId node) {
 }
 
 void Membership::note_removal(const Onset& onset, bool of_babbler) {
-  Verdict& verdict = context_.verdict;
-  const Nanos took = context_.situation.now() - onset.at;
+  Verdict& verdict = context_->verdict;
+  const Nanos took = context_->situation.now() - onset.at;
   if (!of_babbler) verdict.max_owed_removal = std::max(verdict.max_owed_removal, took);
   if (took <= verdict.max_removal) return;
   verdict.max_removal = took;
-  verdict.max_removal_paused = took - (context_.situation.removal_clock().time - onset.clock);
+  verdict.max_removal_paused = took - (context_->situation.removal_clock().time - onset.clock);
 }
 
 void Membership::on_view(NodeSet nodes, NodeSet members) {
   const NodeSet owing = nodes & owing_views();
-  for_each_node((failed_ | context_.situation.health().babbling) & ~members, [&](NodeId removed) {
+  for_each_node((failed_ | context_->situation.health().babbling) & ~members, [&](NodeId removed) {
     if ((owing & counted_by_[removed]) == 0) return;
     if (contains(failed_, removed)) {
       note_removal(failures_[removed].onset, false);
@@ -121,36 +125,51 @@ void Membership::on_view(NodeSet nodes, NodeSet members) {
       note_removal(babbles_[removed], true);
     }
   });
-  for_each_node(context_.vehicle.all_nodes(), [&](NodeId node) {
+  for_each_node(context_->vehicle.all_nodes(), [&](NodeId node) {
     counted_by_[node] = contains(members, node) ? counted_by_[node] | nodes : counted_by_[node] & ~nodes;
   });
 }
 
 NodeSet Membership::beyond_suspicion() const {
-  const Timeline& timeline = context_.situation.timeline();
-  const Nanos now = context_.situation.now();
+  const Timeline& timeline = context_->situation.timeline();
+  const Nanos now = context_->situation.now();
   const Conditions conditions = timeline.throughout(now, now);
-  return conditions.calm ? timeline.now().members() & conditions.established : 0;
+  return conditions.calm && context_->vehicle.hardware.monitor
+             ? timeline.now().members() & conditions.established
+             : 0;
 }
 
 void Membership::on_new_view(Nanos at, NodeId node, record::Position position,
                              const record::HistoryEntry& view) {
   const NodeSet wronged = beyond_suspicion() & ~view.members();
   if (wronged == 0) return;
-  context_.situation.on_wronged(wronged);
-  context_.breach(Promise::membership, "correct-removed", at, [&]() -> CheckContext::Description {
-    return {fmt::format("a view removed {}, which was correct", context_.names(wronged)),
-            context_.line(at, node, position, view)};
-  });
+  on_wrong(wronged, {at,
+                     "correct-removed",
+                     {fmt::format("a view removed {}, which was correct", context_->names(wronged)),
+                      context_->line(at, node, position, view)}});
 }
 
 void Membership::on_excluded(const record::Event& event) {
   if (!contains(beyond_suspicion(), event.node)) return;
-  context_.situation.on_wronged(only(event.node));
-  context_.breach(Promise::membership, "correct-excluded", event.at, [&]() -> CheckContext::Description {
-    return {fmt::format("{} stopped being a member although it was correct", context_.name(event.node)),
-            context_.line(event)};
-  });
+  on_wrong(only(event.node),
+           {event.at,
+            "correct-excluded",
+            {fmt::format("{} stopped being a member although it was correct", context_->name(event.node)),
+             context_->line(event)}});
+}
+
+void Membership::on_wrong(NodeSet nodes, Wrong wrong) {
+  held_.push_back(std::move(wrong));
+  if (context_->situation.may_be_restarting_crosswise()) return;
+  context_->situation.on_wronged(nodes);
+  judge_held(false);
+}
+
+void Membership::judge_held(bool restart_excused) {
+  if (restart_excused) held_.clear();
+  if (context_->situation.may_be_restarting_crosswise()) return;
+  for (const Wrong& wrong : std::exchange(held_, {}))
+    context_->breach(Promise::membership, wrong.check, wrong.at, [&] { return wrong.description; });
 }
 
 }  // namespace kestrel::verify

@@ -22,7 +22,19 @@ class Membership {
   // For any node but one that was asked to leave.
   void on_excluded(const record::Event& event);
 
+  // Call for each newest position. What may have been the start of a restart that crosswise buses excuse is
+  // held until then.
+  void on_progress(bool restart_excused) {
+    if (!held_.empty()) [[unlikely]]
+      judge_held(restart_excused);
+  }
+
  private:
+  struct Wrong {
+    Nanos at{};
+    const char* check = nullptr;
+    CheckContext::Description description;
+  };
   // When something began, in bus time and by the clock of its promise.
   struct Onset {
     Nanos at{};
@@ -38,13 +50,15 @@ class Membership {
   [[nodiscard]] Onset onset(const PausingClock& clock) const;
   // Whether more than `allowed` has run off the clock. If not, asks to be woken when it has.
   bool expired(const Onset& onset, const PausingClock& clock, Nanos allowed);
+  void on_wrong(NodeSet nodes, Wrong wrong);
+  void judge_held(bool restart_excused);
   void judge_removal(NodeId node);
   void judge_return(NodeId node);
   void note_removal(const Onset& onset, bool of_babbler);
   [[nodiscard]] NodeSet owing_views() const;
   [[nodiscard]] NodeSet beyond_suspicion() const;
 
-  CheckContext& context_;
+  Link<CheckContext> context_;
   NodeSet failed_ = 0;
   NodeSet waiting_ = 0;  // healthy, but not members
   NodeSet late_back_ = 0;
@@ -53,6 +67,7 @@ class Membership {
   std::array<Onset, kMaxNodes> waits_{};
   std::array<Onset, kMaxNodes> babbles_{};
   std::array<NodeSet, kMaxNodes> counted_by_{};  // the members whose own latest view has this one
+  std::vector<Wrong> held_;
   record::Fault last_fault_;
   Nanos next_due_ = kNever;
 };

@@ -14,18 +14,18 @@ constexpr Nanos kSurgeSlack = std::chrono::microseconds(1);
 
 // A leaky bucket that lets through what the stream declares: its burst, its jitter and clock drift.
 void Rates::on_submit(const record::Event& submit, const Health& health) {
-  const vehicle::Stream& stream = vehicle_.streams[submit.stream];
+  const vehicle::Stream& stream = vehicle_->streams[submit.stream];
   Meter& meter = meters_[submit.stream];
   // As the history has it, so that a run and its history get the same verdict.
   const Nanos at = std::chrono::floor<std::chrono::microseconds>(submit.at);
   const Nanos gap = stream.min_gap.value_or(stream.period);
   const Nanos share = gap / stream.burst;
   const Nanos drift{
-      static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_.hardware.clock_ppm * 1e-6)};
+      static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_->hardware.clock_ppm * 1e-6)};
   const Nanos filled = std::max(meter.drained_at, at) + share - drift;
   const bool surging = (health.surging >> stream.class_index & 1) != 0;
   const Nanos brim =
-      at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_.bit_time());
+      at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_->bit_time());
   // An excess starts the count afresh. A bucket left full would overflow at the stream's next jitter.
   meter.drained_at = filled <= brim ? filled : at + gap;
   if (filled <= brim) return;

@@ -26,7 +26,7 @@ class Rates {
     std::deque<Lapse> lapses;
   };
 
-  const vehicle::Vehicle& vehicle_;
+  Link<const vehicle::Vehicle> vehicle_;
   std::vector<Meter> meters_;
 };
 

@@ -3,9 +3,11 @@
 
 #include <optional>
 
+#include "verify/behind.hpp"
 #include "verify/bus_window.hpp"
 #include "verify/faults_in_force.hpp"
 #include "verify/grace.hpp"
+#include "verify/link.hpp"
 #include "verify/timeline.hpp"
 #include "verify/verdict.hpp"
 
@@ -45,11 +47,9 @@ class Situation {
     overdue_ |= only(node);
     next_change_ = now_;
   }
-  // These nodes have delivered a message of the most urgent class on time.
-  void on_urgent_delivery(NodeSet nodes, Nanos submitted) {
-    if ((nodes & grace_.catching_up()) != 0) [[unlikely]]
-      end_grace(nodes, submitted);
-  }
+  // `timely`: on time, and of the most urgent class.
+  void on_delivery(NodeSet nodes, Nanos submitted, bool timely);
+  void on_newest_position() { progress_ = now_; }
 
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] const Health& health() const { return health_; }
@@ -59,7 +59,15 @@ class Situation {
   [[nodiscard]] std::optional<Nanos> member_since(NodeId node) const {
     return contains(joined_, node) ? std::optional(joined_at_[node]) : std::nullopt;
   }
-  [[nodiscard]] NodeSet catching_up() const { return grace_.catching_up(); }
+  // Those to which a delivery could make a difference.
+  [[nodiscard]] NodeSet awaiting_deliveries() const { return grace_.catching_up() | behind_.nodes(); }
+  [[nodiscard]] const Crosswise& crosswise() const { return faults_.crosswise(); }
+  Crosswise& crosswise() { return faults_.crosswise(); }
+  [[nodiscard]] bool may_be_restarting_crosswise() const {
+    return crosswise().may_be_restarting(now_, progress_);
+  }
+  // For how long a node of a crosswise segment that was not kept has been in the view.
+  [[nodiscard]] Nanos time_passed_over() const { return time_passed_over_; }
   // Those whose grace follows a fault of their own, and not the whole group's loss of its quorum.
   [[nodiscard]] NodeSet recovering_alone() const { return own_grace_.catching_up(); }
   // Whether the bound lets deadlines be promised over all of a stretch.
@@ -74,6 +82,21 @@ class Situation {
   [[nodiscard]] const std::vector<Stretch>& beyond_bound() const { return beyond_; }
 
  private:
+  // Attempts come ahead of the history, and wait for their time.
+  struct Frame {
+    Nanos start{};
+    Nanos end{};
+    NodeSet senders = 0;
+    BusId bus = 0;
+    bool failed = false;
+    bool kept = false;  // by some receiver; only on the first of its lines, if both buses carried it
+  };
+
+  void take_frames();
+  // When a frame may next change how things stand.
+  [[nodiscard]] Nanos next_telling_frame() const;
+  // Their failed attempts are no omissions.
+  [[nodiscard]] NodeSet outcasts() const { return ~(health_.connected | health_.crashed | view_); }
   [[nodiscard]] std::string_view excess_other_than_omissions() const;
   [[nodiscard]] PausingClock read(const PausingClock& clock) const;
   [[nodiscard]] BusSet jammed_buses() const;
@@ -84,13 +107,16 @@ class Situation {
   [[nodiscard]] NodeSet counted() const;
   [[nodiscard]] bool group_stands() const;
   void account();
-  void end_grace(NodeSet nodes, Nanos submitted);
 
-  const vehicle::Vehicle& vehicle_;
+  Link<const vehicle::Vehicle> vehicle_;
   NodeSet computers_;
   int majority_;
   FaultsInForce faults_;
   std::array<BusWindow, kBusCount> buses_;
+  std::vector<Frame> frames_;
+  std::size_t frames_taken_ = 0;
+  Frame last_frame_;
+  Behind behind_;
   Health health_;
   Timeline timeline_;
   NodeSet view_ = 0;
@@ -110,6 +136,8 @@ class Situation {
   std::optional<Nanos> quorum_lost_at_;
   PausingClock removal_clock_;  // as of the last refresh
   PausingClock rejoin_clock_;
+  Nanos progress_ = kLongAgo;
+  Nanos time_passed_over_{};
   Nanos time_beyond_{};
   std::string_view excess_;  // empty while within the bound
   std::vector<Stretch> beyond_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 
 #include "record/events.hpp"
 
@@ -29,5 +30,36 @@ struct Slot {
 
 inline constexpr record::Position kPageSlots = 256;
 using Page = std::array<Slot, kPageSlots>;
+
+class Slots {
+ public:
+  Slots() = default;
+  Slots(const Slots&) = delete;
+  Slots& operator=(const Slots& other) {
+    if (this != &other) pages_ = other.pages_;
+    last_page_ = {};
+    return *this;
+  }
+
+  Slot* find(record::Position position) {
+    const record::Position number = position / kPageSlots;
+    if (last_page_.second == nullptr || last_page_.first != number) {
+      const auto page = pages_.find(number);
+      if (page == pages_.end()) return nullptr;
+      last_page_ = {number, &page->second};
+    }
+    return &(*last_page_.second)[position % kPageSlots];
+  }
+  Slot& add(record::Position position) { return pages_[position / kPageSlots][position % kPageSlots]; }
+  // By number. The caller may erase some.
+  std::map<record::Position, Page>& pages() {
+    last_page_ = {};
+    return pages_;
+  }
+
+ private:
+  std::map<record::Position, Page> pages_;
+  std::pair<record::Position, Page*> last_page_{};
+};
 
 }  // namespace kestrel::verify

@@ -15,34 +15,34 @@ constexpr Nanos kKept = std::chrono::milliseconds(500);
 Submits::Submits(CheckContext& context) : context_(context), streams_(context.vehicle.streams.size()) {}
 
 std::string Submits::name(const Message& message) const {
-  return fmt::format("{} #{}", context_.vehicle.streams[message.stream].name, message.n);
+  return fmt::format("{} #{}", context_->vehicle.streams[message.stream].name, message.n);
 }
 
 std::string Submits::line(const Message& message) const {
-  return context_.line(record::Event{.at = message.submitted,
-                                     .data = message.data,
-                                     .life = message.life,
-                                     .n = message.n,
-                                     .stream = message.stream,
-                                     .node = context_.vehicle.streams[message.stream].sender,
-                                     .size = message.size});
+  return context_->line(record::Event{.at = message.submitted,
+                                      .data = message.data,
+                                      .life = message.life,
+                                      .n = message.n,
+                                      .stream = message.stream,
+                                      .node = context_->vehicle.streams[message.stream].sender,
+                                      .size = message.size});
 }
 
 void Submits::on_submit(const record::Event& event) {
-  ++context_.verdict.tally.submitted;
+  ++context_->verdict.tally.submitted;
   Stream& stream = streams_[event.stream];
   const std::uint32_t expected = event.life == stream.life ? stream.next_n : 0;
-  if (event.n != expected || event.node != context_.vehicle.streams[event.stream].sender) {
-    context_.breach(Promise::order, "submit-number", event.at, [&]() -> CheckContext::Description {
+  if (event.n != expected || event.node != context_->vehicle.streams[event.stream].sender) {
+    context_->breach(Promise::order, "submit-number", event.at, [&]() -> CheckContext::Description {
       return {fmt::format("the stream's next submit should be #{}, by its own sender", expected),
-              context_.line(event)};
+              context_->line(event)};
     });
   }
   stream.life = event.life;
   stream.next_n = event.n + 1;
   // A crash line comes first within its instant, ahead of the last lines of the life that it ends.
   stream.messages.push_back({.submitted = event.at,
-                             .member_since = context_.situation.member_since(event.node).value_or(event.at),
+                             .member_since = context_->situation.member_since(event.node).value_or(event.at),
                              .ended = event.at == stream.crashed_at ? event.at : kNever,
                              .data = event.data,
                              .life = event.life,
@@ -65,54 +65,54 @@ Message* Submits::find(StreamId stream, std::uint32_t life, std::uint32_t n) {
 }
 
 Message* Submits::on_outcome(const record::Event& event) {
-  Tally& tally = context_.verdict.tally;
+  Tally& tally = context_->verdict.tally;
   ++(event.kind == EventKind::accept   ? tally.accepted
      : event.kind == EventKind::refuse ? tally.refused
                                        : tally.unknown);
   Message* message = find(event.stream, event.life, event.n);
   if (message == nullptr || message->outcome || event.at < message->submitted ||
-      event.node != context_.vehicle.streams[event.stream].sender) {
-    context_.breach(Promise::no_silent_failure, "one-outcome", event.at, [&]() -> CheckContext::Description {
+      event.node != context_->vehicle.streams[event.stream].sender) {
+    context_->breach(Promise::no_silent_failure, "one-outcome", event.at, [&]() -> CheckContext::Description {
       return {"an outcome for a message that this node had not submitted, or that already had one",
-              context_.line(event)};
+              context_->line(event)};
     });
     return nullptr;
   }
   message->outcome = event.kind;
   message->ended = event.at;
   if (message->refused() && message->delivered()) {
-    context_.breach(Promise::no_silent_failure, "refused-delivered", event.at,
-                    [&]() -> CheckContext::Description {
-                      return {fmt::format("{} was refused, but had been delivered at {}", name(*message),
-                                          millis(message->first_delivered)),
-                              context_.line(event)};
-                    });
+    context_->breach(Promise::no_silent_failure, "refused-delivered", event.at,
+                     [&]() -> CheckContext::Description {
+                       return {fmt::format("{} was refused, but had been delivered at {}", name(*message),
+                                           millis(message->first_delivered)),
+                               context_->line(event)};
+                     });
   }
   return message;
 }
 
 void Submits::end_lives(NodeSet nodes, Nanos crashed_at) {
   for (StreamId id = 0; Stream & stream : streams_) {
-    if (!contains(nodes, context_.vehicle.streams[id++].sender)) continue;
+    if (!contains(nodes, context_->vehicle.streams[id++].sender)) continue;
     stream.crashed_at = crashed_at;
     for (Message& message : stream.messages)
-      message.ended = std::min(message.ended, context_.situation.now());
+      message.ended = std::min(message.ended, context_->situation.now());
   }
 }
 
 bool Submits::any_open(NodeId node) const {
   const auto open = [&](const Message& message) {
-    return message.ended == kNever && context_.vehicle.streams[message.stream].sender == node;
+    return message.ended == kNever && context_->vehicle.streams[message.stream].sender == node;
   };
   return std::ranges::any_of(
       streams_, [&](const Stream& stream) { return std::ranges::any_of(stream.messages, open); });
 }
 
 void Submits::sweep() {
-  const Nanos horizon = context_.situation.now() - kKept;
+  const Nanos horizon = context_->situation.now() - kKept;
   // A stalled node may still deliver what nobody else did, or have done so just before it crashed.
-  const Timeline& timeline = context_.situation.timeline();
-  const bool stalled = (context_.vehicle.all_nodes() & timeline.throughout(horizon, horizon).alive &
+  const Timeline& timeline = context_->situation.timeline();
+  const bool stalled = (context_->vehicle.all_nodes() & timeline.throughout(horizon, horizon).alive &
                         ~timeline.throughout(horizon, kNever).correct) != 0;
   for (Stream& stream : streams_) {
     std::vector<Message>& messages = stream.messages;
@@ -131,7 +131,7 @@ void Submits::finish() {
   for (const Stream& stream : streams_) {
     for (const Message& message : stream.messages) {
       if (message.ended != kNever) continue;
-      context_.breach(
+      context_->breach(
           Promise::no_silent_failure, "no-outcome", message.submitted, [&]() -> CheckContext::Description {
             return {fmt::format("{} never got an outcome, and its sender did not crash", name(message)),
                     line(message)};

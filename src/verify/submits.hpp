@@ -37,7 +37,7 @@ class Submits {
   void on_submit(const record::Event& event);
   // Null if the outcome is itself a breach. Pointers into this last until the next submit or sweep.
   Message* on_outcome(const record::Event& event);
-  void on_crash(NodeSet nodes) { end_lives(nodes, context_.situation.now()); }
+  void on_crash(NodeSet nodes) { end_lives(nodes, context_->situation.now()); }
   void on_life(NodeId node) { end_lives(only(node), kLongAgo); }
   // Forgets finished messages. Those that were never delivered are kept until a later one of their stream is.
   void sweep();
@@ -62,7 +62,7 @@ class Submits {
 
   void end_lives(NodeSet nodes, Nanos crashed_at);
 
-  CheckContext& context_;
+  Link<CheckContext> context_;
   std::vector<Stream> streams_;
 };
 

@@ -28,7 +28,7 @@ double total(const std::array<double, kUseCount>& uses) {
 std::string_view ruling(const Finding& finding) {
   if (!finding.claimed) return "not claimed";
   if (finding.breaches != 0) return "broken";
-  return finding.checked ? "held" : "not checked";
+  return finding.checked && !finding.waived ? "held" : "not judged";
 }
 
 Json promises_json(const Verdict& verdict) {
@@ -78,6 +78,10 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
                       100 * total(verdict.load[1]), tally.omissions);
   if (verdict.max_clock_error != Nanos{0})
     text += fmt::format("  clocks    at most {:.1f} us apart\n", verdict.max_clock_error.count() / 1e3);
+  if (tally.group_restarts + tally.exclusions + tally.misled != 0) {
+    text += fmt::format("  upsets    {} restarts of the group, {} exclusions, {} times a node was misled\n",
+                        tally.group_restarts, tally.exclusions, tally.misled);
+  }
   text += fmt::format("  views     {}; ", tally.views);
   text += verdict.max_removal > Nanos{0} ? "slowest removal " + millis(verdict.max_removal)
                                          : "no node was removed while it was still faulty";
@@ -183,6 +187,9 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"late_between_correct", tally.late_between_correct},
                {"views", tally.views},
                {"omissions", tally.omissions},
+               {"group_restarts", tally.group_restarts},
+               {"exclusions", tally.exclusions},
+               {"misled", tally.misled},
                {"max_clock_error_us", micros(verdict.max_clock_error)},
                {"max_removal_us", micros(verdict.max_removal)}};
   add_latency(summary, info.vehicle, verdict);

@@ -26,7 +26,7 @@ struct Conditions {
   NodeSet reaching_copies = ~NodeSet{0};  // those that reach f+1 disks that can be written
   bool within_bound = true;
   bool calm = true;          // within the bound, or beyond it only by a burst of up to 50 frames
-  bool group_stands = true;  // injected faults have not cost the group its quorum
+  bool group_stands = true;  // no loss of the quorum excuses a restart
 
   [[nodiscard]] NodeSet members() const { return correct & in_group; }
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }

@@ -8,56 +8,57 @@ namespace kestrel::verify {
 // Soon after the time allowed for recovery, it is also a failure to recover.
 template <class Describe>
 void Timeliness::report(const char* check, Nanos submitted, Nanos at, Describe describe) {
-  context_.breach(Promise::timeliness, check, at, describe);
-  if (context_.situation.timeline().last_beyond(submitted) + 2 * kDeadlineRecovery > submitted)
-    context_.breach(Promise::recovery, check, at, describe);
+  context_->breach(Promise::timeliness, check, at, describe);
+  if (context_->situation.timeline().last_beyond(submitted) + 2 * kDeadlineRecovery > submitted)
+    context_->breach(Promise::recovery, check, at, describe);
 }
 
 // A node that joined at the instant of the submit is a member from then.
 Conditions Timeliness::since_submit(const Slot& slot, Nanos until) const {
-  return context_.situation.timeline().throughout(slot.submitted + Nanos{1}, until);
+  return context_->situation.timeline().throughout(slot.submitted + Nanos{1}, until);
 }
 
 void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position,
                              const record::HistoryEntry& entry, Slot& slot) {
-  const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
+  const vehicle::Stream& stream = context_->vehicle.streams[entry.stream];
   const Conditions in_flight = since_submit(slot, at);
   if ((nodes & in_flight.correct) != 0) slot.last_at = at;
   if ((nodes & in_flight.bound_by_deadlines()) != 0) slot.last_bound_at = at;
   raise_worst_figures(at, nodes, slot);
   if (entry.late) on_flagged(at, nodes & in_flight.bound_by_deadlines(), position, slot);
+  if ((nodes & context_->situation.awaiting_deliveries()) != 0) [[unlikely]]
+    on_caught_up(at, nodes, entry.stream, slot.submitted);
   if (at <= slot.deadline) {
     slot.on_time |= nodes;
-    end_grace(at, nodes, entry.stream, slot.submitted);
   } else if (!entry.late && must_flag(stream.sender, slot.submitted, at)) {
     report_missing_flag(at, nodes, position, entry, slot);
   }
-  if (contains(nodes, stream.sender) && slot.life == context_.lives[stream.sender]) {
-    if (Message* message = submits_.find(entry.stream, slot.life, slot.n))
+  if (contains(nodes, stream.sender) && slot.life == context_->lives[stream.sender]) {
+    if (Message* message = submits_->find(entry.stream, slot.life, slot.n))
       compare_sender_flags(at, *message, entry.late);
   }
 }
 
-void Timeliness::end_grace(Nanos at, NodeSet nodes, StreamId stream, Nanos submitted) {
-  const Nanos deadline = context_.vehicle.deadline(context_.vehicle.streams[stream]);
-  if (deadline == context_.vehicle.classes.front().deadline && at <= submitted + deadline)
-    context_.situation.on_urgent_delivery(nodes, submitted);
+void Timeliness::on_caught_up(Nanos at, NodeSet nodes, StreamId stream, Nanos submitted) {
+  const Nanos deadline = context_->vehicle.deadline(context_->vehicle.streams[stream]);
+  const bool urgent = deadline == context_->vehicle.classes.front().deadline;
+  context_->situation.on_delivery(nodes, submitted, urgent && at <= submitted + deadline);
 }
 
 bool Timeliness::must_flag(NodeId sender, Nanos submitted, Nanos at) const {
-  return contains(context_.situation.timeline().throughout(submitted + Nanos{1}, at).unpaused, sender);
+  return contains(context_->situation.timeline().throughout(submitted + Nanos{1}, at).unpaused, sender);
 }
 
 bool Timeliness::sender_unhindered(const Slot& slot, Nanos until) const {
-  return contains(context_.situation.timeline().throughout(slot.submitted, until).unhindered,
-                  context_.vehicle.streams[slot.entry.stream].sender);
+  return contains(context_->situation.timeline().throughout(slot.submitted, until).unhindered,
+                  context_->vehicle.streams[slot.entry.stream].sender);
 }
 
 // The grace after a restart is no excuse for a message of the life before, nor is a fault that began when
 // the message was already late.
 bool Timeliness::sender_in_grace(const Slot& slot) const {
-  const Timeline& timeline = context_.situation.timeline();
-  const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
+  const Timeline& timeline = context_->situation.timeline();
+  const NodeId sender = context_->vehicle.streams[slot.entry.stream].sender;
   const Conditions until_due = timeline.throughout(slot.submitted, std::min(slot.first_at, slot.deadline));
   const Conditions in_flight =
       contains(until_due.correct, sender) ? until_due : timeline.throughout(slot.submitted, slot.first_at);
@@ -68,12 +69,13 @@ bool Timeliness::sender_in_grace(const Slot& slot) const {
 
 bool Timeliness::has_deadline(const Slot& slot, Nanos until) const {
   return sender_unhindered(slot, until) && !sender_in_grace(slot) &&
-         context_.timely(slot.entry.stream, slot.submitted, until);
+         context_->timely(slot.entry.stream, slot.submitted, until);
 }
 
 // Each delivery counts by itself, so that a fault before the next one cannot hide it.
 void Timeliness::raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot) {
-  ClassLatency& latencies = context_.verdict.latency[context_.vehicle.streams[slot.entry.stream].class_index];
+  ClassLatency& latencies =
+      context_->verdict.latency[context_->vehicle.streams[slot.entry.stream].class_index];
   const Nanos took = at - slot.submitted;
   latencies.raise_worst_anywhere(took);
   if (took <= latencies.worst_within_bound && at <= slot.deadline) return;
@@ -87,35 +89,35 @@ void Timeliness::raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot) 
 
 // `members`: those that flagged it, and had been bound by deadlines since the submit.
 void Timeliness::on_flagged(Nanos at, NodeSet members, record::Position position, Slot& slot) {
-  if (!std::exchange(slot.flagged, true)) ++context_.verdict.tally.late;
-  const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
+  if (!std::exchange(slot.flagged, true)) ++context_->verdict.tally.late;
+  const NodeId sender = context_->vehicle.streams[slot.entry.stream].sender;
   if (members == 0 || !contains(since_submit(slot, at).bound_by_deadlines(), sender)) return;
   if (std::exchange(slot.flagged_between_members, true)) return;
-  ++context_.verdict.tally.late_between_correct;
-  if (at <= slot.deadline && context_.timely(slot.entry.stream, slot.submitted, at)) {
+  ++context_->verdict.tally.late_between_correct;
+  if (at <= slot.deadline && context_->timely(slot.entry.stream, slot.submitted, at)) {
     breach("flagged-late", at, position, slot,
            fmt::format("went between correct members in {}, but {} flagged it late",
-                       millis(at - slot.submitted), context_.names(members)));
+                       millis(at - slot.submitted), context_->names(members)));
   }
 }
 
 void Timeliness::report_missing_flag(Nanos at, NodeSet nodes, record::Position position,
                                      const record::HistoryEntry& entry, const Slot& slot) {
-  const vehicle::Stream& stream = context_.vehicle.streams[entry.stream];
-  context_.breach(Promise::no_silent_failure, "late-flag", at, [&]() -> CheckContext::Description {
+  const vehicle::Stream& stream = context_->vehicle.streams[entry.stream];
+  context_->breach(Promise::no_silent_failure, "late-flag", at, [&]() -> CheckContext::Description {
     return {fmt::format("{} #{} reached {} after {}, past its deadline of {}, without the late flag",
-                        stream.name, slot.n, context_.names(nodes), millis(at - slot.submitted),
+                        stream.name, slot.n, context_->names(nodes), millis(at - slot.submitted),
                         millis(slot.deadline - slot.submitted)),
-            context_.line(at, lowest(nodes), position, entry)};
+            context_->line(at, lowest(nodes), position, entry)};
   });
 }
 
 void Timeliness::compare_sender_flags(Nanos at, Message& message, bool late) {
   if (message.late_at_sender.value_or(late) != late) {
-    context_.breach(Promise::no_silent_failure, "accept-flag", at, [&]() -> CheckContext::Description {
+    context_->breach(Promise::no_silent_failure, "accept-flag", at, [&]() -> CheckContext::Description {
       return {fmt::format("the accept of {} and its sender's own delivery differ in their late flags",
-                          submits_.name(message)),
-              submits_.line(message)};
+                          submits_->name(message)),
+              submits_->line(message)};
     });
   }
   message.late_at_sender = late;
@@ -125,27 +127,27 @@ void Timeliness::on_outcome(const record::Event& event, Message& message) {
   if (event.kind == record::EventKind::accept) {
     compare_sender_flags(event.at, message, event.late);
   } else if (event.kind == record::EventKind::refuse) {
-    if (event.at == message.submitted && contains(context_.situation.health().leaving, event.node)) return;
+    if (event.at == message.submitted && contains(context_->situation.health().leaving, event.node)) return;
     // Judged later, since the line that explains it may come in the same instant.
     refusals_.push_back({event, message.submitted});
   }
 }
 
 void Timeliness::settle_refusals(Nanos before) {
-  const Timeline& timeline = context_.situation.timeline();
+  const Timeline& timeline = context_->situation.timeline();
   for (; !refusals_.empty() && refusals_.front().event.at < before; refusals_.pop_front()) {
     const record::Event& event = refusals_.front().event;
     const Nanos submitted = refusals_.front().submitted;
     // What happens after the message was due explains nothing, unless it had no deadline.
-    const Nanos deadline = submitted + context_.vehicle.deadline(context_.vehicle.streams[event.stream]);
+    const Nanos deadline = submitted + context_->vehicle.deadline(context_->vehicle.streams[event.stream]);
     const bool was_due = contains(timeline.throughout(submitted, deadline).steady, event.node);
     const Nanos until = was_due ? std::min(event.at, deadline) : event.at;
     if (!contains(timeline.throughout(submitted, until).members(), event.node)) continue;
-    ++context_.verdict.tally.refused_from_correct;
-    if (!context_.timely(event.stream, submitted, until)) continue;
-    ++context_.verdict.tally.judged;
+    ++context_->verdict.tally.refused_from_correct;
+    if (!context_->timely(event.stream, submitted, until)) continue;
+    ++context_->verdict.tally.judged;
     report("refused", submitted, event.at, [&]() -> CheckContext::Description {
-      return {"a correct member's message was refused, within the bound", context_.line(event)};
+      return {"a correct member's message was refused, within the bound", context_->line(event)};
     });
   }
 }
@@ -159,8 +161,8 @@ void Timeliness::breach(const char* check, Nanos at, record::Position position, 
                           .n = slot.n,
                           .stream = slot.entry.stream,
                           .size = slot.entry.size};
-    return {fmt::format("{} (position {}) {}", submits_.name(message), position, what),
-            submits_.line(message)};
+    return {fmt::format("{} (position {}) {}", submits_->name(message), position, what),
+            submits_->line(message)};
   });
 }
 
@@ -171,33 +173,34 @@ void Timeliness::settle(record::Position position, const Slot& slot) {
   const Nanos took = slot.last_bound_at - slot.submitted;
   if (judged && missed != 0) {
     breach("deadline", slot.deadline, position, slot,
-           fmt::format("had not reached {} by its deadline of {}{}", context_.names(missed),
+           fmt::format("had not reached {} by its deadline of {}{}", context_->names(missed),
                        millis(slot.deadline - slot.submitted),
                        slot.last_bound_at > slot.deadline ? "; it took " + millis(took) : ""));
   }
   if (slot.accepted_at > slot.first_at + kAcceptTime) slow_accepts_.emplace_back(position, slot);
 
-  ClassLatency& latencies = context_.verdict.latency[context_.vehicle.streams[slot.entry.stream].class_index];
-  if (judged) ++context_.verdict.tally.judged;
+  ClassLatency& latencies =
+      context_->verdict.latency[context_->vehicle.streams[slot.entry.stream].class_index];
+  if (judged) ++context_->verdict.tally.judged;
   if (slot.last_at != kLongAgo && (judged || sender_unhindered(slot, slot.last_at)))
     latencies.add({slot.submitted, slot.last_at - slot.submitted, slot.n, slot.entry.stream});
 }
 
 bool Timeliness::judge_accept(record::Position position, const Slot& slot, Nanos before) {
-  const NodeId sender = context_.vehicle.streams[slot.entry.stream].sender;
-  const Nanos stretch = kSyncsToAccept * context_.vehicle.hardware.disk_sync;
-  const Nanos writable = context_.situation.timeline().first_lasting(
+  const NodeId sender = context_->vehicle.streams[slot.entry.stream].sender;
+  const Nanos stretch = kSyncsToAccept * context_->vehicle.hardware.disk_sync;
+  const Nanos writable = context_->situation.timeline().first_lasting(
       slot.first_at, stretch, [&](const Conditions& one) { return contains(one.reaching_copies, sender); });
   const bool put_off = writable > slot.first_at && writable + stretch > slot.first_at + kAcceptTime;
   const Nanos due = (put_off ? writable : slot.first_at) + kAcceptTime;
 
   // While it waits for the disks, a message may also end `unknown`. That is judged elsewhere.
-  const Message* message = submits_.find(slot.entry.stream, slot.life, slot.n);
+  const Message* message = submits_->find(slot.entry.stream, slot.life, slot.n);
   const Nanos ended = std::min(slot.accepted_at, message != nullptr ? message->ended : kNever);
   if (put_off && (ended != kNever ? ended <= due : message == nullptr)) return true;
   const Nanos until = std::min(due, before);
   if (!contains(since_submit(slot, until).members(), sender) ||
-      !context_.timely(slot.entry.stream, slot.submitted, until))
+      !context_->timely(slot.entry.stream, slot.submitted, until))
     return true;
   if (std::max(due, writable + stretch) >= before) return false;
   breach("accept-time", due, position, slot,

@@ -20,8 +20,8 @@ class Timeliness {
 
   void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
-  // A delivery ends the grace of these nodes if it is new, on time and of the most urgent class.
-  void end_grace(Nanos at, NodeSet nodes, StreamId stream, Nanos submitted);
+  // A new message ends these nodes' being behind and, if on time and of the most urgent class, their grace.
+  void on_caught_up(Nanos at, NodeSet nodes, StreamId stream, Nanos submitted);
   void on_outcome(const record::Event& event, Message& message);
   // Call once the deadline and the time to accept have both passed, or the run has ended.
   void settle(record::Position position, const Slot& slot);
@@ -53,8 +53,8 @@ class Timeliness {
   template <class Describe>
   void report(const char* check, Nanos submitted, Nanos at, Describe describe);
 
-  CheckContext& context_;
-  Submits& submits_;
+  Link<CheckContext> context_;
+  Link<Submits> submits_;
   std::deque<Refused> refusals_;
   std::vector<std::pair<record::Position, Slot>> slow_accepts_;
 };

@@ -5,16 +5,16 @@
 namespace kestrel::verify {
 
 void Unknowns::report(const Unknown& unknown, const char* although) {
-  context_.breach(Promise::no_silent_failure, "unknown", unknown.event.at,
-                  [&]() -> CheckContext::Description {
-                    return {fmt::format("a message submitted at {} ended `unknown`, although its sender {}",
-                                        millis(unknown.submitted), although),
-                            context_.line(unknown.event)};
-                  });
+  context_->breach(Promise::no_silent_failure, "needless-unknown", unknown.event.at,
+                   [&]() -> CheckContext::Description {
+                     return {fmt::format("a message submitted at {} ended `unknown`, although its sender {}",
+                                         millis(unknown.submitted), although),
+                             context_->line(unknown.event)};
+                   });
 }
 
 bool Unknowns::judge(const Unknown& unknown) {
-  const Timeline& timeline = context_.situation.timeline();
+  const Timeline& timeline = context_->situation.timeline();
   const NodeId sender = unknown.event.node;
   const Nanos told = unknown.event.at;
   if (!contains(timeline.throughout(told, told).reaching_disks, sender)) return true;
@@ -29,9 +29,10 @@ bool Unknowns::judge(const Unknown& unknown) {
   // A sender that is cut off or paused goes on submitting to a group that has already restarted.
   const bool group_restarted = std::ranges::any_of(
       restarts_, [&](const auto& jump) { return unknown.member_since < jump.second && jump.second <= back; });
-  const bool forgotten = back - unknown.submitted > context_.vehicle.hardware.disk_retention.value_or(kNever);
+  const bool forgotten =
+      back - unknown.submitted > context_->vehicle.hardware.disk_retention.value_or(kNever);
   if (contains(timeline.throughout(back, back).alive, sender) && !group_restarted && !forgotten)
-    report(unknown, "was merely excluded, and could ask when it was back");
+    report(unknown, "could ask when it was back, as no fault excused a restart of the group meanwhile");
   return true;
 }
 

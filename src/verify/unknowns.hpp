@@ -15,7 +15,7 @@ class Unknowns {
   void add(const record::Event& event, const Message& message) {
     open_.push_back({event, message.submitted, message.member_since});
   }
-  // Positions have jumped after a loss of the quorum. That is a restart of the group, unless a joiner was
+  // Positions have jumped, with an excuse. That is a restart of the group, unless a joiner was
   // merely the first to deliver and the gap closes.
   void on_restart(record::Position to, Nanos at) { restarts_[to] = at; }
   void on_gap_closed(record::Position to) { restarts_.erase(to); }
@@ -33,7 +33,7 @@ class Unknowns {
   bool judge(const Unknown& unknown);
   void report(const Unknown& unknown, const char* although);
 
-  CheckContext& context_;
+  Link<CheckContext> context_;
   std::vector<Unknown> open_;
   std::map<record::Position, Nanos> restarts_;
 };

@@ -36,6 +36,7 @@ struct Violation {
 
 struct Finding {
   bool claimed = true;  // breaches of a promise that the protocol does not make are only observations
+  bool waived = false;  // the vehicle has no monitor, so this promise is not judged
   bool checked = true;  // false if there was nothing to check it against, such as no disks
   std::uint64_t breaches = 0;
   std::vector<Violation> first;  // the earliest few, and at least one of every check that failed
@@ -53,6 +54,9 @@ struct Tally {
   std::uint64_t refused_from_correct = 0;  // within the bound or not
   std::uint64_t late_between_correct = 0;
   std::uint64_t omissions = 0;
+  std::uint64_t group_restarts = 0;  // these three, excused or not
+  std::uint64_t exclusions = 0;
+  std::uint64_t misled = 0;
 };
 
 struct Stretch {

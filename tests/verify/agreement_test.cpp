@@ -385,7 +385,7 @@ TEST_F(Order, ARestartExcusesNothingUnlessAMajorityWasApartAtOnce) {
   outcome(lost, EventKind::unknown);
   wait(1s);
   EXPECT_THAT(breaches(),
-              ElementsAre("durability/accepted-undelivered", "no_silent_failure/unknown", "order/hole"));
+              ElementsAre("durability/accepted-undelivered", "no_silent_failure/needless-unknown", "order/hole"));
   faults.front().until += 2ns;
   EXPECT_THAT(breaches(), IsEmpty());
 }

@@ -345,7 +345,7 @@ TEST_F(Unknown, IsABreachForASenderThatStayedAMemberEvenAtShutdownAndBeyondTheBo
   omissions(kBothBuses, 3);
   wait(1s);
   outcome(message, EventKind::unknown);
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, IsAllowedWhileMostDisksCannotBeWritten) {
@@ -353,7 +353,7 @@ TEST_F(Unknown, IsAllowedWhileMostDisksCannotBeWritten) {
   fault(FaultKind::disk_full, kFcA);
   wait(1s);
   outcome(message, EventKind::unknown);
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
   crash(kFcB);
   EXPECT_THAT(breaches(), IsEmpty());
 }
@@ -365,7 +365,7 @@ TEST_F(Unknown, IsNotAllowedAtShutdownForWhatEndedJustBefore) {
   outcome(message, EventKind::unknown);
   EXPECT_THAT(breaches(), IsEmpty());
   faults.back().until -= 1ns;
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, IsNotAllowedForABabblerThatIsStillAMember) {
@@ -373,7 +373,7 @@ TEST_F(Unknown, IsNotAllowedForABabblerThatIsStillAMember) {
   fault(FaultKind::babble, kImu, 1);
   wait(1s);
   outcome(message, EventKind::unknown);
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, IsAllowedForAPausedMemberOnlyIfMostComputersArePaused) {
@@ -383,7 +383,7 @@ TEST_F(Unknown, IsAllowedForAPausedMemberOnlyIfMostComputersArePaused) {
   outcome(message, EventKind::unknown);
   EXPECT_THAT(breaches(), IsEmpty());
   faults.pop_back();
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, IsNotAllowedInAnOutageThatLeavesMostDisksInReach) {
@@ -394,7 +394,7 @@ TEST_F(Unknown, IsNotAllowedInAnOutageThatLeavesMostDisksInReach) {
   outcome(message, EventKind::unknown);
   EXPECT_THAT(breaches(), IsEmpty());
   faults.back().side |= only(kFcB);
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, IsAllowedAfterARestartOfTheGroupOnlyUntilTheSenderKnowsThatItIsOut) {
@@ -416,7 +416,7 @@ TEST_F(Unknown, IsAllowedAfterARestartOfTheGroupOnlyUntilTheSenderKnowsThatItIsO
   wait(1s);
   EXPECT_THAT(breaches(), IsEmpty());
   events[exclusion].at = message.at - 1ns;
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, IsNotAllowedBecauseAJoinerDeliveredBeforeTheOthers) {
@@ -433,7 +433,7 @@ TEST_F(Unknown, IsNotAllowedBecauseAJoinerDeliveredBeforeTheOthers) {
   delivery(kImu, next - 1).by.at -= 10us;
   wait(1s);
   outcome(message, EventKind::unknown);
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, IsAllowedInAnOutage) {
@@ -443,7 +443,7 @@ TEST_F(Unknown, IsAllowedInAnOutage) {
   outcome(message, EventKind::unknown);
   EXPECT_THAT(breaches(), IsEmpty());
   faults.back().factor = 0.5;
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
 TEST_F(Unknown, ASenderThatWasMerelyExcludedMustAskWhenItIsBack) {
@@ -457,9 +457,9 @@ TEST_F(Unknown, ASenderThatWasMerelyExcludedMustAskWhenItIsBack) {
   wait(50ms);
   view(kAll);
   wait(300ms);
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
   events.back().at = now;
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
   vehicle().hardware.disk_retention = 100ms;
   EXPECT_THAT(breaches(), IsEmpty()) << "the log may have dropped the answer";
 }
@@ -470,7 +470,7 @@ TEST_F(Unknown, IsNotAllowedForASenderThatWasRemovedNeedlessly) {
   excluded(kImu);
   view(members);
   outcome(message, EventKind::unknown);
-  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded", "no_silent_failure/unknown"));
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded", "no_silent_failure/needless-unknown"));
   faults.push_back({.at = message.at, .until = message.at + 1us, .kind = FaultKind::pause, .node = kImu});
   EXPECT_THAT(breaches(), IsEmpty());
 }
@@ -487,7 +487,7 @@ TEST_F(Unknown, IsAllowedAfterARestartOfTheGroup) {
   wait(1s);
   EXPECT_THAT(breaches(), IsEmpty());
   for_each_node(kAll, [&](NodeId node) { delivery(node, next - 1).by.first -= 1000; });
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/unknown")) << "the group went on where it was";
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown")) << "the group went on where it was";
 }
 
 }  // namespace

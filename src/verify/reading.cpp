@@ -1,0 +1,170 @@
+#include "verify/reading.hpp"
+
+#include <algorithm>
+
+#include "verify/agreed_order.hpp"
+#include "verify/checker.hpp"
+#include "verify/clocks.hpp"
+#include "verify/local_orders.hpp"
+
+namespace kestrel::verify {
+namespace {
+
+// Sweeps fall on fixed times, so a live check and one from the record give the same verdict.
+constexpr Nanos kSweepEvery = std::chrono::milliseconds(100);
+
+// The published protocols run on bus a, keep no log and make at most these two of our promises.
+struct PublishedClaims {
+  std::string_view protocol;
+  bool agreement = false;
+  bool order = false;
+};
+constexpr auto kPublished = std::to_array<PublishedClaims>(
+    {{"native", false, false}, {"edcan", true, false}, {"relcan", true, false}, {"totcan", true, true}});
+
+const PublishedClaims* published(std::string_view protocol) {
+  const auto* found = std::ranges::find(kPublished, protocol, &PublishedClaims::protocol);
+  return found != kPublished.end() ? found : nullptr;
+}
+
+}  // namespace
+
+bool keeps_log(std::string_view protocol) { return published(protocol) == nullptr; }
+
+Reading::Reading(const vehicle::Vehicle& vehicle, std::string protocol)
+    : protocol_(std::move(protocol)),
+      context_(vehicle, keeps_log(protocol_) ? kBothBuses : 1),
+      next_sweep_(kSweepEvery) {
+  const PublishedClaims* claims = published(protocol_);
+  if (claims == nullptr) {
+    deliveries_ = std::make_unique<AgreedOrder>(context_, submits_, membership_);
+    return;
+  }
+  deliveries_ = std::make_unique<LocalOrders>(context_, submits_, membership_);
+  for (Finding& finding : context_.verdict.findings) finding.claimed = false;
+  context_.verdict[Promise::agreement].claimed = claims->agreement;
+  context_.verdict[Promise::order].claimed = claims->order;
+}
+
+bool Reading::advance(Nanos to) {
+  Situation& situation = context_.situation;
+  for (;;) {
+    const Nanos stop = std::min({situation.next_change(), membership_.next_due(), next_sweep_});
+    // The choice waits for the last line of its instant, so that several cuts at once need only one.
+    if (situation.crosswise().must_choose() && std::min(stop, to) > situation.now()) return false;
+    situation.move_to(std::min(stop, to));
+    if (stop > to) return true;
+    if (stop == next_sweep_) {
+      deliveries_->sweep();
+      submits_.sweep();
+      // A stretch with no lines at all needs no sweeps.
+      next_sweep_ = std::max(next_sweep_, to - to % kSweepEvery - 10 * kSweepEvery) + kSweepEvery;
+    } else {
+      situation.refresh();
+      membership_.update();
+    }
+  }
+}
+
+// Only a protocol with an agreed log uses both buses.
+std::unique_ptr<Reading> Reading::fork() {
+  auto other = std::make_unique<Reading>(context_.vehicle, protocol_);
+  other->context_ = context_;
+  other->submits_ = submits_;
+  other->membership_ = membership_;
+  other->leavers_ = leavers_;
+  dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
+  other->next_sweep_ = next_sweep_;
+  keep(0);
+  other->keep(1);
+  return other;
+}
+
+void Reading::keep(BusId bus) {
+  context_.situation.crosswise().keep(bus);
+  context_.situation.refresh();
+  membership_.update();
+}
+
+void Reading::on_life(NodeId node, std::uint32_t life) {
+  context_.lives[node] = life;
+  submits_.on_life(node);
+  deliveries_->on_left(node);
+  membership_.on_left(node);
+  context_.situation.on_start(node);
+  membership_.update();
+}
+
+void Reading::on_event(const record::Event& event) {
+  Situation& situation = context_.situation;
+  if (event.kind == record::EventKind::submit) {
+    context_.rates.on_submit(event, situation.health());
+    submits_.on_submit(event);
+  } else if (event.kind == record::EventKind::excluded) {
+    ++context_.verdict.tally.exclusions;
+    if (contains(leavers_.leaving(), event.node)) {
+      leavers_.on_excluded(event);
+    } else {
+      membership_.on_excluded(event);
+    }
+    membership_.on_left(event.node);
+    deliveries_->on_left(event.node);
+    situation.on_excluded(event.node);
+    membership_.update();
+  } else if (Message* message = submits_.on_outcome(event)) {
+    leavers_.on_outcome(event, *message);
+    deliveries_->on_outcome(event, *message);
+  }
+}
+
+void Reading::on_delivery(const record::Delivery& delivery) {
+  leavers_.on_delivery(delivery);
+  deliveries_->on_delivery(delivery);
+}
+
+void Reading::on_fault(const record::Fault& fault) {
+  using vehicle::FaultKind;
+  if (fault.kind == FaultKind::omission) ++context_.verdict.tally.omissions;
+  if (fault.kind == FaultKind::misled) ++context_.verdict.tally.misled;
+  leavers_.on_fault(fault);
+  if (fault.node != kNoNode) {
+    if (fault.kind == FaultKind::plan_refused) context_.verdict.plans_refused |= only(fault.node);
+    if (fault.kind == FaultKind::crash) submits_.on_crash(only(fault.node));
+  }
+  if (fault.kind == FaultKind::power_cycle) submits_.on_crash(context_.vehicle.all_nodes());
+
+  context_.verdict.finished = false;  // a run that goes on after its end has been resumed
+  context_.situation.on_fault(fault);
+  deliveries_->on_fault(fault);
+  membership_.on_fault(fault);
+}
+
+void Reading::on_attempts(std::span<const record::Attempt> attempts) {
+  context_.load.add(attempts);
+  context_.situation.on_attempts(attempts);
+}
+
+void Reading::on_end(const record::RunEnd& end) {
+  context_.verdict.end = end;
+  std::ranges::copy(end.program_failures, std::back_inserter(context_.verdict.program_failures));
+  context_.verdict.finished = true;
+  check_clocks(end, context_);
+}
+
+void Reading::finish(Nanos end, const RecoveredLog& log) {
+  Verdict& verdict = context_.verdict;
+  Situation& situation = context_.situation;
+  if (!verdict.finished) verdict.end.at = verdict.end.submits_end = end;
+  situation.end();
+  if (verdict.finished) submits_.finish();
+  deliveries_->finish(log);
+
+  verdict.load = context_.load.until(verdict.end.submits_end);
+  verdict.quorum_lost_at = situation.quorum_lost_at();
+  verdict.beyond_bound = situation.beyond_bound();
+  if (situation.now() > Nanos{0}) {
+    verdict.share_within_bound = 1 - Seconds(situation.time_beyond_bound()) / situation.now();
+  }
+}
+
+}  // namespace kestrel::verify

@@ -1,0 +1,45 @@
+// All the checks on a run, with one choice of segment for each time that the buses were crosswise.
+#pragma once
+
+#include <memory>
+
+#include "verify/deliveries.hpp"
+#include "verify/leavers.hpp"
+#include "verify/membership.hpp"
+
+namespace kestrel::verify {
+
+class Reading {
+ public:
+  Reading(const vehicle::Vehicle& vehicle, std::string protocol);
+
+  // Lets time pass, stopping wherever a fault ends or something falls due. False if it has stopped short, as
+  // a segment must be chosen.
+  bool advance(Nanos to);
+  // This reading keeps the segment of bus a, and the new one that of bus b.
+  std::unique_ptr<Reading> fork();
+
+  void on_life(NodeId node, std::uint32_t life);
+  void on_event(const record::Event& event);
+  void on_delivery(const record::Delivery& delivery);
+  void on_fault(const record::Fault& fault);
+  void on_attempts(std::span<const record::Attempt> attempts);
+  void on_end(const record::RunEnd& end);
+  void finish(Nanos end, const RecoveredLog& log);
+
+  [[nodiscard]] const Verdict& verdict() const { return context_.verdict; }
+  [[nodiscard]] const Situation& situation() const { return context_.situation; }
+
+ private:
+  void keep(BusId bus);
+
+  std::string protocol_;
+  CheckContext context_;
+  Submits submits_{context_};
+  Membership membership_{context_};
+  Leavers leavers_{context_, submits_};
+  std::unique_ptr<Deliveries> deliveries_;
+  Nanos next_sweep_;
+};
+
+}  // namespace kestrel::verify
