@@ -13,13 +13,15 @@ constexpr std::size_t kExcusesKept = 64;
 Nanos Crosswise::follow(Nanos now, bool crosswise, const Cuts& cuts) {
   if (crosswise && !since_) {
     since_ = now;
-    removable_until_ = now + settling_;
     excuses_.push_back({.until = now + kRestartBegins});
     excuses_.back().excluded_at.fill(kLongAgo);
     if (excuses_.size() > kExcusesKept) excuses_.pop_front();
   } else if (!crosswise && since_) {
-    // Every node was as if cut off, and has the grace that follows a cut.
-    if (now < *since_ + settling_) removable_until_ = now + settling_;
+    if (now == *since_) {
+      excuses_.pop_back();  // only between two lines of one instant
+    } else if (now < *since_ + settling_) {
+      grace_until_ = now + settling_;  // every node was as if cut off, and has the grace that follows a cut
+    }
     since_.reset();
     kept_.reset();
     must_choose_ = false;
@@ -27,7 +29,7 @@ Nanos Crosswise::follow(Nanos now, bool crosswise, const Cuts& cuts) {
   }
   if (since_ && now >= *since_ + settling_ && (!kept_ || cuts != cuts_)) must_choose_ = true;
   if (since_) cuts_ = cuts;
-  return now < removable_until_ ? removable_until_ : kNever;
+  return excuses_removal(now) ? removable_until() : kNever;
 }
 
 void Crosswise::keep(BusId bus) {

@@ -25,7 +25,7 @@ class Crosswise {
   // The buses whose segments count.
   [[nodiscard]] BusSet usable() const { return kept_ ? bus_bit(*kept_) : kBothBuses; }
   [[nodiscard]] bool unsettled() const { return since_ && !kept_; }
-  [[nodiscard]] bool excuses_removal(Nanos now) const { return now < removable_until_; }
+  [[nodiscard]] bool excuses_removal(Nanos now) const { return now < removable_until(); }
   // The last instant at which the buses were crosswise, or kNever while they are.
   [[nodiscard]] Nanos ended() const { return since_ ? kNever : ended_; }
 
@@ -48,10 +48,12 @@ class Crosswise {
     [[nodiscard]] bool covers(NodeSet nodes, Nanos progress) const;
   };
 
+  [[nodiscard]] Nanos removable_until() const { return since_ ? *since_ + settling_ : grace_until_; }
+
   Nanos settling_;
   std::optional<Nanos> since_;
   Nanos ended_ = kLongAgo;
-  Nanos removable_until_ = kLongAgo;
+  Nanos grace_until_ = kLongAgo;
   Cuts cuts_;
   std::optional<BusId> kept_;
   bool must_choose_ = false;

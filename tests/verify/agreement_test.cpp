@@ -157,7 +157,7 @@ TEST_F(Order, CatchesAHoleWithoutARestartOfTheGroup) {
   next += 5;
   view(kAll);
   traffic(20ms);
-  EXPECT_THAT(breaches(), ElementsAre("order/hole"));
+  EXPECT_THAT(breaches(), ElementsAre("order/needless-restart"));
 }
 
 TEST_F(Order, APowerCycleMayLeaveAHoleAndOpenMessages) {
@@ -293,6 +293,7 @@ TEST_F(Durability, ARestartThatFindsMoreThanFComputersMissingOrOldIsPastALimit) 
   fault(FaultKind::power_cycle).side = only(kFcA);
   for (const NodeId node : {kFcA, kFcB, kImu, kSun}) restart(node);
   wait(50ms);
+  next += 1000;
   view(kAll & ~only(kFcC));
   EXPECT_FALSE(judge().passed_limit);
   faults.front().disk = vehicle::DiskFate::old;
@@ -352,9 +353,12 @@ TEST_F(Durability, MembersThatAllLeaveMustHaveBeenFaultyForAnAcceptedMessageToRe
   view(kAll);
   outcome(message, EventKind::accept, missed);
   wait(1s);
-  EXPECT_THAT(breaches(), ElementsAre("durability/accepted-undelivered", "order/hole"));
+  EXPECT_THAT(breaches(), ElementsAre("durability/accepted-undelivered", "order/needless-restart"));
   faults.push_back(
-      {.at = message.at + 1ms, .until = message.at + 2ms, .kind = FaultKind::bus_down, .buses = kBothBuses});
+      {.at = message.at + 1ms, .until = message.at + 2ms, .kind = FaultKind::split, .buses = kBothBuses});
+  faults.back().side = only(kFcA);
+  faults.push_back(faults.back());
+  faults.back().side = only(kFcB);
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
@@ -363,7 +367,7 @@ TEST_F(Order, ComputersThatExcludeThemselvesWithinTheBoundEarnNoHole) {
   wait(50ms);
   next += 1000;
   view(kAll);
-  EXPECT_THAT(breaches(), UnorderedElementsAre("membership/correct-excluded", "order/hole"));
+  EXPECT_THAT(breaches(), UnorderedElementsAre("membership/correct-excluded", "order/needless-restart"));
 }
 
 // Each computer is cut off in turn, so each may report `excluded`.
@@ -384,8 +388,8 @@ TEST_F(Order, ARestartExcusesNothingUnlessAMajorityWasApartAtOnce) {
   outcome(accepted, EventKind::accept, missed);
   outcome(lost, EventKind::unknown);
   wait(1s);
-  EXPECT_THAT(breaches(),
-              ElementsAre("durability/accepted-undelivered", "no_silent_failure/needless-unknown", "order/hole"));
+  EXPECT_THAT(breaches(), ElementsAre("durability/accepted-undelivered", "no_silent_failure/needless-unknown",
+                                      "order/needless-restart"));
   faults.front().until += 2ns;
   EXPECT_THAT(breaches(), IsEmpty());
 }
@@ -399,7 +403,7 @@ TEST_F(Order, BusesThatAreJammedDoNotCostTheQuorum) {
     story.wait(50ms);
     story.next += 1000;
     story.view(kAll);
-    EXPECT_TRUE(story.breaches().contains("order/hole"));
+    EXPECT_TRUE(story.breaches().contains("order/needless-restart"));
   }
 }
 
@@ -412,8 +416,8 @@ TEST_F(Order, AComputerThatWasRemovedNeedlesslyStillCountsForTheQuorum) {
   wait(50ms);
   next += 1000;
   view(kAll & ~only(kFcB));
-  EXPECT_THAT(breaches(),
-              ElementsAre("membership/correct-excluded", "membership/correct-removed", "order/hole"));
+  EXPECT_THAT(breaches(), ElementsAre("membership/correct-excluded", "membership/correct-removed",
+                                      "order/needless-restart"));
   faults.insert(faults.begin(), {.at = 90ms, .until = 95ms, .kind = FaultKind::pause, .node = kFcA});
   EXPECT_THAT(breaches(), IsEmpty());
 }
@@ -431,7 +435,7 @@ TEST_F(Order, ARestartIsNotExcusedByItsOwnFirstView) {
   deliver(only(kFcB), next, HistoryEntry::view(rest));
   wait(80us);
   deliver(rest & ~only(kFcB), next++, HistoryEntry::view(rest));
-  EXPECT_TRUE(breaches().contains("order/hole"));
+  EXPECT_TRUE(breaches().contains("order/needless-restart"));
 }
 
 TEST_F(Durability, TheLogMayDropOnlyWhatIsPastTheRetentionLimit) {

@@ -265,6 +265,7 @@ TEST_F(Membership, ErrorsAimedAtEveryFrameJamABus) {
 }
 
 TEST_F(Membership, AComputerWhoseWakingRestoresTheQuorumHasItsOwnGrace) {
+  frames(kImu, 1);
   crash(kFcA);
   wait(10ms);
   fault(FaultKind::pause, kFcB, 0, 5ms);
@@ -387,6 +388,7 @@ TEST_F(Membership, ARestartOfTheGroupIsNoExcuseOnceAMajorityHasBeenBackForTwenty
 
 // The sensor reaches two computers, one of which has restarted and is slow to rejoin.
 TEST_F(Membership, AComputerThatAFaultPutOutIsNotCountedUntilItsTimeToRejoinExpires) {
+  frames(kImu, 1);
   crash(kFcA);
   view(members);
   restart(kFcA);

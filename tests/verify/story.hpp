@@ -117,6 +117,20 @@ class Story {
     }
   }
 
+  // Frames that some receiver kept. Once there is one, the checker assumes no others.
+  void frames(NodeId sender, int count) {
+    for (int index = 0; index < count; ++index, wait(100us))
+      attempts.push_back({.start = now, .end = now + 100us, .senders = only(sender)});
+  }
+
+  // The members report `excluded`, and the group starts again without the positions that it may have used.
+  void restart_group(NodeSet back) {
+    for_each_node(members, [&](NodeId node) { excluded(node); });
+    wait(30ms);
+    next += 1000;
+    view(back);
+  }
+
   void crash(NodeId node) {
     fault(FaultKind::crash, node);
     members &= ~only(node);

@@ -399,8 +399,8 @@ TEST_F(Unknown, IsNotAllowedInAnOutageThatLeavesMostDisksInReach) {
 
 TEST_F(Unknown, IsAllowedAfterARestartOfTheGroupOnlyUntilTheSenderKnowsThatItIsOut) {
   fault(FaultKind::link_down, kImu, kBothBuses, 120ms);
-  fault(FaultKind::bus_down, kNoNode, kBothBuses, 50ms);
-  wait(40ms);
+  for (const NodeId node : {kFcA, kFcB}) fault(FaultKind::link_down, node, kBothBuses, 50ms);
+  wait(15ms);
   for_each_node(kAll & ~only(kImu), [&](NodeId node) { excluded(node); });
   wait(20ms);
   next += 1000;
@@ -477,17 +477,18 @@ TEST_F(Unknown, IsNotAllowedForASenderThatWasRemovedNeedlessly) {
 
 TEST_F(Unknown, IsAllowedAfterARestartOfTheGroup) {
   const record::Event message = submit(kRate);
-  fault(FaultKind::bus_down, kNoNode, kBothBuses, 50ms);
-  wait(40ms);
+  for (const NodeId node : {kFcA, kFcB}) fault(FaultKind::link_down, node, kBothBuses, 50ms);
+  wait(15ms);
   for_each_node(kAll, [&](NodeId node) { excluded(node); });
-  wait(60ms);
+  wait(85ms);
   next += 1000;
   view(kAll);
   outcome(message, EventKind::unknown);
   wait(1s);
   EXPECT_THAT(breaches(), IsEmpty());
   for_each_node(kAll, [&](NodeId node) { delivery(node, next - 1).by.first -= 1000; });
-  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown")) << "the group went on where it was";
+  EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"))
+      << "the group went on where it was";
 }
 
 }  // namespace
