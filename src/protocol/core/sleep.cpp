@@ -105,13 +105,12 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   if (transmitter_.has(Kind::vouch) && (voucher_.regulars() & seat_bit(context_.seat)) == 0)
     add(sleep.also, kVouches, voucher_.before_yield());
   if (journal_.awaited()) sleep.wake.topics |= TopicSet{1} << kSyncTopic;
-  // A view is vouched for at once, and a reading is good only until the next beat.
-  if (machine_.roster().changing(plan) || (voucher_.rank() == 0 && pacer_.reads_next()))
-    add(sleep.also, bit(Topic::beat), vouches_for(1));
+  // A view is vouched for at once.
+  if (machine_.roster().changing(plan)) add(sleep.also, bit(Topic::beat), vouches_for(1));
   if (server_.waits_for_lull()) add(sleep.also, TopicSet{1} << kLullTopic, 1);
   // Three beats take longer than it ever sleeps.
   if (beats_to_call() < 3) add(sleep.also, bit(Topic::beat), vouches_for(beats_to_call()));
-  if (transmitter_.wants_any_from(Kind::anchor, Kind::hello) ||
+  if (transmitter_.has(Kind::time) || transmitter_.wants_any_from(Kind::anchor, Kind::hello) ||
       transmitter_.wants_any_from(Kind::pressing_ask, Kind::reply))
     sleep.frames = 1;
   return true;

@@ -31,6 +31,7 @@ class Line {
   [[nodiscard]] Nanos last_cut_off() const { return last_cut_off_; }
   // A burst or a babbler was keeping the others from being heard.
   [[nodiscard]] Nanos last_jam(Nanos now) const;
+  [[nodiscard]] Nanos last_error() const { return last_error_; }
   [[nodiscard]] bool after_error() const { return errors_in_a_row_ != 0; }
   [[nodiscard]] bool in_burst() const { return errors_in_a_row_ > context_.plan.errors_in_a_row; }
   // It sends nothing before this, so that a burst is shared among the senders and drives none bus-off.

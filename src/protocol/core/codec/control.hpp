@@ -35,7 +35,7 @@ struct Sealed {
 
 inline constexpr int kVouchLengthBits = 5;
 inline constexpr Sealed kVouch{4, 7};          // the log's length and a salt; its hash
-inline constexpr Sealed kTime{8, 50};          // vehicle time at the last beat; the log's hash there
+inline constexpr Sealed kTime{8, 50};          // vehicle time at a marker; the log's hash there
 inline constexpr Sealed kAnnouncement{5, 24};  // a position, and whether the disk fails; the whole position
 inline constexpr Sealed kHello{8, 44};         // see Standing; the plan's fingerprint
 inline constexpr Sealed kFounding{7, 40};      // an era and its call; the plan's fingerprint

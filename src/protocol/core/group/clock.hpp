@@ -1,58 +1,95 @@
-// Vehicle time. Every node has timestamped the last beat, and one computer now and then says when that was.
-// Nothing but the application's timers depends on it.
+// Vehicle time. The application's timers and the grid of the beats depend on it, and the order does not.
+//
+// A computer sends a *marker*, which every node timestamps, and then a *reading* of when that was.
+// Every copy of either is in the log. So nodes whose logs are confirmed have seen the same readings of the
+// same markers, and each reading goes on from the one before it. docs/time.md derives the bound from that.
 #pragma once
 
 #include "protocol/core/codec/control.hpp"
 
 namespace kestrel::protocol::core {
 
+// In bit times.
+inline constexpr int kReadingPeriod = 27'500;  // and then at the source's next beat
+inline constexpr int kClockLease = 70'000;     // for which a reading gives a bound
+inline constexpr int kSourceChanges = 5;       // within a lease, at the most
+inline constexpr int kMarkerSize = 1;          // any byte, so that a guardian takes it for no repeat
+inline constexpr Nanos kClockGrain{1 << kTimeShift};
+
 class Clock {
  public:
-  Clock(const Context& context, std::uint32_t& changes)
-      : offset_(context.ports.battery_offset), changes_(changes) {}
+  struct Marker {
+    Seat seat = kNoSeat;  // none, once it has been read
+    Nanos at = kLongAgo;
+    std::uint64_t digest = 0;  // of the log up to it
+  };
+  // What a reading said.
+  struct Sample {
+    Nanos at = kLongAgo;
+    Nanos offset{};  // vehicle time, less the node's own
+  };
 
-  // Time 0, unless it knows better.
-  void on_first_view(Nanos now) {
-    if (!offset_) set(-now, now);
-  }
-  void on_beat(Nanos at, std::uint64_t digest) {
-    beat_at_ = at;
-    beat_digest_ = digest;
-  }
-  void on_reading(const can::Frame& frame, Nanos now) {
-    if (kTime.fits(frame, beat_digest_))
-      set(Nanos{static_cast<std::int64_t>(kTime.value(frame) << kTimeShift)} - kEpoch - beat_at_, now);
-  }
+  Clock(const Context& context, std::uint32_t& changes);
 
-  [[nodiscard]] bool known() const { return offset_.has_value(); }
-  [[nodiscard]] can::Frame reading(std::uint32_t id) const {
-    const Nanos rounded = beat_at_ + *offset_ + kEpoch + Nanos{1 << (kTimeShift - 1)};
-    return kTime.frame(id, static_cast<std::uint64_t>(rounded.count()) >> kTimeShift, beat_digest_);
+  // The node follows a log from here on, which is the whole log if it saw the founding.
+  void begin(Era era, bool founding);
+  // The log has taken a `time` frame, and now has that length and digest.
+  void on_frame(Seat seat, const can::Frame& frame, Nanos at, Length length, std::uint64_t digest);
+  void on_confirmed(Length length) {
+    if (length >= pending_length_) adopt();
   }
+  // That computer's beat has made the era's first view. `alone`: no attempt at it can have failed before.
+  void on_first_view(Seat seat, Nanos at, Length length, bool alone);
+
+  [[nodiscard]] bool known() const { return known_; }
+  // It has a bound, or will have one from the first view.
+  [[nodiscard]] bool ready() const { return error(context_.now) != kNever || (untimed_ && !known_); }
+  // A correction may move this either way. Only while it is known.
+  [[nodiscard]] Nanos at(Nanos local) const;
+  // How far that may be from the time of another node of this era that has a bound, or else kNever.
+  [[nodiscard]] Nanos error(Nanos local) const;
+  // For the application. A correction backwards holds it still.
+  [[nodiscard]] VehicleTime read(Nanos local) const;
   // The first local time after `local` at which vehicle time is `phase` past a multiple of `period`.
-  [[nodiscard]] Nanos next_on_grid(Nanos local, Nanos period, Nanos phase) const {
-    return local + period - ((local + *offset_ - phase) % period + period) % period;
-  }
-  // A correction backwards holds it still.
-  [[nodiscard]] Nanos at(Nanos local) const {
-    return offset_ ? std::max(local + *offset_, floor_) : kLongAgo;
-  }
+  [[nodiscard]] Nanos next_on_grid(Nanos local, Nanos period, Nanos phase) const;
+
+  // The rest is for the TimeSource.
+  [[nodiscard]] const Marker& marker() const { return marker_; }
+  // The log's last sample, if this node has it and can go on from it.
+  [[nodiscard]] const Sample& latest() const { return latest_; }
+  [[nodiscard]] Seat source() const { return source_; }  // of that, or else none
+  // The sample before it, with which it agreed.
+  [[nodiscard]] Nanos earlier_at() const { return earlier_at_; }
+  // This node may read no marker from before this time.
+  [[nodiscard]] Nanos may_read_from() const;
+  // Of its own marker.
+  [[nodiscard]] can::Frame reading() const;
 
  private:
-  static constexpr Nanos kEpoch =
-      std::chrono::seconds(1);  // the beat that makes the first view is before time 0
+  static constexpr Length kNoLength = ~Length{0};
 
-  void set(Nanos offset, Nanos now) {
-    floor_ = at(now);
-    offset_ = offset;
-    ++changes_;
-  }
+  [[nodiscard]] Nanos lease() const { return kClockLease * context_.timing.bit; }
+  [[nodiscard]] bool agree(const Sample& earlier, const Sample& later) const;
+  void take(const Sample& sample, Seat seat, Length length, bool sure);
+  void adopt();
 
-  std::optional<Nanos> offset_;
+  const Context& context_;
   std::uint32_t& changes_;
+  Era era_ = 0;
+  Marker marker_;
+  Sample anchor_;   // the clock runs from it
+  Sample pending_;  // until the log is confirmed up to it
+  Sample latest_;
+  Length pending_length_ = kNoLength;
+  Nanos earlier_at_ = kLongAgo;
+  Nanos lapsed_at_ = kNever;  // by then no node has a bound from any sample so far
   Nanos floor_ = kLongAgo;
-  Nanos beat_at_{};
-  std::uint64_t beat_digest_ = 0;
+  Seat source_ = kNoSeat;
+  bool known_ = false;
+  bool untimed_ = false;         // this node has the whole log, and no sample is in it
+  bool proved_ = false;          // the anchor gives a bound, for a lease
+  bool pending_proved_ = false;  //
+  bool floor_proved_ = false;    //
 };
 
 }  // namespace kestrel::protocol::core

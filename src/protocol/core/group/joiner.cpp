@@ -37,6 +37,7 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
     case Kind::data:
     case Kind::life:
     case Kind::member:
+    case Kind::time:
     case Kind::disk:
       if (passed_.full()) reader_.close();
       if (reader_.open()) passed_.push({event.frame, event.at});

@@ -2,35 +2,26 @@
 
 namespace kestrel::protocol::core {
 
-constexpr int kBeatsPerReading = 12;
-
 Nanos Pacer::next_beat() const {
   const Timing& timing = context_.timing;
   return clock_.known() ? clock_.next_on_grid(midway_, timing.beat, timing.phase) : midway_ + timing.beat / 2;
 }
 
 // A beat that was held up does not put off the next, but none is made up for after a standstill.
-void Pacer::on_beat(bool new_view, Nanos at) {
+void Pacer::on_beat(Nanos at) {
   const Nanos half = context_.timing.beat / 2;
   midway_ = std::clamp(next_beat() + half, at - half, at + half);
-  owes_reading_ = new_view || ++beats_ % kBeatsPerReading == 0;
-  transmitter_.cancel(Kind::time);
 }
-
-bool Pacer::reads_next() const { return (beats_ + 1) % kBeatsPerReading == 0; }
 
 Nanos Pacer::next_turn() const {
   const Nanos turn = next_beat() + context_.timing.lead;
   return context_.now < turn ? turn : turn + context_.timing.beat;
 }
 
-Turn Pacer::poll(int rank) {
+Turn Pacer::poll() const {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
   const Seat seat = context_.seat;
-  if (std::exchange(owes_reading_, false) && rank == 0 && clock_.known())
-    transmitter_.want(Kind::time, clock_.reading(plan.id(Kind::time, seat)));
-
   const Roster& roster = machine_.roster();
   const std::uint32_t plain = plan.id(Kind::vouch, seat);
   if ((roster.beaters() & seat_bit(seat)) != 0) return {plain};

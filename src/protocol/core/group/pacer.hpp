@@ -1,9 +1,9 @@
-// When a computer's vouch counts towards a beat, and when it sends a reading of the clock.
+// When a computer's vouch counts towards a beat.
 //
 // Beats lie on a grid of vehicle time, on the ticks, so that one round of vouches serves both.
 #pragma once
 
-#include "protocol/core/bus/transmitter.hpp"
+#include "protocol/core/bus/line.hpp"
 #include "protocol/core/group/clock.hpp"
 #include "protocol/core/order/machine.hpp"
 
@@ -17,19 +17,16 @@ struct Turn {
 
 class Pacer {
  public:
-  Pacer(Context& context, const Machine& machine, const Clock& clock, const Line& line,
-        Transmitter& transmitter)
-      : context_(context), machine_(machine), clock_(clock), line_(line), transmitter_(transmitter) {}
+  Pacer(Context& context, const Machine& machine, const Clock& clock, const Line& line)
+      : context_(context), machine_(machine), clock_(clock), line_(line) {}
 
   void begin() { midway_ = context_.now + context_.timing.beat / 2; }
   // The others have been waiting for its vouch to complete a beat.
   void hurry() { midway_ = context_.now - context_.timing.beat; }
   void on_member_frame(Nanos at) { last_member_ = at; }
-  void on_beat(bool new_view, Nanos at);
+  void on_beat(Nanos at);
   // Only while it has a vote.
-  Turn poll(int rank);
-  // The next beat will be followed by a reading.
-  [[nodiscard]] bool reads_next() const;
+  [[nodiscard]] Turn poll() const;
   // The next beat is so late that the one after it may be due as soon as it passes.
   [[nodiscard]] bool overdue() const { return context_.now >= next_beat() + context_.timing.beat; }
   // When a vouch is due for the next beat or, if that time is past, for the one after it.
@@ -42,11 +39,8 @@ class Pacer {
   const Machine& machine_;
   const Clock& clock_;
   const Line& line_;
-  Transmitter& transmitter_;
   Nanos midway_{};  // between the last beat and the next
   Nanos last_member_ = kLongAgo;
-  int beats_ = 0;
-  bool owes_reading_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -34,7 +34,7 @@ Step Machine::take(IdUse use, const can::Frame& frame) {
                     : use.kind == Kind::life   ? take_life_sign(use.owner)
                     : use.kind == Kind::member ? take_member(use.owner, frame)
                     : use.kind == Kind::beat   ? take_beat(use, frame)
-                                               : Step{use.kind == Kind::carry};
+                                               : Step{use.kind == Kind::carry || use.kind == Kind::time};
   if (!step.taken) return step;
   ++length_;
   digest_ = mix(mix(digest_, std::uint64_t{frame.arbitration_key()} << 8 | frame.dlc), word_of(frame));

@@ -1,0 +1,118 @@
+#include "protocol/core/group/clock.hpp"
+
+namespace kestrel::protocol::core {
+namespace {
+
+constexpr Nanos kEpoch = std::chrono::seconds(1);  // readings count from this long before time 0
+
+// So that a source which takes its own reading leaves its clock just as it was.
+constexpr Nanos to_grain(Nanos time) { return Nanos{time.count() & ~(kClockGrain.count() - 1)}; }
+
+}  // namespace
+
+Clock::Clock(const Context& context, std::uint32_t& changes)
+    : context_(context),
+      changes_(changes),
+      anchor_{context.ports.battery_set_at, context.ports.battery_offset.value_or(Nanos{0})},
+      known_(context.ports.battery_offset || context.ports.pulse != nullptr) {}
+
+void Clock::begin(Era era, bool founding) {
+  if (std::exchange(era_, era) != era || founding) {
+    proved_ = false;
+    latest_ = {};
+  }
+  untimed_ = founding;
+  marker_ = {};
+  source_ = kNoSeat;
+  pending_length_ = kNoLength;
+  lapsed_at_ = context_.now + (founding ? Nanos{0} : lease() + lease() / 16);
+}
+
+// A replayed reading passes its seal once in 16,384 times, so one counts only if it agrees with another.
+void Clock::on_frame(Seat seat, const can::Frame& frame, Nanos at, Length length, std::uint64_t digest) {
+  if (frame.dlc == kMarkerSize) marker_ = {seat, to_grain(at), digest};
+  if (seat != marker_.seat || !kTime.fits(frame, marker_.digest)) return;
+  const Nanos time = static_cast<std::int64_t>(kTime.value(frame)) * kClockGrain - kEpoch;
+  const bool own = seat == context_.seat && marker_.at >= may_read_from() && frame == reading();
+  take({marker_.at, time - marker_.at}, seat, length, own);
+}
+
+// If no computer has had a time to tell, time 0 is when the vouches for that view should be in.
+void Clock::on_first_view(Seat seat, Nanos at, Length length, bool alone) {
+  if (!untimed_ && latest_.at != kLongAgo) return;
+  const Timing& timing = context_.timing;
+  const Nanos vouches = context_.plan.majority() * can::unstuffed_bits(kVouch.size) * timing.bit;
+  const Sample sample{to_grain(at), -to_grain(at) - to_grain(timing.reaction + vouches)};
+  take(sample, seat, length, untimed_ && alone);
+}
+
+void Clock::take(const Sample& sample, Seat seat, Length length, bool sure) {
+  earlier_at_ = agree(latest_, sample) ? latest_.at : kLongAgo;
+  const bool proved = sure || earlier_at_ != kLongAgo || (proved_ && agree(anchor_, sample));
+  untimed_ = false;
+  marker_.seat = kNoSeat;
+  latest_ = sample;
+  source_ = proved ? seat : kNoSeat;
+  lapsed_at_ = sample.at + lease() + lease() / 16;
+  if (!proved && known_) return;
+  pending_ = sample;
+  pending_proved_ = proved;
+  pending_length_ = length;
+}
+
+bool Clock::agree(const Sample& earlier, const Sample& later) const {
+  return later.at <= earlier.at + lease() &&
+         std::chrono::abs(later.offset - earlier.offset) <= context_.timing.clock_error;
+}
+
+[[gnu::noinline]] void Clock::adopt() {
+  const VehicleTime before = read(context_.now);
+  floor_ = before.now;
+  floor_proved_ = before.error != kNever;
+  anchor_ = pending_;
+  proved_ = pending_proved_;
+  known_ = true;
+  pending_length_ = kNoLength;
+  ++changes_;
+}
+
+// Once its lease is over a clock runs as slowly as any source can, so that the next correction is forwards.
+Nanos Clock::at(Nanos local) const {
+  if (context_.ports.pulse != nullptr) return context_.ports.pulse->vehicle_time(local);
+  const Nanos lapsed_for = local - anchor_.at - lease();
+  return local + anchor_.offset -
+         (lapsed_for > Nanos{0} ? lapsed_for / context_.timing.drift_ratio : Nanos{0});
+}
+
+Nanos Clock::error(Nanos local) const {
+  if (context_.ports.pulse != nullptr) return Nanos{0};
+  return proved_ && local <= anchor_.at + lease() ? context_.timing.clock_error : kNever;
+}
+
+VehicleTime Clock::read(Nanos local) const {
+  if (!known_) return {.era = era_};
+  const Nanos time = at(local);
+  return {std::max(time, floor_), floor_proved_ || time >= floor_ ? error(local) : kNever, era_};
+}
+
+Nanos Clock::next_on_grid(Nanos local, Nanos period, Nanos phase) const {
+  const Nanos past = (at(local) - phase) % period;
+  return local - past + (past < Nanos{0} ? Nanos{0} : period);
+}
+
+// Each change of source adds a timestamp's error. One that lacks the last sample must wait for that to lapse.
+Nanos Clock::may_read_from() const {
+  if (!known_ || context_.ports.pulse != nullptr) return kNever;
+  if (source_ == kNoSeat) return lapsed_at_;
+  return source_ == context_.seat ? latest_.at : latest_.at + lease() / kSourceChanges;
+}
+
+// A source that starts afresh takes the latest time that any node can have, or it would hold their clocks.
+can::Frame Clock::reading() const {
+  const Nanos lead = std::max(marker_.at - anchor_.at, Nanos{0}) / context_.timing.drift_ratio;
+  const Nanos time = kEpoch + marker_.at + (source_ != kNoSeat ? latest_.offset : anchor_.offset + lead);
+  return kTime.frame(context_.plan.id(Kind::time, context_.seat),
+                     static_cast<std::uint64_t>(time.count()) >> kTimeShift, marker_.digest);
+}
+
+}  // namespace kestrel::protocol::core
