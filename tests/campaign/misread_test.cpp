@@ -8,6 +8,9 @@ namespace kestrel::campaign {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::Each;
+using testing::IsEmpty;
+using testing::StartsWith;
 
 struct Aim {
   record::Attempt attempt;
@@ -62,14 +65,13 @@ sim::Job job_for(const Setting& setting, bool one_bus) {
   return job;
 }
 
-// Node 0 leads, and node 1 is next.
 const std::vector<Setting> kSettings{{"six-nodes", 0, {0b1, 0b10}},
                                      {"six-nodes", 0b100, {0b1, 0b10}},
                                      {"long-messages", 0, {0b1, 0b10}},
                                      {"kestrel-9", 0, {0b1, 0b11, 0b101, 0b110}},
                                      {"kestrel-9", 0b11000, {0b1, 0b100}}};
 
-TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheRoundEnds) {
+TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheGroupGoesOn) {
   for (const Setting& setting : kSettings) {
     for (const bool one_bus : {true, false}) {
       const sim::Job job = job_for(setting, one_bus);
@@ -85,63 +87,79 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheRoundEnds) {
           standstill.until = attempt.start + 10ms;
           sim::Job brief = job;
           brief.scenario.duration = attempt.start + 30ms;
-          const verify::Verdict verdict = misread(brief, attempt, flips, minority, {&standstill});
-          EXPECT_LT(standstill.longest, 5ms);
-          const auto& marks = verdict.end.marks;
-          EXPECT_GT(marks.at("mismatch"), 0) << "the flips hit nothing";
-          for (const auto& finding : verdict.findings) {
-            for (const auto& violation : finding.first) ADD_FAILURE() << violation.what;
+          const Played played = misread(brief, attempt, flips, minority, {&standstill});
+          ASSERT_NE(played.misled, 0) << "the flips hit nothing";
+          // A misled computer is no part of a quorum.
+          const NodeSet computers = job.vehicle.computers();
+          if (2 * std::popcount(computers & ~setting.dead & ~minority) > std::popcount(computers)) {
+            EXPECT_LT(standstill.longest, 5ms);
           }
-          EXPECT_EQ(marks.at("founding"), 1);
+          EXPECT_THAT(breaches(played.verdict), IsEmpty());
+          EXPECT_EQ(played.restarts, 0);
         }
       }
     }
   }
 }
 
-// The case's own flips miss whenever a frame moves by a microsecond, so this aims them afresh.
-TEST(Misread, TheCaseOfThreeFlipsStillHitsTheLeader) {
-  sim::Job job = job_of("six-nodes", "cases/three-flips-wrong-data/scenario.toml");
-  const Nanos from = std::exchange(job.scenario.faults, {}).front().at;
+// These inputs' own flips pass the CRC of one frame only, so they miss whenever frames move.
+class Corruption : public testing::TestWithParam<const char*> {};
+
+TEST_P(Corruption, MisleadsTheSameNodesWhenItIsAimedAfreshAndBreaksNothing) {
+  const std::filesystem::path folder = std::filesystem::path(KESTREL_SOURCE_DIR) / "tests" / GetParam();
+  sim::Job job;
+  job.vehicle = vehicle::load_vehicle(
+      exists(folder / "vehicle.toml") ? folder / "vehicle.toml" : KESTREL_SOURCE_DIR "/vehicles/six-nodes.toml");
+  job.scenario = vehicle::load_scenario(folder / "scenario.toml", job.vehicle);
+  const vehicle::Fault last = job.scenario.faults.back();
+  ASSERT_EQ(last.kind, vehicle::FaultKind::flip);
+  std::erase_if(job.scenario.faults, [&](const vehicle::Fault& fault) { return fault.at == last.at; });
+  job.scenario.duration += 100ms;
   const auto frames = distinct_frames(job);
   const auto aim = std::ranges::find_if(frames, [&](const record::Attempt& attempt) {
-    return attempt.purpose == can::Purpose::data && attempt.start >= from &&
-           job.vehicle.streams[attempt.stream].name == "camera.image" && three_flips(attempt.frame);
+    return attempt.purpose == can::Purpose::data && attempt.start >= last.at &&
+           (attempt.senders & last.nodes) == 0 && three_flips(attempt.frame);
   });
   ASSERT_NE(aim, frames.end());
-  const verify::Verdict three = misread(job, *aim, *three_flips(aim->frame), only(0));
-  EXPECT_GT(three.end.marks.at("mismatch"), 0);
-  EXPECT_EQ(three.violations(), 0);
+  const Played played = misread(job, *aim, *three_flips(aim->frame), last.nodes);
+  EXPECT_NE(played.misled & last.nodes, 0) << "the flips hit nothing";
+  EXPECT_THAT(breaches(played.verdict), IsEmpty());
 }
 
+INSTANTIATE_TEST_SUITE_P(Inputs, Corruption,
+                         testing::Values("cases/three-flips-wrong-data",
+                                         "regressions/corrupt-names-in-an-accept",
+                                         "regressions/corrupt-status-makes-a-second-leader",
+                                         "regressions/corruption-at-the-leader-and-a-follower",
+                                         "regressions/doubtful-vote-outlives-its-timeout"));
+
+// What every computer has read alike is delivered. Its sender must not be told that its own bytes were.
 TEST(Misread, ASenderWhoseBytesLoseToAMajoritysIsRefusedAndGoesOn) {
   struct Outcomes : record::Observer {
     void on_event(const record::Event& event) override {
       if (event.kind == record::EventKind::excluded || event.stream != stream) return;
-      // Those are from before its admission.
-      const bool early =
-          event.kind == record::EventKind::refuse && event.reason == Refusal::not_member && event.at < 20ms;
-      count[early ? record::EventKind::submit : event.kind] += early ? -1 : 1;
-      if (event.kind == record::EventKind::refuse && !early) {
-        EXPECT_EQ(event.reason, Refusal::corrupted);
-      }
+      ++count[event.kind];
+      if (event.kind == record::EventKind::accept) last_accept = event.at;
     }
     StreamId stream = 0;
     std::map<record::EventKind, int> count;
+    Nanos last_accept{};
   };
   for (const char* vehicle : {"six-nodes", "long-messages"}) {
-    const sim::Job clean = job_for({vehicle, 0, {}}, true);
+    sim::Job clean = job_for({vehicle, 0, {}}, true);
+    clean.scenario.duration = 400ms;
     for (const auto& [attempt, flips] : aims_in(clean)) {
       SCOPED_TRACE(clean.vehicle.streams[attempt.stream].name);
       sim::Job job = clean;
-      add_flips(job.scenario, attempt.bus, attempt.start, flips, job.vehicle.computers());
+      flip_both(job, attempt.start, flips, job.vehicle.computers());
       Outcomes outcomes;
       outcomes.stream = attempt.stream;
-      sim::Extras extras;
-      extras.observers.push_back(&outcomes);
-      ASSERT_TRUE(delivered_wrong_data(sim::run_in_memory(job, extras)));
-      EXPECT_EQ(outcomes.count[record::EventKind::refuse], 1);
-      EXPECT_EQ(outcomes.count[record::EventKind::accept], outcomes.count[record::EventKind::submit] - 1);
+      const Played played(job, {&outcomes});
+      ASSERT_TRUE(delivered_wrong_data(played.verdict));
+      EXPECT_THAT(wrong_or_lost(played.verdict), Each(StartsWith("agreement/not-submitted")));
+      EXPECT_GT(outcomes.count[record::EventKind::refuse], 0);
+      EXPECT_EQ(outcomes.count[record::EventKind::unknown], 0);
+      EXPECT_GT(outcomes.last_accept, attempt.start + 100ms);
     }
   }
 }

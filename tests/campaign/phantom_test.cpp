@@ -26,19 +26,11 @@ struct Setting {
 };
 
 std::vector<record::Attempt> clean_attempts(const sim::Job& job, BusId bus, Nanos from) {
-  struct Collector : record::Observer {
-    void on_attempts(std::span<const record::Attempt> more) override {
-      all.insert(all.end(), more.begin(), more.end());
-    }
-    std::vector<record::Attempt> all;
-  } collector;
-  sim::Extras extras;
-  extras.observers.push_back(&collector);
-  sim::run_in_memory(job, extras);
-  std::erase_if(collector.all, [&](const record::Attempt& attempt) {
+  std::vector<record::Attempt> attempts = Played(job).attempts;
+  std::erase_if(attempts, [&](const record::Attempt& attempt) {
     return attempt.bus != bus || attempt.start < from || !attempt.clean();
   });
-  return collector.all;
+  return attempts;
 }
 
 // Those that make `sent` read as `model` with some other payload. Any number of flips passes the CRC with the
@@ -59,10 +51,10 @@ std::optional<std::vector<int>> flips_into(const can::Frame& sent, can::Frame mo
   return std::nullopt;
 }
 
-// Half of the draws have the leader among them.
+// Half of the draws have the first computer among them.
 NodeSet draw_computers(NodeSet among, int count, vehicle::Random& random) {
-  const NodeSet leader = random.chance(0.5) ? among & only(0) : 0;
-  return leader | random.pick_nodes(among & ~leader, count - std::popcount(leader));
+  const NodeSet first = random.chance(0.5) ? among & only(0) : 0;
+  return first | random.pick_nodes(among & ~first, count - std::popcount(first));
 }
 
 // The phantom has the identifier of a message that its sender, a listener, was just about to send.
@@ -104,7 +96,7 @@ std::optional<sim::Job> aim(const Setting& setting, std::uint64_t seed) {
     if (contains(attempt.senders, sender) || std::popcount(receivers) < setting.misled) continue;
     const auto flips = flips_into(attempt.frame, model->frame, random);
     if (!flips) continue;
-    add_flips(job.scenario, bus, attempt.start, *flips, draw_computers(receivers, setting.misled, random));
+    flip_both(job, attempt.start, *flips, draw_computers(receivers, setting.misled, random));
     job.scenario.duration = attempt.start + 40ms;
     return job;
   }
@@ -113,7 +105,7 @@ std::optional<sim::Job> aim(const Setting& setting, std::uint64_t seed) {
 
 struct Tally {
   int aimed = 0;
-  int noticed = 0;
+  int misled = 0;
   std::vector<std::string> wrong;  // scenario files, likewise below
   std::vector<std::string> restarted;
 };
@@ -131,12 +123,11 @@ Tally attack(const Setting& setting, std::uint64_t seeds) {
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
     const std::optional<sim::Job> job = aim(setting, seed);
     if (!job) continue;
-    const verify::Verdict verdict = sim::run_in_memory(*job);
-    const auto& marks = verdict.end.marks;
+    const Played played(*job);
     ++tally.aimed;
-    tally.noticed += marks.at("mismatch") + marks.at("carry") > 0;
-    if (!verdict[verify::Promise::agreement].first.empty()) tally.wrong.push_back(save(*job, setting));
-    if (marks.at("founding") > 1) tally.restarted.push_back(save(*job, setting));
+    tally.misled += played.misled != 0 ? 1 : 0;
+    if (!played.verdict[verify::Promise::agreement].first.empty()) tally.wrong.push_back(save(*job, setting));
+    if (played.restarts > 0) tally.restarted.push_back(save(*job, setting));
   }
   return tally;
 }
@@ -155,10 +146,10 @@ void attack_all(const char* vehicle, int misled, std::uint64_t usual_seeds) {
   }
   for (auto& [setting, result] : attacks) {
     const Tally tally = result.get();
-    fmt::print("sender {}, one bus {}, noise {}: {} aimed, {} noticed, {} wrong, {} restarted\n",
+    fmt::print("sender {}, one bus {}, noise {}: {} aimed, {} misled, {} wrong, {} restarted\n",
                std::array{"alive", "dead", "cut off"}[static_cast<int>(setting.sender)], setting.one_bus,
-               setting.noise, tally.aimed, tally.noticed, tally.wrong.size(), tally.restarted.size());
-    EXPECT_GT(tally.noticed, 0) << "the flips hit nothing";
+               setting.noise, tally.aimed, tally.misled, tally.wrong.size(), tally.restarted.size());
+    EXPECT_GT(tally.misled, 0) << "the flips hit nothing";
     EXPECT_THAT(tally.wrong, testing::IsEmpty());
     EXPECT_THAT(tally.restarted, testing::IsEmpty());
   }

@@ -1,5 +1,7 @@
-// Runs that two flipped bits are aimed at, for the tests with and without can::fragile.
+// Runs that flipped bits are aimed at, for the tests with and without can::fragile.
 #pragma once
+
+#include <fmt/format.h>
 
 #include <set>
 #include <tuple>
@@ -19,35 +21,79 @@ inline sim::Job job_of(const std::string& vehicle, const std::string& scenario) 
   return job;
 }
 
+// What a run did, beyond its verdict.
+struct Played : record::Observer {
+  explicit Played(const sim::Job& job, std::vector<record::Observer*> observers = {}) {
+    sim::Extras extras;
+    extras.observers = std::move(observers);
+    extras.observers.push_back(this);
+    verdict = sim::run_in_memory(job, extras);
+  }
+
+  void on_attempts(std::span<const record::Attempt> more) override {
+    attempts.insert(attempts.end(), more.begin(), more.end());
+  }
+  void on_fault(const record::Fault& fault) override {
+    if (fault.kind == vehicle::FaultKind::misled) misled |= only(fault.node);
+  }
+  void on_delivery(const record::Delivery& delivery) override {
+    restarts += delivery.first > next ? 1 : 0;
+    next = std::max(next, delivery.first + delivery.entries.size());
+  }
+
+  verify::Verdict verdict;
+  std::vector<record::Attempt> attempts;
+  NodeSet misled = 0;
+  int restarts = 0;  // of the whole group
+  record::Position next = 0;
+};
+
 // The first undisturbed attempt of each distinct frame, in order.
 inline std::vector<record::Attempt> distinct_frames(const sim::Job& job) {
-  struct Collector : record::Observer {
-    void on_attempts(std::span<const record::Attempt> attempts) override {
-      for (const record::Attempt& attempt : attempts) {
-        const can::Frame& frame = attempt.frame;
-        if (attempt.clean() && attempt.start > Nanos{0} &&
-            seen.emplace(frame.arbitration_key(), frame.dlc, frame.data).second)
-          firsts.push_back(attempt);
-      }
-    }
-    std::set<std::tuple<std::uint32_t, int, can::Bytes>> seen;
-    std::vector<record::Attempt> firsts;
-  } collector;
-  sim::Extras extras;
-  extras.observers.push_back(&collector);
-  sim::run_in_memory(job, extras);
-  return collector.firsts;
+  std::set<std::tuple<std::uint32_t, int, can::Bytes>> seen;
+  std::vector<record::Attempt> firsts;
+  for (const record::Attempt& attempt : Played(job).attempts) {
+    const can::Frame& frame = attempt.frame;
+    if (attempt.clean() && attempt.start > Nanos{0} &&
+        seen.emplace(frame.arbitration_key(), frame.dlc, frame.data).second)
+      firsts.push_back(attempt);
+  }
+  return firsts;
 }
 
-// The verdict when `seen_by` misread that attempt.
-inline verify::Verdict misread(sim::Job job, const record::Attempt& attempt, std::span<const int> flips,
-                               NodeSet seen_by, std::vector<record::Observer*> observers = {}) {
+// On both buses, since a selector would otherwise have a true copy.
+inline void flip_both(sim::Job& job, Nanos start, std::span<const int> flips, NodeSet seen_by) {
+  std::vector<vehicle::Fault>& faults = job.scenario.faults;
+  const std::size_t before = faults.size();
+  add_flips(job.scenario, 0, start, flips, seen_by);
+  for (vehicle::Fault& fault : std::span(faults).subspan(before)) fault.bus = vehicle::BusChoice::both;
+}
+
+// The run in which `seen_by` misread that attempt.
+inline Played misread(sim::Job job, const record::Attempt& attempt, std::span<const int> flips,
+                      NodeSet seen_by, std::vector<record::Observer*> observers = {}) {
   job.scenario.duration =
       std::min<Nanos>(job.scenario.duration, attempt.start + std::chrono::milliseconds(100));
-  add_flips(job.scenario, attempt.bus, attempt.start, flips, seen_by & ~attempt.senders);
-  sim::Extras extras;
-  extras.observers = std::move(observers);
-  return sim::run_in_memory(job, extras);
+  flip_both(job, attempt.start, flips, seen_by & ~attempt.senders);
+  return Played(job, std::move(observers));
+}
+
+// "promise/check: what", for each breach that the verdict keeps.
+inline std::vector<std::string> breaches(const verify::Verdict& verdict) {
+  std::vector<std::string> found;
+  for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
+    for (const verify::Violation& violation : verdict.findings[promise].first)
+      found.push_back(fmt::format("{}/{}: {}", verify::kPromiseNames[promise], violation.check, violation.what));
+  }
+  return found;
+}
+
+inline std::vector<std::string> wrong_or_lost(const verify::Verdict& verdict) {
+  std::vector<std::string> found = breaches(verdict);
+  std::erase_if(found, [](const std::string& line) {
+    return line.starts_with("timeliness/") || line.starts_with("membership/") || line.starts_with("recovery/");
+  });
+  return found;
 }
 
 // A run on one bus, and who is to misread its frames: a majority of the computers.
@@ -68,16 +114,27 @@ struct PassiveCase {
                   [](const auto& fault) { return fault.kind == vehicle::FaultKind::flip; });
   }
 
-  // Each message that it sends before its error counter is down to the limit again.
+  // What it sends with success while its error counter is at the limit or above.
   [[nodiscard]] std::vector<record::Attempt> frames() const {
-    const vehicle::Fault& fault = job.scenario.faults.back();
-    std::vector<record::Attempt> sent = distinct_frames(job);
-    std::erase_if(sent, [&](const record::Attempt& attempt) {
-      return attempt.purpose != can::Purpose::data || attempt.senders != only(fault.node) ||
-             attempt.start < fault.at + *fault.length;
-    });
-    sent.resize(std::min<std::size_t>(sent.size(), 8));
+    constexpr int kPassive = 128;
+    constexpr int kBusOff = 256;
+    std::vector<record::Attempt> sent;
+    int errors = 0;
+    for (const record::Attempt& attempt : Played(job).attempts) {
+      if (attempt.bus != 0 || attempt.senders != only(job.scenario.faults.back().node)) continue;
+      if (attempt.clean() && errors >= kPassive) sent.push_back(attempt);
+      // Its driver restarts the controller after a success.
+      errors = attempt.sent || errors + 8 >= kBusOff ? 0 : errors + 8;
+    }
     return sent;
+  }
+
+  // The next seed, and another time and length of the fault, so that it ends at another count and frame.
+  void vary() {
+    vehicle::Random random(++job.scenario.seed);
+    vehicle::Fault& fault = job.scenario.faults.back();
+    fault.at = random.between(Nanos{std::chrono::milliseconds(5)}, Nanos{std::chrono::milliseconds(25)});
+    fault.length = random.between(Nanos{std::chrono::milliseconds(2)}, Nanos{std::chrono::milliseconds(9)});
   }
 
   sim::Job job = job_of("six-nodes", "cases/two-flips-wrong-data/scenario.toml");

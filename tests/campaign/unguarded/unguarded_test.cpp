@@ -19,32 +19,30 @@ bool kestrel::can::sturdy(const Frame& frame, int most_stuff_bits) {
 namespace kestrel::campaign {
 namespace {
 
-// With five computers the sender can disown the bytes before they are decided, and the group then restarts.
-bool comes_to_harm(const EscapeCase& escape_case) {
-  const bool may_restart = std::popcount(escape_case.job.vehicle.computers()) > 3;
+bool delivers_wrong_data(const EscapeCase& escape_case) {
   for (const record::Attempt& attempt : distinct_frames(escape_case.job)) {
     if (attempt.purpose != can::Purpose::data) continue;
     for (const wire::Escape& escape : wire::escapes(attempt.frame)) {
-      const verify::Verdict verdict = misread(escape_case.job, attempt, escape.flips, escape_case.seen_by);
-      if (delivered_wrong_data(verdict) || (may_restart && verdict.end.marks.at("founding") > 1)) return true;
+      if (delivered_wrong_data(misread(escape_case.job, attempt, escape.flips, escape_case.seen_by).verdict))
+        return true;
     }
   }
   return false;
 }
 
-TEST(WithoutFragile, TheCasesDeliverWrongDataOrEndTheEra) {
+TEST(WithoutFragile, TheCasesDeliverWrongData) {
   for (EscapeCase& escape_case : escape_cases()) {
     escape_case.job.scenario.duration = std::chrono::seconds(3);  // time for dozens of fragile frames
-    EXPECT_TRUE(comes_to_harm(escape_case)) << escape_case.job.vehicle.name;
+    EXPECT_TRUE(delivers_wrong_data(escape_case)) << escape_case.job.vehicle.name;
   }
 }
 
 // The case's faults, with its flips aimed afresh, since the frames on the wire may change.
 TEST(WithoutFragile, TheCaseOfTwoFlipsHitsOnceItIsAimed) {
-  for (PassiveCase passive; passive.job.scenario.seed < 200; ++passive.job.scenario.seed) {
+  for (PassiveCase passive; passive.job.scenario.seed < 2000; passive.vary()) {
     for (const record::Attempt& attempt : passive.frames()) {
       const auto misleads = [&](std::span<const int> flips) {
-        return delivered_wrong_data(misread(passive.job, attempt, flips, passive.job.vehicle.all_nodes()));
+        return delivered_wrong_data(misread(passive.job, attempt, flips, passive.job.vehicle.all_nodes()).verdict);
       };
       for (const wire::Escape& escape : wire::passive_escapes(attempt.frame)) {
         const std::span<const int> flips = escape.flips;
@@ -59,12 +57,12 @@ TEST(WithoutFragile, TheCaseOfTwoFlipsHitsOnceItIsAimed) {
 }
 
 TEST(WithoutFragile, AnErrorPassiveSenderLetsMoreEscapesThrough) {
-  for (PassiveCase passive; passive.job.scenario.seed < 200; ++passive.job.scenario.seed) {
+  for (PassiveCase passive; passive.job.scenario.seed < 2000; passive.vary()) {
     for (const record::Attempt& attempt : passive.frames()) {
       if (!wire::escapes(attempt.frame).empty()) continue;
       for (const wire::Escape& escape : wire::passive_escapes(attempt.frame)) {
         const NodeSet everyone = passive.job.vehicle.all_nodes();
-        if (delivered_wrong_data(misread(passive.job, attempt, escape.flips, everyone))) return;
+        if (delivered_wrong_data(misread(passive.job, attempt, escape.flips, everyone).verdict)) return;
       }
     }
   }
