@@ -95,7 +95,7 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheGroupGoesOn) {
             EXPECT_LT(standstill.longest, 5ms);
           }
           EXPECT_THAT(breaches(played.verdict), IsEmpty());
-          EXPECT_EQ(played.restarts, 0);
+          EXPECT_EQ(played.verdict.tally.group_restarts, 0);
         }
       }
     }

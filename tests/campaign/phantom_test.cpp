@@ -127,7 +127,7 @@ Tally attack(const Setting& setting, std::uint64_t seeds) {
     ++tally.aimed;
     tally.misled += played.misled != 0 ? 1 : 0;
     if (!played.verdict[verify::Promise::agreement].first.empty()) tally.wrong.push_back(save(*job, setting));
-    if (played.restarts > 0) tally.restarted.push_back(save(*job, setting));
+    if (played.verdict.tally.group_restarts > 0) tally.restarted.push_back(save(*job, setting));
   }
   return tally;
 }

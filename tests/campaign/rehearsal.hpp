@@ -36,16 +36,10 @@ struct Played : record::Observer {
   void on_fault(const record::Fault& fault) override {
     if (fault.kind == vehicle::FaultKind::misled) misled |= only(fault.node);
   }
-  void on_delivery(const record::Delivery& delivery) override {
-    restarts += delivery.first > next ? 1 : 0;
-    next = std::max(next, delivery.first + delivery.entries.size());
-  }
 
   verify::Verdict verdict;
   std::vector<record::Attempt> attempts;
   NodeSet misled = 0;
-  int restarts = 0;  // of the whole group
-  record::Position next = 0;
 };
 
 // The first undisturbed attempt of each distinct frame, in order.
