@@ -107,11 +107,11 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   if (journal_.awaited()) sleep.wake.topics |= TopicSet{1} << kSyncTopic;
   // A view is vouched for at once.
   if (machine_.roster().changing(plan)) add(sleep.also, bit(Topic::beat), vouches_for(1));
-  if (server_.waits_for_lull()) add(sleep.also, TopicSet{1} << kLullTopic, 1);
+  if (servers_.wait_for_lull()) add(sleep.also, TopicSet{1} << kLullTopic, 1);
   // Three beats take longer than it ever sleeps.
   if (beats_to_call() < 3) add(sleep.also, bit(Topic::beat), vouches_for(beats_to_call()));
   if (transmitter_.has(Kind::time) || transmitter_.wants_any_from(Kind::anchor, Kind::hello) ||
-      transmitter_.wants_any_from(Kind::pressing_ask, Kind::reply))
+      transmitter_.wants_any_from(Kind::pressing_ask, Kind::refill))
     sleep.frames = 1;
   return true;
 }

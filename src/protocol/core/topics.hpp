@@ -37,6 +37,7 @@ inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
       return Topic::summons;
     case Kind::pressing_reply:
     case Kind::reply:
+    case Kind::refill:
       return Topic::reply;
     default:
       return Topic::routine;

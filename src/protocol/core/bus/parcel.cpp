@@ -8,6 +8,12 @@ namespace {
 constexpr std::size_t kSizeBytes = 2;
 constexpr std::size_t kChecksumBytes = 5;
 constexpr int kGapBits = 2;
+constexpr std::size_t kLengthCodes = 8;
+// The lowest priorities go on only until so many parts running have followed other frames, and then wait for a
+// lull. Otherwise one would slip in whenever a busy sender reloads, and the slowest data would have no bound.
+constexpr int kMostSlips = 3;
+// Or for so many parts, since an error-passive controller needs a gap to find its place again.
+constexpr std::size_t kLongestTrain = 48;
 
 std::size_t room_for(std::size_t most) { return (kSizeBytes + most + kChecksumBytes + 7) / 8 * 8; }
 
@@ -44,18 +50,18 @@ void ParcelSender::fill(std::size_t size) {
   BitWriter(bytes_).put(size, 8 * kSizeBytes);
   size += kSizeBytes;
   BitWriter(bytes_.subspan(size)).put(checksum(context_.plan, bytes_.first(size)), 8 * kChecksumBytes);
-  size_ = size + kChecksumBytes;
+  parts_ = (size + kChecksumBytes + 7) / 8;
   next_ = 0;
-  send_part();
+  rests_before_ = kLongestTrain;
+  sent_at_ = context_.now;
+  offer_parts();
 }
 
-// A part of the lowest priority waits for an idle bus. Otherwise it would slip in whenever a busy sender
-// reloads, and two transfers would fill every gap, which an error-passive controller needs to find its place
-// again.
 void ParcelSender::on_part_sent() {
-  if (next_ >= size_) return;
-  if (part_ != Kind::reply) return send_part();
-  look_at_ = context_.now;
+  for (int i = 0; i < std::ssize(offers_); ++i) offers_[i] = transmitter_.has({part_, i}) ? offers_[i] : kNoPart;
+  const bool slipped = context_.now > std::exchange(sent_at_, context_.now) + context_.timing.frame;
+  slips_ = slipped ? slips_ + 1 : 0;
+  offer_parts();
 }
 
 Nanos ParcelSender::poll() {
@@ -64,34 +70,44 @@ Nanos ParcelSender::poll() {
   const Timing& timing = context_.timing;
   line_busy_ = line.busy;
   look_at_ = line.busy ? context_.now + timing.frame : line.since + timing.reaction + kGapBits * timing.bit;
-  if (context_.now >= look_at_) send_part();
-  return look_at_;
+  if (context_.now < look_at_) return look_at_;
+  slips_ = -1;
+  rests_before_ = next_ + kLongestTrain;
+  offer_parts();
+  return kNever;
 }
 
-void ParcelSender::send_part() {
-  look_at_ = kNever;
-  const auto word = std::bit_cast<std::uint64_t>(can::first_eight(bytes_.subspan(next_)));
-  transmitter_.want(part_, frame_of(context_.plan.id(part_, context_.seat), 8, word ^ mask(next_)));
-  next_ += 8;
+void ParcelSender::offer_parts() {
+  const bool lowest = part_ == Kind::reply || part_ == Kind::refill;
+  const bool rests = lowest && (slips_ >= kMostSlips - 1 || next_ >= rests_before_);
+  for (int i = 0; i < (part_ == Kind::snapshot ? 1 : 2) && !rests; ++i) {
+    if (offers_[i] != kNoPart || next_ >= std::min(parts_, oldest_offer() + kLengthCodes)) continue;
+    const auto word = std::bit_cast<std::uint64_t>(can::first_eight(bytes_.subspan(8 * next_)));
+    const auto code = static_cast<int>(8 + next_ % kLengthCodes);
+    transmitter_.want({part_, i}, frame_of(context_.plan.id(part_, context_.seat), code, word ^ mask(next_)));
+    offers_[i] = next_++;
+  }
+  look_at_ = next_ < parts_ && oldest_offer() == kNoPart ? context_.now : kNever;
 }
 
 void ParcelSender::cancel() {
-  size_ = next_ = 0;
+  parts_ = next_ = 0;
+  offers_.fill(kNoPart);
   look_at_ = kNever;
-  transmitter_.cancel(head_);
-  transmitter_.cancel(part_);
+  for (const Tag tag : {Tag{head_}, Tag{part_, 0}, Tag{part_, 1}}) transmitter_.cancel(tag);
 }
 
 ParcelReader::ParcelReader(const Plan& plan, std::size_t most, Arena& arena)
     : plan_(&plan), bytes_(arena.take<std::uint8_t>(room_for(most))) {}
 
 std::optional<ByteSpan> ParcelReader::on_part(const can::Frame& frame) {
-  open_ &= size_ < bytes_.size();
+  const std::size_t part = whole_ + (frame.dlc - whole_) % kLengthCodes;
+  open_ &= 8 * part < bytes_.size();
   if (!open_) return std::nullopt;
-  std::ranges::copy(std::bit_cast<can::Bytes>(word_of(frame) ^ mask(size_)), &bytes_[size_]);
-  size_ += 8;
+  std::ranges::copy(std::bit_cast<can::Bytes>(word_of(frame) ^ mask(part)), &bytes_[8 * part]);
+  for (ahead_ |= 1U << (part - whole_); (ahead_ & 1) != 0; ahead_ >>= 1) ++whole_;
   const std::size_t end = kSizeBytes + BitReader(bytes_).get(8 * kSizeBytes);
-  if (size_ < end + kChecksumBytes) return std::nullopt;
+  if (8 * whole_ < end + kChecksumBytes) return std::nullopt;
   open_ = false;
   if (BitReader(bytes_.subspan(end)).get(8 * kChecksumBytes) != checksum(*plan_, bytes_.first(end)))
     return std::nullopt;

@@ -1,6 +1,8 @@
-// A run of bytes from one computer, in as many frames as it takes: a head, and then the parts one at a time.
-// The parts hold its size, the bytes and a checksum. If one is missed the parcel is lost, and is asked for
-// again.
+// A run of bytes from one computer, in as many frames as it takes: a head, and then the parts. The parts hold
+// its size, the bytes and a checksum. If one is missed or repeated the parcel is lost, and is asked for again.
+//
+// Two parts of a page wait at a time, so that they go back to back. Their length codes, from 8 to 15, give
+// their order.
 #pragma once
 
 #include "protocol/core/bus/transmitter.hpp"
@@ -24,20 +26,25 @@ class ParcelSender {
   Nanos poll();
   [[nodiscard]] bool waits_for_lull() const { return look_at_ != kNever && line_busy_; }
   void cancel();
-  [[nodiscard]] bool busy() const {
-    return next_ < size_ || transmitter_.has(head_) || transmitter_.has(part_);
-  }
+  [[nodiscard]] bool busy() const { return next_ < parts_ || oldest_offer() != kNoPart || transmitter_.has(head_); }
 
  private:
-  void send_part();
+  static constexpr std::size_t kNoPart = 0xFFFF;
+
+  void offer_parts();
+  [[nodiscard]] std::size_t oldest_offer() const { return std::min(offers_[0], offers_[1]); }
 
   Context& context_;
   Transmitter& transmitter_;
   Kind head_;
   Kind part_;
   std::span<std::uint8_t> bytes_;
-  std::size_t size_ = 0;
+  std::size_t parts_ = 0;
   std::size_t next_ = 0;
+  std::array<std::size_t, 2> offers_{kNoPart, kNoPart};
+  std::size_t rests_before_ = 0;  // that part waits for a lull
+  int slips_ = 0;                 // parts running that have followed somebody else's frame
+  Nanos sent_at_ = kLongAgo;
   bool line_busy_ = false;
   Nanos look_at_ = kNever;  // whether the bus is idle
   std::uint8_t serial_ = 0;
@@ -48,7 +55,7 @@ class ParcelReader {
   ParcelReader(const Plan& plan, std::size_t most, Arena& arena);
 
   void on_head() {
-    size_ = 0;
+    whole_ = ahead_ = 0;
     open_ = true;
   }
   // Returns the bytes once they are whole. They last until the next head.
@@ -59,7 +66,8 @@ class ParcelReader {
  private:
   const Plan* plan_;
   std::span<std::uint8_t> bytes_;
-  std::size_t size_ = 0;
+  std::size_t whole_ = 0;  // it has so many parts,
+  unsigned ahead_ = 0;     // and these of the next eight
   bool open_ = false;
 };
 

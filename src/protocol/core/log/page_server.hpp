@@ -1,4 +1,4 @@
-// Answers the asks of one priority that name this computer, in turn.
+// A computer's answers to the asks that name it.
 #pragma once
 
 #include "protocol/core/bus/parcel.hpp"
@@ -6,26 +6,26 @@
 
 namespace kestrel::protocol::core {
 
+// Those of one priority, in turn.
 class PageServer {
  public:
   PageServer(Context& context, Transmitter& transmitter, Kind reply, Arena& arena)
       : context_(context),
-        sender_(context, transmitter, reply, reply, kPageBytes, arena),
-        waiting_(arena, static_cast<std::size_t>(context.plan.nodes) * kQueries) {}
+        sender_(context, transmitter, reply, reply, page_bytes(reply), arena),
+        waiting_(arena, static_cast<std::size_t>(context.plan.nodes) * (reply == Kind::refill ? 1 : kQueries)) {}
 
   // An ask takes the place of that node's last of its kind, whichever computer it names.
-  void on_ask(NodeId node, const can::Frame& frame) {
-    const Ask ask = Ask::read(frame);
+  void on_ask(NodeId node, const Ask& ask) {
     waiting_.erase_if([&](const Waiting& one) { return one.node == node && one.ask.query == ask.query; });
-    const bool named = ask.query < Query::inventory && ask.server == context_.seat;
-    if (frame.dlc == 8 && (named || ask.query == Query::inventory)) waiting_.push({node, ask});
+    const bool under_way = ask.query == Query::refill && ask.from == from_ && sender_.busy();
+    if ((ask.server == context_.seat && !under_way) || ask.query == Query::inventory) waiting_.push({node, ask});
   }
   void on_sent(const can::Frame& frame, Keeper keeper) {
     if (!is_head(frame)) return sender_.on_part_sent();
     if (waiting_.empty()) return;
     const Waiting first = *waiting_.begin();
-    sender_.fill(
-        write_page(context_.plan, *context_.ports.store, keeper, first.node, first.ask, sender_.room()));
+    sender_.fill(write_page(context_.plan, *context_.ports.store, keeper, first.node, first.ask, sender_.room()));
+    from_ = first.ask.query == Query::refill ? first.ask.from : kNoPosition;
     waiting_.erase_if([&](const Waiting& one) {
       return one.ask.query == first.ask.query && one.ask.from == first.ask.from &&
              (one.node == first.node || one.ask.query != Query::own);
@@ -34,7 +34,10 @@ class PageServer {
   [[nodiscard]] bool waits_for_lull() const { return sender_.waits_for_lull(); }
   // Returns when to call again.
   Nanos poll() {
-    if (!waiting_.empty() && !sender_.busy()) sender_.begin();
+    if (!waiting_.empty() && !sender_.busy()) {
+      from_ = kNoPosition;
+      sender_.begin();
+    }
     return sender_.poll();
   }
 
@@ -47,6 +50,31 @@ class PageServer {
   Context& context_;
   ParcelSender sender_;
   List<Waiting> waiting_;
+  Position from_ = kNoPosition;  // of the page under way, if it is for the disks
+};
+
+class PageServers {
+ public:
+  PageServers(Context& context, Transmitter& transmitter, Arena& arena)
+      : servers_{{{context, transmitter, kReplies[0], arena},
+                  {context, transmitter, kReplies[1], arena},
+                  {context, transmitter, kReplies[2], arena}}} {}
+
+  void on_ask(IdUse use, const can::Frame& frame) {
+    const Ask ask = Ask::read(frame);
+    const Kind slow = ask.query == Query::refill ? Kind::refill : Kind::reply;
+    if (frame.dlc == 8 && ask.query <= Query::inventory)
+      servers_[rank_of(use.kind == Kind::ask ? slow : Kind::pressing_reply)].on_ask(use.owner, ask);
+  }
+  void on_sent(Kind reply, const can::Frame& frame, Keeper keeper) {
+    servers_[rank_of(reply)].on_sent(frame, keeper);
+  }
+  [[nodiscard]] bool wait_for_lull() const { return std::ranges::any_of(servers_, &PageServer::waits_for_lull); }
+  // Returns when to call again.
+  Nanos poll() { return std::min({servers_[0].poll(), servers_[1].poll(), servers_[2].poll()}); }
+
+ private:
+  std::array<PageServer, kReplies.size()> servers_;
 };
 
 }  // namespace kestrel::protocol::core

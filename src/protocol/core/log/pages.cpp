@@ -53,7 +53,7 @@ Position write_latest(const Plan& plan, Store& store, const Ask& ask, PageWriter
 }
 
 Position write_entries(const Plan& plan, Store& store, NodeId asker, const Ask& ask, PageWriter& page) {
-  const Position end = ask.from + (Position{1} << std::min(ask.scale, kLargestScale));
+  const Position end = ask.from + positions_in(ask.scale);
   Position position = ask.from;
   for (Entry entry; position < end && store.read(position, {&entry, 1}) == 1; ++position) {
     const bool removes = entry.is_view() && !contains(entry.members(), asker);

@@ -6,7 +6,11 @@
 
 namespace kestrel::protocol::core {
 
-inline constexpr std::size_t kPageBytes = 480;
+// Only computers read the last, so its pages can be long enough to make up for their asks.
+inline constexpr std::array kReplies{Kind::pressing_reply, Kind::reply, Kind::refill};
+constexpr std::size_t page_bytes(Kind reply) { return reply == Kind::refill ? 1440 : 480; }
+constexpr std::size_t rank_of(Kind reply) { return std::ranges::find(kReplies, reply) - kReplies.begin(); }
+constexpr bool is_reply(Kind kind) { return rank_of(kind) < kReplies.size(); }
 
 enum class Query : std::uint8_t {
   own,        // the asker's messages, up to the first view without it
@@ -16,7 +20,9 @@ enum class Query : std::uint8_t {
   inventory,  // which positions a disk holds. Every computer answers.
 };
 inline constexpr int kQueries = 5;
-inline constexpr int kLargestScale = 11;
+
+inline constexpr int kLargestScale = 15;
+constexpr Position positions_in(int scale) { return scale == kLargestScale ? 2048 : (2U + scale % 2) << scale / 2; }
 
 constexpr bool is_ask(Kind kind) { return kind == Kind::ask || kind == Kind::pressing_ask; }
 
@@ -24,7 +30,7 @@ struct Ask {
   Query query = Query::own;
   Seat server = 0;
   Position from = 0;
-  int scale = 0;  // no more than 2^scale positions are needed
+  int scale = 0;  // no more than positions_in(scale) are needed
 
   [[nodiscard]] can::Frame frame(std::uint32_t id) const;
   static Ask read(const can::Frame& frame);

@@ -6,7 +6,8 @@ namespace kestrel::protocol::core {
 constexpr int kPatienceInRetries = 4;
 
 void Asker::ask(Query query, Seat server) {
-  const int scale = std::min(static_cast<int>(std::bit_width(range_.end - range_.first - 1)), kLargestScale);
+  int scale = 0;
+  while (scale < kLargestScale && positions_in(scale) < range_.end - range_.first) ++scale;
   transmitter_.want(tag_,
                     Ask{query, server, range_.first, scale}.frame(context_.plan.id(kind_, context_.self)));
   asked_ = true;
@@ -52,7 +53,8 @@ Nanos Walk::poll(SeatSet seats) {
   if (!active() || hopeful == 0) return kNever;
   const bool silent = asked_ && context_.now >= silent_at();
   if (asked_ && !silent && (hopeful & seat_bit(server_)) != 0) return silent_at();
-  if (silent) ++server_;
+  // A refill is silent whenever the bus is full, and another computer would only send the same page again.
+  if (silent && (query_ != Query::refill || kind_ != Kind::ask)) ++server_;
   while ((hopeful & seat_bit(server_ %= context_.plan.seats())) == 0) ++server_;
   ask(query_, server_);
   return silent_at();
@@ -114,14 +116,18 @@ Nanos Survey::poll() {
   return silent_at();
 }
 
-PageReaders::PageReaders(const Plan& plan, Arena& arena) {
-  for (int i = 0; i < 2 * plan.seats(); ++i) readers_[i].emplace(plan, kPageBytes, arena);
+PageReaders::PageReaders(const Context& context, Arena& arena) {
+  for (const Kind kind : kReplies) {
+    const bool reads = kind != Kind::refill || context.seat != kNoSeat;
+    for (int seat = 0; reads && seat < context.plan.seats(); ++seat)
+      readers_[rank_of(kind)][seat].emplace(context.plan, page_bytes(kind), arena);
+  }
 }
 
 std::optional<ByteSpan> PageReaders::on_frame(IdUse use, const can::Frame& frame) {
-  ParcelReader& reader = *readers_[2 * use.owner + (use.kind == Kind::reply ? 1 : 0)];
-  if (!is_head(frame)) return reader.on_part(frame);
-  reader.on_head();
+  std::optional<ParcelReader>& reader = readers_[rank_of(use.kind)][use.owner];
+  if (reader && !is_head(frame)) return reader->on_part(frame);
+  if (reader) reader->on_head();
   return std::nullopt;
 }
 

@@ -96,15 +96,15 @@ class Survey : public Asker {
   SeatSet answered_ = 0;
 };
 
-// Puts together the pages that pass, from every computer and at both priorities.
+// Puts together the pages that pass, from every computer and at each priority.
 class PageReaders {
  public:
-  PageReaders(const Plan& plan, Arena& arena);
+  PageReaders(const Context& context, Arena& arena);
 
   std::optional<ByteSpan> on_frame(IdUse use, const can::Frame& frame);
 
  private:
-  std::array<std::optional<ParcelReader>, 2 * kMaxComputers> readers_;
+  std::array<std::array<std::optional<ParcelReader>, kMaxComputers>, kReplies.size()> readers_;
 };
 
 }  // namespace kestrel::protocol::core
