@@ -9,8 +9,9 @@ constexpr std::size_t kSizeBytes = 2;
 constexpr std::size_t kChecksumBytes = 5;
 constexpr int kGapBits = 2;
 constexpr std::size_t kLengthCodes = 8;
-// The lowest priorities go on only until so many parts running have followed other frames, and then wait for a
-// lull. Otherwise one would slip in whenever a busy sender reloads, and the slowest data would have no bound.
+// The lowest priorities go on only until so many parts running have followed other frames, and then wait for
+// a lull. Otherwise one would slip in whenever a busy sender reloads, and the slowest data would have no
+// bound.
 constexpr int kMostSlips = 3;
 // Or for so many parts, since an error-passive controller needs a gap to find its place again.
 constexpr std::size_t kLongestTrain = 48;
@@ -24,8 +25,8 @@ std::uint64_t checksum(const Plan& plan, ByteSpan bytes) {
   return low_bits(sum, 8 * kChecksumBytes);
 }
 
-// So that no two parts running are the same, which a guardian would hold back.
-std::uint64_t mask(std::size_t at) { return hash(at, 0); }
+// So that a part fits no other place or parcel, and is no repeat that a guardian would hold back.
+std::uint64_t mask(std::uint8_t serial, std::size_t part) { return hash(part, serial); }
 
 }  // namespace
 
@@ -35,7 +36,8 @@ ParcelSender::ParcelSender(Context& context, Transmitter& transmitter, Kind head
       transmitter_(transmitter),
       head_(head),
       part_(part),
-      bytes_(arena.take<std::uint8_t>(room_for(most))) {}
+      bytes_(arena.take<std::uint8_t>(room_for(most))),
+      serial_(static_cast<std::uint8_t>(context.ports.entropy)) {}
 
 void ParcelSender::begin() {
   const Plan& plan = context_.plan;
@@ -58,7 +60,8 @@ void ParcelSender::fill(std::size_t size) {
 }
 
 void ParcelSender::on_part_sent() {
-  for (int i = 0; i < std::ssize(offers_); ++i) offers_[i] = transmitter_.has({part_, i}) ? offers_[i] : kNoPart;
+  for (int i = 0; i < std::ssize(offers_); ++i)
+    offers_[i] = transmitter_.has({part_, i}) ? offers_[i] : kNoPart;
   const bool slipped = context_.now > std::exchange(sent_at_, context_.now) + context_.timing.frame;
   slips_ = slipped ? slips_ + 1 : 0;
   offer_parts();
@@ -84,7 +87,8 @@ void ParcelSender::offer_parts() {
     if (offers_[i] != kNoPart || next_ >= std::min(parts_, oldest_offer() + kLengthCodes)) continue;
     const auto word = std::bit_cast<std::uint64_t>(can::first_eight(bytes_.subspan(8 * next_)));
     const auto code = static_cast<int>(8 + next_ % kLengthCodes);
-    transmitter_.want({part_, i}, frame_of(context_.plan.id(part_, context_.seat), code, word ^ mask(next_)));
+    transmitter_.want({part_, i},
+                      frame_of(context_.plan.id(part_, context_.seat), code, word ^ mask(serial_, next_)));
     offers_[i] = next_++;
   }
   look_at_ = next_ < parts_ && oldest_offer() == kNoPart ? context_.now : kNever;
@@ -104,7 +108,7 @@ std::optional<ByteSpan> ParcelReader::on_part(const can::Frame& frame) {
   const std::size_t part = whole_ + (frame.dlc - whole_) % kLengthCodes;
   open_ &= 8 * part < bytes_.size();
   if (!open_) return std::nullopt;
-  std::ranges::copy(std::bit_cast<can::Bytes>(word_of(frame) ^ mask(part)), &bytes_[8 * part]);
+  std::ranges::copy(std::bit_cast<can::Bytes>(word_of(frame) ^ mask(serial_, part)), &bytes_[8 * part]);
   for (ahead_ |= 1U << (part - whole_); (ahead_ & 1) != 0; ahead_ >>= 1) ++whole_;
   const std::size_t end = kSizeBytes + BitReader(bytes_).get(8 * kSizeBytes);
   if (8 * whole_ < end + kChecksumBytes) return std::nullopt;

@@ -1,5 +1,6 @@
 // A run of bytes from one computer, in as many frames as it takes: a head, and then the parts. The parts hold
-// its size, the bytes and a checksum. If one is missed or repeated the parcel is lost, and is asked for again.
+// its size, the bytes and a checksum. If one is missed or repeated the parcel is lost, and is asked for
+// again.
 //
 // Two parts of a page wait at a time, so that they go back to back. Their length codes, from 8 to 15, give
 // their order.
@@ -26,7 +27,9 @@ class ParcelSender {
   Nanos poll();
   [[nodiscard]] bool waits_for_lull() const { return look_at_ != kNever && line_busy_; }
   void cancel();
-  [[nodiscard]] bool busy() const { return next_ < parts_ || oldest_offer() != kNoPart || transmitter_.has(head_); }
+  [[nodiscard]] bool busy() const {
+    return next_ < parts_ || oldest_offer() != kNoPart || transmitter_.has(head_);
+  }
 
  private:
   static constexpr std::size_t kNoPart = 0xFFFF;
@@ -47,14 +50,15 @@ class ParcelSender {
   Nanos sent_at_ = kLongAgo;
   bool line_busy_ = false;
   Nanos look_at_ = kNever;  // whether the bus is idle
-  std::uint8_t serial_ = 0;
+  std::uint8_t serial_;
 };
 
 class ParcelReader {
  public:
   ParcelReader(const Plan& plan, std::size_t most, Arena& arena);
 
-  void on_head() {
+  void on_head(const can::Frame& head) {
+    serial_ = static_cast<std::uint8_t>(kHead.value(head));
     whole_ = ahead_ = 0;
     open_ = true;
   }
@@ -68,6 +72,7 @@ class ParcelReader {
   std::span<std::uint8_t> bytes_;
   std::size_t whole_ = 0;  // it has so many parts,
   unsigned ahead_ = 0;     // and these of the next eight
+  std::uint8_t serial_ = 0;
   bool open_ = false;
 };
 

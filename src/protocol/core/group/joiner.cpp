@@ -57,7 +57,7 @@ void Joiner::on_anchor(Seat seat, const can::Event& event) {
   if (collecting() && seat != server_) return;
   server_ = seat;
   heard_at_ = event.at;
-  reader_.on_head();
+  reader_.on_head(event.frame);
   passed_.clear();
   plead_at_ = event.at + context_.timing.retry;
   transmitter_.cancel(Kind::plea);

@@ -14,19 +14,19 @@ class Frontier {
  public:
   explicit Frontier(const Plan& plan) : plan_(plan) {}
 
-  // Another node knows that this much of the era is safe.
-  void learn(Era era, Position safe) {
-    if (std::exchange(era_, era) != era) {
+  // Another node knows that this much, from the era's first position, is safe.
+  void learn(Range safe) {
+    if (std::exchange(first_, safe.first) != safe.first) {
       ends_ = {};
       safe_ = 0;
     }
-    safe_ = std::max(safe_, safe);
+    safe_ = std::max(safe_, safe.end);
   }
   // `near`: where this node's log ends. A frame that passes the hash by chance is thus taken for an old one.
   void on_announcement(Seat seat, const can::Frame& frame, Position near) {
     const Position end =
         near - low_bits(near - (kAnnouncement.value(frame) >> 1), kAnnouncement.value_bits - 1);
-    if (end > near || !kAnnouncement.fits(frame, hash(era_, end))) return;
+    if (end > near || !kAnnouncement.fits(frame, hash(first_, end))) return;
     ends_[seat] = std::max(ends_[seat], end);
     auto sorted = ends_;
     std::ranges::sort(sorted, std::greater{});
@@ -34,13 +34,12 @@ class Frontier {
   }
 
   [[nodiscard]] can::Frame announcement(Seat seat, Position end, bool failing) const {
-    return kAnnouncement.frame(plan_.id(Kind::disk, seat), end << 1 | (failing ? 1 : 0), hash(era_, end));
+    return kAnnouncement.frame(plan_.id(Kind::disk, seat), end << 1 | (failing ? 1 : 0), hash(first_, end));
   }
   static bool tells_of_failure(const can::Frame& frame) { return (kAnnouncement.value(frame) & 1) != 0; }
-  [[nodiscard]] Era era() const { return era_; }
   [[nodiscard]] Position safe() const { return safe_; }
-  [[nodiscard]] Position base() const { return era_ == 0 ? 0 : era_base(era_); }
-  [[nodiscard]] Range safe_range() const { return {base(), safe_}; }
+  [[nodiscard]] Position first() const { return first_; }
+  [[nodiscard]] Range safe_range() const { return {first_, safe_}; }
   // No more is safe before so many more announcements.
   [[nodiscard]] int to_move() const {
     return plan_.crashes + 1 -
@@ -49,7 +48,7 @@ class Frontier {
 
  private:
   const Plan& plan_;
-  Era era_ = 0;
+  Position first_ = 0;
   Position safe_ = 0;
   std::array<Position, kMaxComputers> ends_{};
 };

@@ -44,20 +44,25 @@ void Inquiry::on_page(Seat seat, Page page) {
 }
 
 Nanos Inquiry::settle_era(SeatSet seats) {
-  if (receipts_.oldest() >= frontier_.base()) {
+  if (receipts_.oldest() >= frontier_.first()) {
     survey_.stop();
     return kNever;
   }
   if (!survey_.active()) {
     if (context_.now < survey_at_) return survey_at_;
     const Era era = era_at(receipts_.oldest());
-    if (safe_.first != era_base(era)) safe_ = {era_base(era), era_base(era)};
+    if (era_at(safe_.first) != era) safe_ = {era_base(era), era_base(era)};
     held_end_ = safe_.end;
-    survey_.begin({era_base(era), era_base(era + 1)});
+    survey_.begin({era_base(era), std::min(era_base(era + 1), frontier_.first())});
   }
-  while (const auto stretch = survey_.next(seats, frontier_.era())) {
+  while (const auto stretch = survey_.next(seats, frontier_.first())) {
     const Range range = stretch->range;
     if (range.end <= safe_.end) continue;
+    if (stretch->holders == 0 && safe_.end == era_base(era_at(range.first)) &&
+        range.end <= receipts_.oldest()) {
+      safe_ = {range.end, range.end};  // the era began here
+      continue;
+    }
     if (stretch->holders == 0) {
       if (stretch->gone || context_.now >= waits_until_)
         receipts_.on_lost({range.first, survey_.range().end});
@@ -88,7 +93,7 @@ Nanos Inquiry::search(SeatSet seats, Position end) {
 
 Nanos Inquiry::poll(SeatSet seats, Position end, bool removed) {
   const Nanos due = settle_era(seats);
-  const bool ended = receipts_.first_search() < frontier_.base();
+  const bool ended = receipts_.first_search() < frontier_.first();
   return std::min(due, search(seats, ended ? held_end_ : removed ? end : 0));
 }
 

@@ -31,7 +31,7 @@ class Inquiry {
   Nanos poll(SeatSet seats, Position end, bool removed);
 
   [[nodiscard]] bool idle() const {
-    return receipts_.first_search() == Receipts::kLive && receipts_.oldest() >= frontier_.base() &&
+    return receipts_.first_search() == Receipts::kLive && receipts_.oldest() >= frontier_.first() &&
            !walk_.active() && !survey_.active();
   }
 

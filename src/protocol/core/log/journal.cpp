@@ -4,10 +4,15 @@ namespace kestrel::protocol::core {
 
 // The disk format's mark for eras of 2^30 positions.
 constexpr std::uint32_t kEraMark = 1U << 31;
+// A number without it stands for 2^40.
+constexpr int kUnmarkedShift = 40 - kEraShift;
+constexpr Era kMostUnmarked = Era{1} << (kEraBits - 1 - kUnmarkedShift);
 
 void Journal::start() {
   const Store& store = *context_.ports.store;
-  era_ = synced_era_ = store.era() & ~kEraMark;
+  const std::uint32_t record = store.era();
+  era_ = synced_era_ =
+      record >= kEraMark ? record - kEraMark : std::min(record, kMostUnmarked) << kUnmarkedShift;
   blank_ = store.blank();
   next_sync_ = next_announced_ = context_.now;
 }

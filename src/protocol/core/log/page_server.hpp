@@ -12,19 +12,22 @@ class PageServer {
   PageServer(Context& context, Transmitter& transmitter, Kind reply, Arena& arena)
       : context_(context),
         sender_(context, transmitter, reply, reply, page_bytes(reply), arena),
-        waiting_(arena, static_cast<std::size_t>(context.plan.nodes) * (reply == Kind::refill ? 1 : kQueries)) {}
+        waiting_(arena,
+                 static_cast<std::size_t>(context.plan.nodes) * (reply == Kind::refill ? 1 : kQueries)) {}
 
   // An ask takes the place of that node's last of its kind, whichever computer it names.
   void on_ask(NodeId node, const Ask& ask) {
     waiting_.erase_if([&](const Waiting& one) { return one.node == node && one.ask.query == ask.query; });
     const bool under_way = ask.query == Query::refill && ask.from == from_ && sender_.busy();
-    if ((ask.server == context_.seat && !under_way) || ask.query == Query::inventory) waiting_.push({node, ask});
+    if ((ask.server == context_.seat && !under_way) || ask.query == Query::inventory)
+      waiting_.push({node, ask});
   }
   void on_sent(const can::Frame& frame, Keeper keeper) {
     if (!is_head(frame)) return sender_.on_part_sent();
     if (waiting_.empty()) return;
     const Waiting first = *waiting_.begin();
-    sender_.fill(write_page(context_.plan, *context_.ports.store, keeper, first.node, first.ask, sender_.room()));
+    sender_.fill(
+        write_page(context_.plan, *context_.ports.store, keeper, first.node, first.ask, sender_.room()));
     from_ = first.ask.query == Query::refill ? first.ask.from : kNoPosition;
     waiting_.erase_if([&](const Waiting& one) {
       return one.ask.query == first.ask.query && one.ask.from == first.ask.from &&
@@ -69,7 +72,9 @@ class PageServers {
   void on_sent(Kind reply, const can::Frame& frame, Keeper keeper) {
     servers_[rank_of(reply)].on_sent(frame, keeper);
   }
-  [[nodiscard]] bool wait_for_lull() const { return std::ranges::any_of(servers_, &PageServer::waits_for_lull); }
+  [[nodiscard]] bool wait_for_lull() const {
+    return std::ranges::any_of(servers_, &PageServer::waits_for_lull);
+  }
   // Returns when to call again.
   Nanos poll() { return std::min({servers_[0].poll(), servers_[1].poll(), servers_[2].poll()}); }
 

@@ -22,7 +22,9 @@ enum class Query : std::uint8_t {
 inline constexpr int kQueries = 5;
 
 inline constexpr int kLargestScale = 15;
-constexpr Position positions_in(int scale) { return scale == kLargestScale ? 2048 : (2U + scale % 2) << scale / 2; }
+constexpr Position positions_in(int scale) {
+  return scale == kLargestScale ? 2048 : (2U + scale % 2) << scale / 2;
+}
 
 constexpr bool is_ask(Kind kind) { return kind == Kind::ask || kind == Kind::pressing_ask; }
 

@@ -62,13 +62,13 @@ void Refiller::count(const Stretch& stretch, SeatSet seats) {
   needs_.insert(place, {stretch.range, stretch.holders, now, now <= f && copies(seats) > f});
 }
 
-Nanos Refiller::poll(SeatSet seats, Era era, Position end) {
+Nanos Refiller::poll(SeatSet seats, Position era_first, Position end) {
   if (seats == 0) return kNever;
   asks_ = std::countr_zero(seats) == context_.seat;
   // Some disk may have missed a page, and some needs had no room.
   if (needs_.empty() && copied_) census_at_ = std::min(census_at_, counted_at_ + context_.timing.announce);
   if (asks_ && !census_.active() && context_.now >= census_at_) begin_census(end);
-  while (const auto stretch = census_.next(seats, era)) {
+  while (const auto stretch = census_.next(seats, era_first)) {
     count(*stretch, seats);
     if (census_.active()) continue;
     shortfall_ = counted_;

@@ -24,7 +24,7 @@ class Refiller {
   // A page of entries has been read to its end.
   void on_page(Seat seat, const Page& page);
   // `seats`: the view's computers. Returns when to call again.
-  Nanos poll(SeatSet seats, Era era, Position end);
+  Nanos poll(SeatSet seats, Position era_first, Position end);
 
   [[nodiscard]] bool busy() const { return asks_ && (census_.active() || walk_.active()); }
   // Neither figure is 0 before a census has shown it.

@@ -47,14 +47,14 @@ std::optional<Nanos> Replayer::replay(SeatSet seats) {
     }
     if (walk_.active()) return walk_.poll(seats);
     if (left.first >= left.end) break;
-    if (left.first >= frontier_.base()) {
+    if (left.first >= frontier_.first()) {
       unsafe = std::exchange(left, {});
       walk_.begin(Query::entries, unsafe);
       continue;
     }
     if (context_.now < survey_at_) return survey_at_;
-    if (!survey_.active()) survey_.begin({left.first, std::min(left.end, frontier_.base())});
-    const auto stretch = survey_.next(seats, frontier_.era());
+    if (!survey_.active()) survey_.begin({left.first, std::min(left.end, frontier_.first())});
+    const auto stretch = survey_.next(seats, frontier_.first());
     if (!stretch) return survey_.poll();
     const bool safe = std::popcount(stretch->synced) > context_.plan.crashes;
     if (stretch->holders != 0 && !safe && context_.now < job_->patient_until) {
@@ -66,7 +66,7 @@ std::optional<Nanos> Replayer::replay(SeatSet seats) {
     if (stretch->holders != 0) walk_.begin(Query::entries, stretch->range);
     left.first = stretch->range.end;
   }
-  if (unsafe.first >= frontier_.base()) unsafe.first = std::max(unsafe.first, frontier_.safe());
+  if (unsafe.first >= frontier_.first()) unsafe.first = std::max(unsafe.first, frontier_.safe());
   if (unsafe.first >= unsafe.end) return std::nullopt;
   if (context_.now < job_->patient_until) return job_->patient_until;
   doubt(unsafe.first);
@@ -80,7 +80,7 @@ std::optional<Nanos> Replayer::find_latest(SeatSet seats, Position end) {
       survey_.begin({0, end});
       whole_from_ = {};
     }
-    while (const auto stretch = survey_.next(seats, frontier_.era())) {
+    while (const auto stretch = survey_.next(seats, frontier_.first())) {
       for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
         const bool lacks = (stretch->holders & seat_bit(seat)) == 0;
         if (lacks && (!stretch->gone || stretch->forgotten)) whole_from_[seat] = stretch->range.end;

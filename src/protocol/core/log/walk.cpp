@@ -80,7 +80,7 @@ void Survey::on_page(Seat seat, Page page) {
   answered_ |= seat_bit(seat);
 }
 
-std::optional<Stretch> Survey::next(SeatSet seats, Era era) {
+std::optional<Stretch> Survey::next(SeatSet seats, Position era_first) {
   if (!active() || answered_ == 0 || (seats & ~answered_) != 0) return std::nullopt;
   withdraw();
   Stretch found{range_};
@@ -100,9 +100,9 @@ std::optional<Stretch> Survey::next(SeatSet seats, Era era) {
     found.synced |= run->copy == Inventory::synced ? seat_bit(seat) : 0;
     found.failing |= disk.keeper.failing ? seat_bit(seat) : 0;
     found.forgotten |= forgotten;
-    present += disk.keeper.era == era ? 1 : 0;
+    present += disk.keeper.era == era_at(era_first) ? 1 : 0;
   }
-  found.gone = found.holders == 0 && present == context_.plan.seats() && found.range.end <= era_base(era);
+  found.gone = found.holders == 0 && present == context_.plan.seats() && found.range.end <= era_first;
   range_.first = found.range.end;
   return found;
 }
@@ -127,7 +127,7 @@ PageReaders::PageReaders(const Context& context, Arena& arena) {
 std::optional<ByteSpan> PageReaders::on_frame(IdUse use, const can::Frame& frame) {
   std::optional<ParcelReader>& reader = readers_[rank_of(use.kind)][use.owner];
   if (reader && !is_head(frame)) return reader->on_part(frame);
-  if (reader) reader->on_head();
+  if (reader) reader->on_head(frame);
   return std::nullopt;
 }
 

@@ -85,8 +85,8 @@ class Survey : public Asker {
   void on_ask(const Ask& ask, Nanos at);
   void on_part(Nanos at) { heard_at_ = at; }
   void on_page(Seat seat, Page page);
-  // The next in the range, if all of `seats` have answered for it. `era` is the one at work.
-  std::optional<Stretch> next(SeatSet seats, Era era);
+  // The next in the range, if all of `seats` have answered for it. `era_first`: of the era at work.
+  std::optional<Stretch> next(SeatSet seats, Position era_first);
   // Once there is no next. Returns when to call again.
   Nanos poll();
 

@@ -6,6 +6,7 @@ namespace kestrel::protocol::core {
 namespace {
 
 constexpr int kLengthBits = 48;
+constexpr int kOffsetBits = kEraShift - 2;
 
 int count_bits(const StreamPlan& stream) { return std::bit_width(stream.modulus - 1U); }
 
@@ -21,7 +22,8 @@ void Machine::begin(Era era, const can::Frame& founding) {
   era_ = era;
   length_ = 1;
   digest_ = hash(plan_.fingerprint, word_of(founding));
-  position_ = era_base(era);
+  // Past the stated limits one number may be founded twice. The two then most likely share no position.
+  position_ = first_ = era_base(era) + (era == 1 ? 0 : low_bits(digest_, kOffsetBits));
   term_ = static_cast<Term>(digest_);
   last_term_ = heirs_ = 0;
   roster_ = {};
@@ -134,7 +136,7 @@ void Machine::restart_streams(NodeSet senders) {
 }
 
 void Machine::save(BitWriter& out) const {
-  out.put(era_, kEraBits);
+  out.put(first_, kPositionBits);
   out.put(length_, kLengthBits);
   out.put(digest_, 64);
   out.put(position_, kPositionBits);
@@ -151,7 +153,8 @@ void Machine::save(BitWriter& out) const {
 }
 
 void Machine::load(BitReader& in) {
-  era_ = static_cast<Era>(in.get(kEraBits));
+  first_ = in.get(kPositionBits);
+  era_ = era_at(first_);
   length_ = in.get(kLengthBits);
   digest_ = in.get(64);
   position_ = in.get(kPositionBits);

@@ -37,6 +37,7 @@ class Machine {
   void load(BitReader& in);
 
   [[nodiscard]] Era era() const { return era_; }
+  [[nodiscard]] Position first_position() const { return first_; }  // of the era
   [[nodiscard]] Length length() const { return length_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }  // of every frame in the log
   [[nodiscard]] Position position() const { return position_; }   // of the next entry
@@ -68,6 +69,7 @@ class Machine {
 
   const Plan& plan_;
   Era era_ = 0;
+  Position first_ = 0;
   Length length_ = 0;
   std::uint64_t digest_ = 0;
   Position position_ = 0;
