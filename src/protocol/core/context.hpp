@@ -18,6 +18,12 @@
 
 namespace kestrel::protocol::core {
 
+constexpr std::uint64_t hash_bytes(std::uint64_t digest, ByteSpan bytes) {
+  for (std::size_t i = 0; i < bytes.size(); i += 8)
+    digest = hash(digest, std::bit_cast<std::uint64_t>(can::first_eight(bytes.subspan(i))));
+  return digest;
+}
+
 struct Context {
   Context(const Plan& vehicle_plan, NodeId node, Ports node_ports, Marks& node_marks)
       : plan(vehicle_plan), timing(vehicle_plan.timing), ports(node_ports), marks(node_marks), self(node) {

@@ -19,10 +19,7 @@ constexpr std::size_t kLongestTrain = 48;
 std::size_t room_for(std::size_t most) { return (kSizeBytes + most + kChecksumBytes + 7) / 8 * 8; }
 
 std::uint64_t checksum(const Plan& plan, ByteSpan bytes) {
-  std::uint64_t sum = plan.fingerprint;
-  for (std::size_t i = 0; i < bytes.size(); i += 8)
-    sum = hash(sum, std::bit_cast<std::uint64_t>(can::first_eight(bytes.subspan(i))));
-  return low_bits(sum, 8 * kChecksumBytes);
+  return low_bits(hash_bytes(plan.fingerprint, bytes), 8 * kChecksumBytes);
 }
 
 // So that a part fits no other place or parcel, and is no repeat that a guardian would hold back.

@@ -34,7 +34,7 @@ void Inquiry::on_page(Seat seat, Page page) {
     if (entry.is_view()) {
       receipts_.on_removed(page.from);
     } else {
-      receipts_.on_ordered(page.from, entry.stream, position, true);
+      receipts_.on_ordered(page.from, position, entry);
     }
   }
   if (!page.lacks) receipts_.move_search(page.from, page.next);

@@ -16,22 +16,9 @@ Receipts::Receipts(Context& context, Arena& arena)
   }
 }
 
-void Receipts::add(StreamId stream, Serial serial) {
-  books_[book_of_[stream]].receipts.push() = {kLive, serial};
+void Receipts::add(StreamId stream, Serial serial, ByteSpan bytes) {
+  books_[book_of_[stream]].receipts.push() = {kLive, serial, print_of(bytes)};
   ++open_;
-}
-
-void Receipts::on_ordered(Position search, StreamId stream, Position position, bool late) {
-  Book& book = books_[book_of_[stream]];
-  for (std::size_t i = book.first_unordered; i < book.receipts.size(); ++i) {
-    Receipt& receipt = book.receipts[i];
-    const bool waits = !receipt.ordered && !receipt.told;
-    if (i == book.first_unordered && (!waits || receipt.position == search)) ++book.first_unordered;
-    if (!waits || receipt.position != search) continue;
-    receipt = {position, receipt.serial, true, late};
-    oldest_ = std::min(oldest_, position);
-    return;
-  }
 }
 
 void Receipts::settle(auto tell) {
@@ -47,6 +34,26 @@ void Receipts::settle(auto tell) {
     }
     for (; !book.receipts.empty() && book.receipts[0].told; book.receipts.pop())
       book.first_unordered -= book.first_unordered > 0 ? 1 : 0;
+  }
+}
+
+void Receipts::on_ordered(Position search, Position position, const Entry& entry) {
+  Book& book = books_[book_of_[entry.stream]];
+  for (std::size_t i = book.first_unordered; i < book.receipts.size(); ++i) {
+    Receipt& receipt = book.receipts[i];
+    const bool waits = !receipt.ordered && !receipt.told;
+    if (i == book.first_unordered && (!waits || receipt.position == search)) ++book.first_unordered;
+    if (!waits || receipt.position != search) continue;
+    // If most computers misread a frame, other bytes have taken its place, and its sender has lost its log.
+    if (search != kLive && receipt.print != print_of(entry.bytes())) {
+      return settle([&](StreamId stream, const Receipt& other) {
+        if (&other == &receipt) context_.ports.listener.on_refuse(stream, receipt.serial, Refusal::corrupted);
+        return &other == &receipt;
+      });
+    }
+    receipt = {position, receipt.serial, receipt.print, true, search != kLive || entry.late};
+    oldest_ = std::min(oldest_, position);
+    return;
   }
 }
 

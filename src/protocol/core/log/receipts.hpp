@@ -20,9 +20,9 @@ class Receipts {
 
   Receipts(Context& context, Arena& arena);
 
-  void add(StreamId stream, Serial serial);
+  void add(StreamId stream, Serial serial, ByteSpan bytes);
   // The rest concern the messages that are being looked for from `search`.
-  void on_ordered(Position search, StreamId stream, Position position, bool late);
+  void on_ordered(Position search, Position position, const Entry& entry);
   void on_removed(Position search);
   void move_search(Position search, Position to);
 
@@ -42,12 +42,15 @@ class Receipts {
   [[nodiscard]] Position oldest() const { return oldest_; }
 
  private:
+  static constexpr int kHashBits = 24;
+
   struct Receipt {
     Position position = 0;  // or where to search from, until it is `ordered`
     Serial serial = 0;
-    bool ordered = false;
-    bool late = false;
-    bool told = false;
+    std::uint32_t print : kHashBits = 0;  // of its bytes
+    bool ordered : 1 = false;
+    bool late : 1 = false;
+    bool told : 1 = false;
   };
   struct Book {
     StreamId stream = 0;
@@ -55,6 +58,7 @@ class Receipts {
     std::size_t first_unordered = 0;  // no earlier one is
   };
 
+  static std::uint32_t print_of(ByteSpan bytes) { return low_bits(hash_bytes(0, bytes), kHashBits); }
   // `tell` returns whether it gave that receipt its outcome.
   void settle(auto tell);
 
