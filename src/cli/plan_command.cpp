@@ -22,7 +22,6 @@ Json guardians(const vehicle::Vehicle& vehicle, const deploy::CoreLayout& layout
                                                   {"last_key", rule.last_key},
                                                   {"period_ns", rule.period.count()},
                                                   {"depth", rule.depth},
-                                                  {"repeats", rule.repeats},
                                                   {"repeat_gap_ns", rule.repeat_gap.count()}});
     }
   }

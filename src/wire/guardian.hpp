@@ -19,8 +19,11 @@ class Guardian {
     std::ranges::transform(rules, last_keys_.begin(), &can::GuardianRule::last_key);
     reset();
   }
-  // Every bucket is full again.
-  void reset() { buckets_.assign(rules_.size(), {}); }
+  // Every bucket is full again, and every frame forgotten.
+  void reset() {
+    buckets_.assign(rules_.size(), {});
+    recent_.fill({});
+  }
 
   [[nodiscard]] int rule_for(std::uint32_t key) const {
     const auto rule = static_cast<int>(std::ranges::lower_bound(last_keys_, key) - last_keys_.begin());
@@ -32,26 +35,37 @@ class Guardian {
     const Bucket& bucket = buckets_[rule];
     const can::GuardianRule& limits = rules_[rule];
     const Nanos token_at = bucket.full_at - (limits.depth - 1) * limits.period;
-    if (frame != bucket.last_frame || bucket.repeated < limits.repeats) return token_at;
-    return std::max(token_at, bucket.last_at + limits.repeat_gap);
+    return remembers(frame) ? std::max(token_at, bucket.last_at + limits.repeat_gap) : token_at;
   }
 
   void spend(int rule, const can::Frame& frame, Nanos now) {
-    Bucket& bucket = buckets_[rule];
-    const can::GuardianRule& limits = rules_[rule];
-    const bool waited = now >= bucket.last_at + limits.repeat_gap;
-    const int repeated = frame != bucket.last_frame ? 0 : bucket.repeated + (waited ? 0 : 1);
-    bucket = {std::max(bucket.full_at, now) + limits.period, now, frame, repeated};
+    buckets_[rule] = {std::max(buckets_[rule].full_at, now) + rules_[rule].period, now};
+    if (!remembers(frame)) recent_[sent_++ % recent_.size()] = Print(frame);
   }
 
  private:
   struct Bucket {
     Nanos full_at = kLongAgo;
     Nanos last_at = kLongAgo;
-    can::Frame last_frame;
-    int repeated = 0;  // times that it went again without waiting
+  };
+  // All of a frame, in two words.
+  struct Print {
+    Print() = default;
+    explicit Print(const can::Frame& frame)
+        : head(std::uint64_t{frame.arbitration_key()} << 8 | frame.dlc),
+          data(std::bit_cast<std::uint64_t>(frame.data)) {}
+    bool operator==(const Print&) const = default;
+
+    std::uint64_t head = ~std::uint64_t{0};
+    std::uint64_t data = 0;
   };
 
+  [[nodiscard]] bool remembers(const can::Frame& frame) const {
+    return std::ranges::find(recent_, Print(frame)) != recent_.end();
+  }
+
+  std::array<Print, can::GuardianRule::kMemory> recent_{};
+  std::size_t sent_ = 0;
   std::vector<can::GuardianRule> rules_;
   std::vector<std::uint32_t> last_keys_;  // apart, so that a search touches few cache lines
   std::vector<Bucket> buckets_;

@@ -1,7 +1,9 @@
-// The chain's state machine and its vouches, frame by frame.
+// The core's state machine and its vouches, frame by frame.
 #include "protocol/core/order/chain.hpp"
 
 #include <gtest/gtest.h>
+
+#include <ranges>
 
 #include "deploy/core_layout.hpp"
 #include "protocol/core/codec/control.hpp"
@@ -38,18 +40,12 @@ struct Log {
     return vouch_for_beat(1);
   }
   void admit(NodeId node) {
-    take(frame_of(plan().id(Kind::member, node), kJoinSize, 7));
+    take(machine.request_to_join(node, 7));
     beat();
   }
-  void prime() {
-    for (int turn = 0; turn < stream.short_ids; ++turn) take(frame_of(stream.first_id + turn));
-  }
-  // The next frame of stream 0, with bytes that the filter does not take for a repeat.
+  // The next frame of stream 0.
   [[nodiscard]] can::Frame next_frame() const {
-    for (std::uint8_t byte = 0;; ++byte) {
-      const can::Frame frame = short_frame(stream, machine.count(0), {byte});
-      if (!machine.looks_repeated(stream, turn_of(stream, machine.count(0)), frame)) return frame;
-    }
+    return short_frame(stream, {.count = machine.next(0).count});
   }
 
   const StreamPlan& stream = plan().streams[0];
@@ -101,7 +97,7 @@ TEST(Chain, NoVouchCountsAcrossACarry) {
   EXPECT_EQ(log.chain.give({}).size(), 1);
 }
 
-TEST(ChainMachine, AnHeirWhoseVoteLapsesIsNoHeirEvenIfItJoinsAgain) {
+TEST(Machine, AnHeirWhoseVoteLapsesIsNoHeirEvenIfItJoinsAgain) {
   Log log;
   log.take(kCarry.frame(plan().id(Kind::carry, 1), seat_bit(0) << kPlaceBits, 0));
   for (int i = 1; i < kLapseBeats; ++i) log.beat();
@@ -112,7 +108,7 @@ TEST(ChainMachine, AnHeirWhoseVoteLapsesIsNoHeirEvenIfItJoinsAgain) {
   EXPECT_EQ(log.machine.heirs(), 0);
 }
 
-TEST(ChainMachine, OnlyAnAdmissionRenewsTheVoteOfAComputerThatIsOut) {
+TEST(Machine, OnlyAnAdmissionRenewsTheVoteOfAComputerThatIsOut) {
   Log log;
   for (int i = 0; i <= kLapseBeats; ++i) log.beat();
   EXPECT_TRUE(log.machine.roster().lapsed(plan().computers[0]));
@@ -120,7 +116,7 @@ TEST(ChainMachine, OnlyAnAdmissionRenewsTheVoteOfAComputerThatIsOut) {
   EXPECT_TRUE(log.machine.roster().lapsed(plan().computers[0]));
 }
 
-TEST(ChainMachine, RemovesASilentMemberAtTheBeatAfterItsLastCall) {
+TEST(Machine, RemovesASilentMemberAtTheBeatAfterItsLastCall) {
   Log log;
   log.admit(kSensor);
   for (int i = 0; i < plan().quiet_beats; ++i) ASSERT_FALSE(log.beat().entry);
@@ -128,32 +124,37 @@ TEST(ChainMachine, RemovesASilentMemberAtTheBeatAfterItsLastCall) {
   EXPECT_EQ(log.beat().entry->members(), 0);
 }
 
-TEST(ChainMachine, OneComputerCannotMakeABeatPass) {
+TEST(Machine, OneComputerCannotMakeABeatPass) {
   Log log;
   EXPECT_TRUE(log.vouch_for_beat(0).taken);
   EXPECT_FALSE(log.vouch_for_beat(0).taken);
   EXPECT_EQ(log.machine.roster().next_count(), 0);
 }
 
-TEST(ChainMachine, ARepeatedFrameIsVoidWhenItsIdentifierComesRound) {
-  Log log;
-  log.prime();
-  log.admit(kSensor);
-  const can::Frame first = log.next_frame();
-  ASSERT_TRUE(log.take(first).taken);
-  for (int i = 1; i < log.stream.short_ids; ++i) ASSERT_TRUE(log.take(log.next_frame()).taken);
-  EXPECT_FALSE(log.take(first).taken);
-}
-
-TEST(ChainMachine, AnUrgentShortFrameIsVoidUntilItsIdentifierIsPrimed) {
+TEST(Machine, EachOfAStreamsLastFramesIsVoidInEitherForm) {
   Log log;
   log.admit(kSensor);
-  EXPECT_FALSE(log.take(short_frame(log.stream, log.machine.count(0), {1})).taken);
+  std::vector<can::Frame> sent;
+  for (int i = 0; i < 3 * kCounts; ++i) {
+    for (const can::Frame& old : sent | std::views::reverse | std::views::take(2 * kBabbleFrames))
+      ASSERT_FALSE(log.take(old).taken);
+    sent.push_back(long_frame(log.stream, {.count = log.machine.next(0).count}));
+    sent.push_back(log.next_frame());
+    ASSERT_TRUE(log.take(sent.back()).taken);
+  }
 }
 
-TEST(ChainMachine, ASnapshotInTheMiddleOfALongMessageGivesTheSameMessage) {
+TEST(Machine, ARequestToJoinIsVoidOnceTheViewHasChanged) {
   Log log;
-  log.prime();
+  const can::Frame request = log.machine.request_to_join(kSensor, 7);
+  ASSERT_TRUE(log.take(request).taken);
+  log.beat();
+  while (log.machine.roster().view() != 0) log.beat();
+  EXPECT_FALSE(log.take(request).taken);
+}
+
+TEST(Machine, ASnapshotInTheMiddleOfALongMessageGivesTheSameMessage) {
+  Log log;
   log.admit(kSensor);
   ASSERT_FALSE(log.take(log.next_frame()).entry);
   std::vector<std::uint8_t> bytes(plan().snapshot_bytes);
@@ -165,30 +166,6 @@ TEST(ChainMachine, ASnapshotInTheMiddleOfALongMessageGivesTheSameMessage) {
   const can::Frame last = log.next_frame();
   EXPECT_TRUE(std::ranges::equal(log.take(last).entry->bytes(), joiner.take(last).entry->bytes()));
   EXPECT_EQ(log.machine.digest(), joiner.machine.digest());
-}
-
-TEST(ChainMachine, ARepeatOfASlotsFrameIsVoidAfterFramesAtTheStreamsOwnRank) {
-  const deploy::CoreLayout layout(vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/kestrel-9.toml"));
-  const Plan& big = layout.plan();
-  const auto id =
-      static_cast<StreamId>(std::ranges::find(big.streams, true, &StreamPlan::rides) - big.streams.begin());
-  const StreamPlan& stream = big.streams[id];
-  std::vector<std::byte> memory(1 << 16);
-  Arena arena{memory};
-  Machine machine{big, arena};
-  const auto take = [&](const can::Frame& frame) { return machine.take(big.use_of(frame), frame).taken; };
-  machine.begin(1, frame_of(1));
-  take(frame_of(big.id(Kind::member, stream.sender), kJoinSize, 7));
-  for (int seat = 0; seat < big.majority(); ++seat)
-    take(frame_of(big.id(Kind::beat, seat * kBeatCounts), kVouch.size));
-
-  const can::Frame in_slot = short_frame(stream, machine.count(id), {1}, true);
-  EXPECT_FALSE(take(in_slot));
-  while (const auto primer = machine.primer(stream)) ASSERT_TRUE(take(*primer));
-  ASSERT_TRUE(take(in_slot));
-  for (int i = 1; i < 2 * stream.short_ids; ++i)
-    ASSERT_TRUE(take(short_frame(stream, machine.count(id), {2})));
-  EXPECT_FALSE(take(in_slot));
 }
 
 }  // namespace

@@ -267,9 +267,9 @@ TEST(Mailboxes, FlushAndPowerOffEmptyThem) {
 
 class GuardianTest : public testing::Test {
  protected:
-  void guard(Nanos period, int depth, Nanos repeat_gap, int repeats = 0) {
+  void guard(Nanos period, int depth, Nanos repeat_gap) {
     const std::uint32_t key = kFrame.arbitration_key();
-    bench.wire.set_guardian(kT, std::array{can::GuardianRule{key, key, period, depth, repeat_gap, repeats}});
+    bench.wire.set_guardian(kT, std::array{can::GuardianRule{key, key, period, depth, repeat_gap}});
   }
   void babble(Nanos duration) {
     for (const Nanos until = bench.wire.now() + duration; bench.wire.now() < until;
@@ -315,16 +315,17 @@ TEST_F(GuardianTest, TheRepeatGapHoldsBackOnlyTheSameFrame) {
   EXPECT_EQ(bench.sent(kT).size(), 3);
 }
 
-TEST_F(GuardianTest, AFewRepeatsGoAtOnceAndOnlyAnotherFrameEarnsThemAgain) {
-  guard(0ms, 1, 5ms, 2);
-  babble(4ms);
-  EXPECT_EQ(bench.sent(kT).size(), 1 + 2);
-  babble(5ms);
-  EXPECT_EQ(bench.sent(kT).size(), 3 + 1);
-  bench.send(kT, parse_frame("123#00"));
-  bench.run(100us);
-  babble(4ms);
-  EXPECT_EQ(bench.sent(kT).size(), 4 + 1 + 3);
+TEST_F(GuardianTest, TheRepeatGapHoldsBackAnyFrameThatItRemembers) {
+  guard(0ms, 1, 50ms);
+  const auto send = [&](int number) {
+    bench.send(kT, {.id = kFrame.id, .dlc = 1, .data = {static_cast<std::uint8_t>(number)}});
+    bench.run(100us);
+  };
+  for (int number = 0; number <= can::GuardianRule::kMemory; ++number) send(number);
+  send(1);
+  EXPECT_EQ(bench.sent(kT).size(), can::GuardianRule::kMemory + 1);
+  send(0);
+  EXPECT_EQ(bench.sent(kT).size(), can::GuardianRule::kMemory + 2);
 }
 
 TEST_F(GuardianTest, ARestartRefillsTheBucketsAndKeepsTheRules) {

@@ -32,6 +32,7 @@ inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
     case Kind::carry:
     case Kind::plea:
     case Kind::hello:
+    case Kind::pledge:
     case Kind::pressing_ask:
     case Kind::ask:
       return Topic::summons;

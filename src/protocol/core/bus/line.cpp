@@ -4,24 +4,8 @@ namespace kestrel::protocol::core {
 namespace {
 
 constexpr int kJamFrames = 3;
-// Between two frames that are back to back: the intermission, and overload frames.
-constexpr int kLongestGapBits = 40;
-// From a frame's last bit to its report, which waits for the monitor's verdict.
-constexpr int kVerdictBits = 12;
 
 }  // namespace
-
-// A node that has been stalled may not have been told of everything, such as its own babble.
-void Line::note_start(Nanos earliest, bool urgent) {
-  const bool prompt = context_.now < earliest + 2 * context_.timing.frame;
-  const bool was_idle = prompt && earliest > last_event_ + kLongestGapBits * context_.timing.bit;
-  if (was_idle || !urgent) last_lull_ = std::max(last_lull_, earliest);
-}
-
-Nanos Line::seems_idle_at(Nanos since) const {
-  const Timing& timing = context_.timing;
-  return std::max(last_event_, since) + timing.frame + (kLongestGapBits + kVerdictBits) * timing.bit;
-}
 
 // One sender whose frames all fail is no jam, since the others' vouches pass while it rests.
 Nanos Line::last_jam(Nanos now) const {
@@ -36,8 +20,6 @@ void Line::on_frame(const can::Event& event, IdUse use) {
   if (use.kind == Kind::vouch || use.kind == Kind::beat || use.kind == Kind::carry)
     note_computer(vouching_, use.owner, event.at);
   if (use.kind == Kind::hello) note_computer(greeting_, use.owner, event.at);
-  const int bits = can::worst_bits(frame.size(), frame.extended) + kVerdictBits;
-  note_start(event.at - bits * context_.timing.bit, context_.plan.is_urgent(frame));
   last_jam_ = last_jam(event.at);
   babble_in_a_row_ = use.kind == Kind::foreign || frame == last_frame_ ? babble_in_a_row_ + 1 : 0;
   if (babble_in_a_row_ >= kJamFrames && event.at - last_event_ < 2 * context_.timing.frame)
@@ -48,20 +30,17 @@ void Line::on_frame(const can::Event& event, IdUse use) {
   errors_in_a_row_ = unheard_in_a_row_ = 0;
   rests_until_ = kLongAgo;
   if (event.kind != can::EventKind::sent || transmit_errors_ == 0) return;
-  if (passive()) last_hindered_ = event.at;
   transmit_errors_ = transmit_errors_ >= kRestartAt ? 0 : transmit_errors_ - 1;
 }
 
 void Line::on_error(const can::Event& event) {
   const Timing& timing = context_.timing;
-  note_start(event.at - timing.frame - kVerdictBits * timing.bit, true);
   last_error_ = last_event_ = event.at;
   const bool own = event.kind == can::EventKind::send_failed;
   unheard_in_a_row_ = own && event.unacknowledged ? unheard_in_a_row_ + 1 : 0;
   ++errors_in_a_row_;
   if (!own) return;
   transmit_errors_ = event.transmit_errors;
-  if (unheard_in_a_row_ > 0 || in_burst()) last_hindered_ = event.at;
   if (unheard_in_a_row_ >= kJamFrames) last_cut_off_ = event.at;
   if (in_burst()) rests_until_ = event.at + timing.frame * (1 + transmit_errors_ * transmit_errors_ / 2048);
   // A node that is cut off listens, or it would come back error-passive. Computers try now and then.
@@ -88,7 +67,7 @@ Nanos Line::poll(bool member) {
 }
 
 void Line::on_state(const can::Event& event) {
-  last_hindered_ = last_event_ = std::max(last_event_, event.at);
+  last_event_ = std::max(last_event_, event.at);
   if (event.kind == can::EventKind::flushed) last_resumed_ = context_.now;
   if (event.kind == can::EventKind::state) transmit_errors_ = event.transmit_errors;
   if (event.state == can::ErrorState::bus_off) last_cut_off_ = event.at;

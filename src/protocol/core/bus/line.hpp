@@ -1,5 +1,4 @@
-// What this node has seen of the channel: whether it is jammed, how its own controller fares, and how long an
-// urgent frame can have been waiting.
+// What this node has seen of the channel: whether it is jammed, and how its own controller fares.
 #pragma once
 
 #include "protocol/core/context.hpp"
@@ -19,12 +18,6 @@ class Line {
   // Tells the gates how this node stands. Returns when to call again.
   Nanos poll(bool member);
 
-  // No urgent frame was waiting in any mailbox at this time, since a slower one began or the bus was idle.
-  [[nodiscard]] Nanos last_lull() const { return last_lull_; }
-  // If nothing more is heard, the others will by then take the bus to have been idle after `since`.
-  [[nodiscard]] Nanos seems_idle_at(Nanos since) const;
-  // When this node last had a reason why its own urgent frame might not have contended.
-  [[nodiscard]] Nanos last_hindered() const { return passive() ? context_.now : last_hindered_; }
   // When it last came back from a pause in which its mailboxes were emptied.
   [[nodiscard]] Nanos last_resumed() const { return last_resumed_; }
   // It was bus-off, or nobody acknowledged it several times running, so it may have missed frames.
@@ -32,7 +25,6 @@ class Line {
   // A burst or a babbler was keeping the others from being heard.
   [[nodiscard]] Nanos last_jam(Nanos now) const;
   [[nodiscard]] Nanos last_error() const { return last_error_; }
-  [[nodiscard]] bool after_error() const { return errors_in_a_row_ != 0; }
   [[nodiscard]] bool in_burst() const { return errors_in_a_row_ > context_.plan.errors_in_a_row; }
   // It sends nothing before this, so that a burst is shared among the senders and drives none bus-off.
   [[nodiscard]] Nanos rests_until() const { return rests_until_; }
@@ -41,15 +33,12 @@ class Line {
   [[nodiscard]] bool passive() const { return transmit_errors_ >= 128; }
 
  private:
-  void note_start(Nanos earliest, bool urgent);
   void note_computer(SeatSet& heard, Seat seat, Nanos at);
 
   Context& context_;
   can::Frame last_frame_;
   Nanos last_event_ = kLongAgo;
   Nanos last_kept_ = kLongAgo;
-  Nanos last_lull_ = kLongAgo;
-  Nanos last_hindered_ = kLongAgo;
   Nanos last_resumed_ = kLongAgo;
   Nanos last_cut_off_ = kLongAgo;
   Nanos last_jam_ = kLongAgo;

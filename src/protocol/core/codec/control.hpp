@@ -34,11 +34,13 @@ struct Sealed {
 };
 
 inline constexpr int kVouchLengthBits = 5;
-inline constexpr Sealed kVouch{4, 7};          // the log's length and a salt; its hash
+inline constexpr Sealed kVouch{5, 7};          // the log's length and a salt; its hash
 inline constexpr Sealed kTime{8, 50};          // vehicle time at a marker; the log's hash there
 inline constexpr Sealed kAnnouncement{5, 24};  // a position, and whether the disk fails; the whole position
-inline constexpr Sealed kHello{8, 44};         // see Standing; the plan's fingerprint
+inline constexpr Sealed kHello{8, 45};         // see Standing; the plan's fingerprint
 inline constexpr Sealed kFounding{7, 40};      // an era and its call; the plan's fingerprint
+inline constexpr Sealed kPledge{5, 24};        // a follower's nonce; the era and its call
+inline constexpr Sealed kEcho{6, 28};          // that nonce and its seat; likewise
 inline constexpr Sealed kHead{3, 8};           // of a parcel: a serial number; the plan's fingerprint
 inline constexpr int kTimeShift = 8;           // a reading counts in 256 ns
 
@@ -55,10 +57,10 @@ constexpr bool is_call(const can::Frame& frame) {
 
 // A `member` frame's size says what it is.
 inline constexpr int kGoodbyeSize = 1;
-inline constexpr int kJoinSize = 4;  // a nonce
+inline constexpr Sealed kJoin{6, 24};  // a nonce; the digest where the view last changed
 
-// A node has one identifier for its life-sign, and four for the stream that rides in its slot.
-inline constexpr int kLifeIds = 5;
+// A node has one identifier for its life-sign, and five for the stream that rides in its slot.
+inline constexpr int kLifeIds = 6;
 
 // A computer has one identifier for each count of the beats.
 inline constexpr int kBeatCounts = 4;

@@ -5,57 +5,82 @@
 namespace kestrel::protocol::core {
 namespace {
 
-constexpr int kLeftShift = kSaltBits + 1;
-constexpr int kCountShift = kLeftShift + kLeftBits;
-constexpr int kShareShift = kCountShift + kCountBits;
+// The extension holds the share, then the count with its variant, then the stamp.
+constexpr int kVariants = 3;  // two salts, and undated
+constexpr int kVariantBits = can::kExtensionBits - kStampBits;
+static_assert(kCounts * kVariants <= 1 << kVariantBits);
 
-}  // namespace
-
-std::uint32_t base_id(const StreamPlan& stream, int count, bool other) {
-  if (!other) return stream.first_id + turn_of(stream, count);
-  return stream.other_id + (stream.rides ? turn_of(stream, count) : 0);
-}
-
-LongForm LongForm::read(const can::Frame& frame) {
-  return {static_cast<std::uint16_t>(low_bits(frame.id >> kCountShift, kCountBits)),
-          static_cast<std::uint8_t>(low_bits(frame.id >> kLeftShift, kLeftBits)),
-          (frame.id >> kSaltBits & 1) != 0, static_cast<std::uint8_t>(low_bits(frame.id, kSaltBits))};
-}
-
-can::Bytes unmask(const StreamPlan& stream, int count, int salt, const can::Bytes& data) {
-  const std::uint64_t mask = mix(stream.first_id, count << kSaltBits | salt);
+// It makes the stuffing of a constant payload average, and tells the salts apart.
+can::Bytes masked(const StreamPlan& stream, int count, int salt, const can::Bytes& data) {
+  const std::uint64_t mask = mix(stream.first_id, 2 * count + salt);
   return std::bit_cast<can::Bytes>(low_bits(std::bit_cast<std::uint64_t>(data) ^ mask, 8 * stream.part_size));
 }
 
-can::Frame short_frame(const StreamPlan& stream, int count, const can::Bytes& part, bool other) {
-  return {
-      .id = base_id(stream, count, other), .dlc = stream.part_size, .data = unmask(stream, count, 0, part)};
+// The first identifier of that count's turn.
+std::uint32_t turn_id(const StreamPlan& stream, int count, bool other) {
+  if (other && !stream.rides) return stream.other_id;
+  const int turn = stream.turns == 0 ? 0 : count % stream.turns;
+  return (other ? stream.other_id : stream.first_id) + turn * stream.ids_a_turn;
 }
 
-can::Frame long_frame(const StreamPlan& stream, LongForm form, const can::Bytes& part, bool other) {
-  const std::uint32_t extension = stream.share << kShareShift | form.count << kCountShift |
-                                  form.left << kLeftShift | (form.after_short ? 1U : 0U) << kSaltBits |
-                                  form.salt;
-  return {.id = base_id(stream, form.count, other) << can::kExtensionBits | extension,
+}  // namespace
+
+can::Frame short_frame(const StreamPlan& stream, const Part& part) {
+  const int code = part.gap * (kCounts / stream.turns) + part.count / stream.turns;
+  const auto tail = static_cast<std::uint8_t>(code % stream.tails);
+  can::Frame frame{.id = turn_id(stream, part.count, part.other) + code / stream.tails,
+                   .dlc = static_cast<std::uint8_t>(short_size(stream)),
+                   .data = masked(stream, part.count, 0, part.bytes)};
+  if (frame.dlc > stream.part_size) {
+    frame.data[stream.part_size] = tail;
+  } else {
+    frame.dlc += tail;
+  }
+  return frame;
+}
+
+can::Frame long_frame(const StreamPlan& stream, const Part& part) {
+  const bool dated = part.stamp != kUndated;
+  const std::uint32_t variant = part.count * kVariants + (dated ? part.salt : kVariants - 1);
+  const std::uint32_t extension = (stream.share << kVariantBits | variant) << stamp_bits(stream) |
+                                  low_bits(part.stamp, stamp_bits(stream));
+  return {.id = turn_id(stream, part.count, part.other) << can::kExtensionBits | extension,
           .extended = true,
           .dlc = stream.part_size,
-          .data = unmask(stream, form.count, form.salt, part)};
-}
-
-std::uint8_t print_of(const can::Frame& frame) {
-  const auto print =
-      static_cast<std::uint8_t>((word_of(frame) + 1) * 0x9E3779B97F4A7C15U >> (64 - kPrintBits));
-  return print == kUnprimed ? 1 : print;
+          .data = masked(stream, part.count, dated ? part.salt : 0, part.bytes)};
 }
 
 std::optional<StreamId> stream_of(const Plan& plan, IdUse use, const can::Frame& frame) {
-  const std::size_t share = frame.extended ? low_bits(frame.id >> kShareShift, kShareBits) : 0;
-  if (use.first + share >= plan.by_priority.size()) return std::nullopt;
+  const StreamId first = plan.by_priority[use.first];
+  if (!plan.streams[first].shares) return first;
+  const std::size_t share = low_bits(frame.id >> (can::kExtensionBits - kShareBits), kShareBits);
+  if (!frame.extended || use.first + share >= plan.by_priority.size()) return std::nullopt;
   const StreamId id = plan.by_priority[use.first + share];
-  const StreamPlan& stream = plan.streams[id];
-  const bool fits = stream.share == share && (frame.dlc == stream.part_size || is_primer(frame)) &&
-                    (frame.extended || stream.short_ids > 0);
-  return fits ? std::optional(id) : std::nullopt;
+  return plan.streams[id].share == share ? std::optional(id) : std::nullopt;
+}
+
+std::optional<Part> read_part(const StreamPlan& stream, int count, const can::Frame& frame) {
+  Part part{.count = static_cast<std::uint8_t>(count)};
+  const std::uint32_t base = frame.base_id();
+  part.other = stream.rides ? base < stream.first_id : stream.urgent && base == stream.other_id;
+  const std::uint32_t place = base - turn_id(stream, count, part.other);
+  if (frame.extended) {
+    const auto variant = low_bits(frame.id >> stamp_bits(stream), kVariantBits) - count * kVariants;
+    if (place != 0 || frame.dlc != stream.part_size || variant >= kVariants) return std::nullopt;
+    part.salt = variant & 1;
+    part.stamp = variant == kVariants - 1 ? kUndated : low_bits(frame.id, stamp_bits(stream));
+  } else {
+    if (place >= stream.ids_a_turn || frame.size() != short_size(stream) || (part.other && !stream.rides))
+      return std::nullopt;
+    const int tail =
+        frame.size() > stream.part_size ? frame.data[stream.part_size] : frame.dlc - stream.part_size;
+    const int code = static_cast<int>(place) * stream.tails + tail;
+    const int rounds = kCounts / stream.turns;
+    if (code % rounds != count / stream.turns || code / rounds >= stream.gaps) return std::nullopt;
+    part.gap = static_cast<std::uint8_t>(code / rounds);
+  }
+  part.bytes = masked(stream, count, part.salt, frame.data);
+  return part;
 }
 
 }  // namespace kestrel::protocol::core

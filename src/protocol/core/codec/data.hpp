@@ -1,14 +1,16 @@
 // The frames that carry messages. Every payload byte is the application's, masked by the frame's count.
 //
-// The short form has 11 identifier bits, which give only the stream and the count modulo `short_ids`. The
-// long form has 29, and is for whatever is unusual: it has the whole count, the time left and a salt. In
-// either form a stream's frames fall in priority until the count comes round.
+// A babbler may repeat any of its last 32 frames. So each frame gives its *count* in the stream, which comes
+// round only after more than that, and a message's last frame gives its *claim*: a vehicle time, in the
+// stream's steps, at or after which it was submitted. Both are as true of a repeat as of the original.
+//
+// The long form has 29 identifier bits, with room for both. The short form has 11, and a *tail*: the data
+// length codes 8 to 15, which all mean eight bytes, or else one more byte. Together those give the count, and
+// a *gap* since the last claim. In either form a stream's frames fall in priority for one round of turns.
 //
 // Some streams have *other* identifiers too, at another rank. An urgent stream has one below the vouches, for
 // a long form that a pause has held up. A stream that rides in its sender's slot has a second set beside the
 // life-sign's.
-//
-// A *primer* is an empty frame with an urgent stream's short identifier, or one in a slot. See Machine.
 #pragma once
 
 #include <optional>
@@ -17,44 +19,40 @@
 
 namespace kestrel::protocol::core {
 
-inline constexpr int kShareBits = 2;
-inline constexpr int kCountBits = 9;
-inline constexpr int kLeftBits = 4;
-inline constexpr std::uint8_t kUsualLeft = (1 << kLeftBits) - 1;  // it claims what a short form does
-inline constexpr int kSaltBits = 2;
-inline constexpr int kPrintBits = 6;
-inline constexpr std::uint8_t kUnprimed = 0;
-static_assert(kShareBits + kCountBits + kLeftBits + 1 + kSaltBits == can::kExtensionBits);
+inline constexpr int kBabbleFrames = 32;  // the interface's limit on what a faulty node repeats
+inline constexpr int kMostOffers = 3;     // of one stream at a time
+inline constexpr int kCounts = 40;
+// A frame may still be attempted while the next kMostOffers - 1 are. Those after that push it out of reach.
+static_assert(kCounts - kMostOffers >= kBabbleFrames);
 
-struct LongForm {
-  std::uint16_t count = 0;
-  std::uint8_t left = 0;     // steps to the deadline when the frame ends, at the least
-  bool after_short = false;  // the short form of this frame has been offered, so a babbler could repeat it
-  std::uint8_t salt = 0;
+inline constexpr int kCountBits = 6;
+inline constexpr int kShareBits = 2;   // of a stream that shares its base identifier, in place of some of
+inline constexpr int kStampBits = 11;  // the low bits of a claim
+inline constexpr std::uint16_t kUndated = 1 << kStampBits;  // the sender had no clock, or has lost track
 
-  static LongForm read(const can::Frame& frame);
+// What a data frame says.
+struct Part {
+  std::uint8_t count = 0;
+  bool other = false;       // identifiers
+  std::uint8_t gap = 0;     // short form: see steps_of
+  std::uint16_t stamp = 0;  // long form
+  std::uint8_t salt = 0;    // long form with a stamp: 0 or 1
+  can::Bytes bytes{};
 };
 
-constexpr int turn_of(const StreamPlan& stream, int count) {
-  return stream.short_ids == 0 ? 0 : count % stream.short_ids;
+constexpr int stamp_bits(const StreamPlan& stream) { return kStampBits - (stream.shares ? kShareBits : 0); }
+// From the last claim. In a burst the first gap is none.
+constexpr int steps_of(const StreamPlan& stream, int gap) {
+  if (stream.bursts && gap-- == 0) return 0;
+  return stream.least_steps + gap * stream.gap_steps;
 }
-// A stream's short identifiers are numbered, first its own and then those in the slot.
-constexpr int places_of(const StreamPlan& stream) { return stream.short_ids * (stream.rides ? 2 : 1); }
-constexpr int place_of(const StreamPlan& stream, int count, bool other) {
-  return turn_of(stream, count) + (other && stream.rides ? stream.short_ids : 0);
-}
-// The places from here on need a primer.
-constexpr int first_primed(const StreamPlan& stream) { return stream.urgent ? 0 : stream.short_ids; }
-constexpr std::uint32_t primer_id(const StreamPlan& stream, int place) {
-  return stream.urgent ? stream.first_id + place : stream.other_id + place - stream.short_ids;
-}
-std::uint32_t base_id(const StreamPlan& stream, int count, bool other);
-can::Frame short_frame(const StreamPlan& stream, int count, const can::Bytes& part, bool other = false);
-can::Frame long_frame(const StreamPlan& stream, LongForm form, const can::Bytes& part, bool other = false);
-can::Bytes unmask(const StreamPlan& stream, int count, int salt, const can::Bytes& data);
-// A few bits that tell a short frame from the one before it with the same identifier. Never kUnprimed.
-std::uint8_t print_of(const can::Frame& frame);
-constexpr bool is_primer(const can::Frame& frame) { return frame.dlc == 0 && !frame.extended; }
+// The bytes on the wire.
+constexpr int short_size(const StreamPlan& stream) { return stream.part_size + (stream.tails > 8 ? 1 : 0); }
+
+can::Frame short_frame(const StreamPlan& stream, const Part& part);
+can::Frame long_frame(const StreamPlan& stream, const Part& part);
 std::optional<StreamId> stream_of(const Plan& plan, IdUse use, const can::Frame& frame);
+// Of the stream that stream_of gave. Nothing, unless it has that count.
+std::optional<Part> read_part(const StreamPlan& stream, int count, const can::Frame& frame);
 
 }  // namespace kestrel::protocol::core

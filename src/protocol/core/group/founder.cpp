@@ -8,6 +8,7 @@ namespace {
 // One missing, one blank and one old disk can hide eras from a majority. Each of those eras was founded with
 // no blank disk present, and so took the next free number.
 constexpr Era kCallsSkippedInDoubt = 256;
+constexpr int kEchoedSeatBits = kEcho.value_bits - kPledge.value_bits;
 constexpr Era kLastEra = Era{1} << 23;
 
 }  // namespace
@@ -18,7 +19,8 @@ std::optional<Era> founded_by(const Plan& plan, const can::Frame& frame) {
 }
 
 std::uint64_t Founder::Standing::word() const {
-  const std::uint64_t flags = (follows ? 1 : 0) | (backs ? 2 : 0) | (blank ? 4 : 0) | (unfit ? 8 : 0);
+  const std::uint64_t flags =
+      (follows ? 1 : 0) | (backs ? 2 : 0) | (blank ? 4 : 0) | (unfit ? 8 : 0) | (young ? 16 : 0);
   return era | std::uint64_t{call} << kEraBits | flags << kFounding.value_bits;
 }
 
@@ -29,10 +31,12 @@ Founder::Standing Founder::Standing::read(std::uint64_t word) {
           flag(0),
           flag(1),
           flag(2),
-          flag(3)};
+          flag(3),
+          flag(4)};
 }
 
 void Founder::start() {
+  started_at_ = context_.now;
   heard_at_.fill(kLongAgo);
   vouched_at_.fill(context_.now);
 }
@@ -79,8 +83,20 @@ void Founder::on_hello(Seat seat, const can::Event& event) {
   standings_[seat] = Standing::read(kHello.value(event.frame));
 }
 
+void Founder::on_pledge(Seat seat, const can::Frame& frame) {
+  const std::uint32_t id = context_.plan.id(Kind::pledge, context_.seat);
+  if (calls() && !founds_ && kPledge.fits(frame, call_word()))
+    transmitter_.want({Kind::pledge, seat},
+                      kEcho.frame(id, kPledge.value(frame) << kEchoedSeatBits | seat, call_word()));
+  echoed_ |=
+      own().follows && frame == kEcho.frame(frame.id, nonce_ << kEchoedSeatBits | context_.seat, call_word());
+}
+
 void Founder::follow(Era era, std::uint16_t call) {
-  own() = {era, call, true, false, own().blank, own().unfit};
+  own() = {era, call, true, false, own().blank, own().unfit, own().young};
+  nonce_ = static_cast<std::uint32_t>(context_.draw());
+  echoed_ = calls();
+  founds_ = false;
   followed_at_ = context_.now;
   // With an era on it, a blank disk would pass for a whole one after the next restart.
   records_ = !(own().blank && in_doubt());
@@ -90,8 +106,11 @@ void Founder::follow(Era era, std::uint16_t call) {
 // The lowest seat calls first. The others follow in turn, in case it cannot reach a majority.
 void Founder::consider_calling() {
   const SeatSet seats = present();
-  enough_since_ = enough(seats) ? std::min(enough_since_, context_.now) : kNever;
-  const Nanos patience = std::popcount(seats) == context_.plan.seats() ? Nanos{0} : context_.timing.hello;
+  const bool all = std::popcount(seats) == context_.plan.seats();
+  const bool waited =
+      all || std::popcount<SeatSet>(seats & ~those(&Standing::young)) >= context_.plan.majority();
+  enough_since_ = waited && enough(seats) ? std::min(enough_since_, context_.now) : kNever;
+  const Nanos patience = all ? Nanos{0} : context_.timing.hello;
   const int place = std::popcount<SeatSet>(seats & (seat_bit(context_.seat) - 1));
   if (context_.now < std::max(enough_since_ + patience, followed_at_ + attempt()) + place * attempt()) return;
   Era era = std::ranges::max(standings_, {}, &Standing::era).era + 1;
@@ -102,7 +121,7 @@ void Founder::consider_calling() {
 }
 
 bool Founder::consider_founding() {
-  if (!own().backs || founder_of(own().era) != context_.seat || (in_doubt() && !skipped_)) return false;
+  if (!own().backs || !calls() || (in_doubt() && !skipped_)) return false;
   SeatSet backers = 0;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     const Standing& other = standings_[seat];
@@ -112,6 +131,7 @@ bool Founder::consider_founding() {
   }
   if (!enough(backers & present())) return false;
   const Plan& plan = context_.plan;
+  founds_ = true;
   transmitter_.want(Kind::hello,
                     kFounding.frame(plan.id(Kind::hello, context_.seat), own().word(), plan.fingerprint));
   return true;
@@ -127,13 +147,14 @@ Nanos Founder::poll(bool in_era) {
   if (journal_.era() > own().era) own() = {journal_.era()};
   own().blank = journal_.blank();
   own().unfit = journal_.failing();
+  own().young = context_.now < started_at_ + context_.timing.stragglers;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     const Standing& other = standings_[seat];
-    const bool calls = (present() & seat_bit(seat)) != 0 && other.follows && founder_of(other.era) == seat;
-    if (calls && other.era > own().era) follow(other.era, other.call);
+    const bool calling = (present() & seat_bit(seat)) != 0 && other.follows && founder_of(other.era) == seat;
+    if (calling && other.era > own().era) follow(other.era, other.call);
   }
   consider_calling();
-  own().backs |= own().follows && (!records_ || own().unfit || journal_.synced_era() >= own().era);
+  own().backs |= own().follows && echoed_ && (!records_ || own().unfit || journal_.synced_era() >= own().era);
 
   const Timing& timing = context_.timing;
   if (!consider_founding() && (own().word() != said_ || context_.now >= said_at_ + timing.hello)) {
@@ -142,13 +163,15 @@ Nanos Founder::poll(bool in_era) {
     const Plan& plan = context_.plan;
     transmitter_.want(Kind::hello,
                       kHello.frame(plan.id(Kind::hello, context_.seat), said_, plan.fingerprint));
+    if (own().follows && !echoed_)
+      transmitter_.want(Kind::pledge,
+                        kPledge.frame(plan.id(Kind::pledge, context_.seat), nonce_, call_word()));
   }
   return context_.now + timing.hello / 4;
 }
 
 bool Founder::follows(const can::Frame& founding) const {
-  const Standing& standing = standings_[context_.seat];
-  return standing.follows && kFounding.value(founding) == low_bits(standing.word(), kFounding.value_bits);
+  return own().follows && echoed_ && kFounding.value(founding) == call_word();
 }
 
 void Founder::stand_down() {
@@ -157,6 +180,7 @@ void Founder::stand_down() {
   enough_since_ = kNever;
   followed_at_ = kLongAgo;
   transmitter_.cancel(Kind::hello);
+  transmitter_.cancel(Kind::pledge);
 }
 
 }  // namespace kestrel::protocol::core

@@ -7,6 +7,9 @@
 //   - A computer backs only eras above every one that it has recorded.
 //   - Blank disks count towards the majority only when every computer takes part.
 //   - Missing and failing disks are together a minority, so every later quorum knows of the era.
+//   - A computer backs a call only once the caller has echoed its nonce, which it does only before it founds.
+//     So no repeated frames can give a vote to a computer whose old disk has forgotten that it had one.
+//   - An old disk can hide an era, so a call waits for the computers that may be about to start.
 //   - Where some disks are blank, the call skips any era that they may have held.
 #pragma once
 
@@ -27,6 +30,7 @@ class Founder {
   void start();
   void on_vouch(Seat seat, Nanos at) { vouched_at_[seat] = at; }
   void on_hello(Seat seat, const can::Event& event);
+  void on_pledge(Seat seat, const can::Frame& frame);
   // That is the founding of the call that it follows.
   [[nodiscard]] bool follows(const can::Frame& founding) const;
   // `in_era`: it has a vote, or a log that may bring it one. Returns when to call again.
@@ -40,12 +44,14 @@ class Founder {
     bool backs = false;      // and its disk has the era, is blank or fails
     bool blank = false;
     bool unfit = false;  // its disk fails
+    bool young = false;  // it has only just started
 
     [[nodiscard]] std::uint64_t word() const;
     static Standing read(std::uint64_t word);
   };
 
   Standing& own() { return standings_[context_.seat]; }
+  [[nodiscard]] const Standing& own() const { return standings_[context_.seat]; }
   [[nodiscard]] Seat founder_of(Era era) const {
     return static_cast<Seat>((era - 1) % context_.plan.seats());
   }
@@ -55,6 +61,8 @@ class Founder {
   [[nodiscard]] bool in_doubt() const;
   [[nodiscard]] bool enough(SeatSet seats) const;
   [[nodiscard]] Nanos attempt() const { return 3 * context_.timing.disk_sync + 2 * context_.timing.hello; }
+  [[nodiscard]] bool calls() const { return own().follows && founder_of(own().era) == context_.seat; }
+  [[nodiscard]] std::uint64_t call_word() const { return low_bits(own().word(), kFounding.value_bits); }
   void follow(Era era, std::uint16_t call);
   void consider_calling();
   bool consider_founding();
@@ -70,6 +78,10 @@ class Founder {
   Nanos said_at_ = kLongAgo;
   Nanos enough_since_ = kNever;
   Nanos followed_at_ = kLongAgo;
+  Nanos started_at_{};
+  std::uint32_t nonce_ = 0;  // for the call that it follows
+  bool echoed_ = false;
+  bool founds_ = false;  // it has offered the founding of its call
   bool active_ = false;
   bool records_ = false;  // the call that it follows
   bool skipped_ = false;  // its own call allowed for hidden eras

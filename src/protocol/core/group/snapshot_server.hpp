@@ -22,7 +22,10 @@ class SnapshotServer {
       return;
     }
     last_part_ = event.at;
-    if (kind == Kind::anchor) pleaded_at_ = kNever;
+    if (kind == Kind::anchor) {
+      pleaded_at_ = kNever;
+      anchored_at_ = event.at;
+    }
     if (event.kind != can::EventKind::sent) return;
     if (kind == Kind::snapshot) return sender_.on_part_sent();
     BitWriter out(sender_.room());
@@ -31,13 +34,14 @@ class SnapshotServer {
     sender_.fill(out.size());
     context_.marks.hit(Mark::snapshot);
   }
-  void volunteer() { pleaded_at_ = last_part_ = kLongAgo; }
+  void volunteer() { pleaded_at_ = anchored_at_ = last_part_ = kLongAgo; }
   void cancel() { sender_.cancel(); }
   // Only while it has a vote. Returns when to call again.
   Nanos poll(int rank) {
     if (pleaded_at_ == kNever || sender_.busy()) return kNever;
-    const Nanos turn =
-        std::max(pleaded_at_, last_part_ + context_.timing.beat) + rank * context_.timing.retry;
+    const Timing& timing = context_.timing;
+    const Nanos turn = std::max({pleaded_at_, last_part_ + timing.beat, anchored_at_ + timing.snapshot_gap}) +
+                       rank * timing.retry;
     if (context_.now < turn) return turn;
     sender_.begin();
     return kNever;
@@ -49,6 +53,7 @@ class SnapshotServer {
   const Frontier& frontier_;
   ParcelSender sender_;
   Nanos pleaded_at_ = kNever;
+  Nanos anchored_at_ = kLongAgo;
   Nanos last_part_ = kLongAgo;
 };
 

@@ -101,13 +101,6 @@ std::span<const Entry> Chain::give(Nanos now) {
   return run;
 }
 
-bool Chain::awaits_urgent() const {
-  for (Length length = confirmed_ + 1; length <= length_; ++length) {
-    if (const StreamId id = link(length).stream; id != kNoStream && plan_.streams[id].urgent) return true;
-  }
-  return false;
-}
-
 int Chain::unconfirmed_frames(StreamId stream) const {
   int count = 0;
   for (Length length = confirmed_ + 1; length <= length_; ++length)

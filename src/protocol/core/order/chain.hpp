@@ -51,7 +51,6 @@ class Chain {
   // So many computers have another log that this one can have no majority.
   [[nodiscard]] bool hopeless() const { return plan_.seats() - std::popcount(differing_) < plan_.majority(); }
   [[nodiscard]] int unconfirmed_frames(StreamId stream) const;
-  [[nodiscard]] bool awaits_urgent() const;
   [[nodiscard]] SeatSet differing() const { return differing_; }
   [[nodiscard]] Length vouched(Seat seat) const { return vouched_[seat]; }
   [[nodiscard]] SeatSet vouchers_for(Length length) const;

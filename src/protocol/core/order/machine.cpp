@@ -8,14 +8,13 @@ namespace {
 constexpr int kLengthBits = 48;
 constexpr int kOffsetBits = kEraShift - 2;
 
-int count_bits(const StreamPlan& stream) { return std::bit_width(stream.modulus - 1U); }
+int part_bits(const StreamPlan& stream) { return std::bit_width(stream.parts - 1U); }
 
 }  // namespace
 
 Machine::Machine(const Plan& plan, Arena& arena)
     : plan_(plan),
-      counts_(arena.take<std::uint16_t>(plan.streams.size())),
-      prints_(arena.take<std::uint8_t>(plan.prints)),
+      next_(arena.take<Next>(plan.streams.size())),
       bodies_(arena.take<std::uint8_t>(plan.long_bytes)) {}
 
 void Machine::begin(Era era, const can::Frame& founding) {
@@ -24,11 +23,10 @@ void Machine::begin(Era era, const can::Frame& founding) {
   digest_ = hash(plan_.fingerprint, word_of(founding));
   // Past the stated limits one number may be founded twice. The two then most likely share no position.
   position_ = first_ = era_base(era) + (era == 1 ? 0 : low_bits(digest_, kOffsetBits));
-  term_ = static_cast<Term>(digest_);
+  view_digest_ = term_ = static_cast<Term>(digest_);
   last_term_ = heirs_ = 0;
   roster_ = {};
-  std::ranges::fill(counts_, 0);
-  std::ranges::fill(prints_, 0);
+  std::ranges::fill(next_, Next{});
 }
 
 Step Machine::take(IdUse use, const can::Frame& frame) {
@@ -63,44 +61,26 @@ Step Machine::take_data(IdUse use, const can::Frame& frame) {
   const auto id = stream_of(plan_, use, frame);
   if (!id) return {};
   const StreamPlan& stream = plan_.streams[*id];
-  if (is_primer(frame)) return take_primer(stream, frame);
   if (!contains(roster_.view() & roster_.staying(), stream.sender)) return {};
-  const int count = counts_[*id];
-  const LongForm form = frame.extended ? LongForm::read(frame) : LongForm{};
-  const bool other = (frame.extended || stream.rides) && frame.base_id() == base_id(stream, count, true);
-  if (!other && frame.base_id() != base_id(stream, count, false)) return {};
-  const int place = place_of(stream, count, other);
-  if (frame.extended ? form.count != count : looks_repeated(stream, place, frame)) return {};
-
-  const can::Bytes part = unmask(stream, count, form.salt, frame.data);
-  if (!frame.extended || (form.after_short && stream.short_ids > 0))
-    prints_[stream.first_print + place] = print_of(frame.extended ? short_frame(stream, count, part) : frame);
-  counts_[*id] = static_cast<std::uint16_t>(count + 1 == stream.modulus ? 0 : count + 1);
+  Next& next = next_[*id];
+  const auto part = read_part(stream, next.count, frame);
+  if (!part) return {};
   roster_.on_life(stream.sender);
-  if (stream.parts == 1)
-    return {true, *id, Entry{stream.bytes == 0 ? can::Bytes{} : part, *id, stream.bytes}};
-
-  const std::span<std::uint8_t> body = bodies_.subspan(stream.first_byte, stream.parts * stream.part_size);
-  std::copy_n(part.begin(), stream.part_size, &body[count % stream.parts * stream.part_size]);
-  if ((count + 1) % stream.parts != 0) return {true, *id};
-  return {true, *id, Entry::message(*id, body.first(stream.bytes))};
-}
-
-[[gnu::noinline]] Step Machine::take_primer(const StreamPlan& stream, const can::Frame& frame) {
-  for (int place = first_primed(stream); place < places_of(stream); ++place) {
-    if (frame.id != primer_id(stream, place) || primed(stream, place)) continue;
-    prints_[stream.first_print + place] = print_of(frame);
-    roster_.on_life(stream.sender);
-    return {true};
+  if (++next.count == kCounts) next.count = 0;
+  Entry entry{part->bytes, *id, stream.bytes};
+  if (stream.parts > 1) {
+    const std::span<std::uint8_t> body = bodies_.subspan(stream.first_byte, stream.parts * stream.part_size);
+    std::copy_n(part->bytes.begin(), stream.part_size, &body[next.part * stream.part_size]);
+    if (++next.part < stream.parts) return {true, *id};
+    next.part = 0;
+    entry = Entry::message(*id, body.first(stream.bytes));
   }
-  return {};
-}
-
-std::optional<can::Frame> Machine::primer(const StreamPlan& stream) const {
-  for (int place = first_primed(stream); place < places_of(stream); ++place) {
-    if (!primed(stream, place)) return can::Frame{.id = primer_id(stream, place)};
+  if (frame.extended) {
+    next.stamp = part->stamp;
+  } else if (next.stamp != kUndated) {
+    next.stamp = static_cast<std::uint16_t>(low_bits(next.stamp + steps_of(stream, part->gap), kStampBits));
   }
-  return std::nullopt;
+  return {true, *id, next.stamp, entry};
 }
 
 Step Machine::take_life_sign(NodeId node) {
@@ -109,7 +89,11 @@ Step Machine::take_life_sign(NodeId node) {
 
 Step Machine::take_member(NodeId node, const can::Frame& frame) {
   return {frame.dlc == kGoodbyeSize ? roster_.on_goodbye(node)
-                                    : frame.dlc == kJoinSize && roster_.on_join(node)};
+                                    : kJoin.fits(frame, view_digest_) && roster_.on_join(node)};
+}
+
+can::Frame Machine::request_to_join(NodeId node, std::uint32_t nonce) const {
+  return kJoin.frame(plan_.id(Kind::member, node), nonce, view_digest_);
 }
 
 [[gnu::noinline]] Step Machine::take_beat(IdUse use, const can::Frame& frame) {
@@ -118,20 +102,14 @@ Step Machine::take_member(NodeId node, const can::Frame& frame) {
   if (frame.dlc != kVouch.size || !roster_.on_beat(plan_, use.owner, count)) return {};
   if (heirs_ != 0) heirs_ &= ~lapsed();
   if (roster_.view() == before) return {true};
+  view_digest_ = static_cast<std::uint32_t>(digest_);
   restart_streams(before ^ roster_.view());
-  return {true, kNoStream, Entry::view(roster_.view())};
+  return {true, kNoStream, kUndated, Entry::view(roster_.view())};
 }
 
-// A count also says which part comes next, so the new one is a message's first.
 void Machine::restart_streams(NodeSet senders) {
   for (StreamId id = 0; id < plan_.streams.size(); ++id) {
-    const StreamPlan& stream = plan_.streams[id];
-    if (!contains(senders, stream.sender)) continue;
-    counts_[id] =
-        static_cast<std::uint16_t>(hash(digest_, id) % (stream.modulus / stream.parts) * stream.parts);
-    if (contains(roster_.view(), stream.sender)) continue;
-    for (int place = first_primed(stream); place < places_of(stream); ++place)
-      prints_[stream.first_print + place] = kUnprimed;
+    if (contains(senders, plan_.streams[id].sender)) next_[id] = {};
   }
 }
 
@@ -140,15 +118,17 @@ void Machine::save(BitWriter& out) const {
   out.put(length_, kLengthBits);
   out.put(digest_, 64);
   out.put(position_, kPositionBits);
-  for (const Term term : {term_, last_term_}) out.put(term, 32);
+  for (const Term term : {term_, last_term_, view_digest_}) out.put(term, 32);
   out.put(heirs_, kMaxComputers);
   roster_.save(out, plan_.nodes);
-  for (const std::uint8_t print : prints_) out.put(print, kPrintBits);
   for (StreamId id = 0; id < plan_.streams.size(); ++id) {
     const StreamPlan& stream = plan_.streams[id];
-    out.put(counts_[id], count_bits(stream));
-    for (int i = 0; i < counts_[id] % stream.parts * stream.part_size; ++i)
-      out.put(bodies_[stream.first_byte + i], 8);
+    const Next& next = next_[id];
+    if (!contains(roster_.view(), stream.sender)) continue;
+    out.put(next.count, kCountBits);
+    out.put(next.part, part_bits(stream));
+    if (stream.turns > 0) out.put(next.stamp, kStampBits + 1);
+    for (int i = 0; i < next.part * stream.part_size; ++i) out.put(bodies_[stream.first_byte + i], 8);
   }
 }
 
@@ -158,14 +138,17 @@ void Machine::load(BitReader& in) {
   length_ = in.get(kLengthBits);
   digest_ = in.get(64);
   position_ = in.get(kPositionBits);
-  for (Term* term : {&term_, &last_term_}) *term = static_cast<Term>(in.get(32));
+  for (Term* term : {&term_, &last_term_, &view_digest_}) *term = static_cast<Term>(in.get(32));
   heirs_ = static_cast<SeatSet>(in.get(kMaxComputers));
   roster_.load(in, plan_.nodes);
-  for (std::uint8_t& print : prints_) print = static_cast<std::uint8_t>(in.get(kPrintBits));
   for (StreamId id = 0; id < plan_.streams.size(); ++id) {
     const StreamPlan& stream = plan_.streams[id];
-    counts_[id] = static_cast<std::uint16_t>(in.get(count_bits(stream)));
-    for (int i = 0; i < counts_[id] % stream.parts * stream.part_size; ++i)
+    Next& next = next_[id] = {};
+    if (!contains(roster_.view(), stream.sender)) continue;
+    next.count = static_cast<std::uint8_t>(in.get(kCountBits));
+    next.part = static_cast<std::uint8_t>(in.get(part_bits(stream)));
+    if (stream.turns > 0) next.stamp = static_cast<std::uint16_t>(in.get(kStampBits + 1));
+    for (int i = 0; i < next.part * stream.part_size; ++i)
       bodies_[stream.first_byte + i] = static_cast<std::uint8_t>(in.get(8));
   }
 }

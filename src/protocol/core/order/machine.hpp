@@ -5,10 +5,9 @@
 // log. Nothing is ever undone: a node whose log turns out not to be the majority's throws the whole state
 // away.
 //
-// A babbler repeats the last frame that it sent with some identifier, perhaps in an earlier life. So a short
-// frame is void if it looks like the last, and an admission gives a node's streams new counts. A removal
-// voids their short frames that outrank a request to join, as a new era does, until a primer has taken the
-// place of whatever came before.
+// A babbler may repeat any of its recent frames. One from this membership has the wrong count. None from an
+// earlier one is recent, since a node rinses before it asks to join, and that request holds only for one
+// view.
 #pragma once
 
 #include "protocol/core/codec/data.hpp"
@@ -21,12 +20,20 @@ inline constexpr StreamId kNoStream = 0xFFFE;
 // What one frame did.
 struct Step {
   bool taken = false;
-  StreamId stream = kNoStream;   // if it was data
-  std::optional<Entry> entry{};  // a long message's bytes last until the next frame
+  StreamId stream = kNoStream;     // if it was data
+  std::uint16_t stamp = kUndated;  // of the message that it ended
+  std::optional<Entry> entry{};    // a long message's bytes last until the next frame
 };
 
 class Machine {
  public:
+  // What a stream's next frame must be.
+  struct Next {
+    std::uint16_t stamp = kUndated;  // of the last message, from which the short form goes on
+    std::uint8_t count = 0;
+    std::uint8_t part = 0;
+  };
+
   Machine(const Plan& plan, Arena& arena);
 
   // The log of a new era has one frame, its founding.
@@ -45,24 +52,14 @@ class Machine {
   [[nodiscard]] Term last_term() const { return last_term_; }
   [[nodiscard]] SeatSet heirs() const { return heirs_; }  // of the carry between those two
   [[nodiscard]] const Roster& roster() const { return roster_; }
-  // Of the stream's next frame.
-  [[nodiscard]] int count(StreamId stream) const { return counts_[stream]; }
-  // Such a short frame is void, since it may be a copy of the last with its identifier.
-  [[nodiscard]] bool looks_repeated(const StreamPlan& stream, int place, const can::Frame& frame) const {
-    return !primed(stream, place) || prints_[stream.first_print + place] == print_of(frame);
-  }
-  [[nodiscard]] bool primed(const StreamPlan& stream, int place) const {
-    return place < first_primed(stream) || prints_[stream.first_print + place] != kUnprimed;
-  }
-  // The next that the stream lacks.
-  [[nodiscard]] std::optional<can::Frame> primer(const StreamPlan& stream) const;
+  [[nodiscard]] const Next& next(StreamId stream) const { return next_[stream]; }
+  [[nodiscard]] can::Frame request_to_join(NodeId node, std::uint32_t nonce) const;
 
  private:
   Step take_data(IdUse use, const can::Frame& frame);
   Step take_life_sign(NodeId node);
   Step take_member(NodeId node, const can::Frame& frame);
   Step take_beat(IdUse use, const can::Frame& frame);
-  Step take_primer(const StreamPlan& stream, const can::Frame& frame);
   void begin_term(const can::Frame& carry);
   [[nodiscard]] SeatSet lapsed() const;
   void restart_streams(NodeSet senders);
@@ -77,9 +74,9 @@ class Machine {
   Term last_term_ = 0;
   SeatSet heirs_ = 0;
   Roster roster_;
-  std::span<std::uint16_t> counts_;  // by stream
-  std::span<std::uint8_t> prints_;   // by short identifier
-  std::span<std::uint8_t> bodies_;   // of long messages, as far as they have come
+  std::uint32_t view_digest_ = 0;   // where the view last changed
+  std::span<Next> next_;            // by stream
+  std::span<std::uint8_t> bodies_;  // of long messages, as far as they have come
 };
 
 }  // namespace kestrel::protocol::core
