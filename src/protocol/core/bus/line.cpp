@@ -56,10 +56,21 @@ void Line::note_computer(SeatSet& heard, Seat seat, Nanos at) {
   doubts_at_ = at + context_.timing.stall + context_.timing.hello;
 }
 
+// The gates judge only by frames that are kept.
+void Line::tell_health() {
+  const bool dead =
+      after_error() && context_.now >= std::max(last_kept_, first_poll_) + context_.timing.stall;
+  first_poll_ = std::min(first_poll_, context_.now);
+  const BusSet working = dead ? 0 : media_;
+  for_each_node(std::exchange(told_, working) ^ working,
+                [&](BusId bus) { context_.ports.listener.on_bus_health(bus, contains(working, bus)); });
+}
+
 Nanos Line::poll(bool member) {
   can::Controllers& controllers = context_.ports.controllers;
   if (std::exchange(member_, member) != member)
     controllers.tell_gates(member ? can::Standing::member : can::Standing::outside);
+  tell_health();
   if (context_.now < doubts_at_) return doubts_at_;
   controllers.tell_gates(can::Standing::no_majority);
   vouching_ = greeting_ = 0;

@@ -15,7 +15,8 @@ class Line {
   void on_frame(const can::Event& event, IdUse use);
   void on_error(const can::Event& event);
   void on_state(const can::Event& event);
-  // Tells the gates how this node stands. Returns when to call again.
+  void on_media(BusSet working) { media_ = working; }
+  // Tells the gates how this node stands, and the application which buses work. Returns when to call again.
   Nanos poll(bool member);
 
   // When it last came back from a pause in which its mailboxes were emptied.
@@ -33,6 +34,7 @@ class Line {
   [[nodiscard]] bool passive() const { return transmit_errors_ >= 128; }
 
  private:
+  void tell_health();
   void note_computer(SeatSet& heard, Seat seat, Nanos at);
 
   Context& context_;
@@ -45,9 +47,12 @@ class Line {
   Nanos last_error_ = kLongAgo;
   Nanos rests_until_ = kLongAgo;
   Nanos burst_ended_ = kLongAgo;
+  Nanos first_poll_ = kNever;
   Nanos doubts_at_ = kLongAgo;  // that this medium reaches a majority
   SeatSet vouching_ = 0;        // since the last majority that did
   SeatSet greeting_ = 0;        //
+  BusSet media_ = kBothBuses;   // that work, by the gates
+  BusSet told_ = kBothBuses;    // and by what the application has been told
   bool member_ = false;         // as far as the gates know
   int errors_in_a_row_ = 0;
   int unheard_in_a_row_ = 0;  // attempts that nobody acknowledged
