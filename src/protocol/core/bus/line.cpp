@@ -59,7 +59,7 @@ void Line::note_computer(SeatSet& heard, Seat seat, Nanos at) {
 // The gates judge only by frames that are kept.
 void Line::tell_health() {
   const bool dead =
-      after_error() && context_.now >= std::max(last_kept_, first_poll_) + context_.timing.stall;
+      errors_in_a_row_ != 0 && context_.now >= std::max(last_kept_, first_poll_) + context_.timing.stall;
   first_poll_ = std::min(first_poll_, context_.now);
   const BusSet working = dead ? 0 : media_;
   for_each_node(std::exchange(told_, working) ^ working,
