@@ -12,6 +12,7 @@ from pathlib import Path
 
 import known_failures
 import pytest
+from runs import json_lines, summary_of
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -85,13 +86,33 @@ def kestrel(binary):
     return run
 
 
+@pytest.fixture(scope="session")
+def history_of(kestrel):
+    """history_of(FOLDER, OPTIONS...) gives the lines of `kestrel history`."""
+    return lambda *arguments: json_lines(kestrel("history", *arguments).stdout)
+
+
+@pytest.fixture
+def simulate(kestrel, tmp_path):
+    """simulate(ARGUMENTS...) runs in one process, into tmp_path / "run", and gives the summary."""
+
+    def run(*arguments, status=0):
+        result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=status)
+        assert result.returncode in (0, 1), result.stderr
+        summary = summary_of(tmp_path / "run")
+        assert result.returncode == int(bool(summary["violations"] or summary["program_failures"]))
+        return summary
+
+    return run
+
+
 @pytest.fixture
 def run_breaking(kestrel, tmp_path):
     """run_breaking(CHECKS, ARGUMENTS...) gives the summary of a run that must fail just those checks."""
 
     def run(checks, *arguments, **options):
         result = kestrel("run", *arguments, "--out", tmp_path / "run", status=int(bool(checks)), **options)
-        summary = json.loads((tmp_path / "run/summary.json").read_text())
+        summary = summary_of(tmp_path / "run")
         failed = {breach["check"] for promise in summary["promises"].values() for breach in promise["first"]}
         assert (failed, summary["program_failures"]) == (checks, []), result.stdout
         return summary

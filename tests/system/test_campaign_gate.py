@@ -6,6 +6,7 @@ import subprocess
 
 import pytest
 from junitparser import Failure, JUnitXml
+from runs import summary_of
 
 ROOMY = """
 bound = {crashes = 1}
@@ -17,10 +18,6 @@ NO_CRASHES = ROOMY.replace("crashes = 1", "crashes = 0")
 PROOF = 'proof = {omissions = 1, crashes = 1, faults = "crashes"}\n'
 
 
-def summary(folder):
-    return json.loads((folder / "summary.json").read_text())
-
-
 def failed_cases(file):
     cases = [case for suite in JUnitXml.fromfile(str(file)) for case in suite]
     return {case.name for case in cases if any(type(one) is Failure for one in case.result)}
@@ -30,7 +27,7 @@ def failed_cases(file):
 def campaign(kestrel, tmp_path):
     def run(*options, status=None, **more):
         kestrel("campaign", *options, "--no-shrink", "--out", tmp_path / "out", status=status, **more)
-        return summary(tmp_path / "out")
+        return summary_of(tmp_path / "out")
 
     return run
 
@@ -68,7 +65,7 @@ def test_programs_have_not_passed_while_a_shard_is_missing(kestrel, heater, envi
     for shard, passed in ("1/2", False), ("2/2", True):
         kestrel("campaign", *options, shard, env=environment, status=None)
         kestrel("merge", tmp_path / "out", "--no-shrink", status=None)
-        assert summary(tmp_path / "out")["programs_passed"] == passed
+        assert summary_of(tmp_path / "out")["programs_passed"] == passed
 
 
 @pytest.mark.parametrize("kinds", ["pause,split", "disk_corrupt", "last_bit,power_cycle"])
@@ -88,7 +85,7 @@ def test_runs_inside_a_proof_have_a_column_of_their_own(kestrel, tmp_path):
     (tmp_path / "roomy.toml").write_text(ROOMY + PROOF)
     report = kestrel("campaign", tmp_path / "roomy.toml", "--proof", "--seeds", 60, "--out", tmp_path / "out")
     assert re.search(r"in \[proof\] +proved +unproved\n +all runs +60 +0 +0\n", report.stdout)
-    assert set(summary(tmp_path / "out")["faults"]) == {"crash", "flip", "last_bit", "burst", "bus_down"}
+    assert set(summary_of(tmp_path / "out")["faults"]) == {"crash", "flip", "last_bit", "burst", "bus_down"}
 
 
 @pytest.mark.parametrize(
@@ -132,7 +129,7 @@ def test_the_demand_on_one_bus_is_what_a_run_takes(kestrel, root, tmp_path):
     assert "too much" not in run.stderr
     demand = json.loads(kestrel("analyze", vehicle, "--json", status=None).stdout)["one_bus_demand"]
     # The demand includes the idle time before each reply, which the load does not.
-    assert -0.01 < demand - summary(tmp_path / "run")["bus_load"]["a"] < 0.06
+    assert -0.01 < demand - summary_of(tmp_path / "run")["bus_load"]["a"] < 0.06
 
 
 def test_a_vehicle_that_is_too_much_for_one_bus_is_told_and_still_fails(kestrel, campaign, tmp_path):

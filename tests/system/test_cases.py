@@ -2,26 +2,17 @@
 
 import json
 import shutil
-import tomllib
-from pathlib import Path
 
 import pytest
+from inputs import CASES, files_of
 from judge import broken_by_summary, describe, failed_by_summary, judge_folder
 
-FOLDER = Path(__file__).resolve().parents[1] / "cases"
-CASES = {case["name"]: case for case in tomllib.loads((FOLDER / "cases.toml").read_text())["case"]}
 BOUND_TO_FAIL = {"held": set(), "lost": {"durability/lost"}}
 
 
-def vehicle_of(name):
-    if CASES[name]["vehicle"] == "own":
-        return FOLDER / name / "vehicle.toml"
-    return FOLDER.parents[1] / f"vehicles/{CASES[name]['vehicle']}.toml"
-
-
 def run_and_judge(kestrel, name, out):
-    vehicle = vehicle_of(name)
-    run = kestrel("run", vehicle, FOLDER / name / "scenario.toml", "--out", out, status=None)
+    vehicle, scenario = files_of(f"cases/{name}")
+    run = kestrel("run", vehicle, scenario, "--out", out, status=None)
     check = kestrel("check", out, "--json", status=None)
     verdict, summary = judge_folder(out, vehicle), json.loads(check.stdout)
     shutil.rmtree(out)
@@ -66,6 +57,6 @@ ONCE_FAILED = {
 
 
 @pytest.mark.parametrize("case, seed", [(case, seed) for case in ONCE_FAILED for seed in ONCE_FAILED[case]])
-def test_it_holds_with_other_seeds(kestrel, tmp_path, case, seed):
-    scenario = FOLDER / case / "scenario.toml"
-    kestrel("run", vehicle_of(case), scenario, "--seed", seed, "--in-process", "--out", tmp_path / "run")
+def test_it_holds_with_other_seeds(simulate, expect_known, case, seed):
+    summary = simulate(*files_of(f"cases/{case}"), "--seed", seed, status=None)
+    expect_known("case", {f"{case}-seed-{seed}": failed_by_summary(summary)})

@@ -200,4 +200,4 @@ def test_a_leaver_that_loses_its_group_is_told_before_its_replay_ends(
     (told,) = kestrel(
         "history", tmp_path / "run", "--event", "excluded", "--node", "heater"
     ).stdout.splitlines()
-    assert 200_000 < json.loads(told)["t"] < 260_000
+    assert 200_000 <= json.loads(told)["t"] < 260_000

@@ -7,10 +7,7 @@ import signal
 
 import pytest
 from running import Running, eventually, process_state
-
-
-def summary(folder):
-    return json.loads((folder / "summary.json").read_text())
+from runs import summary_of
 
 
 def without_wall_time(fleet):
@@ -21,7 +18,7 @@ def test_each_vehicle_is_the_run_of_its_own_seed_and_files(kestrel, six, root, t
     other = root / "vehicles/nodes-3.toml"
     options = ["--vehicles", 3, "--seed", 10, "--duration", 0.3, "--vehicle-file", f"3={other}"]
     kestrel("fleet", six, *options, "--out", tmp_path / "fleet")
-    fleet = summary(tmp_path / "fleet")
+    fleet = summary_of(tmp_path / "fleet")
     assert (fleet["vehicles"], fleet["violations"]) == (3, 0) and 0.3 <= fleet["simulated_s"] < 1.3
     for folder, vehicle, seed in [("vehicle-002", six, 11), ("vehicle-003", other, 12)]:
         kestrel("run", vehicle, "--seed", seed, "--duration", 0.3, "--in-process", "--out", tmp_path / "one")
@@ -51,7 +48,9 @@ def test_shards_resume_and_merge_into_the_report_of_one_machine(kestrel, six, tm
     kestrel(*fleet, "--out", tmp_path / "b", "--shard", "2/2")
     assert (tmp_path / "b/vehicle-002/record.kr").stat().st_mtime_ns == written
     kestrel("merge", tmp_path / "a", tmp_path / "b", "--out", tmp_path / "all")
-    assert without_wall_time(summary(tmp_path / "all")) == without_wall_time(summary(tmp_path / "whole"))
+    assert without_wall_time(summary_of(tmp_path / "all")) == without_wall_time(
+        summary_of(tmp_path / "whole")
+    )
 
 
 def test_vehicles_that_take_turns_on_one_core_keep_their_histories(kestrel, six, tmp_path):
@@ -72,7 +71,7 @@ def test_one_vehicle_dying_does_not_disturb_the_others(binary, six, tmp_path):
     with Running(binary, arguments, tmp_path / "fleet", tmp_path / "log") as run:
         os.kill(pids_of(run.folder / "vehicle-002")["bus"], signal.SIGKILL)
         run.wait(2)
-    fleet = summary(run.folder)
+    fleet = summary_of(run.folder)
     assert (fleet["finished"], fleet["missing"], fleet["violations"]) == (2, ["vehicle-002"], 0)
 
 

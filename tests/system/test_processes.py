@@ -147,9 +147,11 @@ def test_an_injected_crash_kills_the_process_and_a_restart_starts_another(kestre
         assert process_state(first) is None
         assert run.wait_for_view(6)["nodes"][1]["life"] == 2
         kestrel("inject", run.folder, "bus_off", "node=imu", "bus=a")
-        eventually(lambda: run.status()["nodes"][3]["a"]["state"] != "active", "errors")
+        run.run_on(0.1)
         assert "view:   6 of 6" in kestrel("status", run.folder).stdout
         assert 0.6 < run.status()["bus_load"]["b"] < 1
+        kestrel("inject", run.folder, "bus_off", "node=imu", "bus=b")
+        eventually(lambda: run.status()["nodes"][3]["a"]["state"] != "active", "errors")
         run.interrupt()
     assert "no run is using" in kestrel("status", run.folder, status=2).stderr
 

@@ -11,13 +11,10 @@ import sys
 
 import pytest
 from running import Running
+from runs import summary_of
 
 AT_100_MS = "def on_start(self): self.node.set_timer(100 * kestrel.MS)\ndef on_timer(self): {}"
 THROWS = AT_100_MS.format("assert False, 'my flight software is wrong'")
-
-
-def summary(folder):
-    return json.loads((folder / "summary.json").read_text())
 
 
 @pytest.mark.parametrize("transport", ["shared", "socket"])
@@ -39,7 +36,7 @@ def test_a_failure_names_the_node_and_its_error(
     ran = kestrel(
         "run", heater(AT_100_MS.format(deed)), *options, env=environment, status=1, errors="replace"
     )
-    (failure,) = summary(out)["program_failures"]
+    (failure,) = summary_of(out)["program_failures"]
     assert [failure[key] for key in ("node", "life", "t", "cause")] == ["heater", 1, 100_000, cause]
     assert error in failure["error"]
     for printed in (ran.stdout, kestrel("check", out, status=1, errors="replace").stdout):
@@ -58,7 +55,7 @@ def test_a_failure_names_the_node_and_its_error(
 def test_it_can_fail_before_after_or_by_hanging(kestrel, heater, environment, tmp_path, parts, error):
     options = "--duration", 0.1, "--stall-limit", 1, "--out", tmp_path / "run"
     kestrel("run", heater(**parts), *options, env=environment, status=1)
-    (failure,) = summary(tmp_path / "run")["program_failures"]
+    (failure,) = summary_of(tmp_path / "run")["program_failures"]
     assert failure["node"] == "heater" and error in failure["error"]
 
 
@@ -77,13 +74,13 @@ def test_being_killed_by_the_scenario_or_from_outside_is_no_failure(
         os.kill(run.pids()["heater"], signal.SIGTERM)
         run.wait_for_view(4)
         run.interrupt()
-    assert summary(out)["program_failures"] == []
+    assert summary_of(out)["program_failures"] == []
 
 
 def test_a_fleet_fails_with_its_vehicles(kestrel, heater, environment, tmp_path):
     options = "--vehicles", 2, "--duration", 0.2, "--out", tmp_path / "fleet"
     printed = kestrel("fleet", heater(THROWS), *options, env=environment, status=1).stdout
-    failures = summary(tmp_path / "fleet")["program_failures"]
+    failures = summary_of(tmp_path / "fleet")["program_failures"]
     assert [(one["folder"], one["node"]) for one in failures] == [
         ("vehicle-001", "heater"),
         ("vehicle-002", "heater"),
@@ -107,7 +104,9 @@ def test_a_pytest_test_fails_even_if_it_asserts_nothing(heater, environment, tmp
 
 
 def program_failures(folder):
-    return {name: group for name, group in summary(folder)["failures"].items() if name.startswith("program/")}
+    return {
+        name: group for name, group in summary_of(folder)["failures"].items() if name.startswith("program/")
+    }
 
 
 def test_a_campaign_finds_shrinks_and_replays_the_planted_bug(kestrel, root, environment, tmp_path):
@@ -115,7 +114,7 @@ def test_a_campaign_finds_shrinks_and_replays_the_planted_bug(kestrel, root, env
     planted.write_text(sound.read_text().replace('"computer"]', '"forgetful-computer"]'))
     options = "--seeds", 40, "--examples"
     kestrel("campaign", sound, *options, 0, "--out", tmp_path / "sound", env=environment, status=None)
-    assert summary(tmp_path / "sound")["runs"] == 40 and program_failures(tmp_path / "sound") == {}
+    assert summary_of(tmp_path / "sound")["runs"] == 40 and program_failures(tmp_path / "sound") == {}
 
     report = kestrel("campaign", planted, *options, 1, "--out", tmp_path / "bug", env=environment, status=1)
     assert list(program_failures(tmp_path / "bug")) == ["program/state"]
@@ -153,7 +152,7 @@ def test_the_node_whose_state_is_the_odd_one_is_named(kestrel, heater, environme
     role = 'role = "computer"\n'
     vehicle.write_text(vehicle.read_text().replace(role, role + 'program = ["./heater.py"]\n'))
     kestrel("run", vehicle, "--duration", 1.2, "--out", tmp_path / "run", env=environment, status=1)
-    (failure,) = summary(tmp_path / "run")["program_failures"]
+    (failure,) = summary_of(tmp_path / "run")["program_failures"]
     assert (failure["node"], failure["cause"], failure["t"] // 100_000) == ("fc-a", "state", 6)
     assert failure["error"].endswith("is not the same as in fc-b, fc-c, heater")
 
@@ -166,7 +165,7 @@ def test_the_signals_page_finds_its_planted_bug_and_blames_no_sound_program(
     path = {"PATH": f"{binary.parent}:{environment['PATH']}"}
     subprocess.run(["bash", "-c", "".join(blocks)], cwd=tmp_path, env=environment | path, check=False)
 
-    assert summary(tmp_path / "sound")["runs"] == 20 and program_failures(tmp_path / "sound") == {}
+    assert summary_of(tmp_path / "sound")["runs"] == 20 and program_failures(tmp_path / "sound") == {}
     assert list(program_failures(tmp_path / "planted")) == ["program/state"]
 
 
@@ -216,7 +215,7 @@ def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
     run_breaking(set(), tmp_path / "v.toml", tmp_path / "s.toml", env=environment)
 
     run = tmp_path / "run"
-    assert summary(run)["program_failures"] == []
+    assert summary_of(run)["program_failures"] == []
     logs = [(run / f"logs/{node}.log").read_text() for node in ("Valve", "computer-1", "computer-2")]
     assert "provisional" in logs[0] and "provisional" in logs[2]
     logged = map(json.loads, kestrel("log", run).stdout.splitlines())

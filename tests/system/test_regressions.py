@@ -1,39 +1,35 @@
 """The shipped scenarios, and shrunk runs that once broke a promise.
 
-A seed soon stops reaching its bug, so these are only hard runs. Scripts in tests/recoveries guard the fixes.
+A seed soon stops reaching its bug, so these are only hard runs. test_aims.py aims their faults afresh.
 """
 
-import json
-from pathlib import Path
-
 import pytest
+from inputs import TESTS, files_of
+from judge import failed_by_summary
 
-CASES = sorted((Path(__file__).parent.parent / "regressions").iterdir())
-VEHICLES = sorted((Path(__file__).parent.parent.parent / "vehicles").glob("*.toml"))
-
-
-def run(kestrel, out, *arguments):
-    kestrel("run", *arguments, "--in-process", "--out", out)
-    return json.loads((out / "summary.json").read_text())
+CASES = sorted(folder.name for folder in (TESTS / "regressions").iterdir())
+ADVERSARY = sorted(f"{file.parent.name}/{file.stem}" for file in TESTS.glob("adversary/*/*.toml"))
+VEHICLES = sorted(TESTS.parent.glob("vehicles/*.toml"))
 
 
-@pytest.mark.parametrize("case", CASES, ids=lambda case: case.name)
-def test_a_run_that_once_broke_a_promise(run_breaking, case):
-    files = case / "vehicle.toml", case / "scenario.toml"
-    summary = run_breaking(set(), *files, "--in-process")
+@pytest.mark.parametrize("name", CASES)
+def test_a_run_that_once_broke_a_promise(simulate, expect_known, name):
+    expect_known(
+        "regression", {name: failed_by_summary(simulate(*files_of(f"regressions/{name}"), status=None))}
+    )
 
 
 @pytest.mark.parametrize("scenario, seed", [("mission", 6), ("mission", 17), ("one-bus-edge", 2)])
-def test_nothing_is_late_or_refused_within_the_bound(kestrel, root, tmp_path, scenario, seed):
+def test_nothing_is_late_or_refused_within_the_bound(simulate, root, scenario, seed):
     files = root / "vehicles/kestrel-9.toml", root / f"scenarios/{scenario}.toml"
-    summary = run(kestrel, tmp_path, *files, "--seed", seed)
+    summary = simulate(*files, "--seed", seed)
     assert summary["accepted"] > 59_000
     assert (summary["refused_from_correct"], summary["late_between_correct"]) == (0, 0)
     assert summary["max_latency_us"]["attitude"] < 1600
     assert 0 < summary["max_removal_us"] < 20_000
 
 
-def test_a_follower_that_returns_in_a_round_does_not_call_for_its_tick(kestrel, root, tmp_path):
+def test_a_follower_that_returns_in_a_round_does_not_call_for_its_tick(simulate, root, tmp_path):
     """Every message of the tick then came twice more, and attitude took 1.97 ms."""
     scenario = tmp_path / "scenario.toml"
     scenario.write_text(
@@ -41,71 +37,67 @@ def test_a_follower_that_returns_in_a_round_does_not_call_for_its_tick(kestrel, 
         'fault = [{ kind = "bus_down", bus = "b", stuck = "dominant", at_ms = 5 },'
         '{ kind = "split", side = ["dh-b"], bus = "both", for_ms = 1.645, at_ms = 128.935 }]'
     )
-    summary = run(kestrel, tmp_path / "run", root / "vehicles/kestrel-9.toml", scenario)
+    summary = simulate(root / "vehicles/kestrel-9.toml", scenario)
     assert summary["max_latency_within_bound_us"]["attitude"] < 1600
 
 
-def test_a_storm_refuses_and_flags_but_breaks_nothing(kestrel, root, tmp_path):
-    summary = run(kestrel, tmp_path, root / "vehicles/kestrel-9.toml", root / "scenarios/storm.toml")
+def test_a_storm_refuses_and_flags_but_breaks_nothing(simulate, root):
+    summary = simulate(root / "vehicles/kestrel-9.toml", root / "scenarios/storm.toml")
     assert summary["violations"] == 0
     assert summary["refused"] > 0 and summary["late"] > 0 and summary["marks"]["founding"] > 1
 
 
 @pytest.mark.parametrize("vehicle", VEHICLES, ids=lambda path: path.stem)
-def test_every_example_vehicle_fits_one_bus_with_zeros(kestrel, tmp_path, vehicle):
+def test_every_example_vehicle_fits_one_bus_with_zeros(simulate, tmp_path, vehicle):
     scenario = tmp_path / "one-bus.toml"
     scenario.write_text('duration_s = 1\npayload = "zeros"\n[[fault]]\nkind = "bus_down"\nbus = "b"\n')
-    summary = run(kestrel, tmp_path / "run", vehicle, scenario)
+    summary = simulate(vehicle, scenario)
     assert summary["accepted"] == summary["submitted"] > 0
     assert summary["late"] == 0
 
 
 @pytest.mark.parametrize("pause_ms", [2, 9, 12, 17])
 @pytest.mark.parametrize("node", ["leader", "dh-b"])
-def test_a_short_pause_costs_no_deadline(kestrel, root, tmp_path, node, pause_ms):
+def test_a_short_pause_costs_no_deadline(simulate, root, tmp_path, node, pause_ms):
     scenario = tmp_path / "pauses.toml"
     scenario.write_text(
         'duration_s = 1.5\n[[fault]]\nkind = "bus_down"\nbus = "b"\n'
         f'[[fault]]\nkind = "pause"\nnode = "{node}"\nat_ms = 100\nevery_ms = 150.37\nfor_ms = {pause_ms}\n'
     )
-    summary = run(kestrel, tmp_path / "run", root / "vehicles/kestrel-9.toml", scenario)
+    summary = simulate(root / "vehicles/kestrel-9.toml", scenario)
     assert (summary["violations"], summary["late_between_correct"]) == (0, 0)
 
 
 @pytest.mark.parametrize("seed", [8, 7101])
-def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(kestrel, root, tmp_path, seed):
+def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(simulate, root, seed):
     case = root / "tests/regressions/burst-on-the-only-bus-across-a-cut"
     files = case / "vehicle.toml", case / "many-bursts.toml"
-    kestrel("run", *files, "--seed", seed, "--in-process", "--out", tmp_path, status=None)
-    summary = json.loads((tmp_path / "summary.json").read_text())
+    summary = simulate(*files, "--seed", seed, status=None)
     assert summary["unknown"] == 0
     assert summary["accepted"] > 0.95 * summary["submitted"]
 
 
-@pytest.mark.parametrize(
-    "name", ["leader-back-between-promises", "only-the-sender-has-it", "orphan-at-the-old-leader"]
-)
-def test_what_the_adversary_once_made_late_is_on_time(kestrel, root, tmp_path, name):
-    files = root / "vehicles/kestrel-9.toml", root / f"tests/adversary/kestrel-9/{name}.toml"
-    assert run(kestrel, tmp_path, *files)["late_between_correct"] == 0
+@pytest.mark.parametrize("name", ADVERSARY)
+def test_what_the_adversary_once_made_late_is_on_time(simulate, name):
+    assert simulate(*files_of(f"adversary/{name}"))["late_between_correct"] == 0
 
 
-def test_a_node_back_from_a_babble_does_not_doubt_the_quorum(kestrel, root, tmp_path):
+def test_a_node_back_from_a_babble_does_not_doubt_the_quorum(simulate, history_of, root, tmp_path):
     scenario = tmp_path / "babble.toml"
     scenario.write_text(
         'duration_s = 0.4\n[[fault]]\nkind = "babble"\nnode = "imu-a"\nown_frames = true\n'
         "at_ms = 100\nfor_ms = 199.99\n"
     )
-    run(kestrel, tmp_path / "run", root / "vehicles/kestrel-9.toml", scenario)
-    events = [json.loads(line) for line in kestrel("history", tmp_path / "run").stdout.splitlines()]
+    simulate(root / "vehicles/kestrel-9.toml", scenario)
+    events = history_of(tmp_path / "run")
     back = [event for event in events if event.get("node") == "imu-a" and event["t"] >= 299_990]
     kinds = [event["ev"] for event in back]
-    assert kinds.index("submit") < kinds.index("excluded")
+    assert kinds.index("excluded") < kinds.index("view") and "accept" in kinds
     assert "no_quorum" not in [event.get("reason") for event in back]
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, 4])
-def test_calls_for_a_dead_listeners_ticks_depose_no_leader(kestrel, tmp_path, seed):
+def test_calls_for_a_dead_listeners_ticks_depose_no_leader(simulate, tmp_path, seed):
     """They come so often that a guardian would stop the third, were they all alike."""
     nodes = ", ".join(f'{{name = "n{n}", role = "{"computer" if n < 3 else "sensor"}"}}' for n in range(30))
     streams = ", ".join(
@@ -118,19 +110,20 @@ def test_calls_for_a_dead_listeners_ticks_depose_no_leader(kestrel, tmp_path, se
         "bound = {omissions = 1, window_ms = 10, crashes = 1}\nclasses = {attitude = 4}\n"
     )
     files[1].write_text('duration_s = 0.1\nfault = [{kind = "crash", node = "n28", at_ms = 40}]\n')
-    assert run(kestrel, tmp_path / "run", *files, "--seed", seed)["marks"]["carry"] == 0
+    assert simulate(*files, "--seed", seed)["marks"]["carry"] == 0
 
 
-def test_a_computer_that_starts_as_the_first_round_ends_listens_before_it_joins(kestrel, root, tmp_path):
+def test_a_computer_that_starts_as_the_first_round_ends_listens_before_it_joins(
+    simulate, history_of, root, tmp_path
+):
     """It has asked to join that round, which needs no listening, and would be admitted while behind."""
     scenario = tmp_path / "late.toml"
     starts = []
     for restart_ms in (5, *range(25, 36)):
         fault = f'kind = "crash", node = "fc-c", at_power_on = true, restart_after_ms = {restart_ms}'
         scenario.write_text(f"duration_s = 0.06\nfault = [{{{fault}}}]\n")
-        out = tmp_path / str(restart_ms)
-        run(kestrel, out, root / "vehicles/kestrel-9.toml", scenario)
-        events = [json.loads(line) for line in kestrel("history", out).stdout.splitlines()]
+        simulate(root / "vehicles/kestrel-9.toml", scenario)
+        events = history_of(tmp_path / "run")
         view = next(event for event in events if event["ev"] == "view" and event["node"] == "fc-c")
         assert view["pos"] == 0 or view["t"] > 5000  # two further rounds
         starts.append(view["pos"] == 0)

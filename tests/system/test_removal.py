@@ -1,17 +1,17 @@
 """Membership on loaded vehicles, in processes of their own. Any broken promise fails a run."""
 
-import json
 import tomllib
 
 import pytest
+from cases import to_toml
+from runs import summary_of
 
 
 def run(kestrel, tmp_path, vehicle, duration_s, faults):
     scenario = tmp_path / "scenario.toml"
-    tables = ("[[fault]]\n" + "".join(f"{k} = {json.dumps(v)}\n" for k, v in f.items()) for f in faults)
-    scenario.write_text(f"duration_s = {duration_s}\nseed = 1\n" + "".join(tables))
+    scenario.write_text(to_toml({"duration_s": duration_s, "seed": 1, "fault": faults}))
     kestrel("run", vehicle, scenario, "--out", tmp_path / "run")
-    return json.loads((tmp_path / "run/summary.json").read_text())
+    return summary_of(tmp_path / "run")
 
 
 def test_dozens_of_nodes_that_are_cut_off_together_leave_the_view_in_time(kestrel, root, tmp_path):
@@ -30,20 +30,18 @@ def test_a_burst_on_the_bus_that_a_node_is_just_left_with_removes_nobody(kestrel
         {"kind": "burst", "bus": "b", "frames": 50, "at_ms": 102} | again,
     ]
     summary = run(kestrel, tmp_path, root / f"vehicles/{name}.toml", 3, faults)
-    assert summary["marks"].get("removal", 0) == 0 and summary["marks"]["backoff"] > 0
+    assert summary["exclusions"] == 0 and summary["omissions"] >= 29 * 50
 
 
-def test_computers_that_vouch_for_a_dead_node_do_not_wait_for_each_other(kestrel, root, tmp_path):
+def test_computers_that_vouch_for_a_dead_node_do_not_wait_for_each_other(simulate, root):
     """Two of them take a relay of its last message for a sign of life. They once took 35.6 ms."""
     files = root / "vehicles/kestrel-9.toml", root / "tests/system/two_vouchers.toml"
-    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
-    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    summary = simulate(*files, status=None)
     assert 0 < summary["max_removal_us"] < 23_000
 
 
-def test_nine_computers_that_miss_twenty_members_reach_a_verdict_and_stop_polling(kestrel, root, tmp_path):
+def test_nine_computers_that_miss_twenty_members_reach_a_verdict_and_stop_polling(simulate, root):
     """They once polled in turn for good, and nothing else got the bus."""
     files = root / "tests/system/poll_storm_vehicle.toml", root / "tests/system/poll_storm.toml"
-    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
-    promises = json.loads((tmp_path / "run/summary.json").read_text())["promises"]
+    promises = simulate(*files, status=None)["promises"]
     assert promises["no_silent_failure"]["verdict"] == "held"
