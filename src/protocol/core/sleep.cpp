@@ -98,10 +98,14 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   // Any frame but an urgent one waits for the next beat.
   sleep.wake = {std::min(timer, pacer_.next_turn()), bit(Topic::urgent) | bit(Topic::summons)};
   if (mender_.busy() || refiller_.busy()) sleep.wake.topics |= bit(Topic::reply);
-  sleep.wake.delay = (plan.least_tick - 1) * timing.frame + timing.reaction;
+  sleep.wake.delay = timing.tick_wait;
   sleep.wake.count = voucher_.to_come();
   if (transmitter_.has(Kind::vouch) && (voucher_.regulars() & seat_bit(context_.seat)) == 0)
     add(sleep.also, kVouches, voucher_.before_yield());
+  if (voucher_.defers()) add(sleep.also, kVouches, 1);
+  // A vouch for a beat that has passed would wait behind that beat's slot.
+  if (transmitter_.has(Kind::vouch) && machine_.roster().beaters() != 0)
+    add(sleep.also, bit(Topic::beat), vouches_for(1));
   if (journal_.awaited()) sleep.wake.topics |= TopicSet{1} << kSyncTopic;
   // A view is vouched for at once.
   if (machine_.roster().changing(plan)) add(sleep.also, bit(Topic::beat), vouches_for(1));

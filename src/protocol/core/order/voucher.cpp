@@ -29,12 +29,16 @@ void Voucher::on_step(const Step& step, bool urgent, Nanos at, Nanos due) {
 // A vouch that is loaded between two frames of a tick goes out stale, and is wasted.
 Nanos Voucher::wait_for_tick(const StreamPlan& stream, Nanos at) {
   if (stream.tick_bit != 0) arrived_[std::countr_zero(stream.tick_bit)] = at;
-  int missing = 0;
-  for_each_node(stream.tick, [&](int other) { missing += arrived_[other] + stream.deadline < at ? 1 : 0; });
-  missing_ = missing;
+  const Plan& plan = context_.plan;
+  int bits = 0;
+  missing_ = 0;
+  for_each_node(stream.tick, [&](int other) {
+    if (arrived_[other] + stream.deadline >= at) return;
+    ++missing_;
+    bits += bits_in_tick(plan.streams[plan.by_priority[other]]);
+  });
   tick_ends_ = at + stream.deadline;
-  const bool waits = missing > 0 && !transmitter_.has(Kind::vouch);
-  return waits ? missing * context_.timing.frame + context_.timing.reaction : Nanos{0};
+  return transmitter_.has(Kind::vouch) ? Nanos{0} : bits * context_.timing.bit;
 }
 
 void Voucher::on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at) {
@@ -70,8 +74,11 @@ Nanos Voucher::poll(Turn turn, bool reluctant) {
   const Timing& timing = context_.timing;
   const Nanos oldest = first_due_after(chain_.confirmed());
   Nanos due = sent_ > chain_.confirmed() ? first_due_after(sent_) : oldest;
-  // While its last is still needed for something that is due, the others go first.
-  if (sent_ > chain_.confirmed() && oldest <= sent_at_) due = std::max(due, sent_at_ + timing.confirm / 4);
+  // While its last is still needed for something that is due, the others go first. The rest of a tick is no
+  // reason to wait, since nothing more is to come.
+  const bool ends_tick = transmitter_.has(Kind::vouch) && context_.now <= tick_ends_;
+  defers_ = sent_ > chain_.confirmed() && oldest <= sent_at_ && due != kNever && !ends_tick;
+  if (defers_) due = std::max(due, sent_at_ + timing.confirm / 4);
   due = std::max(std::min(due, turn.due), yields_until_);
   if (reluctant) due += timing.confirm / 8;
   // Somebody may have missed its last one.

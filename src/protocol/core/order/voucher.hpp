@@ -12,6 +12,11 @@
 
 namespace kestrel::protocol::core {
 
+// For how long a tick's vouch waits for that stream: as long as its frames take in the long form.
+constexpr int bits_in_tick(const StreamPlan& stream) {
+  return stream.parts * (can::unstuffed_bits(stream.part_size, true) + 2 + stream.part_size / 2);
+}
+
 class Voucher {
  public:
   Voucher(Context& context, const Chain& chain, Transmitter& transmitter, Arena& arena)
@@ -34,6 +39,8 @@ class Voucher {
   [[nodiscard]] Nanos in_vain_since() const {
     return sent_ > chain_.confirmed() ? first_due_after(chain_.confirmed()) : kNever;
   }
+  // It has more to vouch for, as soon as the others have confirmed its last.
+  [[nodiscard]] bool defers() const { return defers_; }
   [[nodiscard]] SeatSet regulars() const { return regulars_; }
   // No vouch is due at once before so many more urgent messages.
   [[nodiscard]] std::uint32_t to_come() const {
@@ -70,6 +77,7 @@ class Voucher {
   std::array<Nanos, 64> arrived_{};  // by tick bit
   Nanos tick_ends_ = kLongAgo;
   int missing_ = 0;
+  bool defers_ = false;
 };
 
 }  // namespace kestrel::protocol::core
