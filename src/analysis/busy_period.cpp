@@ -30,7 +30,7 @@ class BusyPeriod {
     Nanos wait{0};
     for (std::int64_t q = 0; q < releases(own, first_[0], end); ++q) {
       const Nanos earlier = ((q + 1) * own.burst - 1) * (own.cost + contention_.own_gap);
-      wait = settle(wait, [&](Nanos time) {
+      wait = settle(wait, kLongestBusyPeriod, [&](Nanos time) {
         return contention_.blocking + earlier + higher(time + contention_.bit) + errors(time + own.cost);
       });
       if (wait == kNever) return {};
@@ -42,18 +42,9 @@ class BusyPeriod {
   }
 
  private:
-  template <class Step>
-  static Nanos settle(Nanos time, Step step) {
-    for (Nanos next = step(time); next > time; next = step(time)) {
-      if (next > kLongestBusyPeriod) return kNever;
-      time = next;
-    }
-    return time;
-  }
-
   [[nodiscard]] Nanos length() const {
     const Flow& own = flows_[0];
-    return settle(contention_.bit, [&](Nanos time) {
+    return settle(contention_.bit, kLongestBusyPeriod, [&](Nanos time) {
       return contention_.blocking + higher(time + contention_.bit) + errors(time) +
              releases(own, first_[0], time) * own.burst * (own.cost + contention_.own_gap);
     });

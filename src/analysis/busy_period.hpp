@@ -19,6 +19,7 @@ struct Flow {
   Nanos jitter{};
   std::optional<Nanos> offset;  // in vehicle time, if known
   int burst = 1;
+  double variance = 0;  // of one frame's bus time, in ns², if `cost` is its mean
 
   [[nodiscard]] double load() const { return burst * static_cast<double>(cost.count()) / period.count(); }
 };
@@ -45,5 +46,15 @@ struct Response {
 };
 
 Response worst_response(const Contention& contention);
+
+// The least fixed point of `step` from `time` up, or kNever if it is past `limit`.
+template <class Step>
+Nanos settle(Nanos time, Nanos limit, Step step) {
+  for (Nanos next = step(time); next > time; next = step(time)) {
+    if (next > limit) return kNever;
+    time = next;
+  }
+  return time;
+}
 
 }  // namespace kestrel::analysis

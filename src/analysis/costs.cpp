@@ -1,0 +1,98 @@
+#include "analysis/costs.hpp"
+
+#include "analysis/phasing.hpp"
+#include "protocol/core/codec/control.hpp"
+#include "protocol/core/codec/data.hpp"
+
+namespace kestrel::analysis {
+namespace {
+
+namespace core = protocol::core;
+
+// The variance of the number of stuff bits, for each random bit.
+constexpr double kStuffVariance = 0.022;
+constexpr int kRandomBitsBesideData = 26;
+// The plan's identifiers have longer runs than random ones.
+constexpr double kIdentifierStuffBits = 0.5;
+// A frame takes the long form if it is fragile, which under 2% are, or if its print looks like a replay's.
+constexpr double kLongShare = 0.02 + 1.0 / (1 << core::kPrintBits);
+// From a frame's end to the next start, if the monitor drops it, less the intermission.
+constexpr int kDropBits = 23;
+// A medium that sticks dominant is heard for longer than that.
+constexpr int kStuckBits = 36;
+// The sender of a dropped frame loads it again in this time, or else a slower frame slips in.
+constexpr int kReloadBits = 20;
+// Readings of the clock are this far apart, if one is missed.
+constexpr int kBeatsWithoutReading = 25;
+
+Nanos scaled(Nanos time, double factor) { return std::chrono::ceil<Nanos>(time * factor); }
+
+double squared(Nanos time) { return std::pow(static_cast<double>(time.count()), 2); }
+
+}  // namespace
+
+Flow flow_of(const Work& work, Nanos period, Nanos jitter) {
+  return {.cost = work.mean, .period = period, .jitter = jitter, .offset = {}, .variance = work.variance};
+}
+
+Work released(std::span<const Flow> flows, Nanos length) {
+  Work sum;
+  for (const Flow& flow : flows) sum += Work{flow.cost, flow.variance} * releases(flow, -flow.jitter, length);
+  return sum;
+}
+
+Costs::Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layout, const Faults& under)
+    : vehicle(of_vehicle),
+      plan(layout.plan()),
+      timing(plan.timing),
+      faults(under),
+      skew(scaled(kBeatsWithoutReading * timing.beat, 2e-6 * vehicle.hardware.clock_ppm) +
+           4 * vehicle.hardware.jitter + timing.bit),
+      watchdog(layout.watchdog()),
+      returning(vehicle.bound.crashes),
+      longest(frame(8)),
+      vouch(frame(core::kVouch.size)),
+      round(vouch * plan.majority()),
+      life_sign(frame(0)),
+      losses_in_window_(faults.crashes_only() || faults.one_bus_out ? faults.omissions
+                                                                    : 2 * faults.omissions + 4),
+      losses_once_(faults.crashes_only() && !faults.one_bus_out ? 1 : 0) {
+  for (StreamId id = 0; id < plan.streams.size(); ++id)
+    longest = std::ranges::max(longest, long_form(id), {}, &Work::mean);
+  gap = Work{vehicle.hardware.reaction} + longest;
+}
+
+Work Costs::frame(int size, bool long_form) const {
+  return {scaled(timing.bit, can::mean_bits(size, long_form) + kIdentifierStuffBits),
+          kStuffVariance * (8 * size + kRandomBitsBesideData) * squared(timing.bit)};
+}
+
+Work Costs::long_form(StreamId stream) const { return frame(plan.streams[stream].part_size, true); }
+
+Work Costs::usual_form(StreamId stream) const {
+  if (plan.streams[stream].short_ids == 0) return long_form(stream);
+  const Work brief = frame(plan.streams[stream].part_size);
+  const Nanos more = long_form(stream).mean - brief.mean;
+  // Twice the true variance, since a few rare events have a longer tail than a normal sum.
+  return brief + Work{scaled(more, kLongShare), 2 * kLongShare * squared(more)};
+}
+
+int Costs::losses(Nanos length) const {
+  const Nanos window = vehicle.bound.window;
+  return losses_once_ + losses_in_window_ * static_cast<int>((length + window - Nanos{1}) / window);
+}
+
+// All the losses of a window may strike one frame, whose stuff bits then count each time.
+Work Costs::lost(int frames) const {
+  const bool reloads = vehicle.hardware.reaction <= kReloadBits * timing.bit;
+  const Nanos each = longest.mean + (reloads ? kDropBits * timing.bit : gap.mean + 3 * timing.bit);
+  return {frames * each + std::min(frames, losses_once_) * (kStuckBits - kDropBits) * timing.bit,
+          frames * (std::min(frames, losses_in_window_ + losses_once_) + 2) * longest.variance};
+}
+
+double Costs::loss_load() const {
+  const Nanos each = lost(losses_once_ + 1).mean - lost(losses_once_).mean;
+  return losses_in_window_ * (Seconds(each) / vehicle.bound.window);
+}
+
+}  // namespace kestrel::analysis

@@ -1,0 +1,66 @@
+// What each frame, reply and fault of the default protocol takes of the channel, from the plan and the codec.
+#pragma once
+
+#include <cmath>
+
+#include "analysis/busy_period.hpp"
+#include "analysis/faults.hpp"
+#include "deploy/core_layout.hpp"
+
+namespace kestrel::analysis {
+
+// The bus time of some frames. Payloads are masked, so their stuff bits are random.
+struct Work {
+  static constexpr int kDeviations = 5;
+
+  Nanos mean{};
+  double variance = 0;  // in ns²
+
+  [[nodiscard]] Nanos spread() const {
+    return Nanos{std::llround(kDeviations * std::sqrt(std::max(variance, 0.0)))};
+  }
+  [[nodiscard]] Nanos most() const { return mean + spread(); }
+
+  Work& operator+=(const Work& other) { return *this = *this + other; }
+  Work operator+(const Work& other) const { return {mean + other.mean, variance + other.variance}; }
+  Work operator*(std::int64_t count) const { return {count * mean, static_cast<double>(count) * variance}; }
+};
+
+Flow flow_of(const Work& work, Nanos period, Nanos jitter = {});
+// All that flows of unknown phase can release in that time.
+Work released(std::span<const Flow> flows, Nanos length);
+
+class Costs {
+ public:
+  Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layout, const Faults& under);
+
+  [[nodiscard]] Work frame(int size, bool long_form = false) const;
+  // Longer than the short form is with any stuffing.
+  [[nodiscard]] Work long_form(StreamId stream) const;
+  // Mostly the short form, if it has one.
+  [[nodiscard]] Work usual_form(StreamId stream) const;
+  // The most frames that the channel loses in that time.
+  [[nodiscard]] int losses(Nanos length) const;
+  [[nodiscard]] Work lost(int frames) const;
+  // The share of the channel that losses take in the long run.
+  [[nodiscard]] double loss_load() const;
+
+  const vehicle::Vehicle& vehicle;
+  const protocol::core::Plan& plan;
+  const protocol::core::Timing& timing;
+  Faults faults;
+  Nanos skew;      // between two nodes' timers for one instant of vehicle time
+  Nanos watchdog;  // for which a paused node's controller goes on sending
+  int returning;   // nodes that rejoin within the recovery time
+  Work longest;    // frame on this channel
+  Work gap;        // software replies too late for the next arbitration, so a slower frame slips in
+  Work vouch;
+  Work round;  // a majority of vouches
+  Work life_sign;
+
+ private:
+  int losses_in_window_;
+  int losses_once_;  // as a bus dies
+};
+
+}  // namespace kestrel::analysis

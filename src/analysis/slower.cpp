@@ -1,0 +1,278 @@
+#include "analysis/slower.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <numeric>
+#include <ranges>
+
+#include "analysis/phasing.hpp"
+#include "protocol/core/codec/control.hpp"
+
+namespace kestrel::analysis {
+namespace {
+
+using namespace std::chrono_literals;
+namespace core = protocol::core;
+
+constexpr int kLongestCycle = 64;  // beats
+constexpr int kMostReleases = 2'000;
+constexpr int kPhaseSteps = 64;  // in a beat
+constexpr int kDeadlinesWaited = 4;
+constexpr double kFullLoad = 0.999;
+constexpr int kBeatsPerReading = 12;
+
+double load_of(std::span<const Flow> flows) {
+  return std::transform_reduce(flows.begin(), flows.end(), 0.0, std::plus{}, std::mem_fn(&Flow::load));
+}
+
+// Flows that differ only in cost are kept as one, which makes large vehicles quick.
+void merge(std::vector<Flow>& flows, const Flow& flow) {
+  const auto alike = std::ranges::find_if(
+      flows, [&](const Flow& other) { return other.period == flow.period && other.jitter == flow.jitter; });
+  if (alike == flows.end()) return flows.push_back(flow);
+  alike->cost += flow.cost;
+  alike->variance += flow.variance;
+}
+
+}  // namespace
+
+Cycle::Cycle(const std::vector<Work>& beats) : most_(beats.size() + 1) {
+  for (std::size_t first = 0; first < beats.size(); ++first) {
+    Work sum;
+    for (std::size_t count = 1; count <= beats.size(); ++count) {
+      sum += beats[(first + count - 1) % beats.size()];
+      most_[count] = {std::max(most_[count].mean, sum.mean), std::max(most_[count].variance, sum.variance)};
+    }
+  }
+}
+
+SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet unheard)
+    : costs_(costs), rounds_(rounds), pauses_(rounds.pauses()) {
+  const core::Plan& plan = costs.plan;
+  const core::Timing& timing = costs.timing;
+  add_beats(unheard);
+
+  const auto expect = [&](core::Kind kind, const Work& work, Nanos period = kNever, Nanos jitter = {}) {
+    to_come_.emplace_back(plan.id(kind), flow_of(work, period, jitter));
+  };
+  using enum core::Kind;
+  const Work reading = costs.frame(core::kTime.size);
+  const Work announcements = costs.frame(core::kAnnouncement.size) * plan.seats();
+  expect(time, reading, kBeatsPerReading * timing.beat, timing.beat);
+  expect(disk, announcements, timing.announce - timing.sync / 2, timing.beat);
+  // A computer's removal hurries the disks, and so do its snapshot and its return.
+  expect(disk, announcements * (costs.faults.crashes + 2 * costs.returning));
+  // A node that restarts says goodbye, pleads, and asks to join. Each view takes a round.
+  const Work to_join = costs.frame(core::kGoodbyeSize) + costs.frame(0) + costs.frame(core::kHead.size) +
+                       costs.frame(core::kJoinSize) + costs.round;
+  expect(disk, to_join * costs.returning);
+  const auto parcel = [&](std::size_t bytes) { return costs.frame(8) * (static_cast<int>(bytes / 8) + 3); };
+  expect(snapshot, parcel(plan.snapshot_bytes) * costs.returning);
+  // A loss can also bring a spare's vouch that was not needed.
+  const int each_window = costs.losses(costs.vehicle.bound.window) - costs.losses(0ns);
+  const Nanos beyond = plan.seats() > plan.majority() ? 2 * costs.vouch.mean - costs.longest.mean : 0ns;
+  expect(vouch, Work{std::max(beyond, 0ns)} * each_window, costs.vehicle.bound.window);
+}
+
+void SlowerStreams::add_beats(NodeSet unheard) {
+  const core::Plan& plan = costs_.plan;
+  const Nanos beat = costs_.timing.beat;
+  std::int64_t cycle = 1;
+  for (const Tick& tick : rounds_.ticks()) {
+    if (rounds_.on_beats() && cycle <= kLongestCycle) cycle = std::lcm(cycle, tick.flow.period / beat);
+  }
+  const bool cyclic = rounds_.on_beats() && cycle <= kLongestCycle;
+  std::vector<Work> beats(cyclic ? cycle : 1, costs_.round);
+  for (const Tick& tick : rounds_.ticks()) {
+    const Flow& flow = tick.flow;
+    for (std::int64_t i = 0; cyclic && i < cycle; ++i) {
+      if ((*flow.offset - costs_.timing.phase + beat / 2 + (cycle - i) * beat) % flow.period < beat)
+        beats[i] += tick.frames;
+    }
+    const Nanos wait = rounds_.urgent(tick.streams[0]).worst;
+    if (!cyclic) merge(higher_, flow_of(tick.frames, flow.period, flow.jitter + flow.cost));
+    if (!rounds_.on_beats() && wait != kNever)
+      merge(higher_, flow_of(costs_.round * tick.rounds, flow.period, flow.jitter + wait));
+  }
+  ticks_ = Cycle(beats);
+
+  std::vector<Work> full(plan.quiet_beats);
+  std::vector<Work> bare(plan.quiet_beats);
+  for (int slot = 0; slot < plan.quiet_beats; ++slot) {
+    for_each_node(plan.slots[slot], [&](NodeId node) { full[slot] += rounds_.slot_frame(node); });
+    bare[slot] = costs_.life_sign * std::popcount(plan.slots[slot]);
+  }
+  full_slots_ = Cycle(full);
+  bare_slots_ = Cycle(bare);
+  merge(higher_, flow_of(costs_.life_sign * std::popcount(unheard), slot_period(), beat));
+  for (StreamId id = 0; id < plan.streams.size(); ++id) {
+    if (!plan.streams[id].rides) continue;
+    const Flow stream = flow_of(costs_.vehicle.streams[id], 0ns);
+    const Nanos held = stream.period > slot_period() ? slot_period() + stream.jitter : 0ns;
+    merge(riders_, flow_of(costs_.usual_form(id) + Work{-costs_.life_sign.mean},
+                           std::max(stream.period, slot_period()), held + beat));
+  }
+}
+
+void SlowerStreams::add_protocol_above(std::uint32_t id) {
+  std::erase_if(to_come_, [&](const auto& entry) {
+    if (entry.first < id) merge(higher_, entry.second);
+    return entry.first < id;
+  });
+}
+
+// Frames that ride are counted with the slots. Until a rider's identifiers are primed, its slots are wasted.
+void SlowerStreams::add_stream(StreamId id, const Work& frame, Nanos held) {
+  const core::StreamPlan& plan = costs_.plan.streams[id];
+  const Flow flow = flow_of(costs_.vehicle.streams[id], 0ns);
+  // Slower frames slip in between its laps, so that part of a burst comes later.
+  Nanos jitter = flow.jitter + (flow.burst - 1) / std::max<int>(plan.short_ids, 2) * costs_.gap.mean;
+  int frames = flow.burst;
+  if (plan.rides) {
+    const Nanos uneven = costs_.timing.beat + flow.jitter;
+    once_ += std::ranges::max(costs_.life_sign * plan.short_ids, frame, {}, &Work::mean);
+    jitter += std::min(held, flow.period + flow.jitter);
+    if (flow.period >= slot_period() + uneven) {
+      --frames;
+    } else if (flow.period <= slot_period() - uneven) {
+      merge(higher_, flow_of(Work{-costs_.usual_form(id).mean}, slot_period(), -slot_period() - uneven));
+    }
+  }
+  merge(higher_, flow_of(frame * frames, flow.period, jitter));
+}
+
+SlowerStreams::Own SlowerStreams::own_of(StreamId id, const Work& frame) const {
+  const core::StreamPlan& plan = costs_.plan.streams[id];
+  return {.flow = flow_of(costs_.vehicle.streams[id], frame.mean),
+          .frame = frame,
+          .lap = plan.short_ids == 0 ? plan.modulus : plan.short_ids,
+          .room = plan.modulus,
+          .held = plan.rides ? slot_period() + costs_.timing.beat + costs_.timing.reaction : 0ns,
+          .deadline = plan.deadline};
+}
+
+double SlowerStreams::load() const {
+  return Seconds(ticks_.mean() + bare_slots_.mean()) / costs_.timing.beat + load_of(riders_) +
+         load_of(higher_) + costs_.loss_load();
+}
+
+// From the end of a frame that has just missed one beat, until the next has passed.
+Nanos SlowerStreams::tail() const { return costs_.timing.beat + costs_.skew + rounds_.passing(); }
+
+// From the start of the busy period to the end of that release's last frame.
+Nanos SlowerStreams::end_of(const Own& own, const Case& one, Nanos since, std::vector<Term>* terms) const {
+  const int frames = (one.release + 1) * own.flow.burst;
+  // A lap of its identifiers may end at any frame, and the next waits for the software.
+  const Work own_frames = own.frame * frames + costs_.gap * ((frames - 2 + own.lap) / own.lap);
+  const Nanos unconfirmed = (own.flow.burst - 1) / own.room * tail();
+  const Flow beat{.period = costs_.timing.beat, .offset = {}};
+  return settle(since, kDeadlinesWaited * own.deadline + one.release * own.flow.period, [&](Nanos end) {
+    // Nothing that is released later can overtake its last frame.
+    const Nanos start = std::max(end - own.frame.mean, 0ns) + costs_.timing.bit;
+    const std::int64_t beats = releases(beat, one.to_beat - costs_.skew, start);
+    // The view of a removal, or of a request that was already in, takes a round after its beat.
+    const int views = costs_.faults.crashes + std::min(costs_.returning, 1);
+    const Work ticks = ticks_.within(beats) + costs_.round * std::min<std::int64_t>(beats, views);
+    const Work slots = std::ranges::min(bare_slots_.within(beats) + released(riders_, start),
+                                        full_slots_.within(beats), {}, &Work::mean);
+    const Work higher = released(higher_, start) + once_;
+    const Work lost = costs_.lost(std::min(costs_.losses(end), one.most_losses));
+    const Work all = costs_.gap + own_frames + ticks + slots + higher + lost;
+    if (terms != nullptr) {
+      *terms = {{"the reaction, and a slower frame that has begun", costs_.gap.mean},
+                {"ticks, beats and slots", ticks.mean + slots.mean},
+                {"more urgent frames", higher.mean},
+                {"its own frames", own_frames.mean + unconfirmed},
+                {"lost frames", lost.mean},
+                {"stuff bits beyond the mean", all.spread()}};
+    }
+    return all.most() + unconfirmed;
+  });
+}
+
+// The worst wait for the bus and the worst wait for a beat need different phases, and share the losses. The
+// later the first beat comes, the sooner the frame ends, so the last phase that misses some beat is sought.
+Nanos SlowerStreams::delivery_of(const Own& own, int release, Nanos horizon) const {
+  const Nanos beat = costs_.timing.beat;
+  const auto phase = [&](int step) { return step * beat / kPhaseSteps - pauses_; };
+  Nanos worst{0};
+  for (int in_beat = 0; in_beat <= costs_.losses(rounds_.passing()); ++in_beat) {
+    const auto beats_missed = [&](int step) {
+      const Nanos end = end_of(own, {release, phase(step), costs_.losses(horizon) - in_beat}, 0ns);
+      return (end + costs_.skew - phase(step) + beat - 1ns) / beat;
+    };
+    const auto most = beats_missed(0);
+    const auto steps = std::views::iota(1, kPhaseSteps);
+    const auto as_bad =
+        std::ranges::partition_point(steps, [&](int step) { return beats_missed(step) >= most; });
+    const int last = 1 + static_cast<int>(as_bad - steps.begin());
+    worst = std::max(worst, phase(last) + most * beat + rounds_.passing(in_beat));
+  }
+  return worst;
+}
+
+SlowerStreams::Result SlowerStreams::respond(const Own& own) const {
+  const double laps = own.flow.burst * (Seconds(costs_.gap.mean) / own.flow.period) / own.lap;
+  if (rounds_.passing() == kNever) return {{kNever, {}, "urgent frames and losses can hold up the beats"}};
+  if (load() + own.flow.load() + laps > kFullLoad) return {};
+  Result worst{{0ns, {}}, 0ns};
+  Nanos end{0};
+  for (int release = 0; release < kMostReleases; ++release) {
+    std::vector<Term> terms;
+    end = end_of(own, {release, -pauses_}, end, &terms);
+    if (end == kNever) break;
+    const Nanos submitted = std::max(release * own.flow.period - own.flow.jitter, 0ns) - own.held;
+    worst.sent = std::max(worst.sent, end - submitted);
+    if (end + tail() - submitted > worst.bound.worst) {
+      // What is delivered by its deadline meets no later losses.
+      Nanos delivered = delivery_of(own, release, std::min(end + tail(), submitted + own.deadline));
+      if (delivered > submitted + own.deadline) delivered = delivery_of(own, release, end + tail());
+      delivered = std::min(delivered, end + tail());
+      terms.push_back({"waiting for its sender's slot", own.held});
+      terms.push_back({"less the time to its own submit, after the first", -submitted - own.held});
+      terms.push_back({"the next beat", delivered - end});
+      if (delivered - submitted > worst.bound.worst) worst.bound = {delivered - submitted, std::move(terms)};
+    }
+    if (end + costs_.gap.mean <= (release + 1) * own.flow.period - own.flow.jitter - own.held) return worst;
+  }
+  return {};
+}
+
+// A frame claims that it ends `usual_left` before its deadline. Later than that it claims whole steps.
+StreamBound SlowerStreams::with_late_flag(StreamId id, Result result) const {
+  const core::StreamPlan& plan = costs_.plan.streams[id];
+  const core::Timing& timing = costs_.timing;
+  const Nanos kept_back = plan.deadline / 1024 + timing.frame + 2 * timing.reaction;
+  if (tail() > plan.usual_left)
+    return with_flag_margin(result.bound,
+                            std::max(plan.deadline + tail() - plan.usual_left - result.bound.worst, 0ns));
+  if (result.sent + kept_back + plan.usual_left <= plan.deadline) return result.bound;
+  const Nanos shortest = can::unstuffed_bits(plan.part_size, true) * timing.bit;
+  return with_flag_margin(result.bound, kept_back + 2 * timing.frame + plan.left_step - shortest);
+}
+
+SlowerStreams::Result SlowerStreams::next(StreamId id, bool bounded) {
+  const core::StreamPlan& plan = costs_.plan.streams[id];
+  add_protocol_above(plan.first_id);
+  Own own = own_of(id, costs_.usual_form(id));
+  Result result = bounded ? respond(own) : Result{};
+  if (result.sent != kNever && plan.short_ids > 0) {
+    // It takes the long form once it has waited too long, or has no identifier left that is confirmed.
+    const bool renews = result.sent + plan.usual_left + 2 * costs_.timing.frame > plan.deadline;
+    const std::int64_t waiting = own.flow.burst * releases(own.flow, -own.flow.jitter, result.bound.worst);
+    const Nanos free = costs_.timing.beat - ticks_.mean() - bare_slots_.mean();
+    const std::int64_t between = std::min(waiting, free / own.frame.mean + 2);
+    const double share = renews ? 1 : 1 - static_cast<double>(plan.short_ids) / static_cast<double>(between);
+    if (share > 0) {
+      own.frame.mean += std::chrono::ceil<Nanos>((costs_.long_form(id).mean - own.frame.mean) * share);
+      own = own_of(id, own.frame);
+      result = respond(own);
+    }
+  }
+  add_stream(id, own.frame, own.held);
+  result.bound = with_late_flag(id, result);
+  return result;
+}
+
+}  // namespace kestrel::analysis

@@ -1,0 +1,81 @@
+// The classes that are not urgent. A message waits for the bus as in plain CAN, and then for the next beat.
+#pragma once
+
+#include "analysis/rounds.hpp"
+
+namespace kestrel::analysis {
+
+// Work that is tied to the beats, and repeats.
+class Cycle {
+ public:
+  Cycle() = default;
+  explicit Cycle(const std::vector<Work>& beats);
+
+  // The most in so many beats running.
+  [[nodiscard]] Work within(std::int64_t beats) const {
+    const auto length = std::ssize(most_) - 1;
+    return most_.back() * (beats / length) + most_[beats % length];
+  }
+  [[nodiscard]] Nanos mean() const { return most_.back().mean / (std::ssize(most_) - 1); }
+
+ private:
+  std::vector<Work> most_{{}, {}};  // by the number of beats, up to the whole cycle
+};
+
+// Goes down the priority order, and keeps all that outranks the next stream.
+class SlowerStreams {
+ public:
+  struct Result {
+    StreamBound bound;
+    Nanos sent = kNever;  // from a submit to the end of its last frame
+  };
+
+  SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet unheard);
+
+  // Call it for each stream that is not urgent, most urgent first. Without `bounded` it is only counted.
+  Result next(StreamId stream, bool bounded);
+  // The share of the channel that all so far can take.
+  [[nodiscard]] double load() const;
+
+ private:
+  // The stream under analysis.
+  struct Own {
+    Flow flow;
+    Work frame;
+    int lap = 1;   // frames that leave back to back
+    int room = 1;  // frames that may be unconfirmed
+    Nanos held{};  // for a slot, before it contends
+    Nanos deadline{};
+  };
+  // One release in a busy period.
+  struct Case {
+    int release = 0;
+    Nanos to_beat{};  // from the start of the period to the first beat's time on the grid
+    int most_losses = INT_MAX;
+  };
+
+  void add_beats(NodeSet unheard);
+  void add_protocol_above(std::uint32_t id);
+  void add_stream(StreamId stream, const Work& frame, Nanos held);
+  [[nodiscard]] Own own_of(StreamId stream, const Work& frame) const;
+  [[nodiscard]] Result respond(const Own& own) const;
+  [[nodiscard]] Nanos end_of(const Own& own, const Case& one, Nanos since,
+                             std::vector<Term>* terms = nullptr) const;
+  [[nodiscard]] Nanos delivery_of(const Own& own, int release, Nanos horizon) const;
+  [[nodiscard]] Nanos tail() const;
+  [[nodiscard]] Nanos slot_period() const { return costs_.plan.quiet_beats * costs_.timing.beat; }
+  [[nodiscard]] StreamBound with_late_flag(StreamId stream, Result result) const;
+
+  const Costs& costs_;
+  const Rounds& rounds_;
+  Nanos pauses_;
+  Cycle ticks_;
+  Cycle full_slots_;
+  Cycle bare_slots_;          // with life-signs alone
+  std::vector<Flow> riders_;  // what they add to those
+  std::vector<Flow> higher_;
+  Work once_;                                            // what outranks it once in a busy period
+  std::vector<std::pair<std::uint32_t, Flow>> to_come_;  // the protocol's other frames, by identifier
+};
+
+}  // namespace kestrel::analysis
