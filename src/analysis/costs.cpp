@@ -22,8 +22,6 @@ constexpr int kDropBits = 23;
 constexpr int kStuckBits = 36;
 // The sender of a dropped frame loads it again in this time, or else a slower frame slips in.
 constexpr int kReloadBits = 20;
-// Readings of the clock are this far apart, if one is missed.
-constexpr int kBeatsWithoutReading = 25;
 
 Nanos scaled(Nanos time, double factor) { return std::chrono::ceil<Nanos>(time * factor); }
 
@@ -46,8 +44,7 @@ Costs::Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layou
       plan(layout.plan()),
       timing(plan.timing),
       faults(under),
-      skew(scaled(kBeatsWithoutReading * timing.beat, 2e-6 * vehicle.hardware.clock_ppm) +
-           4 * vehicle.hardware.jitter + timing.bit),
+      skew(timing.clock_error + vehicle.hardware.jitter),
       watchdog(layout.watchdog()),
       returning(vehicle.bound.crashes),
       longest(frame(8)),

@@ -8,6 +8,7 @@
 
 #include "analysis/phasing.hpp"
 #include "protocol/core/codec/control.hpp"
+#include "protocol/core/group/clock.hpp"
 
 namespace kestrel::analysis {
 namespace {
@@ -20,7 +21,6 @@ constexpr int kMostReleases = 2'000;
 constexpr int kPhaseSteps = 64;  // in a beat
 constexpr int kDeadlinesWaited = 4;
 constexpr double kFullLoad = 0.999;
-constexpr int kBeatsPerReading = 12;
 
 double load_of(std::span<const Flow> flows) {
   return std::transform_reduce(flows.begin(), flows.end(), 0.0, std::plus{}, std::mem_fn(&Flow::load));
@@ -57,9 +57,11 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
     to_come_.emplace_back(plan.id(kind), flow_of(work, period, jitter));
   };
   using enum core::Kind;
-  const Work reading = costs.frame(core::kTime.size);
+  const Work reading = costs.frame(core::kMarkerSize) + costs.frame(core::kTime.size);
   const Work announcements = costs.frame(core::kAnnouncement.size) * plan.seats();
-  expect(time, reading, kBeatsPerReading * timing.beat, timing.beat);
+  const bool reads = costs.vehicle.hardware.time_source == vehicle::TimeSource::bus;
+  if (reads) expect(time, reading, core::kReadingPeriod * timing.bit, timing.beat);
+  if (reads) expect(snapshot, reading * (2 * costs.returning));  // they follow its anchor
   expect(disk, announcements, timing.announce - timing.sync / 2, timing.beat);
   // A computer's removal hurries the disks, and so do its snapshot and its return.
   expect(disk, announcements * (costs.faults.crashes + 2 * costs.returning));

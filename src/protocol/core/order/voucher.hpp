@@ -6,6 +6,7 @@
 // majority is about to be complete, since afterwards would be too late to stop one more.
 #pragma once
 
+#include "protocol/core/bus/transmitter.hpp"
 #include "protocol/core/codec/control.hpp"
 #include "protocol/core/group/pacer.hpp"
 #include "protocol/core/order/chain.hpp"
