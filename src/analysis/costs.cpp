@@ -14,8 +14,8 @@ constexpr double kStuffVariance = 0.022;
 constexpr int kRandomBitsBesideData = 26;
 // The plan's identifiers have longer runs than random ones.
 constexpr double kIdentifierStuffBits = 0.5;
-// A frame takes the long form if it is fragile, which under 2% are, or if its print looks like a replay's.
-constexpr double kLongShare = 0.02 + 1.0 / (1 << core::kPrintBits);
+// A frame takes the long form if it is fragile, which under 2% are, or if its claim has slipped.
+constexpr double kLongShare = 0.03;
 // From a frame's end to the next start, if the monitor drops it, less the intermission.
 constexpr int kDropBits = 23;
 // A medium that sticks dominant is heard for longer than that.
@@ -66,13 +66,27 @@ Work Costs::frame(int size, bool long_form) const {
 
 Work Costs::long_form(StreamId stream) const { return frame(plan.streams[stream].part_size, true); }
 
-Work Costs::usual_form(StreamId stream) const {
-  if (plan.streams[stream].short_ids == 0) return long_form(stream);
-  const Work brief = frame(plan.streams[stream].part_size);
-  const Nanos more = long_form(stream).mean - brief.mean;
+Work Costs::usual_form(StreamId id) const {
+  const core::StreamPlan& stream = plan.streams[id];
+  if (stream.turns == 0) return long_form(id);
+  const Work brief = frame(core::short_size(stream));
+  const Nanos more = long_form(id).mean - brief.mean;
   // Twice the true variance, since a few rare events have a longer tail than a normal sum.
-  return brief + Work{scaled(more, kLongShare), 2 * kLongShare * squared(more)};
+  Work usual = brief + Work{scaled(more, kLongShare), 2 * kLongShare * squared(more)};
+  // A sporadic message is long if it comes later than its short form can say.
+  if (const auto least = vehicle.streams[id].min_gap) {
+    const Nanos said = core::steps_of(stream, stream.gaps - 1) * stream.step + stream.stale;
+    usual.mean = std::max(usual.mean, scaled(long_form(id).mean, std::min(Seconds(*least) / said, 1.0)));
+  }
+  return usual;
 }
+
+// The receiver allows for the sender's clock being behind its own, when it may be ahead.
+Nanos Costs::flag_margin(StreamId id) const {
+  return plan.streams[id].stale + plan.streams[id].drift + 2 * timing.clock_error;
+}
+
+int Costs::lap(StreamId id) const { return plan.streams[id].turns == 0 ? core::kCounts : plan.streams[id].turns; }
 
 int Costs::losses(Nanos length) const {
   const Nanos window = vehicle.bound.window;

@@ -35,10 +35,13 @@ class Costs {
   Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layout, const Faults& under);
 
   [[nodiscard]] Work frame(int size, bool long_form = false) const;
-  // Longer than the short form is with any stuffing.
   [[nodiscard]] Work long_form(StreamId stream) const;
   // Mostly the short form, if it has one.
   [[nodiscard]] Work usual_form(StreamId stream) const;
+  // By how much a receiver can overestimate the age of its message.
+  [[nodiscard]] Nanos flag_margin(StreamId stream) const;
+  // So many of its frames leave back to back. The next waits for the software.
+  [[nodiscard]] int lap(StreamId stream) const;
   // The most frames that the channel loses in that time.
   [[nodiscard]] int losses(Nanos length) const;
   [[nodiscard]] Work lost(int frames) const;

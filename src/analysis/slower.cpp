@@ -8,6 +8,7 @@
 
 #include "analysis/phasing.hpp"
 #include "protocol/core/codec/control.hpp"
+#include "protocol/core/codec/data.hpp"
 #include "protocol/core/group/clock.hpp"
 
 namespace kestrel::analysis {
@@ -67,10 +68,11 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
   expect(disk, announcements * (costs.faults.crashes + 2 * costs.returning));
   // A node that restarts says goodbye, pleads, and asks to join. Each view takes a round.
   const Work to_join = costs.frame(core::kGoodbyeSize) + costs.frame(0) + costs.frame(core::kHead.size) +
-                       costs.frame(core::kJoinSize) + costs.round;
+                       costs.frame(core::kJoin.size) + costs.round;
   expect(disk, to_join * costs.returning);
   const auto parcel = [&](std::size_t bytes) { return costs.frame(8) * (static_cast<int>(bytes / 8) + 3); };
   expect(snapshot, parcel(plan.snapshot_bytes) * costs.returning);
+  expect(rinse, costs.frame(0) * (core::kBabbleFrames * costs.returning));
   // A loss can also bring a spare's vouch that was not needed.
   const int each_window = costs.losses(costs.vehicle.bound.window) - costs.losses(0ns);
   const Nanos beyond = plan.seats() > plan.majority() ? 2 * costs.vouch.mean - costs.longest.mean : 0ns;
@@ -124,34 +126,26 @@ void SlowerStreams::add_protocol_above(std::uint32_t id) {
   });
 }
 
-// Frames that ride are counted with the slots. Until a rider's identifiers are primed, its slots are wasted.
-void SlowerStreams::add_stream(StreamId id, const Work& frame, Nanos held) {
-  const core::StreamPlan& plan = costs_.plan.streams[id];
-  const Flow flow = flow_of(costs_.vehicle.streams[id], 0ns);
+// Frames that ride are counted with the slots.
+void SlowerStreams::add_stream(const Own& own, StreamId id) {
+  const Flow& flow = own.flow;
   // Slower frames slip in between its laps, so that part of a burst comes later.
-  Nanos jitter = flow.jitter + (flow.burst - 1) / std::max<int>(plan.short_ids, 2) * costs_.gap.mean;
-  int frames = flow.burst;
-  if (plan.rides) {
-    const Nanos uneven = costs_.timing.beat + flow.jitter;
-    once_ += std::ranges::max(costs_.life_sign * plan.short_ids, frame, {}, &Work::mean);
-    jitter += std::min(held, flow.period + flow.jitter);
-    if (flow.period >= slot_period() + uneven) {
-      --frames;
-    } else if (flow.period <= slot_period() - uneven) {
-      merge(higher_, flow_of(Work{-costs_.usual_form(id).mean}, slot_period(), -slot_period() - uneven));
-    }
-  }
-  merge(higher_, flow_of(frame * frames, flow.period, jitter));
+  const Nanos jitter = flow.jitter + own.held + (flow.burst - 2 + own.lap) / own.lap * costs_.gap.mean;
+  const bool rides = costs_.plan.streams[id].rides;
+  merge(higher_, flow_of(own.frame * (flow.burst - (rides && own.held == 0ns ? 1 : 0)), flow.period, jitter));
+  // Each slot takes one frame of a stream that is always waiting for it.
+  const Nanos uneven = costs_.timing.beat + flow.jitter;
+  if (rides && flow.period <= slot_period() - uneven)
+    merge(higher_, flow_of(Work{-own.frame.mean}, slot_period(), -slot_period() - uneven));
 }
 
-SlowerStreams::Own SlowerStreams::own_of(StreamId id, const Work& frame) const {
-  const core::StreamPlan& plan = costs_.plan.streams[id];
+SlowerStreams::Own SlowerStreams::own_of(StreamId id) const {
+  const Work frame = costs_.usual_form(id);
   return {.flow = flow_of(costs_.vehicle.streams[id], frame.mean),
           .frame = frame,
-          .lap = plan.short_ids == 0 ? plan.modulus : plan.short_ids,
-          .room = plan.modulus,
-          .held = plan.rides ? slot_period() + costs_.timing.beat + costs_.timing.reaction : 0ns,
-          .deadline = plan.deadline};
+          .lap = costs_.lap(id),
+          .held = held_for_slot(id),
+          .deadline = costs_.plan.streams[id].deadline};
 }
 
 double SlowerStreams::load() const {
@@ -167,18 +161,20 @@ Nanos SlowerStreams::end_of(const Own& own, const Case& one, Nanos since, std::v
   const int frames = (one.release + 1) * own.flow.burst;
   // A lap of its identifiers may end at any frame, and the next waits for the software.
   const Work own_frames = own.frame * frames + costs_.gap * ((frames - 2 + own.lap) / own.lap);
-  const Nanos unconfirmed = (own.flow.burst - 1) / own.room * tail();
+  const Nanos unconfirmed = (own.flow.burst - 1) / core::kCounts * tail();
   const Flow beat{.period = costs_.timing.beat, .offset = {}};
   return settle(since, kDeadlinesWaited * own.deadline + one.release * own.flow.period, [&](Nanos end) {
     // Nothing that is released later can overtake its last frame.
     const Nanos start = std::max(end - own.frame.mean, 0ns) + costs_.timing.bit;
     const std::int64_t beats = releases(beat, one.to_beat - costs_.skew, start);
-    // The view of a removal, or of a request that was already in, takes a round after its beat.
+    // The view of a removal, or of a request that was already in, takes a round after its beat. Only
+    // the second can meet an era's first messages, which are all long.
     const int views = costs_.faults.crashes + std::min(costs_.returning, 1);
-    const Work ticks = ticks_.within(beats) + costs_.round * std::min<std::int64_t>(beats, views);
+    const Work ticks = ticks_.within(beats) + 
+        std::ranges::max(costs_.round * std::min<std::int64_t>(beats, views), first_forms_ + costs_.round, {}, &Work::mean);
     const Work slots = std::ranges::min(bare_slots_.within(beats) + released(riders_, start),
                                         full_slots_.within(beats), {}, &Work::mean);
-    const Work higher = released(higher_, start) + once_;
+    const Work higher = released(higher_, start);
     const Work lost = costs_.lost(std::min(costs_.losses(end), one.most_losses));
     const Work all = costs_.gap + own_frames + ticks + slots + higher + lost;
     if (terms != nullptr) {
@@ -241,39 +237,35 @@ SlowerStreams::Result SlowerStreams::respond(const Own& own) const {
   return {};
 }
 
-// A frame claims that it ends `usual_left` before its deadline. Later than that it claims whole steps.
-StreamBound SlowerStreams::with_late_flag(StreamId id, Result result) const {
-  const core::StreamPlan& plan = costs_.plan.streams[id];
-  const core::Timing& timing = costs_.timing;
-  const Nanos kept_back = plan.deadline / 1024 + timing.frame + 2 * timing.reaction;
-  if (tail() > plan.usual_left)
-    return with_flag_margin(result.bound,
-                            std::max(plan.deadline + tail() - plan.usual_left - result.bound.worst, 0ns));
-  if (result.sent + kept_back + plan.usual_left <= plan.deadline) return result.bound;
-  const Nanos shortest = can::unstuffed_bits(plan.part_size, true) * timing.bit;
-  return with_flag_margin(result.bound, kept_back + 2 * timing.frame + plan.left_step - shortest);
+// The last message of the queue waits for its sender's slot. It goes at its own rank after all if another is
+// submitted first, or if the slot is late.
+Nanos SlowerStreams::held_for_slot(StreamId id) const {
+  const vehicle::Stream& stream = costs_.vehicle.streams[id];
+  const Nanos gap = stream.min_gap.value_or(stream.period) - stream.jitter;
+  const Nanos longest = slot_period() + costs_.timing.beat;
+  if (!costs_.plan.streams[id].rides) return 0ns;
+  if (gap > longest && rounds_.passing() <= costs_.timing.beat + rounds_.earliest()) return 0ns;
+  return std::min(stream.min_gap ? kNever : stream.period + stream.jitter, longest) + costs_.timing.reaction;
+}
+
+// The slot may run on into the next beat, whose vouches are then too early for it.
+SlowerStreams::Result SlowerStreams::ride() const {
+  if (rounds_.passing() == kNever) return {};
+  const Nanos sent = slot_period() + costs_.timing.beat + rounds_.passing() - rounds_.earliest();
+  return {{sent + costs_.timing.beat, {{"waiting for its sender's slot", sent}, {"the next beat", costs_.timing.beat}}},
+          sent};
 }
 
 SlowerStreams::Result SlowerStreams::next(StreamId id, bool bounded) {
   const core::StreamPlan& plan = costs_.plan.streams[id];
   add_protocol_above(plan.first_id);
-  Own own = own_of(id, costs_.usual_form(id));
-  Result result = bounded ? respond(own) : Result{};
-  if (result.sent != kNever && plan.short_ids > 0) {
-    // It takes the long form once it has waited too long, or has no identifier left that is confirmed.
-    const bool renews = result.sent + plan.usual_left + 2 * costs_.timing.frame > plan.deadline;
-    const std::int64_t waiting = own.flow.burst * releases(own.flow, -own.flow.jitter, result.bound.worst);
-    const Nanos free = costs_.timing.beat - ticks_.mean() - bare_slots_.mean();
-    const std::int64_t between = std::min(waiting, free / own.frame.mean + 2);
-    const double share = renews ? 1 : 1 - static_cast<double>(plan.short_ids) / static_cast<double>(between);
-    if (share > 0) {
-      own.frame.mean += std::chrono::ceil<Nanos>((costs_.long_form(id).mean - own.frame.mean) * share);
-      own = own_of(id, own.frame);
-      result = respond(own);
-    }
-  }
-  add_stream(id, own.frame, own.held);
-  result.bound = with_late_flag(id, result);
+  const Own own = own_of(id);
+  first_forms_.mean += costs_.long_form(id).mean - own.frame.mean;
+  const bool only_rides = plan.rides && own.held == 0ns && own.flow.burst == 1;
+  Result result = only_rides ? ride() : bounded ? respond(own) : Result{};
+  if (plan.rides && ride().bound.worst > result.bound.worst) result = ride();
+  add_stream(own, id);
+  result.bound = with_flag_margin(result.bound, costs_.flag_margin(id));
   return result;
 }
 

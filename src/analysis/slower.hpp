@@ -43,7 +43,6 @@ class SlowerStreams {
     Flow flow;
     Work frame;
     int lap = 1;   // frames that leave back to back
-    int room = 1;  // frames that may be unconfirmed
     Nanos held{};  // for a slot, before it contends
     Nanos deadline{};
   };
@@ -56,15 +55,16 @@ class SlowerStreams {
 
   void add_beats(NodeSet unheard);
   void add_protocol_above(std::uint32_t id);
-  void add_stream(StreamId stream, const Work& frame, Nanos held);
-  [[nodiscard]] Own own_of(StreamId stream, const Work& frame) const;
+  void add_stream(const Own& own, StreamId stream);
+  [[nodiscard]] Own own_of(StreamId stream) const;
+  [[nodiscard]] Nanos held_for_slot(StreamId stream) const;
+  [[nodiscard]] Result ride() const;
   [[nodiscard]] Result respond(const Own& own) const;
   [[nodiscard]] Nanos end_of(const Own& own, const Case& one, Nanos since,
                              std::vector<Term>* terms = nullptr) const;
   [[nodiscard]] Nanos delivery_of(const Own& own, int release, Nanos horizon) const;
   [[nodiscard]] Nanos tail() const;
   [[nodiscard]] Nanos slot_period() const { return costs_.plan.quiet_beats * costs_.timing.beat; }
-  [[nodiscard]] StreamBound with_late_flag(StreamId stream, Result result) const;
 
   const Costs& costs_;
   const Rounds& rounds_;
@@ -74,7 +74,7 @@ class SlowerStreams {
   Cycle bare_slots_;          // with life-signs alone
   std::vector<Flow> riders_;  // what they add to those
   std::vector<Flow> higher_;
-  Work once_;                                            // what outranks it once in a busy period
+  Work first_forms_;  // what the long form adds to one frame of each stream so far
   std::vector<std::pair<std::uint32_t, Flow>> to_come_;  // the protocol's other frames, by identifier
 };
 
