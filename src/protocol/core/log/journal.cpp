@@ -14,7 +14,7 @@ void Journal::start() {
   era_ = synced_era_ =
       record >= kEraMark ? record - kEraMark : std::min(record, kMostUnmarked) << kUnmarkedShift;
   blank_ = store.blank();
-  next_sync_ = next_announced_ = context_.now;
+  next_sync_ = announce_at_ = context_.now;
 }
 
 void Journal::record_era(Era era) {
@@ -26,10 +26,16 @@ void Journal::record_era(Era era) {
 // While a disk fails the others announce every sync, since a crash could leave too few.
 void Journal::on_announcement(const can::Event& event) {
   if (Frontier::tells_of_failure(event.frame)) {
-    hurried_ |= context_.now >= brisk_until_;
+    hurried_ |= !brisk();
     brisk_until_ = event.at + 2 * context_.timing.announce;
   }
   if (frontier_.safe() >= announced_ && !failing_) transmitter_.cancel(Kind::disk);
+}
+
+// A computer on probation waits for the entries before its snapshot, and must know at once if it is needed.
+void Journal::on_anchor(Position position, std::optional<Position> end) {
+  awaited_ = position;
+  if (failing_ && end) announce(*end);
 }
 
 Nanos Journal::poll(std::optional<Position> end) {
@@ -37,15 +43,15 @@ Nanos Journal::poll(std::optional<Position> end) {
     awaited_ = kNoPosition;
     hurried_ = true;
   }
-  if (syncing_) return kNever;
+  if (syncing_) return awaited() || context_.now >= next_due() ? kNever : next_due();
   const bool owed = failing_ || era_ > synced_era_;
-  if (!owed && !hurried_ && context_.now < next_sync_) return next_sync_;
+  const bool due = context_.now >= next_sync_;
+  announces_ = std::exchange(hurried_, false) || failing_ || context_.now >= announce_at_ || (due && brisk());
+  if (!owed && !announces_ && !due) return next_due();
   const Timing& timing = context_.timing;
-  next_sync_ = context_.now + timing.sync;
-  announces_ = std::exchange(hurried_, false) || failing_ || context_.now >= next_announced_ ||
-               context_.now < brisk_until_;
-  if (announces_) next_announced_ = context_.now + timing.announce - timing.sync / 2;
-  next_sync_ = std::min(next_sync_, next_announced_ + timing.sync / 2);  // a quiet one may have begun late
+  if (announces_) announce_at_ = context_.now + timing.announce;
+  next_sync_ = announces_ ? context_.now + timing.sync : std::max(next_sync_ + timing.sync, context_.now);
+  if (next_sync_ + timing.disk_sync > announce_at_) next_sync_ = announce_at_;
   syncing_era_ = era_;
   // A refill writes below the highest entry, which a quiet sync does not look at.
   Store& store = *context_.ports.store;
@@ -55,7 +61,13 @@ Nanos Journal::poll(std::optional<Position> end) {
   } else {
     syncing_ = store.sync_quietly();
   }
-  return syncing_ ? kNever : next_sync_;
+  return next_due();
+}
+
+// A disk that works for three syncs' time must hold what came before, so no two begin further apart than two.
+Nanos Journal::next_due() const {
+  const Timing& timing = context_.timing;
+  return std::min(next_sync_ + std::max(2 * timing.disk_sync - timing.sync, Nanos{0}), announce_at_);
 }
 
 void Journal::on_synced(bool ok, std::optional<Position> end) {

@@ -15,26 +15,28 @@ class Journal {
   void record_era(Era era);
   // Somebody is waiting for the next announcement.
   void hurry() { hurried_ = true; }
-  // Likewise, once the entries before that position are confirmed.
-  void hurry_past(Position position) { awaited_ = position; }
+  // A snapshot of the log up to `position` is on its way.
+  void on_anchor(Position position, std::optional<Position> end);
   void on_announcement(const can::Event& event);
   // `end`: of the entries that it has had from the era at work, if it follows one.
   void on_synced(bool ok, std::optional<Position> end);
-  // Returns when to call again.
+  // Returns when to call again. An earlier call may begin a quiet sync, and so save that one.
   Nanos poll(std::optional<Position> end);
 
   [[nodiscard]] Era era() const { return era_; }
   [[nodiscard]] Era synced_era() const { return synced_era_; }
   [[nodiscard]] bool blank() const { return blank_; }
   [[nodiscard]] bool failing() const { return failing_; }
-  // The sync that is under way, or else the next, is one that somebody waits for.
+  // Some disk has lately said that it fails.
+  [[nodiscard]] bool brisk() const { return context_.now < brisk_until_; }
+  // Somebody waits for the end of the sync that is under way.
   [[nodiscard]] bool awaited() const {
-    return failing_ || era_ > synced_era_ || hurried_ || context_.now < brisk_until_ ||
-           (syncing_ ? announces_ : next_sync_ >= next_announced_);
+    return announces_ || hurried_ || era_ > synced_era_ || brisk() || context_.now >= next_sync_;
   }
   void on_vote() { blank_ = false; }
 
  private:
+  [[nodiscard]] Nanos next_due() const;
   void announce(Position end);
 
   Context& context_;
@@ -44,7 +46,7 @@ class Journal {
   Era syncing_era_ = 0;
   Era synced_era_ = 0;
   Nanos next_sync_{};
-  Nanos next_announced_{};  // the first sync that begins after this is announced
+  Nanos announce_at_{};  // a sync that is announced begins then
   Nanos brisk_until_ = kLongAgo;
   Position awaited_ = kNoPosition;
   Position announced_ = 0;

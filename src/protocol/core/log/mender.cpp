@@ -7,7 +7,8 @@ constexpr Nanos kWaitForMissingEntry = std::chrono::milliseconds(500);
 
 // The others announce after an anchor, as soon as the sync under way and another are over.
 void Mender::begin() {
-  mend_at_ = context_.now + 2 * context_.timing.disk_sync + context_.timing.confirm;
+  mend_at_ = context_.now;
+  waits_until_ = context_.now + 2 * context_.timing.disk_sync + context_.timing.confirm;
   walk_.stop();
 }
 
@@ -33,8 +34,9 @@ Range Mender::hole_from(Position from, Position end) const {
   return {from, held ? std::min(held->first, end) : end};
 }
 
-Nanos Mender::poll(SeatSet others, Position end) {
+Nanos Mender::poll(SeatSet others, Position end, bool needed) {
   if (context_.now < mend_at_) return mend_at_;
+  if (!needed && context_.now < waits_until_) return waits_until_;
   const Range hole = hole_from(frontier_.safe(), end);
   if (hole.first >= hole.end) {
     walk_.stop();

@@ -17,10 +17,15 @@ class Mender {
   void on_part(Seat seat, Nanos at) { walk_.on_part(seat, at); }
   // Writes its entries, whoever asked for them. Returns whether the frontier was waiting for those.
   bool on_page(Seat seat, Page& page);
-  // `end`: of the entries that it should have written. Returns when to call again.
-  Nanos poll(SeatSet others, Position end);
+  // `end`: of the entries that it should have written. `needed`: the other disks may be too few. Returns when
+  // to call again.
+  Nanos poll(SeatSet others, Position end, bool needed);
 
   [[nodiscard]] bool busy() const { return walk_.active(); }
+  // Its first page is on its way. A sync now could announce nothing, and would hold up the one that can.
+  [[nodiscard]] bool starting() const {
+    return busy() && walk_.range().first <= frontier_.safe() && context_.now < waits_until_;
+  }
   // The disk lacks some entry between the frontier and there.
   [[nodiscard]] bool has_hole_below(Position end) const {
     const Range hole = hole_from(frontier_.safe(), end);
@@ -35,6 +40,7 @@ class Mender {
   Context& context_;
   const Frontier& frontier_;
   Walk walk_;
+  Nanos waits_until_{};  // for the other disks
   Nanos mend_at_ = kNever;
   Position missing_ = kNoPosition;
   Nanos missing_since_{};
