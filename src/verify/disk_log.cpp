@@ -12,14 +12,15 @@ record::HistoryEntry recorded(const disk::Entry& entry) {
 }
 
 RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
-  const auto log = std::make_shared<disk::AgreedLog>(disks);
-  const auto scan = [log](const RecoveredLog::Visit& visit) {
-    while (const auto logged = log->next()) {
+  // Each reading of crosswise buses scans it afresh.
+  const auto scan = [disks](const RecoveredLog::Visit& visit) {
+    disk::AgreedLog log(disks);
+    while (const auto logged = log.next()) {
       visit(logged->position, recorded(logged->entry));
       if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
     }
   };
-  return {scan, log->retained_from()};
+  return {scan, disk::AgreedLog(disks).retained_from()};
 }
 
 RecoveredLog disk_log(const std::filesystem::path& directory) {
