@@ -1,9 +1,19 @@
 #include "protocol/core/bus/line.hpp"
 
+#include "protocol/core/codec/control.hpp"
+
 namespace kestrel::protocol::core {
 namespace {
 
 constexpr int kJamFrames = 3;
+constexpr int kMostIdleWords = 5;
+
+// Of a frame that ranks with the beats or above them.
+NodeId speaker_of(const Plan& plan, IdUse use, const can::Frame& frame) {
+  if (frame.base_id() >= plan.id(Kind::beat, plan.seats() * kBeatCounts)) return kNoNode;
+  if (use.kind == Kind::data) return plan.streams[plan.by_priority[use.first]].sender;
+  return use.kind == Kind::vouch || use.kind == Kind::beat ? plan.computers[use.owner] : use.owner;
+}
 
 }  // namespace
 
@@ -22,10 +32,13 @@ void Line::on_frame(const can::Event& event, IdUse use) {
   if (use.kind == Kind::hello) note_computer(greeting_, use.owner, event.at);
   last_jam_ = last_jam(event.at);
   babble_in_a_row_ = use.kind == Kind::foreign || frame == last_frame_ ? babble_in_a_row_ + 1 : 0;
-  if (babble_in_a_row_ >= kJamFrames && event.at - last_event_ < 2 * context_.timing.frame)
-    last_jam_ = event.at;
+  const bool back_to_back = event.at - last_event_ < 2 * context_.timing.frame;
+  const NodeId speaker = speaker_of(context_.plan, use, frame);
+  idle_words_ =
+      std::exchange(speaker_, speaker) == speaker && speaker != kNoNode && back_to_back ? idle_words_ + 1 : 0;
+  if ((babble_in_a_row_ >= kJamFrames && back_to_back) || idle_words_ >= kMostIdleWords) last_jam_ = event.at;
   last_frame_ = frame;
-  last_kept_ = last_event_ = event.at;
+  last_heard_ = last_kept_ = last_event_ = event.at;
   if (in_burst()) burst_ended_ = event.at;
   errors_in_a_row_ = unheard_in_a_row_ = 0;
   rests_until_ = kLongAgo;
@@ -39,13 +52,14 @@ void Line::on_error(const can::Event& event) {
   const bool own = event.kind == can::EventKind::send_failed;
   unheard_in_a_row_ = own && event.unacknowledged ? unheard_in_a_row_ + 1 : 0;
   ++errors_in_a_row_;
+  if (unheard_in_a_row_ == 0) last_heard_ = event.at;
   if (!own) return;
   transmit_errors_ = event.transmit_errors;
   if (unheard_in_a_row_ >= kJamFrames) last_cut_off_ = event.at;
   if (in_burst()) rests_until_ = event.at + timing.frame * (1 + transmit_errors_ * transmit_errors_ / 2048);
   // A node that is cut off listens, or it would come back error-passive. Computers try now and then.
   if (in_burst() && unheard_in_a_row_ >= kJamFrames)
-    rests_until_ = context_.seat == kNoSeat ? kNever : event.at + timing.retry * transmit_errors_ / 32;
+    rests_until_ = context_.seat == kNoSeat ? kNever : event.at + timing.beat / 2;
 }
 
 // Computers that vouch or stand, and computers that look for a new era, do not make one majority.

@@ -13,6 +13,8 @@ class Line {
   explicit Line(Context& context) : context_(context) {}
 
   void on_frame(const can::Event& event, IdUse use);
+  // That frame went into the log.
+  void on_taken() { idle_words_ = 0; }
   void on_error(const can::Event& event);
   void on_state(const can::Event& event);
   void on_media(BusSet working) { media_ = working; }
@@ -23,6 +25,8 @@ class Line {
   [[nodiscard]] Nanos last_resumed() const { return last_resumed_; }
   // It was bus-off, or nobody acknowledged it several times running, so it may have missed frames.
   [[nodiscard]] Nanos last_cut_off() const { return last_cut_off_; }
+  // Any sign of another node.
+  [[nodiscard]] Nanos last_heard() const { return last_heard_; }
   // A burst or a babbler was keeping the others from being heard.
   [[nodiscard]] Nanos last_jam(Nanos now) const;
   [[nodiscard]] Nanos last_error() const { return last_error_; }
@@ -40,6 +44,7 @@ class Line {
   Context& context_;
   can::Frame last_frame_;
   Nanos last_event_ = kLongAgo;
+  Nanos last_heard_ = kLongAgo;
   Nanos last_kept_ = kLongAgo;
   Nanos last_resumed_ = kLongAgo;
   Nanos last_cut_off_ = kLongAgo;
@@ -57,6 +62,8 @@ class Line {
   int errors_in_a_row_ = 0;
   int unheard_in_a_row_ = 0;  // attempts that nobody acknowledged
   int babble_in_a_row_ = 0;
+  int idle_words_ = 0;  // frames in a row from `speaker_` that outrank a beat and add nothing to the log
+  NodeId speaker_ = kNoNode;
   int transmit_errors_ = 0;
 };
 

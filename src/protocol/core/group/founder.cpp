@@ -38,7 +38,7 @@ Founder::Standing Founder::Standing::read(std::uint64_t word) {
 void Founder::start() {
   started_at_ = context_.now;
   heard_at_.fill(kLongAgo);
-  vouched_at_.fill(context_.now);
+  vouched_at_.fill(kLongAgo);
 }
 
 // A majority has vouched lately, so a snapshot is the quicker way back.

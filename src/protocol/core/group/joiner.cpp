@@ -28,7 +28,7 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
     case Kind::snapshot:
       if (use.owner != server_ || !reader_.open()) break;
       heard_at_ = event.at;
-      plead_at_ = event.at + context_.timing.retry;
+      plead_at_ = event.at + context_.timing.patience;
       return reader_.on_part(event.frame);
     case Kind::vouch:
     case Kind::beat:
@@ -59,7 +59,7 @@ void Joiner::on_anchor(Seat seat, const can::Event& event) {
   heard_at_ = event.at;
   reader_.on_head(event.frame);
   passed_.clear();
-  plead_at_ = event.at + context_.timing.retry;
+  plead_at_ = event.at + context_.timing.patience;
   transmitter_.cancel(Kind::plea);
 }
 

@@ -27,7 +27,7 @@ class Joiner {
 
   [[nodiscard]] std::span<const Passed> since_anchor() const { return {passed_.begin(), passed_.end()}; }
   [[nodiscard]] bool collecting() const {
-    return reader_.open() && context_.now < heard_at_ + context_.timing.retry;
+    return reader_.open() && context_.now < heard_at_ + context_.timing.patience;
   }
 
  private:

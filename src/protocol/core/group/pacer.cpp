@@ -30,7 +30,8 @@ Turn Pacer::poll() const {
   const Nanos grid = next_beat();
   if (line_.in_burst() && line_.burst_ended() < grid) return {plain, grid + timing.lead};
   // An era's first view waits for all that are asking to join.
-  const Nanos held = roster.view() == 0 ? last_member_ + timing.lull : kLongAgo;
+  if (roster.view() == 0 && !contains(roster.joining(), context_.self)) return {plain};
+  const Nanos held = roster.view() == 0 ? last_member_ + timing.beat / 2 : kLongAgo;
   const bool counts = context_.now >= std::max(grid, held);
   return {counts ? plan.id(Kind::beat, seat * kBeatCounts + roster.next_count()) : plain,
           std::max(grid + timing.lead, held)};

@@ -2,8 +2,8 @@
 // of an earlier membership.
 //
 // Joiners send the same frames, in falling priority, so those that are behind catch up and all then share
-// one on the wire. Somebody must be left to acknowledge it, so every majority of the computers spans two
-// sets.
+// one on the wire. Somebody must be left to acknowledge it. So unless other computers are voting, a computer
+// uses its seat's set of frames, and every majority spans two sets.
 #pragma once
 
 #include "protocol/core/bus/transmitter.hpp"
@@ -15,26 +15,30 @@ inline constexpr int kRinseSets = 3;
 
 class Rinse {
  public:
-  static constexpr int set_of(Seat seat) { return seat == kNoSeat ? kRinseSets - 1 : seat % kRinseSets; }
-
-  Rinse(const Context& context, Transmitter& transmitter)
-      : transmitter_(transmitter),
-        first_id_(context.plan.id(Kind::rinse, set_of(context.seat) * kBabbleFrames)) {}
+  Rinse(const Context& context, Transmitter& transmitter) : context_(context), transmitter_(transmitter) {}
 
   void begin() { owed_ = kAll; }
-  void on_sent(const can::Frame& frame) { owed_ &= ~(1U << (frame.id - first_id_)); }
+  void on_sent(const can::Frame& frame) {
+    const auto number = static_cast<int>((frame.id - context_.plan.id(Kind::rinse)) % kBabbleFrames);
+    owed_ &= ~(1U << number);
+    transmitter_.cancel({Kind::rinse, number});
+  }
   // Two at a time, so that no slower frame comes between.
-  void poll() {
-    for (std::uint32_t owed = owed_, offered = 0; owed != 0 && offered < 2; owed &= owed - 1, ++offered)
-      transmitter_.want({Kind::rinse, std::countr_zero(owed)}, {.id = first_id_ + std::countr_zero(owed)});
+  void poll(bool others_vote) {
+    const int set = others_vote || context_.seat == kNoSeat ? 0 : (context_.seat + 1) % kRinseSets;
+    for (std::uint32_t owed = owed_, offered = 0; owed != 0 && offered < 2; owed &= owed - 1, ++offered) {
+      const int number = std::countr_zero(owed);
+      transmitter_.want({Kind::rinse, number},
+                        {.id = context_.plan.id(Kind::rinse, set * kBabbleFrames + number)});
+    }
   }
   [[nodiscard]] bool done() const { return owed_ == 0; }
 
  private:
   static constexpr std::uint32_t kAll = low_bits(~0U, kBabbleFrames);
 
+  const Context& context_;
   Transmitter& transmitter_;
-  std::uint32_t first_id_;
   std::uint32_t owed_ = kAll;
 };
 

@@ -20,6 +20,11 @@ constexpr Nanos stamp_lasts(const StreamPlan& stream) {
   return stream.step * (1 << (stamp_bits(stream) - 1));
 }
 
+// By how much a receiver may overestimate a message's age.
+constexpr Nanos flag_margin(const StreamPlan& stream, const Timing& timing) {
+  return stream.stale + stream.drift + 2 * timing.clock_error;
+}
+
 struct Claim {
   static constexpr std::int64_t kNone = INT64_MIN;
 
