@@ -14,7 +14,8 @@ std::vector<junit::Suite> junit_suites(const shard::Json& summary,
   if (cases == Cases::all) names.assign(verify::kPromiseNames.begin(), verify::kPromiseNames.end());
   names.emplace_back(kProgram);
   names.emplace_back(kSimulator);
-  std::vector<junit::Suite> suites{{"campaign", {}}};
+  std::vector<junit::Suite> suites{junit::empty_suite("campaign", summary)};
+  suites[0].class_name += ": " + summary.at("campaign").get<std::string>();
   for (const std::string& name : names) {
     junit::Case& made = suites[0].cases.emplace_back(junit::Case{name});
     const bool promise = name != kProgram && name != kSimulator;

@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "campaign/junit_report.hpp"
 #include "campaign/program_trial.hpp"
 #include "campaign/shrink.hpp"
+#include "provenance/provenance.hpp"
+#include "record/run_json.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/text_file.hpp"
@@ -59,6 +62,23 @@ Json count_by_promise(const Suite& suite, const Tally& tally) {
         count_runs(suite, tally, [&](const Failure& other) { return other.promise == failure.promise; });
   }
   return promises;
+}
+
+Json verdicts(const Tally& tally, const Json& failed) {
+  Json promises;
+  for (const std::string_view promise : verify::kPromiseNames) {
+    const std::string name(promise);
+    const char* unbroken = tally.judged.contains(name) ? "held" : "not judged";
+    promises[name]["verdict"] = failed.contains(name) ? "broken" : unbroken;
+  }
+  return promises;
+}
+
+// Shards may have had the file under different names, so the plan keeps only its hash.
+record::Provenance provenance_of(const Spec& spec) {
+  record::Provenance made{provenance::version(), {}};
+  if (!spec.vehicle.empty()) made.inputs.push_back({"vehicle", "", spec.vehicle_sha256});
+  return made;
 }
 
 // A run counts under each source that failed in it.
@@ -225,6 +245,13 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
   }
   if (count(sources["simulator"]) != 0)
     fmt::print("The simulator failed in {} runs.\n", count(sources["simulator"]));
+  std::vector<std::string> unjudged;
+  for (const auto& [name, promise] : summary["promises"].items()) {
+    if (promise["verdict"] == "not judged") unjudged.push_back(name);
+  }
+  fmt::print("Deadlines were judged for {:.1f}% of the messages.\n",
+             std::floor(1000 * summary["share_judged"].get<double>()) / 10);
+  if (!unjudged.empty()) fmt::print("Not judged in any run: {}.\n", fmt::join(unjudged, ", "));
   fmt::print("Excused or not, the group restarted {} times, with {} exclusions and {} misled nodes.\n",
              tally.group_restarts, tally.exclusions, tally.misled);
   fmt::print("{} of {} runs failed.\n", tally.failed_runs, tally.runs);
@@ -232,8 +259,8 @@ void print_verdict(const Suite& suite, const Tally& tally, const Json& summary) 
 
 }  // namespace
 
-std::uint64_t report(const Suite& suite, const shard::Merged& merged, const fs::path& folder,
-                     const ReportOptions& options) {
+bool report(const Suite& suite, const shard::Merged& merged, const fs::path& folder,
+            const ReportOptions& options) {
   const Tally tally = sum_of(merged.results);
   const double share =
       static_cast<double>(tally.within_bound_us) / static_cast<double>(std::max(tally.simulated_us, 1UL));
@@ -247,49 +274,61 @@ std::uint64_t report(const Suite& suite, const shard::Merged& merged, const fs::
   // A run with no verdict, like a shard that is missing, has not tried them.
   const bool programs_passed = suite.runs_programs() && sources["programs"]["count"] == 0 &&
                                sources["simulator"]["count"] == 0 && merged.missing.empty();
-  const Json summary{{"campaign", suite.description()},
-                     {"planned_runs", suite.size()},
-                     {"runs", tally.runs},
-                     {"proved_runs", tally.proved_runs},
-                     {"failed_runs", tally.failed_runs},
-                     {"runs_in_proof", tally.runs_in_proof},
-                     {"runs_beyond_bound", tally.runs_beyond_bound},
-                     {"overloaded_runs", tally.overloaded_runs},
-                     {"failed_overloaded", count_runs(suite, tally, std::mem_fn(&Failure::overloaded))},
-                     {"failed_by_source", sources},
-                     {"programs_passed", programs_passed},
-                     {"runs_past_a_limit", tally.runs_past_a_limit},
-                     {"violations", tally.failures.size()},
-                     {"vehicle_hours", tally.hours()},
-                     {"share_within_bound", share},
-                     {"messages", tally.messages},
-                     {"group_restarts", tally.group_restarts},
-                     {"exclusions", tally.exclusions},
-                     {"misled", tally.misled},
-                     {"faults", tally.faults},
-                     {"marks", tally.marks},
-                     {"judged_runs", tally.judged},
-                     {"failed_promises", promises},
-                     {"failures", failures},
-                     {"missing_shards", merged.missing}};
+  Json summary{{"campaign", suite.description()},
+               {"planned_runs", suite.size()},
+               {"runs", tally.runs},
+               {"proved_runs", tally.proved_runs},
+               {"failed_runs", tally.failed_runs},
+               {"runs_in_proof", tally.runs_in_proof},
+               {"runs_beyond_bound", tally.runs_beyond_bound},
+               {"overloaded_runs", tally.overloaded_runs},
+               {"failed_overloaded", count_runs(suite, tally, std::mem_fn(&Failure::overloaded))},
+               {"failed_by_source", sources},
+               {"programs_passed", programs_passed},
+               {"runs_past_a_limit", tally.runs_past_a_limit},
+               {"violations", tally.failures.size()},
+               {"vehicle_hours", tally.hours()},
+               {"share_within_bound", share},
+               {"messages", tally.messages},
+               {"share_judged", static_cast<double>(tally.judged_messages) /
+                                    static_cast<double>(std::max(tally.messages, 1UL))},
+               {"max_removal_within_bound_us", tally.max_removal_within_bound_us},
+               {"worst_within_bound_us", tally.worst_within_bound_us},
+               {"group_restarts", tally.group_restarts},
+               {"exclusions", tally.exclusions},
+               {"misled", tally.misled},
+               {"faults", tally.faults},
+               {"marks", tally.marks},
+               {"judged_runs", tally.judged},
+               {"promises", verdicts(tally, promises)},
+               {"failed_promises", promises},
+               {"failures", failures},
+               {"missing_shards", merged.missing},
+               {"plan", suite.spec()}};
+  summary.update(record::fields_of(provenance_of(suite.spec())));
   vehicle::write_text(folder / "summary.json",
                       summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
   const auto describe = [&](const std::string& check) {
     return describe_check(suite, check, failures[check], folder);
   };
-  if (!options.junit.empty()) junit::write(options.junit, junit_suites(summary, describe, Cases::all));
+  if (!options.junit.empty()) {
+    std::vector<junit::Suite> suites = junit_suites(summary, describe, Cases::all);
+    options.gate.add_to(suites.front(), summary);
+    junit::write(options.junit, suites);
+  }
   if (!options.programs_junit.empty())
     junit::write(options.programs_junit, junit_suites(summary, describe, Cases::programs));
 
   fmt::print("Campaign: {}\n{} runs, {:.2f} vehicle-hours ({:.0f}% within the bound), {} messages\n",
              suite.description(), tally.runs, tally.hours(), 100 * share, tally.messages);
+  for (const auto& [check, group] : failures.items()) fmt::print("\n{}", describe(check));
+  print_table(suite, tally, promises, failures);
   print_counts("Faults scripted", tally.faults);
   print_counts("Rare paths taken", tally.marks);
   if (!unreached.empty()) fmt::print("  never reached: {}\n", fmt::join(unreached, ", "));
-  for (const auto& [check, group] : failures.items()) fmt::print("\n{}", describe(check));
-  print_table(suite, tally, promises, failures);
   print_verdict(suite, tally, summary);
-  return tally.failed_runs;
+  std::fflush(stdout);
+  return options.gate.passes(summary) && tally.failed_runs == 0;
 }
 
 }  // namespace kestrel::campaign

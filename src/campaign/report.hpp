@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "campaign/suite.hpp"
+#include "junit/gate.hpp"
 
 namespace kestrel::campaign {
 
@@ -13,11 +14,12 @@ struct ReportOptions {
   bool as_drawn = false;                 // save them without shrinking
   std::filesystem::path junit;           // to write, if any
   std::filesystem::path programs_junit;  // likewise, with only what says whether the programs passed
+  junit::Gate gate;
 };
 
 // Prints the report, and writes FOLDER/summary.json and the examples under FOLDER/failures.
-// Returns how many runs failed. The same results give the same report, however they were shared out.
-std::uint64_t report(const Suite& suite, const shard::Merged& merged, const std::filesystem::path& folder,
-                     const ReportOptions& options);
+// Returns whether it passed. The same results give the same report, however they were shared out.
+bool report(const Suite& suite, const shard::Merged& merged, const std::filesystem::path& folder,
+            const ReportOptions& options);
 
 }  // namespace kestrel::campaign

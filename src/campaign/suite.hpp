@@ -21,6 +21,7 @@ struct Spec {
   std::uint64_t first_seed = 1;
   std::uint64_t seeds = 1000;
   std::string vehicle;           // a vehicle file's text; empty for random vehicles
+  std::string vehicle_sha256;    // of the file that it came from
   std::int64_t duration_ns = 0;  // zero: as long as each run's faults need
   Scope scope = Scope::anything;
   Kinds kinds = every_kind();
@@ -30,7 +31,8 @@ struct Spec {
   bool any_recent = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
-                                   vehicle, duration_ns, scope, kinds, no_guardian, no_monitor, any_recent)
+                                   vehicle, vehicle_sha256, duration_ns, scope, kinds, no_guardian,
+                                   no_monitor, any_recent)
 
 class Suite {
  public:

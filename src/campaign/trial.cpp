@@ -39,6 +39,8 @@ class OmissionWatch final : public record::Observer {
   BusSet dead_ = 0;
 };
 
+std::uint64_t micros(Nanos time) { return std::chrono::ceil<std::chrono::microseconds>(time).count(); }
+
 Tally tally_of(const vehicle::Vehicle& vehicle, verify::Verdict verdict, const OmissionWatch& omissions) {
   Tally tally;
   tally.runs_beyond_bound = verdict.beyond_bound.empty() ? 0 : 1;
@@ -46,16 +48,21 @@ Tally tally_of(const vehicle::Vehicle& vehicle, verify::Verdict verdict, const O
   tally.simulated_us = verdict.end.at / 1us;
   tally.within_bound_us = std::llround(static_cast<double>(tally.simulated_us) * verdict.share_within_bound);
   tally.messages = verdict.tally.submitted;
+  tally.judged_messages = verdict.tally.judged;
   tally.group_restarts = verdict.tally.group_restarts;
   tally.exclusions = verdict.tally.exclusions;
   tally.misled = verdict.tally.misled;
+  tally.max_removal_within_bound_us = micros(verdict.max_removal_within_bound);
   tally.steps = verdict.end.counters["events"] + verdict.end.counters["wakes"];
   tally.marks = verdict.end.marks;
+  for (StreamId id = 0; const verify::StreamLatency& stream : verdict.streams) {
+    tally.worst_within_bound_us[vehicle.streams[id++].name] = micros(stream.worst_within_bound);
+  }
   tally.runs_past_a_limit = verdict.passed_limit ? 1 : 0;
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
     const verify::Finding& finding = verdict.findings[promise];
     if (!finding.claimed) continue;
-    if (finding.checked && !finding.waived) tally.judged[std::string(verify::kPromiseNames[promise])] = 1;
+    if (finding.judged()) tally.judged[std::string(verify::kPromiseNames[promise])] = 1;
     std::set<std::string> checks;
     for (const verify::Violation& breach : finding.first) {
       if (!checks.insert(breach.check).second) continue;
@@ -89,13 +96,17 @@ Tally& Tally::operator+=(const Tally& other) {
   simulated_us += other.simulated_us;
   within_bound_us += other.within_bound_us;
   messages += other.messages;
+  judged_messages += other.judged_messages;
   group_restarts += other.group_restarts;
   exclusions += other.exclusions;
   misled += other.misled;
+  max_removal_within_bound_us = std::max(max_removal_within_bound_us, other.max_removal_within_bound_us);
   steps += other.steps;
   for (const auto& [name, count] : other.marks) marks[name] += count;
   for (const auto& [name, count] : other.faults) faults[name] += count;
   for (const auto& [name, count] : other.judged) judged[name] += count;
+  for (const auto& [name, worst] : other.worst_within_bound_us)
+    worst_within_bound_us[name] = std::max(worst_within_bound_us[name], worst);
   failures.insert(failures.end(), other.failures.begin(), other.failures.end());
   return *this;
 }

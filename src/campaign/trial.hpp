@@ -53,13 +53,16 @@ struct Tally {
   std::uint64_t simulated_us = 0;
   std::uint64_t within_bound_us = 0;
   std::uint64_t messages = 0;
+  std::uint64_t judged_messages = 0;
   std::uint64_t group_restarts = 0;  // these three, excused or not
   std::uint64_t exclusions = 0;
   std::uint64_t misled = 0;
+  std::uint64_t max_removal_within_bound_us = 0;
   std::uint64_t steps = 0;  // the simulator's events, and the turns that it gave to nodes
   Counts marks;
-  Counts faults;  // as scripted, by kind
-  Counts judged;  // runs, by promise
+  Counts faults;                 // as scripted, by kind
+  Counts judged;                 // runs, by promise
+  Counts worst_within_bound_us;  // by stream, if all runs have one vehicle
   std::vector<Failure> failures;
 
   Tally& operator+=(const Tally& other);
@@ -68,7 +71,9 @@ struct Tally {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, runs_in_proof, overloaded_runs, failed_runs,
                                    runs_past_a_limit, runs_beyond_bound, runs_past_proofs_k,
                                    runs_out_of_scope, redraws, simulated_us, within_bound_us, messages,
-                                   group_restarts, exclusions, misled, steps, marks, faults, judged, failures)
+                                   judged_messages, group_restarts, exclusions, misled,
+                                   max_removal_within_bound_us, steps, marks, faults, judged,
+                                   worst_within_bound_us, failures)
 
 Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 

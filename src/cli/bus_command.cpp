@@ -18,7 +18,7 @@ class BusCommand final : public Command {
     sim::RunOptions options = given_.options(job);
     options.nodes = sim::Nodes::by_hand;
     options.muster = std::chrono::seconds(wait_s_);
-    return run_vehicle(job, options, given_.junit);
+    return run_vehicle(job, options, given_);
   }
 
  private:

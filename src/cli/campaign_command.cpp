@@ -6,6 +6,7 @@
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
 #include "junit/junit.hpp"
+#include "provenance/provenance.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -43,6 +44,7 @@ class CampaignCommand : public Command {
             {"--jobs", &options_.jobs, "Runs at once"},
             {"--examples", &options_.examples, "Failures to shrink and save for each check that failed"},
             {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
+            min_judged_argument(options_.gate.least_judged),
             {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},
             {"--junit-programs", &options_.programs_junit,
              "Likewise, but only the failures of your own programs"}};
@@ -50,10 +52,12 @@ class CampaignCommand : public Command {
 
   int run() override {
     complete_plan();
+    options_.gate.validate();
     if (options_.jobs < 1 || options_.jobs > 256) throw InputError("--jobs must be from 1 to 256");
     const shard::Shard shard = shard::parse_shard(shard_);
-    if (shard.count > 1 && !(options_.junit.empty() && options_.programs_junit.empty()))
-      throw InputError("for shards, give --junit to `kestrel merge`");
+    if (shard.count > 1 &&
+        !(options_.junit.empty() && options_.programs_junit.empty() && !options_.gate.least_judged))
+      throw InputError("for shards, give --junit and --min-judged to `kestrel merge`");
     const campaign::Suite suite(spec_);
     if (out_.empty()) {
       const std::string identity = shard::Json{spec_, shard.count, shard::this_program()}.dump();
@@ -67,12 +71,10 @@ class CampaignCommand : public Command {
     }
     fmt::print(stderr, "{}; results in {}\n", suite.description(), out_.string());
     const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_.jobs);
-    if (shard.count == 1) {
-      campaign::report(suite, shard::merge({&out_, 1}), out_, options_);
-    } else {
-      fmt::print("Shard {}: {} of {} runs failed. For the report: {}\n", shard.name(), tally.failed_runs,
-                 tally.runs, vehicle::shell_command({"kestrel", "merge", out_}));
-    }
+    if (shard.count == 1)
+      return campaign::report(suite, shard::merge({&out_, 1}), out_, options_) ? kExitOk : kExitBroken;
+    fmt::print("Shard {}: {} of {} runs failed. For the report: {}\n", shard.name(), tally.failed_runs,
+               tally.runs, vehicle::shell_command({"kestrel", "merge", out_}));
     return tally.failed_runs == 0 ? kExitOk : kExitBroken;
   }
 
@@ -100,7 +102,9 @@ class CampaignCommand : public Command {
       throw InputError("--duration must be from 0.01 to 3600 seconds");
     }
     spec_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
-    if (!vehicle_.empty()) spec_.vehicle = to_toml(vehicle::load_vehicle(vehicle_));
+    if (vehicle_.empty()) return;
+    spec_.vehicle = to_toml(vehicle::load_vehicle(vehicle_));
+    spec_.vehicle_sha256 = provenance::input("vehicle", vehicle_).sha256;
   }
 
   campaign::Spec spec_;

@@ -1,8 +1,11 @@
 #include <fstream>
 #include <iostream>
+#include <nlohmann/json.hpp>
 
 #include "cli/command.hpp"
 #include "deploy/deployment.hpp"
+#include "junit/gate.hpp"
+#include "provenance/provenance.hpp"
 #include "record/history_parser.hpp"
 #include "record/reader.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -20,6 +23,7 @@ class CheckCommand final : public Command {
         {"--history", &history_, "Check this JSON Lines history in place of the recorded one"},
         {"--vehicle", &vehicle_, "The vehicle file, for a history without a run's folder and its disks"},
         {"--protocol", &protocol_, "The protocol that made that history, if it is one of the published ones"},
+        min_judged_argument(gate_.least_judged),
         {"--json", &json_, "Print the verdict in the form of summary.json"}};
   }
 
@@ -27,6 +31,7 @@ class CheckCommand final : public Command {
     if (directory_.empty() == vehicle_.empty() || (directory_.empty() && history_.empty())) {
       throw vehicle::InputError("give the folder of a run, or else both --history and --vehicle");
     }
+    gate_.validate();
     std::optional<record::Reader> reader;
     if (!directory_.empty()) reader.emplace(directory_);
     record::RunInfo info;
@@ -35,6 +40,7 @@ class CheckCommand final : public Command {
     } else {
       info.vehicle = vehicle::load_vehicle(vehicle_);
       info.protocol = protocol_;
+      info.provenance = {provenance::version(), {provenance::input("vehicle", vehicle_)}};
       if (protocol_ != deploy::kDefaultProtocol) deploy::deploy(info.vehicle, protocol_);  // refuses a typo
     }
 
@@ -42,6 +48,7 @@ class CheckCommand final : public Command {
     if (history_.empty()) {
       reader->replay(checker);
     } else {
+      info.provenance.inputs.push_back(provenance::input("history", history_));
       std::ifstream lines(history_);
       if (!lines || is_directory(history_))
         throw vehicle::InputError(history_.string() + ": cannot read the file");
@@ -49,8 +56,9 @@ class CheckCommand final : public Command {
     }
     const verify::Verdict verdict =
         checker.finish(reader ? verify::disk_log(directory_) : verify::RecoveredLog{});
-    std::cout << (json_ ? verify::summary_json(info, verdict) : verify::verdict_text(info, verdict));
-    return verdict.failed() ? kExitBroken : kExitOk;
+    const std::string summary = verify::summary_json(info, verdict);
+    std::cout << (json_ ? summary : verify::verdict_text(info, verdict)) << std::flush;
+    return !gate_.passes(nlohmann::json::parse(summary)) || verdict.failed() ? kExitBroken : kExitOk;
   }
 
  private:
@@ -58,6 +66,7 @@ class CheckCommand final : public Command {
   std::filesystem::path history_;
   std::filesystem::path vehicle_;
   std::string protocol_{deploy::kDefaultProtocol};
+  junit::Gate gate_;
   bool json_ = false;
 };
 

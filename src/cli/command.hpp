@@ -29,6 +29,11 @@ struct Argument {
 };
 inline constexpr bool kRequired = true;
 
+inline Argument min_judged_argument(std::optional<double>& share) {
+  return {"--min-judged", &share,
+          "Exit with 1 unless this share (0 to 1) of the messages was held to its deadline"};
+}
+
 class Command {
  public:
   virtual ~Command() = default;

@@ -41,8 +41,7 @@ class FleetCommand final : public Command {
     override_files(scenario_files_, &RunArguments::scenario);
     for (auto& [item, kind] : kinds_) {
       kind.job = kind.given.job();
-      std::ignore =
-          kind.given.options(kind.job);  // so that bad input is refused once, and before anything starts
+      kind.options = kind.given.options(kind.job);  // so bad input is refused once, before anything starts
       deploy::deploy(kind.job.vehicle, kind.job.protocol);
       warn_if_infeasible(kind.job);
       spec.identity.push_back({item, vehicle::to_toml(kind.job.vehicle),
@@ -50,6 +49,7 @@ class FleetCommand final : public Command {
     }
     spec.folder = given_.out;
     spec.junit = given_.junit;
+    spec.gate = given_.gate;
     spec.vehicles = vehicles_;
     spec.at_once = at_once_;
     spec.pinned = !given_.in_process && !given_.any_core;
@@ -63,6 +63,7 @@ class FleetCommand final : public Command {
   struct Kind {
     RunArguments given;
     sim::Job job;
+    sim::RunOptions options{};
   };
 
   void override_files(const std::vector<std::string>& words, std::filesystem::path RunArguments::*file) {
@@ -80,7 +81,9 @@ class FleetCommand final : public Command {
     const Kind& kind = kinds_.at(kinds_.contains(item) ? item : kEveryOther);
     sim::Job job = kind.job;
     job.scenario.seed = (job.scenario.seed + item) & INT64_MAX;
-    return {job, kind.given.options(job)};
+    sim::RunOptions options = kind.options;
+    options.began = link::WallClock::now();
+    return {job, options};
   }
 
   RunArguments given_;

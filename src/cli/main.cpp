@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "cli/command.hpp"
+#include "provenance/provenance.hpp"
 
 namespace kestrel::cli {
 
@@ -51,7 +52,7 @@ void declare(CLI::App& app, const Argument& argument, Value& target) {
 int dispatch(int argc, char** argv) {
   CLI::App app("Fault-tolerant real-time broadcast on dual CAN buses, with a bit-level simulator.",
                "kestrel");
-  app.set_version_flag("--version", "kestrel " KESTREL_VERSION);
+  app.set_version_flag("--version", "kestrel " + kestrel::provenance::version());
   app.footer("Example:\n  kestrel run vehicles/kestrel-9.toml scenarios/mission.toml --out runs/mission");
   app.require_subcommand(0, 1);
 

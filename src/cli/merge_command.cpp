@@ -16,12 +16,14 @@ class MergeCommand : public Command {
             {"--out", &out_, "Where the report goes (default: the first DIR)"},
             {"--examples", &options_.examples, "Failures of a campaign to save for each check that failed"},
             {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
+            min_judged_argument(options_.gate.least_judged),
             {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},
             {"--junit-programs", &options_.programs_junit,
              "Likewise, but only the failures of a campaign's programs"}};
   }
 
   int run() override {
+    options_.gate.validate();
     const std::vector<std::filesystem::path> folders(folders_.begin(), folders_.end());
     const shard::Merged merged = shard::merge(folders);
     for (const std::string& line : merged.damaged)
@@ -36,9 +38,9 @@ class MergeCommand : public Command {
       if (merged.job.kind == "fleet") throw vehicle::InputError("--junit-programs is for campaigns");
       junit::prepare(options_.programs_junit);
     }
-    const bool broken = (merged.job.kind == "fleet" ? fleet::report(merged, out_, options_.junit)
-                                                    : campaign::report(campaign::Suite(merged.job.plan),
-                                                                       merged, out_, options_)) != 0;
+    const bool broken = merged.job.kind == "fleet"
+                            ? fleet::report(merged, out_, options_.junit, options_.gate) != 0
+                            : !campaign::report(campaign::Suite(merged.job.plan), merged, out_, options_);
     if (!merged.missing.empty())
       fmt::print("INCOMPLETE: missing shard {}\n", fmt::join(merged.missing, ", "));
     if (broken) return kExitBroken;

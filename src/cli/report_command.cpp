@@ -10,13 +10,14 @@ namespace {
 class ReportCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"DIR", &directory_, "The folder of a run or a fleet", kRequired},
+    return {{"DIR", &directory_, "The folder of a run, a fleet or a campaign", kRequired},
+            {"--why", &why_, "Explain these messages' times: STREAM#NUMBER, or STREAM for its slowest"},
             {"--out", &out_, "Where to write the page, in place of DIR/report.html"}};
   }
 
   int run() override {
     if (out_.empty()) out_ = directory_ / "report.html";
-    vehicle::write_text(out_, report::page_for(directory_));
+    vehicle::write_text(out_, report::page_for(directory_, why_));
     std::cout << out_.string() << '\n';
     return kExitOk;
   }
@@ -24,10 +25,12 @@ class ReportCommand final : public Command {
  private:
   std::filesystem::path directory_;
   std::filesystem::path out_;
+  std::vector<std::string> why_;
 };
 
-const bool kListed = list<ReportCommand>(
-    "report", "Write one self-contained HTML page about a run or a fleet", "kestrel report runs/mission");
+const bool kListed =
+    list<ReportCommand>("report", "Write one self-contained HTML page about a run, a fleet or a campaign",
+                        "kestrel report runs/mission");
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -8,6 +8,7 @@
 #include "analysis/presentation.hpp"
 #include "gateway/gateway.hpp"
 #include "junit/junit.hpp"
+#include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
 #include "sim/run_folder.hpp"
@@ -99,6 +100,7 @@ std::vector<Argument> RunArguments::common() {
           {"SCENARIO", &scenario, "The scenario file; without one, ten seconds with no faults"},
           {"--out", &out, "A new or empty folder, or one that this command made before", kRequired},
           {"--junit", &junit, "Also write the results to this file as JUnit XML"},
+          min_judged_argument(gate.least_judged),
           {"--seed", &seed, "In place of the scenario's seed"},
           {"--duration", &duration_s, "Seconds, in place of the scenario's duration"},
           {"--protocol", &protocol, "kestrel, edcan, relcan, totcan or native"},
@@ -133,6 +135,7 @@ void RunArguments::add_single_vehicle_arguments(std::vector<Argument>& to) {
 }
 
 sim::Job RunArguments::job() const {
+  gate.validate();
   const vehicle::Vehicle declared = vehicle::load_vehicle(vehicle);
   sim::Job made{.vehicle = resume ? carried_over(declared, protocol, out) : declared,
                 .scenario = {},
@@ -164,22 +167,26 @@ sim::RunOptions RunArguments::options(const sim::Job& job) const {
   made.make_guest = socketcand_guest(*this, job);
   made.stall_limit =
       std::chrono::ceil<std::chrono::milliseconds>(positive_time(stall_limit_s, "--stall-limit"));
+  made.provenance = provenance::of_run(vehicle, job.vehicle, scenario);
   made.command_for = std::bind_front(command_for, vehicle, scenario);
   return made;
 }
 
-int run_vehicle(const sim::Job& job, const sim::RunOptions& options, const std::filesystem::path& junit) {
+int run_vehicle(const sim::Job& job, const sim::RunOptions& options, const RunArguments& given) {
   warn_if_infeasible(job);
-  if (junit.empty()) return sim::run(job, options);
-  sim::claim_folder(options.folder, "run");  // the file may lie inside it
-  junit::prepare(junit);
-  const int status = sim::run(job, options);
-  const std::filesystem::path summary = options.folder / "summary.json";
-  const junit::Suite suite =
-      exists(summary)
-          ? junit::suite_of_run(job.vehicle.name, nlohmann::json::parse(vehicle::read_text(summary)))
-          : junit::unfinished_suite(job.vehicle.name);
-  junit::write(junit, {&suite, 1});
+  if (!given.junit.empty()) {
+    sim::claim_folder(options.folder, "run");  // the file may lie inside it
+    junit::prepare(given.junit);
+  }
+  int status = sim::run(job, options);
+  junit::Suite suite = junit::unfinished_suite(job.vehicle.name);
+  if (const std::filesystem::path file = options.folder / "summary.json"; exists(file)) {
+    const auto summary = nlohmann::json::parse(vehicle::read_text(file));
+    suite = junit::suite_of_run(job.vehicle.name, summary);
+    given.gate.add_to(suite, summary);
+    if (!given.gate.passes(summary) && status == kExitOk) status = kExitBroken;
+  }
+  if (!given.junit.empty()) junit::write(given.junit, {&suite, 1});
   return status;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.hpp"
+#include "junit/gate.hpp"
 #include "sim/live_run.hpp"
 
 namespace kestrel::cli {
@@ -11,6 +12,7 @@ struct RunArguments {
   std::filesystem::path scenario;
   std::filesystem::path out;
   std::filesystem::path junit;
+  junit::Gate gate;
   std::optional<std::uint64_t> seed;
   std::optional<double> duration_s;
   std::string protocol{deploy::kDefaultProtocol};
@@ -42,7 +44,7 @@ struct RunArguments {
 };
 
 // Runs one vehicle, and writes the JUnit file if one is named. Returns the exit status.
-int run_vehicle(const sim::Job& job, const sim::RunOptions& options, const std::filesystem::path& junit);
+int run_vehicle(const sim::Job& job, const sim::RunOptions& options, const RunArguments& given);
 
 // Says so on standard error if the vehicle's deadlines cannot be proved.
 void warn_if_infeasible(const sim::Job& job);

@@ -15,7 +15,7 @@ class RunCommand final : public Command {
   int run() override {
     const sim::Job job = given_.job();
     const sim::RunOptions options = given_.options(job);
-    return run_vehicle(job, options, given_.junit);
+    return run_vehicle(job, options, given_);
   }
 
  private:

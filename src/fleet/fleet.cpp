@@ -73,7 +73,7 @@ class Fleet {
     }
     line_.clear();
     const bool whole = !spec_.shard || spec_.shard->count == 1;
-    if (report(merged_, whole ? spec_.folder : "", spec_.junit, wall_s()) > 0) return 1;
+    if (report(merged_, whole ? spec_.folder : "", spec_.junit, spec_.gate, wall_s()) > 0) return 1;
     if (sim::interrupted()) return sim::kExitInterrupted;
     return merged_.missing.empty() ? 0 : 2;
   }

@@ -1,6 +1,7 @@
 // Many vehicles at once, each with its own seed, folder and processes.
 #pragma once
 
+#include "junit/gate.hpp"
 #include "shard/ledger.hpp"
 #include "sim/live_run.hpp"
 
@@ -14,6 +15,7 @@ struct Member {
 struct Spec {
   std::filesystem::path folder;
   std::filesystem::path junit;  // to write, if any
+  junit::Gate gate;
   int vehicles = 0;
   std::function<Member(int item)> member;  // items count from 0
   std::optional<shard::Shard> shard;
@@ -33,8 +35,9 @@ int run(const Spec& spec);
 
 // Prints the verdict and writes DIR/summary.json, and the JUnit file if one is named. `merged.results` are
 // the vehicles' own summaries. Without `wall_s` it is the slowest vehicle's. Returns how many violations and
-// program failures there were.
+// program failures there were, with a failed gate as one.
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
-                     const std::filesystem::path& junit, std::optional<double> wall_s = {});
+                     const std::filesystem::path& junit, const junit::Gate& gate,
+                     std::optional<double> wall_s = {});
 
 }  // namespace kestrel::fleet

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "fleet/fleet.hpp"
 #include "junit/junit.hpp"
 #include "vehicle/text_file.hpp"
@@ -10,6 +12,8 @@ namespace {
 using shard::Json;
 
 constexpr std::size_t kMostRows = 40;
+constexpr std::array kCounts{"violations", "submitted",      "judged",     "accepted", "refused",
+                             "late",       "group_restarts", "exclusions", "misled"};
 
 void add(Json& total, const Json& figure) {
   total = (total.is_null() ? 0 : total.get<std::uint64_t>()) + figure.get<std::uint64_t>();
@@ -19,23 +23,37 @@ void raise(Json& most, const Json& figure) {
   if (most.is_null() || most < figure) most = figure;
 }
 
-Json summarize(const shard::Merged& merged) {
-  Json fleet{{"vehicles", merged.job.items},
-             {"finished", merged.results.size()},
-             {"missing", merged.missing},
-             {"program_failures", Json::array()},
-             {"runs", Json::array()}};
-  for (const char* key :
-       {"simulated_s", "wall_s", "violations", "submitted", "accepted", "refused", "late"}) {
-    fleet[key] = 0;
+// A promise held for the fleet if it was judged in some vehicle, and broken in none.
+void add_verdicts(Json& fleet, const Json& run) {
+  for (const auto& [name, promise] : run.at("promises").items()) {
+    Json& verdict = fleet["promises"][name]["verdict"];
+    if (verdict != "broken" && (verdict != "held" || promise.at("verdict") == "broken"))
+      verdict = promise.at("verdict");
   }
+  fleet["version"] = run.at("version");
+  for (const Json& input : run.at("inputs")) {
+    if (std::ranges::count(fleet["inputs"], input) == 0) fleet["inputs"].push_back(input);
+  }
+}
+
+std::string percent(const Json& share) {
+  return fmt::format("{:.1f}%", std::floor(1000 * share.get<double>()) / 10);
+}
+
+Json summarize(const shard::Merged& merged) {
+  Json fleet{{"vehicles", merged.job.items}, {"finished", merged.results.size()},
+             {"missing", merged.missing},    {"program_failures", Json::array()},
+             {"promises", Json::object()},   {"version", ""},
+             {"inputs", Json::array()},      {"runs", Json::array()}};
+  for (const char* key : {"simulated_s", "wall_s"}) fleet[key] = 0;
+  for (const char* key : kCounts) fleet[key] = 0;
   for (bool first = true; const auto& [item, run] : merged.results) {
     Json row{{"folder", folder_name(item)}};
-    for (const char* key :
-         {"vehicle", "seed", "simulated_s", "wall_s", "max_removal_us", "max_latency_us", "replay"}) {
+    for (const char* key : {"vehicle", "seed", "simulated_s", "wall_s", "max_removal_us", "max_latency_us",
+                            "share_judged", "replay"}) {
       row[key] = run.value(key, Json());
     }
-    for (const char* key : {"violations", "submitted", "accepted", "refused", "late"}) {
+    for (const char* key : kCounts) {
       row[key] = run.at(key);
       add(fleet[key], run.at(key));
     }
@@ -48,6 +66,7 @@ Json summarize(const shard::Merged& merged) {
     for (const auto& [name, count] : run.at("counters").items()) {
       (name.ends_with("_us") ? raise : add)(fleet["counters"][name], count);
     }
+    add_verdicts(fleet, run);
     row["program_failures"] = run.at("program_failures").size();
     for (Json failure : run.at("program_failures")) {
       failure["folder"] = row["folder"];
@@ -55,25 +74,30 @@ Json summarize(const shard::Merged& merged) {
     }
     fleet["runs"].push_back(row);
   }
+  fleet["share_judged"] = fleet["judged"].get<double>() / std::max(fleet["submitted"].get<double>(), 1.0);
   return fleet;
 }
 
 void print_rows(const Json& runs) {
-  constexpr std::string_view kRow = "{:<13} {:>10} {:>10} {:>10} {:>8} {:>6} {:>12}  {}\n";
-  fmt::print(kRow, "vehicle", "seed", "submitted", "accepted", "refused", "late", "removal, us", "promises");
+  constexpr std::string_view kRow = "{:<13} {:>10} {:>10} {:>10} {:>8} {:>6} {:>12} {:>7}  {}\n";
+  fmt::print(kRow, "vehicle", "seed", "submitted", "accepted", "refused", "late", "removal, us", "judged",
+             "promises");
   for (const Json& run : runs) {
     const bool held = run["violations"] == 0;
     if (held && run["program_failures"] == 0 && runs.size() > kMostRows) continue;
     fmt::print(kRow, run["folder"].get<std::string>(), run["seed"].dump(), run["submitted"].dump(),
                run["accepted"].dump(), run["refused"].dump(), run["late"].dump(),
-               run["max_removal_us"].dump(), held ? "held" : "BROKEN: " + run["replay"].get<std::string>());
+               run["max_removal_us"].dump(), percent(run["share_judged"]),
+               held ? "none broken" : "BROKEN: " + run["replay"].get<std::string>());
   }
 }
 
-void write_junit(const shard::Merged& merged, const std::filesystem::path& file) {
+void write_junit(const shard::Merged& merged, const Json& fleet, const junit::Gate& gate,
+                 const std::filesystem::path& file) {
   std::vector<junit::Suite> suites;
   for (const auto& [item, run] : merged.results)
-    suites.push_back(junit::suite_of_run(folder_name(item), run));
+    suites.emplace_back(junit::suite_of_run(folder_name(item), run)).class_name += '.' + folder_name(item);
+  if (gate.least_judged) gate.add_to(suites.emplace_back(junit::empty_suite("fleet", fleet)), fleet);
   for (const std::string& name : merged.missing) suites.push_back(junit::unfinished_suite(name));
   junit::write(file, suites);
 }
@@ -81,11 +105,12 @@ void write_junit(const shard::Merged& merged, const std::filesystem::path& file)
 }  // namespace
 
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
-                     const std::filesystem::path& junit, std::optional<double> wall_s) {
+                     const std::filesystem::path& junit, const junit::Gate& gate,
+                     std::optional<double> wall_s) {
   Json fleet = summarize(merged);
   if (wall_s) fleet["wall_s"] = *wall_s;
   if (!folder.empty()) vehicle::write_text(folder / "summary.json", fleet.dump(2) + '\n');
-  if (!junit.empty()) write_junit(merged, junit);
+  if (!junit.empty()) write_junit(merged, fleet, gate, junit);
 
   print_rows(fleet["runs"]);
   fmt::print("\n{} of {} vehicles, {:.3f} s of bus time each, in {:.3f} s.\n", merged.results.size(),
@@ -94,6 +119,12 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
     fmt::print("Lag behind the wall clock: {} us at the 99th percentile, in the worst vehicle.\n",
                lag.dump());
   }
+  std::vector<std::string> unjudged;
+  for (const auto& [name, promise] : fleet["promises"].items()) {
+    if (promise["verdict"] == "not judged") unjudged.push_back(name);
+  }
+  fmt::print("Deadlines were judged for {} of the messages.\n", percent(fleet["share_judged"]));
+  if (!unjudged.empty()) fmt::print("Not judged in any vehicle: {}.\n", fmt::join(unjudged, ", "));
   const auto violations = fleet["violations"].get<std::uint64_t>();
   if (violations > 0) {
     fmt::print("A promise was broken.\n");
@@ -106,7 +137,7 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   }
   if (wall_s && !merged.missing.empty())
     fmt::print("INCOMPLETE: {} did not finish\n", fmt::join(merged.missing, ", "));
-  return violations + fleet["program_failures"].size();
+  return violations + fleet["program_failures"].size() + (gate.passes(fleet) ? 0 : 1);
 }
 
 }  // namespace kestrel::fleet

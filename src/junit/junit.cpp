@@ -33,7 +33,7 @@ std::string xml_text(const std::string& bytes) {
 Case case_of_promise(const std::string& name, const json& promise, const std::string& replay) {
   const std::string verdict = promise.at("verdict");
   if (verdict == "held") return {name};
-  if (verdict != "broken") return {name, skipped, verdict};
+  if (verdict != "broken") return {name, skipped, verdict, promise.value("why", "")};
   Case broken{name, failure, promise.at("first").at(0).at("what")};
   for (const json& breach : promise.at("first")) {
     broken.details +=
@@ -60,9 +60,16 @@ void add_suite(pugi::xml_node root, const Suite& suite) {
        {std::pair{"failures", failure}, {"errors", error}, {"skipped", skipped}})
     element.append_attribute(name) = std::ranges::count(suite.cases, outcome, &Case::outcome);
   element.append_attribute("time") = fmt::format("{:.3f}", suite.seconds).c_str();
+  pugi::xml_node properties =
+      suite.properties.empty() ? pugi::xml_node() : element.append_child("properties");
+  for (const auto& [name, value] : suite.properties) {
+    pugi::xml_node property = properties.append_child("property");
+    property.append_attribute("name") = xml_text(name).c_str();
+    property.append_attribute("value") = xml_text(value).c_str();
+  }
   for (const Case& one : suite.cases) {
     pugi::xml_node test = element.append_child("testcase");
-    test.append_attribute("classname") = element.attribute("name").value();
+    test.append_attribute("classname") = xml_text(suite.class_name).c_str();
     test.append_attribute("name") = xml_text(one.name).c_str();
     if (one.outcome == passed) continue;
     pugi::xml_node outcome = test.append_child(kElementNames.at(static_cast<std::size_t>(one.outcome)));
@@ -71,10 +78,37 @@ void add_suite(pugi::xml_node root, const Suite& suite) {
   }
 }
 
+std::string class_name_of(const json& summary) {
+  std::string name = summary.at("vehicle");
+  for (const json& input : summary.at("inputs")) {
+    if (input.at("role") != "scenario") continue;
+    std::filesystem::path file =
+        std::filesystem::absolute(input.at("file").get<std::string>()).lexically_normal();
+    const std::filesystem::path inside = file.lexically_relative(std::filesystem::current_path());
+    if (!inside.string().starts_with("..")) file = inside;
+    name += '.' + file.replace_extension().string();
+  }
+  return fmt::format("{}.{}-seed-{}", name, summary.at("protocol").get<std::string>(),
+                     summary.at("seed").dump());
+}
+
 }  // namespace
 
+Suite empty_suite(std::string name, const json& summary) {
+  Suite suite{std::move(name), {}, summary.value("wall_s", 0.0)};
+  suite.properties = {{"share_judged", summary.at("share_judged").dump()},
+                      {"version", summary.at("version")}};
+  for (const json& input : summary.at("inputs")) {
+    suite.properties.emplace_back(fmt::format("sha256 of {} {}", input.at("role").get<std::string>(),
+                                              input.at("file").get<std::string>()),
+                                  input.at("sha256"));
+  }
+  return suite;
+}
+
 Suite suite_of_run(std::string name, const json& summary) {
-  Suite suite{std::move(name), {}, summary.at("wall_s")};
+  Suite suite = empty_suite(std::move(name), summary);
+  suite.class_name = class_name_of(summary);
   const std::string replay = "Replay with: " + summary.at("replay").get<std::string>();
   for (const auto& [promise, finding] : summary.at("promises").items())
     suite.cases.push_back(case_of_promise(promise, finding, replay));

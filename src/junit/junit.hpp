@@ -21,9 +21,14 @@ struct Suite {
   std::string name;
   std::vector<Case> cases;
   double seconds = 0;
+  std::string class_name = name;  // build servers take cases with one class name and name for one test
+  std::vector<std::pair<std::string, std::string>> properties{};
 };
 
-// A case for each promise, and one for the programs, from a run's summary.json.
+// With the share judged, the version and the inputs of a run, a fleet or a campaign, and no cases.
+Suite empty_suite(std::string name, const nlohmann::json& summary);
+// A case for each promise, and one for the programs, from a run's summary.json. Its class name has the
+// vehicle, the scenario, the protocol and the seed.
 Suite suite_of_run(std::string name, const nlohmann::json& summary);
 // For a run or a shard that left no result, so that its absence cannot pass for success.
 Suite unfinished_suite(std::string name);

@@ -22,6 +22,18 @@ struct Identifier {
   bool operator==(const Identifier&) const = default;
 };
 
+struct Input {
+  std::string role;  // vehicle, scenario, program or history
+  std::string file;
+  std::string sha256;
+};
+
+// What a result came from. The first releases recorded none of it.
+struct Provenance {
+  std::string version;
+  std::vector<Input> inputs;
+};
+
 struct RunInfo {
   vehicle::Vehicle vehicle;  // the latest, which has every node and stream of the earlier ones in its place
   std::string scenario;      // the scenario file's text, or empty
@@ -30,6 +42,7 @@ struct RunInfo {
   std::string replay_command;             // quoted for a shell
   NodeSet first_nodes = ~NodeSet{0};      // the others were added when the run was resumed
   std::vector<Identifier> identifiers{};  // the first releases recorded none
+  Provenance provenance{};
 };
 
 // A node's software failed by itself, or failed a check of its own.

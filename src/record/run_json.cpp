@@ -15,6 +15,12 @@ std::string ProgramFailure::text() const {
   return fmt::format("{} (life {}) failed at {:.6f} s: {}", node, life, Seconds(at).count(), error);
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Input, role, file, sha256)
+
+json fields_of(const Provenance& provenance) {
+  return {{"version", provenance.version}, {"inputs", provenance.inputs}};
+}
+
 std::string to_json(const RunInfo& info) {
   json identifiers = json::array();
   for (const Identifier& one : info.identifiers)
@@ -24,7 +30,9 @@ std::string to_json(const RunInfo& info) {
               {"protocol", info.protocol},
               {"seed", info.seed},
               {"replay_command", info.replay_command},
-              {"identifiers", identifiers}}
+              {"identifiers", identifiers},
+              {"version", info.provenance.version},
+              {"inputs", info.provenance.inputs}}
       .dump(-1, ' ', false, json::error_handler_t::replace);  // a path need not be UTF-8
 }
 
@@ -47,6 +55,7 @@ RunInfo parse_run_info(std::string_view text) {
     if (stream >= info.vehicle.streams.size()) throw_damaged("an identifier's stream is out of range");
     info.identifiers.push_back({one.at(0), one.at(1), stream, one.at(3), one.at(4)});
   }
+  info.provenance = {fields.value("version", ""), fields.value("inputs", std::vector<Input>{})};
   return info;
 }
 

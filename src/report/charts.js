@@ -20,6 +20,10 @@ const words = name => name.replaceAll("_", " ");
 const ms = us => `${(us / 1000).toFixed(us < 100000 ? 2 : 0)} ms`;
 const instant = us => `${(us / 1e6).toFixed(6)} s`;
 const percent = share => `${(100 * share).toFixed(1)}%`;
+const share = part => percent(Math.floor(1000 * part) / 1000);  // only all of it shows as 100
+const count = number => number.toLocaleString("en");
+const capital = name => name[0].toUpperCase() + words(name).slice(1);
+const row = (tag, cells) => element("tr", {}, ...cells.map(cell => (cell instanceof Node ? cell : element(tag, {}, cell))));
 const legendItem = (colour, text) => element("span", {}, element("i", { style: `background:${colour}` }), text);
 
 // A canvas with a time axis that zooms and pans. `paint` draws the content and names what can be pointed at.

@@ -13,7 +13,7 @@ function describeFrame(detail, frame) {
     `${frameName(detail, frame)} (${words(frame.stream < 0 ? frame.use : detail.kinds[frame.kind])})`,
     `identifier 0x${frame.id.toString(16)}, ${frame.size} bytes, from ${frame.senders.map(node => detail.nodes[node]).join(", ") || "a foreign node"}`,
     `at ${instant(frame.start)} for ${frame.end - frame.start} µs`,
-    ...(error ? [`${error.kind} error at bit ${error.bit}${error.partly ? "; some receivers accepted the frame" : ""}`] : []),
+    ...(error ? [`${error.kind === "none" ? "lost to the channel, by no fault on this bus" : `${error.kind} error at bit ${error.bit}`}${error.partly ? "; some receivers accepted the frame" : ""}`] : []),
   ].join("\n");
 }
 
@@ -65,7 +65,7 @@ function marksOf(detail, { at: moment, from, to, message, breach }) {
   if (!message) return marks;
   return [...marks,
     { at: message.submitted, name: "submitted", colour: COLOUR.ink },
-    { at: message.submitted + message.latency, name: "delivered everywhere", colour: "#17794a" },
+    { at: message.submitted + message.latency, name: words(message.undelivered) || "delivered everywhere", colour: "#17794a" },
     { at: message.submitted + message.deadline, name: "deadline", colour: COLOUR.bad }];
 }
 
@@ -93,8 +93,10 @@ function explain(detail, moment, frames) {
   const through = passes => own.filter(passes).find((frame, _, all) =>
     all.filter(other => other.bus === frame.bus && other.end <= frame.end).length === message.parts);
   const sent = through(frame => !frame.error) ?? through(frame => !frame.error || frame.error.partly);
-  const lines = [`${detail.streams[message.stream]} #${message.n} took ${ms(message.latency)}. Its deadline is ${message.deadline / 1000} ms.`];
-  if (sent) {
+  const fate = message.undelivered ? `was never delivered: ${words(message.undelivered)} after` : "took";
+  const lines = [`${detail.streams[message.stream]} #${message.n} ${fate} ${ms(message.latency)}. Its deadline is ${message.deadline / 1000} ms.`];
+  if (since > message.submitted) lines.push(`Only the last ${ms(delivered - since)} of that are shown and counted.`);
+  if (sent && !message.undelivered) {
     lines.push(
       `It waited ${ms(sent.start - message.submitted)} until ${message.parts > 1 ? `the last of its ${message.parts} frames` : "its stream"} (outlined) got through on bus ${"ab"[sent.bus]}${sent.error ? ", to some nodes only" : ""}. Ahead of it: ${whatFilled(frames, sent.bus, since, sent.start)}.`,
       `From then it took ${ms(delivered - sent.end)} to be delivered everywhere. On that bus meanwhile: ${whatFilled(frames, sent.bus, sent.end, delivered)}.`);

@@ -47,6 +47,12 @@ std::vector<Moment> fault_moments(const vehicle::Vehicle& vehicle, std::span<con
 
 }  // namespace
 
+Moment moment_of(std::string title, const verify::TimedMessage& message) {
+  const Nanos to = message.submitted + message.latency + kMargin;
+  return {std::move(title), message.submitted, std::max(message.submitted - kMargin, to - kLongestMoment), to,
+          message};
+}
+
 std::vector<Moment> choose_moments(const vehicle::Vehicle& vehicle, const verify::Verdict& verdict,
                                    std::span<const Fault> faults, std::size_t most) {
   std::vector<Moment> moments;
@@ -64,10 +70,8 @@ std::vector<Moment> choose_moments(const vehicle::Vehicle& vehicle, const verify
   for (std::size_t index = 0; index < vehicle.classes.size(); ++index) {
     const verify::ClassLatency& latency = verdict.latency[index];
     if (latency.count == 0) continue;
-    const Nanos submitted = latency.slowest.submitted;
-    const Nanos to = submitted + latency.slowest.latency + kMargin;
-    moments.push_back({fmt::format("Slowest {} message", vehicle.classes[index].name), submitted,
-                       std::max(submitted - kMargin, to - kLongestMoment), to, latency.slowest});
+    moments.push_back(
+        moment_of(fmt::format("Slowest {} message", vehicle.classes[index].name), latency.slowest));
   }
   std::ranges::move(fault_moments(vehicle, faults, most - std::min(most, moments.size())),
                     std::back_inserter(moments));

@@ -15,7 +15,10 @@ struct Moment {
   Nanos to{};
   std::optional<verify::TimedMessage> message{};
   bool breach = false;
+  std::string undelivered{};  // if so, how the message ended
 };
+
+Moment moment_of(std::string title, const verify::TimedMessage& message);
 
 // Broken promises and each class's slowest message come first; faults fill what is left, the rarest kinds
 // first.

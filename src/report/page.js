@@ -1,45 +1,61 @@
-const runs = JSON.parse(byId("data").textContent);
+const data = JSON.parse(byId("data").textContent);
+const { runs } = data;
 const timeline = new TimeChart(byId("timeline"));
 const frameChart = new TimeChart(byId("frames"));
 
-const count = number => number.toLocaleString("en");
-const capital = name => name[0].toUpperCase() + words(name).slice(1);
 const slowestRemoval = ({ max_removal_us: time }) => (time ? ms(time) : "none while faulty");
-const row = (tag, cells) => element("tr", {}, ...cells.map(cell => (cell instanceof Node ? cell : element(tag, {}, cell))));
+const upsets = summary => ({
+  "restarts / exclusions / misled": [summary.group_restarts, summary.exclusions, summary.misled].map(count).join(" / ") });
 const bar = parts => element("div", { className: "bar" }, ...parts.map(([share, colour, title = ""]) =>
   element("div", { style: `flex:none;width:${100 * share}%;background:${colour}`, title })));
 
-function showBadge(id, summaries) {
+// Green only if every promise was judged and held.
+function ruling(summaries) {
   const rulings = summaries.flatMap(summary => Object.values(summary.promises).map(promise => promise.verdict));
-  const [className, textContent] =
-    rulings.includes("broken") ? ["broken", "A promise was broken"]
-    : summaries.some(summary => summary.not_judged.length) ? ["", "Not all of it was judged"]
-    : rulings.every(ruling => ruling === "held") ? ["held", "All promises held"]
-    : rulings.includes("held") ? ["held", "What it claims held"]
-    : ["", "It makes none of these promises"];
+  const judged = Math.min(...summaries.map(summary => summary.share_judged));
+  if (rulings.includes("broken")) return ["broken", "A promise was broken"];
+  if (summaries.some(summary => summary.program_failures.length)) return ["broken", "A program failed"];
+  if (rulings.includes("not judged") || summaries.some(summary => summary.not_judged.length)) return ["", "Not all of it was judged"];
+  if (!rulings.includes("held")) return ["", "It makes none of these promises"];
+  if (rulings.includes("not claimed")) return ["held", "What it claims held"];
+  return ["held", judged < 1 ? `All promises held, with ${share(judged)} of deadlines judged` : "All promises held"];
+}
+
+function showBadge(id, summaries) {
+  const [className, textContent] = ruling(summaries);
   Object.assign(byId(id), { className: `badge ${className}`, textContent });
 }
 
-function showPromises({ promises }) {
-  const entries = Object.entries(promises);
-  byId("promises").replaceChildren(...entries.map(([name, { verdict, breaches }]) =>
+function showPromises({ promises }, note) {
+  byId("promises").replaceChildren(...Object.entries(promises).map(([name, { verdict }]) =>
     element("div", { className: `card ${verdict}` }, element("p", {}, capital(name)),
-      element("b", {}, verdict), breaches ? element("p", { className: "quiet" }, `${count(breaches)} seen`) : "")));
-  byId("breaches").replaceChildren(...entries.filter(([, promise]) => promise.breaches).map(([name, { verdict, first: [first] }]) =>
-    element("div", { className: `card ${verdict}` }, element("b", {}, `${capital(name)}, first at ${instant(first.t)}: `),
-      first.what, element("p", {}, element("code", {}, first.event)))));
+      element("b", {}, verdict), element("p", { className: "quiet" }, note(name)))));
 }
 
-function showFigures(summary) {
-  const figures = {
-    submitted: count(summary.submitted), accepted: count(summary.accepted),
-    "refused / unknown": `${count(summary.refused)} / ${count(summary.unknown)}`,
-    "late: all / correct": `${count(summary.late)} / ${count(summary.late_between_correct)}`,
-    omissions: count(summary.omissions), "slowest removal": slowestRemoval(summary),
-    "within the bound": percent(Math.floor(1000 * summary.share_within_bound) / 1000),
-  };
+function showBreaches({ promises, program_failures: failures }) {
+  byId("breaches").replaceChildren(
+    ...Object.entries(promises).filter(([, promise]) => promise.breaches).map(([name, { verdict, first: [first] }]) =>
+      element("div", { className: `card ${verdict}` }, element("b", {}, `${capital(name)}, first at ${instant(first.t)}: `),
+        first.what, element("p", {}, element("code", {}, first.event)))),
+    ...failures.slice(0, 5).map(failure => element("div", { className: "card broken" }, element("b", {}, "A program failed: "), failure.text)));
+}
+
+function showGaps({ not_judged: gaps }) {
+  byId("gaps").hidden = !gaps.length;
+  byId("gaps").textContent = `Not judged: ${gaps.join("; ")}.`;
+}
+
+function showFigures(figures) {
   byId("figures").replaceChildren(...Object.entries(figures).map(([name, value]) => element("div", {}, element("b", {}, value), name)));
 }
+
+const figuresOfRun = summary => ({
+  submitted: count(summary.submitted), accepted: count(summary.accepted),
+  "refused / unknown": `${count(summary.refused)} / ${count(summary.unknown)}`,
+  "late: all / correct": `${count(summary.late)} / ${count(summary.late_between_correct)}`,
+  "deadlines judged": share(summary.share_judged), "within the bound": share(summary.share_within_bound),
+  omissions: count(summary.omissions), "slowest removal": slowestRemoval(summary), ...upsets(summary),
+});
 
 function showLatency(summary) {
   const classes = Object.entries(summary.latency_us).filter(([, latency]) => latency.messages);
@@ -48,8 +64,9 @@ function showLatency(summary) {
     ...classes.map(([name, { p50, p99, max, deadline }]) => {
       const [low, high, top] = max > deadline ? ["#a01c2f", COLOUR.bad, "#f0a9b2"] : ["#2f62ad", "#6d9be0", "#b4cdf0"];
       const gauge = bar([[p50 / deadline, low, "median"], [(p99 - p50) / deadline, high, "99%"], [(max - p99) / deadline, top, "worst"]]);
+      const within = summary.max_latency_within_bound_us[name];
       return row("td", [name, ms(p50), ms(p99), element("td", { className: max > deadline ? "broken" : "" }, ms(max)),
-        ms(summary.max_latency_within_bound_us[name]), `${deadline / 1000} ms`, element("td", { className: "gauge" }, gauge)]);
+        within ? ms(within) : "none", `${deadline / 1000} ms`, element("td", { className: "gauge" }, gauge)]);
     }));
 }
 
@@ -88,9 +105,13 @@ function showRun(run) {
   byId("title").textContent = runs.length > 1 ? `${run.name}: ${summary.vehicle}` : summary.vehicle;
   byId("about").textContent = `Protocol ${summary.protocol}, seed ${summary.seed}, ${summary.simulated_s.toFixed(2)} s of bus time` +
     (summary.finished ? "" : ", killed before its end");
-  byId("replay").textContent = summary.replay;
   showBadge("verdict", [summary]);
-  for (const show of [showPromises, showFigures, showLatency, showLoad]) show(summary);
+  const note = ({ breaches, why }) => (breaches ? `${count(breaches)} seen` : why ?? "");
+  showPromises(summary, name => note(summary.promises[name]));
+  showFigures(figuresOfRun(summary));
+  for (const show of [showBreaches, showGaps, showLatency, showLoad]) show(summary);
+  showDesign(data.designs[run.design], detail?.seen, summary);
+  showInputs(summary, data.version);
   byId("detail").hidden = !detail;
   byId("no-detail").hidden = Boolean(detail);
   if (detail) showDetail(run);
@@ -100,10 +121,9 @@ function showFleet() {
   const urgent = ({ latency_us: classes }) => Object.values(classes).reduce((one, other) => (other.deadline < one.deadline ? other : one));
   const rows = runs.map(({ name, summary }) => row("td", [
     name, summary.seed,
-    element("td", { className: summary.violations ? "broken" : "held" },
-      (summary.violations ? `broken (${count(summary.violations)})` : "held") + (summary.finished ? "" : " until it was killed")),
+    element("td", { className: ruling([summary])[0] }, ruling([summary])[1]),
     count(summary.submitted), count(summary.refused), count(summary.late), ms(urgent(summary).max), slowestRemoval(summary),
-    percent(summary.share_within_bound)]));
+    share(summary.share_within_bound), share(summary.share_judged)]));
   const choose = index => {
     rows.forEach((one, other) => one.classList.toggle("chosen", other === index));
     showRun(runs[index]);
@@ -112,11 +132,18 @@ function showFleet() {
   byId("fleet").hidden = false;
   byId("fleet-about").textContent = `${runs.length} vehicles. Choose one to see its run below.`;
   byId("vehicles").replaceChildren(row("th", ["vehicle", "seed", "promises", "submitted", "refused", "late", "worst urgent delivery",
-    "slowest removal", "within the bound"]), ...rows);
+    "slowest removal", "within the bound", "judged"]), ...rows);
   showBadge("fleet-verdict", runs.map(run => run.summary));
   choose(Math.max(0, runs.findIndex(run => run.summary.violations)));
 }
 
 byId("zoom-in").onclick = () => frameChart.zoom(1 / 2);
 byId("zoom-out").onclick = () => frameChart.zoom(2);
-if (runs.length > 1) showFleet(); else showRun(runs[0]);
+if (data.campaign) {
+  showCampaign(data.campaign, data.designs[0]);
+  showInputs(data.campaign, data.version);
+} else if (runs.length > 1) {
+  showFleet();
+} else {
+  showRun(runs[0]);
+}

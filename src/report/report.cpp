@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
-#include "report/run_data.hpp"
+#include "report/design.hpp"
 #include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
+#include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::report {
 namespace {
@@ -27,7 +30,9 @@ std::vector<fs::path> runs_in(const fs::path& directory) {
   for (const fs::path& folder : fs::directory_iterator(directory)) {
     if (fs::exists(folder / record::kRecordFile)) runs.push_back(folder);
   }
-  if (runs.empty()) throw vehicle::InputError(directory.string() + ": not the folder of a run or a fleet");
+  if (runs.empty())
+    throw vehicle::InputError(directory.string() +
+                              ": not the folder of a run, a fleet or a finished campaign");
   std::ranges::sort(runs, {}, [](const fs::path& run) { return std::pair(run.native().size(), run); });
   return runs;
 }
@@ -41,11 +46,12 @@ std::string inert(const Json& data) {
   return text;
 }
 
-}  // namespace
-
-std::string page_for(const fs::path& directory) {
+Json data_of_runs(const fs::path& directory, std::span<const std::string> why) {
+  const std::vector<fs::path> folders = runs_in(directory);
+  if (folders.size() > 1 && !why.empty()) throw vehicle::InputError("--why needs the folder of one vehicle");
   std::vector<CheckedRun> runs;
-  for (const fs::path& folder : runs_in(directory)) runs.emplace_back(folder);
+  runs.reserve(folders.size());
+  for (const fs::path& folder : folders) runs.emplace_back(folder, why);
 
   std::vector<const CheckedRun*> detailed;
   detailed.reserve(runs.size());
@@ -55,14 +61,55 @@ std::string page_for(const fs::path& directory) {
   });
   detailed.resize(std::min(detailed.size(), kMostDetailed));
 
-  Json data = Json::array();
+  Json data{{"runs", Json::array()}, {"designs", Json::array()}};
+  std::vector<const record::RunInfo*> designed;
   for (const CheckedRun& run : runs) {
-    Json& entry = data.emplace_back(outline_of(run));
-    if (std::ranges::count(detailed, &run) != 0)
-      entry["detail"] = detail_of(run, kMostMoments / detailed.size());
+    Json& entry = data["runs"].emplace_back(outline_of(run));
+    if (std::ranges::count(detailed, &run) == 0) continue;
+    entry["detail"] = detail_of(run, kMostMoments / detailed.size());
+    const record::RunInfo& info = run.reader.info();
+    const auto known = std::ranges::find_if(designed, [&](const record::RunInfo* other) {
+      return other->vehicle == info.vehicle && other->identifiers == info.identifiers;
+    });
+    entry["design"] = known - designed.begin();
+    if (known != designed.end()) continue;
+    designed.push_back(&info);
+    data["designs"].push_back(
+        design_of(info.vehicle, info.protocol, info.provenance.version, info.identifiers));
   }
+  return data;
+}
+
+std::optional<Json> data_of_campaign(const fs::path& directory) {
+  const fs::path file = directory / "summary.json";
+  if (fs::exists(directory / record::kRecordFile) || !fs::is_regular_file(file)) return std::nullopt;
+  try {
+    Json summary = Json::parse(vehicle::read_text(file));
+    if (!summary.contains("campaign")) return std::nullopt;
+    const Json plan = summary.at("plan");
+    summary.erase("plan");
+    Json data{{"campaign", summary}, {"designs", Json::array()}};
+    if (const std::string text = plan.at("vehicle"); !text.empty()) {
+      vehicle::Vehicle vehicle = vehicle::parse_vehicle(text, file.string());
+      vehicle.hardware.guardian &= !plan.at("no_guardian").get<bool>();
+      vehicle.hardware.monitor &= !plan.at("no_monitor").get<bool>();
+      data["designs"].push_back(design_of(vehicle, plan.at("protocol"), summary.at("version"), {}));
+    }
+    return data;
+  } catch (const Json::exception&) {
+    throw vehicle::InputError(file.string() + ": it is damaged, or from a release before 0.4.0");
+  }
+}
+
+}  // namespace
+
+std::string page_for(const fs::path& directory, std::span<const std::string> why) {
+  std::optional<Json> data = data_of_campaign(directory);
+  if (data && !why.empty()) throw vehicle::InputError("--why needs the folder of a run, not of a campaign");
+  if (!data) data = data_of_runs(directory, why);
+  (*data)["version"] = provenance::version();
   std::string page(kPage);
-  return page.replace(page.find(kDataMark), kDataMark.size(), inert(data));
+  return page.replace(page.find(kDataMark), kDataMark.size(), inert(*data));
 }
 
 }  // namespace kestrel::report

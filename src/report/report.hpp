@@ -1,12 +1,14 @@
-// One self-contained HTML page about a run or a fleet.
+// One self-contained HTML page about a run, a fleet or a campaign.
 #pragma once
 
 #include <filesystem>
+#include <span>
 #include <string>
 
 namespace kestrel::report {
 
-// `directory` holds a run's record, or a folder for each vehicle of a fleet. Throws vehicle::InputError.
-std::string page_for(const std::filesystem::path& directory);
+// `directory` holds a run's record, a folder for each vehicle of a fleet, or a campaign's summary. `why`
+// names messages of a run to explain. Throws vehicle::InputError.
+std::string page_for(const std::filesystem::path& directory, std::span<const std::string> why);
 
 }  // namespace kestrel::report

@@ -69,7 +69,7 @@ class WireWatcher final : public record::Observer {
         Json::array({micros(attempt.start - origin), micros(attempt.end - attempt.start), attempt.bus,
                      attempt.purpose, known, attempt.stream == record::kNoStream ? -1 : attempt.stream,
                      attempt.frame.id, attempt.frame.size(), indexes(attempt.senders)});
-    if (attempt.error != record::WireError::none) {
+    if (attempt.error != record::WireError::none || !attempt.sent) {
       fields.push_back({{"kind", name_of(attempt.error, record::kWireErrorNames)},
                         {"bit", attempt.error_bit},
                         {"partly", attempt.accepted}});
@@ -118,9 +118,14 @@ void add_incidents(Json& detail, const Incidents& incidents, Nanos end) {
 
 }  // namespace
 
-CheckedRun::CheckedRun(const std::filesystem::path& directory)
-    : name(std::filesystem::canonical(directory).filename()), reader(directory) {
+CheckedRun::CheckedRun(const std::filesystem::path& directory, std::span<const std::string> why)
+    : name(std::filesystem::canonical(directory).filename()),
+      reader(directory),
+      named(parse_named(why, reader.info().vehicle)) {
   verify::Checker checker(reader.info());
+  for (const auto& [stream, n] : named) {
+    if (n) checker.watch(stream, *n);
+  }
   reader.replay(checker);
   verdict = checker.finish(verify::disk_log(directory));
 }
@@ -135,8 +140,9 @@ Json detail_of(const CheckedRun& run, std::size_t most_moments) {
   const record::RunInfo& info = run.reader.info();
   Incidents incidents(most_moments);
   run.reader.replay(incidents, {.attempts = false});
-  const std::vector<Moment> moments =
-      choose_moments(info.vehicle, run.verdict, incidents.faults, most_moments);
+  std::vector<Moment> moments = named_moments(run.named, run.reader, run.verdict);
+  std::ranges::move(choose_moments(info.vehicle, run.verdict, incidents.faults, most_moments),
+                    std::back_inserter(moments));
   WireWatcher wire(info, run.verdict.end.at, moments);
   run.reader.replay(wire, {.history = false});
 
@@ -146,7 +152,16 @@ Json detail_of(const CheckedRun& run, std::size_t most_moments) {
               {"latency", latency_of(info.vehicle, run.verdict)},
               {"load", wire.load()},
               {"beyond", Json::array()},
+              {"seen", Json::array()},
               {"moments", Json::array()}};
+  for (const verify::StreamLatency& stream : run.verdict.streams) {
+    const auto rounded_up = [](Nanos time) {
+      return std::chrono::ceil<std::chrono::microseconds>(time).count();
+    };
+    detail["seen"].push_back({{"within", rounded_up(stream.worst_within_bound)},
+                              {"worst", rounded_up(stream.slowest.latency)},
+                              {"n", stream.slowest.n}});
+  }
   add_incidents(detail, incidents, run.verdict.end.at);
   for (const verify::Stretch& stretch : run.verdict.beyond_bound) {
     detail["beyond"].push_back({micros(stretch.from), micros(stretch.to), stretch.cause});
@@ -161,6 +176,7 @@ Json detail_of(const CheckedRun& run, std::size_t most_moments) {
     if (const auto& message = moment.message) {
       entry["message"] = {{"stream", message->stream},
                           {"n", message->n},
+                          {"undelivered", moment.undelivered},
                           {"parts", can::frames_for(info.vehicle.streams[message->stream].bytes)},
                           {"submitted", micros(message->submitted)},
                           {"latency", micros(message->latency)},

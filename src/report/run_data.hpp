@@ -4,17 +4,19 @@
 #include <nlohmann/json.hpp>
 
 #include "record/reader.hpp"
-#include "verify/verdict.hpp"
+#include "report/named.hpp"
 
 namespace kestrel::report {
 
 using Json = nlohmann::ordered_json;
 
 struct CheckedRun {
-  explicit CheckedRun(const std::filesystem::path& directory);
+  // `why`: messages to explain, as parse_named takes them.
+  CheckedRun(const std::filesystem::path& directory, std::span<const std::string> why);
 
   std::string name;
   record::Reader reader;
+  std::vector<Named> named;
   verify::Verdict verdict;
 };
 

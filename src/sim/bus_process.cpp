@@ -32,6 +32,7 @@ constexpr Nanos kMostMadeUpWhileAway = 20ms;
 record::RunInfo info_of(const Job& job, const deploy::Deployment& deployment, const RunOptions& options) {
   record::RunInfo info = job.info();
   info.identifiers = assigned_identifiers(deployment);
+  info.provenance = options.provenance;
   if (options.resume) info.first_nodes = record::Reader(options.folder).info().first_nodes;
   return info;
 }

@@ -46,6 +46,7 @@ struct RunOptions {
   bool scheduled = false;  // run only when and where `progress` grants
   // A shell command that runs that job, if there is one.
   std::function<std::string(const Job&)> command_for;
+  record::Provenance provenance;
   Progress* progress = nullptr;                            // instead of printing progress and the verdict
   std::function<void(const verify::Verdict&)> on_verdict;  // in the bus process
   // Called in the bus process. Its visits come each millisecond of a run that is paced.

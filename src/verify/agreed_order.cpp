@@ -243,6 +243,8 @@ void AgreedOrder::notice_restart_backwards(const record::Delivery& delivery) {
   // A node that was stalled as it joined delivers a view that is known, and past its own last position.
   if (delivery.first >= next_[lowest(delivery.nodes)] && (known || delivery.first == used_)) return;
   went_back_to_ = delivery.first;
+  view_end_ = delivery.first;
+  unknowns_.on_restart(delivery.first, delivery.at);
   ++context_->verdict.tally.group_restarts;
   limits_.on_restart(delivery.first, view.members());
 }

@@ -29,6 +29,24 @@ CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use)
   for (const Promise promise : {Promise::timeliness, Promise::membership, Promise::recovery})
     verdict[promise].waived = !vehicle.hardware.monitor;
   verdict.latency.resize(vehicle.classes.size());
+  verdict.streams.resize(vehicle.streams.size());
+}
+
+void CheckContext::raise_worst(const TimedMessage& message) {
+  latencies(message.stream).raise_worst(message);
+  TimedMessage& slowest = verdict.streams[message.stream].slowest;
+  if (message.latency > slowest.latency) slowest = message;
+}
+
+void CheckContext::raise_worst_within_bound(const TimedMessage& message) {
+  latencies(message.stream).raise_worst_within_bound(message.submitted, message.latency);
+  Nanos& worst = verdict.streams[message.stream].worst_within_bound;
+  worst = std::max(worst, message.latency);
+}
+
+void CheckContext::on_settled(const TimedMessage& message) {
+  if (std::ranges::count(watched, std::pair(message.stream, message.n)) != 0)
+    verdict.watched.push_back(message);
 }
 
 bool CheckContext::is_shown(const Finding& finding, const char* check, Nanos at) {

@@ -37,6 +37,13 @@ struct CheckContext {
     return vehicle.hardware.monitor && situation.timely(from, to) && rates.kept(stream, from, to);
   }
 
+  ClassLatency& latencies(StreamId stream) { return verdict.latency[vehicle.streams[stream].class_index]; }
+  // These take a delivery into the figures of its stream and its class.
+  void raise_worst(const TimedMessage& message);
+  void raise_worst_within_bound(const TimedMessage& message);
+  // Call once for each message that was delivered.
+  void on_settled(const TimedMessage& message);
+
   // "imu-a", or "imu-a and 3 more".
   [[nodiscard]] std::string names(NodeSet nodes) const;
   [[nodiscard]] const std::string& name(NodeId node) const { return vehicle.nodes[node].name; }
@@ -50,6 +57,7 @@ struct CheckContext {
   Rates rates;
   LoadMeter load;
   std::array<std::uint32_t, kMaxNodes> lives{};
+  std::vector<std::pair<StreamId, std::uint32_t>> watched;
   Verdict verdict;
 
  private:

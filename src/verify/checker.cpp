@@ -29,6 +29,8 @@ Checker::Checker(const record::RunInfo& info) {
 
 Checker::~Checker() = default;
 
+void Checker::watch(StreamId stream, std::uint32_t n) { readings_.front()->watch(stream, n); }
+
 void Checker::advance(Nanos to) {
   if (readings_.size() == 1 && readings_.front()->advance(to)) [[likely]]
     return;

@@ -21,6 +21,9 @@ class Checker final : public record::Observer {
   explicit Checker(const record::RunInfo& info);
   ~Checker() override;
 
+  // Asks for Verdict::watched to have message `n` of this stream, of every life. Call before the first event.
+  void watch(StreamId stream, std::uint32_t n);
+
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;

@@ -37,7 +37,7 @@ record::Position Durability::first_promised(const RecoveredLog& log) const {
 }
 
 void Durability::finish(const RecoveredLog& log) {
-  context_->verdict[Promise::durability].checked = static_cast<bool>(log.scan);
+  context_->verdict.had_disks = static_cast<bool>(log.scan);
   if (!log.scan) return;
   BlockDigests::Discrepancy conflicts;
   BlockDigests::Discrepancy holes;

@@ -20,12 +20,11 @@ std::chrono::microseconds top_of(std::size_t bin) {
 
 }  // namespace
 
-void ClassLatency::add(const TimedMessage& message) {
-  const std::size_t bin = bin_of(std::max(message.latency, Nanos{0}) / std::chrono::microseconds(1));
+void ClassLatency::add(Nanos latency) {
+  const std::size_t bin = bin_of(std::max(latency, Nanos{0}) / std::chrono::microseconds(1));
   if (bin >= bins_.size()) bins_.resize(bin + 1);
   ++bins_[bin];
   ++count;
-  raise_worst(message);
 }
 
 void ClassLatency::raise_worst(const TimedMessage& message) {

@@ -16,11 +16,16 @@ struct TimedMessage {
   StreamId stream = 0;
 };
 
+struct StreamLatency {
+  TimedMessage slowest;  // as for its class
+  Nanos worst_within_bound{};
+};
+
 // From submit to delivery at the last correct node, for messages whose sender was not paused or cut off.
 class ClassLatency {
  public:
-  void add(const TimedMessage& message);
-  // One delivery of a message, before or after it is added.
+  void add(Nanos latency);
+  // One delivery of a message.
   void raise_worst(const TimedMessage& message);
   void raise_worst_anywhere(Nanos latency) { worst_anywhere = std::max(worst_anywhere, latency); }
   void raise_worst_within_bound(Nanos submitted, Nanos latency) {

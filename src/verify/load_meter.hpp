@@ -12,7 +12,8 @@ namespace kestrel::verify {
 // An attempt that failed counts as "errors", whatever it was for.
 inline constexpr std::size_t kUseCount = record::kPurposeNames.size() + 1;
 constexpr std::size_t use_of(const record::Attempt& attempt) {
-  return attempt.error == record::WireError::none ? static_cast<std::size_t>(attempt.purpose) : kUseCount - 1;
+  return attempt.error == record::WireError::none && attempt.sent ? static_cast<std::size_t>(attempt.purpose)
+                                                                  : kUseCount - 1;
 }
 constexpr std::string_view use_name(std::size_t use) {
   return use < record::kPurposeNames.size() ? record::kPurposeNames[use] : "errors";

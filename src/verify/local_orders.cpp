@@ -94,8 +94,7 @@ void LocalOrders::on_message(Nanos at, NodeId node, record::Position position,
     return;
   }
   spread->delivered |= only(node);
-  context_.verdict.latency[context_.vehicle.streams[entry.stream].class_index].raise_worst_anywhere(
-      at - message->submitted);
+  context_.latencies(entry.stream).raise_worst_anywhere(at - message->submitted);
   if (contains(context_.situation.timeline().throughout(message->submitted, at).members(), node))
     spread->last_at = at;
   if (message->position < highest_[node]) {
@@ -139,16 +138,18 @@ void LocalOrders::judge(const Spread& spread) {
     }
   }
 
+  const Nanos latency = std::max(message.first_delivered, spread.last_at) - message.submitted;
+  const TimedMessage timed{message.submitted, latency, message.n, message.stream};
+  context_.on_settled(timed);
   if (spread.last_at == kLongAgo) return;
   if (!contains(situation.timeline().throughout(message.submitted, spread.last_at).unhindered, stream.sender))
     return;
-  const Nanos latency = spread.last_at - message.submitted;
   const bool timely = context_.timely(message.stream, message.submitted, spread.last_at);
-  ClassLatency& latencies = context_.verdict.latency[stream.class_index];
-  latencies.add({message.submitted, latency, message.n, message.stream});
+  context_.latencies(timed.stream).add(latency);
+  context_.raise_worst(timed);
   if (timely) {
     ++context_.verdict.tally.judged;
-    latencies.raise_worst_within_bound(message.submitted, latency);
+    context_.raise_worst_within_bound(timed);
   }
   if (timely && latency > context_.vehicle.deadline(stream)) {
     context_.breach(Promise::timeliness, "deadline", spread.last_at, [&]() -> Description {
@@ -168,9 +169,6 @@ void LocalOrders::settle(Nanos before) {
 
 void LocalOrders::sweep() { settle(context_.situation.now() - kSpreadTime); }
 
-void LocalOrders::finish(const RecoveredLog& /*log*/) {
-  settle(kNever);
-  context_.verdict[Promise::durability].checked = false;
-}
+void LocalOrders::finish(const RecoveredLog& /*log*/) { settle(kNever); }
 
 }  // namespace kestrel::verify

@@ -46,6 +46,10 @@ void Membership::update() {
                               ? 0
                               : conditions.correct & ~conditions.in_group & ~situation.health().leaving;
   for_each_node(waiting & ~waiting_, [&](NodeId node) { waits_[node] = onset(situation.rejoin_clock()); });
+  for_each_node(waiting_ & conditions.in_group, [&](NodeId node) {
+    context_->verdict[Promise::recovery].tested |= contains(been_members_, node) || waits_[node].at > 0ns;
+  });
+  been_members_ |= conditions.in_group;
   waiting_ = waiting;
   late_back_ &= waiting;
 
@@ -109,7 +113,10 @@ void Membership::on_left(NodeId node) {
 void Membership::note_removal(const Onset& onset, bool of_babbler) {
   Verdict& verdict = context_->verdict;
   const Nanos took = context_->situation.now() - onset.at;
+  verdict[Promise::membership].tested |= !of_babbler;
   if (!of_babbler) verdict.max_owed_removal = std::max(verdict.max_owed_removal, took);
+  if (!of_babbler && context_->situation.timeline().last_beyond(context_->situation.now()) < onset.at)
+    verdict.max_removal_within_bound = std::max(verdict.max_removal_within_bound, took);
   if (took <= verdict.max_removal) return;
   verdict.max_removal = took;
   verdict.max_removal_paused = took - (context_->situation.removal_clock().time - onset.clock);

@@ -61,6 +61,7 @@ class Membership {
   Link<CheckContext> context_;
   NodeSet failed_ = 0;
   NodeSet waiting_ = 0;  // healthy, but not members
+  NodeSet been_members_ = 0;
   NodeSet late_back_ = 0;
   NodeSet babbling_ = 0;  // in the view
   std::array<Failure, kMaxNodes> failures_{};

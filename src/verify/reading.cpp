@@ -159,6 +159,13 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   if (verdict.finished) submits_.finish();
   deliveries_->finish(log);
 
+  const Tally& tally = verdict.tally;
+  verdict[Promise::agreement].tested = tally.delivered != 0 || tally.views > 1;
+  verdict[Promise::order].tested = verdict[Promise::agreement].tested;
+  verdict[Promise::timeliness].tested = tally.judged != 0;
+  verdict[Promise::no_silent_failure].tested = tally.submitted != 0;
+  verdict[Promise::durability].tested = verdict.had_disks && tally.accepted != 0;
+  verdict[Promise::membership].tested |= situation.time_guarded() >= context_.vehicle.bound.grace();
   verdict.load = context_.load.until(verdict.end.submits_end);
   verdict.quorum_lost_at = situation.quorum_lost_at();
   verdict.beyond_bound = situation.beyond_bound();

@@ -19,6 +19,7 @@ class Reading {
   // This reading keeps the segment of bus a, and the new one that of bus b.
   std::unique_ptr<Reading> fork();
 
+  void watch(StreamId stream, std::uint32_t n) { context_.watched.emplace_back(stream, n); }
   void on_life(NodeId node, std::uint32_t life);
   void on_event(const record::Event& event);
   void on_delivery(const record::Delivery& delivery);

@@ -196,6 +196,7 @@ void Situation::account() {
   const Nanos from = std::max(std::exchange(refreshed_, now_), Nanos{0});
   if (now_ <= from) return;
   if ((health_.passed_over & view_) != 0) time_passed_over_ += now_ - from;
+  if (timeline_.now().beyond_suspicion() != 0) time_guarded_ += now_ - from;
   if (excess_.empty()) return;
   time_beyond_ += now_ - from;
   append_merging(beyond_, {from, now_, excess_}, merge_gap_);

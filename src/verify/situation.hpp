@@ -78,6 +78,8 @@ class Situation {
   [[nodiscard]] std::optional<Nanos> quorum_lost_at() const { return quorum_lost_at_; }
   [[nodiscard]] PausingClock removal_clock() const { return read(removal_clock_); }
   [[nodiscard]] PausingClock rejoin_clock() const { return read(rejoin_clock_); }
+  // For how long there has been a member that no view may remove.
+  [[nodiscard]] Nanos time_guarded() const { return time_guarded_; }
   [[nodiscard]] Nanos time_beyond_bound() const { return time_beyond_; }
   [[nodiscard]] const std::vector<Stretch>& beyond_bound() const { return beyond_; }
 
@@ -138,6 +140,7 @@ class Situation {
   PausingClock rejoin_clock_;
   Nanos progress_ = kLongAgo;
   Nanos time_passed_over_{};
+  Nanos time_guarded_{};
   Nanos time_beyond_{};
   std::string_view excess_;  // empty while within the bound
   std::vector<Stretch> beyond_;

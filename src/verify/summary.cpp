@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "record/run_json.hpp"
 #include "vehicle/text_file.hpp"
 #include "verify/check_context.hpp"
 
@@ -28,7 +29,27 @@ double total(const std::array<double, kUseCount>& uses) {
 std::string_view ruling(const Finding& finding) {
   if (!finding.claimed) return "not claimed";
   if (finding.breaches != 0) return "broken";
-  return finding.checked && !finding.waived ? "held" : "not judged";
+  return finding.judged() ? "held" : "not judged";
+}
+
+std::string title_of(std::size_t promise) {
+  std::string title(kPromiseNames[promise]);
+  std::ranges::replace(title, '_', ' ');
+  title[0] = static_cast<char>(std::toupper(title[0]));
+  return title;
+}
+
+// Empty unless the protocol makes this promise and it was not judged.
+std::string_view why_not_judged(const Verdict& verdict, std::size_t promise) {
+  constexpr auto kUntested = std::to_array<std::string_view>(
+      {"no message was delivered", "no message was delivered", "no message was held to its deadline",
+       "no message was submitted", "no message was accepted",
+       "no failed node was removed, and the run hardly kept to the bound", "nothing had to recover"});
+  const Finding& finding = verdict.findings[promise];
+  if (!finding.claimed || finding.judged()) return {};
+  if (finding.waived) return "the vehicle has no monitor";
+  if (&finding == &verdict[Promise::durability] && !verdict.had_disks) return "the disks were not at hand";
+  return kUntested[promise];
 }
 
 Json promises_json(const Verdict& verdict) {
@@ -40,8 +61,9 @@ Json promises_json(const Verdict& verdict) {
       first.push_back(
           {{"t", micros(one.at)}, {"check", one.check}, {"what", one.what}, {"event", one.event}});
     }
-    promises[std::string(kPromiseNames[index])] = {
+    Json& promise = promises[std::string(kPromiseNames[index])] = {
         {"verdict", ruling(finding)}, {"breaches", finding.breaches}, {"first", first}};
+    if (const std::string_view why = why_not_judged(verdict, index); !why.empty()) promise["why"] = why;
   }
   return promises;
 }
@@ -70,6 +92,7 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
       info.protocol, info.seed, seconds(verdict.end.at), percent(verdict.share_within_bound));
   text += fmt::format("  messages  {} submitted, {} accepted, {} refused, {} unknown, {} flagged late\n",
                       tally.submitted, tally.accepted, tally.refused, tally.unknown, tally.late);
+  text += fmt::format("            {:.1f}% were held to their deadline\n", percent(verdict.share_judged()));
   if (tally.refused + tally.late != 0) {
     text += fmt::format("            among correct members: {} refused, {} flagged late\n",
                         tally.refused_from_correct, tally.late_between_correct);
@@ -98,16 +121,18 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
     if (latency.count == 0) continue;
     text += fmt::format(kRow, info.vehicle.classes[index].name, millis(latency.percentile(0.5)),
                         millis(latency.percentile(0.99)), millis(latency.worst),
-                        millis(latency.worst_within_bound), millis(info.vehicle.classes[index].deadline));
+                        latency.worst_within_bound > Nanos{0} ? millis(latency.worst_within_bound) : "none",
+                        millis(info.vehicle.classes[index].deadline));
   }
   return text;
 }
 
-std::string promise_text(std::string title, const Finding& finding) {
-  std::ranges::replace(title, '_', ' ');
-  title[0] = static_cast<char>(std::toupper(title[0]));
-  std::string text = fmt::format("  {:<18} {}", title,
+std::string promise_text(const Verdict& verdict, std::size_t promise) {
+  const Finding& finding = verdict.findings[promise];
+  std::string text = fmt::format("  {:<18} {}", title_of(promise),
                                  finding.claimed && finding.breaches != 0 ? "BROKEN" : ruling(finding));
+  if (const std::string_view why = why_not_judged(verdict, promise); !why.empty())
+    text += fmt::format(", since {}", why);
   if (finding.breaches == 0) return text + '\n';
   const Violation& first = finding.first.front();
   text += fmt::format("{} {} time{}\n      first at {} [{}]: {}\n",
@@ -133,13 +158,18 @@ std::vector<std::string> not_judged(const Verdict& verdict) {
         "deadlines, removals and rejoins from {:.3f} s, when the quorum was lost and never came back",
         seconds(*verdict.quorum_lost_at)));
   }
-  const Finding& durability = verdict[Promise::durability];
-  if (durability.claimed && !durability.checked) gaps.emplace_back("the disks, which were not at hand");
+  if (verdict[Promise::durability].claimed && !verdict.had_disks)
+    gaps.emplace_back("the disks, which were not at hand");
   return gaps;
 }
 
 std::string last_line(const record::RunInfo& info, const Verdict& verdict) {
-  const std::vector<std::string> gaps = not_judged(verdict);
+  std::vector<std::string> gaps = not_judged(verdict);
+  std::vector<std::string> unjudged;
+  for (std::size_t index = 0; index < kPromiseNames.size(); ++index) {
+    if (!why_not_judged(verdict, index).empty()) unjudged.push_back(title_of(index));
+  }
+  if (!unjudged.empty()) gaps.insert(gaps.begin(), fmt::to_string(fmt::join(unjudged, ", ")));
   const auto claimed = std::ranges::count(verdict.findings, true, &Finding::claimed);
   std::string line;
   if (verdict.violations() != 0) {
@@ -150,7 +180,7 @@ std::string last_line(const record::RunInfo& info, const Verdict& verdict) {
     line = fmt::format("The program of {} failed.", verdict.program_failures.front().node);
   } else if (claimed == 0) {
     line = fmt::format("{} makes none of these promises.", info.protocol);
-  } else if (claimed != std::ssize(verdict.findings)) {
+  } else if (claimed != std::ssize(verdict.findings) && unjudged.empty()) {
     line = fmt::format("What {} claims held. It does not make the other promises.", info.protocol);
   } else {
     line = gaps.empty() ? "All promises held." : "No promise was broken in what was judged.";
@@ -178,6 +208,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"share_judged", verdict.share_judged()},
                {"not_judged", not_judged(verdict)},
                {"submitted", tally.submitted},
+               {"judged", tally.judged},
                {"accepted", tally.accepted},
                {"refused", tally.refused},
                {"unknown", tally.unknown},
@@ -191,7 +222,8 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"exclusions", tally.exclusions},
                {"misled", tally.misled},
                {"max_clock_error_us", micros(verdict.max_clock_error)},
-               {"max_removal_us", micros(verdict.max_removal)}};
+               {"max_removal_us", micros(verdict.max_removal)},
+               {"max_removal_within_bound_us", micros(verdict.max_removal_within_bound)}};
   add_latency(summary, info.vehicle, verdict);
   for (std::size_t bus = 0; bus < kBusCount; ++bus) {
     summary["bus_load"][kBusNames[bus]] = rounded(total(verdict.load[bus]));
@@ -216,6 +248,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
   summary["marks"] = verdict.end.marks;
   summary["counters"] = verdict.end.counters;
   summary["replay"] = info.replay_command;
+  summary.update(Json(record::fields_of(info.provenance)));
   return summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
@@ -228,7 +261,7 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
   std::string text = figures_text(info, verdict) + '\n';
   bool breached = false;
   for (std::size_t index = 0; const Finding& finding : verdict.findings) {
-    text += promise_text(std::string(kPromiseNames[index++]), finding);
+    text += promise_text(verdict, index++);
     breached |= finding.breaches != 0;
   }
   text += '\n';

@@ -30,6 +30,7 @@ struct Conditions {
 
   [[nodiscard]] NodeSet members() const { return correct & in_group; }
   [[nodiscard]] NodeSet bound_by_deadlines() const { return members() & steady; }
+  [[nodiscard]] NodeSet beyond_suspicion() const { return calm ? members() & established : 0; }
   bool operator==(const Conditions&) const = default;
 };
 

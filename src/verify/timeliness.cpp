@@ -5,12 +5,14 @@
 
 namespace kestrel::verify {
 
-// Soon after the time allowed for recovery, it is also a failure to recover.
+bool Timeliness::tests_recovery(Nanos submitted) const {
+  return context_->situation.timeline().last_beyond(submitted) + 2 * kDeadlineRecovery > submitted;
+}
+
 template <class Describe>
 void Timeliness::report(const char* check, Nanos submitted, Nanos at, Describe describe) {
   context_->breach(Promise::timeliness, check, at, describe);
-  if (context_->situation.timeline().last_beyond(submitted) + 2 * kDeadlineRecovery > submitted)
-    context_->breach(Promise::recovery, check, at, describe);
+  if (tests_recovery(submitted)) context_->breach(Promise::recovery, check, at, describe);
 }
 
 // A node that joined at the instant of the submit is a member from then.
@@ -74,17 +76,16 @@ bool Timeliness::has_deadline(const Slot& slot, Nanos until) const {
 
 // Each delivery counts by itself, so that a fault before the next one cannot hide it.
 void Timeliness::raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot) {
-  ClassLatency& latencies =
-      context_->verdict.latency[context_->vehicle.streams[slot.entry.stream].class_index];
-  const Nanos took = at - slot.submitted;
-  latencies.raise_worst_anywhere(took);
-  if (took <= latencies.worst_within_bound && at <= slot.deadline) return;
+  const TimedMessage timed{slot.submitted, at - slot.submitted, slot.n, slot.entry.stream};
+  context_->latencies(timed.stream).raise_worst_anywhere(timed.latency);
+  if (timed.latency <= context_->verdict.streams[timed.stream].worst_within_bound && at <= slot.deadline)
+    return;
   const Nanos until = std::min(at, slot.deadline);
   const bool owed =
       (nodes & since_submit(slot, until).bound_by_deadlines()) != 0 && has_deadline(slot, until);
-  if (owed) latencies.raise_worst_within_bound(slot.submitted, took);
+  if (owed) context_->raise_worst_within_bound(timed);
   if (owed || ((nodes & since_submit(slot, at).correct) != 0 && sender_unhindered(slot, at)))
-    latencies.raise_worst({slot.submitted, took, slot.n, slot.entry.stream});
+    context_->raise_worst(timed);
 }
 
 // `members`: those that flagged it, and had been bound by deadlines since the submit.
@@ -179,11 +180,14 @@ void Timeliness::settle(record::Position position, const Slot& slot) {
   }
   if (slot.accepted_at > slot.first_at + kAcceptTime) slow_accepts_.emplace_back(position, slot);
 
-  ClassLatency& latencies =
-      context_->verdict.latency[context_->vehicle.streams[slot.entry.stream].class_index];
   if (judged) ++context_->verdict.tally.judged;
-  if (slot.last_at != kLongAgo && (judged || sender_unhindered(slot, slot.last_at)))
-    latencies.add({slot.submitted, slot.last_at - slot.submitted, slot.n, slot.entry.stream});
+  if (judged && tests_recovery(slot.submitted)) context_->verdict[Promise::recovery].tested = true;
+  const TimedMessage timed{slot.submitted, std::max(slot.first_at, slot.last_at) - slot.submitted, slot.n,
+                           slot.entry.stream};
+  context_->on_settled(timed);
+  if (slot.last_at == kLongAgo || !(judged || sender_unhindered(slot, slot.last_at))) return;
+  context_->latencies(timed.stream).add(timed.latency);
+  context_->raise_worst(timed);
 }
 
 bool Timeliness::judge_accept(record::Position position, const Slot& slot, Nanos before) {

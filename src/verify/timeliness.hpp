@@ -42,6 +42,8 @@ class Timeliness {
                            const record::HistoryEntry& entry, const Slot& slot);
   // False if it is too early to say.
   bool judge_accept(record::Position position, const Slot& slot, Nanos before);
+  // Soon after the time allowed for recovery, a deadline tests Recovery too.
+  [[nodiscard]] bool tests_recovery(Nanos submitted) const;
   // Whether the run, the stream and the sender gave no excuse until then.
   [[nodiscard]] bool has_deadline(const Slot& slot, Nanos until) const;
   [[nodiscard]] Conditions since_submit(const Slot& slot, Nanos until) const;

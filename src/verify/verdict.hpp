@@ -37,9 +37,11 @@ struct Violation {
 struct Finding {
   bool claimed = true;  // breaches of a promise that the protocol does not make are only observations
   bool waived = false;  // the vehicle has no monitor, so this promise is not judged
-  bool checked = true;  // false if there was nothing to check it against, such as no disks
+  bool tested = false;  // something in the run could have broken it
   std::uint64_t breaches = 0;
   std::vector<Violation> first;  // the earliest few, and at least one of every check that failed
+
+  [[nodiscard]] bool judged() const { return claimed && !waived && (tested || breaches != 0); }
 };
 
 struct Tally {
@@ -75,14 +77,18 @@ struct Verdict {
   std::array<Finding, kPromiseNames.size()> findings;
   Tally tally;
   std::vector<ClassLatency> latency;  // by class
+  std::vector<StreamLatency> streams;
+  std::vector<TimedMessage> watched;  // those that the checker was asked to time, if they were delivered
   Nanos max_removal{};                // of a failed node or a babbler
   Nanos max_removal_paused{};         // how much of that was in an outage or without a quorum
   Nanos max_owed_removal{};           // not counting babblers, whose removal has no time limit
+  Nanos max_removal_within_bound{};   // of those, if the run kept to the bound meanwhile
   Nanos max_clock_error{};            // between two nodes that gave a bound
   double share_within_bound = 1;
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good
   std::optional<PassedLimit> passed_limit;
+  bool had_disks = false;
   NodeSet plans_refused = 0;  // nodes that found that the group has another plan
   Load load{};
   bool finished = false;  // the run ended in good order, and was not killed
@@ -94,7 +100,7 @@ struct Verdict {
   }
   [[nodiscard]] Finding& operator[](Promise promise) { return findings[static_cast<std::size_t>(promise)]; }
   [[nodiscard]] double share_judged() const {
-    return tally.submitted == 0 ? 1
+    return tally.submitted == 0 ? 0
                                 : static_cast<double>(tally.judged) / static_cast<double>(tally.submitted);
   }
   // Breaches of the promises that the protocol makes.

@@ -103,7 +103,12 @@ def last_line(result):
 
 def test_the_last_line_is_plain_only_if_everything_was_judged(kestrel, six, tmp_path):
     result = kestrel("run", six, "--duration", 0.2, "--in-process", "--out", tmp_path)
-    assert last_line(result) == "All promises held."
+    assert last_line(result) == "No promise was broken in what was judged. Not judged: Recovery."
+    restart = '{kind = "crash", node = "fc-c", at_ms = 100, restart_after_ms = 50}'
+    whole = kestrel(
+        "run", six, "--inject", restart, "--duration", 0.3, "--out", tmp_path.with_suffix(".whole")
+    )
+    assert last_line(whole).startswith("All promises held.") and "Not judged" not in whole.stdout
     summary = json.loads((tmp_path / "summary.json").read_text())
     assert (summary["share_judged"], summary["not_judged"]) == (1, [])
 

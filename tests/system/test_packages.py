@@ -93,7 +93,7 @@ def test_the_manuals_commands_build_and_run_a_cpp_node_from_pip_alone(root, bina
     commands = section.partition("```sh\n")[2].partition("```")[0]
     script = f". ~/venv/bin/activate\n{commands}"
     printed = succeed("bash", "-ec", script, env=BARE | {"HOME": str(tmp_path)}, cwd=tmp_path)
-    assert "All promises held" in printed
+    assert "Timeliness         held" in printed and "BROKEN" not in printed
     libraries = succeed("ldd", tmp_path / "loop/closed-loop", env=BARE)
     assert f"{tmp_path}/venv/lib/libkestrel.so" in libraries
 

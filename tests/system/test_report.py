@@ -1,6 +1,9 @@
 """The HTML report, in headless Chromium."""
 
+import hashlib
 import json
+import os
+import shutil
 
 import pytest
 from selenium import webdriver
@@ -15,11 +18,13 @@ MARKUP = "</script><img src=x onerror=document.body.remove()><!--"
 @pytest.fixture(scope="module")
 def browser():
     options = webdriver.ChromeOptions()
-    for flag in ["--headless", "--no-sandbox", "--disable-dev-shm-usage", "--disable-background-networking"]:
+    for flag in ["--headless", "--disable-dev-shm-usage", "--disable-background-networking"]:
         options.add_argument(flag)
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")  # Chromium will not start as root with its sandbox
     options.add_argument("--window-size=1280,1800")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
         yield driver
 
 
@@ -27,8 +32,8 @@ def browser():
 def show(kestrel, browser):
     """Opens a folder's report, and gives a way to find its parts by id."""
 
-    def open_report(folder):
-        kestrel("report", folder)
+    def open_report(folder, *options):
+        kestrel("report", folder, *options)
         browser.get((folder / "report.html").as_uri())
         return lambda name: browser.find_element(By.ID, name)
 
@@ -45,8 +50,9 @@ def test_a_run_shows_its_verdict_and_why_a_message_was_slow(kestrel, examples, t
     kestrel("run", examples / "vehicle.toml", examples / "sender-crash.toml", "--out", tmp_path / "run")
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     part = show(tmp_path / "run")
-    assert part("verdict").text == "All promises held"
-    assert part("promises").text.count("held") == 7
+    verdicts = [promise["verdict"] for promise in summary["promises"].values()]
+    assert [one.text for one in part("promises").find_elements(By.TAG_NAME, "b")] == verdicts
+    assert verdicts == 6 * ["held"] + ["not judged"] and part("verdict").text == "Not all of it was judged"
     assert f"Bus a: {100 * summary['bus_load']['a']:.1f}%" in part("load").text
     assert summary["max_removal_us"] > 0 and "none while faulty" not in part("figures").text
     assert "imu.rate" in part("why").text and "It waited" in part("why").text
@@ -97,9 +103,113 @@ def test_a_fleet_lists_its_vehicles_and_shows_the_chosen_one(kestrel, examples, 
     options = ["--vehicles", 3, "--duration", 0.1, "--seed", 10, "--out", tmp_path / "fleet"]
     kestrel("fleet", examples / "vehicle.toml", *options)
     part = show(tmp_path / "fleet")
-    assert part("fleet-verdict").text == "All promises held"
+    assert part("fleet-verdict").text == "Not all of it was judged"
     rows = part("vehicles").find_elements(By.TAG_NAME, "tr")
     assert len(rows) == 1 + 3
     assert "none while faulty" in rows[1].text and "none while faulty" in part("figures").text
     rows[3].click()
     assert "seed 12" in part("about").text
+
+
+def table(part):
+    """The rows under the heading, by their first cell."""
+    script = "return [...arguments[0].rows].map(row => [...row.cells].map(cell => cell.textContent))"
+    heading, *rows = part.parent.execute_script(script, part)
+    return {row[0]: dict(zip(heading, row)) for row in rows}
+
+
+def test_a_page_is_green_only_if_every_promise_was_judged(kestrel, root, six, tmp_path, show):
+    inputs = root / "tests/verdicts"
+    kestrel(
+        "run",
+        inputs / "lander.toml",
+        inputs / "noisy.toml",
+        "--duration",
+        0.3,
+        "--out",
+        tmp_path / "noisy",
+    )
+    part = show(tmp_path / "noisy")
+    assert "held" not in part("verdict").get_attribute("class")
+    assert (
+        "Timeliness\nnot judged" in part("promises").text and "0.0%\ndeadlines judged" in part("figures").text
+    )
+    assert {row["in bound"] for row in table(part("latency")).values()} == {"none"}
+
+    restart = '{kind = "crash", node = "fc-c", at_ms = 100, restart_after_ms = 50}'
+    kestrel("run", six, "--inject", restart, "--duration", 0.4, "--out", tmp_path / "whole")
+    verdict = show(tmp_path / "whole")("verdict")
+    assert verdict.text.startswith("All promises held") and "held" in verdict.get_attribute("class")
+
+
+def test_each_stream_has_its_bound_its_worst_time_and_its_identifiers(kestrel, six, tmp_path, show):
+    kestrel("run", six, "--duration", 0.3, "--out", tmp_path / "run")
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    analysis = json.loads(kestrel("analyze", six, "--json", status=None).stdout)
+    part = show(tmp_path / "run")
+    rows = table(part("streams"))
+    assert list(rows) == [stream["name"] for stream in analysis["streams"]]
+    worst = {}
+    for stream in analysis["streams"]:
+        row = rows[stream["name"]]
+        bound = f"{stream['worst_us'] / 1000:.3f} ms" if stream["bounded"] else "not proved"
+        assert row["proved for [bound]"].startswith(bound) and row["identifiers, in hex"]
+        if row["worst seen in the bound"] != "none":
+            seen = round(1000 * float(row["worst seen in the bound"].split()[0]))
+            worst[stream["class"]] = max(worst.get(stream["class"], 0), seen)
+    assert worst == summary["max_latency_within_bound_us"]
+    assert all(assumption in part("proofs").text for assumption in analysis["assumptions"])
+    assert hashlib.sha256(six.read_bytes()).hexdigest() in part("inputs").text
+    assert f"Run by Kestrel {summary['version']}" in part("inputs").text
+
+
+def test_a_run_of_an_earlier_release_claims_no_proof(root, tmp_path, show):
+    part = show(shutil.copytree(root / "tests/released/0.2.0/run", tmp_path / "run"))
+    assert "Another version" in part("proofs").text and "proved for" not in part("streams").text
+
+
+def test_any_named_message_is_explained(kestrel, six, tmp_path, show):
+    cut = '{kind = "link_down", node = "imu", bus = "both", at_ms = 100, for_ms = 60}'
+    kestrel("run", six, "--inject", cut, "--duration", 0.3, "--out", tmp_path / "run")
+    history = [json.loads(line) for line in kestrel("history", tmp_path / "run").stdout.splitlines()]
+
+    def lines(**fields):
+        return [line for line in history if fields.items() <= line.items()]
+
+    accept = lines(ev="accept")[20]
+    name = f"{accept['stream']} #{accept['n']}"
+    took = max(line["t"] for line in lines(ev="deliver", pos=accept["pos"]))
+    took -= lines(ev="submit", stream=accept["stream"], n=accept["n"])[0]["t"]
+    refusal = lines(ev="refuse")[0]
+    part = show(tmp_path / "run", "--why", f"{name},{refusal['stream']}#{refusal['n']},{accept['stream']}")
+    said = part("why").text
+    assert said.startswith(f"{name} took ") and "It waited" in said
+    assert float(said.split()[3]) == pytest.approx(took / 1000, abs=0.007)
+    Select(part("moment")).select_by_index(1)
+    assert "was never delivered: refuse" in part("why").text and "link down, imu" in part("why").text
+    assert Select(part("moment")).options[2].text.startswith(f"Slowest of {accept['stream']}")
+
+    stream = accept["stream"]
+    for wrong, why in {
+        "x#1": 'no stream "x"',
+        f"{stream}#-1": "STREAM#NUMBER",
+        f"{stream}#9999": "never submitted",
+    }.items():
+        assert why in kestrel("report", tmp_path / "run", "--why", wrong, status=2).stderr
+
+
+def test_a_campaign_has_a_page_with_its_faults_and_failures(kestrel, six, tmp_path, show):
+    kestrel("campaign", six, "--seeds", 4, "--kinds", "crash,pause", "--out", tmp_path / "own", status=None)
+    summary = json.loads((tmp_path / "own/summary.json").read_text())
+    part = show(tmp_path / "own")
+    assert part("covered").text.split() == [str(word) for kind in summary["faults"].items() for word in kind]
+    name, worst = max(summary["worst_within_bound_us"].items(), key=lambda item: item[1])
+    assert table(part("streams"))[name]["worst seen in the bound"] == f"{worst / 1000:.3f} ms"
+    assert hashlib.sha256(six.read_bytes()).hexdigest() in part("inputs").text
+
+    options = ["--protocol", "relcan", "--seeds", 30, "--no-shrink", "--out", tmp_path / "random"]
+    printed = kestrel("campaign", *options, status=1).stdout
+    assert printed.index("BROKEN") < printed.index("Rare paths taken")
+    part = show(tmp_path / "random")
+    assert part("verdict").text == "A promise was broken" and "agreement/" in part("failures").text
+    assert not part("proved").is_displayed()

@@ -1,0 +1,32 @@
+function showFailures({ failures, runs }) {
+  const seeds = group => ["in_proof", "proved", "unproved"].filter(column => group[column].count).map(column =>
+    element("p", { className: "quiet" }, `${capital(column)}: ${group[column].runs}`));
+  const groups = Object.entries(failures).map(([check, group]) => element("div", { className: "broken" },
+    element("b", {}, `${check}, in ${count(group.count)} of ${count(runs)} runs`), element("p", {}, group.what), ...seeds(group),
+    ...group.examples.map(example => element("p", { className: "quiet" }, "Saved in ", element("code", {}, example.folder)))));
+  byId("failures").replaceChildren(...(groups.length ? groups : ["None."]));
+}
+
+function showCampaign(summary, design) {
+  document.title = "Campaign: Kestrel report";
+  byId("title").textContent = "Campaign";
+  byId("about").textContent = summary.campaign[0].toUpperCase() + summary.campaign.slice(1);
+  byId("campaign").hidden = false;
+  for (const id of ["measured", "detail"]) byId(id).hidden = true;
+  const failed = summary.failed_by_source;
+  const gaps = summary.missing_shards.map(shard => `shard ${shard}, which is missing`);
+  const whole = { ...summary, not_judged: gaps, program_failures: Array(failed.programs.count + failed.simulator.count) };
+  showBadge("verdict", [whole]);
+  showPromises(summary, name => `in ${count(summary.failed_promises[name]?.count ?? summary.judged_runs[name] ?? 0)} runs`);
+  showGaps(whole);
+  showFigures({
+    runs: count(summary.runs), failed: count(summary.failed_runs), "vehicle-hours": summary.vehicle_hours.toFixed(2),
+    messages: count(summary.messages), "deadlines judged": share(summary.share_judged),
+    "within the bound": share(summary.share_within_bound), ...upsets(summary),
+  });
+  showFailures(summary);
+  for (const [id, counts] of [["covered", summary.faults], ["marks", summary.marks]]) {
+    byId(id).replaceChildren(...Object.entries(counts).map(([name, times]) => row("td", [words(name), times ? count(times) : "never"])));
+  }
+  showDesign(design, design?.streams.map(({ name }) => ({ within: summary.worst_within_bound_us[name] ?? 0 })), summary);
+}

@@ -1,0 +1,79 @@
+#include "report/design.hpp"
+
+#include "analysis/presentation.hpp"
+#include "provenance/provenance.hpp"
+#include "sim/recorder.hpp"
+#include "vehicle/revision.hpp"
+
+namespace kestrel::report {
+namespace {
+
+std::int64_t micros(Nanos time) { return time / std::chrono::microseconds(1); }
+
+Json streams_of(const vehicle::Vehicle& vehicle) {
+  Json streams = Json::array();
+  for (const vehicle::Stream& stream : vehicle.streams) {
+    streams.push_back({{"name", stream.name},
+                       {"sender", vehicle.nodes[stream.sender].name},
+                       {"class", vehicle.classes[stream.class_index].name},
+                       {"deadline", micros(vehicle.deadline(stream))}});
+  }
+  return streams;
+}
+
+Json identifiers_of(const std::vector<record::Identifier>& identifiers) {
+  Json rows = Json::array();
+  for (const record::Identifier& one : identifiers)
+    rows.push_back({one.id, one.kind, one.stream ? *one.stream : -1});
+  return rows;
+}
+
+// As `analyze --json` gives them, for the whole bound and for the vehicle's [proof].
+Json proofs_of(const vehicle::Vehicle& declared, const std::string& protocol) {
+  const vehicle::Vehicle vehicle = vehicle::without_retired_load(declared);
+  analysis::Analyzer analyzer(vehicle, protocol);
+  Json proofs = Json::array();
+  for (const bool narrowed : {false, true}) {
+    if (narrowed && !vehicle.proof) break;
+    const analysis::Faults faults = analysis::faults_of(vehicle, {.proof = narrowed});
+    Json& proof = proofs.emplace_back(Json::parse(analysis::to_json(analyzer, faults, {})));
+    proof["name"] = narrowed ? "[proof]" : "[bound]";
+    proof["covers"] = analysis::describe(vehicle, faults);
+  }
+  return proofs;
+}
+
+}  // namespace
+
+Json design_of(const vehicle::Vehicle& vehicle, const std::string& protocol, const std::string& made_by,
+               std::optional<std::vector<record::Identifier>> identifiers) {
+  Json design{{"nodes", vehicle.nodes.size()},
+              {"computers", std::popcount(vehicle.computers())},
+              {"bitrate", vehicle.bitrate},
+              {"load", vehicle.application_load()},
+              {"bound",
+               {{"k", vehicle.bound.omissions},
+                {"window", micros(vehicle.bound.window)},
+                {"f", vehicle.bound.crashes},
+                {"removal", micros(vehicle.bound.removal)}}},
+              {"streams", streams_of(vehicle)},
+              {"proofs", Json::array()}};
+  bool same_plan = made_by == provenance::version();
+  if (same_plan) {
+    const auto planned = sim::assigned_identifiers(*deploy::deploy(vehicle, protocol));
+    if (!identifiers) identifiers = planned;
+    same_plan = identifiers == planned;
+  }
+  design["identifiers"] = identifiers_of(identifiers.value_or(std::vector<record::Identifier>{}));
+  if (!same_plan) {
+    design["unproved"] =
+        "Another version of Kestrel made this result, so this one's analysis does not apply.";
+  } else if (!analysis::can_analyze(protocol)) {
+    design["unproved"] = "This protocol has no analysis.";
+  } else {
+    design["proofs"] = proofs_of(vehicle, protocol);
+  }
+  return design;
+}
+
+}  // namespace kestrel::report
