@@ -41,7 +41,7 @@ TEST_P(Data, AFrameIsReadBackAtItsOwnCountAndAtNoOther) {
                       .stamp = random.chance(0.2)
                                    ? kUndated
                                    : Claim{static_cast<std::int64_t>(random.below(9999))}.stamp(stream),
-                      .salt = static_cast<std::uint8_t>(random.below(2)),
+                      .salt = static_cast<std::uint8_t>(random.below(kSalts)),
                       .bytes = std::bit_cast<can::Bytes>(low_bits(random.next(), 8 * stream.part_size))};
       expect_only_its_own_count(id, part, long_frame(stream, part));
       if (stream.turns > 0 && (stream.rides || !other))

@@ -12,7 +12,7 @@ static_assert(kCounts * kVariants <= 1 << kVariantBits);
 
 // It makes the stuffing of a constant payload average, and tells the salts apart.
 can::Bytes masked(const StreamPlan& stream, int count, int salt, const can::Bytes& data) {
-  const std::uint64_t mask = mix(stream.first_id, 2 * count + salt);
+  const std::uint64_t mask = mix(stream.first_id, count * kSalts + salt);
   return std::bit_cast<can::Bytes>(low_bits(std::bit_cast<std::uint64_t>(data) ^ mask, 8 * stream.part_size));
 }
 
@@ -23,31 +23,39 @@ std::uint32_t turn_id(const StreamPlan& stream, int count, bool other) {
   return (other ? stream.other_id : stream.first_id) + turn * stream.ids_a_turn;
 }
 
+can::Frame with_tail(can::Frame frame, bool needed, int tail) {
+  if (needed && frame.dlc < 8)
+    frame.data[frame.dlc++] = static_cast<std::uint8_t>(tail);
+  else
+    frame.dlc += tail;
+  return frame;
+}
+
+int tail_of(const StreamPlan& stream, const can::Frame& frame) {
+  return frame.size() > stream.part_size ? frame.data[stream.part_size] : frame.dlc - stream.part_size;
+}
+
 }  // namespace
 
 can::Frame short_frame(const StreamPlan& stream, const Part& part) {
   const int code = part.gap * (kCounts / stream.turns) + part.count / stream.turns;
-  const auto tail = static_cast<std::uint8_t>(code % stream.tails);
-  can::Frame frame{.id = turn_id(stream, part.count, part.other) + code / stream.tails,
-                   .dlc = static_cast<std::uint8_t>(short_size(stream)),
-                   .data = masked(stream, part.count, 0, part.bytes)};
-  if (frame.dlc > stream.part_size) {
-    frame.data[stream.part_size] = tail;
-  } else {
-    frame.dlc += tail;
-  }
-  return frame;
+  return with_tail({.id = turn_id(stream, part.count, part.other) + code / stream.tails,
+                    .dlc = stream.part_size,
+                    .data = masked(stream, part.count, 0, part.bytes)},
+                   stream.tails > 1, code % stream.tails);
 }
 
 can::Frame long_frame(const StreamPlan& stream, const Part& part) {
   const bool dated = part.stamp != kUndated;
-  const std::uint32_t variant = part.count * kVariants + (dated ? part.salt : kVariants - 1);
+  const std::uint32_t variant = part.count * kVariants + (dated ? part.salt % 2 : kVariants - 1);
   const std::uint32_t extension = (stream.share << kVariantBits | variant) << stamp_bits(stream) |
                                   low_bits(part.stamp, stamp_bits(stream));
-  return {.id = turn_id(stream, part.count, part.other) << can::kExtensionBits | extension,
-          .extended = true,
-          .dlc = stream.part_size,
-          .data = masked(stream, part.count, dated ? part.salt : 0, part.bytes)};
+  const int tail = part.salt / 2;
+  return with_tail({.id = turn_id(stream, part.count, part.other) << can::kExtensionBits | extension,
+                    .extended = true,
+                    .dlc = stream.part_size,
+                    .data = masked(stream, part.count, dated ? part.salt : 2 * tail, part.bytes)},
+                   tail != 0, tail);
 }
 
 std::optional<StreamId> stream_of(const Plan& plan, IdUse use, const can::Frame& frame) {
@@ -66,15 +74,16 @@ std::optional<Part> read_part(const StreamPlan& stream, int count, const can::Fr
   const std::uint32_t place = base - turn_id(stream, count, part.other);
   if (frame.extended) {
     const auto variant = low_bits(frame.id >> stamp_bits(stream), kVariantBits) - count * kVariants;
-    if (place != 0 || frame.dlc != stream.part_size || variant >= kVariants) return std::nullopt;
-    part.salt = variant & 1;
+    const int tail = tail_of(stream, frame);
+    const int size = std::min(stream.part_size + (tail != 0 ? 1 : 0), 8);
+    if (place != 0 || frame.size() != size || tail < 0 || 2 * tail >= kSalts || variant >= kVariants)
+      return std::nullopt;
+    part.salt = static_cast<std::uint8_t>(2 * tail + variant % 2);
     part.stamp = variant == kVariants - 1 ? kUndated : low_bits(frame.id, stamp_bits(stream));
   } else {
     if (place >= stream.ids_a_turn || frame.size() != short_size(stream) || (part.other && !stream.rides))
       return std::nullopt;
-    const int tail =
-        frame.size() > stream.part_size ? frame.data[stream.part_size] : frame.dlc - stream.part_size;
-    const int code = static_cast<int>(place) * stream.tails + tail;
+    const int code = static_cast<int>(place) * stream.tails + tail_of(stream, frame);
     const int rounds = kCounts / stream.turns;
     if (code % rounds != count / stream.turns || code / rounds >= stream.gaps) return std::nullopt;
     part.gap = static_cast<std::uint8_t>(code / rounds);

@@ -25,6 +25,7 @@ inline constexpr int kCounts = 40;
 // A frame may still be attempted while the next kMostOffers - 1 are. Those after that push it out of reach.
 static_assert(kCounts - kMostOffers >= kBabbleFrames);
 
+inline constexpr int kSalts = 16;
 inline constexpr int kCountBits = 6;
 inline constexpr int kShareBits = 2;   // of a stream that shares its base identifier, in place of some of
 inline constexpr int kStampBits = 11;  // the low bits of a claim
@@ -36,7 +37,7 @@ struct Part {
   bool other = false;       // identifiers
   std::uint8_t gap = 0;     // short form: see steps_of
   std::uint16_t stamp = 0;  // long form
-  std::uint8_t salt = 0;    // long form with a stamp: 0 or 1
+  std::uint8_t salt = 0;    // long form. From 2 on it needs a tail.
   can::Bytes bytes{};
 };
 

@@ -7,10 +7,16 @@ Nanos Pacer::next_beat() const {
   return clock_.known() ? clock_.next_on_grid(midway_, timing.beat, timing.phase) : midway_ + timing.beat / 2;
 }
 
-// A beat that was held up does not put off the next, but none is made up for after a standstill.
+// A beat that was held up does not put off the next. After a standstill some are made up for at once, since
+// the removal time has been running.
 void Pacer::on_beat(Nanos at) {
-  const Nanos half = context_.timing.beat / 2;
-  midway_ = std::clamp(next_beat() + half, at - half, at + half);
+  const Nanos beat = context_.timing.beat;
+  const Nanos due = next_beat();
+  if (at > due + 2 * beat) owed_ = context_.plan.made_up_beats();
+  midway_ = std::clamp(due + beat / 2, at - beat / 2, at + beat / 2);
+  if (owed_ == 0) return;
+  --owed_;
+  midway_ = at - beat;
 }
 
 Nanos Pacer::next_turn() const {

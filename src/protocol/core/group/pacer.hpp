@@ -40,6 +40,7 @@ class Pacer {
   const Clock& clock_;
   const Line& line_;
   Nanos midway_{};  // between the last beat and the next
+  int owed_ = 0;    // beats
   Nanos last_member_ = kLongAgo;
 };
 

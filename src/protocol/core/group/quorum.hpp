@@ -23,10 +23,9 @@ class Quorum {
     if (at > last_ + context_.timing.calm) since_ = at;
     last_ = at;
   }
-  // One round is not enough, since part of it may have been long ago.
-  [[nodiscard]] bool heard() const {
-    return context_.now < last_ + context_.timing.calm && last_ > since_ + context_.timing.hello;
-  }
+  [[nodiscard]] bool glimpsed() const { return context_.now < last_ + context_.timing.calm; }
+  // For more than one round, since part of that may have been long ago.
+  [[nodiscard]] bool heard() const { return glimpsed() && last_ > since_ + context_.timing.hello; }
   [[nodiscard]] Nanos since() const { return since_; }
 
  private:
