@@ -79,7 +79,7 @@ class Attack:
                 yield self._after(0, "crash", node=node, restart_after_ms=self._ms(0.1, 8))
 
     def torn(self) -> Iterator[Table]:
-        """Some computers miss part of a tick. Others alone hear the vouches that confirm it, and then are gone."""
+        """Some computers miss part of a tick. Others alone hear it confirmed, and then are gone."""
         for _ in range(6):
             tick = TICK_MS * (self.now // TICK_MS + 1) + TICK_OFFSET_MS
             shuffled = self.draw.sample(self.computers, len(self.computers))
@@ -105,7 +105,7 @@ class Attack:
         self.hardware["guardian"] = False
         for _ in range(self.draw.randint(2, 5)):
             node, away = self.draw.choice(self.nodes), self._ms(0.3, 25)
-            before = self.draw.choice(
+            before: Table = self.draw.choice(
                 [
                     {"kind": "burst", "frames": self.draw.randint(5, 40)},
                     {"kind": "link_down", "node": node, "for_ms": away},
@@ -156,7 +156,7 @@ class Attack:
     def delays(self) -> Iterator[Table]:
         """Messages wait past their deadlines, some for longer than a stamp can count."""
         for _ in range(self.draw.randint(2, 5)):
-            fault = self.draw.choice(
+            fault: Table = self.draw.choice(
                 [
                     {"kind": "burst", "frames": self.draw.randint(10, 120)},
                     {
