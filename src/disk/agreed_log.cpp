@@ -5,7 +5,8 @@
 namespace kestrel::disk {
 
 AgreedLog::AgreedLog(const std::vector<std::shared_ptr<Medium>>& disks) {
-  for (const auto& medium : disks) readers_.push_back({std::make_unique<DiskLog>(medium), 0, {}, 0});
+  for (const auto& medium : disks)
+    readers_.push_back({std::make_unique<DiskLog>(medium, LogOptions{.read_only = true}), 0, {}, 0});
 }
 
 // False once the disk has no more.

@@ -35,17 +35,24 @@ void SegmentIndex::add(const Run& run, std::size_t offset, std::size_t bytes) {
   places.push_back({run.range(), offset, bytes});
 }
 
-Archive::Archive(Medium& medium) : medium_(medium) {
+void append(std::vector<Extent>& extents, SegmentId segment, std::size_t offset, ByteSpan bytes) {
+  if (extents.empty() || extents.back().segment != segment ||
+      extents.back().offset + extents.back().bytes.size() != offset)
+    extents.push_back({segment, offset});
+  extents.back().bytes.insert(extents.back().bytes.end(), bytes.begin(), bytes.end());
+}
+
+Archive::Archive(Medium& medium, std::vector<Extent>* newest) : medium_(medium) {
   std::vector<SegmentId> ids = medium.segments();
   if (ids.empty()) return;
-  tail_ = scan(ids.back());
+  tail_ = scan(ids.back(), SIZE_MAX, newest);
   ids.pop_back();
   contents_ = tail_.summary;
   for (std::size_t i = 0; i < ids.size(); ++i) {
     std::optional<Summary> summary = read_summary(medium, ids[i]);
     bool damaged = !summary;
     if (damaged || i + kCheckedOnOpening >= ids.size()) {
-      Summary found = scan(ids[i]).summary;
+      Summary found = scan(ids[i], SIZE_MAX, i + 1 == ids.size() ? newest : nullptr).summary;
       damaged = damaged || !same(found.held, summary->held);
       summary = std::move(found);
     }
@@ -55,7 +62,7 @@ Archive::Archive(Medium& medium) : medium_(medium) {
   scrubs_ = tail_.size;  // so that a computer that often restarts does not always check the same segment
 }
 
-SegmentIndex Archive::scan(SegmentId id, std::size_t limit) {
+SegmentIndex Archive::scan(SegmentId id, std::size_t limit, std::vector<Extent>* blocks) {
   SegmentIndex index{.id = id, .summary = {}, .places = {}, .size = std::min(medium_.size(id), limit)};
   Buffer window;
   std::span<const std::uint8_t> rest;  // of the window, from `offset`
@@ -80,6 +87,7 @@ SegmentIndex Archive::scan(SegmentId id, std::size_t limit) {
       found_blocks_ = true;
       index.summary.stamp.raise_to(block->stamp);
       index.add(block->run, offset, block->size);
+      if (blocks != nullptr) append(*blocks, id, offset, rest.first(step));
     } else {
       wasted += step + claimed_size(rest) / kChecksumBytesPerUnit;
     }

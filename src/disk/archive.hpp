@@ -24,11 +24,21 @@ struct SegmentIndex {
   void add(const Run& run, std::size_t offset, std::size_t bytes);
 };
 
+// Consecutive intact blocks, as they were read or written.
+struct Extent {
+  SegmentId segment = 0;
+  std::size_t offset = 0;
+  Buffer bytes{};
+};
+
+// Adds to the last extent if the bytes follow on from it.
+void append(std::vector<Extent>& extents, SegmentId segment, std::size_t offset, ByteSpan bytes);
+
 class Archive {
  public:
   // Checks every block of the newest segments. Older ones are taken at their summary's word until they are
-  // read or scrubbed. Throws VersionError.
-  explicit Archive(Medium& medium);
+  // read or scrubbed. Adds those of the last two segments to `newest`, if given. Throws VersionError.
+  explicit Archive(Medium& medium, std::vector<Extent>* newest = nullptr);
 
   // The highest stamp, and all positions held, as of the last damage found.
   [[nodiscard]] const Summary& contents() const { return contents_; }
@@ -47,7 +57,7 @@ class Archive {
   void remove_segments_below(Position position);
 
  private:
-  SegmentIndex scan(SegmentId id, std::size_t limit = SIZE_MAX);
+  SegmentIndex scan(SegmentId id, std::size_t limit = SIZE_MAX, std::vector<Extent>* blocks = nullptr);
   const SegmentIndex& index_of(SegmentId id);
   bool load(const SegmentIndex& index, Position position);
   void recheck(SegmentId id);

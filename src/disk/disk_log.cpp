@@ -22,11 +22,18 @@ std::optional<Range> retained(std::optional<Range> range, const Stamp& stamp) {
 DiskLog::DiskLog(std::shared_ptr<Medium> medium, LogOptions options)
     : medium_(std::move(medium)),
       options_(options),
-      archive_(*medium_),
+      archive_(*medium_, options.read_only ? nullptr : &debt_->blocks),
       stamp_(archive_.contents().stamp),
       held_(archive_.contents().held),
       commissioned_(archive_.found_blocks() && held_.ranges().empty() && stamp_ == Stamp{}) {
-  if (!held_.ranges().empty()) debt_ = Debt{};  // the last life may have left one
+  if (!archive_.found_blocks()) {
+    debt_.reset();
+    return;
+  }
+  medium_fails_ = true;  // for all that this life knows
+  if (options.read_only) return;
+  pay_debt_again();
+  opened_in_doubt_ = medium_fails_;
 }
 
 void commission(const std::shared_ptr<Medium>& medium) {
@@ -78,16 +85,17 @@ bool DiskLog::sync_quietly() {
 
 void DiskLog::begin_sync(bool quietly) {
   const bool tail_is_done = archive_.tail().size >= options_.segment_bytes || archive_.tail().given_up;
-  if (fault_ != DiskFault::full && tail_is_done) seal_tail();
+  // A further segment would put a debt out of the next life's reach, so it is paid first.
+  if (tail_is_done && medium_fails_ && debt_ && fault_ != DiskFault::full) pay_debt_again();
+  const bool owes_again = medium_fails_ && debt_;
+  if (fault_ != DiskFault::full && tail_is_done && !owes_again) seal_tail();
   // A new stamp goes in two blocks of its own, so that it survives damage to any one.
   // Those of era 0 mark a commissioned disk, so a blank one must not write them.
   const bool stamps = stamp_on_disk_ != stamp_ && stamp_ != Stamp{};
   Batch& batch = batch_.emplace(Batch{stamp_, unsynced_.size(), stamps ? 2U : 0U, {}, false});
   // An era counts as soon as its sync ends, with no question asked.
   if (quietly && !stamps && !tail_is_done && !medium_fails_) batch.quiet.emplace();
-  const bool owes_again = medium_fails_ && debt_ && !debt_->bytes.empty();
-  batch.failed = fault_ == DiskFault::full ||
-                 (owes_again && !medium_->write(debt_->segment, debt_->offset, debt_->bytes)) ||
+  batch.failed = fault_ == DiskFault::full || (owes_again && (tail_is_done || !write_debt())) ||
                  !write_batch(batch) || fault_ == DiskFault::failing_sync;
   if (batch.failed) batch.quiet.reset();
   if (!batch.quiet) medium_->begin_sync();
@@ -101,11 +109,22 @@ bool DiskLog::finish_medium_sync() const {
   return !medium_fails_;
 }
 
+bool DiskLog::write_debt() const {
+  return std::ranges::all_of(debt_.value().blocks, [this](const Extent& extent) {
+    return medium_->write(extent.segment, extent.offset, extent.bytes);
+  });
+}
+
+void DiskLog::pay_debt_again() {
+  if (!write_debt()) return;
+  medium_->begin_sync();
+  finish_medium_sync();
+}
+
 void DiskLog::add_debt(const Batch& batch) {
   if (!debt_) debt_ = {.from = ~Position{0}};
-  if (debt_->bytes.empty()) debt_ = {debt_->from, archive_.tail().id, archive_.tail().size};
   for (std::size_t i = 0; i < batch.runs; ++i) debt_->from = std::min(debt_->from, unsynced_[i].first);
-  debt_->bytes.insert(debt_->bytes.end(), batch.quiet->begin(), batch.quiet->end());
+  append(debt_->blocks, archive_.tail().id, archive_.tail().size, batch.quiet.value());
 }
 
 // The summary is only a shortcut: a segment without one is scanned. So failing to write it is no failure.

@@ -7,6 +7,10 @@
 // A quiet sync hands its writes to the medium, where they outlast this process, but leaves the medium's own
 // sync, which is costly, as a debt. The next ordinary sync pays it. So does synced_below, before it counts
 // any such entry: nothing is ever said to be synced that a power cut of the host could take.
+//
+// The last life may have left a debt too, and after a failed sync a kernel calls pages clean that never
+// reached the disk. So the newest two segments, which are all that can be owed, are written and synced again
+// on opening.
 #pragma once
 
 #include "disk/archive.hpp"
@@ -15,8 +19,9 @@ namespace kestrel::disk {
 
 struct LogOptions {
   // Keep at least this many of the highest positions, and drop older segments. By default nothing is dropped.
-  std::optional<std::uint64_t> retain_entries;
+  std::optional<std::uint64_t> retain_entries{};
   std::size_t segment_bytes = 1U << 20;
+  bool read_only = false;  // opening writes nothing, and nothing counts as synced
 };
 
 enum class DiskFault : std::uint8_t {
@@ -38,7 +43,10 @@ class DiskLog final : public protocol::Store {
   [[nodiscard]] std::optional<Range> held_below(Position limit) const override;
   [[nodiscard]] std::optional<Range> held_from(Position from) const override;
   [[nodiscard]] std::optional<Range> synced_below(Position limit) const override;
-  [[nodiscard]] bool blank() const override { return !commissioned_ && stamp_.era == 0; }
+  // An era that may not be on the disk is no better than none.
+  [[nodiscard]] bool blank() const override {
+    return opened_in_doubt_ || (!commissioned_ && stamp_.era == 0);
+  }
   std::size_t read(Position first, std::span<Entry> into) override;
   [[nodiscard]] std::optional<Position> latest(StreamId stream) const override;
   [[nodiscard]] Position retained_from() const override { return stamp_.retained_from; }
@@ -64,14 +72,14 @@ class DiskLog final : public protocol::Store {
   };
   // Blocks of the archive that the medium has yet to sync.
   struct Debt {
-    Position from = 0;  // none of their entries is lower
-    SegmentId segment = 0;
-    std::size_t offset = 0;
-    Buffer bytes{};  // to write again if that fails
+    Position from = 0;             // none of their entries is lower
+    std::vector<Extent> blocks{};  // to write again if that fails
   };
 
   void begin_sync(bool quietly);
   bool finish_medium_sync() const;
+  [[nodiscard]] bool write_debt() const;
+  void pay_debt_again();
   void add_debt(const Batch& batch);
   void keep(Position first, std::span<const Entry> entries);
   void seal_tail();
@@ -82,6 +90,7 @@ class DiskLog final : public protocol::Store {
 
   std::shared_ptr<Medium> medium_;
   LogOptions options_;
+  mutable std::optional<Debt> debt_ = Debt{};
   Archive archive_;
   Stamp stamp_;
   std::optional<Stamp> stamp_on_disk_;  // known to be in the tail twice
@@ -90,12 +99,12 @@ class DiskLog final : public protocol::Store {
   std::deque<Run> unsynced_;
   std::vector<std::shared_ptr<const Buffer>> lent_;  // the bytes of the long messages last read
   std::optional<Batch> batch_;
-  mutable std::optional<Debt> debt_;
   mutable bool medium_fails_ = false;  // its last sync did
   DiskFault fault_ = DiskFault::none;
   std::uint64_t losses_seen_ = 0;
   std::uint64_t syncs_ = 0;
-  bool commissioned_;  // it was found with a stamp and no entries
+  bool commissioned_;             // it was found with a stamp and no entries
+  bool opened_in_doubt_ = false;  // what was found could not be synced
 };
 
 // Marks a factory-new disk, so that it can be told from one that has lost its log. Leaves any other as it is.

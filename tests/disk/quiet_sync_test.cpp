@@ -57,7 +57,7 @@ constexpr Position kAll = ~Position{0};
 
 Position synced_end(const DiskLog& log) { return log.synced_below(kAll).value_or(Range{}).end; }
 Position unbroken_end(const std::shared_ptr<Medium>& medium) {
-  const Range lowest = DiskLog(medium).held_from(0).value_or(Range{});
+  const Range lowest = DiskLog(medium, {.read_only = true}).held_from(0).value_or(Range{});
   return lowest.first == 0 ? lowest.end : 0;
 }
 
@@ -90,6 +90,61 @@ TEST(QuietSync, TheNextLifePaysTheDebt) {
   ASSERT_TRUE(append_quietly(log, 10));
   EXPECT_EQ(synced_end(DiskLog(medium)), 10);
   EXPECT_EQ(unbroken_end(medium->platter), 10);
+}
+
+TEST(QuietSync, TheNextLifeWritesAgainWhatAFailedSyncLeftInTheCache) {
+  const auto medium = std::make_shared<CachedMedium>();
+  DiskLog log(medium);
+  ASSERT_TRUE(append_quietly(log, 10));
+  medium->fails = true;
+  EXPECT_EQ(synced_end(log), 0);
+  medium->fails = false;
+  EXPECT_EQ(synced_end(DiskLog(medium)), 10);
+  EXPECT_EQ(unbroken_end(medium->platter), 10);
+}
+
+TEST(QuietSync, NothingThatIsFoundCountsUntilItCanBeSynced) {
+  const auto medium = std::make_shared<CachedMedium>();
+  DiskLog first(medium);
+  first.write_era(3);
+  medium->fails = true;
+  append(first, 10);
+  first.sync();
+  medium->finish_sync();  // and its process is killed
+  DiskLog second(medium);
+  EXPECT_TRUE(second.blank());
+  EXPECT_EQ(synced_end(second), 0);
+  medium->fails = false;
+  second.sync();
+  ASSERT_TRUE(second.finish_sync());
+  EXPECT_EQ(synced_end(second), 10);
+  EXPECT_EQ(unbroken_end(medium->platter), 10);
+}
+
+TEST(QuietSync, HoweverOftenItIsKilledAllThatIsCalledSyncedIsOnThePlatter) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto medium = std::make_shared<CachedMedium>();
+    std::optional<DiskLog> log;
+    for (int step = 0; step < 200; ++step) {
+      if (random() % 4 == 0) medium->fails = random() % 2 == 0;
+      if (!log || random() % 8 == 0) {
+        medium->finish_sync();
+        log.emplace(medium, LogOptions{.segment_bytes = 150});
+      }
+      append(*log, random() % 8);
+      if (random() % 3 == 0) {
+        const Position end = synced_end(*log);
+        ASSERT_LE(end, unbroken_end(medium->platter)) << seed;
+      } else if (log->syncing()) {
+        log->finish_sync();
+      } else if (random() % 4 == 0) {
+        log->sync();
+      } else {
+        log->sync_quietly();
+      }
+    }
+  }
 }
 
 TEST(QuietSync, AnEraIsNeverLeftOwing) {
