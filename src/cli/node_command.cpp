@@ -30,7 +30,11 @@ class NodeCommand final : public Command {
     for (;;) {
       auto [channel, welcome] = reach(attachment);
       const node::Setup& setup = welcome.setup.value();
-      if (remote && has_computer(setup.vehicle)) attachment.dir = disks_folder(welcome.text);
+      link::Fd lock;
+      if (remote && has_computer(setup.vehicle)) {
+        attachment.dir = disks_folder();
+        lock = sim::claim_disks(dir_, welcome.text);
+      }
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
       if (link::Launcher(std::move(channel), attachment, setup, *deployment).serve()) return kExitOk;
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);
@@ -60,9 +64,8 @@ class NodeCommand final : public Command {
            });
   }
 
-  [[nodiscard]] std::filesystem::path disks_folder(const std::string& run_id) const {
+  [[nodiscard]] std::filesystem::path disks_folder() const {
     if (dir_.empty()) throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
-    sim::claim_disks(dir_, run_id);
     return std::filesystem::absolute(dir_);
   }
 

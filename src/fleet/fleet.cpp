@@ -34,6 +34,7 @@ class Fleet {
     std::iota(items_.begin(), items_.end(), 0);
     if (spec.shard) {
       ledger_.emplace(spec.folder, merged_.job, *spec.shard);
+      lock_ = sim::lock_folder(spec.folder, "shards", sim::Sharing::shared);
       // Shards may share a folder, so each is reached through its own ledger.
       desk_.emplace(ledger_->path());
       items_ = ledger_->pending();
@@ -87,6 +88,7 @@ class Fleet {
   // Otherwise a smaller fleet would seem to include the rest of a larger one.
   void clear_earlier_fleet() {
     shard::claim_folder(spec_.folder);
+    lock_ = sim::lock_folder(spec_.folder, "shards");
     desk_.emplace(spec_.folder);
     std::filesystem::remove(spec_.folder / "summary.json");
     for (std::size_t item = items_.size(); std::filesystem::exists(folder_of(item)); ++item) {
@@ -203,7 +205,8 @@ class Fleet {
   std::vector<pid_t> pids_;           // by index in items_; 0 unless it is running
   std::span<sim::Progress> progress_;
   std::optional<shard::Ledger> ledger_;
-  std::optional<link::Acceptor> desk_;  // it also keeps a second fleet out
+  link::Fd lock_;
+  std::optional<link::Acceptor> desk_;
   std::optional<Scheduler> scheduler_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;

@@ -45,7 +45,7 @@ Json summarize(const shard::Merged& merged) {
              {"missing", merged.missing},    {"program_failures", Json::array()},
              {"promises", Json::object()},   {"version", ""},
              {"inputs", Json::array()},      {"runs", Json::array()}};
-  for (const char* key : {"simulated_s", "wall_s"}) fleet[key] = 0;
+  for (const char* key : {"simulated_s", "longest_simulated_s", "wall_s"}) fleet[key] = 0;
   for (const char* key : kCounts) fleet[key] = 0;
   for (bool first = true; const auto& [item, run] : merged.results) {
     Json row{{"folder", folder_name(item)}};
@@ -58,6 +58,7 @@ Json summarize(const shard::Merged& merged) {
       add(fleet[key], run.at(key));
     }
     for (const char* key : {"wall_s", "max_removal_us"}) raise(fleet[key], run.at(key));
+    raise(fleet["longest_simulated_s"], run.at("simulated_s"));
     if (std::exchange(first, false) || run.at("simulated_s") < fleet["simulated_s"]) {
       fleet["simulated_s"] = run.at("simulated_s");
     }
@@ -76,6 +77,12 @@ Json summarize(const shard::Merged& merged) {
   }
   fleet["share_judged"] = fleet["judged"].get<double>() / std::max(fleet["submitted"].get<double>(), 1.0);
   return fleet;
+}
+
+std::string span_of_times(const Json& fleet) {
+  const std::string shortest = fmt::format("{:.3f}", fleet["simulated_s"].get<double>());
+  const std::string longest = fmt::format("{:.3f}", fleet["longest_simulated_s"].get<double>());
+  return shortest == longest ? shortest : shortest + " to " + longest;
 }
 
 void print_rows(const Json& runs) {
@@ -113,8 +120,8 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   if (!junit.empty()) write_junit(merged, fleet, gate, junit);
 
   print_rows(fleet["runs"]);
-  fmt::print("\n{} of {} vehicles, {:.3f} s of bus time each, in {:.3f} s.\n", merged.results.size(),
-             merged.job.items, fleet["simulated_s"].get<double>(), fleet["wall_s"].get<double>());
+  fmt::print("\n{} of {} vehicles, {} s of bus time each, in {:.3f} s.\n", merged.results.size(),
+             merged.job.items, span_of_times(fleet), fleet["wall_s"].get<double>());
   if (const Json lag = fleet.value("/counters/lag_p99_us"_json_pointer, Json()); !lag.is_null()) {
     fmt::print("Lag behind the wall clock: {} us at the 99th percentile, in the worst vehicle.\n",
                lag.dump());

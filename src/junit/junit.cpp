@@ -128,7 +128,8 @@ void prepare(const std::filesystem::path& file) {
   if (exists(file, failed) && !is_regular_file(file))
     throw vehicle::InputError(file.string() + ": --junit takes an ordinary file");
   create_directories(folder, failed);
-  if (!failed) remove(file, failed);
+  if (!failed && !is_symlink(file)) remove(file, failed);
+  if (!failed && exists(file)) resize_file(file, 0, failed);  // through the link, which stays
   if (failed) throw vehicle::InputError(fmt::format("{}: {}", file.string(), failed.message()));
 }
 

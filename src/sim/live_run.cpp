@@ -69,6 +69,7 @@ int run(const Job& job, const RunOptions& options) {
     require_room(options.folder);
   }
   claim_folder(options.folder, "run");
+  const link::Fd lock = lock_folder(options.folder, "run");
   std::optional<link::Acceptor> acceptor(options.folder);
   if (!options.resume) clear_run(options.folder);
   std::filesystem::remove(options.folder / "summary.json");

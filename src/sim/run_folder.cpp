@@ -2,12 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
+#include "link/address.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -42,10 +45,32 @@ void sync_names(const fs::path& folder) {
   }
 }
 
+fs::path mark_of(const fs::path& folder, std::string_view kind) {
+  return folder / fmt::format(".kestrel-{}", kind);
+}
+
+// Empty if another process has it.
+link::Fd try_lock(const fs::path& mark, Sharing sharing) {
+  link::Fd file(link::checked(::open(mark.c_str(), O_RDWR | O_CLOEXEC), mark.c_str()));
+  if (::flock(file.get(), LOCK_NB | (sharing == Sharing::alone ? LOCK_EX : LOCK_SH)) == 0) return file;
+  if (errno != EWOULDBLOCK) link::checked(-1, mark.c_str());
+  return {};
+}
+
+[[noreturn]] void refuse_busy(const fs::path& folder) {
+  throw vehicle::InputError(fmt::format("{}: another run is using this folder", folder.string()));
+}
+
 }  // namespace
 
+link::Fd lock_folder(const fs::path& folder, std::string_view kind, Sharing sharing) {
+  link::Fd lock = try_lock(mark_of(folder, kind), sharing);
+  if (!lock) refuse_busy(folder);
+  return lock;
+}
+
 void claim_folder(const fs::path& folder, std::string_view kind) {
-  const fs::path mark = folder / fmt::format(".kestrel-{}", kind);
+  const fs::path mark = mark_of(folder, kind);
   std::error_code error;
   fs::create_directories(folder, error);
   if (!error && !fs::exists(mark, error) && !fs::is_empty(folder, error) && !error) {
@@ -73,7 +98,8 @@ void clear_run(const fs::path& folder) {
 }
 
 void remove_run(const fs::path& folder) {
-  if (!fs::exists(folder / ".kestrel-run")) return;
+  if (!fs::exists(mark_of(folder, "run"))) return;
+  const link::Fd lock = lock_folder(folder, "run");
   clear_run(folder);
   if (std::distance(fs::directory_iterator(folder), {}) == 1) fs::remove_all(folder);
 }
@@ -83,11 +109,23 @@ std::string run_id(const fs::path& folder) {
   return vehicle::read_text(folder / "id");
 }
 
-void claim_disks(const fs::path& folder, const std::string& id) {
-  if (fs::exists(folder / "id") && vehicle::read_text(folder / "id") == id) return;
+link::Fd claim_disks(const fs::path& folder, const std::string& id) {
+  const auto is_ours = [&] { return fs::exists(folder / "id") && vehicle::read_text(folder / "id") == id; };
+  const fs::path mark = mark_of(folder, "node");
+  if (is_ours() && !fs::exists(mark)) return {};  // the bus's own folder
   claim_folder(folder, "node");
-  for (const char* name : {"disks", "logs"}) fs::remove_all(folder / name);
-  write_id(folder, id);
+  // One run's launchers may share a folder, and do not all hear at once that it has started again.
+  const auto deadline = link::WallClock::now() + link::kNetworkPatience;
+  for (; link::WallClock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
+    if (link::Fd shared = try_lock(mark, Sharing::shared); shared && is_ours()) return shared;
+    if (link::Fd alone = try_lock(mark, Sharing::alone); alone && !is_ours()) {
+      for (const char* name : {"disks", "logs"}) fs::remove_all(folder / name);
+      write_id(folder, id);
+      link::checked(::flock(alone.get(), LOCK_SH), mark.c_str());
+      return alone;
+    }
+  }
+  refuse_busy(folder);
 }
 
 void write_pids(const fs::path& folder, const vehicle::Vehicle& vehicle,

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <iconv.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -44,6 +45,10 @@ std::string as_text(const std::filesystem::path& file, std::string text) {
   return text;
 }
 
+bool put(std::FILE* output, std::string_view text) {
+  return std::fwrite(text.data(), 1, text.size(), output) == text.size() && std::fflush(output) == 0;
+}
+
 }  // namespace
 
 int Decoded::last_line() const {
@@ -76,11 +81,18 @@ std::string read_text(const std::filesystem::path& file, const std::string& enco
 }
 
 void write_text(const std::filesystem::path& file, std::string_view text) {
+  struct stat old {};
+  const bool exists = ::lstat(file.c_str(), &old) == 0;
+  if (exists && !S_ISREG(old.st_mode)) {
+    const File output(std::fopen(file.c_str(), "wbe"), std::fclose);
+    if (!output || !put(output.get(), text)) fail(file, std::strerror(errno));
+    return;
+  }
   const std::string draft = fmt::format("{}.{}.tmp", file.string(), getpid());
   const File output(std::fopen(draft.c_str(), "wbe"), std::fclose);
   if (!output) fail(file, std::strerror(errno));
-  if (std::fwrite(text.data(), 1, text.size(), output.get()) != text.size() ||
-      std::fflush(output.get()) != 0 || fsync(fileno(output.get())) != 0 ||
+  if (exists) ::fchmod(fileno(output.get()), old.st_mode & ALLPERMS);
+  if (!put(output.get(), text) || fsync(fileno(output.get())) != 0 ||
       std::rename(draft.c_str(), file.c_str()) != 0) {
     const int cause = errno;
     std::remove(draft.c_str());

@@ -20,7 +20,8 @@ Decoded to_utf8(std::string_view bytes, const std::string& encoding);
 std::string read_text(const std::filesystem::path& file);
 // Likewise, from an encoding as iconv names it. The text is UTF-8.
 std::string read_text(const std::filesystem::path& file, const std::string& encoding);
-// Replaces the file in one step, so that a reader or a crash never sees half of it.
+// Replaces the file in one step, so that a reader or a crash never sees half of it. A symbolic link,
+// pipe or device stays, and is written through.
 void write_text(const std::filesystem::path& file, std::string_view text);
 // Returns once the content of a file, or the names in a folder, would outlast a power loss.
 void sync_to_disk(const std::filesystem::path& path);
