@@ -43,7 +43,7 @@ class ImportCommand : public Command {
             {"--computers", &options_.computers,
              "NAME,...: 3 to 9 nodes that order and store messages; otherwise three are added"},
             {"--default-sender", &options_.default_sender, "The node for messages that name no sender"},
-            {"--bitrate", &options_.bitrate, "In bit/s; otherwise the file's Baudrate, or 1000000"},
+            {"--bitrate", &options_.bitrate, "In bit/s; otherwise the file's Baudrate or BS_, or 1000000"},
             {"--encoding", &encoding_,
              "The file's, such as GBK, CP932 (Shift-JIS) or UTF-16; otherwise UTF-8 or Windows-1252"},
             {"--name", &options_.name, "The vehicle's name"}};

@@ -83,8 +83,11 @@ class Reader {
       if (kind != words.end()) enumerations_[kind[-1]].assign(kind + 1, words.end());
     } else if (words[0] == "VAL_TABLE_" && words.size() > 1) {
       value_tables_[words[1]] = &statement;
+    } else if (words[0] == "BS_") {
+      // The two register values that follow mean nothing without the controller's clock.
+      if (words.size() > 1) database_.bit_timing = {statement.text(1, "bit rate"), statement.line};
     } else {
-      return words[0] == "VERSION" || words[0] == "NS_" || (words[0] == "BS_" && words.size() == 1);
+      return words[0] == "VERSION" || words[0] == "NS_";
     }
     return true;
   }

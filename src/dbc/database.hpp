@@ -69,6 +69,7 @@ struct Database {
   std::map<std::string, Attributes> node_attributes;
   std::vector<Message> messages;  // without the pseudo-message that holds unassigned signals
   Attributes attributes;
+  Attribute bit_timing;         // the bit rate of the BS_ line
   std::vector<Remark> remarks;  // between them they name all that the file has and the rest of this has not
 };
 

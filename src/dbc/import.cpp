@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "can/frame.hpp"
@@ -46,13 +47,35 @@ class Importer {
     remarks_.push_back({message.line, true, fmt::format("{} is left out: {}", message.name, reason)});
   }
 
+  // Tools write the attribute and keep BS_ only as they found it, but a default may never have been looked
+  // at.
   void choose_bitrate() {
-    const auto stated = options_.bitrate ? 0 : static_cast<int>(database_.attributes.quantity(kBitrate));
-    const bool usable = stated >= vehicle::kMinBitrate && stated <= vehicle::kMaxBitrate;
-    vehicle_.bitrate = options_.bitrate.value_or(usable ? stated : vehicle::kMaxBitrate);
-    if (stated != 0 && !usable) {
-      remark(database_.attributes.get(kBitrate).line,
-             fmt::format("Baudrate {} is outside 125 kbit/s to 1 Mbit/s; using 1 Mbit/s", stated));
+    vehicle_.bitrate = options_.bitrate.value_or(vehicle::kMaxBitrate);
+    if (options_.bitrate) return;
+    struct Stated {
+      std::string_view name;
+      Attribute attribute;
+      double rate;
+    };
+    const Attribute attribute = database_.attributes.get(kBitrate);
+    std::array stated{
+        Stated{kBitrate, attribute, database_.attributes.quantity(kBitrate)},
+        Stated{"BS_", database_.bit_timing, parse_real(database_.bit_timing.value).value_or(-1)}};
+    if (attribute.is_default) std::swap(stated[0], stated[1]);
+    const auto usable = [](const Stated& one) {
+      return one.rate >= vehicle::kMinBitrate && one.rate <= vehicle::kMaxBitrate;
+    };
+    if (const auto* chosen = std::ranges::find_if(stated, usable); chosen != stated.end())
+      vehicle_.bitrate = static_cast<int>(chosen->rate);
+    for (const Stated& one : stated) {
+      if (one.attribute.value.empty() || one.rate == 0 || one.rate == vehicle_.bitrate) continue;
+      const std::string used =
+          vehicle_.bitrate == vehicle::kMaxBitrate ? "1 Mbit/s" : fmt::format("{} bit/s", vehicle_.bitrate);
+      remark(one.attribute.line, fmt::format("{} {} {}; using {}, unless --bitrate gives another", one.name,
+                                             one.rate < 0 ? shown(one.attribute.value) : one.attribute.value,
+                                             usable(one) ? "is not the file's only bit rate"
+                                                         : "is outside 125 kbit/s to 1 Mbit/s",
+                                             used));
     }
   }
 

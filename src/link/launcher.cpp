@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <malloc.h>
 #include <poll.h>
-#include <sys/personality.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -117,8 +116,6 @@ int Launcher::become(NodeId node) const {
     arguments.push_back(python);
   for (const std::string& word : named.program) arguments.push_back(const_cast<char*>(word.c_str()));
   arguments.push_back(nullptr);
-  // With the library at one address in all, a core's branch predictor learns from each node for the next.
-  ::personality(::personality(~0U) | ADDR_NO_RANDOMIZE);
   ::execvp(arguments[0], arguments.data());
   fmt::print(stderr, "kestrel: {}: {}: {}\n", named.name, named.program[0], std::strerror(errno));
   return kCannotRun;

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 #include <stdexcept>
+#include <tuple>
 #include <utility>
 
 namespace kestrel::vehicle {
@@ -73,6 +74,10 @@ bool is_present(const Signal& signal, std::span<const Signal> signals, const aut
   return true;
 }
 
+int depth_of(const Signal& signal, std::span<const Signal> signals) {
+  return signal.multiplexer.empty() ? 0 : 1 + depth_of(*find_signal(signals, signal.multiplexer), signals);
+}
+
 std::optional<std::string> multiplexing_flaw(const Signal& signal, std::span<const Signal> signals) {
   if (signal.multiplexer.empty() != signal.when.empty()) return "multiplexer and when go together";
   int depth = 0;
@@ -134,11 +139,15 @@ class Packer {
  public:
   explicit Packer(int bytes) : data_(bytes), owners_(8 * data_.size()) {}
 
-  [[nodiscard]] bool has_room(const Signal& signal) const {
+  // Gives the bits that no signal has taken yet their initial value.
+  void fill(const Signal& signal) {
+    const std::uint64_t pattern = pattern_of(signal, signal.initial_raw);
     for (int index = 0; index < signal.bits; ++index) {
-      if (owners_[place_of(signal, index)] != nullptr) return false;
+      const int place = place_of(signal, index);
+      if (owners_[place] != nullptr) continue;
+      owners_[place] = &signal;
+      data_[place / 8] |= static_cast<int>((pattern >> index) & 1U) << place % 8;
     }
-    return true;
   }
 
   void put(const Signal& signal, SignalValue raw) {
@@ -205,7 +214,7 @@ std::string Signal::text_of(SignalValue raw) const {
   const auto sum =
       static_cast<__int128_t>(raw) * static_cast<__int128_t>(by.scale) + static_cast<__int128_t>(by.offset);
   std::string digits = fmt::format("{:0{}}", sum < 0 ? -sum : sum, by.decimals + 1);
-  if (by.decimals > 0) digits.insert(digits.size() - by.decimals, ".");
+  if (by.decimals > 0) digits.insert(digits.end() - by.decimals, '.');
   return sum < 0 ? '-' + digits : digits;
 }
 
@@ -294,24 +303,28 @@ std::vector<Reading> decode(std::span<const Signal> signals, Data data) {
 }
 
 std::vector<std::uint8_t> encode_raw(std::span<const Signal> signals, int bytes, const SignalValues& raws) {
-  const auto raw_of = [&](const Signal& signal) {
-    const auto given = raws.find(signal.name);
-    return given == raws.end() ? signal.initial_raw : given->second;
-  };
   Packer packer(bytes);
   for (const auto& [name, raw] : raws) {
     const Signal* signal = find_signal(signals, name);
     if (signal == nullptr) throw std::invalid_argument(fmt::format("there is no signal {}", name));
     if (!signal->holds_raw(raw)) throw signal->misfit("raw " + number_text(raw));
-    if (!is_present(*signal, signals, raw_of)) {
-      throw std::invalid_argument(
-          fmt::format("signal {} is not selected by its multiplexer {}", name, signal->multiplexer));
-    }
     packer.put(*signal, raw);
   }
-  for (const Signal& signal : signals) {
-    if (packer.has_room(signal) && is_present(signal, signals, raw_of))
-      packer.put(signal, signal.initial_raw);
+  // Another signal may set a multiplexer's bits, and a receiver goes by those. So outer signals come first.
+  const auto raw_of = [&](const Signal& multiplexer) { return read_raw(multiplexer, packer.data()); };
+  std::vector<std::tuple<int, bool, const Signal*>> order;
+  order.reserve(signals.size());
+  // Of two initial values for one bit the first counts, but 0 is only the default and gives way.
+  for (const Signal& signal : signals)
+    order.emplace_back(depth_of(signal, signals), signal.initial_raw == 0, &signal);
+  std::ranges::sort(order);
+  for (const auto& [depth, by_default, signal] : order) {
+    if (is_present(*signal, signals, raw_of)) {
+      packer.fill(*signal);
+    } else if (raws.contains(signal->name)) {
+      throw std::invalid_argument(
+          fmt::format("signal {} is not selected by its multiplexer {}", signal->name, signal->multiplexer));
+    }
   }
   return packer.data();
 }

@@ -13,21 +13,36 @@ namespace {
 
 // About 11 days: short enough that a double holds every nanosecond.
 constexpr Nanos kLongestTime = std::chrono::seconds(1'000'000);
-// toml++ recurses once for each part of a dotted key, without a limit of its own.
-constexpr std::ptrdiff_t kMostDotsInALine = 500;
+// toml++ recurses once for each part of a dotted key, without a limit of its own, in each of up to 256
+// nested values.
+constexpr int kMostKeyParts = 16;
 
 double in_units(Nanos time, Nanos unit) {
   return static_cast<double>(time.count()) / static_cast<double>(unit.count());
 }
 
+// The length of the comment or string that `text` starts with, or else 1.
+std::size_t token_length(std::string_view text) {
+  const char quote = text[0];
+  if (quote == '#') return std::min(text.find('\n'), text.size());
+  if (quote != '"' && quote != '\'') return 1;
+  const std::string closer(text.starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  std::size_t end = closer.size();
+  while (end < text.size() && !text.substr(end).starts_with(closer)) {
+    if (closer.size() == 1 && text[end] == '\n') return end;
+    end += quote == '"' && text[end] == '\\' ? 2 : 1;
+  }
+  // A long string may end in quotes of its own.
+  return std::min(closer.size() == 1 ? end + 1 : text.find_first_not_of(quote, end), text.size());
+}
+
 void refuse_deep_keys(std::string_view text, std::string_view source) {
-  std::size_t line = 1;
-  std::ptrdiff_t dots = 0;
-  for (const char letter : text) {
-    if (letter == '\n') ++line;
-    if (letter == '\n' || letter == ',') dots = 0;
-    if (letter == '.' && ++dots > kMostDotsInALine) {
-      throw InputError(fmt::format("{}:{}: more than {} dots in a line", source, line, kMostDotsInALine));
+  int parts = 1;
+  for (std::size_t at = 0; at < text.size(); at += token_length(text.substr(at))) {
+    if (text[at] == '\n' || text[at] == ',' || text[at] == '=') parts = 1;
+    if (text[at] == '.' && ++parts > kMostKeyParts) {
+      throw InputError(fmt::format("{}:{}: more than {} dotted parts in a key, or text that needs quotes",
+                                   source, 1 + std::ranges::count(text.substr(0, at), '\n'), kMostKeyParts));
     }
   }
 }

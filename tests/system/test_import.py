@@ -303,7 +303,7 @@ def test_long_names_replace_short_ones_everywhere(imported, computer):
         ),
         ("BO_ 2 Flow: 8 Dash", "a second message is named Flow, and becomes Flow-2"),
         ('BA_ "SystemNodeLongSymbol" BU_ Gone "Long";', ":9: the file has no node Gone"),
-        ("BS_: 500 : 12,34", "not carried over: BS_"),
+        ("BS_: 500 : 12,34", ":9: BS_ 500 is outside 125 kbit"),
         ('VAL_ "" 0 "off";', 'not carried over: VAL_ of ""'),
         ("BO_ 2 B: 8 bus", "node bus becomes node-bus"),
         ("BO_ 2048 B: 8 Dash\nBO_ 2147485696 C: 8 Dash", "C is left out: line 9 has the same identifier"),

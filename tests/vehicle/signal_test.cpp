@@ -51,6 +51,22 @@ TEST(Signals, BothByteOrdersCrossByteBoundaries) {
   EXPECT_EQ(encode(signals, 8, values), data);
 }
 
+TEST(Signals, ABitThatIsNotGivenKeepsItsInitialValueWhateverOverlapsIt) {
+  const auto signals = signals_of(R"({name = "flag", start_bit = 0, bits = 1},
+      {name = "ready", start_bit = 0, bits = 8, initial_raw = 255},
+      {name = "across", start_bit = 4, bits = 8, initial_raw = 0xA0})");
+  EXPECT_EQ(encode(signals, 2, {}), (Bytes{0xFF, 0x0A}));
+  EXPECT_EQ(encode(signals, 2, {{"flag", 0}}), (Bytes{0xFE, 0x0A}));
+  EXPECT_EQ(encode(signals, 2, {{"across", 1}}), (Bytes{0x1F, 0}));
+}
+
+TEST(Signals, AMultiplexerSelectsByTheBitsThatAreSent) {
+  const auto signals = signals_of(std::string(kMultiplexed) + R"({name = "head", start_bit = 0, bits = 8})");
+  EXPECT_EQ(encode(signals, 3, {{"head", 2}}), (Bytes{2, 255, 0}));
+  EXPECT_EQ(encode(signals, 3, {{"head", 2}, {"fuel", 7}}), (Bytes{2, 7, 0}));
+  EXPECT_THROW(encode(signals, 3, {{"head", 2}, {"line", 0}}), std::invalid_argument);
+}
+
 TEST(Signals, SixtyFourBitsKeepEveryBit) {
   const auto signals = signals_of(
       R"({name = "u", start_bit = 0, bits = 64}, {name = "s", start_bit = 0, bits = 64, type = "signed"})");
