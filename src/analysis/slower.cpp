@@ -67,9 +67,10 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
   // A computer's removal hurries the disks, and so do its snapshot and its return.
   expect(disk, announcements * (costs.faults.crashes + 2 * costs.returning));
   // A node that restarts says goodbye, pleads, and asks to join. Each view takes a round.
-  const Work to_join = costs.frame(core::kGoodbyeSize) + costs.frame(0) + costs.frame(core::kHead.size) +
-                       costs.frame(core::kJoin.size) + costs.round;
-  expect(disk, to_join * costs.returning);
+  expect(plea, costs.frame(0) * costs.returning);
+  expect(anchor, costs.frame(core::kHead.size) * std::min(costs.returning, 1), timing.snapshot_gap);
+  expect(member,
+         (costs.frame(core::kGoodbyeSize) + costs.frame(core::kJoin.size) + costs.round) * costs.returning);
   const auto parcel = [&](std::size_t bytes) { return costs.frame(8) * (static_cast<int>(bytes / 8) + 3); };
   expect(snapshot, parcel(plan.snapshot_bytes) * costs.returning);
   expect(rinse, costs.frame(0) * (core::kBabbleFrames * costs.returning));
@@ -94,10 +95,9 @@ void SlowerStreams::add_beats(NodeSet unheard) {
       if ((*flow.offset - costs_.timing.phase + beat / 2 + (cycle - i) * beat) % flow.period < beat)
         beats[i] += tick.frames;
     }
-    const Nanos wait = rounds_.urgent(tick.streams[0]).worst;
-    if (!cyclic) merge(higher_, flow_of(tick.frames, flow.period, flow.jitter + flow.cost));
-    if (!rounds_.on_beats() && wait != kNever)
-      merge(higher_, flow_of(costs_.round * tick.rounds, flow.period, flow.jitter + wait));
+    const Work rounds = costs_.round * (rounds_.on_beats() ? 0 : tick.rounds);
+    if (!cyclic)
+      merge(higher_, flow_of(tick.frames + rounds, flow.period, flow.jitter + rounds_.urgent_pauses()));
   }
   ticks_ = Cycle(beats);
 
@@ -166,12 +166,14 @@ Nanos SlowerStreams::end_of(const Own& own, const Case& one, Nanos since, std::v
   return settle(since, kDeadlinesWaited * own.deadline + one.release * own.flow.period, [&](Nanos end) {
     // Nothing that is released later can overtake its last frame.
     const Nanos start = std::max(end - own.frame.mean, 0ns) + costs_.timing.bit;
-    const std::int64_t beats = releases(beat, one.to_beat - costs_.skew, start);
-    // The view of a removal, or of a request that was already in, takes a round after its beat. Only
-    // the second can meet an era's first messages, which are all long.
-    const int views = costs_.faults.crashes + std::min(costs_.returning, 1);
-    const Work ticks = ticks_.within(beats) + 
-        std::ranges::max(costs_.round * std::min<std::int64_t>(beats, views), first_forms_ + costs_.round, {}, &Work::mean);
+    const std::int64_t beats = releases(beat, one.to_beat, start);
+    // The view of a removal takes a round after its beat. At most one can meet an era's first messages, which
+    // are all long.
+    const auto views = [&](int most) {
+      return costs_.round * std::min<std::int64_t>({beats, costs_.faults.crashes, most});
+    };
+    const Work ticks =
+        ticks_.within(beats) + std::ranges::max(views(INT_MAX), views(1) + first_forms_, {}, &Work::mean);
     const Work slots = std::ranges::min(bare_slots_.within(beats) + released(riders_, start),
                                         full_slots_.within(beats), {}, &Work::mean);
     const Work higher = released(higher_, start);
@@ -252,7 +254,8 @@ Nanos SlowerStreams::held_for_slot(StreamId id) const {
 SlowerStreams::Result SlowerStreams::ride() const {
   if (rounds_.passing() == kNever) return {};
   const Nanos sent = slot_period() + costs_.timing.beat + rounds_.passing() - rounds_.earliest();
-  return {{sent + costs_.timing.beat, {{"waiting for its sender's slot", sent}, {"the next beat", costs_.timing.beat}}},
+  return {{sent + costs_.timing.beat,
+           {{"waiting for its sender's slot", sent}, {"the next beat", costs_.timing.beat}}},
           sent};
 }
 

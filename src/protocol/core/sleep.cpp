@@ -102,7 +102,7 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   sleep.wake.count = voucher_.to_come();
   if (transmitter_.has(Kind::vouch) && (voucher_.regulars() & seat_bit(context_.seat)) == 0)
     add(sleep.also, kVouches, voucher_.before_yield());
-  if (voucher_.defers()) add(sleep.also, kVouches, 1);
+  if (voucher_.watches()) add(sleep.also, kVouches, 1);
   // A vouch for a beat that has passed would wait behind that beat's slot.
   if (transmitter_.has(Kind::vouch) && machine_.roster().beaters() != 0)
     add(sleep.also, bit(Topic::beat), vouches_for(1));

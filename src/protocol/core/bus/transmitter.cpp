@@ -1,5 +1,7 @@
 #include "protocol/core/bus/transmitter.hpp"
 
+#include "protocol/core/codec/control.hpp"
+
 namespace kestrel::protocol::core {
 
 void Transmitter::want(Tag tag, const can::Frame& frame) {
@@ -47,7 +49,8 @@ void Transmitter::fill_mailboxes(bool rests) {
   const int boxes = plan.mailboxes;
   int chosen = 0;
   for (int slow = 0; !rests && chosen < boxes && chosen < std::ssize(wanted_); ++chosen) {
-    const bool hurried = wanted_.begin()[chosen].frame.base_id() < plan.id(Kind::member);
+    const bool hurried =
+        wanted_.begin()[chosen].frame.base_id() < plan.id(Kind::beat, plan.seats() * kBeatCounts);
     if (!hurried && ++slow > std::max(boxes - 1, 1)) break;
   }
 
@@ -63,13 +66,13 @@ void Transmitter::fill_mailboxes(bool rests) {
       context_.ports.controllers.load(0, box, wanted.frame);
     boxes_[box] = wanted;
   };
-  // A new form of a message takes the old one's place, or both might go. A new vouch should follow a stale
-  // one.
+  // A new form of a message or of a vouch takes the old one's place, or both might go.
   for (int box = 0; box < boxes; ++box) {
     for (int i = 0; boxes_[box] && i < chosen; ++i) {
       const Wanted& wanted = wanted_.begin()[i];
-      const bool same =
-          wanted.tag.is_data() ? wanted.tag == boxes_[box]->tag : wanted.frame == boxes_[box]->frame;
+      const bool same = wanted.tag.is_data() || wanted.tag == Kind::vouch
+                            ? wanted.tag == boxes_[box]->tag
+                            : wanted.frame == boxes_[box]->frame;
       if (same && (placed >> i & 1) == 0) place(box, i);
     }
   }

@@ -10,6 +10,7 @@ void Voucher::begin() {
   confirmed_ = chain_.confirmed();
   regulars_ = seat_bit(static_cast<Seat>(context_.plan.seats())) - 1;
   offered_ = sent_ = 0;
+  view_ = ~NodeSet{0};
   yields_until_ = kLongAgo;
   dues_[chain_.length() % Chain::kRoom] = context_.now;
 }
@@ -18,7 +19,7 @@ void Voucher::on_step(const Step& step, bool urgent, Nanos at, Nanos due) {
   const Timing& timing = context_.timing;
   Nanos by = at + timing.beat + timing.confirm;  // inside the bound a beat comes first
   if (step.entry && step.entry->is_view()) {
-    by = at;
+    if ((std::exchange(view_, step.entry->members()) & ~step.entry->members()) != 0) by = at;
   } else if (step.entry && urgent) {
     const StreamPlan& stream = context_.plan.streams[step.stream];
     by = std::popcount(stream.tick) > 1 ? at + wait_for_tick(stream, at) : std::max(at, due - timing.reserve);
@@ -85,6 +86,7 @@ Nanos Voucher::poll(Turn turn, bool reluctant) {
   due = std::min(due, std::max(oldest, sent_at_) + timing.beat);
   if (context_.now < due) {
     transmitter_.cancel(Kind::vouch);
+    replaced_ = false;
     return due;
   }
   // One that is waiting for the bus is left alone, unless it lacks a frame that is due.
@@ -92,6 +94,7 @@ Nanos Voucher::poll(Turn turn, bool reluctant) {
   const Nanos stale_at = waiting ? first_due_after(std::max(offered_, chain_.confirmed())) : kLongAgo;
   const Nanos beat_at = context_.now < turn.due ? turn.due : kNever;
   if (context_.now < stale_at) return std::min(stale_at, beat_at);
+  replaced_ = transmitter_.has(Kind::vouch);
   offered_id_ = turn.id;
   offered_ = chain_.length();
   transmitter_.want(Kind::vouch, chain_.vouch(turn.id, last_plain_));

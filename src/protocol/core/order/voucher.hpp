@@ -1,9 +1,9 @@
 // When a computer vouches. This buys time only: a vouch is true whenever it is sent.
 //
-// Each frame has a time by which it should be vouched for: at once for a view or the last urgent message of a
-// tick. The rest wait for the next beat. Then every computer loads a vouch, so a dead
-// one costs no time. Those that made the last majority are the *regulars*. The others take theirs back when a
-// majority is about to be complete, since afterwards would be too late to stop one more.
+// Each frame has a time by which it should be vouched for: at once for a removal or the last urgent message
+// of a tick. The rest wait for the next beat. Then every computer loads a vouch, so a dead one costs no time.
+// Those that made the last majority are the *regulars*. The others take theirs back when a majority is about
+// to be complete, since afterwards would be too late to stop one more.
 #pragma once
 
 #include "protocol/core/bus/transmitter.hpp"
@@ -40,8 +40,8 @@ class Voucher {
   [[nodiscard]] Nanos in_vain_since() const {
     return sent_ > chain_.confirmed() ? first_due_after(chain_.confirmed()) : kNever;
   }
-  // It has more to vouch for, as soon as the others have confirmed its last.
-  [[nodiscard]] bool defers() const { return defers_; }
+  // The next vouch may confirm its last, so that it can go on, or be one of its own that went out stale.
+  [[nodiscard]] bool watches() const { return defers_ || replaced_; }
   [[nodiscard]] SeatSet regulars() const { return regulars_; }
   // No vouch is due at once before so many more urgent messages.
   [[nodiscard]] std::uint32_t to_come() const {
@@ -69,6 +69,7 @@ class Voucher {
   std::span<Nanos> dues_;  // by length
   Nanos sent_at_ = kLongAgo;
   Length confirmed_ = 0;
+  NodeSet view_ = 0;  // the log's last, or everyone if it has not seen one
   SeatSet regulars_ = 0;
   Length offered_ = 0;
   std::uint32_t offered_id_ = 0;
@@ -79,6 +80,7 @@ class Voucher {
   Nanos tick_ends_ = kLongAgo;
   int missing_ = 0;
   bool defers_ = false;
+  bool replaced_ = false;  // a vouch that was waiting, and may have been on the wire
 };
 
 }  // namespace kestrel::protocol::core
