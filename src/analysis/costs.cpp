@@ -2,7 +2,7 @@
 
 #include "analysis/phasing.hpp"
 #include "protocol/core/codec/control.hpp"
-#include "protocol/core/codec/data.hpp"
+#include "protocol/core/order/claims.hpp"
 
 namespace kestrel::analysis {
 namespace {
@@ -81,12 +81,11 @@ Work Costs::usual_form(StreamId id) const {
   return usual;
 }
 
-// The receiver allows for the sender's clock being behind its own, when it may be ahead.
-Nanos Costs::flag_margin(StreamId id) const {
-  return plan.streams[id].stale + plan.streams[id].drift + 2 * timing.clock_error;
-}
+Nanos Costs::flag_margin(StreamId id) const { return core::flag_margin(plan.streams[id], timing); }
 
-int Costs::lap(StreamId id) const { return plan.streams[id].turns == 0 ? core::kCounts : plan.streams[id].turns; }
+int Costs::lap(StreamId id) const {
+  return plan.streams[id].turns == 0 ? core::kCounts : plan.streams[id].turns;
+}
 
 int Costs::losses(Nanos length) const {
   const Nanos window = vehicle.bound.window;

@@ -88,6 +88,11 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   carry_classes(merged, earlier, next);
   carry_nodes(merged, next);
   carry_streams(merged, next);
+  merged.chains = next.chains;
+  for (Chain& chain : merged.chains) {
+    for (StreamId& id : chain.streams)
+      id = std::ranges::find(merged.streams, next.streams[id].name, &Stream::name) - merged.streams.begin();
+  }
   return merged;
 }
 
