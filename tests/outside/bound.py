@@ -5,9 +5,10 @@ from collections import defaultdict
 from collections.abc import Iterator
 from math import prod
 
-from health import BUSES, Health, on
+from health import Health
 from history import Line
 from spans import MS, NEVER, Spans, more_than
+from wiring import BUSES, on
 
 RECOVERY_US = 500 * MS
 LONGEST_HARMLESS_BURST = 50
@@ -20,7 +21,13 @@ class Bound:
 
     def __init__(self, health: Health) -> None:
         self.health, self.history, self.vehicle = health, health.history, health.vehicle
-        self._omissions = {bus: self._lines("omission", bus) for bus in BUSES}
+        views = self.history.views
+        ends = [view.t for view in views[1:]] + [NEVER]
+        self._in_view = {
+            node: Spans((view.t, end) for view, end in zip(views, ends) if node in view.members)
+            for node in self.vehicle.nodes
+        }
+        self._omissions = {bus: list(filter(self._counts, self._lines("omission", bus))) for bus in BUSES}
         self._bursts = {bus: list(self._burst_spans(bus)) for bus in BUSES}
 
         self._babbled = Spans()
@@ -63,19 +70,26 @@ class Bound:
         """For each node, while it reaches fewer than so many computers of use. A jammed bus reaches none."""
         health, computers = self.health, self.vehicle.computers
 
-        def lacks(node: str, computer: str) -> Spans:
-            a, b = (health.parted(node, computer, bus) | jammed[bus] for bus in BUSES)
-            return useless[computer] | health.stopped[computer] | (a & b if node != computer else Spans())
+        def short_on(node: str, bus: str) -> Spans:
+            apart = {c: health.parted(node, c, bus) | jammed[bus] for c in computers - {node}}
+            lacking = (useless[c] | health.stopped[c] | apart.get(c, Spans()) for c in computers)
+            return more_than(len(computers) - count, lacking)
 
-        spare = len(computers) - count
-        return {node: more_than(spare, (lacks(node, c) for c in computers)) for node in self.vehicle.nodes}
+        return {node: short_on(node, "a") & short_on(node, "b") for node in self.vehicle.nodes}
 
     def _lines(self, kind: str, bus: str) -> list[Line]:
         return [fault for fault in self.history.faults if fault["kind"] == kind and on(fault, bus)]
 
+    def _counts(self, omission: Line) -> bool:
+        """Not if it is a failed attempt of a node that is neither correct nor in the view."""
+        node, t = omission.get("node"), omission["t"]
+        if node is None or t in self._in_view[node] or t not in self.health.disconnected[node]:
+            return True
+        return t in self.health.dead[node]  # a frame cut short by a crash
+
     def _burst_spans(self, bus: str) -> Iterator[tuple[int, int]]:
         """Each stretch of a burst. It rests while no frame is tried for over a window."""
-        times = [omission["t"] for omission in self._omissions[bus]]
+        times = [omission["t"] for omission in self._lines("omission", bus)]
         for burst in self._lines("burst", bus):
             start = last = burst["t"]
             for t in times[bisect_left(times, start) :][: burst["frames"]]:
@@ -87,7 +101,7 @@ class Bound:
 
     def _harmless_bursts(self, bus: str) -> Spans:
         """Those that may not cost a node its membership. Bursts that share a window count as one."""
-        bursts = self._bursts[bus]
+        bursts, destroyed = self._bursts[bus], self._lines("omission", bus)
         clusters = Spans((start, end + self.vehicle.window_us) for start, end in bursts).pairs
         harmless = []
         for first, last in clusters:
@@ -95,7 +109,7 @@ class Bound:
             for burst in sorted(burst for burst in bursts if first <= burst[0] < last):
                 together.append(burst)
                 spans = Spans(together)
-                if sum(omission["t"] in spans for omission in self._omissions[bus]) <= LONGEST_HARMLESS_BURST:
+                if sum(omission["t"] in spans for omission in destroyed) <= LONGEST_HARMLESS_BURST:
                     harmless.append(burst)
         return Spans(harmless)
 
@@ -146,12 +160,9 @@ class Bound:
 
     def _too_many_faulty(self, wronged: dict[str, Spans]) -> Spans:
         views, f = self.history.views, self.vehicle.f
-        ends = [view.t for view in views[1:]] + [NEVER]
-        lingering = (
-            incorrect & Spans((view.t, end) for view, end in zip(views, ends) if node in view.members)
-            for node, incorrect in self.health.incorrect.items()
-        )
-        computers = ((out & ~wronged[n]) | self.health.incorrect[n] for n, out in self.out_of_view.items())
+        unsound = {node: spans | self.health.behind[node] for node, spans in self.health.incorrect.items()}
+        lingering = (spans & self._in_view[node] for node, spans in unsound.items())
+        computers = ((out & ~wronged[n]) | unsound[n] for n, out in self.out_of_view.items())
         # Nodes install the first view at slightly different times, and are not outside it meanwhile.
         started = min((view.t for view in views), default=NEVER)
         first = [stint.times[0] for stint in self.history.all_stints if stint.got[0].pos == views[0].pos]

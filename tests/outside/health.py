@@ -1,70 +1,27 @@
 """Which nodes were correct and which were members at each instant, and when there was a quorum."""
 
 from bisect import bisect_left
-from collections import defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 
-from history import History, Line
+from behind import behind, overflows
 from spans import NEVER, Spans, more_than
-
-BUSES = ("a", "b")
-UNTIL_KILLED = ["pause", "babble", "leave", "wrong_plan"]
-LASTING = UNTIL_KILLED + "link_down bus_off bus_down split noise surge disk_full sync_fail".split()
-
-
-def on(fault: Line, bus: str) -> bool:
-    return fault.get("bus", "both") in (bus, "both")
-
-
-def lasting_faults(history: History) -> list[Line]:
-    """Every fault with a duration, bursts aside, each with its `until`."""
-    lasting: list[Line] = [
-        {"kind": "crash", "node": node, "t": 0, "until": NEVER} for node in history.vehicle.unfitted
-    ]
-
-    def end(t: int, kinds: Iterable[str], node: str | None) -> None:
-        for earlier in lasting:
-            if earlier["kind"] in kinds and node in (None, earlier.get("node")):
-                # Faults during the boot, and a resume's power cycle, take no time but still earn their grace.
-                earlier["until"] = min(earlier["until"], max(t, earlier["t"] + (earlier["kind"] == "crash")))
-
-    for fault in history.faults:
-        kind, t, node = fault["kind"], fault["t"], fault.get("node")
-        if kind == "restart":
-            end(t, ["crash"], node)
-        elif kind == "resume" and node is None:
-            end(t, LASTING, None)
-        elif kind == "resume":
-            for earlier in lasting:
-                if (earlier["kind"], earlier.get("node"), earlier["until"]) == ("pause", node, NEVER):
-                    earlier["until"] = t
-        elif kind == "repair":
-            for earlier in lasting:
-                alike = all(earlier.get(key) == fault.get(key) for key in ("node", "bus", "side", "class"))
-                if alike and (earlier["kind"], earlier["until"]) == (fault["ends"], NEVER):
-                    earlier["until"] = t
-        elif kind in LASTING:
-            lasting.append({"until": NEVER} | fault)
-        for victim in history.killed_by(fault):
-            end(t, UNTIL_KILLED, victim)
-            lasting.append({"kind": "crash", "node": victim, "t": t, "until": NEVER})
-    return lasting
+from wiring import BUSES, Stretch, Wiring, on
 
 
 class Health:
-    def __init__(self, history: History) -> None:
-        self.history, self.vehicle = history, history.vehicle
-        self.faults = lasting_faults(history)
+    def __init__(self, wiring: Wiring, kept: Sequence[str]) -> None:
+        """`kept` has a bus for each of the wiring's choices."""
+        history = wiring.history
+        self.wiring, self.history, self.vehicle, self.faults = wiring, history, history.vehicle, wiring.faults
         self._spans: dict[tuple[str, ...], list[tuple[int, int]]] = defaultdict(list)
-        edges = sorted({0, NEVER, *(fault[key] for fault in self.faults for key in ("t", "until"))})
-        coming, active = deque(self.faults), []
-        for start, end in zip(edges, edges[1:]):
-            while coming and coming[0]["t"] <= start:
-                active.append(coming.popleft())
-            active = [fault for fault in active if start < fault["until"]]
-            for state in self._states(active):
-                self._spans[state].append((start, end))
+        for stretch in wiring.stretches:
+            chosen = [bus for bus, one in zip(kept, wiring.choices) if one.start <= stretch.start < one.end]
+            for state in self._states(stretch, chosen or BUSES):
+                self._spans[state].append((stretch.start, stretch.end))
 
+        self.only_dead_buses = Spans((s.start, s.end) for s in wiring.stretches if s.only_dead_buses)
+        self.disconnected = self._each("disconnected")  # not correct, and not merely misled
         self.incorrect = self._each("incorrect")
         self.failed = self._each("failed")  # those that must be removed: a babbler need not be
         self.paused = self._each("paused")
@@ -72,6 +29,7 @@ class Health:
         self.cut_off = self._each("cut off")
         self.leaving = self._each("leaving")
         self.wrong_plan = self._each("wrong plan")
+        self.dead = self._each("dead")
         self.stopped = self._each("stopped")
         self.bad_disk = self._each("bad disk")
         self.apart = {bus: Spans(self._spans["apart", bus]) for bus in BUSES}
@@ -80,7 +38,13 @@ class Health:
             for node, stints in history.stints.items()
         }
         self.absent = {node: self.outside[node] | self.incorrect[node] for node in self.vehicle.nodes}
-        self.removable = {n: spans.extended(self.vehicle.grace_us + 1) for n, spans in self.incorrect.items()}
+        grace = self.vehicle.grace_us
+        # Buses that are crosswise only briefly are as a cut that has ended.
+        brief = Spans(pair for pair in wiring.crosswise.pairs if pair[1] - pair[0] < grace)
+        self.removable = {
+            n: (spans | brief).extended(grace + 1) | wiring.unsettled for n, spans in self.incorrect.items()
+        }
+        self.behind = {node: self._behind(node) for node in self.vehicle.nodes}
         self.no_quorum = self._no_quorum()
         self.catching_up = {node: self._catching_up(node, spans) for node, spans in self.incorrect.items()}
         # When the whole group loses its quorum, no node is at fault, and the removal clock only pauses.
@@ -104,14 +68,14 @@ class Health:
         return {node: Spans(self._spans[state, node]) for node in self.vehicle.nodes}
 
     def _no_quorum(self) -> Spans:
-        """Any correct computer counts, member or not, except one with an empty disk while one is missing."""
+        """Any correct computer counts, member or not, unless it is behind, or has an empty disk while one is missing."""
         one_missing = more_than(0, (self.incorrect[node] for node in self.vehicle.computers))
         lacking = {}
         for node in self.vehicle.computers:
             restarts = (f for f in self.history.faults if (f["kind"], f.get("node")) == ("restart", node))
             emptied = [f["t"] for f in restarts if f.get("disk") == "empty"]
             blank = Spans((t, self.outside[node].first_outside(t)) for t in emptied)
-            lacking[node] = self.incorrect[node] | (blank & one_missing)
+            lacking[node] = self.incorrect[node] | self.behind[node] | (blank & one_missing)
         return self.too_few_computers(lacking)
 
     def _catching_up(self, node: str, faulty: Spans) -> Spans:
@@ -130,48 +94,41 @@ class Health:
 
         return Spans((end, min(caught_up(end))) for _, end in faulty.pairs if end < NEVER)
 
-    def _segments(self, active: list[Line], bus: str) -> list[frozenset[str]]:
-        segments = [self.vehicle.nodes]
-        for fault in (fault for fault in active if on(fault, bus)):
-            if fault["kind"] == "bus_down":
-                return []
-            if fault["kind"] in ("link_down", "bus_off"):
-                segments = [segment - {fault["node"]} for segment in segments]
-            if fault["kind"] == "split":
-                side = frozenset(fault["side"])
-                segments = [part for segment in segments for part in (segment & side, segment - side)]
-        return segments
+    def _behind(self, node: str) -> Spans:
+        missing = Spans(self._spans["missing", node]) | overflows(self.history, self.paused[node])
+        hindered = (self.cut_off[node] | self.paused[node]) & ~self.dead[node]
+        return behind(self.history, node, missing, hindered) if node in self.vehicle.computers else Spans()
 
-    def _states(self, active: list[Line]) -> Iterator[tuple[str, ...]]:
-        def under(*kinds: str, bus: str | None = None) -> set[str]:
-            return {f["node"] for f in active if f["kind"] in kinds and (bus is None or on(f, bus))}
+    def _states(self, stretch: Stretch, buses: Sequence[str]) -> Iterator[tuple[str, ...]]:
+        def hears(node: str, *among: str) -> set[str]:
+            usable = (bus for bus in among if bus in buses)
+            return {node}.union(*(part for bus in usable for part in stretch.segments[bus] if node in part))
 
-        def within_reach(node: str, buses: Iterable[str]) -> set[str]:
-            return {node}.union(*(part for bus in buses for part in segments[bus] if node in part))
-
-        nodes, computers = self.vehicle.nodes, self.vehicle.computers
-        stopped = under("crash", "wrong_plan", "pause", "babble")
-        segments = {bus: self._segments(active, bus) for bus in BUSES}
-        answering = computers - stopped
+        nodes, under, stopped = self.vehicle.nodes, stretch.under, stretch.stopped
         unplugged = under("link_down", "bus_off", bus="a") & under("link_down", "bus_off", bus="b")
-        cut_off = {
-            node for node in nodes if len(answering & within_reach(node, BUSES)) < self.vehicle.majority
-        }
+        cut_off = nodes.difference(*(stretch.quorate[bus] for bus in buses))
+        misled = under("misled")
+        correct = nodes - stopped - cut_off - misled
         states = {
-            "incorrect": stopped | cut_off,
-            "failed": under("crash", "wrong_plan", "pause") | cut_off,
-            "disabled": stopped | unplugged,
+            "incorrect": nodes - correct,
+            "disconnected": stopped | cut_off,
+            "failed": stretch.dead | under("pause") | cut_off,
+            "disabled": stopped | unplugged | misled,
+            "dead": stretch.dead,
             "stopped": stopped,
             "bad disk": under("disk_full", "sync_fail"),
             "paused": under("pause"),
             "babbling": under("babble"),
-            "cut off": cut_off,
+            "cut off": cut_off | misled,
+            "missing": misled | {node for node in cut_off - stretch.dead if correct - hears(node, *BUSES)},
             "leaving": under("leave"),
             "wrong plan": under("wrong_plan"),
         }
         yield from ((state, node) for state, group in states.items() for node in group)
         for bus in BUSES:
             for node in nodes:
-                yield from (("parted", bus, node, other) for other in computers - within_reach(node, bus))
-            if not any(nodes - states["incorrect"] <= segment for segment in segments[bus]):
+                yield from (
+                    ("parted", bus, node, other) for other in self.vehicle.computers - hears(node, bus)
+                )
+            if not any(correct <= segment for segment in stretch.segments[bus]):
                 yield "apart", bus

@@ -25,7 +25,13 @@ class Vehicle:
             tables = {key: toml.get(key, []) + later.get(key, []) for key in ("node", "stream")}
             toml = toml | tables | {"classes": toml["classes"] | later["classes"]}
         bound = {"omissions": 2, "window_ms": 10, "crashes": 2, "removal_ms": 20} | toml.get("bound", {})
-        hardware = {"guardian": True, "clock_ppm": 100, "disk_sync_ms": 5} | toml.get("hardware", {})
+        hardware = {
+            "guardian": True,
+            "clock_ppm": 100,
+            "disk_sync_ms": 5,
+            "monitor": True,
+            "rx_queue": 64,
+        } | toml.get("hardware", {})
         self.k, self.f = bound["omissions"], bound["crashes"]
         self.window_us, self.removal_us = round(bound["window_ms"] * MS), round(bound["removal_ms"] * MS)
         # `removal_ms` shortens only the removal time, but lengthens every 20 ms.
@@ -33,6 +39,7 @@ class Vehicle:
         self.has_pulse = hardware.get("time_source") == "pulse"
         self.bit_us = 1e6 / toml.get("bitrate", 1_000_000)
         self.guardian, self.clock_ppm = hardware["guardian"], hardware["clock_ppm"]
+        self.monitor, self.rx_queue = hardware["monitor"], hardware["rx_queue"]
         self.sync_us = round(hardware["disk_sync_ms"] * MS)
         self.retention_us = hardware.get("disk_retention_s", NEVER) * 1000 * MS
         self.nodes = frozenset(node["name"] for node in toml["node"])
@@ -68,6 +75,16 @@ class View(NamedTuple):
     t: int  # when any node first installed it
     pos: int
     members: frozenset[str]
+
+
+class Hole(NamedTuple):
+    before: int  # when the group last moved on before positions jumped
+    after: int  # when it delivered the next one
+    entry: Entry
+
+    @property
+    def is_restart(self) -> bool:
+        return self.entry.stream is None
 
 
 @dataclass
@@ -162,12 +179,18 @@ class History:
         """What the node submitted between the two times, and had no outcome for by the second."""
         return [m for m in self.messages.values() if m.node == node and since <= m.t <= t < m.told]
 
-    def holes(self) -> list[tuple[int, int]]:
-        """When the group last moved on before each jump, and when it delivered the position after it."""
+    def holes(self) -> list[Hole]:
         times = [self.first_seen[pos] for pos in self.positions]
         jumps = (i for i in range(1, len(times)) if self.positions[i] != self.positions[i - 1] + 1)
         # A stalled node may wake after the jump, and be the first to deliver the positions before it.
-        return [(max((t for t in times[:i] if t <= times[i]), default=0), times[i]) for i in jumps]
+        return [
+            Hole(
+                max((t for t in times[:i] if t <= times[i]), default=0),
+                times[i],
+                self.agreed[self.positions[i]],
+            )
+            for i in jumps
+        ]
 
     def _crash_times(self, node: str) -> list[int]:
         """Faults during the boot are all written at time 0, and end no life that began by then."""

@@ -12,6 +12,8 @@ import subprocess
 import sys
 import tomllib
 from collections import Counter
+from collections.abc import Iterator
+from itertools import combinations, islice
 from pathlib import Path
 
 import changes
@@ -22,16 +24,19 @@ from bound import Bound
 from health import Health
 from history import Finding, History, Line, Vehicle
 from matching import match_positions
+from spans import Spans
 from standing import Standing
+from wiring import BUSES, Wiring
 
 ROOT = Path(__file__).resolve().parents[2]
 KESTREL = Path(os.environ.get("KESTREL", ROOT / "build/release/kestrel")).resolve()
 PROMISES = ["Agreement", "Order", "Timeliness", "No silent failure", "Durability", "Membership", "Recovery"]
+NEED_A_MONITOR = {"Timeliness", "Membership", "Recovery"}
+MOST_READINGS = 16
 # The outside checker's names for what `kestrel check` calls otherwise, or does not tell apart.
 SAME_CHECK = {
     "undelivered": "deadline",
     "late-unflagged": "late-flag",
-    "needless-unknown": "unknown",
     "log-hole": "hole",
     "member-stops": "stopped-short",
     "member-lacks": "member-behind",
@@ -39,12 +44,31 @@ SAME_CHECK = {
 }
 
 
+def readings_of(wiring: Wiring) -> Iterator[list[str]]:
+    """The bus that is kept at each choice: the likeliest first, and then with more and more exceptions."""
+    likeliest = [wiring.likeliest(choice) for choice in wiring.choices]
+    other = dict(zip(BUSES, reversed(BUSES)))
+    for count in range(len(likeliest) + 1):
+        for exceptions in combinations(range(len(likeliest)), count):
+            yield [other[bus] if index in exceptions else bus for index, bus in enumerate(likeliest)]
+
+
 class Verdict:
     def __init__(self, vehicle: Vehicle, lines: list[str], log: list[Line]) -> None:
         self.history = history = History(vehicle, lines)
         self.lines, self.log, self.findings = lines, log, history.findings
         match_positions(history)
-        health = Health(history)
+        wiring, regardless = Wiring(history), list(self.findings)
+        readings = list(islice(readings_of(wiring), MOST_READINGS))
+        # If none passes, the likeliest is the one to show.
+        for kept in readings + readings[:1] * (len(readings) > 1):
+            self.findings[:] = regardless
+            self._judge(Health(wiring, kept))
+            if self.findings == regardless:
+                break
+
+    def _judge(self, health: Health) -> None:
+        history, log = self.history, self.log
         self.bound = bound = Bound(health)
         standing = Standing(bound)
         safety.check_stints(history)
@@ -60,6 +84,33 @@ class Verdict:
         changes.check_leaves(history, bound)
         changes.check_wrong_plans(history, bound)
         safety.check_holes(history, standing)
+        if not history.vehicle.monitor:
+            self.findings[:] = [one for one in self.findings if one.promise not in NEED_A_MONITOR]
+
+    def judged(self) -> set[str]:
+        """The promises that something in the run could have broken."""
+        history, bound = self.history, self.bound
+        guarded = ~bound.beyond_but_for_bursts & Spans([(0, history.end)])
+        delivered = list(history.message_at.values())
+        owed = [m for m in delivered if timeliness.has_deadline(history, bound, m, m.deadline)]
+        tested = {
+            "Agreement": bool(delivered) or len(history.views) > 1,
+            "Order": bool(delivered) or len(history.views) > 1,
+            "Timeliness": bool(owed),
+            "No silent failure": bool(history.messages),
+            "Durability": any(message.outcome == "accept" for message in history.messages.values()),
+            "Membership": bool(history.views)
+            and sum(end - start for start, end in guarded.pairs) >= history.vehicle.grace_us
+            or any(stint.removal for stint in history.all_stints),
+            "Recovery": any(
+                len(stints) > 1 or stints[0].times[0] > history.vehicle.grace_us
+                for stints in history.stints.values()
+                if stints
+            )
+            or any(message.t in bound.recovering for message in owed),
+        }
+        waived = set() if history.vehicle.monitor else NEED_A_MONITOR
+        return {promise for promise, was in tested.items() if was} - waived | self.broken()
 
     def broken(self) -> set[str]:
         return {finding.promise for finding in self.findings}
@@ -73,7 +124,7 @@ class Verdict:
 
     def held_to_deadline(self) -> int:
         """How many of the delivered messages had a deadline."""
-        messages = self.history.message_at.values()
+        messages = self.history.message_at.values() if self.history.vehicle.monitor else ()
         return sum(timeliness.has_deadline(self.history, self.bound, m, m.deadline) for m in messages)
 
 
@@ -130,8 +181,12 @@ def main() -> int:
     except KeyError as error:
         parser.error(f"{error} is missing: is this the run's vehicle?")
     print(*describe(verdict.findings), sep="\n", end="\n" if verdict.findings else "")
+    judged = verdict.judged()
     for promise in PROMISES:
-        print(f"{promise:18}", "BROKEN" if promise in verdict.broken() else "held")
+        print(
+            f"{promise:18}",
+            "BROKEN" if promise in verdict.broken() else "held" if promise in judged else "not judged",
+        )
     print(f"{verdict.held_to_deadline():,} of {len(verdict.history.messages):,} messages had a deadline.")
     return int(bool(verdict.findings))
 

@@ -67,7 +67,11 @@ def main() -> int:
             broken.update({finding.promise for finding in result.findings} | result.own_verdict)
     print(f"\n{len(chosen)} runs:", ", ".join(f"{count:,} {name}" for name, count in totals.most_common()))
     for promise in [*PROMISES, "Interface"]:
-        print(f"  {promise:18}", f"BROKEN in {broken[promise]} runs" if broken[promise] else "held")
+        judged = promise == "Interface" or totals[f"runs that judged {promise}"]
+        print(
+            f"  {promise:18}",
+            f"BROKEN in {broken[promise]} runs" if broken[promise] else "held" if judged else "not judged",
+        )
     if broken:
         print(f"The failing runs are in {out}")
     return int(bool(broken))

@@ -27,6 +27,7 @@ def check_removals(history: History, bound: Bound) -> None:
     witnesses = []
     for stint in history.all_stints:
         excused = health.incorrect[stint.node] | health.catching_up_alone[stint.node] | bound.stalled
+        excused |= health.wiring.unsettled
         witnesses.append((stint.node, views_of(stint), excused | ~Spans([(stint.times[0], stint.left)])))
     for node, failures in health.failed.items():
         for start, end in failures.pairs:
@@ -50,7 +51,7 @@ def check_absences(history: History, standing: Standing) -> None:
 
 def slowest_crash_removal(history: History, bound: Bound) -> int:
     """From a member's crash to the first view without it, where it stayed down and the group stayed up."""
-    times, restarts = [0], Spans((t, t + 1) for _, t in history.holes())
+    times, restarts = [0], Spans((hole.after, hole.after + 1) for hole in history.holes())
     for stint in history.all_stints:
         if stint.removal and stint.end < stint.removal.t and not stint.excluded:
             excuses = ~bound.health.failed[stint.node] | bound.stalled | restarts

@@ -34,7 +34,13 @@ def check_summary(verdict: Verdict, summary: Line, status: int) -> None:
     flagged = len(late & history.message_at.keys())
     outcomes = Counter(message.outcome for message in history.messages.values())
     expected = {"submitted": len(history.messages), "accepted": outcomes["accept"], "late": flagged}
-    for key, value in (expected | {"refused": outcomes["refuse"]}).items():
+    expected |= {
+        "refused": outcomes["refuse"],
+        "group_restarts": sum(hole.is_restart for hole in history.holes()),
+        "exclusions": len(history.exclusions),
+        "misled": sum(fault["kind"] == "misled" for fault in history.faults),
+    }
+    for key, value in expected.items():
         if summary[key] != value:
             wrong(f"{key} is {summary[key]}, and {value} in the history")
     if status != int(summary["violations"] > 0):

@@ -166,6 +166,7 @@ def run_case(case: Case, folder: Path) -> Result:
     counts["messages"] = len(history.messages)
     counts["deliveries"] = sum(len(stint.got) for stint in history.all_stints)
     counts["messages owed a deadline"] = verdict.held_to_deadline()
+    counts.update(f"runs that judged {promise}" for promise in verdict.judged())
     if case.script == "absences":
         diary = [json.loads(line) for line in (folder / "diary").read_text().splitlines()]
         counts["fetched"] = check_diary(verdict, diary)

@@ -28,14 +28,15 @@ def check_stints(history: History) -> None:
 
 
 def check_holes(history: History, standing: Standing) -> None:
-    for before, after in history.holes():
-        if not standing.quorum_lost.touches(before, after - 1):
-            history.flag("Order", "hole", f"positions jump at {after} although the group kept its quorum")
+    for hole in history.holes():
+        if hole not in standing.excused_holes:
+            check = "needless-restart" if hole.is_restart else "hole"
+            history.flag("Order", check, f"positions jump at {hole.after}, and no fault excuses that")
 
 
 def check_outcomes(history: History, standing: Standing) -> None:
     promise, health = "No silent failure", standing.health
-    restarts = [after for before, after in history.holes() if standing.quorum_lost.touches(before, after - 1)]
+    restarts = [hole.after for hole in standing.excused_holes]
 
     def cannot_find_out(message: Message) -> bool:
         """It lost its membership, and never came back, or the log or the group no longer had the answer."""

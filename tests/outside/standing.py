@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator
 
+from behind import excusing
 from bound import Bound
-from health import BUSES
-from history import Stint
+from history import Entry, Hole, Stint
 from spans import MS, NEVER, Spans, more_than
+from wiring import BUSES
 
 REJOIN_US = 200 * MS
+RESTART_BEGINS_US = 50 * MS
 
 
 class Standing:
@@ -23,6 +25,7 @@ class Standing:
             overdue = self._absences([(node, due) for node, _, due, _ in self.late_returns])
             bound.discount(self.wronged)
             self._find_quorum({node: self.wronged[node] | overdue[node] for node in self.vehicle.computers})
+            self._find_excused_holes()
             departures, returns = list(self._wrong_departures()), list(self._late_returns())
             if len(departures) <= len(self.wrong_departures) and len(returns) <= len(self.late_returns):
                 return
@@ -42,11 +45,36 @@ class Standing:
         while True:
             out = {n: (bound.out_of_view[n] | self._resigned(n)) & ~spans for n, spans in needless.items()}
             alone = bound.short_of(self.vehicle.majority, out, dict.fromkeys(BUSES, Spans()))
-            lost = health.too_few_computers({n: out[n] | alone[n] | health.incorrect[n] for n in out})
+            failed = {
+                n: out[n] | ((alone[n] | health.disconnected[n]) & ~health.only_dead_buses) for n in out
+            }
+            faulty = {n: health.incorrect[n] & ~health.only_dead_buses for n in out}
+            lost = health.too_few_computers(failed) | excusing(self.history, health.behind, failed, faulty)
             if lost.pairs == self.quorum_lost.pairs:
                 break
             self.quorum_lost = lost
-        self._unsupported = alone
+        self._unsupported = {node: spans | self.quorum_lost for node, spans in alone.items()}
+
+    def _find_excused_holes(self) -> None:
+        """Each time that the buses become crosswise excuses one restart that the loss of the quorum does not."""
+        history, unspent = self.history, [start for start, _ in self.health.wiring.crosswise.pairs]
+        self.excused_holes: list[Hole] = []
+        self._restarting_crosswise = Spans()
+        # The run may end in the middle of a restart.
+        unfinished = Hole(max(history.first_seen.values(), default=0), NEVER, Entry(None, self.vehicle.nodes))
+        for hole in [*history.holes(), unfinished]:
+            if self.quorum_lost.touches(hole.before, hole.after - 1) or (
+                hole.is_restart and not self.vehicle.monitor
+            ):
+                self.excused_holes.append(hole)
+            elif hole.is_restart:
+                lines = (line["t"] for line in history.exclusions if line["node"] in hole.entry.data)
+                begun = [t for t in lines if hole.before <= t <= hole.after]
+                for start in (s for s in unspent if any(s <= t <= s + RESTART_BEGINS_US for t in begun)):
+                    unspent.remove(start)
+                    self.excused_holes.append(hole)
+                    self._restarting_crosswise |= Spans([(start, hole.after + 1)])
+                    break
 
     def _resigned(self, node: str) -> Spans:
         unjoined = ~Spans((stint.times[0], stint.end) for stint in self.history.stints[node])
@@ -60,8 +88,10 @@ class Standing:
         return lately or t in self.health.removable[node]
 
     def _wrong_departures(self) -> Iterator[Stint]:
-        for stint in self.history.all_stints:
+        for stint in self.history.all_stints if self.vehicle.monitor else ():
             node, t = stint.node, stint.left
+            if t in self._restarting_crosswise:
+                continue
             if t == NEVER or self.removable(node, t) or t - 1 in self.bound.beyond_but_for_bursts:
                 continue
             # changes.py judges the `excluded` of a node that was asked to leave.
@@ -73,7 +103,7 @@ class Standing:
         unwritable = (health.incorrect[node] | health.bad_disk[node] for node in computers)
         few_disks = more_than(len(computers) - self.vehicle.f - 1, unwritable)
         booting = Spans([(0, min((view.t for view in history.views), default=NEVER))])
-        paused = self.bound.outage | ((self.quorum_lost | booting) & few_disks)
+        paused = self.bound.outage | ((self.quorum_lost | booting | self._restarting_crosswise) & few_disks)
         for node, outside in health.outside.items():
             # It was back even if it left again at once, but not if it was removed before it knew of it.
             joins = (stint.times[0] for stint in history.stints[node] if stint.left >= stint.times[0])

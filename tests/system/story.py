@@ -52,6 +52,12 @@ class Story:
         self.fault("burst", at, bus=bus, frames=frames)
         return self.omissions(bus, *(at + 0.1 * (i + 1) for i in range(frames)))
 
+    def part_computers(self, at, until, bus="both"):
+        """Two cuts leave each computer on a segment of its own."""
+        return self.fault("split", at, until, bus=bus, side=["a"]).fault(
+            "split", at, until, bus=bus, side=["b"]
+        )
+
     def crash(self, node, at, restart=None, disk="kept"):
         self._steps.append((at, "crash", node))
         self.fault("crash", at, node=node)

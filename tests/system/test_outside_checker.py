@@ -128,7 +128,7 @@ def test_positions_jump_only_after_the_quorum_was_lost(story, crashed, broken):
     for node in crashed:
         story.crash(node, 102, restart=105)
     story.restart_group(110, 150).write()
-    assert ("hole" in story.checks()) == broken
+    assert ("needless-restart" in story.checks()) == broken
 
 
 @edge("crashed", "ab", "a")
@@ -140,7 +140,7 @@ def test_a_node_that_wakes_after_a_jump_does_not_move_it(story, crashed, broken)
     story.drop(lambda line: line["ev"] == "deliver" and line["pos"] > last["pos"] and line["t"] < 150_000)
     story.drop(lambda line: line["ev"] == "deliver" and line["pos"] == last["pos"] and line is not last)
     last["t"] = 300_000
-    assert ("hole" in story.checks()) == broken
+    assert ("needless-restart" in story.checks()) == broken
 
 
 def test_equal_payloads_are_told_apart(story):
@@ -177,7 +177,7 @@ def test_only_a_later_crash_excuses_a_missing_outcome(story, crash, broken):
 @edge("restarted", True, False)
 def test_a_sender_that_comes_back_must_ask_unless_the_group_restarted(story, restarted, broken):
     if restarted:
-        story.fault("bus_down", 102, 140, bus="both").restart_group(130, 150)
+        story.part_computers(102, 140).restart_group(115, 150)
     else:
         story.fault("link_down", 102, 140, node="u", bus="both").absence("u", 112, back=150)
     expect(story.write().never_deliver("urgent", 100, "unknown", 150), broken, "needless-unknown")
@@ -264,11 +264,11 @@ def test_the_log_may_lack_an_entry_unless_an_accepted_message_follows(story, acc
 
 @edge("dead", "both", "a")
 def test_an_accepted_message_may_reach_nobody_only_if_no_member_was_correct(story, dead, broken):
-    story.fault("bus_down", 100.1, 101, bus=dead).omissions("b", 100.1, 100.2, 100.3)
+    story.part_computers(100.1, 101, bus=dead).omissions("b", 100.1, 100.2, 100.3)
     story.restart_group(100.6, 150).write()
     pos = story.outcome("urgent", 100)["pos"]
     story.drop(lambda line: line["ev"] == "deliver" and line["pos"] == pos)
-    expect(story, broken, "accepted-undelivered", "hole")
+    expect(story, broken, "accepted-undelivered", "needless-restart")
 
 
 @edge("until", 102.201, 102.2)
@@ -281,13 +281,13 @@ def test_a_restart_excuses_nothing_unless_a_majority_was_apart_at_once(story, un
     story.restart_group(104, 150).write().never_deliver("slow", 101, "unknown", 150)
     pos = story.outcome("urgent", 100)["pos"]
     story.drop(lambda line: line["ev"] == "deliver" and line["pos"] >= pos)
-    expect(story, broken, "accepted-undelivered", "hole", "needless-unknown")
+    expect(story, broken, "accepted-undelivered", "needless-restart", "needless-unknown")
 
 
 @edge("frames", 51, 50)
 def test_jammed_buses_do_not_cost_the_quorum(story, frames, broken):
     story.burst("a", 101.6, frames).burst("b", 101.6, frames).restart_group(105, 150).write()
-    assert story.checks() == ({"hole", "correct-excluded"} if broken else {"hole"})
+    assert story.checks() == ({"needless-restart", "correct-excluded"} if broken else {"needless-restart"})
 
 
 @edge("paused", True, False)
@@ -295,7 +295,7 @@ def test_a_computer_that_was_removed_needlessly_still_counts_for_the_quorum(stor
     if paused:
         story.fault("pause", 90, 95, node="a")
     story.view(100.8, without="a").crash("b", 102).restart_group(110, 150, without="b").write()
-    expect(story, broken, "correct-removed", "correct-excluded", "hole")
+    expect(story, broken, "correct-removed", "correct-excluded", "needless-restart")
 
 
 @edge("paused", True, False)
@@ -439,7 +439,7 @@ def test_a_message_may_be_missed_if_the_bound_breaks_by_its_deadline(story, at, 
 
 @edge("until", 90.001, 90)
 def test_deadlines_hold_500_ms_after_the_last_bad_window(story, until, broken):
-    story.fault("link_down", 50, until, node="v", bus="a").fault("link_down", 50, until, node="w", bus="b")
+    story.fault("link_down", 80, until, node="v", bus="a").fault("link_down", 80, until, node="w", bus="b")
     expect(late_at_600(story), broken, "deadline")
 
 
@@ -686,7 +686,7 @@ def test_having_been_beyond_the_bound_excuses_no_removal(story, at, broken):
 
 
 def test_a_group_that_excludes_itself_has_no_excuse(story):
-    assert story.restart_group(110, 150).write().checks() == {"correct-excluded", "hole"}
+    assert story.restart_group(110, 150).write().checks() == {"correct-excluded", "needless-restart"}
 
 
 @edge("at", 170, 170.002)
@@ -779,7 +779,7 @@ def test_failing_disks_do_not_pause_the_clock_while_most_computers_are_members(s
 def test_a_needless_restart_does_not_pause_the_clock(story, dead, broken):
     story.fault("sync_fail", 0, node="a").fault("sync_fail", 0, node="b")
     story.fault("bus_down", 107, 108, bus=dead).omissions("b", 107, 108, 109)
-    expect(story.restart_group(110, 400).write(), broken, "hole", "rejoin-time")
+    expect(story.restart_group(110, 400).write(), broken, "needless-restart", "rejoin-time")
 
 
 @edge("back", 350, 350.001)
@@ -819,6 +819,9 @@ SUMMARY = {  # the truth, and a lie
     "refused": (0, 1),
     "late": (0, 1),
     "violations": (0, 1),
+    "group_restarts": (0, 1),
+    "exclusions": (0, 1),
+    "misled": (0, 1),
     "bus_load": ({"a": 0.1, "b": 0.1}, {"a": 0.01, "b": 0.01}),
     "wall_s": (1, 0),
     "simulated_s": (1.1, 0.9),
