@@ -22,9 +22,12 @@ class Data : public testing::TestWithParam<std::string> {
   void expect_only_its_own_count(StreamId id, const Part& part, const can::Frame& frame) const {
     ASSERT_EQ(plan.use_of(frame).kind, Kind::data);
     ASSERT_EQ(stream_of(plan, plan.use_of(frame), frame), id);
-    for (int count = 0; count < kCounts; ++count)
-      ASSERT_EQ(read_part(plan.streams[id], count, frame).has_value(), count == part.count);
-    const Part read = read_part(plan.streams[id], part.count, frame).value_or(Part{});
+    for (std::uint8_t count = 0; count < kCounts; ++count) {
+      Part other{.count = count};
+      ASSERT_EQ(read_part(plan.streams[id], frame, other), count == part.count);
+    }
+    Part read{.count = part.count};
+    read_part(plan.streams[id], frame, read);
     EXPECT_EQ(read.bytes, part.bytes);
     EXPECT_EQ(frame.extended ? read.stamp : read.gap, frame.extended ? part.stamp : part.gap);
   }

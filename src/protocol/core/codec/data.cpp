@@ -67,8 +67,8 @@ std::optional<StreamId> stream_of(const Plan& plan, IdUse use, const can::Frame&
   return plan.streams[id].share == share ? std::optional(id) : std::nullopt;
 }
 
-std::optional<Part> read_part(const StreamPlan& stream, int count, const can::Frame& frame) {
-  Part part{.count = static_cast<std::uint8_t>(count)};
+bool read_part(const StreamPlan& stream, const can::Frame& frame, Part& part) {
+  const int count = part.count;
   const std::uint32_t base = frame.base_id();
   part.other = stream.rides ? base < stream.first_id : stream.urgent && base == stream.other_id;
   const std::uint32_t place = base - turn_id(stream, count, part.other);
@@ -77,19 +77,19 @@ std::optional<Part> read_part(const StreamPlan& stream, int count, const can::Fr
     const int tail = tail_of(stream, frame);
     const int size = std::min(stream.part_size + (tail != 0 ? 1 : 0), 8);
     if (place != 0 || frame.size() != size || tail < 0 || 2 * tail >= kSalts || variant >= kVariants)
-      return std::nullopt;
+      return false;
     part.salt = static_cast<std::uint8_t>(2 * tail + variant % 2);
     part.stamp = variant == kVariants - 1 ? kUndated : low_bits(frame.id, stamp_bits(stream));
   } else {
     if (place >= stream.ids_a_turn || frame.size() != short_size(stream) || (part.other && !stream.rides))
-      return std::nullopt;
+      return false;
     const int code = static_cast<int>(place) * stream.tails + tail_of(stream, frame);
     const int rounds = kCounts / stream.turns;
-    if (code % rounds != count / stream.turns || code / rounds >= stream.gaps) return std::nullopt;
+    if (code % rounds != count / stream.turns || code / rounds >= stream.gaps) return false;
     part.gap = static_cast<std::uint8_t>(code / rounds);
   }
   part.bytes = masked(stream, count, part.salt, frame.data);
-  return part;
+  return true;
 }
 
 }  // namespace kestrel::protocol::core

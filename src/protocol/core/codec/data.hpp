@@ -53,7 +53,7 @@ constexpr int short_size(const StreamPlan& stream) { return stream.part_size + (
 can::Frame short_frame(const StreamPlan& stream, const Part& part);
 can::Frame long_frame(const StreamPlan& stream, const Part& part);
 std::optional<StreamId> stream_of(const Plan& plan, IdUse use, const can::Frame& frame);
-// Of the stream that stream_of gave. Nothing, unless it has that count.
-std::optional<Part> read_part(const StreamPlan& stream, int count, const can::Frame& frame);
+// Of the stream that stream_of gave. False, unless it has the count that `part` comes with.
+bool read_part(const StreamPlan& stream, const can::Frame& frame, Part& part);
 
 }  // namespace kestrel::protocol::core

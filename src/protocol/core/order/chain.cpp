@@ -35,12 +35,11 @@ std::optional<Length> Chain::place_of(Sealed form, const can::Frame& frame) cons
 
 void Chain::append(const Machine& machine, const Step& step, Nanos due) {
   link(++length_) = {machine.digest(), machine.position(), step.stream};
-  if (!step.entry) return;
+  if (!step.has_entry) return;
   const std::size_t place = (machine.position() - 1) % kRoom;
-  const Entry& entry = *step.entry;
-  entries_[place].data = entry.is_long() ? keep_bytes(entry.bytes()) : entry.data;
-  entries_[place].stream = entry.stream;
-  entries_[place].size = entry.size;
+  Entry& entry = entries_[place];
+  entry = {std::bit_cast<can::Bytes>(step.data), step.is_view() ? kViewStream : step.stream, step.size};
+  if (step.size > sizeof step.data) entry.data = keep_bytes(entry.bytes());
   dues_[place] = due;
 }
 

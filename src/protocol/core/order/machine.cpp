@@ -38,7 +38,7 @@ Step Machine::take(IdUse use, const can::Frame& frame) {
   if (!step.taken) return step;
   ++length_;
   digest_ = mix(mix(digest_, std::uint64_t{frame.arbitration_key()} << 8 | frame.dlc), word_of(frame));
-  if (step.entry) ++position_;
+  if (step.has_entry) ++position_;
   if (use.kind == Kind::carry) begin_term(frame);
   return step;
 }
@@ -63,24 +63,25 @@ Step Machine::take_data(IdUse use, const can::Frame& frame) {
   const StreamPlan& stream = plan_.streams[*id];
   if (!contains(roster_.view() & roster_.staying(), stream.sender)) return {};
   Next& next = next_[*id];
-  const auto part = read_part(stream, next.count, frame);
-  if (!part) return {};
+  Part part{.count = next.count};
+  if (!read_part(stream, frame, part)) return {};
   roster_.on_life(stream.sender);
   if (++next.count == kCounts) next.count = 0;
-  Entry entry{part->bytes, *id, stream.bytes};
+  auto data = std::bit_cast<std::uint64_t>(part.bytes);
   if (stream.parts > 1) {
     const std::span<std::uint8_t> body = bodies_.subspan(stream.first_byte, stream.parts * stream.part_size);
-    std::copy_n(part->bytes.begin(), stream.part_size, &body[next.part * stream.part_size]);
+    for (int i = 0; i < stream.part_size; ++i)
+      body[next.part * stream.part_size + i] = static_cast<std::uint8_t>(data >> 8 * i);
     if (++next.part < stream.parts) return {true, *id};
     next.part = 0;
-    entry = Entry::message(*id, body.first(stream.bytes));
+    data = std::bit_cast<std::uint64_t>(Entry::message(*id, body.first(stream.bytes)).data);
   }
   if (frame.extended) {
-    next.stamp = part->stamp;
+    next.stamp = part.stamp;
   } else if (next.stamp != kUndated) {
-    next.stamp = static_cast<std::uint16_t>(low_bits(next.stamp + steps_of(stream, part->gap), kStampBits));
+    next.stamp = static_cast<std::uint16_t>(low_bits(next.stamp + steps_of(stream, part.gap), kStampBits));
   }
-  return {true, *id, next.stamp, entry};
+  return {true, *id, next.stamp, true, stream.bytes, data};
 }
 
 Step Machine::take_life_sign(NodeId node) {
@@ -104,7 +105,7 @@ can::Frame Machine::request_to_join(NodeId node, std::uint32_t nonce) const {
   if (roster_.view() == before) return {true};
   view_digest_ = static_cast<std::uint32_t>(digest_);
   restart_streams(before ^ roster_.view());
-  return {true, kNoStream, kUndated, Entry::view(roster_.view())};
+  return {true, kNoStream, kUndated, true, sizeof(NodeSet), roster_.view()};
 }
 
 void Machine::restart_streams(NodeSet senders) {

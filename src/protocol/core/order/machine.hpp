@@ -17,12 +17,16 @@ namespace kestrel::protocol::core {
 
 inline constexpr StreamId kNoStream = 0xFFFE;
 
-// What one frame did.
+// What one frame did. It holds only numbers, which stay in registers: an Entry in here stalls the processor.
 struct Step {
   bool taken = false;
   StreamId stream = kNoStream;     // if it was data
   std::uint16_t stamp = kUndated;  // of the message that it ended
-  std::optional<Entry> entry{};    // a long message's bytes last until the next frame
+  bool has_entry = false;          // that message, or else a view
+  std::uint16_t size = 0;          // as in that Entry
+  std::uint64_t data = 0;          // likewise. A long message's bytes last until the next frame.
+
+  [[nodiscard]] bool is_view() const { return has_entry && stream == kNoStream; }
 };
 
 class Machine {

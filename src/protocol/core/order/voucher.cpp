@@ -18,9 +18,9 @@ void Voucher::begin() {
 void Voucher::on_step(const Step& step, bool urgent, Nanos at, Nanos due) {
   const Timing& timing = context_.timing;
   Nanos by = at + timing.beat + timing.confirm;  // inside the bound a beat comes first
-  if (step.entry && step.entry->is_view()) {
-    if ((std::exchange(view_, step.entry->members()) & ~step.entry->members()) != 0) by = at;
-  } else if (step.entry && urgent) {
+  if (step.is_view()) {
+    if ((std::exchange(view_, step.data) & ~step.data) != 0) by = at;
+  } else if (step.has_entry && urgent) {
     const StreamPlan& stream = context_.plan.streams[step.stream];
     by = std::popcount(stream.tick) > 1 ? at + wait_for_tick(stream, at) : std::max(at, due - timing.reserve);
   }
