@@ -75,6 +75,7 @@ std::optional<Length> Chain::on_vouch(Seat seat, const can::Frame& frame) {
   }
   differing_ &= ~seat_bit(seat);
   vouched_[seat] = std::max(vouched_[seat], length);
+  if (std::popcount(vouchers_for(confirmed_ + 1)) < plan_.majority()) return length;
   for (Seat other = 0; other < plan_.seats(); ++other) {
     if (vouched_[other] <= confirmed_ || std::popcount(vouchers_for(vouched_[other])) < plan_.majority())
       continue;

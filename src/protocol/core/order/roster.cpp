@@ -1,5 +1,7 @@
 #include "protocol/core/order/roster.hpp"
 
+#include <utility>
+
 #include "protocol/core/codec/control.hpp"
 
 namespace kestrel::protocol::core {
@@ -28,13 +30,17 @@ bool Roster::on_beat(const Plan& plan, Seat seat, int count) {
   count_ = (count_ + 1) % kBeatCounts;
   slot_ = static_cast<std::uint8_t>((slot_ + 1) % plan.quiet_beats);
   view_ = staying();
-  for (const NodeId node : plan.computers) silent_[node] += !contains(view_, node) && !lapsed(node) ? 1 : 0;
-  called_ |= plan.slots[slot_];
-  for_each_node(view_, [&](NodeId node) {
-    silent_[node] = contains(joining_, node) ? 0 : silent_[node] + 1;
-    if (silent_[node] == plan.quiet_beats) called_ |= only(node);
-    if (silent_[node] > plan.quiet_beats) view_ &= ~only(node);
-  });
+  NodeSet aging = view_;
+  for (const NodeId node : plan.computers) aging |= only(node);
+  const NodeSet joined = joining_ & view_;
+  NodeSet promoted = ~NodeSet{0};
+  for (NodeSet& silent : silent_) {
+    const NodeSet before = silent & ~heard_;
+    silent = (before | (std::exchange(promoted, before) & aging)) & ~joined;
+  }
+  heard_ = 0;
+  called_ |= plan.slots[slot_] | silent_for(plan.quiet_beats);
+  view_ &= ~silent_for(plan.quiet_beats + 1);
   called_ &= view_;
   joining_ = leaving_ = 0;
   return true;
@@ -45,7 +51,7 @@ void Roster::save(BitWriter& out, int nodes) const {
   out.put(beaters_, kMaxComputers);
   out.put(count_, 4);
   out.put(slot_, 4);
-  for (int node = 0; node < nodes; ++node) out.put(silent_[node], kSilenceBits);
+  for (int node = 0; node < nodes; ++node) out.put(silent(static_cast<NodeId>(node)), kSilenceBits);
 }
 
 void Roster::load(BitReader& in, int nodes) {
@@ -53,7 +59,12 @@ void Roster::load(BitReader& in, int nodes) {
   beaters_ = static_cast<SeatSet>(in.get(kMaxComputers));
   count_ = static_cast<std::uint8_t>(in.get(4));
   slot_ = static_cast<std::uint8_t>(in.get(4));
-  for (int node = 0; node < nodes; ++node) silent_[node] = static_cast<std::uint8_t>(in.get(kSilenceBits));
+  heard_ = 0;
+  silent_ = {};
+  for (int node = 0; node < nodes; ++node) {
+    const auto beats = std::min<std::size_t>(in.get(kSilenceBits), kLapseBeats);
+    for (NodeSet& silent : std::span(silent_).first(beats)) silent |= only(static_cast<NodeId>(node));
+  }
 }
 
 }  // namespace kestrel::protocol::core

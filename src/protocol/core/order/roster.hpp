@@ -27,7 +27,7 @@ class Roster {
   bool on_beat(const Plan& plan, Seat seat, int count);
   // It counts as heard, whether or not it is in the view.
   void on_heir(NodeId node) {
-    silent_[node] = 0;
+    heard_ |= only(node);
     called_ &= ~only(node);
   }
 
@@ -40,20 +40,26 @@ class Roster {
   // In the view or about to be, with no goodbye yet.
   [[nodiscard]] NodeSet staying() const { return (view_ | joining_) & ~leaving_; }
   // It has been out of the view for so long that it has no vote, until it is admitted again.
-  [[nodiscard]] bool lapsed(NodeId node) const { return silent_[node] == kLapseBeats; }
+  [[nodiscard]] bool lapsed(NodeId node) const { return contains(silent_for(kLapseBeats), node); }
   // The next beat may change the view.
   [[nodiscard]] bool changing(const Plan& plan) const {
-    bool overdue = false;
-    for_each_node(called_, [&](NodeId node) { overdue |= silent_[node] == plan.quiet_beats; });
-    return overdue || (joining_ | leaving_) != 0;
+    return ((called_ & silent_for(plan.quiet_beats)) | joining_ | leaving_) != 0;
   }
-  [[nodiscard]] int silent(NodeId node) const { return silent_[node]; }
+  // Beats since its last frame.
+  [[nodiscard]] int silent(NodeId node) const {
+    int beats = 0;
+    while (beats < kLapseBeats && contains(silent_for(beats + 1), node)) ++beats;
+    return beats;
+  }
   [[nodiscard]] int slot() const { return slot_; }
   [[nodiscard]] int next_count() const { return count_; }
   // Those that have vouched for the next beat.
   [[nodiscard]] SeatSet beaters() const { return beaters_; }
 
  private:
+  // So many beats or more.
+  [[nodiscard]] NodeSet silent_for(int beats) const { return silent_[beats - 1] & ~heard_; }
+
   NodeSet view_ = 0;
   NodeSet joining_ = 0;
   NodeSet leaving_ = 0;
@@ -61,7 +67,9 @@ class Roster {
   SeatSet beaters_ = 0;
   std::uint8_t count_ = 0;
   std::uint8_t slot_ = 0;
-  std::array<std::uint8_t, kMaxNodes> silent_{};  // beats since its last frame
+  NodeSet heard_ = 0;  // since the last beat
+  // Set i had been silent for more than i beats at the last. So a beat ages all nodes at once.
+  std::array<NodeSet, kLapseBeats> silent_{};
 };
 
 }  // namespace kestrel::protocol::core
