@@ -119,9 +119,9 @@ TEST(Machine, OnlyAnAdmissionRenewsTheVoteOfAComputerThatIsOut) {
 TEST(Machine, RemovesASilentMemberAtTheBeatAfterItsLastCall) {
   Log log;
   log.admit(kSensor);
-  for (int i = 0; i < plan().quiet_beats; ++i) ASSERT_FALSE(log.beat().entry);
+  for (int i = 0; i < plan().quiet_beats; ++i) ASSERT_FALSE(log.beat().has_entry);
   EXPECT_EQ(log.machine.roster().called(), only(kSensor));
-  EXPECT_EQ(log.beat().entry->members(), 0);
+  EXPECT_EQ(log.beat().entry().members(), 0);
 }
 
 TEST(Machine, OneComputerCannotMakeABeatPass) {
@@ -156,7 +156,7 @@ TEST(Machine, ARequestToJoinIsVoidOnceTheViewHasChanged) {
 TEST(Machine, ASnapshotInTheMiddleOfALongMessageGivesTheSameMessage) {
   Log log;
   log.admit(kSensor);
-  ASSERT_FALSE(log.take(log.next_frame()).entry);
+  ASSERT_FALSE(log.take(log.next_frame()).has_entry);
   std::vector<std::uint8_t> bytes(plan().snapshot_bytes);
   BitWriter out(bytes);
   log.machine.save(out);
@@ -164,7 +164,7 @@ TEST(Machine, ASnapshotInTheMiddleOfALongMessageGivesTheSameMessage) {
   BitReader in(bytes);
   joiner.machine.load(in);
   const can::Frame last = log.next_frame();
-  EXPECT_TRUE(std::ranges::equal(log.take(last).entry->bytes(), joiner.take(last).entry->bytes()));
+  EXPECT_TRUE(std::ranges::equal(log.take(last).entry().bytes(), joiner.take(last).entry().bytes()));
   EXPECT_EQ(log.machine.digest(), joiner.machine.digest());
 }
 

@@ -38,7 +38,7 @@ void Chain::append(const Machine& machine, const Step& step, Nanos due) {
   if (!step.has_entry) return;
   const std::size_t place = (machine.position() - 1) % kRoom;
   Entry& entry = entries_[place];
-  entry = {std::bit_cast<can::Bytes>(step.data), step.is_view() ? kViewStream : step.stream, step.size};
+  entry = step.entry();
   if (step.size > sizeof step.data) entry.data = keep_bytes(entry.bytes());
   dues_[place] = due;
 }

@@ -27,6 +27,9 @@ struct Step {
   std::uint64_t data = 0;          // likewise. A long message's bytes last until the next frame.
 
   [[nodiscard]] bool is_view() const { return has_entry && stream == kNoStream; }
+  [[nodiscard]] Entry entry() const {
+    return {std::bit_cast<can::Bytes>(data), is_view() ? kViewStream : stream, size};
+  }
 };
 
 class Machine {
