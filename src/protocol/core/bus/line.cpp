@@ -31,6 +31,8 @@ void Line::on_frame(const can::Event& event, IdUse use) {
     note_computer(vouching_, use.owner, event.at);
   if (use.kind == Kind::hello) note_computer(greeting_, use.owner, event.at);
   last_jam_ = last_jam(event.at);
+  if (last_error_ > last_kept_ && event.at > last_kept_ + 3 * context_.timing.beat)
+    last_jam_ = event.at;  // a blackout
   babble_in_a_row_ = use.kind == Kind::foreign || frame == last_frame_ ? babble_in_a_row_ + 1 : 0;
   const bool back_to_back = event.at - last_event_ < 2 * context_.timing.frame;
   const NodeId speaker = speaker_of(context_.plan, use, frame);
@@ -59,7 +61,9 @@ void Line::on_error(const can::Event& event) {
   if (in_burst()) rests_until_ = event.at + timing.frame * (1 + transmit_errors_ * transmit_errors_ / 2048);
   // A node that is cut off listens, or it would come back error-passive. Computers try now and then.
   if (in_burst() && unheard_in_a_row_ >= kJamFrames)
-    rests_until_ = context_.seat == kNoSeat ? kNever : event.at + timing.beat / 2;
+    rests_until_ = context_.seat == kNoSeat
+                       ? kNever
+                       : event.at + timing.beat + timing.beat * context_.seat / context_.plan.seats();
 }
 
 // Computers that vouch or stand, and computers that look for a new era, do not make one majority.

@@ -22,7 +22,7 @@ class Pacer {
 
   void begin() { midway_ = context_.now + context_.timing.beat / 2; }
   // The others have been waiting for its vouch to complete a beat.
-  void hurry() { midway_ = context_.now - context_.timing.beat; }
+  void hurry() { midway_ = context_.now - 3 * context_.timing.beat; }
   void on_member_frame(Nanos at) { last_member_ = at; }
   void on_beat(Nanos at);
   // Only while it has a vote.

@@ -20,15 +20,18 @@ class Quorum {
     heard_ |= seat_bit(use.owner);
     if (std::popcount<SeatSet>(heard_ | self_) < context_.plan.majority()) return;
     heard_ = 0;
-    if (at > last_ + context_.timing.calm) since_ = at;
+    if (at > last_ + window()) since_ = at;
     last_ = at;
   }
-  [[nodiscard]] bool glimpsed() const { return context_.now < last_ + context_.timing.calm; }
+  [[nodiscard]] bool glimpsed() const { return context_.now < last_ + window(); }
   // For more than one round, since part of that may have been long ago.
   [[nodiscard]] bool heard() const { return glimpsed() && last_ > since_ + context_.timing.hello; }
   [[nodiscard]] Nanos since() const { return since_; }
 
  private:
+  // A guardian lets a vouch be repeated every second beat.
+  [[nodiscard]] Nanos window() const { return 2 * context_.timing.beat + context_.timing.hello; }
+
   const Context& context_;
   SeatSet self_;
   SeatSet heard_ = 0;  // since the last round
