@@ -2,9 +2,11 @@
 
 import fcntl
 import inspect
+import itertools
 import json
 import os
 import re
+import shlex
 import subprocess
 import sys
 import textwrap
@@ -12,6 +14,7 @@ from pathlib import Path
 
 import known_failures
 import pytest
+from judge import failed_by_summary
 from runs import json_lines, summary_of
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -93,14 +96,23 @@ def history_of(kestrel):
 
 
 @pytest.fixture
-def simulate(kestrel, tmp_path):
-    """simulate(ARGUMENTS...) runs in one process, into tmp_path / "run", and gives the summary."""
+def simulate(kestrel, expect_known, request, tmp_path):
+    """simulate(ARGUMENTS...) runs in one process, into tmp_path / "run", and gives the summary.
 
-    def run(*arguments, status=0):
-        result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=status)
+    Every promise must hold, unless judged=False. A known failure calls the input `run.TEST`, and a test's later
+    runs `run.TEST-2` and so on.
+    """
+    name, runs = re.sub(r"\W+", "-", request.node.name.removeprefix("test_")).strip("-"), itertools.count(1)
+
+    def run(*arguments, judged=True):
+        result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
         assert result.returncode in (0, 1), result.stderr
+        print(shlex.join(map(str, result.args)))
         summary = summary_of(tmp_path / "run")
-        assert result.returncode == int(bool(summary["violations"] or summary["program_failures"]))
+        failed = failed_by_summary(summary)
+        assert result.returncode == int(bool(failed)), result.stdout
+        if judged:
+            expect_known("run", {name if (count := next(runs)) == 1 else f"{name}-{count}": failed})
         return summary
 
     return run

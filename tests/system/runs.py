@@ -3,6 +3,9 @@
 import json
 from pathlib import Path
 
+# The other checks are for wrong answers, lost data and crashes.
+TIMED = "timeliness/", "membership/", "recovery/"
+
 
 def summary_of(folder):
     return json.loads((Path(folder) / "summary.json").read_text())

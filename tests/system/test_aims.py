@@ -58,7 +58,7 @@ def take_aim(play, vehicle, scenario, aim, turn):
         found = {
             attempt["start_ns"]: attempt
             for attempt in play(vehicle, to_toml(rehearsal))[1]
-            if since < attempt["start_ns"] / 1e6 < since + patience
+            if aim.get("from_ms", since) < attempt["start_ns"] / 1e6 < since + patience
             and fault.get("bus", "both") in ("both", "any", attempt["bus"])
             and matches(attempt, aim)
         }

@@ -51,7 +51,9 @@ def told(kestrel, environment, tmp_path):
 
 
 def expect_failure_and_repair(told, buses):
-    assert [(bus, working) for _, bus, working in told] == [(bus, up) for up in (False, True) for bus in buses]
+    assert [(bus, working) for _, bus, working in told] == [
+        (bus, up) for up in (False, True) for bus in buses
+    ]
     for ms, _, working in told:
         assert 400 <= ms <= 460 if working else 200 <= ms <= 240, told
 

@@ -4,11 +4,9 @@ import re
 import shlex
 
 import pytest
-from runs import summary_of
+from runs import TIMED, summary_of
 
 SLICE = range(1, 201)
-# Only a breach of these can be a known failure. The rest are wrong answers, lost data and crashes.
-TIMED = ("timeliness/", "membership/", "recovery/")
 
 
 def seeds_of(runs):

@@ -58,5 +58,5 @@ ONCE_FAILED = {
 
 @pytest.mark.parametrize("case, seed", [(case, seed) for case in ONCE_FAILED for seed in ONCE_FAILED[case]])
 def test_it_holds_with_other_seeds(simulate, expect_known, case, seed):
-    summary = simulate(*files_of(f"cases/{case}"), "--seed", seed, status=None)
+    summary = simulate(*files_of(f"cases/{case}"), "--seed", seed, judged=False)
     expect_known("case", {f"{case}-seed-{seed}": failed_by_summary(summary)})

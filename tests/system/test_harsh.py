@@ -14,5 +14,5 @@ OTHER_SEEDS = {"stalled-leaders": range(2, 13), "moving-cut": (13, 20)}
 )
 def test_every_promise_holds(simulate, expect_known, name, seed):
     scenario = SCENARIOS[name]
-    summary = simulate(scenario.with_name("vehicle.toml"), scenario, "--seed", seed, status=None)
+    summary = simulate(scenario.with_name("vehicle.toml"), scenario, "--seed", seed, judged=False)
     expect_known("harsh", {f"{name}-{seed}": failed_by_summary(summary)})

@@ -22,14 +22,13 @@ def test_the_streams_of_a_class_share_the_backlog_that_restarts_leave(simulate, 
 
 
 @pytest.mark.parametrize("payload", ["random", "zeros"])
-def test_many_prompt_streams_need_no_further_rounds_and_no_long_frames(simulate, tmp_path, payload):
-    """Four rounds in 10 ms have 7.8% of the bus in votes and commits, and the messages have 65%."""
+def test_many_prompt_streams_need_no_long_frames(simulate, tmp_path, payload):
+    """In the short form the messages have 65% of the bus."""
     files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
     files[0].write_text(cases.to_toml(cases.make_vehicle("station")))
     files[1].write_text(f'duration_s = 1\npayload = "{payload}"')
     load = simulate(*files)["load_by_purpose"]["a"]
-    assert load["vote"] < 0.083
-    assert load["data"] + load["life_sign"] < 0.73
+    assert load["data"] < 0.67
 
 
 @pytest.mark.parametrize("rate", [0.1, 0.3])
@@ -48,15 +47,16 @@ def test_a_vehicle_at_72_percent_keeps_its_deadlines(simulate, tmp_path):
     assert summary["refused"] == 0 and summary["max_latency_us"]["bulk"] < 200_000
 
 
-def test_the_first_messages_after_an_admission_are_short(kestrel, tmp_path):
+def test_messages_on_their_schedule_are_short(kestrel, tmp_path):
+    """The first after an admission is long, since it must give its time."""
     vehicle = cases.make_vehicle("cubesat")
-    stream = {"class": "control", "bytes": 8, "period_ms": 100, "offset_ms": 0}
+    stream = {"class": "telemetry", "bytes": 8, "period_ms": 100, "offset_ms": 0}
     vehicle["stream"] = [stream | {"name": f"s{i}", "sender": f"n{i % 5}"} for i in range(50)]
     (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
-    options = "--duration", 0.05, "--in-process", "--trace", "--out", tmp_path / "run"
+    options = "--duration", 1, "--in-process", "--trace", "--out", tmp_path / "run"
     trace = kestrel("run", tmp_path / "vehicle.toml", *options).stdout
-    identifiers = re.findall(r"([0-9A-F]+)#\w+ +data", trace)
-    assert len(identifiers) >= 20
+    identifiers = re.findall(r" a ([0-9A-F]+)#\w+ +data", trace)[100:]
+    assert len(identifiers) >= 300
     assert sum(len(identifier) > 3 for identifier in identifiers) < len(identifiers) / 5
 
 
@@ -66,7 +66,7 @@ def test_a_member_that_noise_keeps_behind_to_the_end_reports_it(simulate, root, 
     scenario.write_text(
         'duration_s = 1\nfault = [{ kind = "noise", bus = "both", frame_error_rate = 0.25, at_ms = 100 }]\n'
     )
-    summary = simulate(root / "vehicles/streams-1000.toml", scenario, "--seed", seed, status=None)
+    summary = simulate(root / "vehicles/streams-1000.toml", scenario, "--seed", seed, judged=False)
     verdicts = {name.lower(): promise["verdict"] for name, promise in summary["promises"].items()}
     assert (verdicts["agreement"], verdicts["order"], verdicts["durability"]) == ("held", "held", "held")
 
@@ -90,10 +90,10 @@ def released_together(count, size, deadline_ms, period_ms):
 
 
 BURSTS = {
-    "the last gets a round before the tick": (released_together(55, 8, 10, lambda i: 100), 10),
-    "neighbours are cheap to name": (released_together(400, 2, 50, lambda i: 100), 42),
-    "lists take what an accept left out": (released_together(100, 4, 14, lambda i: 400 + i), 7),
-    "full lists bring a round": (released_together(500, 0, 50, lambda i: 400 + i), 27),
+    "full": (released_together(55, 8, 10, lambda i: 100), 10),
+    "small": (released_together(400, 2, 50, lambda i: 100), 45),
+    "uneven": (released_together(100, 4, 14, lambda i: 400 + i), 7),
+    "empty": (released_together(500, 0, 50, lambda i: 400 + i), 27),
 }
 
 

@@ -140,11 +140,9 @@ def test_both_checkers_find_every_promise_held_under_faults(kestrel, example, tm
     assert json.loads((run / "summary.json").read_text())["accepted"] > 900
 
 
-def test_nothing_is_repaired_without_faults(kestrel, example, tmp_path):
-    kestrel("run", example, "--duration", 3, "--in-process", "--out", tmp_path)
-    kestrel("export", tmp_path, "--out", tmp_path / "frames.dbc")
-    assert "mend" not in (tmp_path / "frames.dbc").read_text()
-    assert json.loads((tmp_path / "summary.json").read_text())["marks"]["resend"] == 0
+def test_nothing_is_repaired_without_faults(simulate, example):
+    summary = simulate(example, "--duration", 3)
+    assert summary["omissions"] == summary["exclusions"] == summary["marks"]["refill"] == 0
 
 
 def test_a_refilled_disk_alone_holds_the_whole_log(kestrel, example, tmp_path):
@@ -257,10 +255,14 @@ def test_the_published_protocols_say_why_they_cannot(kestrel, example, tmp_path,
     assert "imu.rates has 12 bytes" in refusal.stderr and "at most 8" in refusal.stderr
 
 
-def test_what_a_dead_sender_left_half_sent_holds_up_no_round(kestrel, example, tmp_path):
-    crash = {"kind": "crash", "node": "imu", "at_ms": 50.25}
-    scenario = write(tmp_path / "scenario.toml", {"duration_s": 0.1, "fault": [crash]})
-    traced = kestrel("run", example, scenario, "--in-process", "--trace", "--out", tmp_path / "run")
-    frames = [line.split() for line in (traced.stdout + traced.stderr).splitlines() if " imu.rates" in line]
-    # The two parts, and one reply to the recall that the error draws.
-    assert len([frame for frame in frames if frame[2] == "a" and float(frame[0]) > 50_000]) in (2, 3)
+def test_what_a_dead_sender_left_half_sent_holds_up_nothing(simulate, history_of, example, tmp_path):
+    """The crash falls at each step of its message of two frames."""
+    delivered = set()
+    for at_ms in (50 + step / 20 for step in range(1, 12)):
+        crash = {"kind": "crash", "node": "imu", "at_ms": at_ms}
+        summary = simulate(example, write(tmp_path / "scenario.toml", {"duration_s": 0.1, "fault": [crash]}))
+        assert summary["late"] == 0
+        since = "--stream", "imu.rates", "--from-ms", 49
+        events = {line["ev"] for line in history_of(tmp_path / "run", *since)}
+        delivered |= {"deliver" in events} if "submit" in events else set()
+    assert delivered == {False, True}

@@ -219,5 +219,6 @@ def test_each_part_of_a_resumed_run_is_exported_by_its_own_plan(kestrel, release
     assert kestrel("export", run, "--format", "dbc", *option).stdout == before
     kestrel("run", released / "vehicle.toml", "--duration", 0.1, "--in-process", "--out", run.parent / "new")
     assigned = dbc_names(kestrel("export", run.parent / "new", "--format", "dbc").stdout)
-    short = {number: name for number, name in assigned.items() if number < 2048}
+    # These two share an identifier, which is named after a frame that used it.
+    short = {n: name for n, name in assigned.items() if n < 2048 and name not in ("join", "goodbye")}
     assert len(short) > 20 and short.items() <= dbc_names(later.stdout).items()

@@ -15,7 +15,7 @@ VEHICLES = sorted(TESTS.parent.glob("vehicles/*.toml"))
 @pytest.mark.parametrize("name", CASES)
 def test_a_run_that_once_broke_a_promise(simulate, expect_known, name):
     expect_known(
-        "regression", {name: failed_by_summary(simulate(*files_of(f"regressions/{name}"), status=None))}
+        "regression", {name: failed_by_summary(simulate(*files_of(f"regressions/{name}"), judged=False))}
     )
 
 
@@ -72,7 +72,7 @@ def test_a_short_pause_costs_no_deadline(simulate, root, tmp_path, node, pause_m
 def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(simulate, root, seed):
     case = root / "tests/regressions/burst-on-the-only-bus-across-a-cut"
     files = case / "vehicle.toml", case / "many-bursts.toml"
-    summary = simulate(*files, "--seed", seed, status=None)
+    summary = simulate(*files, "--seed", seed, judged=False)
     assert summary["unknown"] == 0
     assert summary["accepted"] > 0.95 * summary["submitted"]
 
@@ -113,18 +113,12 @@ def test_calls_for_a_dead_listeners_ticks_depose_no_leader(simulate, tmp_path, s
     assert simulate(*files, "--seed", seed)["marks"]["carry"] == 0
 
 
-def test_a_computer_that_starts_as_the_first_round_ends_listens_before_it_joins(
-    simulate, history_of, root, tmp_path
-):
-    """It has asked to join that round, which needs no listening, and would be admitted while behind."""
+def test_a_computer_may_start_at_any_step_of_the_founding(simulate, history_of, root, tmp_path):
     scenario = tmp_path / "late.toml"
-    starts = []
-    for restart_ms in (5, *range(25, 36)):
+    in_first_view = set()
+    for restart_ms in (5, *range(25, 36), *range(46, 90, 3)):
         fault = f'kind = "crash", node = "fc-c", at_power_on = true, restart_after_ms = {restart_ms}'
         scenario.write_text(f"duration_s = 0.06\nfault = [{{{fault}}}]\n")
         simulate(root / "vehicles/kestrel-9.toml", scenario)
-        events = history_of(tmp_path / "run")
-        view = next(event for event in events if event["ev"] == "view" and event["node"] == "fc-c")
-        assert view["pos"] == 0 or view["t"] > 5000  # two further rounds
-        starts.append(view["pos"] == 0)
-    assert set(starts) == {True, False}
+        in_first_view.add(history_of(tmp_path / "run", "--event", "view", "--node", "fc-c")[0]["pos"] == 0)
+    assert in_first_view == {True, False}

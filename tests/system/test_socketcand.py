@@ -132,7 +132,7 @@ def test_a_late_reader_gets_1000_numbered_frames_and_all_else_exactly_as_logged(
         while not seen or seen[-1].data != numbered(999).data or seen[-1].arbitration_id != 0x7E0:
             seen.append(watcher.recv(30))
     assert [m.data for m in seen if m.arbitration_id == 0x7E0] == [numbered(n).data for n in range(1000)]
-    logged = re.findall(r"\((\S+)\) can1 (\w+)#([0-9A-F]*)\n", run.finish())
+    logged = re.findall(r"\((\S+)\) can1 (\w+)#([0-9A-F]*)(?:_\w)?\n", run.finish())
     logged = [(float(time), int(identifier, 16), data) for time, identifier, data in logged]
     watched = [(m.timestamp, m.arbitration_id, m.data.hex().upper()) for m in seen]
     first = logged.index(watched[0])
