@@ -1,125 +1,163 @@
 #!/usr/bin/python3
-"""Counts the generated vehicles that the analysis proves, and sets the adversary on their bounds.
+"""Counts the generated vehicles that the analysis proves, and sets the adversary on the bounds.
 
-Exits 1 if it ever beats a bound. The vehicles and scenarios that do are left in --keep.
+Every class and the removal of each vehicle get one search in each round. In every second round the slower
+streams are released together, and the sporadic ones at their least gaps, since drawn phases seldom are.
+Exits 1 if a search beats a bound, or breaks a promise of a proved vehicle. Those inputs are left in --keep.
 """
 
 import argparse
 import json
-import re
+import random
+import resource
 import subprocess
 import tomllib
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from statistics import median
 
-KESTREL = Path(__file__).resolve().parents[1] / "build/release/kestrel"
-NO_BOUND_US = 1e12
+from capacity import ROOT, Table, as_toml
+
+URGENT_BITS = 5_000
+PILE_UP_BITS = (18_000, 40_000)  # late enough for a removal to end there
 
 
-@dataclass
+@dataclass(frozen=True)
+class Search:
+    name: str
+    vehicle: Table
+    target: str  # a class, or "removal"
+    round: int
+
+
+@dataclass(frozen=True)
 class Outcome:
-    obstacle: str  # the first class that is not proved, or "removal"; empty if all are
-    ratios: dict[str, float] = field(default_factory=dict)  # found over analysed
+    ratio: float  # found over analysed
+    failed: bool
 
 
-def kestrel(*arguments: object) -> str:
-    result = subprocess.run([KESTREL, *map(str, arguments)], capture_output=True, text=True)
-    if result.returncode not in (0, 1):
-        raise SystemExit(f"kestrel {arguments}: status {result.returncode}\n{result.stderr}")
-    return result.stdout
+class Bench:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.narrowing = ["--faults", options.faults]
+
+    def kestrel(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        result = subprocess.run([self.options.kestrel, *map(str, arguments)], capture_output=True, text=True)
+        if result.returncode not in (0, 1):
+            raise SystemExit(f"kestrel {arguments}: status {result.returncode}\n{result.stderr}")
+        return result
+
+    def write(self, name: str, vehicle: Table) -> Path:
+        path: Path = self.options.keep / f"{name}.toml"
+        path.write_text(as_toml(vehicle))
+        return path
+
+    def obstacle(self, name: str, vehicle: Table) -> str:
+        """The first class that is not proved, or "removal"; empty if all are."""
+        path = self.write(name, vehicle)
+        analysis = json.loads(self.kestrel("analyze", path, "--json", *self.narrowing).stdout)
+        path.unlink()
+        streams = sorted(analysis["streams"], key=lambda stream: stream["deadline_us"])
+        missed = [stream["class"] for stream in streams if stream["worst_us"] > stream["deadline_us"]]
+        return "" if analysis["schedulable"] else (missed + ["removal"])[0]
+
+    def generated(self, seed: int) -> tuple[str, Table, str]:
+        vehicle = tomllib.loads(self.kestrel("generate", "--shape", "random", "--seed", seed).stdout)
+        return f"generated-{seed}", vehicle, self.obstacle(f"generated-{seed}", vehicle)
+
+    def attack(self, search: Search) -> Outcome:
+        name = f"{search.name}-{search.target}-{search.round}"
+        vehicle = piled_up(search.vehicle, random.Random(name)) if search.round % 2 else search.vehicle
+        path = self.write(name, vehicle)
+        target = ["--removal"] if search.target == "removal" else ["--class", search.target]
+        climbs = ["--climbs", self.options.climbs, "--first-climb", search.round // 2 * self.options.climbs]
+        effort = [*climbs, "--steps", self.options.steps, "--seed", self.options.seed, "--jobs", 1]
+        result = self.kestrel("adversary", path, *target, *effort, *self.narrowing)
+        words = result.stdout.split()
+        failed = "beats a bound" in result.stderr or (
+            "breaks a promise" in result.stderr and not self.obstacle(f"{name}-again", vehicle)
+        )
+        if failed:
+            path.with_suffix(".txt").write_text(result.stderr)
+            print(name, *(line for line in result.stderr.splitlines() if line.startswith("This")), flush=True)
+        else:
+            path.unlink()
+        return Outcome(float(words[2]) / float(words[5]), failed)
 
 
-def generate(seed: int, options: argparse.Namespace) -> str:
-    """The vehicle declares at least the faults that are asked for, and with --declare no more."""
-    load = ["--load", options.load] if options.load else []
-    text = kestrel("generate", "--shape", options.shape, "--seed", seed, *load)
-    for key, declared in tomllib.loads(text)["bound"].items():
-        if (asked := getattr(options, key, None)) is not None:
-            value = asked if options.declare else max(asked, declared)
-            text = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", text, count=1)
-    for name, deadline in tomllib.loads(text)["classes"].items():
-        text = re.sub(rf"(?m)^{name} = .*", f"{name} = {deadline * options.stretch}", text, count=1)
-    return text
-
-
-def narrowing(options: argparse.Namespace) -> list[object]:
-    arguments: list[object] = ["--one-bus-out"] if options.one_bus_out else []
-    for key in ("omissions", "crashes", "faults"):
-        if (value := getattr(options, key)) is not None:
-            arguments += [f"--{key}", value]
-    return arguments
-
-
-def attack(seed: int, options: argparse.Namespace) -> Outcome:
-    vehicle = options.keep / f"vehicle-{seed}.toml"
-    vehicle.write_text(generate(seed, options))
-    analysis = json.loads(kestrel("analyze", vehicle, "--json", *narrowing(options)))
-    streams = sorted(analysis["streams"], key=lambda stream: stream["deadline_us"])
-    missed = [stream["class"] for stream in streams if stream["worst_us"] > stream["deadline_us"]]
-    outcome = Outcome("" if analysis["schedulable"] else (missed + ["removal"])[0])
-    bounds = {"removal": analysis["removal_us"]}
+def piled_up(vehicle: Table, draw: random.Random) -> Table:
+    bit_ms = 1000 / vehicle.get("bitrate", 1e6)
+    instant = draw.uniform(*PILE_UP_BITS) * bit_ms
+    streams = [dict(stream) for stream in vehicle["stream"]]
     for stream in streams:
-        bounds[stream["class"]] = max(bounds.get(stream["class"], 0), stream["worst_us"])
+        if "min_gap_ms" in stream:
+            stream["period_ms"] = min(stream["period_ms"], round(stream["min_gap_ms"] * 1.02, 4))
+        elif vehicle["classes"][stream["class"]] >= URGENT_BITS * bit_ms:
+            stream["offset_ms"] = round(instant % stream["period_ms"], 4)
+    return {key: value for key, value in vehicle.items() if key != "chain"} | {"stream": streams}
 
-    effort = ["--jobs", 1, "--climbs", options.climbs, "--steps", options.steps, "--seed", options.seed]
-    for name, bound in bounds.items():
-        spared = (options.only and name not in options.only) or (options.proved_only and outcome.obstacle)
-        if bound >= NO_BOUND_US or spared or options.climbs == 0:
-            continue
-        target = ["--removal"] if name == "removal" else ["--class", name]
-        scenario = kestrel("adversary", vehicle, *target, *effort, *narrowing(options))
-        found = float(scenario.split()[2])
-        if found > bound:
-            (options.keep / f"vehicle-{seed}-{name}.toml").write_text(scenario)
-            print(f"seed {seed}, {name}: {found} us beats {bound} us", flush=True)
-        if found > 0:
-            outcome.ratios[name] = found / bound
-    if all(ratio <= 1 for ratio in outcome.ratios.values()):
-        vehicle.unlink()
-    return outcome
+
+def searches_of(vehicles: dict[str, Table], rounds: int) -> list[Search]:
+    return [
+        Search(name, vehicle, target, number)
+        for number in range(rounds)
+        for name, vehicle in vehicles.items()
+        for target in [*dict.fromkeys(stream["class"] for stream in vehicle["stream"]), "removal"]
+    ]
+
+
+def print_table(searches: list[Search], outcomes: list[Outcome]) -> None:
+    by_target = defaultdict(list)
+    for search, outcome in zip(searches, outcomes):
+        by_target[search.target].append(outcome)
+    print("| target | searches | failed | found / analysed: median | most |\n| --- | --- | --- | --- | --- |")
+    for name, each in by_target.items():
+        ratios, failed = [one.ratio for one in each], sum(one.failed for one in each)
+        print(f"| {name} | {len(each)} | {failed} | {median(ratios):.2f} | {max(ratios):.3f} |")
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    print(f"\n{(usage.ru_utime + usage.ru_stime) / 3600:.2f} core-hours")
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("vehicle", type=Path, nargs="*", help="attack these, in place of generated ones")
+    parser.add_argument("--generated", type=int, default=200, help="vehicles to count")
+    parser.add_argument("--first", type=int, default=1, help="the first one's seed")
+    parser.add_argument("--proved", type=int, default=50, help="attack so many of them")
+    parser.add_argument("--faults", default="crashes", help="the model, at each vehicle's own k and f")
+    parser.add_argument("--rounds", type=int, default=2, help="0 only counts")
+    parser.add_argument("--climbs", type=int, default=8, help="in a search")
+    parser.add_argument("--steps", type=int, default=400, help="in a climb")
+    parser.add_argument("--seed", type=int, default=1, help="the adversary's")
+    parser.add_argument("--shard", default="1/1", help="I/N: make only this part of the searches")
+    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--kestrel", type=Path, default=ROOT / "build/release/kestrel")
+    parser.add_argument("--keep", type=Path, default=Path("runs/soundness"))
+    return parser.parse_args()
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--vehicles", type=int, default=200)
-    parser.add_argument("--first", type=int, default=1, help="the first vehicle's seed")
-    parser.add_argument("--shape", default="random")
-    parser.add_argument("--load", type=float, help="in place of the shape's own")
-    parser.add_argument("--stretch", type=float, default=1, help="multiplies every deadline")
-    parser.add_argument("--only", nargs="*", help="attack these classes, or removal")
-    parser.add_argument("--proved-only", action="store_true", help="attack only vehicles that are proved")
-    parser.add_argument("--omissions", type=int, help="as for kestrel analyze")
-    parser.add_argument("--crashes", type=int, help="as for kestrel analyze")
-    parser.add_argument("--faults", help="as for kestrel analyze")
-    parser.add_argument("--one-bus-out", action="store_true")
-    parser.add_argument("--declare", action="store_true", help="plan for --omissions and --crashes too")
-    parser.add_argument("--climbs", type=int, default=8, help="0 only counts")
-    parser.add_argument("--steps", type=int, default=200)
-    parser.add_argument("--seed", type=int, default=1, help="the adversary's")
-    parser.add_argument("--jobs", type=int, default=8)
-    parser.add_argument("--keep", type=Path, default=Path("runs/soundness"))
-    options = parser.parse_args()
+    options = parse_options()
     options.keep.mkdir(parents=True, exist_ok=True)
-
-    seeds = range(options.first, options.first + options.vehicles)
+    bench = Bench(options)
+    vehicles = {path.stem: tomllib.loads(path.read_text()) for path in options.vehicle}
     with ThreadPoolExecutor(options.jobs) as pool:
-        outcomes = list(pool.map(lambda seed: attack(seed, options), seeds))
-    obstacles = Counter(outcome.obstacle for outcome in outcomes)
-    print(
-        f"{obstacles.pop('', 0)} of {len(outcomes)} vehicles are proved. First to fail: {dict(obstacles)}\n"
-    )
-    by_target = defaultdict(list)
-    for outcome in outcomes:
-        for name, ratio in outcome.ratios.items():
-            by_target[name].append(ratio)
-    print("| target | vehicles attacked | bound beaten | found / analysed: median | most |")
-    print("| --- | --- | --- | --- | --- |")
-    for name, each in by_target.items():
-        print(f"| {name} | {len(each)} | {sum(r > 1 for r in each)} | {median(each):.2f} | {max(each):.2f} |")
-    raise SystemExit(any(max(each) > 1 for each in by_target.values()))
+        if not vehicles:
+            made = list(pool.map(bench.generated, range(options.first, options.first + options.generated)))
+            obstacles = Counter(obstacle for _, _, obstacle in made)
+            print(f"{obstacles.pop('', 0)} of {len(made)} are proved. First to fail: {dict(obstacles)}\n")
+            proved = [(name, vehicle) for name, vehicle, obstacle in made if not obstacle]
+            vehicles = dict(proved[: options.proved])
+        shard, shards = map(int, options.shard.split("/"))
+        searches = searches_of(vehicles, options.rounds)
+        random.Random(0).shuffle(searches)  # the slow targets are shared evenly
+        searches = searches[shard - 1 :: shards]
+        outcomes = list(pool.map(bench.attack, searches))
+    if searches:
+        print_table(searches, outcomes)
+    raise SystemExit(any(outcome.failed for outcome in outcomes))
 
 
 if __name__ == "__main__":

@@ -22,6 +22,12 @@ class FaultDraw {
   Nanos restart();
   // A node crashes some time before, and is back about now.
   vehicle::Fault comeback();
+  // A node has crashed before, and the view that removes it may come about now.
+  vehicle::Fault earlier_crash();
+  // The frame is its sender's last sign of life.
+  vehicle::Fault crash_after_frame();
+  // A computer misses the frame.
+  vehicle::Fault fork();
   // The other bus dies, sticks, bursts, splits or loses a node, as the model allows.
   vehicle::Fault bus_failure();
 

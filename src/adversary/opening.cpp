@@ -80,6 +80,16 @@ Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int 
         absence.restart_after = setting.refill - kLongestHorizon / 2 * vehicle.bit_time();
     });
   }
+  // Any other nodes may be absent too. A tick then lacks frames.
+  if (pair % 6 == 1 && pair > 1 && budget.absent > 0) {
+    const NodeSet others = vehicle.all_nodes() & ~vehicle.computers() & ~vehicle.retired_nodes();
+    NodeSet urgent = 0;
+    for (const vehicle::Stream& stream : vehicle.streams)
+      urgent |= stream.class_index == 0 ? only(stream.sender) : 0;
+    const NodeSet some = random.chance(0.5) ? others & urgent : others;
+    for_each_node(random.pick_nodes(some, random.between(0, std::popcount(some))),
+                  [&](NodeId node) { add(vehicle::FaultKind::crash).node = node; });
+  }
   return setting;
 }
 

@@ -8,7 +8,7 @@ namespace kestrel::adversary {
 
 // What a whole climb keeps to. Its openings compete without faults, so they would never choose these.
 struct Setting {
-  std::vector<vehicle::Fault> at_power_on;  // a bus that is out, and computers that are outside the view
+  std::vector<vehicle::Fault> at_power_on;  // a bus that is out, and nodes that are outside the view
   bool early = false;                       // the run ends after the first releases
   Nanos refill{};  // if not 0, an absent computer is back by then, and its disk is being refilled
 };

@@ -39,9 +39,25 @@ std::string names(const vehicle::Vehicle& vehicle, NodeSet nodes) {
   return fmt::format("{}", fmt::join(each, " "));
 }
 
+// The margin for the late flag is no part of a message's real time.
+std::string first_beaten(const vehicle::Vehicle& vehicle, const verify::Verdict& verdict,
+                         const analysis::Analysis& bounds) {
+  const auto words = [](std::string_view what, Nanos found, const analysis::StreamBound& bound) {
+    const Nanos most = bound.worst - bound.flag_margin;
+    return found <= most
+               ? std::string{}
+               : fmt::format("{} took {} us, against {} us", what, found.count() / 1e3, most.count() / 1e3);
+  };
+  std::string beaten = bounds.removal ? words("a removal", verdict.max_owed_removal, *bounds.removal) : "";
+  for (StreamId id = 0; beaten.empty() && id < vehicle.streams.size(); ++id)
+    beaten = words(vehicle.streams[id].name, verdict.streams[id].worst_within_bound, bounds.streams[id]);
+  return beaten;
+}
+
 }  // namespace
 
-Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget) {
+Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget,
+                const analysis::Analysis* bounds) {
   Tape tape;
   const verify::Verdict verdict = sim::run_in_memory(job, {{&tape}, {}, &deployment});
   Trial trial{.scenario = std::move(job.scenario), .attempts = std::move(tape.attempts)};
@@ -52,6 +68,8 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   for (record::Fault& fault : tape.faults | std::views::take(at_power_on)) fault.at = trial.power_on;
   if (verdict.share_within_bound < 1 || !budget.covers(tape.faults, tape.views)) return trial;
   trial.violations = verdict.violations();
+  if (bounds != nullptr && !bounds->obstacle && budget.in_model(trial.scenario))
+    trial.beaten = first_beaten(job.vehicle, verdict, *bounds);
   if (target.class_index) {
     trial.worst = verdict.latency[*target.class_index].worst_within_bound;
     trial.from = verdict.latency[*target.class_index].worst_within_bound_from;
@@ -78,14 +96,17 @@ std::string describe_frames(const vehicle::Vehicle& vehicle, const deploy::Deplo
   std::ranges::copy_if(trial.attempts, std::back_inserter(shown), [&](const record::Attempt& attempt) {
     return attempt.end > trial.from - lead_in && attempt.start < trial.to;
   });
-  std::ranges::stable_sort(shown, {}, [](const record::Attempt& a) { return std::pair(a.bus, a.start); });
+  // The two buses are one channel, so most frames are on both.
+  const auto identity = [](const record::Attempt& a) { return std::pair(a.start, a.senders); };
+  std::ranges::stable_sort(shown, {}, identity);
+  shown.erase(std::ranges::unique(shown, {}, identity).begin(), shown.end());
   if (shown.size() > kMostFramesShown) return {};
   const auto micros = [&](Nanos at) { return std::chrono::round<std::chrono::microseconds>(at).count(); };
   std::string text = fmt::format("# Its frames, in us from {} us:\n", micros(trial.from));
   for (const record::Attempt& attempt : shown) {
     const deploy::FrameLabel label = deployment.label(attempt.frame);
-    text += fmt::format("#  {} {:>5} {:>5}  {}{} from {}{}{}\n", attempt.bus == 0 ? 'a' : 'b',
-                        micros(attempt.start - trial.from), micros(attempt.end - trial.from), label.name,
+    text += fmt::format("# {:>6} {:>6}  {}{} from {}{}{}\n", micros(attempt.start - trial.from),
+                        micros(attempt.end - trial.from), label.name,
                         label.stream ? " " + vehicle.streams[*label.stream].name : "",
                         names(vehicle, attempt.senders), attempt.sent ? "" : ", failed",
                         attempt.missed != 0 ? ", missed by " + names(vehicle, attempt.missed) : "");

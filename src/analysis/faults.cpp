@@ -29,7 +29,6 @@ Faults faults_of(const vehicle::Vehicle& vehicle, const Narrowing& narrowing) {
 std::string describe(const vehicle::Vehicle& vehicle, const Faults& faults) {
   const std::string counts = fmt::format("k = {} in {:g} ms and f = {}", faults.omissions,
                                          Seconds(vehicle.bound.window).count() * 1e3, faults.crashes);
-  if (faults == faults_of(vehicle)) return fmt::format("the whole bound, {}", counts);
   return fmt::format("faults \"{}\" with {}{}", name_of(faults.model), counts,
                      faults.one_bus_out ? ", one bus out" : "");
 }

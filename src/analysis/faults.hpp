@@ -29,7 +29,8 @@ struct Narrowing {
   bool one_bus_out = false;
 };
 
-// The whole bound, unless it is narrowed. Throws vehicle::InputError if the result is no part of the bound.
+// The model "all" with the bound's k and f, unless it is narrowed.
+// Throws vehicle::InputError if the result is no part of the bound.
 Faults faults_of(const vehicle::Vehicle& vehicle, const Narrowing& narrowing = {});
 
 // As in: faults "crashes" with k = 1 in 10 ms and f = 1
