@@ -113,7 +113,7 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   // Three beats take longer than it ever sleeps.
   if (beats_to_call() < 3) add(sleep.also, bit(Topic::beat), vouches_for(beats_to_call()));
   if (transmitter_.has(Kind::time) || transmitter_.wants_any_from(Kind::anchor, Kind::hello) ||
-      transmitter_.wants_any_from(Kind::pressing_ask, Kind::refill))
+      transmitter_.wants_any_from(Kind::snapshot, Kind::refill))
     sleep.frames = 1;
   return true;
 }

@@ -44,11 +44,9 @@ void Carrier::stand(Length offered) {
 }
 
 void Carrier::keep(Length offered) {
-  // Under a carry that is not confirmed it has had its one vote.
-  if (!chain_.settled()) return;
   term_ = machine_.term();
   era_ = machine_.era();
-  confirmed_ = chain_.confirmed();
+  confirmed_ = std::max(chain_.confirmed(), chain_.term_from());
   last_ = std::max(offered, confirmed_);
   for (Length length = confirmed_; length <= last_; ++length)
     digests_[length % Chain::kRoom] = chain_.digest(length);
@@ -180,7 +178,8 @@ Nanos Carrier::poll(bool trusted, bool calls, bool whole) {
   if (!calls) transmitter_.cancel({Kind::carry, kCarry.size});
   if (!term_ || (!calls && called_at_ <= said_at_)) return kNever;
   // Whatever it has vouched for is by now confirmed, or at odds with what is.
-  if (trusted && machine_.era() == era_ && chain_.confirmed() > confirmed_ && chain_.confirmed() >= last_)
+  if (trusted && chain_.settled() && machine_.era() == era_ && chain_.confirmed() > confirmed_ &&
+      chain_.confirmed() >= last_)
     keep(0);
   // One call at a time keeps the members waiting. Any more would crowd out the prints.
   const Nanos hello = context_.timing.hello;

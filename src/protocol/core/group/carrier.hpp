@@ -9,6 +9,8 @@
 //     whose vote has lapsed in the confirmed log does not count.
 //   - Each computer votes under at most one carry out of a term, so at most one is confirmed. After a restart
 //     it does not know whether it has, and so takes no part until it has had a vote again.
+//   - It may stand in a term that is not yet confirmed, if it has had a vote there. A carry out of that term
+//     needs a majority that has, so no rival of that term can be confirmed.
 //   - Only the carry's *heirs*, which are fewer than a majority, may vote without holding every entry that is
 //     not yet safe. So no majority can go on past a hole.
 #pragma once

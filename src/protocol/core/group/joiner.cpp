@@ -63,10 +63,10 @@ void Joiner::on_anchor(Seat seat, const can::Event& event) {
   transmitter_.cancel(Kind::plea);
 }
 
-// Only a group that is at work can answer.
+// Only a group that is at work can answer. A node that has just started asks without waiting to hear one.
 Nanos Joiner::poll() {
   if (context_.now < plead_at_) return plead_at_;
-  if (context_.now < last_vouch_ + context_.timing.stall)
+  if (std::exchange(fresh_, false) || context_.now < last_vouch_ + context_.timing.stall)
     transmitter_.want(Kind::plea, frame_of(context_.plan.id(Kind::plea, context_.self)));
   return kNever;
 }

@@ -41,6 +41,7 @@ class Joiner {
   Nanos heard_at_{};  // from that server
   Nanos plead_at_ = kLongAgo;
   Nanos last_vouch_ = kLongAgo;
+  bool fresh_ = true;
   bool wrong_plan_ = false;
 };
 

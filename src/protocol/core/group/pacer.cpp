@@ -12,9 +12,12 @@ Nanos Pacer::next_beat() const {
 void Pacer::on_beat(Nanos at) {
   const Nanos beat = context_.timing.beat;
   const Nanos due = next_beat();
-  if (at > due + 2 * beat) owed_ = context_.plan.made_up_beats();
+  const auto missed =
+      static_cast<int>(std::min<std::int64_t>((at - due) / beat, context_.plan.made_up_beats()));
+  if (!catching_up_) owed_ = missed;
+  catching_up_ = owed_ > 0;
   midway_ = std::clamp(due + beat / 2, at - beat / 2, at + beat / 2);
-  if (owed_ == 0) return;
+  if (!catching_up_) return;
   --owed_;
   midway_ = at - beat;
 }

@@ -40,7 +40,8 @@ class Pacer {
   const Clock& clock_;
   const Line& line_;
   Nanos midway_{};  // between the last beat and the next
-  int owed_ = 0;    // beats
+  bool catching_up_ = false;
+  int owed_ = 0;  // beats
   Nanos last_member_ = kLongAgo;
 };
 

@@ -37,6 +37,7 @@ class Chain {
   [[nodiscard]] can::Frame vouch(std::uint32_t id, const can::Frame& unlike) const;
   [[nodiscard]] Length length() const { return length_; }
   [[nodiscard]] Length confirmed() const { return confirmed_; }
+  [[nodiscard]] Length term_from() const { return term_from_; }
   [[nodiscard]] Position given() const { return given_; }
   // A majority has vouched for the state that it began with.
   [[nodiscard]] bool trusted() const { return confirmed_ >= first_; }
