@@ -21,6 +21,7 @@ struct Used {
 constexpr auto kUsed = std::to_array<Used>({{kBitrate, ""},
                                             {kNodeLongName, "BU_"},
                                             {kCycleTime, "BO_"},
+                                            {kExactCycleTime, "BO_"},
                                             {kFastCycleTime, "BO_"},
                                             {kDelayTime, "BO_"},
                                             {kSendType, "BO_"},

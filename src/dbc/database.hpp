@@ -18,6 +18,7 @@ inline constexpr std::string_view kNobody = "Vector__XXX";
 inline constexpr std::string_view kBitrate = "Baudrate";
 inline constexpr std::string_view kNodeLongName = "SystemNodeLongSymbol";
 inline constexpr std::string_view kCycleTime = "GenMsgCycleTime";
+inline constexpr std::string_view kExactCycleTime = "KestrelCycleTime";  // with a fraction of a ms
 inline constexpr std::string_view kFastCycleTime = "GenMsgCycleTimeFast";
 inline constexpr std::string_view kDelayTime = "GenMsgDelayTime";
 inline constexpr std::string_view kSendType = "GenMsgSendType";

@@ -73,6 +73,7 @@ std::optional<Nanos> period_of(const Message& message, std::optional<Nanos> defa
                                std::vector<Remark>& remarks) {
   Cycles cycles;
   cycles.add(message.attributes, kCycleTime);
+  cycles.add(message.attributes, kExactCycleTime);
   const Nanos own = cycles.stated;
   for (const Signal& signal : message.signals) cycles.add(signal.attributes, kSignalCycleTime);
   if (cycles.stated < own && own != kNever) {

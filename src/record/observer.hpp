@@ -30,6 +30,8 @@ class Observer {
   virtual void on_delivery(const Delivery& /*delivery*/) {}
   virtual void on_fault(const Fault& /*fault*/) {}
   virtual void on_attempts(std::span<const Attempt> /*attempts*/) {}
+  // The attempts before time 0, at negative times. No promise is judged by them.
+  virtual void on_boot(std::span<const Attempt> /*attempts*/) {}
   // Everything before `at` has been passed on.
   virtual void on_progress(Nanos /*at*/) {}
   virtual void on_end(const RunEnd& /*end*/) {}

@@ -93,11 +93,11 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
     if (header->to < selection.from) continue;
     // A frame that starts just before a chunk's end is stored in the next chunk.
     if (header->from > selection.to + std::chrono::milliseconds(5)) break;
-    if (header->kind == ChunkKind::attempts && selection.attempts) {
+    if ((header->kind == ChunkKind::attempts || header->kind == ChunkKind::boot) && selection.attempts) {
       ColumnReader columns(chunks.columns());
       AttemptCodec codec(info_.vehicle);
       for (attempts.clear(); !columns.empty();) attempts.push_back(codec.get(columns));
-      observer.on_attempts(attempts);
+      header->kind == ChunkKind::boot ? observer.on_boot(attempts) : observer.on_attempts(attempts);
     } else if (header->kind == ChunkKind::history) {
       if (selection.history) {
         ColumnReader columns(chunks.columns());

@@ -27,6 +27,9 @@ class Sequencer {
   void add_body(ByteSpan body) { pending_.bodies.add(body); }
   void add(const Fault& fault);
   void add(const Attempt& attempt) { attempts_.push_back(attempt); }
+  void add_boot(std::span<const Attempt> attempts) {
+    for (Observer* observer : observers_) observer->on_boot(attempts);
+  }
   // Every event, batch and fault before `at` has been added. Call every 10 to 100 ms of bus time.
   void watermark(Nanos at);
   void finish(const RunEnd& end);

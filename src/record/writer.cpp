@@ -77,6 +77,13 @@ void Writer::on_attempts(std::span<const Attempt> attempts) {
   for (const Attempt& attempt : attempts) state_->attempts.put(state_->attempt_columns, attempt);
 }
 
+void Writer::on_boot(std::span<const Attempt> attempts) {
+  AttemptCodec codec(state_->vehicle);
+  ColumnWriter columns;
+  for (const Attempt& attempt : attempts) codec.put(columns, attempt);
+  state_->write_columns(ChunkKind::boot, state_->from, columns);
+}
+
 void Writer::on_progress(Nanos at) {
   if (at >= state_->from + kChunkLength) state_->close_chunks(at);
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "wire/notation.hpp"
 
 namespace kestrel::sim {
@@ -34,6 +36,11 @@ void Recorder::set_zero(Nanos zero) {
   zero_ = zero;
   if (trace_ != nullptr)
     fmt::print(trace_, "vehicle time 0 is {:.0f} us after power-on\n", zero.count() / 1e3);
+  for (record::Attempt& attempt : boot_attempts_) {
+    attempt.start -= zero;
+    attempt.end -= zero;
+  }
+  if (!boot_attempts_.empty()) sink_.add_boot(std::exchange(boot_attempts_, {}));
   for (const record::Fault& fault : boot_faults_) add(fault);
 }
 
@@ -77,12 +84,13 @@ void Recorder::add(const node::Claim& claim) {
 void Recorder::add(const wire::Attempt& attempt) {
   const deploy::FrameLabel label = deployment_.label(attempt.frame);
   if (trace_ != nullptr) print(attempt, label);
-  if (attempt.start < zero_) return;
+  if (zero_ != kNever && attempt.start < zero_) return;
+  const Nanos zero = zero_ == kNever ? Nanos{0} : zero_;
   const NodeSet everyone = vehicle_.all_nodes();
   const NodeSet senders = attempt.senders & everyone;
   const bool partial = attempt.omission && attempt.accepted != 0;
-  const record::Attempt recorded{.start = attempt.start - zero_,
-                                 .end = attempt.end + 3 * vehicle_.bit_time() - zero_,
+  const record::Attempt recorded{.start = attempt.start - zero,
+                                 .end = attempt.end + 3 * vehicle_.bit_time() - zero,
                                  .senders = senders,
                                  .missed = partial ? everyone & ~attempt.accepted & ~senders : 0,
                                  .frame = attempt.frame,
@@ -96,6 +104,7 @@ void Recorder::add(const wire::Attempt& attempt) {
                                  .waveform = attempt.waveform,
                                  .sent = attempt.sent,
                                  .accepted = attempt.accepted != 0};
+  if (zero_ == kNever) return boot_attempts_.push_back(recorded);
   sink_.add(recorded);
   if (tap_) tap_(recorded);
   if (!attempt.omission) return;

@@ -49,6 +49,7 @@ class Recorder {
   ClockWatch clocks_;
   Nanos zero_ = kNever;
   std::vector<record::Fault> boot_faults_;
+  std::vector<record::Attempt> boot_attempts_;
 };
 
 }  // namespace kestrel::sim

@@ -1,27 +1,52 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <set>
 
-#include "trace/time_sorter.hpp"
-#include "wire/notation.hpp"
+#include "dbc/database.hpp"
+#include "trace/delivered.hpp"
+#include "vehicle/text_file.hpp"
 
 namespace kestrel::trace {
 namespace {
 
-constexpr std::uint32_t kExtendedFlag = 0x80000000;
-constexpr std::size_t kLongestName = 32;
-constexpr std::string_view kNobody = "Vector__XXX";
+using vehicle::number_text;
+using vehicle::Signal;
+using vehicle::Stream;
 
-// A C identifier of at most 32 characters.
-std::string symbol(std::string_view text, std::string_view suffix) {
-  std::string name(text);
-  std::ranges::replace_if(
-      name, [](unsigned char letter) { return std::isalnum(letter) == 0; }, '_');
-  if (name.empty() || std::isalpha(static_cast<unsigned char>(name[0])) == 0) name.insert(name.begin(), 'n');
-  return name.substr(0, kLongestName - suffix.size()).append(suffix);
-}
+constexpr std::uint32_t kExtendedFlag = 0x80000000;
+constexpr std::size_t kLongestSymbol = 32;
+constexpr std::string_view kNobody = "Vector__XXX";
+constexpr int kStandardFd = 14;  // values of VFrameFormat. The extended form of each follows it.
+
+// Gives out C identifiers that differ.
+class Symbols {
+ public:
+  struct Name {
+    std::string brief;  // of at most 32 characters
+    std::string whole;  // if that had to be cut
+  };
+
+  Name add(std::string name) {
+    std::ranges::replace_if(
+        name, [](unsigned char letter) { return std::isalnum(letter) == 0; }, '_');
+    if (name.empty() || std::isdigit(static_cast<unsigned char>(name[0])) != 0)
+      name.insert(name.begin(), 'n');
+    const std::string whole = fresh(name, std::string::npos);
+    return whole.size() <= kLongestSymbol ? Name{whole, ""} : Name{fresh(name, kLongestSymbol), whole};
+  }
+
+ private:
+  std::string fresh(const std::string& name, std::size_t most) {
+    for (int copy = 1;; ++copy) {
+      const std::string suffix = copy == 1 ? "" : fmt::format("_{}", copy);
+      const auto [place, added] = taken_.insert(name.substr(0, most - suffix.size()) + suffix);
+      if (added) return *place;
+    }
+  }
+
+  std::set<std::string> taken_{std::string(kNobody)};
+};
 
 // Readers disagree on escapes, and some end a comment at a semicolon.
 std::string quotable(std::string text) {
@@ -32,108 +57,199 @@ std::string quotable(std::string text) {
   return text;
 }
 
-std::vector<std::string> node_symbols(const vehicle::Vehicle& vehicle) {
-  std::vector<std::string> symbols;
-  std::set<std::string> taken{std::string(kNobody)};
-  for (const vehicle::Node& node : vehicle.nodes) {
-    std::string name = symbol(node.name, "");
-    for (int copy = 2; !taken.insert(name).second; ++copy) name = symbol(node.name, fmt::format("_{}", copy));
-    symbols.push_back(name);
-  }
-  return symbols;
+// A stream without signals of its own still shows its bytes.
+std::vector<Signal> signals_of(const Stream& stream) {
+  std::vector<Signal> signals = stream.signals;
+  for (int byte = 0; stream.signals.empty() && byte < stream.bytes; byte += 8)
+    signals.push_back(
+        {byte == 0 ? "data" : fmt::format("data_{}", byte), 8 * byte, 8 * std::min(stream.bytes - byte, 8)});
+  return signals;
 }
 
-struct Message {
-  can::Frame frame;  // with the longest length that it is known to take
-  record::Identifier label;
-};
-using Messages = std::map<std::uint32_t, Message>;  // by DBC identifier
-
-// By the record alone, since this program may lay the same vehicle out otherwise.
-Messages find_messages(const record::Reader& run, const Window& window,
-                       const std::vector<record::Identifier>& assigned) {
-  const vehicle::Vehicle& vehicle = run.info().vehicle;
-  Messages messages;
-  for_each_attempt(run, window, [&](const record::Attempt& attempt) {
-    if (attempt.purpose == record::Purpose::foreign) return;
-    const can::Frame& frame = attempt.frame;
-    const auto [place, fresh] = messages.try_emplace(frame.id | (frame.extended ? kExtendedFlag : 0));
-    if (!fresh && frame.size() <= place->second.frame.size()) return;
-    record::Identifier label{frame.id, attempt.kind.data(), std::nullopt, attempt.owner};
-    if (attempt.stream != record::kNoStream) label.stream = attempt.stream;
-    if (label.stream && attempt.purpose == record::Purpose::data)
-      label.owner = vehicle.streams[*label.stream].sender;
-    place->second = {frame, label};
-  });
-  for (const record::Identifier& label : assigned) {
-    const int size = label.data && label.stream ? can::part_size(vehicle.streams[*label.stream].bytes) : 8;
-    messages.try_emplace(label.id, Message{{.id = label.id, .dlc = static_cast<std::uint8_t>(size)}, label});
+// One multiplexer, with one value for each signal under it, needs no SG_MUL_VAL_.
+bool has_extended_multiplexing(const std::vector<Signal>& signals) {
+  std::set<std::string> multiplexers;
+  for (const Signal& signal : signals) {
+    if (signal.multiplexer.empty()) continue;
+    multiplexers.insert(signal.multiplexer);
+    if (signal.when.size() != 1 || signal.when[0].first != signal.when[0].last) return true;
   }
-  return messages;
+  return multiplexers.size() > 1;
 }
 
-void write_messages(const vehicle::Vehicle& vehicle, const Messages& messages, std::FILE* out) {
-  const std::vector<std::string> nodes = node_symbols(vehicle);
-  fmt::print(out, "BU_: {}\n\n", fmt::join(nodes, " "));
-  for (const auto& [id, message] : messages) {
-    const auto& [frame, label] = message;
-    const std::string_view name = label.stream ? vehicle.streams[*label.stream].name : label.kind;
-    fmt::print(out, "BO_ {} {}: {} {}\n", id, symbol(name, fmt::format("_{}", wire::format_id(frame))),
-               frame.size(), label.owner < nodes.size() ? nodes[label.owner] : kNobody);
-    if (frame.size() > 0)
-      fmt::print(out, " SG_ data : 0|{}@1+ (1,0) [0|0] \"\" {}\n", 8 * frame.size(), kNobody);
-    fmt::print(out, "\n");
+// A multiplexer's value is written as its bit pattern. A range across 0 thus falls in two.
+std::vector<vehicle::RawRange> patterns_of(const Signal& signal, const Signal& multiplexer) {
+  const vehicle::SignalValue span = std::ldexp(1.0L, multiplexer.bits);
+  std::vector<vehicle::RawRange> ranges;
+  for (const auto [first, last] : signal.when) {
+    if (last >= 0) ranges.push_back({std::max(first, 0.0L), last});
+    if (first < 0) ranges.push_back({first + span, std::min(last, -1.0L) + span});
   }
+  return ranges;
 }
 
-void write_comments(const vehicle::Vehicle& vehicle, const Messages& messages, std::FILE* out) {
-  for (const auto& [id, message] : messages) {
-    std::string text = message.label.kind;
-    if (message.label.stream) {
-      const vehicle::Stream& stream = vehicle.streams[*message.label.stream];
-      text += fmt::format(" of {}, class {}", stream.name, vehicle.classes[stream.class_index].name);
+class Writer {
+ public:
+  explicit Writer(const vehicle::Vehicle& vehicle) : vehicle_(vehicle) {
+    Symbols symbols;
+    for (const vehicle::Node& node : vehicle.nodes) {
+      const auto [brief, whole] = symbols.add(node.name);
+      if (!whole.empty()) attribute(dbc::kNodeLongName, "BU_ " + brief, '"' + whole + '"');
+      nodes_.push_back(brief);
     }
-    fmt::print(out, "CM_ BO_ {} \"{}\";\n", id, quotable(text));
   }
-}
 
-// A stream that takes turns among several identifiers has no cycle time in DBC's sense.
-void write_cycle_times(const vehicle::Vehicle& vehicle, const Messages& messages, std::FILE* out) {
-  std::vector<int> identifiers(vehicle.streams.size());
-  for (const auto& [id, message] : messages) {
-    if (message.label.stream) ++identifiers[*message.label.stream];
+  void add(const Stream& stream, vehicle::CanId can_id) {
+    const std::uint32_t id = can_id.value | (can_id.extended ? kExtendedFlag : 0);
+    const std::string subject = fmt::format("BO_ {}", id);
+    const auto [brief, whole] = messages_named_.add(stream.name);
+    const double period_ms = std::chrono::duration<double, std::milli>(stream.period).count();
+    const std::size_t length = frame_length(stream.bytes);
+    messages_ += fmt::format("{} {}: {} {}\n", subject, brief, length, nodes_[stream.sender]);
+    comments_ += fmt::format("CM_ {} \"{}, class {}, every {} ms{}\";\n", subject, quotable(stream.name),
+                             quotable(vehicle_.classes[stream.class_index].name), period_ms,
+                             stream.min_gap ? " on average" : "");
+    if (!whole.empty()) attribute(dbc::kLongName, subject, '"' + whole + '"');
+    // Some tools would cut a fraction off the usual attribute.
+    attribute(period_ms == std::floor(period_ms) ? dbc::kCycleTime : dbc::kExactCycleTime, subject,
+              fmt::format("{:.{}f}", period_ms, period_ms == std::floor(period_ms) ? 0 : 6));
+    attribute(dbc::kFrameFormat, subject,
+              std::to_string((length > 8 ? kStandardFd : 0) + (can_id.extended ? 1 : 0)));
+    has_fd_ |= length > 8;
+    add_signals(signals_of(stream), id);
+    messages_ += '\n';
   }
-  fmt::print(out,
-             "BA_DEF_ BO_ \"GenMsgCycleTime\" FLOAT 0 1000000000;\nBA_DEF_DEF_ \"GenMsgCycleTime\" 0;\n");
-  for (const auto& [id, message] : messages) {
-    if (message.frame.extended || !message.label.stream || identifiers[*message.label.stream] != 1) continue;
-    const std::chrono::duration<double, std::milli> period = vehicle.streams[*message.label.stream].period;
-    fmt::print(out, "BA_ \"GenMsgCycleTime\" BO_ {} {};\n", id, period.count());
+
+  [[nodiscard]] std::string text() const {
+    std::string formats = R"("StandardCAN","ExtendedCAN")";
+    for (int value = 2; value < kStandardFd; ++value) formats += R"(,"reserved")";
+    return fmt::format(R"(VERSION ""
+
+NS_ :
+	CM_
+	BA_DEF_
+	BA_
+	VAL_
+	BA_DEF_DEF_
+	SIG_VALTYPE_
+	SG_MUL_VAL_
+
+BS_:
+
+BU_: {0}
+
+{1}{2}BA_DEF_ "BusType" STRING;
+BA_DEF_ "Baudrate" INT 0 1000000;
+BA_DEF_ BU_ "{3}" STRING;
+BA_DEF_ BO_ "{4}" STRING;
+BA_DEF_ BO_ "{5}" INT 0 2147483647;
+BA_DEF_ BO_ "{6}" FLOAT 0 2147483647;
+BA_DEF_ BO_ "{7}" ENUM {8},"StandardCAN_FD","ExtendedCAN_FD";
+BA_DEF_ SG_ "{9}" STRING;
+BA_DEF_ SG_ "{10}" FLOAT -1E+308 1E+308;
+BA_DEF_DEF_ "BusType" "";
+BA_DEF_DEF_ "Baudrate" 1000000;
+BA_DEF_DEF_ "{3}" "";
+BA_DEF_DEF_ "{4}" "";
+BA_DEF_DEF_ "{5}" 0;
+BA_DEF_DEF_ "{6}" 0;
+BA_DEF_DEF_ "{7}" "StandardCAN";
+BA_DEF_DEF_ "{9}" "";
+BA_DEF_DEF_ "{10}" 0;
+BA_ "BusType" "{11}";
+BA_ "Baudrate" {12};
+{13}{14}{15}{16})",
+                       fmt::join(nodes_, " "), messages_, comments_, dbc::kNodeLongName, dbc::kLongName,
+                       dbc::kCycleTime, dbc::kExactCycleTime, dbc::kFrameFormat, formats,
+                       dbc::kSignalLongName, dbc::kSignalStartValue, has_fd_ ? "CAN FD" : "CAN",
+                       vehicle_.bitrate, attributes_, labels_, floats_, multiplexing_);
   }
-}
+
+ private:
+  void attribute(std::string_view name, std::string_view subject, std::string_view value) {
+    attributes_ += fmt::format("BA_ \"{}\" {} {};\n", name, subject, value);
+  }
+
+  void add_signals(const std::vector<Signal>& signals, std::uint32_t id) {
+    Symbols symbols;
+    std::map<std::string, Symbols::Name> names;
+    std::set<std::string> multiplexers;
+    for (const Signal& signal : signals) {
+      names[signal.name] = symbols.add(signal.name);
+      multiplexers.insert(signal.multiplexer);
+    }
+    const bool extended = has_extended_multiplexing(signals);
+    for (const Signal& signal : signals) {
+      const auto& [name, whole] = names[signal.name];
+      std::string role;
+      if (const Signal* multiplexer = find_signal(signals, signal.multiplexer)) {
+        std::vector<std::string> ranges;
+        const auto patterns = patterns_of(signal, *multiplexer);
+        for (const auto [first, last] : patterns)
+          ranges.push_back(number_text(first) + '-' + number_text(last));
+        role = 'm' + number_text(patterns.at(0).first);
+        if (extended) {
+          multiplexing_ += fmt::format("SG_MUL_VAL_ {} {} {} {};\n", id, name, names[multiplexer->name].brief,
+                                       fmt::join(ranges, ", "));
+        }
+      }
+      if (multiplexers.contains(signal.name)) role += 'M';
+      add_signal(signal, id, name, role);
+      if (!whole.empty())
+        attribute(dbc::kSignalLongName, fmt::format("SG_ {} {}", id, name), '"' + whole + '"');
+    }
+  }
+
+  void add_signal(const Signal& signal, std::uint32_t id, const std::string& name, const std::string& role) {
+    using vehicle::SignalType;
+    messages_ += fmt::format(
+        " SG_ {}{}{} : {}|{}@{}{} ({},{}) [{}|{}] \"{}\" {}\n", name, role.empty() ? "" : " ", role,
+        signal.start_bit, signal.bits, signal.byte_order == vehicle::ByteOrder::big ? 0 : 1,
+        signal.type == SignalType::unsigned_integer ? '+' : '-', signal.scale, number_text(signal.offset),
+        number_text(signal.minimum), number_text(signal.maximum), quotable(signal.unit), kNobody);
+    if (signal.initial_raw != 0)
+      attribute(dbc::kSignalStartValue, fmt::format("SG_ {} {}", id, name), number_text(signal.initial_raw));
+    if (signal.type == SignalType::ieee_float)
+      floats_ += fmt::format("SIG_VALTYPE_ {} {} : {};\n", id, name, signal.bits / 32);
+    if (signal.labels.empty()) return;
+    labels_ += fmt::format("VAL_ {} {}", id, name);
+    for (const auto& [raw, label] : signal.labels)
+      labels_ += fmt::format(" {} \"{}\"", number_text(raw), quotable(label));
+    labels_ += " ;\n";
+  }
+
+  const vehicle::Vehicle& vehicle_;
+  std::vector<std::string> nodes_;
+  Symbols messages_named_;
+  bool has_fd_ = false;
+  // The file's sections, in the order that strict readers want.
+  std::string messages_;
+  std::string comments_;
+  std::string attributes_;
+  std::string labels_;
+  std::string floats_;
+  std::string multiplexing_;
+};
 
 }  // namespace
 
-void write_dbc(const record::Reader& run, const Window& window, std::FILE* out) {
+void write_dbc(const record::Reader& run, const Window& /*window*/, std::FILE* out) {
   const vehicle::Vehicle& vehicle = run.info().vehicle;
-  const record::Assignment assignment = run.assignment_before(window.to);
-  if (assignment.from > window.from) {
-    fmt::print(stderr,
-               "kestrel: the run was resumed with another plan at {0:.3f} ms, and these are its identifiers; "
-               "--to-ms {0:.3f} gives the earlier ones\n",
-               std::floor(Seconds(assignment.from).count() * 1e6) / 1e3);
+  const std::vector<vehicle::CanId> ids = identifiers_of(vehicle.streams);
+  Writer writer(vehicle);
+  for (std::size_t index = 0; const Stream& stream : vehicle.streams) {
+    const vehicle::CanId id = ids[index++];
+    if (stream.bytes <= static_cast<int>(kLongestFdFrame)) {
+      writer.add(stream, id);
+    } else {
+      fmt::print(stderr, "kestrel: {:?} fits no frame, and is left out\n", stream.name);
+    }
   }
-  if (assignment.identifiers.empty())
-    fmt::print(stderr,
-               "kestrel: this record does not list its identifiers, so the DBC has only those that its "
-               "frames used\n");
-  const Messages messages = find_messages(
-      run, {std::max(window.from, assignment.from), window.to, window.buses}, assignment.identifiers);
-  fmt::print(out, "VERSION \"\"\n\nNS_ :\n\tCM_\n\tBA_DEF_\n\tBA_\n\tBA_DEF_DEF_\n\nBS_:\n\n");
-  write_messages(vehicle, messages, out);
-  write_comments(vehicle, messages, out);
-  // Without them all, it cannot tell which streams have only one.
-  if (!assignment.identifiers.empty()) write_cycle_times(vehicle, messages, out);
+  const std::string text = writer.text();
+  const vehicle::Decoded usual = vehicle::convert(text, "UTF-8", "CP1252");
+  if (!usual.is_whole)
+    fmt::print(stderr, "kestrel: some text does not fit Windows-1252, so the file is UTF-8\n");
+  fmt::print(out, "{}", usual.is_whole ? usual.text : text);
 }
 
 }  // namespace kestrel::trace

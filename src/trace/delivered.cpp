@@ -73,6 +73,8 @@ void play_node(const record::Reader& run, NodeId node, const Visit& visit) {
   });
 }
 
+}  // namespace
+
 std::vector<vehicle::CanId> identifiers_of(const std::vector<vehicle::Stream>& streams) {
   std::vector<vehicle::CanId> ids;
   std::set<vehicle::CanId> taken;
@@ -87,12 +89,14 @@ std::vector<vehicle::CanId> identifiers_of(const std::vector<vehicle::Stream>& s
   return ids;
 }
 
-}  // namespace
+std::size_t frame_length(std::size_t bytes) {
+  constexpr auto kFdLengths = std::to_array<std::size_t>({12, 16, 20, 24, 32, 48, kLongestFdFrame});
+  return bytes <= sizeof(can::Bytes) ? bytes : *std::ranges::lower_bound(kFdLengths, bytes);
+}
 
 std::string format_message(vehicle::CanId id, std::span<const std::uint8_t> data) {
-  constexpr auto kFdLengths = std::to_array<std::size_t>({12, 16, 20, 24, 32, 48, kLongestFdFrame});
   const bool classic = data.size() <= sizeof(can::Bytes);
-  const std::size_t padding = classic ? 0 : *std::ranges::lower_bound(kFdLengths, data.size()) - data.size();
+  const std::size_t padding = frame_length(data.size()) - data.size();
   return fmt::format("{}{}{:02X}{}", wire::format_id({.id = id.value, .extended = id.extended}),
                      classic ? "#" : "##0", fmt::join(data, ""), std::string(2 * padding, '0'));
 }

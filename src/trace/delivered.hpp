@@ -10,7 +10,11 @@ namespace kestrel::trace {
 
 inline constexpr std::size_t kLongestFdFrame = 64;
 
-// In cansend's notation. Over 8 bytes it is a CAN FD frame, padded with zeros to a length that those have.
+// Each stream's can_id, or else a spare one. Throws vehicle::InputError if two are the same.
+std::vector<vehicle::CanId> identifiers_of(const std::vector<vehicle::Stream>& streams);
+// Over 8 bytes a message is a CAN FD frame, padded with zeros to a length that those have.
+std::size_t frame_length(std::size_t bytes);
+// In cansend's notation.
 std::string format_message(vehicle::CanId id, std::span<const std::uint8_t> data);
 
 // Writes a candump log of every position that some node delivered, once and in order, stamped with its first

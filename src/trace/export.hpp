@@ -20,7 +20,7 @@ void write_candump(const record::Reader& run, const Window& window, std::FILE* o
 void write_pcapng(const record::Reader& run, const Window& window, std::FILE* out);
 // Each bus's level, bit by bit.
 void write_vcd(const record::Reader& run, const Window& window, std::FILE* out);
-// Every 11-bit identifier that the protocol assigned, and the 29-bit ones that it used in the window.
+// The vehicle's streams and signals, as write_delivered gives them.
 void write_dbc(const record::Reader& run, const Window& window, std::FILE* out);
 
 }  // namespace kestrel::trace

@@ -17,6 +17,7 @@ class AttemptFilter final : public record::Observer {
       if (in_time && contains(window_.buses, attempt.bus)) visit_(attempt);
     }
   }
+  void on_boot(std::span<const record::Attempt> attempts) override { on_attempts(attempts); }
 
  private:
   const Window& window_;

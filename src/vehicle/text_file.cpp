@@ -55,8 +55,8 @@ int Decoded::last_line() const {
   return 1 + static_cast<int>(std::max(std::ranges::count(text, '\n'), std::ranges::count(text, '\r')));
 }
 
-Decoded to_utf8(std::string_view bytes, const std::string& encoding) {
-  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
+Decoded convert(std::string_view bytes, const std::string& encoding, const char* to) {
+  iconv_t converter = iconv_open(to, encoding.c_str());
   if (reinterpret_cast<std::intptr_t>(converter) == -1)
     throw InputError(fmt::format("unknown encoding {:?}; `iconv --list` has the names", encoding));
   std::string text(4 * bytes.size(), '\0');

@@ -7,14 +7,17 @@
 
 namespace kestrel::vehicle {
 
-// As much of some bytes as was valid in their encoding, in UTF-8.
+// As much of some bytes as was valid in their encoding, in another.
 struct Decoded {
   std::string text;
   bool is_whole = false;
 
   [[nodiscard]] int last_line() const;
 };
-Decoded to_utf8(std::string_view bytes, const std::string& encoding);
+Decoded convert(std::string_view bytes, const std::string& encoding, const char* to);
+inline Decoded to_utf8(std::string_view bytes, const std::string& encoding) {
+  return convert(bytes, encoding, "UTF-8");
+}
 
 // Without its byte-order mark. At most 64 MiB; UTF-16 is refused by name.
 std::string read_text(const std::filesystem::path& file);

@@ -1,0 +1,32 @@
+#include "cli/command.hpp"
+#include "trace/decode.hpp"
+#include "vehicle/vehicle_file.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+class DecodeCommand final : public Command {
+ public:
+  std::vector<Argument> arguments() override {
+    return {{"VEHICLE", &vehicle_, "The vehicle file", kRequired},
+            {"CAPTURE", &capture_, "A log of its buses, as `candump -L` writes it", kRequired},
+            {"--interface", &interfaces_, "NAME,...: the one or two that are this vehicle's. Default: all"}};
+  }
+
+  int run() override {
+    trace::decode_capture(vehicle::load_vehicle(vehicle_), capture_, interfaces_, stdout);
+    return kExitOk;
+  }
+
+ private:
+  std::filesystem::path vehicle_;
+  std::filesystem::path capture_;
+  std::vector<std::string> interfaces_;
+};
+
+const bool kListed = list<DecodeCommand>(
+    "decode", "Print the deliveries and views in a candump log of the buses, as JSON Lines",
+    "kestrel decode vehicles/kestrel-9.toml mission.log");
+
+}  // namespace
+}  // namespace kestrel::cli

@@ -1,0 +1,179 @@
+#include "trace/capture.hpp"
+
+#include <fmt/format.h>
+#include <linux/can.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+#include <deque>
+#include <fstream>
+#include <optional>
+
+#include "vehicle/input_error.hpp"
+#include "wire/notation.hpp"
+
+namespace kestrel::trace {
+namespace {
+
+using vehicle::InputError;
+
+constexpr std::size_t kLongestLine = 4096;
+// Two interfaces may report one frame this many lines apart, and a repeat may wait as long for the bus.
+constexpr std::size_t kWindow = 64;
+constexpr Nanos kLongestSkew = std::chrono::milliseconds(2);
+
+std::string_view take_word(std::string_view& text) {
+  constexpr std::string_view kBlanks = " \t\r";
+  text.remove_prefix(std::min(text.find_first_not_of(kBlanks), text.size()));
+  const std::string_view word = text.substr(0, text.find_first_of(kBlanks));
+  text.remove_prefix(word.size());
+  return word;
+}
+
+std::optional<std::uint64_t> parse_digits(std::string_view text, int base = 10) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value, base);
+  return error == std::errc{} && end == text.data() + text.size() ? std::optional(value) : std::nullopt;
+}
+
+std::optional<Nanos> parse_timestamp(std::string_view word) {
+  constexpr std::uint64_t kLastSecond = std::uint64_t{1} << 32;
+  const std::size_t point = word.find('.');
+  if (!word.starts_with('(') || !word.ends_with(')') || point == std::string_view::npos) return std::nullopt;
+  std::string fraction(word.substr(point + 1, word.size() - point - 2));
+  fraction.resize(9, '0');
+  const auto seconds = parse_digits(word.substr(1, point - 1));
+  const auto nanos = parse_digits(fraction);
+  if (!seconds || !nanos || *seconds > kLastSecond) return std::nullopt;
+  return std::chrono::seconds(*seconds) + Nanos(*nanos);
+}
+
+// What a node's gates do, as far as a capture shows it.
+class Merger {
+ public:
+  explicit Merger(const std::function<void(const Captured&)>& visit) : visit_(visit) {}
+
+  void on_frame(BusId bus, const Captured& seen) {
+    const BusSet side = 1U << bus;
+    auto copy = std::ranges::find_if(recent_, [&](const Recent& one) {
+      return (one.buses & side) == 0 && one.seen.frame == seen.frame &&
+             seen.at <= one.seen.at + kLongestSkew && one.seen.line > last_line_[bus];
+    });
+    if (copy == recent_.end()) {
+      drop_failed_attempt(seen.frame);
+      copy = recent_.insert(recent_.end(), {seen});
+    }
+    copy->buses |= side;
+    last_line_[bus] = copy->seen.line;
+    flush(kWindow);
+  }
+
+  void on_error(BusId bus) {
+    for (Recent& one : recent_) one.doubtful |= one.seen.line == last_line_[bus];
+  }
+
+  void flush(std::size_t keep) {
+    for (; recent_.size() > keep; recent_.pop_front()) {
+      if (!recent_.front().dropped) visit_(recent_.front().seen);
+    }
+  }
+
+ private:
+  struct Recent {
+    Captured seen;
+    BusSet buses = 0;
+    bool doubtful = false;  // an error frame came next
+    bool dropped = false;
+  };
+
+  // An interface without gates keeps a frame that others rejected in its last bits. The repeat shows that
+  // they did, and no frame of lower priority can come before it.
+  void drop_failed_attempt(const can::Frame& frame) {
+    for (auto one = recent_.rbegin(); one != recent_.rend(); ++one) {
+      if (one->seen.frame.arbitration_key() > frame.arbitration_key()) return;
+      if (one->seen.frame != frame) continue;
+      one->dropped = one->doubtful;
+      return;
+    }
+  }
+
+  const std::function<void(const Captured&)>& visit_;
+  std::deque<Recent> recent_;
+  std::array<std::size_t, kBusCount> last_line_{};  // of the frame that each interface showed last
+};
+
+class LineReader {
+ public:
+  LineReader(std::vector<std::string> interfaces, Merger& merger)
+      : chosen_(!interfaces.empty()), interfaces_(std::move(interfaces)), merger_(merger) {}
+
+  void read(std::string_view text, std::size_t line) {
+    if (text.find('\0') != std::string_view::npos)
+      throw InputError("this is UTF-16 or not text at all; save it as UTF-8");
+    if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+    const std::string_view stamp = take_word(text);
+    if (stamp.empty() || stamp.starts_with('#')) return;
+    const auto at = parse_timestamp(stamp);
+    const std::string_view interface = take_word(text);
+    const std::string_view frame = take_word(text);
+    const std::size_t mark = frame.find('#');
+    const std::string_view direction = take_word(text);
+    if (!at || mark == std::string_view::npos || direction.size() > 1 || !take_word(text).empty())
+      throw InputError("this is not a line as `candump -L` writes them: (1700000000.000100) can0 123#0102");
+    const auto bus = bus_of(interface);
+    if (!bus || frame.substr(mark).starts_with("##")) return;  // no node sends CAN FD
+    if (mark == 8 && (parse_digits(frame.substr(0, mark), 16).value_or(0) & CAN_ERR_FLAG) != 0)
+      return merger_.on_error(*bus);
+    merger_.on_frame(*bus, {*at, wire::parse_frame(frame), line});
+  }
+
+ private:
+  std::optional<BusId> bus_of(std::string_view name) {
+    const auto index = static_cast<std::size_t>(std::ranges::find(interfaces_, name) - interfaces_.begin());
+    if (index < interfaces_.size()) return static_cast<BusId>(index);
+    if (chosen_) return std::nullopt;
+    if (index == kBusCount)
+      throw InputError(fmt::format("{:?} is a third interface; name the vehicle's with --interface", name));
+    interfaces_.emplace_back(name);
+    return static_cast<BusId>(index);
+  }
+
+  bool chosen_;
+  std::vector<std::string> interfaces_;
+  Merger& merger_;
+};
+
+}  // namespace
+
+void read_capture(const std::filesystem::path& file, const std::vector<std::string>& interfaces,
+                  const std::function<void(const Captured&)>& visit) {
+  if (interfaces.size() > kBusCount)
+    throw InputError("a vehicle has two buses, so give two interfaces at most");
+  std::ifstream in(file, std::ios::binary);
+  Merger merger(visit);
+  LineReader reader(interfaces, merger);
+  std::array<char, kLongestLine> text{};
+  std::size_t line = 1;
+  for (; in.getline(text.data(), text.size()); ++line) {
+    try {
+      reader.read({text.data(), static_cast<std::size_t>(in.gcount() - (in.eof() ? 0 : 1))}, line);
+    } catch (const InputError& error) {
+      // A capture that was stopped may end in the middle of a line.
+      if (in.eof() && line > 1) {
+        fmt::print(stderr, "kestrel: {}:{}: the last line is cut short\n", file.string(), line);
+        break;
+      }
+      merger.flush(0);
+      throw InputError(fmt::format("{}:{}: {}", file.string(), line, error.what()));
+    }
+  }
+  if (!in.is_open() || in.bad()) throw InputError(fmt::format("{}: {}", file.string(), std::strerror(errno)));
+  merger.flush(0);
+  if (!in.eof()) {
+    throw InputError(fmt::format("{}:{}: no line feed within {} bytes, so this is no candump log",
+                                 file.string(), line, kLongestLine));
+  }
+}
+
+}  // namespace kestrel::trace

@@ -1,0 +1,25 @@
+// Reads a candump log of one vehicle's buses as the one sequence of frames that its nodes kept.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "can/frame.hpp"
+#include "can/units.hpp"
+
+namespace kestrel::trace {
+
+struct Captured {
+  Nanos at{};  // by the capture's clock
+  can::Frame frame;
+  std::size_t line = 0;
+};
+
+// A frame counts once however many of the interfaces show it, and not at all if an error made its sender
+// repeat it. `interfaces`: those to read, or else all, of which there may be two. Throws vehicle::InputError.
+void read_capture(const std::filesystem::path& file, const std::vector<std::string>& interfaces,
+                  const std::function<void(const Captured&)>& visit);
+
+}  // namespace kestrel::trace
