@@ -5,6 +5,13 @@ namespace kestrel::protocol::core {
 // A disk may find at any time that it has lost a block.
 constexpr Nanos kCensusPeriod = std::chrono::seconds(4);
 
+Position entries_in(const Store& store) {
+  Position count = 0;
+  for (auto held = store.held_from(0); held; held = store.held_from(held->end))
+    count += held->end - held->first;
+  return count;
+}
+
 void Refiller::start_over() {
   walk_.stop();
   census_.stop();

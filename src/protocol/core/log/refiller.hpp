@@ -8,6 +8,8 @@
 
 namespace kestrel::protocol::core {
 
+Position entries_in(const Store& store);
+
 class Refiller {
  public:
   Refiller(Context& context, Transmitter& transmitter, Arena& arena)
