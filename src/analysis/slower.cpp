@@ -67,8 +67,8 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
   // A computer's removal hurries the disks, and so do its snapshot and its return.
   expect(disk, announcements * (costs.faults.crashes + 2 * costs.returning));
   // A node that restarts says goodbye, pleads, and asks to join. Each view takes a round.
-  expect(plea, costs.frame(0) * costs.returning);
-  expect(anchor, costs.frame(core::kHead.size) * std::min(costs.returning, 1), timing.snapshot_gap);
+  expect(plea, costs.frame(0, true) * costs.returning);
+  expect(anchor, costs.frame(core::kHead.size, true) * std::min(costs.returning, 1), timing.snapshot_gap);
   expect(member,
          (costs.frame(core::kGoodbyeSize) + costs.frame(core::kJoin.size) + costs.round) * costs.returning);
   const auto parcel = [&](std::size_t bytes) { return costs.frame(8) * (static_cast<int>(bytes / 8) + 3); };

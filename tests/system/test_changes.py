@@ -91,6 +91,23 @@ def test_a_program_leaves_and_is_powered_on_later(fly, heater, environment, tmp_
     assert views(history, "heater", 2)
 
 
+def sent_by(nodes, after_us, trace):
+    """The frames of those nodes, each with its kind in their own plan."""
+    lines = re.findall(r"^ *([\d.]+) +[\d.]+ [ab] (\S+) +(\S+) +(\S+)", trace, re.M)
+    return {
+        (frame, kind)
+        for start, frame, kind, senders in lines
+        if float(start) > after_us and set(nodes) & set(senders.split(","))
+    }
+
+
+def expect_greetings(frames, was_away):
+    """A node that was away goes on with its own group's frames until it finds that group gone."""
+    greetings = {frame for frame in frames if re.match(r"[0-9A-F]{3}[37BF]F55[46]#", frame[0])}
+    others = {kind for _, kind in frames - greetings}
+    assert others <= ({"vouch", "beat", "life_sign", "stand"} if was_away else set()), frames
+
+
 @pytest.mark.parametrize("node", ["imu-a", "fc-a"])
 @pytest.mark.parametrize("guardian", ["true", "false"])
 def test_a_node_with_another_plan_is_refused_and_harms_nobody(fly, root, tmp_path, node, guardian):
@@ -124,16 +141,12 @@ def test_nodes_that_stay_on_while_the_computers_get_a_new_plan_only_greet(fly, r
 
     founded = views(history, reflashed[0], 2)[0]["t"]
     left_on = {node["name"] for node in nodes} - set(reflashed)
-    for line in result.stdout.splitlines():
-        if frame := re.match(r" *([\d.]+) +[\d.]+ [ab] (\S+) +\S+ +(\S+)", line):
-            start, content, senders = frame.groups()
-            # Beyond a cut, the new group does not hear them.
-            if float(start) > (249_000 if absence else founded) and left_on & set(senders.split(",")):
-                assert re.fullmatch(r"[0-9A-F]{8}#R", content), line
+    # Beyond a cut, the new group does not hear them.
+    expect_greetings(sent_by(left_on, 249_000 if absence else founded, result.stdout), absence)
     assert set(summary["plans_refused"]) == left_on
 
 
-@pytest.mark.parametrize("away_ms", [8, 16, 25, 45])
+@pytest.mark.parametrize("away_ms", [8, 16, 25, 45, 70])
 @pytest.mark.parametrize("absence", ["link_down", "pause", "split"])
 @pytest.mark.parametrize("absent", [["camera"], ["fc-c", "imu"]], ids="+".join)
 def test_a_member_that_misses_the_greetings_of_a_new_plan_only_greets_it(
@@ -148,15 +161,24 @@ def test_a_member_that_misses_the_greetings_of_a_new_plan_only_greets_it(
     else:
         buses = 'bus = "both", ' if absence == "link_down" else ""
         faults += [f'{{kind = "{absence}", node = "{node}", {buses}{meanwhile}}}' for node in absent]
-    _, history, result = fly(", ".join(faults), "--trace", "--duration", 0.2, vehicle=vehicle)
+    summary, history, result = fly(", ".join(faults), "--trace", "--duration", 0.2, vehicle=vehicle)
+    assert set(absent) <= set(summary["plans_refused"])
     founded = views(history, "fc-a", 2)[0]["t"]
-    frames = re.findall(r"^ *([\d.]+) +[\d.]+ [ab] (\S+) +\S+ +(\S+)", result.stdout, re.M)
-    later = [
-        frame
-        for start, frame, senders in frames
-        if float(start) > founded and set(absent) & set(senders.split(","))
-    ]
-    assert later and all(re.fullmatch(r"[0-9A-F]{8}#R", frame) for frame in later), later
+    expect_greetings(sent_by(absent, founded, result.stdout), was_away=True)
+
+
+def test_members_send_no_message_once_all_the_computers_have_founded_a_group_with_a_new_plan(
+    fly, root, tmp_path
+):
+    vehicle = tmp_path / "vehicle.toml"
+    vehicle.write_text((root / "vehicles/kestrel-9.toml").read_text() + "\n[hardware]\nguardian = false\n")
+    nodes = tomllib.loads(vehicle.read_text())["node"]
+    computers = {node["name"] for node in nodes if node["role"] == "computer"}
+    faults = [f'{{kind = "wrong_plan", node = "{node}", at_ms = 100}}' for node in sorted(computers)]
+    summary, history, result = fly(", ".join(faults), "--trace", "--duration", 0.3, vehicle=vehicle)
+    left_on = {node["name"] for node in nodes} - computers
+    expect_greetings(sent_by(left_on, views(history, "fc-a", 2)[0]["t"], result.stdout), was_away=True)
+    assert set(summary["plans_refused"]) == left_on
 
 
 def test_a_node_that_cannot_send_does_not_blame_its_plan(fly, six):

@@ -30,7 +30,8 @@ Sleep Node::act(Nanos now, bool callbacks) {
   const Nanos timer = std::max(std::exchange(next_timer_, log_timer()), now + Nanos{1});
   const bool calm = member_ && contains(machine_.roster().view(), context_.self) && clock_.known() &&
                     chain_.settled() && doubted_at_ == kNever && !leaving_ && fetcher_.idle() &&
-                    !outbox_.awaits_vouches() && !line_.passive() && now >= line_.rests_until();
+                    !outbox_.awaits_vouches() && !line_.passive() && now >= line_.rests_until() &&
+                    now < hushed_from();
   Sleep sleep{{std::min(timer, std::max(can_wait_, now + Nanos{1})), kAnything}};
   if (!calm || !doze(sleep, timer)) return sleep;
   if (outbox_.holds_back() || transmitter_.waits_for_mailbox()) {

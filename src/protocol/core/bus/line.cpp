@@ -41,6 +41,7 @@ void Line::on_frame(const can::Event& event, IdUse use) {
   if ((babble_in_a_row_ >= kJamFrames && back_to_back) || idle_words_ >= kMostIdleWords) last_jam_ = event.at;
   last_frame_ = frame;
   last_heard_ = last_kept_ = last_event_ = event.at;
+  dead_from_ = context_.now + context_.timing.stall;
   if (in_burst()) burst_ended_ = event.at;
   errors_in_a_row_ = unheard_in_a_row_ = 0;
   rests_until_ = kLongAgo;
@@ -74,12 +75,9 @@ void Line::note_computer(SeatSet& heard, Seat seat, Nanos at) {
   doubts_at_ = at + context_.timing.stall + context_.timing.hello;
 }
 
-// The gates judge only by frames that are kept.
+// The gates judge only by frames that are kept, and no computer is silent for so long.
 void Line::tell_health() {
-  const bool dead =
-      errors_in_a_row_ != 0 && context_.now >= std::max(last_kept_, first_poll_) + context_.timing.stall;
-  first_poll_ = std::min(first_poll_, context_.now);
-  const BusSet working = dead ? 0 : media_;
+  const BusSet working = context_.now >= dead_from_ ? 0 : media_;
   for_each_node(std::exchange(told_, working) ^ working,
                 [&](BusId bus) { context_.ports.listener.on_bus_health(bus, contains(working, bus)); });
 }

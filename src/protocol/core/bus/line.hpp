@@ -52,7 +52,7 @@ class Line {
   Nanos last_error_ = kLongAgo;
   Nanos rests_until_ = kLongAgo;
   Nanos burst_ended_ = kLongAgo;
-  Nanos first_poll_ = kNever;
+  Nanos dead_from_ = kNever;
   Nanos doubts_at_ = kLongAgo;  // that this medium reaches a majority
   SeatSet vouching_ = 0;        // since the last majority that did
   SeatSet greeting_ = 0;        //

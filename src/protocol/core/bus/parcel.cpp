@@ -38,7 +38,7 @@ ParcelSender::ParcelSender(Context& context, Transmitter& transmitter, Kind head
 
 void ParcelSender::begin() {
   const Plan& plan = context_.plan;
-  transmitter_.want(head_, kHead.frame(plan.id(head_, context_.seat), ++serial_, plan.fingerprint));
+  transmitter_.want(head_, kHead.frame(plan.whole_id(head_, context_.seat), ++serial_, plan.fingerprint));
 }
 
 std::span<std::uint8_t> ParcelSender::room() const {

@@ -3,6 +3,12 @@
 #include "protocol/core/codec/control.hpp"
 
 namespace kestrel::protocol::core {
+namespace {
+
+constexpr std::array kNeverHushed{Kind::vouch, Kind::life,  Kind::beat,  Kind::plea,
+                                  Kind::carry, Kind::hello, Kind::pledge};
+
+}  // namespace
 
 void Transmitter::want(Tag tag, const can::Frame& frame) {
   if (Wanted* old = find(tag); old != wanted_.end()) {
@@ -42,16 +48,20 @@ void Transmitter::cancel_data() {
   changed_ = true;
 }
 
-void Transmitter::fill_mailboxes(bool rests) {
+void Transmitter::fill_mailboxes(bool rests, bool hushed) {
   changed_ = false;
   resting_ = rests;
+  hushed_ = hushed;
   const Plan& plan = context_.plan;
   const int boxes = plan.mailboxes;
+  std::array<const Wanted*, can::kMaxMailboxes> choice;
   int chosen = 0;
-  for (int slow = 0; !rests && chosen < boxes && chosen < std::ssize(wanted_); ++chosen) {
-    const bool hurried =
-        wanted_.begin()[chosen].frame.base_id() < plan.id(Kind::beat, plan.seats() * kBeatCounts);
+  for (int slow = 0; const Wanted& one : wanted_) {
+    if (rests || chosen == boxes) break;
+    if (hushed && std::ranges::find(kNeverHushed, one.tag.kind()) == kNeverHushed.end()) continue;
+    const bool hurried = one.frame.base_id() < plan.id(Kind::beat, plan.seats() * kBeatCounts);
     if (!hurried && ++slow > std::max(boxes - 1, 1)) break;
+    choice[chosen++] = &one;
   }
 
   placed_ = chosen;
@@ -60,7 +70,7 @@ void Transmitter::fill_mailboxes(bool rests) {
   const auto place = [&](int box, int which) {
     kept |= 1U << box;
     placed |= 1U << which;
-    const Wanted& wanted = wanted_.begin()[which];
+    const Wanted& wanted = *choice[which];
     if (boxes_[box] && boxes_[box]->frame != wanted.frame) replaced_at_ = context_.now;
     if (!boxes_[box] || boxes_[box]->frame != wanted.frame)
       context_.ports.controllers.load(0, box, wanted.frame);
@@ -69,7 +79,7 @@ void Transmitter::fill_mailboxes(bool rests) {
   // A new form of a message or of a vouch takes the old one's place, or both might go.
   for (int box = 0; box < boxes; ++box) {
     for (int i = 0; boxes_[box] && i < chosen; ++i) {
-      const Wanted& wanted = wanted_.begin()[i];
+      const Wanted& wanted = *choice[i];
       const bool same = wanted.tag.is_data() || wanted.tag == Kind::vouch
                             ? wanted.tag == boxes_[box]->tag
                             : wanted.frame == boxes_[box]->frame;

@@ -2,6 +2,9 @@
 //
 // A frame is wanted until it has been sent or is cancelled. One mailbox is kept for urgent data and vouches,
 // so that loading them never has to wait for the node's own slow frame to end.
+//
+// While nothing is being confirmed, the computers may have come back with another plan, in which this node's
+// identifiers mean other things. So it is then *hushed*, and sends only what its group needs to go on.
 #pragma once
 
 #include "protocol/core/bus/line.hpp"
@@ -15,6 +18,9 @@ struct Tag {
   constexpr Tag(StreamId stream, int count) : value((stream + 1U) << 16 | static_cast<unsigned>(count)) {}
   constexpr Tag(Kind kind, int which) : value(static_cast<std::uint32_t>(kind) | (which + 1U) << 8) {}
   [[nodiscard]] constexpr bool is_data() const { return value >> 16 != 0; }
+  [[nodiscard]] constexpr Kind kind() const {
+    return is_data() ? Kind::data : static_cast<Kind>(value & 0xFF);
+  }
   bool operator==(const Tag&) const = default;
 
   std::uint32_t value;
@@ -32,10 +38,8 @@ class Transmitter {
 
   [[nodiscard]] std::uint32_t wanted() const { return static_cast<std::uint32_t>(wanted_.size()); }
   [[nodiscard]] bool wants_any_from(Kind first, Kind last) const {
-    return std::any_of(wanted_.begin(), wanted_.end(), [&](const Wanted& one) {
-      const auto kind = static_cast<Kind>(one.tag.value & 0xFF);
-      return !one.tag.is_data() && kind >= first && kind <= last;
-    });
+    return std::any_of(wanted_.begin(), wanted_.end(),
+                       [&](const Wanted& one) { return one.tag.kind() >= first && one.tag.kind() <= last; });
   }
   [[nodiscard]] bool waits_for_mailbox() const { return placed_ < wanted(); }
   // A frame that it has taken out of a mailbox may still be on the wire.
@@ -47,10 +51,11 @@ class Transmitter {
   // The controller has emptied its mailboxes, or may have.
   void on_emptied();
   // Gives the controller its commands. Returns when to call again.
-  Nanos poll() {
+  Nanos poll(Nanos hushed_from) {
     const bool rests = context_.now < line_.rests_until();
-    if (changed_ || rests != resting_) fill_mailboxes(rests);
-    return rests ? line_.rests_until() : kNever;
+    const bool hushed = context_.now >= hushed_from;
+    if (changed_ || rests != resting_ || hushed != hushed_) fill_mailboxes(rests, hushed);
+    return rests ? line_.rests_until() : hushed || wanted_.empty() ? kNever : hushed_from;
   }
 
  private:
@@ -63,7 +68,7 @@ class Transmitter {
   [[nodiscard]] Wanted* find(Tag tag) const {
     return std::find_if(wanted_.begin(), wanted_.end(), [&](const Wanted& one) { return one.tag == tag; });
   }
-  void fill_mailboxes(bool rests);
+  void fill_mailboxes(bool rests, bool hushed);
 
   Context& context_;
   const Line& line_;
@@ -73,6 +78,7 @@ class Transmitter {
   std::uint32_t placed_ = 0;
   bool changed_ = false;
   bool resting_ = false;
+  bool hushed_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -1,4 +1,4 @@
-// The frames that carry no message. Each has an 11-bit identifier, and its payload is one little-endian word.
+// The frames that carry no message. A payload is one little-endian word.
 #pragma once
 
 #include <optional>
@@ -11,6 +11,7 @@ constexpr std::uint64_t word_of(const can::Frame& frame) { return std::bit_cast<
 
 constexpr can::Frame frame_of(std::uint32_t id, int size = 0, std::uint64_t word = 0) {
   return {.id = id,
+          .extended = id >> can::kExtensionBits != 0,
           .dlc = static_cast<std::uint8_t>(size),
           .data = std::bit_cast<can::Bytes>(low_bits(word, 8 * size))};
 }

@@ -8,7 +8,8 @@ namespace {
 // The extension holds the share, then the count with its variant, then the stamp.
 constexpr int kVariants = 3;  // two salts, and undated
 constexpr int kVariantBits = can::kExtensionBits - kStampBits;
-static_assert(kCounts * kVariants <= 1 << kVariantBits);
+static_assert(kCounts * kVariants <= (kFirstGreeting >> kStampBits) &&
+              kCounts * kVariants <= low_bits(kFirstGreeting >> (kStampBits - kShareBits), kVariantBits));
 
 // It makes the stuffing of a constant payload average, and tells the salts apart.
 can::Bytes masked(const StreamPlan& stream, int count, int salt, const can::Bytes& data) {

@@ -132,8 +132,8 @@ bool Founder::consider_founding() {
   if (!enough(backers & present())) return false;
   const Plan& plan = context_.plan;
   founds_ = true;
-  transmitter_.want(Kind::hello,
-                    kFounding.frame(plan.id(Kind::hello, context_.seat), own().word(), plan.fingerprint));
+  transmitter_.want(Kind::hello, kFounding.frame(plan.whole_id(Kind::hello, context_.seat), own().word(),
+                                                 plan.fingerprint));
   return true;
 }
 
@@ -162,7 +162,7 @@ Nanos Founder::poll(bool in_era) {
     said_at_ = context_.now;
     const Plan& plan = context_.plan;
     transmitter_.want(Kind::hello,
-                      kHello.frame(plan.id(Kind::hello, context_.seat), said_, plan.fingerprint));
+                      kHello.frame(plan.whole_id(Kind::hello, context_.seat), said_, plan.fingerprint));
     if (own().follows && !echoed_)
       transmitter_.want(Kind::pledge,
                         kPledge.frame(plan.id(Kind::pledge, context_.seat), nonce_, call_word()));

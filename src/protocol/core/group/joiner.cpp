@@ -17,7 +17,7 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
       plead_at_ = std::max(plead_at_, event.at + context_.timing.retry);
       break;
     case Kind::anchor:
-      on_anchor(use.owner, event);
+      if (event.frame.extended) on_anchor(use.owner, event);
       break;
     case Kind::hello:
       if (use.owner == server_) reader_.close();
@@ -32,10 +32,10 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
       return reader_.on_part(event.frame);
     case Kind::vouch:
     case Kind::beat:
+    case Kind::life:  // or a beat, in a plan with fewer nodes
       last_vouch_ = event.at;
       [[fallthrough]];
     case Kind::data:
-    case Kind::life:
     case Kind::member:
     case Kind::time:
     case Kind::disk:
@@ -67,7 +67,7 @@ void Joiner::on_anchor(Seat seat, const can::Event& event) {
 Nanos Joiner::poll() {
   if (context_.now < plead_at_) return plead_at_;
   if (std::exchange(fresh_, false) || context_.now < last_vouch_ + context_.timing.stall)
-    transmitter_.want(Kind::plea, frame_of(context_.plan.id(Kind::plea, context_.self)));
+    transmitter_.want(Kind::plea, frame_of(context_.plan.whole_id(Kind::plea, context_.self)));
   return kNever;
 }
 
