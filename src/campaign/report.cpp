@@ -293,6 +293,7 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
                {"share_judged", static_cast<double>(tally.judged_messages) /
                                     static_cast<double>(std::max(tally.messages, 1UL))},
                {"max_removal_within_bound_us", tally.max_removal_within_bound_us},
+               {"chains_within_bound_us", tally.chains_within_bound_us},
                {"worst_within_bound_us", tally.worst_within_bound_us},
                {"group_restarts", tally.group_restarts},
                {"exclusions", tally.exclusions},

@@ -58,6 +58,8 @@ Tally tally_of(const vehicle::Vehicle& vehicle, verify::Verdict verdict, const O
   for (StreamId id = 0; const verify::StreamLatency& stream : verdict.streams) {
     tally.worst_within_bound_us[vehicle.streams[id++].name] = micros(stream.worst_within_bound);
   }
+  for (std::size_t index = 0; const verify::ChainLatency& chain : verdict.chains)
+    tally.chains_within_bound_us[vehicle.chains[index++].name] = micros(chain.worst_within_bound);
   tally.runs_past_a_limit = verdict.passed_limit ? 1 : 0;
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
     const verify::Finding& finding = verdict.findings[promise];
@@ -105,8 +107,10 @@ Tally& Tally::operator+=(const Tally& other) {
   for (const auto& [name, count] : other.marks) marks[name] += count;
   for (const auto& [name, count] : other.faults) faults[name] += count;
   for (const auto& [name, count] : other.judged) judged[name] += count;
-  for (const auto& [name, worst] : other.worst_within_bound_us)
-    worst_within_bound_us[name] = std::max(worst_within_bound_us[name], worst);
+  for (const auto times : {&Tally::worst_within_bound_us, &Tally::chains_within_bound_us}) {
+    for (const auto& [name, worst] : other.*times)
+      (this->*times)[name] = std::max((this->*times)[name], worst);
+  }
   failures.insert(failures.end(), other.failures.begin(), other.failures.end());
   return *this;
 }

@@ -60,9 +60,10 @@ struct Tally {
   std::uint64_t max_removal_within_bound_us = 0;
   std::uint64_t steps = 0;  // the simulator's events, and the turns that it gave to nodes
   Counts marks;
-  Counts faults;                 // as scripted, by kind
-  Counts judged;                 // runs, by promise
-  Counts worst_within_bound_us;  // by stream, if all runs have one vehicle
+  Counts faults;                  // as scripted, by kind
+  Counts judged;                  // runs, by promise
+  Counts worst_within_bound_us;   // by stream, if all runs have one vehicle
+  Counts chains_within_bound_us;  // likewise
   std::vector<Failure> failures;
 
   Tally& operator+=(const Tally& other);
@@ -73,7 +74,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, runs, proved_runs, runs_in_proof, over
                                    runs_out_of_scope, redraws, simulated_us, within_bound_us, messages,
                                    judged_messages, group_restarts, exclusions, misled,
                                    max_removal_within_bound_us, steps, marks, faults, judged,
-                                   worst_within_bound_us, failures)
+                                   worst_within_bound_us, chains_within_bound_us, failures)
 
 Tally sum_of(const std::map<std::uint64_t, Json>& tallies);
 

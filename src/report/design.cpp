@@ -21,6 +21,14 @@ Json streams_of(const vehicle::Vehicle& vehicle) {
   return streams;
 }
 
+Json chains_of(const vehicle::Vehicle& vehicle) {
+  Json chains = Json::array();
+  for (const vehicle::Chain& chain : vehicle.chains)
+    chains.push_back(
+        {{"name", chain.name}, {"streams", chain.streams}, {"deadline", micros(chain.deadline)}});
+  return chains;
+}
+
 Json identifiers_of(const std::vector<record::Identifier>& identifiers) {
   Json rows = Json::array();
   for (const record::Identifier& one : identifiers)
@@ -57,6 +65,7 @@ Json design_of(const vehicle::Vehicle& vehicle, const std::string& protocol, con
                 {"f", vehicle.bound.crashes},
                 {"removal", micros(vehicle.bound.removal)}}},
               {"streams", streams_of(vehicle)},
+              {"chains", chains_of(vehicle)},
               {"proofs", Json::array()}};
   bool same_plan = made_by == provenance::version();
   if (same_plan) {

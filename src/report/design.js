@@ -40,7 +40,7 @@ function showProofs({ nodes, computers, bitrate, load, bound, proofs, unproved }
   }));
 }
 
-function showClasses({ streams, proofs, bound }, seen, summary) {
+function showClasses({ streams, chains, proofs, bound }, seen, summary) {
   const deadlines = new Map(streams.toSorted((one, other) => one.deadline - other.deadline).map(one => [one.class, one.deadline]));
   const rows = [...deadlines].map(([name, deadline]) => {
     const members = streams.flatMap((stream, index) => (stream.class === name ? [index] : []));
@@ -48,6 +48,11 @@ function showClasses({ streams, proofs, bound }, seen, summary) {
     return row("td", [`Class ${name}`, exact(deadline), ...proofs.map(proof => boundCell(largest(bounds(proof)), deadline)),
       seenCell(largest(members.map(index => seen[index].within)), deadline)]);
   });
+  for (const { name, streams: links, deadline } of chains) {
+    const within = summary.chains_within_bound_us?.[name] ?? summary.chains?.find(one => one.name === name)?.worst_within_bound_us;
+    rows.push(row("td", [`Chain ${name}: ${links.map(index => streams[index].name).join(" → ")}`, exact(deadline),
+      ...proofs.map(proof => boundCell(boundOf(proof, "chains", name), deadline)), seenCell(within, deadline)]));
+  }
   const removal = proof => (proof.removal_us > 1e12 ? null : proof.removal_us);
   if (proofs.some(proof => "removal_us" in proof)) {
     rows.push(row("td", ["Removal of a failed node", exact(bound.removal), ...proofs.map(proof => boundCell(removal(proof), bound.removal)),

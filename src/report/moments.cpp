@@ -73,6 +73,11 @@ std::vector<Moment> choose_moments(const vehicle::Vehicle& vehicle, const verify
     moments.push_back(
         moment_of(fmt::format("Slowest {} message", vehicle.classes[index].name), latency.slowest));
   }
+  for (std::size_t index = 0; const verify::ChainLatency& chain : verdict.chains) {
+    Moment moment = moment_of("Slowest pass of the chain " + vehicle.chains[index++].name, chain.slowest);
+    moment.message.reset();
+    if (chain.count != 0) moments.push_back(moment);
+  }
   std::ranges::move(fault_moments(vehicle, faults, most - std::min(most, moments.size())),
                     std::back_inserter(moments));
   return moments;

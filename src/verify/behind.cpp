@@ -11,6 +11,14 @@ constexpr Nanos kLongestBehind = 100ms;
 constexpr Nanos kBriefFault = 3ms;
 constexpr Nanos kRecentFailure = 30ms;
 
+// Whether two running nodes out of earshot share a segment.
+bool others_talk(const Health& health, NodeSet earshot) {
+  return std::ranges::any_of(health.segment_of, [&](const auto& segments) {
+    return std::ranges::any_of(
+        segments, [&](NodeSet one) { return std::popcount(one & ~earshot & ~health.crashed) > 1; });
+  });
+}
+
 }  // namespace
 
 Behind::Behind(const vehicle::Vehicle& vehicle)
@@ -60,8 +68,8 @@ Nanos Behind::follow_misses(NodeId node, Nanos now, const Health& health) {
   }
 
   const Nanos overflow = paused && !wire_known_ ? computer.paused_at + soonest_overflow_ : kNever;
-  const bool others_talk = (health.correct & ~computer.hears) != 0;
-  const bool missing = contains(health.misled, node) || (cut_off && !wire_known_ && others_talk);
+  const bool missing =
+      contains(health.misled, node) || (cut_off && !wire_known_ && others_talk(health, computer.hears));
   if (missing || now >= overflow) fall(node, now);
   if (!contains(health.hindered, node)) computer.expires = std::min(computer.expires, now + kLongestBehind);
   if (computer.expires <= now) nodes_ &= ~only(node);

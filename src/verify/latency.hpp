@@ -21,6 +21,13 @@ struct StreamLatency {
   Nanos worst_within_bound{};
 };
 
+struct ChainLatency {
+  TimedMessage slowest;  // its first message, with the whole chain's time
+  Nanos worst_within_bound{};
+  std::uint64_t count = 0;
+  std::uint64_t past_deadline = 0;
+};
+
 // From submit to delivery at the last correct node, for messages whose sender was not paused or cut off.
 class ClassLatency {
  public:

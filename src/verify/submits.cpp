@@ -48,7 +48,8 @@ void Submits::on_submit(const record::Event& event) {
                              .life = event.life,
                              .n = event.n,
                              .stream = event.stream,
-                             .size = event.size});
+                             .size = event.size,
+                             .of_member = context_->situation.member_since(event.node).has_value()});
 }
 
 Message* Submits::find(StreamId stream, std::uint32_t life, std::uint32_t n) {

@@ -19,6 +19,7 @@ struct Message {
   std::uint32_t n = 0;
   StreamId stream = 0;
   std::uint8_t size = 0;
+  bool of_member = false;  // its sender had delivered its joining view
   std::optional<record::EventKind> outcome{};
   std::optional<bool> late_at_sender{};  // on its own delivery or its accept, whichever came first
 

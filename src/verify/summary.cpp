@@ -85,6 +85,22 @@ void add_latency(Json& summary, const vehicle::Vehicle& vehicle, const Verdict& 
   }
 }
 
+Json chains_json(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
+  Json chains = Json::array();
+  for (std::size_t index = 0; const ChainLatency& chain : verdict.chains) {
+    const vehicle::Chain& declared = vehicle.chains[index++];
+    chains.push_back({{"name", declared.name},
+                      {"deadline_us", micros(declared.deadline)},
+                      {"measured", chain.count},
+                      {"past_deadline", chain.past_deadline},
+                      {"worst_us", micros(chain.slowest.latency)},
+                      {"worst_within_bound_us", micros(chain.worst_within_bound)}});
+  }
+  return chains;
+}
+
+std::string millis_or_none(Nanos time) { return time > Nanos{0} ? millis(time) : "none"; }
+
 std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   const Tally& tally = verdict.tally;
   std::string text = fmt::format(
@@ -119,10 +135,18 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   for (std::size_t index = 0; index < info.vehicle.classes.size(); ++index) {
     const ClassLatency& latency = verdict.latency[index];
     if (latency.count == 0) continue;
-    text += fmt::format(kRow, info.vehicle.classes[index].name, millis(latency.percentile(0.5)),
-                        millis(latency.percentile(0.99)), millis(latency.worst),
-                        latency.worst_within_bound > Nanos{0} ? millis(latency.worst_within_bound) : "none",
-                        millis(info.vehicle.classes[index].deadline));
+    text +=
+        fmt::format(kRow, info.vehicle.classes[index].name, millis(latency.percentile(0.5)),
+                    millis(latency.percentile(0.99)), millis(latency.worst),
+                    millis_or_none(latency.worst_within_bound), millis(info.vehicle.classes[index].deadline));
+  }
+  for (std::size_t index = 0; const ChainLatency& chain : verdict.chains) {
+    const vehicle::Chain& declared = info.vehicle.chains[index++];
+    text += fmt::format(kRow, declared.name, "(a chain)", "", millis_or_none(chain.slowest.latency),
+                        millis_or_none(chain.worst_within_bound), millis(declared.deadline));
+    if (chain.past_deadline != 0)
+      text +=
+          fmt::format("      {} of its {} passes took longer than that\n", chain.past_deadline, chain.count);
   }
   return text;
 }
@@ -232,6 +256,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
           rounded(verdict.load[bus][use]);
     }
   }
+  summary["chains"] = chains_json(info.vehicle, verdict);
   summary["promises"] = promises_json(verdict);
   summary["plans_refused"] = Json::array();
   for_each_node(verdict.plans_refused,

@@ -27,6 +27,7 @@ void Timeliness::on_delivery(Nanos at, NodeSet nodes, record::Position position,
   if ((nodes & in_flight.correct) != 0) slot.last_at = at;
   if ((nodes & in_flight.bound_by_deadlines()) != 0) slot.last_bound_at = at;
   raise_worst_figures(at, nodes, slot);
+  chains_.on_delivery(at, nodes, position, entry.stream);
   if (entry.late) on_flagged(at, nodes & in_flight.bound_by_deadlines(), position, slot);
   if ((nodes & context_->situation.awaiting_deliveries()) != 0) [[unlikely]]
     on_caught_up(at, nodes, entry.stream, slot.submitted);
@@ -130,7 +131,7 @@ void Timeliness::on_outcome(const record::Event& event, Message& message) {
   } else if (event.kind == record::EventKind::refuse) {
     if (event.at == message.submitted && contains(context_->situation.health().leaving, event.node)) return;
     // Judged later, since the line that explains it may come in the same instant.
-    refusals_.push_back({event, message.submitted});
+    refusals_.push_back({event, message.submitted, message.of_member});
   }
 }
 
@@ -143,7 +144,9 @@ void Timeliness::settle_refusals(Nanos before) {
     const Nanos deadline = submitted + context_->vehicle.deadline(context_->vehicle.streams[event.stream]);
     const bool was_due = contains(timeline.throughout(submitted, deadline).steady, event.node);
     const Nanos until = was_due ? std::min(event.at, deadline) : event.at;
-    if (!contains(timeline.throughout(submitted, until).members(), event.node)) continue;
+    // It may have joined at the very instant of the submit.
+    const Nanos from = submitted + Nanos{refusals_.front().of_member ? 1 : 0};
+    if (!contains(timeline.throughout(from, until).members(), event.node)) continue;
     ++context_->verdict.tally.refused_from_correct;
     if (!context_->timely(event.stream, submitted, until)) continue;
     ++context_->verdict.tally.judged;
@@ -185,6 +188,7 @@ void Timeliness::settle(record::Position position, const Slot& slot) {
   const TimedMessage timed{slot.submitted, std::max(slot.first_at, slot.last_at) - slot.submitted, slot.n,
                            slot.entry.stream};
   context_->on_settled(timed);
+  chains_.settle(position, slot, judged);
   if (slot.last_at == kLongAgo || !(judged || sender_unhindered(slot, slot.last_at))) return;
   context_->latencies(timed.stream).add(timed.latency);
   context_->raise_worst(timed);

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "verify/slot.hpp"
+#include "verify/chains.hpp"
 #include "verify/submits.hpp"
 
 namespace kestrel::verify {
@@ -16,7 +16,8 @@ inline constexpr int kSyncsToAccept = 3;
 
 class Timeliness {
  public:
-  Timeliness(CheckContext& context, Submits& submits) : context_(context), submits_(submits) {}
+  Timeliness(CheckContext& context, Submits& submits)
+      : context_(context), submits_(submits), chains_(context) {}
 
   void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
@@ -34,6 +35,7 @@ class Timeliness {
   struct Refused {
     record::Event event;
     Nanos submitted{};
+    bool of_member = false;
   };
 
   void raise_worst_figures(Nanos at, NodeSet nodes, const Slot& slot);
@@ -57,6 +59,7 @@ class Timeliness {
 
   Link<CheckContext> context_;
   Link<Submits> submits_;
+  Chains chains_;
   std::deque<Refused> refusals_;
   std::vector<std::pair<record::Position, Slot>> slow_accepts_;
 };

@@ -78,6 +78,7 @@ struct Verdict {
   Tally tally;
   std::vector<ClassLatency> latency;  // by class
   std::vector<StreamLatency> streams;
+  std::vector<ChainLatency> chains;   // none under a published protocol
   std::vector<TimedMessage> watched;  // those that the checker was asked to time, if they were delivered
   Nanos max_removal{};                // of a failed node or a babbler
   Nanos max_removal_paused{};         // how much of that was in an outage or without a quorum

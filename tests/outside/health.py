@@ -104,6 +104,10 @@ class Health:
             usable = (bus for bus in among if bus in buses)
             return {node}.union(*(part for bus in usable for part in stretch.segments[bus] if node in part))
 
+        def others_talk(node: str) -> bool:
+            parts = (part for bus in buses for part in stretch.segments[bus])
+            return any(len(part - stretch.dead - hears(node, *BUSES)) > 1 for part in parts)
+
         nodes, under, stopped = self.vehicle.nodes, stretch.under, stretch.stopped
         unplugged = under("link_down", "bus_off", bus="a") & under("link_down", "bus_off", bus="b")
         cut_off = nodes.difference(*(stretch.quorate[bus] for bus in buses))
@@ -120,7 +124,7 @@ class Health:
             "paused": under("pause"),
             "babbling": under("babble"),
             "cut off": cut_off | misled,
-            "missing": misled | {node for node in cut_off - stretch.dead if correct - hears(node, *BUSES)},
+            "missing": misled | {node for node in cut_off - stretch.dead if others_talk(node)},
             "leaving": under("leave"),
             "wrong plan": under("wrong_plan"),
         }

@@ -40,7 +40,7 @@ def lasting_faults(history: History) -> list[Line]:
             for earlier in lasting:
                 if (earlier["kind"], earlier.get("node"), earlier["until"]) == ("pause", node, NEVER):
                     earlier["until"] = t
-        elif kind == "repair":
+        elif kind == "repair" and fault["ends"] != "wrong_plan":  # a node keeps its plan until it restarts
             for earlier in lasting:
                 alike = all(earlier.get(key) == fault.get(key) for key in ("node", "bus", "side", "class"))
                 if alike and (earlier["kind"], earlier["until"]) == (fault["ends"], NEVER):

@@ -213,3 +213,29 @@ def test_a_campaign_has_a_page_with_its_faults_and_failures(kestrel, six, tmp_pa
     part = show(tmp_path / "random")
     assert part("verdict").text == "A promise was broken" and "agreement/" in part("failures").text
     assert not part("proved").is_displayed()
+
+
+def test_a_chain_is_measured_as_the_history_shows_it_and_stays_under_its_bound(kestrel, six, tmp_path, show):
+    kestrel("run", six, "--duration", 0.3, "--out", tmp_path / "run")
+    history = [json.loads(line) for line in kestrel("history", tmp_path / "run").stdout.splitlines()]
+    (proved,) = json.loads(kestrel("analyze", six, "--proof", "--json").stdout)["chains"]
+    question, answer = proved["streams"]
+
+    def lines(**fields):
+        return [line for line in history if fields.items() <= line.items()]
+
+    def deliveries(submit):
+        pos = lines(ev="accept", stream=submit["stream"], n=submit["n"])[0]["pos"]
+        return {line["node"]: line["t"] for line in lines(ev="deliver", pos=pos)}
+
+    answers, times = lines(ev="submit", stream=answer), []
+    for asked in lines(ev="submit", stream=question):
+        arrived = deliveries(asked)[answers[0]["node"]]
+        if first := next((one for one in answers if one["t"] >= arrived), None):
+            times.append(max(deliveries(first).values()) - asked["t"])
+    (chain,) = json.loads((tmp_path / "run/summary.json").read_text())["chains"]
+    assert chain["worst_within_bound_us"] == pytest.approx(max(times), abs=2)
+    assert chain["worst_us"] <= proved["worst_us"]
+    row = table(show(tmp_path / "run")("classes"))[f"Chain {chain['name']}: {question} → {answer}"]
+    assert row["proved for [proof]"] == f"{proved['worst_us'] / 1000:.3f} ms"
+    assert row["worst seen in the bound"] == f"{chain['worst_within_bound_us'] / 1000:.3f} ms"
