@@ -273,7 +273,7 @@ void AgreedOrder::forget_pages() {
 void AgreedOrder::sweep() {
   const Nanos now = context_->situation.now();
   matching_.sweep(now - kRemembered / 2);
-  unknowns_.sweep();
+  unknowns_.sweep(now);
   timeliness_.settle_refusals(now);
   judge_early_accepts(now - kEarlyAcceptWait);
   settle(now);
@@ -302,7 +302,7 @@ void AgreedOrder::judge_final_position(NodeId node) {
 void AgreedOrder::finish(const RecoveredLog& log) {
   membership_->on_progress(false);
   matching_.sweep(kNever);
-  unknowns_.sweep();
+  unknowns_.sweep(kNever);
   timeliness_.settle_refusals(kNever);
   judge_early_accepts(kNever);
   settle(kNever);

@@ -3,6 +3,17 @@
 #include <algorithm>
 
 namespace kestrel::verify {
+namespace {
+
+// A leaver does not wait for the end of a restart that has begun.
+constexpr Nanos kRestartEnds = std::chrono::seconds(1);
+
+}  // namespace
+
+bool Unknowns::restarted(Nanos after, Nanos until) const {
+  return std::ranges::any_of(restarts_,
+                             [&](const auto& jump) { return after < jump.second && jump.second <= until; });
+}
 
 void Unknowns::report(const Unknown& unknown, const char* although) {
   context_->breach(Promise::no_silent_failure, "needless-unknown", unknown.event.at,
@@ -13,7 +24,7 @@ void Unknowns::report(const Unknown& unknown, const char* although) {
                    });
 }
 
-bool Unknowns::judge(const Unknown& unknown) {
+bool Unknowns::judge(const Unknown& unknown, Nanos now) {
   const Timeline& timeline = context_->situation.timeline();
   const NodeId sender = unknown.event.node;
   const Nanos told = unknown.event.at;
@@ -22,13 +33,20 @@ bool Unknowns::judge(const Unknown& unknown) {
     report(unknown, "stayed a member or was removed needlessly, and most disks could be written");
     return true;
   }
+  // To leave is not to lose one's membership.
+  const Conditions before = timeline.throughout(unknown.submitted, told - Nanos{1});
+  if (unknown.of_leaver && contains(before.entitled & timeline.throughout(told, told).established, sender)) {
+    if (restarted(unknown.submitted, told + kRestartEnds)) return true;
+    if (now < told + kRestartEnds) return false;
+    report(unknown, "left of its own accord, and most disks could be written");
+    return true;
+  }
 
   const Nanos back = timeline.first(
       told, [&](const Conditions& one) { return contains(one.in_group | ~one.alive, sender); });
   if (back == kNever) return false;
   // A sender that is cut off or paused goes on submitting to a group that has already restarted.
-  const bool group_restarted = std::ranges::any_of(
-      restarts_, [&](const auto& jump) { return unknown.member_since < jump.second && jump.second <= back; });
+  const bool group_restarted = restarted(unknown.member_since, back);
   const bool forgotten =
       back - unknown.submitted > context_->vehicle.hardware.disk_retention.value_or(kNever);
   if (contains(timeline.throughout(back, back).alive, sender) && !group_restarted && !forgotten)
@@ -36,8 +54,8 @@ bool Unknowns::judge(const Unknown& unknown) {
   return true;
 }
 
-void Unknowns::sweep() {
-  std::erase_if(open_, [&](const Unknown& unknown) { return judge(unknown); });
+void Unknowns::sweep(Nanos now) {
+  std::erase_if(open_, [&](const Unknown& unknown) { return judge(unknown, now); });
 }
 
 }  // namespace kestrel::verify

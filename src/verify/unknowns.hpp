@@ -13,24 +13,27 @@ class Unknowns {
   explicit Unknowns(CheckContext& context) : context_(context) {}
 
   void add(const record::Event& event, const Message& message) {
-    open_.push_back({event, message.submitted, message.member_since});
+    open_.push_back({event, message.submitted, message.member_since,
+                     contains(context_->situation.health().leaving, event.node)});
   }
   // Positions have jumped, with an excuse. That is a restart of the group, unless a joiner was
   // merely the first to deliver and the gap closes.
   void on_restart(record::Position to, Nanos at) { restarts_[to] = at; }
   void on_gap_closed(record::Position to) { restarts_.erase(to); }
   // Judges all but those whose senders are still outside.
-  void sweep();
+  void sweep(Nanos now);
 
  private:
   struct Unknown {
     record::Event event;
     Nanos submitted{};
     Nanos member_since{};
+    bool of_leaver = false;
   };
 
   // False if it is too early to say.
-  bool judge(const Unknown& unknown);
+  bool judge(const Unknown& unknown, Nanos now);
+  [[nodiscard]] bool restarted(Nanos after, Nanos until) const;
   void report(const Unknown& unknown, const char* although);
 
   Link<CheckContext> context_;

@@ -2,8 +2,10 @@
 
 from health import Health
 from history import Entry, History, Line, Message, Stint
-from spans import NEVER
+from spans import MS, NEVER
 from standing import Standing
+
+RESTART_ENDS_US = 1000 * MS
 
 
 def check_stints(history: History) -> None:
@@ -43,6 +45,12 @@ def check_outcomes(history: History, standing: Standing) -> None:
         outside = health.outside[message.node]
         if not (outside & ~standing.wronged[message.node]).touches(message.t, message.told):
             return False
+        # To leave is not to lose one's membership, but a leaver does not wait for a restart to end.
+        stayed = not outside.touches(message.t, message.told - 1) and not standing.removable(
+            message.node, message.told
+        )
+        if stayed and message.told in health.leaving[message.node]:
+            return any(message.t < after <= message.told + RESTART_ENDS_US for after in restarts)
         back = outside.first_outside(message.told)
         if back >= history.next_crash(message.node, message.t):
             return True
