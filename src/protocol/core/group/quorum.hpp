@@ -1,40 +1,49 @@
-// Whether a majority of the computers can be heard, whatever they say.
+// Which computers can be heard, whatever they say.
 //
-// While it cannot, a log that is stuck shows nothing about that log: the others may be paused, or the buses
-// dead. So timeouts run only while it can.
+// While no majority can, a log that is stuck shows nothing about that log: the others may be paused, or the
+// buses dead. So timeouts run only while one can.
 #pragma once
 
-#include "protocol/core/context.hpp"
+#include "protocol/core/bus/line.hpp"
 
 namespace kestrel::protocol::core {
 
 class Quorum {
  public:
-  explicit Quorum(const Context& context)
-      : context_(context), self_(context.seat == kNoSeat ? 0 : seat_bit(context.seat)) {}
+  Quorum(const Context& context, const Line& line)
+      : context_(context), line_(line), self_(context.seat == kNoSeat ? 0 : seat_bit(context.seat)) {}
 
   void on_frame(IdUse use, Nanos at) {
     if (use.kind != Kind::vouch && use.kind != Kind::beat && use.kind != Kind::carry &&
         use.kind != Kind::hello)
       return;
-    heard_ |= seat_bit(use.owner);
-    if (std::popcount<SeatSet>(heard_ | self_) < context_.plan.majority()) return;
-    heard_ = 0;
-    if (at > last_ + window()) since_ = at;
+    if (const Nanos jam = line_.last_jam(at); std::exchange(jam_, jam) != jam) since_jam_ = 0;
+    since_jam_ |= seat_bit(use.owner);
+    round_ |= seat_bit(use.owner);
+    if (std::popcount<SeatSet>(round_ | self_) < context_.plan.majority()) return;
+    round_ = 0;
+    if (lost(at)) since_ = at;
     last_ = at;
   }
-  [[nodiscard]] bool glimpsed() const { return context_.now < last_ + window(); }
-  // For more than one round, since part of that may have been long ago.
-  [[nodiscard]] bool heard() const { return glimpsed() && last_ > since_ + context_.timing.hello; }
+
+  // A guardian lets a vouch be repeated every second beat.
+  [[nodiscard]] bool lost(Nanos now) const { return now > heard_until() + 2 * context_.timing.beat; }
   [[nodiscard]] Nanos since() const { return since_; }
+  [[nodiscard]] Nanos heard_until() const { return last_ + context_.timing.hello; }
+  // From when the last jam no longer explains why one of those computers is silent.
+  [[nodiscard]] Nanos calm_at(SeatSet expected) const {
+    const Nanos jam = line_.last_jam(context_.now);
+    const bool all_back = jam == jam_ && (expected & ~since_jam_ & ~self_) == 0;
+    return jam + (all_back ? context_.timing.confirm : context_.timing.calm);
+  }
 
  private:
-  // A guardian lets a vouch be repeated every second beat.
-  [[nodiscard]] Nanos window() const { return 2 * context_.timing.beat + context_.timing.hello; }
-
   const Context& context_;
+  const Line& line_;
   SeatSet self_;
-  SeatSet heard_ = 0;  // since the last round
+  SeatSet round_ = 0;  // since the last majority
+  SeatSet since_jam_ = 0;
+  Nanos jam_ = kLongAgo;
   Nanos since_ = kLongAgo;
   Nanos last_ = kLongAgo;
 };
