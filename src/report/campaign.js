@@ -1,6 +1,8 @@
+const COLUMNS = { in_proof: "inside the [proof]", proved: "on a vehicle that is proved", unproved: "outside any proof" };
+
 function showFailures({ failures, runs }) {
-  const seeds = group => ["in_proof", "proved", "unproved"].filter(column => group[column].count).map(column =>
-    element("p", { className: "quiet" }, `${capital(column)}: ${group[column].runs}`));
+  const seeds = group => Object.keys(COLUMNS).filter(column => group[column].count).map(column =>
+    element("p", { className: "quiet" }, `Seeds, ${COLUMNS[column]}: ${group[column].runs}`));
   const groups = Object.entries(failures).map(([check, group]) => element("div", { className: "broken" },
     element("b", {}, `${check}, in ${count(group.count)} of ${count(runs)} runs`), element("p", {}, group.what), ...seeds(group),
     ...group.examples.map(example => element("p", { className: "quiet" }, "Saved in ", element("code", {}, example.folder)))));
@@ -17,7 +19,7 @@ function showCampaign(summary, design) {
   const gaps = summary.missing_shards.map(shard => `shard ${shard}, which is missing`);
   const whole = { ...summary, not_judged: gaps, program_failures: Array(failed.programs.count + failed.simulator.count) };
   showBadge("verdict", [whole]);
-  showPromises(summary, name => `in ${count(summary.failed_promises[name]?.count ?? summary.judged_runs[name] ?? 0)} runs`);
+  showPromises(summary, name => `in ${count(summary.failed_promises[name]?.count ?? summary.judged_runs[name] ?? 0)} of ${count(summary.runs)}`);
   showGaps(whole);
   showFigures({
     runs: count(summary.runs), failed: count(summary.failed_runs), "vehicle-hours": summary.vehicle_hours.toFixed(2),

@@ -36,16 +36,16 @@ Json identifiers_of(const std::vector<record::Identifier>& identifiers) {
   return rows;
 }
 
-// As `analyze --json` gives them, for the whole bound and for the vehicle's [proof].
+// As `analyze --json` gives them, for the vehicle's [proof] and for the model "all".
 Json proofs_of(const vehicle::Vehicle& declared, const std::string& protocol) {
   const vehicle::Vehicle vehicle = vehicle::without_retired_load(declared);
   analysis::Analyzer analyzer(vehicle, protocol);
   Json proofs = Json::array();
-  for (const bool narrowed : {false, true}) {
-    if (narrowed && !vehicle.proof) break;
+  for (const bool narrowed : {true, false}) {
+    if (narrowed && !vehicle.proof) continue;
     const analysis::Faults faults = analysis::faults_of(vehicle, {.proof = narrowed});
     Json& proof = proofs.emplace_back(Json::parse(analysis::to_json(analyzer, faults, {})));
-    proof["name"] = narrowed ? "[proof]" : "[bound]";
+    proof["name"] = narrowed ? "[proof]" : R"("all")";
     proof["covers"] = analysis::describe(vehicle, faults);
   }
   return proofs;

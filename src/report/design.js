@@ -1,7 +1,12 @@
 // The vehicle's bound and proofs, beside the times that were seen. `seen` has an entry for each stream.
-const exact = us => `${(us / 1000).toFixed(3)} ms`;
+const exact = us => `${(Math.ceil(us) / 1000).toFixed(3)} ms`;
 const text = (tag, content) => element(tag, { className: "text" }, content);
 const largest = values => (values.includes(null) ? null : Math.max(0, ...values));
+
+const MODELS = {
+  crashes: "The two buses together have at most k omissions in a window. Nodes only crash and restart. One bus may be out, or die or stick.",
+  all: "One bus keeps to the bound. In any window the other fails in one way: dead, stuck, cut, or a wrong bit in any frames. That is less than the whole bound.",
+};
 
 // A bound is null if there is none, and undefined if the analysis leaves that stream out.
 function boundCell(bound, deadline) {
@@ -27,17 +32,14 @@ function ranges(ids) {
 function showProofs({ nodes, computers, bitrate, load, bound, proofs, unproved }) {
   byId("design").textContent = `${nodes} nodes, ${computers} of them computers, at ${bitrate / 1000} kbit/s with ${percent(load)} application load. ` +
     `Runs are judged by the whole [bound]: k = ${bound.k} omissions in ${bound.window / 1000} ms, and f = ${bound.f} failed nodes.`;
-  const said = new Set();
-  byId("proofs").replaceChildren(...(unproved ? [element("p", {}, unproved)] : []), ...proofs.map(proof => {
-    const fresh = proof.assumptions.filter(one => !said.has(one));
-    const repeats = fresh.length < proof.assumptions.length;
-    fresh.forEach(one => said.add(one));
-    return element("div", { className: proof.schedulable ? "held" : "broken" },
+  const common = proofs[0]?.assumptions.filter(one => proofs.every(proof => proof.assumptions.includes(one))) ?? [];
+  const list = items => element("ul", { className: "quiet" }, ...items.map(one => element("li", {}, one)));
+  byId("proofs").replaceChildren(...(unproved ? [element("p", {}, unproved)] : []), ...proofs.map(proof =>
+    element("div", { className: proof.schedulable ? "held" : "broken" },
       element("b", {}, `${proof.name}: ${proof.schedulable ? "every time is proved" : "not every time is proved"}`),
       ` under ${proof.covers}.`, proof.reason ? element("p", {}, proof.reason) : "",
-      proof.assumptions.length ? element("p", { className: "quiet" }, repeats ? `Assumptions: as above${fresh.length ? ", and" : "."}` : "Assumptions:") : "",
-      element("ul", { className: "quiet" }, ...fresh.map(one => element("li", {}, one))));
-  }));
+      list([MODELS[proof.faults.model], ...proof.assumptions.filter(one => !common.includes(one))]))),
+  ...(common.length ? [element("div", {}, "Assumed throughout:", list(common))] : []));
 }
 
 function showClasses({ streams, chains, proofs, bound }, seen, summary) {
@@ -77,7 +79,7 @@ function showStreams({ streams, proofs, identifiers }, seen) {
   const own = identifiers.filter(one => one[2] < 0);
   byId("identifiers").parentElement.hidden = !own.length;
   byId("identifiers").replaceChildren(...[...new Set(own.map(one => one[1]))].map(kind =>
-    row("td", [words(kind), text("td", ranges(own.filter(one => one[1] === kind).map(one => one[0])))])));
+    element("p", {}, `${words(kind)}: `, element("code", {}, ranges(own.filter(one => one[1] === kind).map(one => one[0]))))));
 }
 
 function showDesign(design, seen, summary) {

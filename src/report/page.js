@@ -1,5 +1,6 @@
 const data = JSON.parse(byId("data").textContent);
 const { runs } = data;
+const PROMISES = ["agreement", "order", "timeliness", "no_silent_failure", "durability", "membership", "recovery"];
 const timeline = new TimeChart(byId("timeline"));
 const frameChart = new TimeChart(byId("frames"));
 
@@ -27,9 +28,9 @@ function showBadge(id, summaries) {
 }
 
 function showPromises({ promises }, note) {
-  byId("promises").replaceChildren(...Object.entries(promises).map(([name, { verdict }]) =>
-    element("div", { className: `card ${verdict}` }, element("p", {}, capital(name)),
-      element("b", {}, verdict), element("p", { className: "quiet" }, note(name)))));
+  byId("promises").replaceChildren(...PROMISES.map(name =>
+    element("div", { className: `card ${promises[name].verdict}` }, element("p", {}, capital(name)),
+      element("b", {}, promises[name].verdict), element("p", { className: "quiet" }, note(name)))));
 }
 
 function showBreaches({ promises, program_failures: failures }) {

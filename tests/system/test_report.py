@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 import os
 import shutil
 
@@ -152,8 +153,8 @@ def test_each_stream_has_its_bound_its_worst_time_and_its_identifiers(kestrel, s
     worst = {}
     for stream in analysis["streams"]:
         row = rows[stream["name"]]
-        bound = f"{stream['worst_us'] / 1000:.3f} ms" if stream["bounded"] else "not proved"
-        assert row["proved for [bound]"].startswith(bound) and row["identifiers, in hex"]
+        bound = f"{math.ceil(stream['worst_us']) / 1000:.3f} ms" if stream["bounded"] else "not proved"
+        assert row['proved for "all"'].startswith(bound) and row["identifiers, in hex"]
         if row["worst seen in the bound"] != "none":
             seen = round(1000 * float(row["worst seen in the bound"].split()[0]))
             worst[stream["class"]] = max(worst.get(stream["class"], 0), seen)
@@ -237,5 +238,5 @@ def test_a_chain_is_measured_as_the_history_shows_it_and_stays_under_its_bound(k
     assert chain["worst_within_bound_us"] == pytest.approx(max(times), abs=2)
     assert chain["worst_us"] <= proved["worst_us"]
     row = table(show(tmp_path / "run")("classes"))[f"Chain {chain['name']}: {question} → {answer}"]
-    assert row["proved for [proof]"] == f"{proved['worst_us'] / 1000:.3f} ms"
+    assert row["proved for [proof]"] == f"{math.ceil(proved['worst_us']) / 1000:.3f} ms"
     assert row["worst seen in the bound"] == f"{chain['worst_within_bound_us'] / 1000:.3f} ms"
