@@ -4,6 +4,7 @@
 
 #include <kestrel.hpp>
 
+#include "plant.hpp"
 #include "signals.hpp"
 
 namespace py = pybind11;
@@ -193,12 +194,20 @@ void define(py::module_& module) {
              const auto [short_of_copies, to_refill] = n.host().shortfall();
              return std::pair(short_of_copies, to_refill);
            })
+      .def(
+          "sense", [](const Node& n, std::string_view output) { return n.host().sense(output); },
+          py::arg("output"))
+      .def(
+          "actuate",
+          [](const Node& n, std::string_view input, double value) { n.host().actuate(input, value); },
+          py::arg("input"), py::arg("value"))
       .def("leave", [](const Node& n) { return n.host().leave(); })
       .def("fetch_latest", [](const Node& n) { return n.host().fetch_latest(); });
   module.def("run", [](py::object application) {
     Forwarder forwarder(std::move(application));
     return run(forwarder);
   });
+  define_plant(module);
 }
 
 }  // namespace

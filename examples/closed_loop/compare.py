@@ -2,6 +2,7 @@
 """Flies vehicle.toml through faults.toml with Kestrel and with plain CAN, and plots both runs."""
 
 import argparse
+import csv
 import struct
 import sys
 import tempfile
@@ -15,14 +16,14 @@ from matplotlib.figure import Figure
 import kestrel
 
 HERE = Path(__file__).parent
-CYCLE_S = 0.02
+CYCLE_S = 0.005
 TITLES = {"kestrel": "Kestrel", "native": "Plain CAN"}
 
 
 @dataclass
 class Flight:
     truth: dict[float, float] = field(default_factory=dict)  # the body's angle, by time in s
-    # By computer and control cycle: a digest of its state, and the angle that it believes.
+    # By computer and control cycle: a digest of its state, and its integral term.
     states: dict[str, dict[int, tuple[int, float]]] = field(default_factory=lambda: defaultdict(dict))
     faults: list[float] = field(default_factory=list)
 
@@ -42,15 +43,14 @@ def fly(protocol: str, out: Path) -> Flight:
         except kestrel.ProgramFailed as failed:  # the computers' own check sees their states part
             print(f"{TITLES[protocol]}: {failed}", file=sys.stderr)
             run = failed.run
-    flight = Flight()
+    with (out / "logs/plant.csv").open() as log:
+        flight = Flight({float(row["time_s"]): float(row["angle"]) for row in csv.DictReader(log)})
     for line in run.history():
         if line["ev"] == "fault" and line["kind"] == "last_bit":
             flight.faults.append(line["t"] / 1e6)
-        elif line["ev"] == "submit" and line["stream"] == "rig.truth":
-            flight.truth[line["t"] / 1e6] = struct.unpack("<ff", bytes.fromhex(line["data"]))[0]
         elif line["ev"] == "submit" and line["stream"].endswith(".state"):
-            cycle, digest, angle = struct.unpack("<HHf", bytes.fromhex(line["data"]))
-            flight.states[line["node"]][cycle] = digest, angle
+            cycle, digest, integral = struct.unpack("<HHf", bytes.fromhex(line["data"]))
+            flight.states[line["node"]][cycle] = digest, integral
     return flight
 
 
@@ -82,7 +82,7 @@ def main() -> None:
         body.set_title(verdict)
         draw(flight, body, spread)
     bodies[0].set_ylabel("body angle (mrad)")
-    spreads[0].set_ylabel("estimate minus fc-a's (mrad)")
+    spreads[0].set_ylabel("integral term minus fc-a's (mN m)")
     spreads[0].legend(frameon=False)
     figure.savefig(picture, dpi=100)
 

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 #include <optional>
 
@@ -11,16 +10,31 @@
 
 namespace closed_loop {
 
-class Computer : public Program {
+// Takes the middle one of a cycle's readings, so that any one IMU may say anything.
+class Voter {
  public:
-  void on_view(Position position, kestrel::NodeSet members) override {
-    Program::on_view(position, members);
-    imus_ = 0;
-    kestrel::for_each_node(members, [&](kestrel::NodeId node) {
-      if (host().vehicle().nodes[node].role == "imu") ++imus_;
-    });
+  void add(double reading) {
+    if (count_ < readings_.size()) readings_[count_++] = reading;
+  }
+  // Of two readings, the last vote picks the nearer.
+  [[nodiscard]] double vote() const {
+    if (count_ < 2) return count_ == 0 ? last_ : readings_[0];
+    const auto [low, high] = std::minmax(readings_[0], readings_[1]);
+    return std::clamp(count_ == 2 ? last_ : readings_[2], low, high);
+  }
+  void end_cycle() {
+    last_ = vote();
+    count_ = 0;
   }
 
+ private:
+  std::array<double, 3> readings_{};
+  std::size_t count_ = 0;
+  double last_ = 0;
+};
+
+class Computer : public Program {
+ public:
   void on_excluded() override {
     Program::on_excluded();
     in_step_ = false;
@@ -29,61 +43,72 @@ class Computer : public Program {
 
   void on_deliver(Position position, const Entry& entry) override {
     const std::string_view stream = stream_of(entry).name;
-    if (stream.ends_with(".rate")) estimate(read<Rate>(entry));
-    if (stream.ends_with(".cycle")) step(position, read<Cycle>(entry));
-    if (stream.ends_with(".ask")) handover_cycles_ = 0;
-    if (stream.ends_with(".state") && handover_cycles_) start_from(read<State>(entry).angle);
+    if (stream.ends_with(".sample")) take(position, read<Sample>(entry));
+    if (stream.ends_with(".ask")) {
+      handover_cycles_ = 0;
+      cycle_.reset();  // so that the one who asked counts the same cycles
+    }
+    if (stream.ends_with(".state") && handover_cycles_) start_from(read<State>(entry).integral);
   }
 
  private:
-  static constexpr double kTarget = 0.1;
-  static constexpr int kLongestHandover = 2;  // cycles
+  static constexpr int kCyclesPerState = 4;
+  static constexpr int kLongestHandover = 2 * kCyclesPerState;
 
-  void estimate(Rate rate) {
-    rate_ += 0.3 * (rate.measured - rate_);
-    angle_ += rate.measured * kSampleSeconds / std::max(imus_, 1);
+  // The first sample of a cycle ends the one before, at the same position in every computer.
+  void take(Position position, Sample sample) {
+    if (cycle_ && sample.cycle != *cycle_) {
+      if (static_cast<std::uint16_t>(*cycle_ - sample.cycle) <= kCyclesPerState) return;  // too late to count
+      end_cycle(position);
+    }
+    cycle_ = sample.cycle;
+    angle_.add(sample.angle * kSampleUnit);
+    rate_.add(sample.rate * kSampleUnit);
   }
 
-  // All who saw the request do this at one position: at the next angle that any computer reports, or, if
-  // none does, from zero.
-  void start_from(double angle) {
-    angle_ = angle;
-    rate_ = integral_ = 0;
+  void end_cycle(Position position) {
+    angle_.end_cycle();
+    rate_.end_cycle();
+    integral_ = std::clamp(integral_ + 0.02 * (kTarget - angle_.vote()), -0.22, 0.22);
+    const std::array state{angle_.vote(), rate_.vote(), integral_};
+    if (in_step_) host().check_state("controller", position, std::as_bytes(std::span(state)));
+    const auto words = std::bit_cast<std::array<std::uint16_t, 12>>(state);
+    const auto digest = std::accumulate(words.begin(), words.end(), 0U,
+                                        [](unsigned sum, unsigned word) { return sum * 31 + word; });
+    state_ = {cycle_.value_or(0), static_cast<std::uint16_t>(digest), static_cast<float>(integral_)};
+    if (handover_cycles_ && ++*handover_cycles_ >= kLongestHandover) start_from(0);
+  }
+
+  // All who saw the request do this at one position: at the next state that any computer reports, or, if none
+  // does, from zero.
+  void start_from(float integral) {
+    angle_ = rate_ = {};
+    integral_ = state_.integral = integral;
+    cycle_.reset();
     in_step_ = true;
     handover_cycles_.reset();
   }
 
-  void step(Position position, Cycle cycle) {
-    if (handover_cycles_ && ++*handover_cycles_ >= kLongestHandover) start_from(0);
+  // By now this cycle's samples are past their deadline, so every computer has them.
+  void tick() override {
+    if (in_step_ && cycle_ == cycle())
+      send(".command",
+           Torque{static_cast<float>(25 * (kTarget - angle_.vote()) - 9 * rate_.vote() + integral_)});
+    if (cycle() % kCyclesPerState != 0) return;
     if (in_step_) {
-      control(position, cycle);
+      send(".state", state_);
     } else if (!handover_cycles_) {
-      send(".ask", cycle);
+      send(".ask", Ask{cycle()});
     }
-  }
-
-  void control(Position position, Cycle cycle) {
-    const double error = kTarget - angle_;
-    integral_ = std::clamp(integral_ + 0.4 * error, -0.22, 0.22);
-    const double torque = 25 * error - 9 * rate_ + integral_;
-    host().check(std::isfinite(torque), "the torque is not a number");
-    send(".command", Torque{static_cast<float>(torque)});
-
-    const std::array state{angle_, rate_, integral_};
-    host().check_state("controller", position, std::as_bytes(std::span(state)));
-    const auto words = std::bit_cast<std::array<std::uint16_t, 12>>(state);
-    const auto digest = std::accumulate(words.begin(), words.end(), 0U,
-                                        [](unsigned sum, unsigned word) { return sum * 31 + word; });
-    send(".state", State{static_cast<std::uint16_t>(cycle.number), static_cast<std::uint16_t>(digest),
-                         static_cast<float>(angle_)});
   }
 
   bool in_step_ = false;
   std::optional<int> handover_cycles_;  // since the last request, until it is met
-  int imus_ = 0;                        // in the view
-  double angle_ = 0;
-  double rate_ = 0;
+  std::optional<std::uint16_t> cycle_;  // of the samples that the voters have
+  Voter angle_;
+  Voter rate_;
   double integral_ = 0;
+  State state_{};
 };
 
 // With a bug planted for a campaign to find: after a rejoin it carries on as if it had missed nothing.

@@ -1,70 +1,50 @@
-// The spacecraft around the computers. These nodes submit only from their timers.
+// The nodes that are wired to the plant.
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <map>
-#include <random>
 #include <vector>
 
 #include "messages.hpp"
 
 namespace closed_loop {
 
-class Device : public Program {
- public:
-  [[nodiscard]] bool reacts() const override { return false; }
-
- protected:
-  // The last torque from each sender of a stream called `last_name`.
-  void note_torque(const Entry& entry, std::string_view last_name) {
-    if (stream_of(entry).name.ends_with(last_name))
-      torques_[entry.stream] = read<Torque>(entry).newton_metres;
+class Imu final : public Program {
+  [[nodiscard]] std::int16_t measure(const char* quantity) const {
+    const double units = host().sense(std::string(name()) + quantity) / kSampleUnit;
+    return static_cast<std::int16_t>(std::lround(std::clamp<double>(units, INT16_MIN, INT16_MAX)));
   }
-  std::map<kestrel::StreamId, float> torques_;
+  void tick() override { send(".sample", Sample{cycle(), measure(".angle"), measure(".rate")}); }
 };
 
-// The test rig: a rigid body of 1 kg m², pushed by the thrusters and by a steady disturbance.
-class Rig final : public Device {
-  void on_deliver(Position /*position*/, const Entry& entry) override { note_torque(entry, ".torque"); }
-  void sample() override {
-    double torque = -0.2;
-    for (const auto& [stream, delivered] : torques_) torque += delivered;
-    rate_ += torque * kSampleSeconds;
-    angle_ += rate_ * kSampleSeconds;
-    send(".truth", Truth{static_cast<float>(angle_), static_cast<float>(rate_)});
-    if (samples_++ % 4 == 0) send(".cycle", Cycle{samples_ / 4});
-  }
+// Follows the middle one of the computers' recent commands. It pushes one way only, with 1 N m at most.
+class Thruster final : public Program {
+  struct Command {
+    kestrel::Nanos at;
+    float torque;
+  };
 
-  double angle_ = 0;
-  double rate_ = 0;
-  std::uint32_t samples_ = 0;
-};
-
-class Imu final : public Device {
-  void on_start(Host& host) override {
-    Device::on_start(host);
-    noise_.seed(host.self() * 1000 + host.life());
-  }
   void on_deliver(Position /*position*/, const Entry& entry) override {
-    if (stream_of(entry).name.ends_with(".truth")) rate_ = read<Truth>(entry).rate;
+    if (!stream_of(entry).name.ends_with(".command")) return;
+    commands_[entry.stream] = {host().now(), read<Torque>(entry).newton_metres};
+    fire();
   }
-  void sample() override { send(".rate", Rate{rate_ + 1e-5 * (static_cast<int>(noise_() % 2001) - 1000)}); }
+  void tick() override { send(".torque", Torque{fire()}); }
 
-  std::mt19937 noise_;
-  double rate_ = 0;
-};
-
-// Follows the median of the computers' commands. It pushes one way only, and with 1 N m at most.
-class Thruster final : public Device {
-  void on_deliver(Position /*position*/, const Entry& entry) override { note_torque(entry, ".command"); }
-  void sample() override {
-    std::vector<float> commands;
-    for (const auto& [stream, command] : torques_) commands.push_back(command);
-    std::ranges::sort(commands);
-    const float median = commands.empty() ? 0 : commands[commands.size() / 2];
+  float fire() {
+    std::vector<float> recent;
+    for (const auto& [stream, command] : commands_) {
+      if (host().now() - command.at < 2 * kCycle) recent.push_back(command.torque);
+    }
+    std::ranges::sort(recent);
     const float lowest = name().ends_with("minus") ? -1 : 0;
-    send(".torque", Torque{std::clamp(median, lowest, lowest + 1)});
+    const float torque = recent.empty() ? 0 : std::clamp(recent[recent.size() / 2], lowest, lowest + 1);
+    host().actuate(name(), torque);
+    return torque;
   }
+
+  std::map<kestrel::StreamId, Command> commands_;
 };
 
 }  // namespace closed_loop

@@ -1,6 +1,7 @@
-// One program for every node of vehicle.toml. Its argument says which part it plays.
+// One program for every node of vehicle.toml, and for its plant. Its argument says which part it plays.
 #include <cstdio>
 
+#include "body.hpp"
 #include "computer.hpp"
 #include "hardware.hpp"
 
@@ -10,7 +11,7 @@ int main(int argc, char** argv) {
   if (part == "forgetful-computer") return kestrel::run<closed_loop::ForgetfulComputer>();
   if (part == "imu") return kestrel::run<closed_loop::Imu>();
   if (part == "thruster") return kestrel::run<closed_loop::Thruster>();
-  if (part == "rig") return kestrel::run<closed_loop::Rig>();
-  std::fputs("usage: closed-loop computer|forgetful-computer|imu|thruster|rig\n", stderr);
+  if (part == "body") return kestrel::run<closed_loop::Body>();
+  std::fputs("usage: closed-loop computer|forgetful-computer|imu|thruster|body\n", stderr);
   return 2;
 }

@@ -11,26 +11,25 @@ using kestrel::node::Entry;
 using kestrel::node::Host;
 using kestrel::node::Position;
 
-inline constexpr auto kSamplePeriod = 5ms;
-inline constexpr double kSampleSeconds = 0.005;
+inline constexpr auto kCycle = 5ms;
+inline constexpr double kTarget = 0.1;
+inline constexpr double kSampleUnit = 1e-4;
 
-struct Truth {  // from the rig
-  float angle;
-  float rate;
-};
-struct Rate {  // from each IMU
-  double measured;
-};
-struct Cycle {  // from the rig, it starts a control step; from a computer, it asks for a handover
-  std::uint32_t number;
+struct Sample {  // from each IMU, in each cycle
+  std::uint16_t cycle;
+  std::int16_t angle;
+  std::int16_t rate;
 };
 struct Torque {  // from each computer as a command, and from each thruster as what it delivers
   float newton_metres;
 };
-struct State {  // from each computer, at each control step
+struct Ask {  // from a computer that needs a handover
+  std::uint16_t cycle;
+};
+struct State {  // from each computer, as of the end of a cycle
   std::uint16_t cycle;
   std::uint16_t digest;  // of every bit of the controller's state
-  float angle;
+  float integral;
 };
 
 template <class Message>
@@ -43,22 +42,24 @@ Message read(const Entry& entry) {
 // What every node of the example needs: its streams by their last name, and a steady timer.
 class Program : public kestrel::node::Application {
  public:
+  [[nodiscard]] bool reacts() const override { return false; }  // it submits only from that timer
+
   void on_start(Host& host) override {
     host_ = &host;
-    wait_for_next_sample();
+    wait_for_next_release();
   }
-  void on_view(Position /*position*/, kestrel::NodeSet members) override { members_ = members; }
-  void on_excluded() override { members_ = 0; }
+  void on_view(Position /*position*/, kestrel::NodeSet /*members*/) override { member_ = true; }
+  void on_excluded() override { member_ = false; }
   void on_timer() final {
-    if (members_ != 0) sample();
-    wait_for_next_sample();
+    tick();
+    wait_for_next_release();
   }
 
  protected:
-  virtual void sample() {}
+  virtual void tick() = 0;
 
   [[nodiscard]] Host& host() const { return *host_; }
-  [[nodiscard]] kestrel::NodeSet members() const { return members_; }
+  [[nodiscard]] std::uint16_t cycle() const { return static_cast<std::uint16_t>(host_->now() / kCycle); }
   [[nodiscard]] std::string_view name() const { return host_->vehicle().nodes[host_->self()].name; }
   [[nodiscard]] const kestrel::vehicle::Stream& stream_of(const Entry& entry) const {
     return host_->vehicle().streams[entry.stream];
@@ -66,6 +67,7 @@ class Program : public kestrel::node::Application {
 
   template <class Message>
   void send(std::string_view last_name, const Message& message) {
+    if (!member_) return;
     const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof message>>(message);
     const auto& streams = host_->vehicle().streams;
     const auto own = std::ranges::find_if(streams, [&](const kestrel::vehicle::Stream& stream) {
@@ -76,16 +78,15 @@ class Program : public kestrel::node::Application {
 
  private:
   // Keeps to the period and offset that the vehicle file declares for this node's first stream.
-  void wait_for_next_sample() {
+  void wait_for_next_release() {
     const auto& streams = host_->vehicle().streams;
     const auto& own = *std::ranges::find(streams, host_->self(), &kestrel::vehicle::Stream::sender);
-    if (!own.offset) return;
-    const auto periods = (host_->now() + own.period - *own.offset) / own.period;
-    host_->set_timer(*own.offset + periods * own.period);
+    const kestrel::Nanos offset = own.offset.value_or(0ns);
+    host_->set_timer(offset + (host_->now() + own.period - offset) / own.period * own.period);
   }
 
   Host* host_ = nullptr;
-  kestrel::NodeSet members_ = 0;
+  bool member_ = false;
 };
 
 }  // namespace closed_loop

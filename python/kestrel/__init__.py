@@ -3,8 +3,9 @@
 from importlib import import_module
 from typing import TYPE_CHECKING
 
-from kestrel._core import Node
+from kestrel._core import Node, PlantHost
 from kestrel.application import MS, SECOND, US, Application, Message, Refusal, View, run
+from kestrel.plant import Plant
 from kestrel.signals import Signal
 
 if TYPE_CHECKING:
@@ -19,6 +20,8 @@ __all__ = [
     "KestrelError",
     "Message",
     "Node",
+    "Plant",
+    "PlantHost",
     "ProgramFailed",
     "Refusal",
     "Run",

@@ -3,6 +3,7 @@
 from typing import Any
 
 from kestrel.application import Application, Message
+from kestrel.plant import Plant
 from kestrel.signals import Signal
 
 class Node:
@@ -34,6 +35,10 @@ class Node:
         """Fetches the positions from first up to end. False if a fetch is under way or there is no log."""
     def fetch_latest(self) -> bool:
         """Fetches the last logged message of every stream."""
+    def sense(self, output: str) -> float:
+        """An output of the plant, as of its last step. ValueError if there is no such output."""
+    def actuate(self, input: str, value: float) -> None:
+        """Sets an input of the plant, until it is set again or this node is switched off."""
     def leave(self) -> bool:
         """Leaves the group once every message has its outcome. False for a computer that a majority needs."""
     @property
@@ -45,4 +50,19 @@ class Node:
     def check_state(self, name: str, position: int, state: bytes) -> None:
         """Every node that gives this name and position must give the same bytes."""
 
+class PlantHost:
+    """The simulator, as the plant sees it. Values go by their names in the vehicle's [plant], and start at 0."""
+
+    @property
+    def seed(self) -> int:
+        """The run's, for noise and for conditions that differ from run to run."""
+    @property
+    def now_ns(self) -> int:
+        """True vehicle time. In on_step, the end of that step."""
+    def read(self, input: str) -> float: ...
+    def write(self, output: str, value: float) -> None: ...
+    def check(self, condition: object, what: str) -> None:
+        """If the condition is false the run goes on, but fails with this text."""
+
 def run(application: Application) -> int: ...
+def run_plant(plant: Plant) -> int: ...

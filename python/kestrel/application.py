@@ -4,6 +4,7 @@ import sys
 from typing import Literal, NamedTuple, NoReturn
 
 from kestrel import _core
+from kestrel.plant import Plant
 
 US = 1_000
 MS = 1_000_000
@@ -82,6 +83,6 @@ class Application:
         """The scenario asks for this class to be submitted `factor` times as fast; 1 ends that."""
 
 
-def run(application: Application) -> NoReturn:
-    """Runs as the node for which `kestrel run` started this process, and exits when the run ends."""
-    sys.exit(_core.run(application))
+def run(application: Application | Plant) -> NoReturn:
+    """Runs as the node or plant for which `kestrel run` started this process, and exits when the run ends."""
+    sys.exit(_core.run_plant(application) if isinstance(application, Plant) else _core.run(application))

@@ -15,7 +15,7 @@ target_link_libraries(kestrel_api PRIVATE kestrel_link)
 target_link_options(kestrel_api PRIVATE LINKER:-Bsymbolic-functions)
 
 install(FILES kestrel.hpp DESTINATION ${headers} COMPONENT common)
-install(FILES ../node/application.hpp DESTINATION ${headers}/node COMPONENT common)
+install(FILES ../node/application.hpp ../node/plant.hpp DESTINATION ${headers}/node COMPONENT common)
 install(FILES ../vehicle/vehicle.hpp ../vehicle/signal.hpp DESTINATION ${headers}/vehicle COMPONENT common)
 install(FILES ../protocol/stack.hpp ../protocol/marks.hpp ../protocol/wake.hpp
   DESTINATION ${headers}/protocol COMPONENT common)

@@ -1,21 +1,24 @@
-// The one header that a node's own program includes. Link it with Kestrel::Kestrel.
+// The one header that a node's own program, or a plant, includes. Link it with Kestrel::Kestrel.
 //
 //   struct Mine : kestrel::node::Application { ... };
 //   int main() { return kestrel::run<Mine>(); }
 #pragma once
 
 #include "node/application.hpp"
+#include "node/plant.hpp"
 
 namespace kestrel {
 
 // Runs `application` as the node for which `kestrel run` started this process, until the run ends. Returns an
 // exit status, after printing the cause if it is not 0.
 int run(node::Application& application);
+// Likewise, as the vehicle's plant.
+int run(node::Plant& plant);
 
-template <class Application>
+template <class Program>
 int run() {
-  Application application;
-  return run(application);
+  Program program;
+  return run(program);
 }
 
 }  // namespace kestrel

@@ -117,6 +117,7 @@ class Turns {
 
 double spare_capacity(sim::Job job, const deploy::Deployment* deployment) {
   for (vehicle::Node& node : job.vehicle.nodes) node.program.clear();
+  job.vehicle.plant.reset();
   job.scenario = {};
   job.scenario.duration = kRehearsalBits * job.vehicle.bit_time();
   job.scenario.payload = vehicle::Payload::stuffed;

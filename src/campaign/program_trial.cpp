@@ -13,14 +13,14 @@ namespace kestrel::campaign {
 namespace fs = std::filesystem;
 
 bool has_programs(const vehicle::Vehicle& vehicle) {
-  return std::ranges::any_of(vehicle.nodes, [](const vehicle::Node& node) { return !node.program.empty(); });
+  return vehicle.plant || vehicle.programmed_nodes() != 0;
 }
 
 std::optional<sim::Job> earlier_run(const sim::Job& job) {
   constexpr int kBitTimes = 80'000;  // for a few syncs
   if (has_programs(job.vehicle) || std::ranges::none_of(job.vehicle.nodes, &vehicle::Node::retired))
     return std::nullopt;
-  sim::Job earlier{job.vehicle, {}, job.protocol};
+  sim::Job earlier{job.vehicle, vehicle::Scenario(), job.protocol};
   std::vector<vehicle::Stream>& streams = earlier.vehicle.streams;
   if (streams.size() > 1 && !streams.back().retired) streams.pop_back();
   for (vehicle::Stream& stream : streams) stream.retired = false;

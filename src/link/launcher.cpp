@@ -47,6 +47,19 @@ pid_t spawn(const std::string& name, const std::function<int()>& body) {
   ::_exit(status);
 }
 
+int become_program(std::string_view name, const std::vector<std::string>& program) {
+  std::vector<char*> arguments;
+  char* python = std::getenv("KESTREL_PYTHON");
+  if (python != nullptr && *python != '\0' && program[0].ends_with(".py") &&
+      program[0].find('/') != std::string::npos)
+    arguments.push_back(python);
+  for (const std::string& word : program) arguments.push_back(const_cast<char*>(word.c_str()));
+  arguments.push_back(nullptr);
+  ::execvp(arguments[0], arguments.data());
+  fmt::print(stderr, "kestrel: {}: {}: {}\n", name, program[0], std::strerror(errno));
+  return kCannotRun;
+}
+
 Launcher::Launcher(Channel channel, Attachment attachment, const node::Setup& setup,
                    const deploy::Deployment& deployment, NodeSet debugged)
     : channel_(std::move(channel)),
@@ -109,16 +122,7 @@ int Launcher::become(NodeId node) const {
   }
   attachment_.put_in_environment(named.name);
   if (!contains(debugged_, node)) ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
-  std::vector<char*> arguments;
-  char* python = std::getenv("KESTREL_PYTHON");
-  if (python != nullptr && *python != '\0' && named.program[0].ends_with(".py") &&
-      named.program[0].find('/') != std::string::npos)
-    arguments.push_back(python);
-  for (const std::string& word : named.program) arguments.push_back(const_cast<char*>(word.c_str()));
-  arguments.push_back(nullptr);
-  ::execvp(arguments[0], arguments.data());
-  fmt::print(stderr, "kestrel: {}: {}: {}\n", named.name, named.program[0], std::strerror(errno));
-  return kCannotRun;
+  return become_program(named.name, named.program);
 }
 
 // Waits for a child to end or to print, or for the socket to be readable.

@@ -84,6 +84,11 @@ class Host {
   // On a computer: how many of its disk's entries other disks still lack.
   [[nodiscard]] virtual protocol::Shortfall shortfall() const { return {}; }
 
+  // An output of the vehicle's plant, as of its last step, and an input, which keeps that value until it is
+  // written again or this node is switched off. Each throws std::invalid_argument if there is no such thing.
+  [[nodiscard]] virtual double sense(std::string_view /*output*/) const { __builtin_trap(); }
+  virtual void actuate(std::string_view /*input*/, double /*value*/) { __builtin_trap(); }
+
   // The application's own checks. A simulated run goes on when one fails, and ends with exit status 1.
   // A host that has nobody to tell may leave them as they are. Texts count up to 200 bytes.
   virtual void check(bool /*condition*/, std::string_view /*what*/) {}

@@ -4,6 +4,7 @@
 #include <sched.h>
 
 #include "link/local_crew.hpp"
+#include "link/plant_process.hpp"
 #include "record/writer.hpp"
 #include "sim/console.hpp"
 #include "sim/interrupt.hpp"
@@ -83,6 +84,8 @@ class BusProcess {
       resume = reader.resume_point();
       replay_.follow(reader, info_.vehicle);
     }
+    if (setup_.vehicle.plant)
+      plant_.emplace(setup_, link::PlantProcess::Options{options_.folder, options_.stall_limit, interrupted});
     info_.replay_command = replay_.command(job_.scenario.duration, {});
     record::Writer writer(options_.folder, info_,
                           resume ? record::Writer::Mode::append : record::Writer::Mode::create);
@@ -94,7 +97,9 @@ class BusProcess {
                               .visit = [this](Simulation& simulation) { visit(simulation); },
                               .tap = guest_.tap,
                               .finish = guest_.finish,
-                              .on_miss = std::bind_front(&BusProcess::on_miss, this)};
+                              .on_miss = std::bind_front(&BusProcess::on_miss, this),
+                              .plant = plant_ ? &*plant_ : nullptr,
+                              .plant_log = options_.folder / "logs/plant.csv"};
     Simulation simulation(job_, setup_, deployment_, *crew, sink, attendant, resume);
     simulation_ = &simulation;
     record::RunEnd end = simulation.run();
@@ -112,7 +117,7 @@ class BusProcess {
     for_each_node(setup_.vehicle.computers(), [&](NodeId node) {
       media[node] = disk::file_medium(disk::disk_folder(options_.folder, node));
     });
-    write_pids(options_.folder, setup_.vehicle, {});
+    write_pids(options_.folder, setup_.vehicle, {}, plant_pid());
     return std::make_unique<link::LocalCrew>(setup_, deployment_, media);
   }
 
@@ -121,8 +126,8 @@ class BusProcess {
         setup_, acceptor_,
         link::ProcessCrew::Options{
             options_.stall_limit, run_id(options_.folder),
-            [this](const auto& pids) { write_pids(options_.folder, setup_.vehicle, pids); }, interrupted,
-            options_.debugged, std::bind_front(&BusProcess::on_held, this)});
+            [this](const auto& pids) { write_pids(options_.folder, setup_.vehicle, pids, plant_pid()); },
+            interrupted, options_.debugged, std::bind_front(&BusProcess::on_held, this)});
     processes_ = crew.get();
     crew->muster(options_.muster);
     const NodeSet absent = crew->missing();
@@ -199,6 +204,7 @@ class BusProcess {
     if (core == ::sched_getcpu()) return;
     keep_to_core(core);
     move_to_core(::getppid(), core);  // the launcher
+    if (plant_pid() != 0) move_to_core(plant_pid(), core);
     for (const pid_t pid : processes_->local_pids()) move_to_core(pid, core);
   }
 
@@ -215,6 +221,7 @@ class BusProcess {
     }
   }
 
+  [[nodiscard]] pid_t plant_pid() const { return plant_ ? plant_->pid() : 0; }
   // Somebody is following it as it goes.
   [[nodiscard]] bool live() const { return options_.realtime || options_.debugged != 0; }
   [[nodiscard]] bool disks_are_here() const {
@@ -239,6 +246,7 @@ class BusProcess {
   record::Writer* writer_ = nullptr;
   verify::Checker checker_;
   Attendant guest_;
+  std::optional<link::PlantProcess> plant_;
   link::ProcessCrew* processes_ = nullptr;
   Simulation* simulation_ = nullptr;
   Nanos next_survey_{};

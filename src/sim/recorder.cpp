@@ -76,6 +76,8 @@ void Recorder::add(const node::Claim& claim) {
       return note(vehicle::FaultKind::left);
     case node::Claim::Kind::plan_refused:
       return note(vehicle::FaultKind::plan_refused);
+    case node::Claim::Kind::actuate:
+      return;
     default:
       return checks_.add(claim);
   }

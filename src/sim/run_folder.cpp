@@ -128,12 +128,13 @@ link::Fd claim_disks(const fs::path& folder, const std::string& id) {
   refuse_busy(folder);
 }
 
-void write_pids(const fs::path& folder, const vehicle::Vehicle& vehicle,
-                const link::ProcessCrew::Pids& pids) {
+void write_pids(const fs::path& folder, const vehicle::Vehicle& vehicle, const link::ProcessCrew::Pids& pids,
+                pid_t plant) {
   nlohmann::ordered_json named{{"bus", ::getpid()}};
   for_each_node(vehicle.all_nodes(), [&](NodeId node) {
     if (pids[node] != 0) named[vehicle.nodes[node].name] = pids[node];
   });
+  if (plant != 0) named[std::string(vehicle::kPlantName)] = plant;
   // Not synced: no process outlives a power cut.
   std::ofstream(folder / "pids.json.new") << named.dump(1) << '\n';
   fs::rename(folder / "pids.json.new", folder / "pids.json");

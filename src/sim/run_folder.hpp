@@ -32,7 +32,7 @@ std::string run_id(const std::filesystem::path& folder);
 
 // DIR/pids.json, replaced in one step.
 void write_pids(const std::filesystem::path& folder, const vehicle::Vehicle& vehicle,
-                const link::ProcessCrew::Pids& pids);
+                const link::ProcessCrew::Pids& pids, pid_t plant);
 void remove_pids(const std::filesystem::path& folder);
 
 // KESTREL_TOKEN, or else the one in DIR/token, which is made up if there is none.

@@ -3,6 +3,7 @@
 
 #include "record/reader.hpp"
 #include "sim/injector.hpp"
+#include "sim/plant_loop.hpp"
 
 namespace kestrel::sim {
 
@@ -38,6 +39,8 @@ struct Attendant {
   std::function<void()> finish{};
   std::function<void(const vehicle::Fault&, const std::string& why)> on_miss{};
   std::function<void(Simulation&)> conduct{};  // called at time 0, and free to advance() the run
+  node::PlantModel* plant = nullptr;           // the vehicle's. Without it, the outputs stay at 0.
+  std::filesystem::path plant_log{};
 };
 
 class Simulation {
@@ -63,7 +66,8 @@ class Simulation {
   }
   [[nodiscard]] bool under_way() const { return began_ != kNever; }
   [[nodiscard]] bool program_failed() const {
-    return crew_.program_failed() || !recorder_.checks().failures().empty();
+    return crew_.program_failed() || !recorder_.checks().failures().empty() ||
+           (plant_ && !attendant_.plant->failures().empty());
   }
   // Over the last half second to second.
   [[nodiscard]] double recent_load(BusId bus);
@@ -88,6 +92,7 @@ class Simulation {
   Recorder recorder_;
   Engine engine_;
   Injector injector_;
+  std::optional<PlantLoop> plant_;
   Nanos began_ = kNever;        // the scenario's time 0, in bus time
   Nanos submits_end_ = kNever;  // in bus time
   struct LoadSample {

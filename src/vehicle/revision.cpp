@@ -85,6 +85,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   require(next.hardware == earlier.hardware, "[hardware] has changed");
   Vehicle merged = earlier;
   merged.proof = next.proof;
+  merged.plant = next.plant;
   carry_classes(merged, earlier, next);
   carry_nodes(merged, next);
   carry_streams(merged, next);

@@ -68,11 +68,22 @@ struct Fault {
   bool operator==(const Fault&) const = default;
 };
 
+// Overrides an input or output of the plant, as a stuck sensor, a stuck valve or a gust does.
+struct Force {
+  std::size_t value = 0;     // in Plant::values
+  std::optional<double> to;  // or else it stays as it was
+  Nanos at{};
+  std::optional<Nanos> length;
+
+  bool operator==(const Force&) const = default;
+};
+
 struct Scenario {
   Nanos duration = std::chrono::seconds(10);
   std::uint64_t seed = 1;  // at most INT64_MAX, the largest TOML integer
   Payload payload = Payload::random;
   std::vector<Fault> faults;  // in file order
+  std::vector<Force> forces{};
 
   bool operator==(const Scenario&) const = default;
 };

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <ranges>
 
+#include "vehicle/plant_table.hpp"
 #include "vehicle/text_file.hpp"
 #include "vehicle/toml_table.hpp"
 
@@ -258,12 +259,13 @@ std::string word_value(std::string_view key, std::string_view value) {
 Scenario parse_scenario(std::string_view text, const Vehicle& vehicle, std::string_view source) {
   const toml::table document = parse_toml(text, source);
   const TomlTable root(document, "a scenario file");
-  root.allow_only({"duration_s", "seed", "payload", "fault"});
+  root.allow_only({"duration_s", "seed", "payload", "fault", "force"});
   Scenario scenario;
   scenario.duration = root.time("duration_s", 1s, 1us).value_or(scenario.duration);
   scenario.seed = root.integer<std::int64_t>("seed", 0, INT64_MAX).value_or(scenario.seed);
   scenario.payload = read_choice(root, "payload", kPayloadNames, scenario.payload);
   for (const TomlTable& table : root.tables("fault")) scenario.faults.push_back(read_fault(table, vehicle));
+  for (const TomlTable& table : root.tables("force")) scenario.forces.push_back(read_force(table, vehicle));
   return scenario;
 }
 
@@ -315,6 +317,7 @@ std::string to_toml(const Scenario& scenario, const Vehicle& vehicle) {
     out += fmt::format("payload = {}\n", choice_text(scenario.payload, kPayloadNames));
   }
   for (const Fault& fault : scenario.faults) out += "\n[[fault]]\n" + to_toml(fault, vehicle);
+  for (const Force& force : scenario.forces) out += to_toml(force, vehicle.plant.value());
   return out;
 }
 

@@ -22,6 +22,17 @@ NodeSet Vehicle::retired_nodes() const {
   return found;
 }
 
+NodeSet Vehicle::programmed_nodes() const {
+  NodeSet found = 0;
+  for_each_node(all_nodes(), [&](NodeId node) { found |= nodes[node].program.empty() ? 0 : only(node); });
+  return found;
+}
+
+std::optional<std::size_t> Plant::find(std::string_view name) const {
+  const auto found = std::find(values.begin(), values.end(), name);
+  return found == values.end() ? std::nullopt : std::optional<std::size_t>(found - values.begin());
+}
+
 std::optional<NodeId> Vehicle::find_node(std::string_view node_name) const {
   const auto found = std::ranges::find(nodes, node_name, &Node::name);
   if (found == nodes.end()) return std::nullopt;

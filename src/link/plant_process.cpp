@@ -1,0 +1,221 @@
+// After a Hello and a Welcome, a request is a time and InputChanges, and a reply is a PlantReply and the
+// outputs.
+#include "link/plant_process.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "link/launcher.hpp"
+#include "link/process_state.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::link {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kPlantVariable = "KESTREL_PLANT";  // the number of its end of the socket
+constexpr int kPlantSocket = STDERR_FILENO + 1;
+constexpr std::chrono::milliseconds kPlantCheckPeriod = 20ms;
+// It may have an interpreter and libraries to load.
+constexpr std::chrono::milliseconds kPlantLaunchPatience = 120s;
+constexpr std::size_t kLongestRequest = 256 << 20;
+
+struct PlantReply {
+  Nanos failed_check_at = kNever;  // the texts of these two follow the outputs
+  Nanos thrown_at = kNever;
+  std::uint64_t check_bytes = 0;
+};
+
+template <class Item>
+void append(std::string& bytes, std::span<const Item> items) {
+  bytes.append(reinterpret_cast<const char*>(items.data()), items.size_bytes());
+}
+
+template <class Item>
+std::span<const Item> take_items(Message& rest, std::size_t count) {
+  if (count > rest.size() / sizeof(Item)) throw LinkError("its message has too few bytes");
+  const std::span items(reinterpret_cast<const Item*>(rest.data()), count);
+  rest = rest.subspan(items.size_bytes());
+  return items;
+}
+
+}  // namespace
+
+PlantProcess::PlantProcess(const node::Setup& setup, Options options)
+    : options_(std::move(options)), log_(log_file(options_.folder, std::string(vehicle::kPlantName))) {
+  const vehicle::Plant& plant = setup.vehicle.plant.value();
+  outputs_.resize(plant.values.size() - plant.inputs);
+  std::array<int, 2> ends{};
+  checked(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  channel_.emplace(Fd(ends[0]), kLongestReply);
+  Fd theirs(ends[1]);
+  pid_ = spawn(std::string(vehicle::kPlantName), [&] {
+    ::setpgid(0, 0);  // out of the reach of Ctrl-C
+    log_.connect();
+    ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+    ::dup2(theirs.get(), kPlantSocket);
+    ::fcntl(kPlantSocket, F_SETFD, 0);
+    ::close_range(kPlantSocket + 1, ~0U, 0);
+    ::setenv(kPlantVariable, std::to_string(kPlantSocket).c_str(), 1);
+    return become_program(vehicle::kPlantName, plant.program);
+  });
+  ::setpgid(pid_, pid_);
+  theirs = Fd();
+  log_.close_inlets();
+  ended_ = Fd(checked(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)), "pidfd_open"));
+  try {
+    decode_hello(await_message(kPlantLaunchPatience));
+    channel_->send(encode(Welcome{.setup = setup}));
+  } catch (const LinkError& error) {
+    const int status = reap(is<Closed>(error) ? 1s : 0s);
+    // As with a node, one that says why it dies is a program that failed.
+    const bool said_why = status != 0 && WEXITSTATUS(status) != kCannotRun && !log_.last_words().empty();
+    if (is<Closed>(error) && (said_why || WIFSIGNALED(status))) {
+      blame_exit(status, "before");
+    } else if (!is<Abandoned>(error)) {
+      throw vehicle::InputError(
+          fmt::format("plant: {} did not attach to the bus: {}", plant.program[0], error.what()));
+    }
+  }
+}
+
+std::span<const double> PlantProcess::advance(Nanos until, std::span<const node::InputChange> changes) {
+  if (pid_ == 0) return outputs_;
+  now_ = until;
+  std::string request;
+  append<Nanos>(request, {&until, 1});
+  append(request, changes);
+  try {
+    channel_.value().send(request);
+    take_reply(await_message(options_.stall_limit));
+  } catch (const Thrown& thrown) {
+    reap(1s);  // for its traceback
+    fail(thrown.at, "exception", thrown.what());
+  } catch (const Closed&) {
+    blame_exit(reap(1s), "before");
+  } catch (const Abandoned&) {
+    reap();
+  } catch (const LinkError& error) {
+    reap();
+    fail(now_, is<Stalled>(error) ? "hang" : "link", error.what());
+  }
+  return outputs_;
+}
+
+void PlantProcess::take_reply(Message message) {
+  const PlantReply reply = take_items<PlantReply>(message, 1)[0];
+  std::ranges::copy(take_items<double>(message, outputs_.size()), outputs_.begin());
+  const auto check = take_items<char>(message, reply.check_bytes);
+  if (reply.failed_check_at != kNever && failures().empty())
+    fail(reply.failed_check_at, "assertion", {check.begin(), check.end()});
+  const auto thrown = take_items<char>(message, message.size());
+  if (reply.thrown_at != kNever) throw Thrown({thrown.begin(), thrown.end()}, reply.thrown_at);
+}
+
+// Only processor time and sleep count, since a slow host or a debugger adds to neither.
+Message PlantProcess::await_message(std::chrono::milliseconds stall_limit) {
+  Channel& channel = channel_.value();
+  const WallClock::time_point since = WallClock::now();
+  std::optional<std::chrono::milliseconds> first_used;
+  std::chrono::milliseconds slept{};
+  for (WallClock::time_point looked = since;;) {
+    wait_for(channel.fd(), kPlantCheckPeriod);
+    if (const std::optional<Message> message = channel.receive({})) return *message;
+    if (WallClock::now() - looked < kPlantCheckPeriod) continue;
+    looked = WallClock::now();
+    if (options_.interrupted() && looked - since > 1s) throw Abandoned();
+    const ProcessState state = state_of(pid_);
+    if (state.activity == ProcessState::Activity::gone) throw Closed();  // a child of its own has the socket
+    first_used = first_used.value_or(state.processor_time);
+    if (state.activity == ProcessState::Activity::sleeping) slept += kPlantCheckPeriod;
+    if (state.processor_time - *first_used + slept > stall_limit) throw Stalled();
+  }
+}
+
+// Returns early too when the plant has printed, since it waits for that to be taken.
+void PlantProcess::wait_for(int fd, std::chrono::milliseconds patience) {
+  const std::array outlets = log_.outlets();
+  std::array<pollfd, 3> watched{{{fd, POLLIN, 0}, {outlets[0], POLLIN, 0}, {outlets[1], POLLIN, 0}}};
+  ::poll(watched.data(), watched.size(), static_cast<int>(patience.count()));
+  if ((watched[1].revents | watched[2].revents) != 0) log_.drain();
+}
+
+void PlantProcess::finish() {
+  if (pid_ == 0) return;
+  if (const int status = reap(kTimeToFinish); status != 0) blame_exit(status, "after");
+}
+
+int PlantProcess::reap(std::chrono::milliseconds patience) {
+  if (pid_ == 0) return 0;
+  channel_.reset();
+  const WallClock::time_point deadline = WallClock::now() + patience;
+  for (pollfd ended{ended_.get(), POLLIN, 0}; ::poll(&ended, 1, 0) <= 0 && WallClock::now() < deadline;)
+    wait_for(ended_.get(), kPlantCheckPeriod);
+  ::kill(-pid_, SIGKILL);
+  int status = 0;
+  while (::waitpid(pid_, &status, 0) < 0 && errno == EINTR) continue;
+  pid_ = 0;
+  log_.finish();
+  return status;
+}
+
+// Unlike a node's, its death is never one of the vehicle's faults, whoever caused it.
+void PlantProcess::blame_exit(int status, std::string_view when) {
+  const std::string words = log_.last_words();
+  const std::string said = words.empty() ? "" : ": " + words;
+  const Nanos at = log_.time().value_or(now_);
+  if (WIFSIGNALED(status)) return fail(at, "signal", ::strsignal(WTERMSIG(status)) + said);
+  fail(at, "exit",
+       fmt::format("it exited with status {} {} the run ended{}", WEXITSTATUS(status), when, said));
+}
+
+void serve_plant(node::Plant& plant) {
+  const char* socket = std::getenv(kPlantVariable);
+  if (socket == nullptr)
+    throw LinkError("this is a plant: name it as the `program` of a vehicle's [plant] and use `kestrel run`");
+  Channel channel(Fd(std::stoi(socket)), kLongestRequest);
+  ::fcntl(channel.fd(), F_SETFD, FD_CLOEXEC);
+  channel.send(encode(Hello{}));
+  const node::Setup setup = decode_welcome(channel.receive(Channel::kForever).value()).setup.value();
+  const vehicle::Plant& declared = setup.vehicle.plant.value();
+  node::LocalPlant model(setup.vehicle, setup.seed, plant);
+  Stamper stamper;
+  model.before_callback = [&](Nanos at) { stamper.move_to(at, 1); };
+  std::vector<double> outputs(declared.values.size() - declared.inputs);
+  const auto reply = [&](Nanos thrown_at, std::string_view thrown) {
+    const record::ProgramFailure none{.at = kNever, .node = {}, .cause = {}, .error = {}};
+    const record::ProgramFailure& check = model.failures().empty() ? none : model.failures().front();
+    const PlantReply head{check.at, thrown_at, check.error.size()};
+    std::string bytes;
+    append<PlantReply>(bytes, {&head, 1});
+    append<double>(bytes, outputs);
+    channel.send(bytes.append(check.error).append(thrown));
+  };
+  for (;;) {
+    Message request;
+    try {
+      request = channel.receive(Channel::kForever).value();
+    } catch (const Closed&) {
+      return;
+    }
+    const Nanos until = take_items<Nanos>(request, 1)[0];
+    const auto changes = take_items<node::InputChange>(request, request.size() / sizeof(node::InputChange));
+    try {
+      std::ranges::copy(model.advance(until, changes), outputs.begin());
+    } catch (const std::exception& error) {
+      reply(model.now(), std::string_view(error.what()).substr(0, 4000));
+      throw;
+    }
+    reply(kNever, {});
+  }
+}
+
+}  // namespace kestrel::link

@@ -1,0 +1,50 @@
+// A user's plant in a process of its own, which the bus process starts and waits for.
+#pragma once
+
+#include "link/messages.hpp"
+#include "link/program_log.hpp"
+#include "node/plant_model.hpp"
+
+namespace kestrel::link {
+
+class PlantProcess final : public node::PlantModel {
+ public:
+  struct Options {
+    std::filesystem::path folder;             // the run's
+    std::chrono::milliseconds stall_limit{};  // as for a node
+    std::function<bool()> interrupted;
+  };
+
+  // Throws vehicle::InputError if the program cannot be run, or is no plant.
+  PlantProcess(const node::Setup& setup, Options options);
+  PlantProcess(const PlantProcess&) = delete;
+  PlantProcess& operator=(const PlantProcess&) = delete;
+  ~PlantProcess() override { reap(); }
+
+  std::span<const double> advance(Nanos until, std::span<const node::InputChange> changes) override;
+  void finish() override;
+  // 0 once it has ended.
+  [[nodiscard]] pid_t pid() const { return pid_; }
+
+ private:
+  Message await_message(std::chrono::milliseconds stall_limit);
+  void wait_for(int fd, std::chrono::milliseconds patience);
+  void take_reply(Message message);
+  // Gives it that long to end by itself, and returns its status.
+  int reap(std::chrono::milliseconds patience = {});
+  void blame_exit(int status, std::string_view when);
+
+  Options options_;
+  ProgramLog log_;
+  std::optional<Channel> channel_;
+  pid_t pid_ = 0;
+  Fd ended_;  // a pidfd
+  Nanos now_{};
+  std::vector<double> outputs_;
+};
+
+// The plant's side: runs it until the run is over. Throws LinkError unless a bus started this process, and
+// whatever the plant throws.
+void serve_plant(node::Plant& plant);
+
+}  // namespace kestrel::link

@@ -1,0 +1,65 @@
+#include "node/plant_model.hpp"
+
+#include <stdexcept>
+
+namespace kestrel::node {
+namespace {
+
+constexpr std::size_t kLongestCheck = 200;
+
+std::size_t place_of(const vehicle::Vehicle& vehicle, std::string_view name, bool input) {
+  if (!vehicle.plant) throw std::invalid_argument("the vehicle has no [plant]");
+  const std::optional<std::size_t> found = vehicle.plant->find(name);
+  if (found && (*found < vehicle.plant->inputs) == input) return *found;
+  throw std::invalid_argument(std::string("the plant has no ") + (input ? "input" : "output") + " named " +
+                              std::string(name));
+}
+
+}  // namespace
+
+std::size_t plant_input(const vehicle::Vehicle& vehicle, std::string_view name) {
+  return place_of(vehicle, name, true);
+}
+
+std::size_t plant_output(const vehicle::Vehicle& vehicle, std::string_view name) {
+  return place_of(vehicle, name, false);
+}
+
+LocalPlant::LocalPlant(const vehicle::Vehicle& vehicle, std::uint64_t seed, Plant& plant)
+    : vehicle_(vehicle), seed_(seed), plant_(plant), values_(vehicle.plant.value().values.size()) {}
+
+std::span<const double> LocalPlant::advance(Nanos until, std::span<const InputChange> changes) {
+  if (now_ == kLongAgo) {
+    now_ = until;
+    if (before_callback) before_callback(now_);
+    plant_.on_start(*this);
+  }
+  for (const InputChange& change : changes) {
+    step_to(change.at);
+    values_.at(change.input) = change.value;
+  }
+  step_to(until);
+  return std::span(values_).subspan(vehicle_.plant.value().inputs);
+}
+
+void LocalPlant::step_to(Nanos time) {
+  while (now_ < time) {
+    const Nanos span =
+        std::min(time - now_, vehicle_.plant.value().step);  // a resumed run begins with a leap
+    now_ += span;
+    if (before_callback) before_callback(now_);
+    plant_.on_step(span);
+  }
+}
+
+double LocalPlant::read(std::string_view input) const { return values_[plant_input(vehicle_, input)]; }
+
+void LocalPlant::write(std::string_view output, double value) {
+  values_[plant_output(vehicle_, output)] = value;
+}
+
+void LocalPlant::check(bool condition, std::string_view what) {
+  if (!condition && failures().empty()) fail(now_, "assertion", std::string(what.substr(0, kLongestCheck)));
+}
+
+}  // namespace kestrel::node
