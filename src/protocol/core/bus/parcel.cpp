@@ -8,7 +8,10 @@ namespace {
 constexpr std::size_t kSizeBytes = 2;
 constexpr std::size_t kChecksumBytes = 5;
 constexpr int kGapBits = 2;
-constexpr std::size_t kLengthCodes = 8;
+constexpr std::size_t kTurns = 4;     // of the parts, in the length code's two lowest bits
+constexpr std::size_t kInverted = 4;  // and in its third: the extension is, or it would be a greeting's
+constexpr std::uint32_t kExtension = (1U << can::kExtensionBits) - 1;
+constexpr std::size_t kLongestPartBytes = 11;
 // The lowest priorities go on only until so many parts running have followed other frames, and then wait for
 // a lull. Otherwise one would slip in whenever a busy sender reloads, and the slowest data would have no
 // bound.
@@ -16,7 +19,9 @@ constexpr int kMostSlips = 3;
 // Or for so many parts, since an error-passive controller needs a gap to find its place again.
 constexpr std::size_t kLongestTrain = 48;
 
-std::size_t room_for(std::size_t most) { return (kSizeBytes + most + kChecksumBytes + 7) / 8 * 8; }
+std::size_t room_for(std::size_t most) { return kSizeBytes + most + kChecksumBytes + kLongestPartBytes; }
+
+std::size_t part_bits(bool extended) { return 64 + (extended ? can::kExtensionBits : 0); }
 
 std::uint64_t checksum(const Plan& plan, ByteSpan bytes) {
   return low_bits(hash_bytes(plan.fingerprint, bytes), 8 * kChecksumBytes);
@@ -42,14 +47,14 @@ void ParcelSender::begin() {
 }
 
 std::span<std::uint8_t> ParcelSender::room() const {
-  return bytes_.subspan(kSizeBytes, bytes_.size() - kSizeBytes - kChecksumBytes);
+  return bytes_.subspan(kSizeBytes, bytes_.size() - room_for(0));
 }
 
 void ParcelSender::fill(std::size_t size) {
   BitWriter(bytes_).put(size, 8 * kSizeBytes);
   size += kSizeBytes;
   BitWriter(bytes_.subspan(size)).put(checksum(context_.plan, bytes_.first(size)), 8 * kChecksumBytes);
-  parts_ = (size + kChecksumBytes + 7) / 8;
+  parts_ = (8 * (size + kChecksumBytes) - 1) / part_bits(part_ == Kind::refill) + 1;
   next_ = 0;
   rests_before_ = kLongestTrain;
   sent_at_ = context_.now;
@@ -77,15 +82,27 @@ Nanos ParcelSender::poll() {
   return kNever;
 }
 
+can::Frame ParcelSender::part_frame(std::size_t part) const {
+  const bool extended = part_ == Kind::refill;
+  BitReader in(bytes_, part * part_bits(extended));
+  can::Frame frame = frame_of(context_.plan.id(part_, context_.seat), static_cast<int>(8 + part % kTurns),
+                              in.get(64) ^ mask(serial_, part));
+  if (!extended) return frame;
+  frame.extended = true;
+  frame.id =
+      frame.id << can::kExtensionBits | ((in.get(can::kExtensionBits) ^ mask(serial_, part)) & kExtension);
+  if (context_.plan.use_of(frame).kind == part_) return frame;
+  frame.id ^= kExtension;
+  frame.dlc += kInverted;
+  return frame;
+}
+
 void ParcelSender::offer_parts() {
   const bool lowest = part_ == Kind::reply || part_ == Kind::refill;
   const bool rests = lowest && (slips_ >= kMostSlips - 1 || next_ >= rests_before_);
   for (int i = 0; i < (part_ == Kind::snapshot ? 1 : 2) && !rests; ++i) {
-    if (offers_[i] != kNoPart || next_ >= std::min(parts_, oldest_offer() + kLengthCodes)) continue;
-    const auto word = std::bit_cast<std::uint64_t>(can::first_eight(bytes_.subspan(8 * next_)));
-    const auto code = static_cast<int>(8 + next_ % kLengthCodes);
-    transmitter_.want({part_, i},
-                      frame_of(context_.plan.id(part_, context_.seat), code, word ^ mask(serial_, next_)));
+    if (offers_[i] != kNoPart || next_ >= std::min(parts_, oldest_offer() + kTurns)) continue;
+    transmitter_.want({part_, i}, part_frame(next_));
     offers_[i] = next_++;
   }
   look_at_ = next_ < parts_ && oldest_offer() == kNoPart ? context_.now : kNever;
@@ -102,13 +119,17 @@ ParcelReader::ParcelReader(const Plan& plan, std::size_t most, Arena& arena)
     : plan_(&plan), bytes_(arena.take<std::uint8_t>(room_for(most))) {}
 
 std::optional<ByteSpan> ParcelReader::on_part(const can::Frame& frame) {
-  const std::size_t part = whole_ + (frame.dlc - whole_) % kLengthCodes;
-  open_ &= 8 * part < bytes_.size();
+  const std::size_t part = whole_ + (frame.dlc - whole_) % kTurns;
+  const std::size_t bits = part_bits(frame.extended);
+  open_ &= (part + 1) * bits <= 8 * bytes_.size();
   if (!open_) return std::nullopt;
-  std::ranges::copy(std::bit_cast<can::Bytes>(word_of(frame) ^ mask(serial_, part)), &bytes_[8 * part]);
+  BitWriter out(bytes_, part * bits);
+  out.put(word_of(frame) ^ mask(serial_, part), 64);
+  out.put(((frame.dlc & kInverted) != 0 ? ~frame.id : frame.id) ^ mask(serial_, part),
+          static_cast<int>(bits - 64));
   for (ahead_ |= 1U << (part - whole_); (ahead_ & 1) != 0; ahead_ >>= 1) ++whole_;
   const std::size_t end = kSizeBytes + BitReader(bytes_).get(8 * kSizeBytes);
-  if (8 * whole_ < end + kChecksumBytes) return std::nullopt;
+  if (whole_ * bits < 8 * (end + kChecksumBytes)) return std::nullopt;
   open_ = false;
   if (BitReader(bytes_.subspan(end)).get(8 * kChecksumBytes) != checksum(*plan_, bytes_.first(end)))
     return std::nullopt;

@@ -6,15 +6,15 @@
 
 namespace kestrel::protocol::core {
 
-// The caller sees to it that there is room.
+// The caller sees to it that there is room. Bits that it does not write stay as they are.
 class BitWriter {
  public:
-  explicit BitWriter(std::span<std::uint8_t> bytes) : bytes_(bytes) {}
+  explicit BitWriter(std::span<std::uint8_t> bytes, std::size_t at = 0) : bytes_(bytes), at_(at) {}
 
   void put(std::uint64_t value, int bits) {
     for (int i = 0; i < bits; ++i, ++at_) {
-      if (at_ % 8 == 0) bytes_[at_ / 8] = 0;
-      bytes_[at_ / 8] |= static_cast<std::uint8_t>((value >> i & 1) << at_ % 8);
+      std::uint8_t& byte = bytes_[at_ / 8];
+      byte = static_cast<std::uint8_t>((byte & ~(1U << at_ % 8)) | (value >> i & 1) << at_ % 8);
     }
   }
   [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
@@ -22,13 +22,13 @@ class BitWriter {
 
  private:
   std::span<std::uint8_t> bytes_;
-  std::size_t at_ = 0;
+  std::size_t at_;
 };
 
 // Past the end it reads zeros.
 class BitReader {
  public:
-  explicit BitReader(std::span<const std::uint8_t> bytes) : bytes_(bytes) {}
+  explicit BitReader(std::span<const std::uint8_t> bytes, std::size_t at = 0) : bytes_(bytes), at_(at) {}
 
   std::uint64_t get(int bits) {
     std::uint64_t value = 0;
@@ -39,7 +39,7 @@ class BitReader {
 
  private:
   std::span<const std::uint8_t> bytes_;
-  std::size_t at_ = 0;
+  std::size_t at_;
 };
 
 }  // namespace kestrel::protocol::core

@@ -10,12 +10,13 @@ constexpr int kNodeBits = 6;
 constexpr int kSizeBits = 9;
 constexpr Position kLastPosition = (Position{1} << kPositionBits) - 1;
 constexpr int kWidthBits = 6;
-constexpr std::size_t kEntryOverheadBits = 2 * kPositionBits + 32;  // and the page's end
+constexpr std::size_t kEntryOverheadBits = 2 * kPositionBits + 56;  // and the page's end
 
-int stream_bits(const Plan& plan) { return static_cast<int>(std::bit_width(plan.streams.size())); }
+int stream_bits(const Plan& plan) { return static_cast<int>(std::bit_width(plan.streams.size() + 1)); }
 
-// An entry begins with 1 if it follows the last and has its stream's size, and else with 01 and what differs.
-// 00 ends them.
+// An entry is its stream and its bytes. The number after the last stream's stands for a view. The one after
+// that is a mark, and comes with a position: of the next entry, with its size, if either is unusual; or else
+// of the page's end.
 class PageWriter {
  public:
   PageWriter(const Plan& plan, BitWriter& out, Position from) : plan_(plan), out_(out), next_(from) {}
@@ -24,17 +25,18 @@ class PageWriter {
     if (out_.bits_left() < 8U * entry.size + kEntryOverheadBits) return false;
     const bool view = entry.is_view();
     if (!view && entry.stream >= plan_.streams.size()) return true;
-    if (position == next_ && entry.size == (view ? 8 : plan_.streams[entry.stream].bytes)) {
-      out_.put(1, 1);
-    } else {
-      out_.put(2, 2);
-      out_.put(position, kPositionBits);
+    if (position != next_ || entry.size != (view ? 8 : plan_.streams[entry.stream].bytes)) {
+      mark(position, false);
       out_.put(entry.size, kSizeBits);
     }
     out_.put(view ? plan_.streams.size() : entry.stream, stream_bits(plan_));
     for (const std::uint8_t byte : entry.bytes()) out_.put(byte, 8);
     next_ = position + 1;
     return true;
+  }
+  void mark(Position position, bool ends) {
+    out_.put(plan_.streams.size() + 1, stream_bits(plan_));
+    out_.put(position << 1 | (ends ? 1 : 0), kPositionBits + 1);
   }
 
  private:
@@ -131,8 +133,7 @@ std::size_t write_page(const Plan& plan, Store& store, Keeper keeper, NodeId ask
   const Position next = lacks                        ? held
                         : ask.query == Query::latest ? write_latest(plan, store, ask, page)
                                                      : write_entries(plan, store, asker, ask, page);
-  out.put(0, 2);
-  out.put(next, kPositionBits);
+  page.mark(next, true);
   return out.size();
 }
 
@@ -155,14 +156,17 @@ void Page::read(Inventory& inventory) {
 }
 
 bool Page::read(Position& position, Entry& entry) {
-  const bool usual = in_.get(1) != 0;
-  const bool ends = !usual && in_.get(1) == 0;
-  if (!usual) next = in_.get(kPositionBits);
-  if (ends) return false;
-  std::size_t size = usual ? 0 : std::min<std::size_t>(in_.get(kSizeBits), body_.size());
-  const auto stream = static_cast<StreamId>(in_.get(stream_bits(plan_)));
+  auto stream = static_cast<StreamId>(in_.get(stream_bits(plan_)));
+  std::optional<std::size_t> unusual;
+  if (stream > plan_.streams.size()) {
+    const bool ends = in_.get(1) != 0;
+    next = in_.get(kPositionBits);
+    if (ends) return false;
+    unusual = std::min<std::size_t>(in_.get(kSizeBits), body_.size());
+    stream = static_cast<StreamId>(in_.get(stream_bits(plan_)));
+  }
   const bool view = stream >= plan_.streams.size();
-  if (usual) size = view ? 8 : plan_.streams[stream].bytes;
+  const std::size_t size = unusual.value_or(view ? 8 : plan_.streams[stream].bytes);
   for (std::size_t i = 0; i < size; ++i) body_[i] = static_cast<std::uint8_t>(in_.get(8));
   entry = Entry::message(view ? kViewStream : stream, std::span(body_).first(size));
   position = next++;

@@ -8,7 +8,7 @@ namespace kestrel::protocol::core {
 
 // Only computers read the last, so its pages can be long enough to make up for their asks.
 inline constexpr std::array kReplies{Kind::pressing_reply, Kind::reply, Kind::refill};
-constexpr std::size_t page_bytes(Kind reply) { return reply == Kind::refill ? 1440 : 480; }
+constexpr std::size_t page_bytes(Kind reply) { return reply == Kind::refill ? 1920 : 480; }
 constexpr std::size_t rank_of(Kind reply) { return std::ranges::find(kReplies, reply) - kReplies.begin(); }
 constexpr bool is_reply(Kind kind) { return rank_of(kind) < kReplies.size(); }
 
@@ -23,7 +23,7 @@ inline constexpr int kQueries = 5;
 
 inline constexpr int kLargestScale = 15;
 constexpr Position positions_in(int scale) {
-  return scale == kLargestScale ? 2048 : (2U + scale % 2) << scale / 2;
+  return scale == kLargestScale ? 2048 : (4U + 2 * (scale % 2)) << scale / 2;
 }
 
 constexpr bool is_ask(Kind kind) { return kind == Kind::ask || kind == Kind::pressing_ask; }
