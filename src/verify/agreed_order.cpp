@@ -108,6 +108,9 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
     if (jumped && entry.is_view()) limits_.on_restart(position, entry.members());
     const bool restarted = jumped && restart_excused(position, slot, used_at_);
     if (restarted) unknowns_.on_restart(position, at);
+    if (restarted &&
+        (!context_->vehicle.hardware.monitor || context_->situation.crosswise().spent_on(position)))
+      free_holes_[position] = used_;
     used_at_ = at;
     context_->situation.on_newest_position();
     membership_->on_progress(restarted);
@@ -184,6 +187,8 @@ void AgreedOrder::judge_early_accepts(Nanos before) {
     const bool filled = slot != nullptr && slot->filled();
     const Nanos submitted = early_accepts_.front().submitted;
     const bool quorum_lost = !context_->situation.timeline().throughout(submitted, accept.at).group_stands;
+    const auto hole = free_holes_.upper_bound(accept.position);
+    if (!filled && hole != free_holes_.end() && accept.position >= hole->second) continue;
     if (!filled && quorum_lost && !had_correct_member(submitted)) continue;
     context_->breach(Promise::durability, "accepted-undelivered", accept.at, [&]() -> Description {
       return {"no member delivered this message at its position", context_->line(accept)};

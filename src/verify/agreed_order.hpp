@@ -72,6 +72,9 @@ class AgreedOrder final : public Deliveries {
 
   std::optional<record::Position> went_back_to_;  // by the last restart that did not pass `used_`
 
+  // Likewise, those of restarts at which even correct members may leave: crosswise, or without a monitor.
+  std::map<record::Position, record::Position> free_holes_;
+
   NodeSet joined_ = 0;
   std::array<record::Position, kMaxNodes> next_{};
   std::array<record::Position, kMaxNodes> last_view_with_{};

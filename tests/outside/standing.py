@@ -59,7 +59,7 @@ class Standing:
         """Each time that the buses become crosswise excuses one restart that the loss of the quorum does not."""
         history, unspent = self.history, [start for start, _ in self.health.wiring.crosswise.pairs]
         self.excused_holes: list[Hole] = []
-        self._restarting_crosswise = Spans()
+        self.restarting_crosswise = Spans()
         # The run may end in the middle of a restart.
         unfinished = Hole(max(history.first_seen.values(), default=0), NEVER, Entry(None, self.vehicle.nodes))
         for hole in [*history.holes(), unfinished]:
@@ -73,7 +73,7 @@ class Standing:
                 for start in (s for s in unspent if any(s <= t <= s + RESTART_BEGINS_US for t in begun)):
                     unspent.remove(start)
                     self.excused_holes.append(hole)
-                    self._restarting_crosswise |= Spans([(start, hole.after + 1)])
+                    self.restarting_crosswise |= Spans([(start, hole.after + 1)])
                     break
 
     def _resigned(self, node: str) -> Spans:
@@ -90,7 +90,7 @@ class Standing:
     def _wrong_departures(self) -> Iterator[Stint]:
         for stint in self.history.all_stints if self.vehicle.monitor else ():
             node, t = stint.node, stint.left
-            if t in self._restarting_crosswise:
+            if t in self.restarting_crosswise:
                 continue
             if t == NEVER or self.removable(node, t) or t - 1 in self.bound.beyond_but_for_bursts:
                 continue
@@ -103,7 +103,7 @@ class Standing:
         unwritable = (health.incorrect[node] | health.bad_disk[node] for node in computers)
         few_disks = more_than(len(computers) - self.vehicle.f - 1, unwritable)
         booting = Spans([(0, min((view.t for view in history.views), default=NEVER))])
-        paused = self.bound.outage | ((self.quorum_lost | booting | self._restarting_crosswise) & few_disks)
+        paused = self.bound.outage | ((self.quorum_lost | booting | self.restarting_crosswise) & few_disks)
         for node, outside in health.outside.items():
             # It was back even if it left again at once, but not if it was removed before it knew of it.
             joins = (stint.times[0] for stint in history.stints[node] if stint.left >= stint.times[0])

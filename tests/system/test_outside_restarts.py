@@ -129,3 +129,15 @@ def test_a_leaver_may_give_up_on_an_outcome_only_as_the_group_restarts(story, ch
     story.write().never_deliver("urgent", 100, "unknown", 110)
     story.lines.sort(key=lambda line: line["ev"] == "excluded")
     assert checks(story) == (set() if restarts else {"needless-unknown"})
+
+
+@pytest.mark.parametrize("excuse", ["crosswise", "no monitor", None])
+def test_an_accepted_message_may_reach_nobody_only_at_a_restart_that_is_excused(story, checks, excuse):
+    story.vehicle["hardware"]["monitor"] = excuse != "no monitor"
+    if excuse == "crosswise":
+        crosswise(story)
+    quiet(story, 106, 1000).restart_group(105.6, 150, without="w" if excuse == "crosswise" else "").write()
+    accept = story.outcome("urgent", 105)
+    accept["t"] = 151_000
+    story.drop(lambda line: line["ev"] == "deliver" and line["pos"] == accept["pos"])
+    assert ("accepted-undelivered" in checks(story)) == (excuse is None)
