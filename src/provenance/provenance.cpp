@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <nettle/sha2.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <set>
+#include <sstream>
 
 namespace kestrel::provenance {
 namespace {
@@ -14,6 +16,18 @@ namespace fs = std::filesystem;
 bool is_file(const fs::path& path) {
   std::error_code unreadable;
   return is_regular_file(path, unreadable);
+}
+
+// As execvp finds it.
+std::string on_path(const std::string& name) {
+  const char* path = std::getenv("PATH");
+  if (name.find('/') != std::string::npos || path == nullptr) return name;
+  std::istringstream folders(path);
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const fs::path file = fs::path(folder) / name;
+    if (is_file(file) && access(file.c_str(), X_OK) == 0) return file;
+  }
+  return name;
 }
 
 std::string sha256_of(const fs::path& file) {
@@ -39,10 +53,16 @@ record::Provenance of_run(const fs::path& vehicle_file, const vehicle::Vehicle& 
                           const fs::path& scenario_file) {
   record::Provenance made{version(), {input("vehicle", vehicle_file)}};
   if (!scenario_file.empty()) made.inputs.push_back(input("scenario", scenario_file));
-  std::set<std::string> words;
-  for (const vehicle::Node& node : vehicle.nodes) words.insert(node.program.begin(), node.program.end());
-  for (const std::string& word : words) {
-    if (is_file(word)) made.inputs.push_back(input("program", word));
+  std::set<std::string> files;
+  const auto add = [&](const std::vector<std::string>& program) {
+    if (program.empty()) return;
+    files.insert(on_path(program.front()));
+    files.insert(program.begin() + 1, program.end());
+  };
+  for (const vehicle::Node& node : vehicle.nodes) add(node.program);
+  if (vehicle.plant) add(vehicle.plant->program);
+  for (const std::string& file : files) {
+    if (is_file(file)) made.inputs.push_back(input("program", file));
   }
   return made;
 }

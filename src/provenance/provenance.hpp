@@ -11,7 +11,7 @@ std::string version();
 
 // The hash is empty for what cannot be read again, such as a pipe.
 record::Input input(std::string role, const std::filesystem::path& file);
-// The vehicle, the scenario if there is one, and every file that a node's `program` names.
+// The vehicle, the scenario if there is one, and every file that a `program` names.
 record::Provenance of_run(const std::filesystem::path& vehicle_file, const vehicle::Vehicle& vehicle,
                           const std::filesystem::path& scenario_file);
 

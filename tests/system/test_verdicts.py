@@ -151,3 +151,12 @@ def test_every_result_names_its_version_and_inputs(kestrel, inputs, tmp_path):
         assert result["version"] == version
         assert [one["sha256"] for one in result["inputs"]] == [sha256(file) for file in files]
     assert {version, sha256(vehicle), sha256(scenario)} <= set(properties(tmp_path / "r.xml").values())
+
+
+def test_a_run_hashes_its_programs_where_it_finds_them(kestrel, root, binary, environment, tmp_path):
+    vehicle = root / "examples/closed_loop/vehicle.toml"
+    kestrel("run", vehicle, "--duration", 0.05, "--out", tmp_path, env=environment)
+    program = binary.parent / "closed-loop"
+    assert {"role": "program", "file": str(program), "sha256": sha256(program)} in summary_of(tmp_path)[
+        "inputs"
+    ]
