@@ -2,6 +2,7 @@
 """Measures the simulator's speed, memory and lag, for the figures in docs/speed.md."""
 
 import argparse
+import itertools
 import json
 import os
 import resource
@@ -9,9 +10,12 @@ import shutil
 import subprocess
 import tempfile
 import time
+import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterator
+
+from capacity import as_toml
 
 ROOT = Path(__file__).resolve().parents[1]
 KESTREL_9 = ROOT / "vehicles/kestrel-9.toml"
@@ -38,7 +42,7 @@ class Bench:
         """Wall time, start-up included."""
         began = time.monotonic()
         status = self.start(cores, *arguments).wait()
-        if status != 0:
+        if status not in (0, 1):
             print(f"  (exit status {status} from {' '.join(map(str, arguments))})")
         return time.monotonic() - began
 
@@ -130,11 +134,42 @@ def programs(bench: Bench) -> Iterator[str]:
     """Kestrel-9 with a program at every node."""
     os.environ["PYTHONPATH"] = str(bench.binary.parent / "python")
     vehicle = bench.out.with_name("programs.toml")
-    commands = {"C++": [bench.binary.parent / "traffic"], "Python": [ROOT / "bench/traffic.py", KESTREL_9]}
+    commands: dict[str, list[object]] = {
+        "C++": [bench.binary.parent / "traffic"],
+        "reacting C++": [bench.binary.parent / "traffic", "reacts"],
+        "Python": [ROOT / "bench/traffic.py", KESTREL_9],
+    }
     for language, command in commands.items():
         line = f"program = {json.dumps(list(map(str, command)))}"
         vehicle.write_text(KESTREL_9.read_text().replace("[[node]]", f"[[node]]\n{line}"))
         yield f"{language} programs, one core: {bench.run(1, 'run', vehicle, MISSION)['speed']:.2f}x"
+
+
+def hard_loads(bench: Bench) -> Iterator[str]:
+    yield f"storm, processes: {bench.run(1, 'run', KESTREL_9, ROOT / 'scenarios/storm.toml')['speed']:.2f}x"
+    for name in ("hot-senders", "sporadic"):
+        run = bench.run(1, "run", ROOT / f"vehicles/{name}.toml", "--duration", 10)
+        yield f"{name}, processes: {run['speed']:.2f}x"
+
+
+def campaign(bench: Bench) -> Iterator[str]:
+    shutil.rmtree(bench.out, ignore_errors=True)
+    wall = bench.seconds(4, "campaign", "--seeds", 200, "--no-shrink", "--out", bench.out)
+    yield f"campaign of 200, 4 cores: {wall:.2f} s"
+
+
+def many_streams(bench: Bench) -> Iterator[str]:
+    """Kestrel-9's nodes and attitude streams, and slow ones to make 2,000."""
+    declared = tomllib.loads(KESTREL_9.read_text())
+    streams = [stream for stream in declared["stream"] if stream["class"] == "attitude"]
+    for index, node in zip(range(2000 - len(streams)), itertools.cycle(declared["node"])):
+        name, period = ("telemetry", 250) if index % 10 == 0 else ("bulk", 1000)
+        sender = {"name": f"s{index}", "sender": node["name"]}
+        streams.append(sender | {"class": name, "bytes": 1 + index % 8, "period_ms": period})
+    vehicle = bench.out.with_name("many.toml")
+    vehicle.write_text(as_toml(declared | {"stream": streams}))
+    yield f"2,000 streams, run: {bench.run(1, 'run', vehicle, '--duration', 10)['speed']:.2f}x"
+    yield f"2,000 streams, analyze: {bench.seconds(1, 'analyze', vehicle):.2f} s"
 
 
 PARTS = {
@@ -147,6 +182,9 @@ PARTS = {
     "readers": readers,
     "other-loads": other_loads,
     "programs": programs,
+    "hard-loads": hard_loads,
+    "campaign": campaign,
+    "many-streams": many_streams,
 }
 
 
