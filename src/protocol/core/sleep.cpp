@@ -19,6 +19,11 @@ void add(Wake& wake, TopicSet topics, int count) {
   wake.topics |= topics;
 }
 
+void wake_when_sent(Sleep& sleep) {
+  sleep.frames = 1;
+  sleep.then = {};
+}
+
 }  // namespace
 
 Sleep Node::act(Nanos now, bool callbacks) {
@@ -34,11 +39,9 @@ Sleep Node::act(Nanos now, bool callbacks) {
                     now < hushed_from();
   Sleep sleep{{std::min(timer, std::max(can_wait_, now + Nanos{1})), kAnything}};
   if (!calm || !doze(sleep, timer)) return sleep;
-  if (outbox_.holds_back() || transmitter_.waits_for_mailbox()) {
-    sleep.frames = 1;
-    sleep.then = {};
-  }
+  if (outbox_.holds_back() || transmitter_.waits_for_mailbox()) wake_when_sent(sleep);
   if (!callbacks) return sleep;
+  sleep.also_lapses = false;
   add(sleep.also, kVouches,
       context_.plan.majority() - std::popcount(chain_.vouchers_for(chain_.confirmed() + 1)));
   if (receipts_.empty()) return sleep;
@@ -85,10 +88,7 @@ bool Node::doze(Sleep& sleep, Nanos timer) const {
   } else {
     add(sleep.then, bit(Topic::beat), (plan.quiet_beats - 1) * plan.majority() + 1);
   }
-  if (transmitter_.lately_replaced()) {
-    sleep.frames = 1;
-    sleep.then = {};
-  }
+  if (transmitter_.lately_replaced()) wake_when_sent(sleep);
   return true;
 }
 
@@ -97,25 +97,32 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   const Timing& timing = context_.timing;
   if (!votes_ || context_.now < shy_until_ || carrier_.another_stands() || pacer_.overdue()) return false;
   // Any frame but an urgent one waits for the next beat.
-  sleep.wake = {std::min(timer, pacer_.next_turn()), bit(Topic::urgent) | bit(Topic::summons)};
+  sleep.wake = {std::min(timer, pacer_.next_turn(voucher_.beats())),
+                bit(Topic::urgent) | bit(Topic::summons)};
   if (mender_.busy() || refiller_.busy()) sleep.wake.topics |= bit(Topic::reply);
   sleep.wake.delay = timing.tick_wait;
-  sleep.wake.count = voucher_.to_come();
+  sleep.wake.count = transmitter_.has(Kind::vouch) ? 1 : voucher_.to_come();
   if (transmitter_.has(Kind::vouch) && (voucher_.regulars() & seat_bit(context_.seat)) == 0)
     add(sleep.also, kVouches, voucher_.before_yield());
   if (voucher_.watches()) add(sleep.also, kVouches, 1);
-  // A vouch for a beat that has passed would wait behind that beat's slot.
-  if (transmitter_.has(Kind::vouch) && machine_.roster().beaters() != 0)
-    add(sleep.also, bit(Topic::beat), vouches_for(1));
   if (journal_.awaited()) sleep.wake.topics |= TopicSet{1} << kSyncTopic;
   // A view is vouched for at once.
   if (machine_.roster().changing(plan)) add(sleep.also, bit(Topic::beat), vouches_for(1));
   if (servers_.wait_for_lull()) add(sleep.also, TopicSet{1} << kLullTopic, 1);
   // Three beats take longer than it ever sleeps.
   if (beats_to_call() < 3) add(sleep.also, bit(Topic::beat), vouches_for(beats_to_call()));
+  if (transmitter_.has(Kind::vouch)) {
+    // One for a beat that has passed would wait behind that beat's slot. Once it is out, nothing need be
+    // done.
+    sleep.also_lapses = sleep.also.topics == 0;
+    add(sleep.also, bit(Topic::beat), vouches_for(1));
+    sleep.frames = transmitter_.wanted();
+    sleep.then = sleep.wake;
+    sleep.then.count = voucher_.to_come();
+  }
   if (transmitter_.has(Kind::time) || transmitter_.wants_any_from(Kind::anchor, Kind::hello) ||
       transmitter_.wants_any_from(Kind::snapshot, Kind::refill))
-    sleep.frames = 1;
+    wake_when_sent(sleep);
   return true;
 }
 

@@ -22,9 +22,9 @@ void Pacer::on_beat(Nanos at) {
   midway_ = at - beat;
 }
 
-Nanos Pacer::next_turn() const {
+Nanos Pacer::next_turn(bool offered) const {
   const Nanos turn = next_beat() + context_.timing.lead;
-  return context_.now < turn ? turn : turn + context_.timing.beat;
+  return context_.now < turn && !offered ? turn : turn + context_.timing.beat;
 }
 
 Turn Pacer::poll() const {

@@ -29,8 +29,8 @@ class Pacer {
   [[nodiscard]] Turn poll() const;
   // The next beat is so late that the one after it may be due as soon as it passes.
   [[nodiscard]] bool overdue() const { return context_.now >= next_beat() + context_.timing.beat; }
-  // When a vouch is due for the next beat or, if that time is past, for the one after it.
-  [[nodiscard]] Nanos next_turn() const;
+  // When a vouch is due for the next beat or, if that time is past or one is `offered`, for the one after it.
+  [[nodiscard]] Nanos next_turn(bool offered) const;
 
  private:
   [[nodiscard]] Nanos next_beat() const;

@@ -92,7 +92,8 @@ Nanos Voucher::poll(Turn turn, bool reluctant) {
   // One that is waiting for the bus is left alone, unless it lacks a frame that is due.
   const bool waiting = transmitter_.has(Kind::vouch) && offered_id_ == turn.id;
   const Nanos stale_at = waiting ? first_due_after(std::max(offered_, chain_.confirmed())) : kLongAgo;
-  const Nanos beat_at = context_.now < turn.due ? turn.due : kNever;
+  const bool plain = turn.id == context_.plan.id(Kind::vouch, context_.seat);
+  const Nanos beat_at = plain && context_.now < turn.due ? turn.due : kNever;
   if (context_.now < stale_at) return std::min(stale_at, beat_at);
   replaced_ = transmitter_.has(Kind::vouch);
   offered_id_ = turn.id;

@@ -43,9 +43,12 @@ class Voucher {
   // The next vouch may confirm its last, so that it can go on, or be one of its own that went out stale.
   [[nodiscard]] bool watches() const { return defers_ || replaced_; }
   [[nodiscard]] SeatSet regulars() const { return regulars_; }
-  // No vouch is due at once before so many more urgent messages.
+  // Its vouch for the next beat is waiting for the bus.
+  [[nodiscard]] bool beats() const {
+    return transmitter_.has(Kind::vouch) && offered_id_ != context_.plan.id(Kind::vouch, context_.seat);
+  }
+  // Once none of its own is waiting, no vouch is due at once before so many more urgent messages.
   [[nodiscard]] std::uint32_t to_come() const {
-    if (transmitter_.has(Kind::vouch)) return 1;
     return context_.now <= tick_ends_ && missing_ != 0 ? 1 + (missing_ - 1) % context_.plan.least_tick
                                                        : context_.plan.least_tick;
   }
