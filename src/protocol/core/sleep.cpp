@@ -38,6 +38,11 @@ Sleep Node::act(Nanos now, bool callbacks) {
                     !outbox_.awaits_vouches() && !line_.passive() && now >= line_.rests_until() &&
                     now < hushed_from();
   Sleep sleep{{std::min(timer, std::max(can_wait_, now + Nanos{1})), kAnything}};
+  // At power-on all join at once, and each has only its own frames to see to.
+  if (!member_ && context_.seat == kNoSeat && trusted() && !line_.in_burst()) {
+    sleep.wake.topics &= ~(bit(Topic::member) | bit(Topic::rinse));
+    wake_when_sent(sleep);
+  }
   if (!calm || !doze(sleep, timer)) return sleep;
   if (outbox_.holds_back() || transmitter_.waits_for_mailbox()) wake_when_sent(sleep);
   if (!callbacks) return sleep;
@@ -98,7 +103,7 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   if (!votes_ || context_.now < shy_until_ || carrier_.another_stands() || pacer_.overdue()) return false;
   // Any frame but an urgent one waits for the next beat.
   sleep.wake = {std::min(timer, pacer_.next_turn(voucher_.beats())),
-                bit(Topic::urgent) | bit(Topic::summons)};
+                bit(Topic::urgent) | bit(Topic::summons) | bit(Topic::member)};
   if (mender_.busy() || refiller_.busy()) sleep.wake.topics |= bit(Topic::reply);
   sleep.wake.delay = timing.tick_wait;
   sleep.wake.count = transmitter_.has(Kind::vouch) ? 1 : voucher_.to_come();

@@ -13,6 +13,8 @@ enum class Topic : std::uint8_t {
   summons,  // a computer may have to answer
   reply,
   disk,
+  member,  // a request to join, or a goodbye
+  rinse,
 };
 
 constexpr TopicSet bit(Topic topic) { return TopicSet{1} << static_cast<int>(topic); }
@@ -29,6 +31,9 @@ inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
     case Kind::beat:
       return Topic::beat;
     case Kind::member:
+      return Topic::member;
+    case Kind::rinse:
+      return Topic::rinse;
     case Kind::carry:
     case Kind::plea:
     case Kind::hello:
