@@ -27,6 +27,7 @@ have an index of their own.
 | [uneven-replies](uneven-replies.md) | What if a node replies sooner than its reaction time? | Draw the haste from the instant, so that shrinking still works. | in use |
 | [checker](checker.md) | How are promises checked live, in flat memory? | One timeline of conditions, which each check asks about its own stretch. | in use |
 | [checker-excuses](checker-excuses.md) | What may the checker excuse? | Only what the promises say. Each other excuse had been added to quiet an alarm. | in use |
+| [judging-one-channel](judging-one-channel.md) | How does one pass try both crosswise segments, and which restarts are needless? | Copy the checker at each choice. Count restarts beside failures. | in use |
 | [outside-checker](outside-checker.md) | Why did two checkers miss the same breaches? | They shared their excuses. Write the second from the text alone. | in use |
 | [needless-restarts](needless-restarts.md) | When is a restart of the group an excuse? | Never when the group brought it about by itself. | the rule has since changed |
 | [campaigns](campaigns.md) | How are faults drawn? | In episodes, since faults that are spread evenly never meet. | in use |

@@ -29,16 +29,19 @@ bool Unknowns::judge(const Unknown& unknown, Nanos now) {
   const NodeId sender = unknown.event.node;
   const Nanos told = unknown.event.at;
   if (!contains(timeline.throughout(told, told).reaching_disks, sender)) return true;
-  if (contains(timeline.throughout(unknown.submitted, told).entitled, sender)) {
-    report(unknown, "stayed a member or was removed needlessly, and most disks could be written");
-    return true;
-  }
-  // To leave is not to lose one's membership.
-  const Conditions before = timeline.throughout(unknown.submitted, told - Nanos{1});
-  if (unknown.of_leaver && contains(before.entitled & timeline.throughout(told, told).established, sender)) {
-    if (restarted(unknown.submitted, told + kRestartEnds)) return true;
+  // It may have joined at the very instant of the submit.
+  const Nanos from = unknown.submitted + Nanos{unknown.of_member ? 1 : 0};
+  const bool stayed = contains(timeline.throughout(from, told).entitled, sender);
+  // A leaver must give its outcomes before it reports `excluded`, and that alone is no loss of membership.
+  if (unknown.of_leaver && contains(timeline.throughout(from, told - Nanos{1}).entitled, sender) &&
+      (stayed || contains(timeline.throughout(told, told).established, sender))) {
+    if (!timeline.throughout(told, told).group_stands || restarted(from, told + kRestartEnds)) return true;
     if (now < told + kRestartEnds) return false;
     report(unknown, "left of its own accord, and most disks could be written");
+    return true;
+  }
+  if (stayed) {
+    report(unknown, "stayed a member or was removed needlessly, and most disks could be written");
     return true;
   }
 

@@ -13,7 +13,7 @@ class Unknowns {
   explicit Unknowns(CheckContext& context) : context_(context) {}
 
   void add(const record::Event& event, const Message& message) {
-    open_.push_back({event, message.submitted, message.member_since,
+    open_.push_back({event, message.submitted, message.member_since, message.of_member,
                      contains(context_->situation.health().leaving, event.node)});
   }
   // Positions have jumped, with an excuse. That is a restart of the group, unless a joiner was
@@ -28,6 +28,7 @@ class Unknowns {
     record::Event event;
     Nanos submitted{};
     Nanos member_since{};
+    bool of_member = false;
     bool of_leaver = false;
   };
 

@@ -43,14 +43,14 @@ def check_outcomes(history: History, standing: Standing) -> None:
     def cannot_find_out(message: Message) -> bool:
         """It lost its membership, and never came back, or the log or the group no longer had the answer."""
         outside = health.outside[message.node]
-        if not (outside & ~standing.wronged[message.node]).touches(message.t, message.told):
+        lost = (outside & ~standing.wronged[message.node]).touches(message.t, message.told)
+        # A leaver must give its outcomes before it reports `excluded`, and that alone is no loss of membership.
+        if message.told in health.leaving[message.node] and not outside.touches(message.t, message.told - 1):
+            if not (lost and standing.removable(message.node, message.told)):
+                ends = message.told + RESTART_ENDS_US
+                return message.told in standing.quorum_lost or any(message.t < t <= ends for t in restarts)
+        if not lost:
             return False
-        # To leave is not to lose one's membership, but a leaver does not wait for a restart to end.
-        stayed = not outside.touches(message.t, message.told - 1) and not standing.removable(
-            message.node, message.told
-        )
-        if stayed and message.told in health.leaving[message.node]:
-            return any(message.t < after <= message.told + RESTART_ENDS_US for after in restarts)
         back = outside.first_outside(message.told)
         if back >= history.next_crash(message.node, message.t):
             return True

@@ -119,14 +119,15 @@ def test_the_attempts_of_a_faulty_node_are_omissions_only_while_it_is_in_the_vie
     assert checks(story.write().delay("c", "urgent", 200, 2)) == ({"deadline"} if judged else set())
 
 
+@pytest.mark.parametrize("told", [109.9, 110])
 @pytest.mark.parametrize("restarts", [True, False])
-def test_a_leaver_may_give_up_on_an_outcome_only_as_the_group_restarts(story, checks, restarts):
+def test_a_leaver_may_give_up_on_an_outcome_only_as_the_group_restarts(story, checks, restarts, told):
     quiet(story, 101, 1000).fault("leave", 101, node="u")
     if restarts:
         story.part_computers(102, 104).restart_group(110, 150, without="u")
     else:
         story.absence("u", 110)
-    story.write().never_deliver("urgent", 100, "unknown", 110)
+    story.write().never_deliver("urgent", 100, "unknown", told)
     story.lines.sort(key=lambda line: line["ev"] == "excluded")
     assert checks(story) == (set() if restarts else {"needless-unknown"})
 
