@@ -17,7 +17,7 @@ namespace {
 constinit Call* next_call = nullptr;  // the tape ends with another power_on
 constinit std::byte* notes = nullptr;
 constinit NodeId node_id = 0;
-alignas(8) constinit std::array<std::byte, 48 * 1024> memory{};
+alignas(8) constinit std::array<std::byte, 96 * 1024> memory{};
 
 const Call& take_call() {
   Call* call = next_call;
@@ -27,27 +27,37 @@ const Call& take_call() {
   return *call;
 }
 
-class TapeBoard final : public firmware::Board {
+void write_note(std::span<const std::byte> bytes) { notes = std::ranges::copy(bytes, notes).out; }
+
+class TapeBoard final : public firmware::Board, Devices {
  public:
-  can::Controllers& controllers() override { return devices_; }
+  can::Controllers& controllers() override { return *this; }
   firmware::Input wait(Nanos /*until*/) override {
     using Input = firmware::Input::Kind;
     const Call& call = take_call();
     const Input kind = call.kind == Call::Kind::event         ? Input::event
-                       : call.kind == Call::Kind::timer       ? Input::timer
                        : call.kind == Call::Kind::synced      ? Input::synced
                        : call.kind == Call::Kind::sync_failed ? Input::sync_failed
-                                                              : Input::switch_off;
+                       : call.kind == Call::Kind::power_on    ? Input::switch_off
+                                                              : Input::timer;
     return {call.now, call.event, kind};
   }
 
  private:
-  Devices devices_;
+  void load(BusId /*bus*/, int mailbox, const can::Frame& frame) override { note(Order::load(mailbox, frame)); }
+  void abort(BusId /*bus*/, int mailbox) override { note({mailbox}); }
+  // The runner also looks for a lull, and the tape has an input then only if there was one.
+  can::Activity activity(BusId bus) const override {
+    const Answer* found = find_answer(Question::activity, bus);
+    return found != nullptr ? value_of<can::Activity>(*found) : can::Activity{};
+  }
+  static void note(const Order& order) { write_note(std::as_bytes(std::span(&order, 1))); }
 };
 
 class Computer final : public Witnessed<closed_loop::Computer> {
   void note(std::span<const std::byte> heading, std::span<const std::byte> bytes) override {
-    notes = std::ranges::copy(bytes, std::ranges::copy(heading, notes).out).out;
+    write_note(heading);
+    write_note(bytes);
   }
 };
 

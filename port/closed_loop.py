@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Builds the closed-loop example's computer for a Cortex-M4, and plays it a simulated computer's inputs.
 
-It fails unless the application makes the same calls, at the same times and with the same bytes.
+It fails unless the application makes the same calls, at the same times and with the same bytes,
+and its stack gives the same commands.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from pathlib import Path
 
 from emulator import Processor, output
 from measure import COMPILE, FOLDERS, HEAP_OR_EXCEPTIONS, PLACE, PORT, ROOT, compile_one
+from unicorn import UcError
 
 VEHICLE, NODE = ROOT / "examples/closed_loop/vehicle.toml", "fc-b"
 TAPE, NOTES, END = 0x1000000, 0x3000000, 0x4000000
@@ -36,17 +38,18 @@ def build(kestrel: Path, scratch: Path) -> Path:
 
 
 def record(recorder: Path) -> tuple[bytes, list[bytes]]:
-    """The board's inputs, and the application's calls. Submits are not inputs, but their answers are."""
+    """The board's inputs, and the calls. The runner submits and acts by itself, but needs those answers."""
     inputs: list[bytes] = []
-    calls = []
+    calls, input_ns = [], ""
     for line in output(recorder, VEHICLE, PORT / "closed_loop.toml", NODE).splitlines():
-        step, _, data = line.split("\t")
+        step, now_ns, data = line.split("\t")
         if step == "call":
             calls.append(bytes.fromhex(data))
-        elif step.endswith("submit"):
+        elif step.endswith(("submit", "act")) and now_ns == input_ns:
             inputs[-1] = inputs[-1][:-ANSWER_BYTES] + bytes.fromhex(data)[CALL_BYTES:]
         else:
             inputs.append(bytes.fromhex(data))
+            input_ns = now_ns
     return b"".join(inputs), calls
 
 
@@ -62,12 +65,17 @@ def main() -> None:
     processor.core.mem_map(TAPE, END - TAPE)
     processor.core.mem_write(TAPE, tape)
     node = [table["name"] for table in tomllib.loads(VEHICLE.read_text())["node"]].index(NODE)
-    notes = bytes(processor.core.mem_read(NOTES, processor.call("play_tape", b"", TAPE, NOTES, node)))
+    try:
+        written = processor.call("play_tape", b"", TAPE, NOTES, node)
+    except UcError:  # a trap, as when the tape lacks an answer. The notes show where they first differ.
+        written = END - NOTES
+    notes = bytes(processor.core.mem_read(NOTES, written))
+    at = 0
     for index, call in enumerate(calls):
-        if not notes.startswith(call):
-            raise SystemExit(f"call {index} is {notes[: len(call)].hex()} on Arm, and {call.hex()} simulated")
-        notes = notes[len(call) :]
-    if notes:
+        if (made := notes[at : at + len(call)]) != call:
+            raise SystemExit(f"call {index} is {made.hex()} on Arm, and {call.hex()} simulated")
+        at += len(call)
+    if at != written:
         raise SystemExit("the application makes more calls on Arm")
     print(json.dumps({"calls": len(calls), "tape_bytes": len(tape), "flash_bytes": text + data}))
 

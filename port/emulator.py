@@ -1,4 +1,4 @@
-"""An emulated Cortex-M4 that counts the instructions of each call into the firmware."""
+"""An emulated Cortex-M4 that counts the instructions of each step: one or more calls into the firmware."""
 
 import subprocess
 from collections import Counter
@@ -30,7 +30,7 @@ class Processor:
         self.core.mem_map(0, END)
         self.core.mem_write(FLASH, firmware.with_suffix(".bin").read_bytes())
         self.core.mem_write(STACK - STACK_BYTES, PAINT * STACK_BYTES)
-        self.blocks: list[tuple[int, int]] = []  # that the last call ran: address and size
+        self.blocks: list[tuple[int, int]] = []  # that this step ran: address and size
         self.replied: int | None = None  # how many of them by its last command
         self.addresses_in = cache(self._addresses_in)
         if counts:
@@ -49,9 +49,11 @@ class Processor:
             offset += 4 if code[offset + 1] >= 0xE8 else 2  # Thumb-2's first halfword gives the width
         return addresses
 
+    def begin_step(self) -> None:
+        self.blocks, self.replied = [], None
+
     def call(self, function: str, tape: bytes, *arguments: int) -> int:
         """Calls `function` with a pointer to `tape`, and then `arguments`."""
-        self.blocks, self.replied = [], None
         self.core.mem_write(CALL, tape)
         for register, value in zip(ARGUMENTS, (CALL, *arguments), strict=False):
             self.core.reg_write(register, value)
@@ -61,15 +63,15 @@ class Processor:
         return int(self.core.reg_read(arm.UC_ARM_REG_R0))
 
     def instructions(self, blocks: int | None = None) -> int:
-        """How many the last call took, or its first so many blocks."""
+        """How many this step took, or its first so many blocks."""
         return sum(map(len, map(self.addresses_in, self.blocks[:blocks])))
 
     def visits(self, blocks: int | None = None) -> Counter[int]:
-        """How often the last call ran the instruction at each address."""
+        """How often this step ran the instruction at each address."""
         return Counter(address for block in self.blocks[:blocks] for address in self.addresses_in(block))
 
     def flash_reads(self) -> int:
-        """How many lines of code the last call had to fetch, through a cache that began empty."""
+        """How many lines of code this step had to fetch, through a cache that began empty."""
         fetch = lru_cache(CACHED_LINES)(lambda line: line)
         for start, size in self.blocks:
             for line in range(start // FLASH_LINE_BYTES, (start + size - 1) // FLASH_LINE_BYTES + 1):

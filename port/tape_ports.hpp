@@ -11,22 +11,34 @@ using protocol::Range;
 
 inline constinit Answer* answers = nullptr;  // those not yet used
 
+inline Answer* find_answer(Question question, std::uint64_t argument) {
+  for (Answer* found = answers; found->question != Question::none; ++found) {
+    if (found->question == question && found->argument == argument) return found;
+  }
+  return nullptr;
+}
+
+template <class Value>
+Value value_of(const Answer& answer) {
+  Value value;
+  __builtin_memcpy(static_cast<void*>(&value), answer.value.data(), sizeof value);
+  return value;
+}
+
 template <class Value>
 Value answer(Question question, std::uint64_t argument = 0) {
-  Answer* found = answers;
-  for (; found->question != question || found->argument != argument; ++found) {
-    if (found->question == Question::none) __builtin_trap();
-  }
+  Answer* found = find_answer(question, argument);
+  if (found == nullptr) __builtin_trap();
   if (found != answers) std::swap(*found, *answers);
-  Value value;
-  __builtin_memcpy(static_cast<void*>(&value), answers++->value.data(), sizeof value);
-  return value;
+  return value_of<Value>(*answers++);
 }
 
 // The emulator notes when this is written, as a controller's registers would be.
 inline volatile int& doorbell() { return *reinterpret_cast<volatile int*>(0x3F0000); }
+// The tape says when to act, so this stands in for a timer's compare register.
+inline volatile std::int64_t& alarm() { return *reinterpret_cast<volatile std::int64_t*>(0x3F0008); }
 
-class Devices final : public Outputs, public protocol::Pulse {
+class Devices : public Outputs, public protocol::Pulse {
  public:
   void load(BusId bus, int mailbox, const can::Frame& frame) override {
     Outputs::load(bus, mailbox, frame);

@@ -14,50 +14,70 @@ Runner::Runner(const Boot& boot, const vehicle::Vehicle& vehicle, node::Applicat
       queue_(arena.take<std::uint8_t>(kQueueBytes)),
       now_(boot.now) {}
 
-void Runner::run(Board& board, protocol::Stack& stack) {
+void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan) {
   stack_ = &stack;
   application_.on_start(*this);
+  const bool reacts = application_.reacts();
   stack.start(now_);
-  for (follow_up(); !over_; follow_up()) take(board.wait(std::min(stack.next_timer(), timer_due())));
+  Sleeper sleeper(plan, boot_.store != nullptr ? &board.controllers() : nullptr);
+  for (bool woken = true;;) {
+    // The stack may tell the application something as it acts, which may then submit.
+    woken = follow_up() || woken || sleeper.ended(now_);
+    for (; woken && !over_; woken = follow_up()) sleeper.begin(stack.act(now_, reacts));
+    if (over_) return;
+    woken = take(board.wait(std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due()})), sleeper);
+  }
 }
 
-void Runner::take(const Input& input) {
+bool Runner::take(const Input& input, Sleeper& sleeper) {
   now_ = input.now;
   switch (input.kind) {
     case Input::Kind::timer:
+      sleeper.on_timer(now_);
       if (stack_->next_timer() <= now_) stack_->on_timer(now_);
+      if (timer_due() > now_) break;
       follow_up();
-      if (timer_due() <= now_) fire_timer();
-      return;
+      fire_timer();
+      return true;
     case Input::Kind::event:
-      return stack_->on_event(now_, input.event);
+      sleeper.on_event(now_, input.event);
+      stack_->on_event(now_, input.event);
+      break;
     case Input::Kind::synced:
     case Input::Kind::sync_failed:
-      return stack_->on_synced(now_, input.kind == Input::Kind::synced);
+      sleeper.on_synced(now_);
+      stack_->on_synced(now_, input.kind == Input::Kind::synced);
+      break;
     case Input::Kind::switch_off:
       over_ = true;
-      return stack_->stop(now_);
+      stack_->stop(now_);
   }
+  return false;
 }
 
 // Carries out what the callbacks asked for, which can lead to more of them.
-void Runner::follow_up() {
-  while (!over_) {
-    if (leave_after_ == queue_first_) {
-      leave_after_.reset();
-      application_.on_leaving();
-      stack_->leave(now_);
-    } else if (pass_on_submit() || refuse_overflow()) {
-      continue;
-    } else if (const std::optional<node::Range> range = std::exchange(replay_, std::nullopt)) {
-      if (!stack_->replay(now_, *range)) on_fetch_done();
-    } else if (std::exchange(wants_latest_, false)) {
-      if (!stack_->fetch_latest(now_)) on_fetch_done();
-    } else {
-      queue_first_ = queue_end_ = 0;
-      return;
-    }
+bool Runner::follow_up() {
+  bool any = false;
+  while (!over_ && carry_out_one()) any = true;
+  queue_first_ = queue_end_ = 0;
+  return any;
+}
+
+bool Runner::carry_out_one() {
+  if (leave_after_ == queue_first_) {
+    leave_after_.reset();
+    application_.on_leaving();
+    stack_->leave(now_);
+  } else if (pass_on_submit() || refuse_overflow()) {
+    return true;
+  } else if (const std::optional<node::Range> range = std::exchange(replay_, std::nullopt)) {
+    if (!stack_->replay(now_, *range)) on_fetch_done();
+  } else if (std::exchange(wants_latest_, false)) {
+    if (!stack_->fetch_latest(now_)) on_fetch_done();
+  } else {
+    return false;
   }
+  return true;
 }
 
 bool Runner::pass_on_submit() {

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "firmware/board.hpp"
+#include "firmware/sleeper.hpp"
 #include "node/application.hpp"
 #include "protocol/core/memory.hpp"
-#include "protocol/core/plan.hpp"
 
 namespace kestrel::firmware {
 
@@ -17,7 +17,7 @@ class Runner final : node::Host, public protocol::Listener {
          protocol::core::Arena& arena);
 
   // Returns when the node has left, or is switched off.
-  void run(Board& board, protocol::Stack& stack);
+  void run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan);
 
  private:
   struct Counts {
@@ -26,8 +26,10 @@ class Runner final : node::Host, public protocol::Listener {
     node::Serial queued = 0;     // the ones after these found no room
   };
 
-  void take(const Input& input);
-  void follow_up();
+  // Each returns whether the application has had a turn that the stack must answer.
+  bool take(const Input& input, Sleeper& sleeper);
+  bool follow_up();
+  bool carry_out_one();
   bool pass_on_submit();
   bool refuse_overflow();
   [[nodiscard]] Nanos vehicle_time() const { return std::max(stack_->vehicle_time(now_).now, Nanos{0}); }
@@ -91,11 +93,14 @@ bool fly(Board& board, const Boot& boot, node::Application& application, const p
          const vehicle::Vehicle& vehicle, std::span<std::byte> memory) {
   protocol::core::Arena arena(memory);
   Runner runner(boot, vehicle, application, arena);
-  Stack stack(plan, boot.self,
+  struct Whole final : Stack {
+    using Stack::Stack;
+  };
+  Whole stack(plan, boot.self,
               {board.controllers(), runner, boot.store, boot.pulse, boot.entropy, boot.battery_offset,
                boot.battery_set_at},
               arena);
-  if (arena.fits()) runner.run(board, stack);
+  if (arena.fits()) runner.run(board, stack, plan);
   return arena.fits();
 }
 

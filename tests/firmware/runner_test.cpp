@@ -19,7 +19,7 @@ struct Rig final : Board, protocol::Stack, node::Application {
     std::vector<std::byte> memory(2048);
     protocol::core::Arena arena(memory);
     const Boot boot{.now = kAhead};
-    Runner(boot, vehicle, *this, arena).run(*this, *this);
+    Runner(boot, vehicle, *this, arena).run(*this, *this, plan);
   }
 
   can::Controllers& controllers() override { std::abort(); }
