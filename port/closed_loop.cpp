@@ -19,6 +19,8 @@ constinit std::byte* notes = nullptr;
 constinit NodeId node_id = 0;
 alignas(8) constinit std::array<std::byte, 96 * 1024> memory{};
 
+constexpr Nanos kRounding{100};
+
 const Call& take_call() {
   Call* call = next_call;
   Answer* end = answers = static_cast<Answer*>(static_cast<void*>(call + 1));
@@ -32,19 +34,25 @@ void write_note(std::span<const std::byte> bytes) { notes = std::ranges::copy(by
 class TapeBoard final : public firmware::Board, Devices {
  public:
   can::Controllers& controllers() override { return *this; }
-  firmware::Input wait(Nanos /*until*/) override {
+  firmware::Input wait(Nanos until) override {
     using Input = firmware::Input::Kind;
+    const bool queued = next_call->now == now_ && next_call->kind == Call::Kind::event;
+    if (until <= now_ && !queued) return {now_};
     const Call& call = take_call();
     const Input kind = call.kind == Call::Kind::event         ? Input::event
                        : call.kind == Call::Kind::synced      ? Input::synced
                        : call.kind == Call::Kind::sync_failed ? Input::sync_failed
                        : call.kind == Call::Kind::power_on    ? Input::switch_off
                                                               : Input::timer;
-    return {call.now, call.event, kind};
+    // The simulator keeps its timers in true time, and rounds them.
+    now_ = kind == Input::timer && until < call.now + kRounding ? std::max(until, call.now) : call.now;
+    return {now_, call.event, kind};
   }
 
  private:
-  void load(BusId /*bus*/, int mailbox, const can::Frame& frame) override { note(Order::load(mailbox, frame)); }
+  void load(BusId /*bus*/, int mailbox, const can::Frame& frame) override {
+    note(Order::load(mailbox, frame));
+  }
   void abort(BusId /*bus*/, int mailbox) override { note({mailbox}); }
   // The runner also looks for a lull, and the tape has an input then only if there was one.
   can::Activity activity(BusId bus) const override {
@@ -52,6 +60,8 @@ class TapeBoard final : public firmware::Board, Devices {
     return found != nullptr ? value_of<can::Activity>(*found) : can::Activity{};
   }
   static void note(const Order& order) { write_note(std::as_bytes(std::span(&order, 1))); }
+
+  Nanos now_{};
 };
 
 class Computer final : public Witnessed<closed_loop::Computer> {

@@ -18,7 +18,7 @@ from emulator import Processor, output
 from measure import COMPILE, FOLDERS, HEAP_OR_EXCEPTIONS, PLACE, PORT, ROOT, compile_one
 from unicorn import UcError
 
-VEHICLE, NODE = ROOT / "examples/closed_loop/vehicle.toml", "fc-b"
+VEHICLE, SCENARIO, NODE = ROOT / "examples/closed_loop/vehicle.toml", PORT / "closed_loop.toml", "fc-b"
 TAPE, NOTES, END = 0x1000000, 0x3000000, 0x4000000
 CALL_BYTES, ANSWER_BYTES = 64, 40
 
@@ -41,8 +41,12 @@ def record(recorder: Path) -> tuple[bytes, list[bytes]]:
     """The board's inputs, and the calls. The runner submits and acts by itself, but needs those answers."""
     inputs: list[bytes] = []
     calls, input_ns = [], ""
-    for line in output(recorder, VEHICLE, PORT / "closed_loop.toml", NODE).splitlines():
-        step, now_ns, data = line.split("\t")
+    lines = [line.split("\t") for line in output(recorder, VEHICLE, SCENARIO, NODE).splitlines()]
+    # At the end of a run the simulator stops the application's timers.
+    last_ns = next(now_ns for step, now_ns, _ in reversed(lines) if step.endswith("submit"))
+    while lines[-1][1] != last_ns:
+        lines.pop()
+    for step, now_ns, data in lines:
         if step == "call":
             calls.append(bytes.fromhex(data))
         elif step.endswith(("submit", "act")) and now_ns == input_ns:

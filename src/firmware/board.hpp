@@ -29,7 +29,8 @@ class Board {
  public:
   // The one controller behind the gates. Its bus is always 0.
   [[nodiscard]] virtual can::Controllers& controllers() = 0;
-  // Sleeps until there is an input, of which the gates' status is one. If `until` comes before any other, that is a timer.
+  // Sleeps until there is an input, of which the gates' status is one. If `until` comes before any other,
+  // that is a timer.
   virtual Input wait(Nanos until) = 0;
 
  protected:

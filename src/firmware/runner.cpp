@@ -25,7 +25,13 @@ void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Pla
     woken = follow_up() || woken || sleeper.ended(now_);
     for (; woken && !over_; woken = follow_up()) sleeper.begin(stack.act(now_, reacts));
     if (over_) return;
-    woken = take(board.wait(std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due()})), sleeper);
+    Input input = board.wait(std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due()}));
+    woken = take(input, sleeper);
+    // After a stall it works through all that is queued before it acts.
+    const bool stalled = input.kind == Input::Kind::event && now_ > input.event.at + plan.timing.frame;
+    while (stalled && !over_ && (input = board.wait(kLongAgo)).kind != Input::Kind::timer)
+      take(input, sleeper);
+    woken |= stalled;
   }
 }
 
@@ -120,8 +126,12 @@ node::Serial Runner::submit(StreamId stream, ByteSpan data) {
   return counts.submitted++;
 }
 
-// It waits at a timer's time until that timer has fired.
-Nanos Runner::now() const { return firing_ ? floor_ : std::max(std::min(vehicle_time(), timer_), floor_); }
+// It waits at a timer's time until that timer has fired, unless a stall or a leap has made that late.
+Nanos Runner::now() const {
+  if (firing_) return floor_;
+  const Nanos time = vehicle_time();
+  return std::max(time - timer_ <= vehicle_.hardware.reaction ? std::min(time, timer_) : time, floor_);
+}
 
 std::optional<Nanos> Runner::clock_error() const {
   const Nanos error = stack_->vehicle_time(now_).error;
@@ -139,10 +149,9 @@ Nanos Runner::timer_due() const {
   return now_ + std::max(timer_ - vehicle_time(), Nanos{0});
 }
 
-// A timer that a stall or a leap of the clock made late does not hide that.
 void Runner::fire_timer() {
-  const Nanos asked = std::exchange(timer_, kNever);
-  floor_ = std::max(vehicle_time() - asked <= vehicle_.hardware.reaction ? asked : vehicle_time(), floor_);
+  floor_ = now();
+  timer_ = kNever;
   firing_ = true;
   application_.on_timer();
   firing_ = false;

@@ -8,14 +8,16 @@ namespace kestrel::firmware {
 class Sleeper {
  public:
   // `line` is null unless the node is a computer.
-  constexpr Sleeper(const protocol::core::Plan& plan, const can::Controllers* line) : plan_(plan), line_(line) {}
+  constexpr Sleeper(const protocol::core::Plan& plan, const can::Controllers* line)
+      : plan_(plan), line_(line) {}
 
   // With what Stack::act has returned.
   void begin(const protocol::Sleep& sleep) { sleep_ = sleep; }
 
   void on_event(Nanos now, const can::Event& event) {
     const bool error = event.kind == can::EventKind::error;
-    sleep_.hear(now, event.kind, error ? protocol::kErrorTopic : static_cast<int>(topic_of(plan_, event.frame)));
+    sleep_.hear(now, event.kind,
+                error ? protocol::kErrorTopic : static_cast<int>(topic_of(plan_, event.frame)));
     if (event.kind <= can::EventKind::sent) last_frame_ = now;
   }
   void on_synced(Nanos now) {
@@ -30,7 +32,9 @@ class Sleeper {
   // It is time for Stack::act.
   [[nodiscard]] bool ended(Nanos now) const { return now >= sleep_.ends(); }
   // One that has ended already is waiting for the next event.
-  [[nodiscard]] Nanos next_timer(Nanos now) const { return ended(now) ? kNever : std::min(sleep_.ends(), lull_at()); }
+  [[nodiscard]] Nanos next_timer(Nanos now) const {
+    return ended(now) ? kNever : std::min(sleep_.ends(), lull_at());
+  }
 
  private:
   [[nodiscard]] bool awaits(int topic) const { return (sleep_.topics() >> topic & 1) != 0; }

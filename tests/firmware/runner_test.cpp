@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <functional>
 
 namespace kestrel::firmware {
@@ -19,11 +20,22 @@ struct Rig final : Board, protocol::Stack, node::Application {
     std::vector<std::byte> memory(2048);
     protocol::core::Arena arena(memory);
     const Boot boot{.now = kAhead};
+    const std::vector<protocol::core::IdUse> ids{{protocol::core::Kind::disk}, {protocol::core::Kind::vouch}};
+    protocol::core::Plan plan;
+    plan.ids = ids;
+    plan.timing.frame = 160us;
     Runner(boot, vehicle, *this, arena).run(*this, *this, plan);
   }
 
   can::Controllers& controllers() override { std::abort(); }
   Input wait(Nanos until) override {
+    if (!inputs.empty() && (until == kLongAgo ? inputs.front().now == last : inputs.front().now <= until)) {
+      const Input input = inputs.front();
+      inputs.pop_front();
+      last = input.now;
+      return input;
+    }
+    if (until == kLongAgo) return {last};
     return {.now = until + lateness, .kind = until == kNever ? Input::Kind::switch_off : Input::Kind::timer};
   }
 
@@ -33,6 +45,10 @@ struct Rig final : Board, protocol::Stack, node::Application {
   void on_synced(Nanos /*now*/, bool /*ok*/) override {}
   void submit(Nanos /*now*/, StreamId /*stream*/, node::Serial n, ByteSpan data) override {
     notes += "submit" + std::to_string(n) + "=" + std::to_string(data.back()) + " ";
+  }
+  protocol::Sleep act(Nanos now, bool /*callbacks*/) override {
+    acted.push_back(now - kAhead);
+    return now == kAhead ? first_sleep : protocol::Sleep{{kNever}};
   }
   void leave(Nanos /*now*/) override { notes += "leave "; }
   [[nodiscard]] bool may_leave() const override { return true; }
@@ -50,8 +66,12 @@ struct Rig final : Board, protocol::Stack, node::Application {
   }
 
   node::Host* host = nullptr;
-  std::function<void()> begin;
+  std::function<void()> begin = [] {};
   Nanos lateness{};
+  std::deque<Input> inputs;
+  Nanos last{};
+  protocol::Sleep first_sleep{{kNever}};
+  std::vector<Nanos> acted;
   std::vector<Nanos> fired;
   std::string notes;
 };
@@ -64,6 +84,37 @@ TEST(Runner, ATimerShowsItsOwnTimeUnlessItIsLate) {
     rig.fly();
     EXPECT_EQ(rig.fired, std::vector{shown});
   }
+}
+
+Input frame(Nanos at, std::uint32_t id, Nanos stalled_until = {}) {
+  return {Rig::kAhead + std::max(at, stalled_until),
+          {.at = Rig::kAhead + at, .frame = {.id = id}},
+          Input::Kind::event};
+}
+
+TEST(Runner, TheStackActsOnlyWhenItsSleepEnds) {
+  using protocol::core::Topic;
+  const protocol::Wake two_vouches{Rig::kAhead + 9ms, bit(Topic::vouch), 2, 3ms};
+  const std::vector<std::pair<std::deque<Input>, Nanos>> cases{
+      {{frame(1ms, 0), frame(2ms, 1), frame(3ms, 0), frame(4ms, 1), frame(6ms, 1)}, 4ms},
+      {{frame(1ms, 0), frame(2ms, 1)}, 5ms},
+      {{frame(1ms, 0)}, 9ms}};
+  for (const auto& [inputs, woken] : cases) {
+    Rig rig;
+    rig.first_sleep = {two_vouches};
+    rig.inputs = inputs;
+    rig.fly();
+    EXPECT_EQ(rig.acted, (std::vector{0ns, woken}));
+  }
+}
+
+TEST(Runner, AfterAStallTheStackActsOnceOnAllThatWasQueued) {
+  Rig rig;
+  rig.first_sleep = {};
+  rig.inputs = {frame(1ms, 0, 8ms), frame(2ms, 1, 8ms), frame(3ms, 1, 8ms)};
+  rig.fly();
+  EXPECT_EQ(rig.acted, (std::vector<Nanos>{0ms, 8ms}));
+  EXPECT_TRUE(rig.inputs.empty());
 }
 
 TEST(Runner, CallsTakeEffectInOrderAndWhatFindsNoRoomIsRefused) {
