@@ -46,13 +46,32 @@ void Traffic::on_start(Host& host) {
 
 void Traffic::on_timer() {
   const Nanos now = host_->now();
+  // A correction of the clock may leap over a release. Anything older fell due while the node was paused.
+  const Nanos leap = host_->clock_error().value_or(Nanos{0});
   for (Source& source : sources_) {
-    source.schedule.skip_to(now);  // what fell due while the node was paused
-    for (; source.schedule.next() == now; source.schedule.advance()) {
+    ReleaseSchedule& schedule = source.schedule;
+    if (schedule.next() > now && !(source.missed && starting_)) continue;
+    source.missed = !joined_;
+    if (starting_) {
+      schedule.skip_to(now + Nanos{1});
+      release(source);
+    }
+    for (schedule.skip_to(now - leap); schedule.next() <= now; schedule.advance()) {
       if (joined_ && now < options_.duration) release(source);
     }
   }
+  starting_ = false;
   set_timer();
+}
+
+// Time 0 is the first view, but a node's clock may be past it a little before the view comes.
+void Traffic::join(Position position) {
+  joined_ = true;
+  const auto due = [now = host_->now()](const Source& source) {
+    return source.missed || source.schedule.next() <= now;
+  };
+  starting_ = position == 0 && std::ranges::any_of(sources_, due);
+  if (starting_) host_->set_timer(host_->now());
 }
 
 void Traffic::on_surge(int class_index, double factor) {

@@ -25,8 +25,9 @@ class Traffic final : public Application {
   [[nodiscard]] bool reacts() const override { return false; }
   void on_start(Host& host) override;
   void on_timer() override;
-  // Whatever a node is given first is the view that it joins in.
-  void on_entries(Position /*first*/, std::span<const Entry> /*entries*/) override { joined_ = true; }
+  void on_entries(Position first, std::span<const Entry> /*entries*/) override {
+    if (!joined_) join(first);  // whatever a node is given first is the view that it joins in
+  }
   void on_leaving() override { sources_.clear(); }
   void on_surge(int class_index, double factor) override;
 
@@ -36,8 +37,10 @@ class Traffic final : public Application {
     const vehicle::Stream* stream;
     ReleaseSchedule schedule;
     vehicle::Random payloads;
+    bool missed = false;  // a release came before the first view
   };
 
+  void join(Position position);
   void release(Source& source);
   void set_timer();
 
@@ -45,6 +48,7 @@ class Traffic final : public Application {
   Host* host_ = nullptr;
   std::vector<Source> sources_;  // most urgent first
   bool joined_ = false;
+  bool starting_ = false;  // the releases of time 0 are still to be made
 };
 
 }  // namespace kestrel::node
