@@ -119,7 +119,9 @@ def test_every_node_makes_its_release_at_time_zero(kestrel, tmp_path, protocol, 
     text = f"[bound]\ncrashes = 1\n[hardware]\n{hardware}\n[classes]\ncontrol = 15\n"
     for n in range(nodes):
         text += f'[[node]]\nname = "n{n}"\nrole = "{"computer" if n < 3 else "sensor"}"\n'
-        text += f'[[stream]]\nname = "s{n}"\nsender = "n{n}"\nclass = "control"\nbytes = 8\nperiod_ms = 1000\n'
+        text += (
+            f'[[stream]]\nname = "s{n}"\nsender = "n{n}"\nclass = "control"\nbytes = 8\nperiod_ms = 1000\n'
+        )
         text += f"offset_ms = {0 if n % 4 else 0.001}\n"
     text += '[[stream]]\nname = "often"\nsender = "n7"\nclass = "control"\nbytes = 1\nperiod_ms = 5\noffset_ms = 0\n'
     (tmp_path / "vehicle.toml").write_text(text)
@@ -127,7 +129,9 @@ def test_every_node_makes_its_release_at_time_zero(kestrel, tmp_path, protocol, 
         arguments = "--duration", 0.098, "--seed", seed, "--protocol", protocol, "--out", tmp_path / "run"
         kestrel("run", tmp_path / "vehicle.toml", *arguments, *options)
         submits = history(kestrel, tmp_path / "run", "--event", "submit")
-        assert len(submits) == nodes + 20 and max(line["t"] for line in submits if line["n"] == 0) <= 100, seed
+        assert (
+            len(submits) == nodes + 20 and max(line["t"] for line in submits if line["n"] == 0) <= 100
+        ), seed
         delivered = history(kestrel, tmp_path / "run", "--event", "deliver")
         assert len(delivered) == len(submits) * nodes, seed
         assert not any(line["late"] for line in delivered), seed

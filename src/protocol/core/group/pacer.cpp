@@ -10,6 +10,8 @@ Nanos Pacer::next_beat() const {
 // A beat that was held up does not put off the next. After a standstill some are made up for at once, since
 // the removal time has been running.
 void Pacer::on_beat(Nanos at) {
+  // Nothing is owed from before the first view. Plain vouches then confirm it, as time 0 assumes.
+  if (viewless_) return begin();
   const Nanos beat = context_.timing.beat;
   const Nanos due = next_beat();
   const auto missed =

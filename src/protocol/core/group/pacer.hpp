@@ -20,7 +20,10 @@ class Pacer {
   Pacer(Context& context, const Machine& machine, const Clock& clock, const Line& line)
       : context_(context), machine_(machine), clock_(clock), line_(line) {}
 
-  void begin() { midway_ = context_.now + context_.timing.beat / 2; }
+  void begin() {
+    midway_ = context_.now + context_.timing.beat / 2;
+    viewless_ = machine_.roster().view() == 0;
+  }
   // The others have been waiting for its vouch to complete a beat.
   void hurry() { midway_ = context_.now - 3 * context_.timing.beat; }
   void on_member_frame(Nanos at) { last_member_ = at; }
@@ -40,6 +43,7 @@ class Pacer {
   const Clock& clock_;
   const Line& line_;
   Nanos midway_{};  // between the last beat and the next
+  bool viewless_ = false;
   bool catching_up_ = false;
   int owed_ = 0;  // beats
   Nanos last_member_ = kLongAgo;
