@@ -14,6 +14,9 @@ have an index of their own.
 | [what-one-channel-can-prove](what-one-channel-can-prove.md) | What is the least delay and overhead on one channel? | Thirteen rules prove Kestrel-9 on paper, given five omissions and equal logs. | calculation |
 | [slots-and-beats](slots-and-beats.md) | Does that calculation hold in runs? | Within 0.04 ms, wherever the channel keeps to its omissions. | in use |
 | [carrying-a-forked-log](carrying-a-forked-log.md) | Can a stuck group go on without a restart? | Yes, if no fork can have had a majority. | in use |
+| [repeated-frames](repeated-frames.md) | How is a repeated frame told from a new one, in 11 bits? | Count past the babbler's reach, with the length code's spare values, and rinse before joining. | in use |
+| [late-flags](late-flags.md) | How does a receiver know a message's age? | Only a claim in vehicle time is as true of a repeat as of the original. | in use |
+| [silence](silence.md) | When may a stuck log be given up? | Only while a majority is heard. | in use |
 | [sleep](sleep.md) | Can lazy waking be right by construction? | Yes, if it is an interrupt mask and not a forecast. | in use |
 
 ## Around it

@@ -119,7 +119,8 @@ TEST(Machine, OnlyAnAdmissionRenewsTheVoteOfAComputerThatIsOut) {
 TEST(Machine, RemovesASilentMemberAtTheBeatAfterItsLastCall) {
   Log log;
   log.admit(kSensor);
-  for (int i = 0; i < plan().quiet_beats; ++i) ASSERT_FALSE(log.beat().has_entry);
+  // The beat that admits it is the first since its last frame.
+  for (int i = 1; i < plan().quiet_beats; ++i) ASSERT_FALSE(log.beat().has_entry);
   EXPECT_EQ(log.machine.roster().called(), only(kSensor));
   EXPECT_EQ(log.beat().entry().members(), 0);
 }

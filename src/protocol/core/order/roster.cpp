@@ -32,11 +32,11 @@ bool Roster::on_beat(const Plan& plan, Seat seat, int count) {
   view_ = staying();
   NodeSet aging = view_;
   for (const NodeId node : plan.computers) aging |= only(node);
-  const NodeSet joined = joining_ & view_;
+  heard_ |= joining_ & view_;
   NodeSet promoted = ~NodeSet{0};
   for (NodeSet& silent : silent_) {
     const NodeSet before = silent & ~heard_;
-    silent = (before | (std::exchange(promoted, before) & aging)) & ~joined;
+    silent = before | (std::exchange(promoted, before) & aging);
   }
   heard_ = 0;
   called_ |= plan.slots[slot_] | silent_for(plan.quiet_beats);
