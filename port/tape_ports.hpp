@@ -48,10 +48,6 @@ class Devices : public Outputs, public protocol::Pulse {
     Outputs::abort(bus, mailbox);
     doorbell() = 1;
   }
-  void offer(BusId bus, int mailbox, const can::Frame& frame, Nanos window) override {
-    Outputs::offer(bus, mailbox, frame, window);
-    doorbell() = 1;
-  }
   can::Activity activity(BusId bus) const override { return answer<can::Activity>(Question::activity, bus); }
   Nanos vehicle_time(Nanos local) const override {
     return answer<Nanos>(Question::vehicle_time, local.count());

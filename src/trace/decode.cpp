@@ -22,7 +22,6 @@ constexpr std::chrono::seconds kExportedSpan{100'000'000};
 class Unplugged final : public can::Controllers {
   void load(BusId /*bus*/, int /*mailbox*/, const can::Frame& /*frame*/) override {}
   void abort(BusId /*bus*/, int /*mailbox*/) override {}
-  void offer(BusId /*bus*/, int /*mailbox*/, const can::Frame& /*frame*/, Nanos /*window*/) override {}
   [[nodiscard]] can::Activity activity(BusId /*bus*/) const override { return {}; }
 };
 

@@ -1,4 +1,4 @@
-// The hardware that the simulator gives a stack: offers, line activity, jitter and bus-off.
+// The hardware that the simulator gives a stack: line activity, jitter and bus-off.
 #include <gmock/gmock.h>
 
 #include <functional>
@@ -20,7 +20,6 @@ using testing::Ge;
 using testing::Le;
 
 constexpr can::Frame kLong{.id = 0x100, .dlc = 8};
-constexpr can::Frame kShort{.id = 0x200};
 constexpr Nanos kJitter = 2us;
 constexpr Nanos kReaction = 20us;
 
@@ -126,29 +125,6 @@ struct Rig final : deploy::Deployment {
   mutable std::array<std::vector<Call>, 3> calls;
 };
 
-TEST(Offer, GoesOnlyIfTheBusComesFreeWithinItsWindow) {
-  Rig rig;
-  rig.act = [](can::Controllers& controllers, std::int64_t millisecond) {
-    if (millisecond > 2) return;
-    controllers.load(0, 0, kLong);
-    controllers.offer(0, 1, kShort, millisecond == 1 ? 100us : 150us);
-  };
-  rig.run();
-  EXPECT_THAT(rig.received(), ElementsAre(kLong, kLong, kShort));
-}
-
-TEST(Offer, ItsAbortSparesALaterLoad) {
-  Rig rig;
-  rig.act = [](can::Controllers& controllers, std::int64_t millisecond) {
-    if (millisecond > 1) return;
-    controllers.load(0, 0, kLong);
-    controllers.offer(0, 1, kShort, 50us);
-    controllers.load(0, 1, kShort);
-  };
-  rig.run();
-  EXPECT_THAT(rig.received(), ElementsAre(kLong, kShort));
-}
-
 TEST(Activity, IsBusyFromAFramesFirstBitToItsLast) {
   Rig rig;
   rig.run();
@@ -231,7 +207,7 @@ TEST(Jitter, KeepsOrderAndIsTheSameHoweverANodeIsWoken) {
   Rig rig;
   rig.act = [](can::Controllers& controllers, std::int64_t /*millisecond*/) {
     controllers.load(0, 0, kLong);
-    controllers.offer(1, 0, kLong, kReaction);
+    controllers.load(1, 0, kLong);
   };
   const std::string noise = R"({kind = "noise", bus = "both", frame_error_rate = 0.3, last_bit_share = 0.5})";
   rig.run(noise, "clock_ppm = 100", true);
