@@ -19,9 +19,7 @@ void Software::tell(Claim::Kind news) { claim(news, {}).at = true_time(); }
 void Software::look_at_clock() {
   constexpr Nanos kPeriod = std::chrono::microseconds(7001);
   const protocol::VehicleTime time = application_clock_.read(now_);
-  if (now_ == next_look_ && time.error != kNever)
-    claims_.push_back(
-        {.at = true_time(), .clock = time, .life = life_, .node = node_, .kind = Claim::Kind::clock});
+  if (now_ == next_look_ && time.error != kNever) looks_.push_back({true_time(), time});
   next_look_ = now_ - now_ % kPeriod + kPeriod;
   refresh_own_timer();
 }

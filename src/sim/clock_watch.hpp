@@ -10,12 +10,12 @@ namespace kestrel::sim {
 
 class ClockWatch {
  public:
-  void add(const node::Claim& claim) {
-    const protocol::VehicleTime& clock = claim.clock;
-    auto& [least, most] = looks_.try_emplace({claim.at, clock.era}, clock.now, clock.now).first->second;
+  void add(const node::Look& look) {
+    const protocol::VehicleTime& clock = look.clock;
+    auto& [least, most] = looks_.try_emplace({look.at, clock.era}, clock.now, clock.now).first->second;
     least = std::min(least, clock.now);
     most = std::max(most, clock.now);
-    if (most - least > spread_) spread_at_ = claim.at;
+    if (most - least > spread_) spread_at_ = look.at;
     spread_ = std::max(spread_, most - least);
     bound_ = std::min(bound_, clock.error);
     if (looks_.size() > kLooksKept) looks_.erase(looks_.begin());

@@ -58,6 +58,7 @@ void Recorder::add(const node::Reply& reply) {
   }
   for (; events < reply.events.size(); ++events) sink_.add(reply.events[events]);
   for (ByteSpan rest = reply.bodies; const auto body = record::unpack_body(rest);) sink_.add_body(*body);
+  for (const node::Look& look : reply.looks) clocks_.add(look);
   for (const node::Claim& claim : reply.claims) {
     add(claim);
   }
@@ -68,8 +69,6 @@ void Recorder::add(const node::Claim& claim) {
     add(record::Fault{.at = zero_ == kNever ? Nanos{0} : zero_ + claim.at, .kind = kind, .node = claim.node});
   };
   switch (claim.kind) {
-    case node::Claim::Kind::clock:
-      return clocks_.add(claim);
     case node::Claim::Kind::leave:
       return note(vehicle::FaultKind::leave);
     case node::Claim::Kind::left:
