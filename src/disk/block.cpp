@@ -61,6 +61,13 @@ class Cursor {
     if (!ok_) return rest_ = {};
     return std::exchange(rest_, rest_.subspan(size)).first(size);
   }
+  // Up to eight bytes, and then zeros. One masked load is far quicker than a loop of unknown length.
+  can::Bytes take_short(std::size_t size) {
+    if (size == 0 || left() < sizeof(can::Bytes)) return can::first_eight(take_bytes(size));
+    const auto word = Cursor(*this).take<std::uint64_t>();
+    rest_ = rest_.subspan(size);
+    return std::bit_cast<can::Bytes>(word & ~std::uint64_t{0} >> (64 - 8 * size));
+  }
   [[nodiscard]] std::size_t left() const { return rest_.size(); }
   [[nodiscard]] bool ok() const { return ok_; }
 
@@ -102,8 +109,12 @@ bool parse_run(Cursor body, Run& run) {
     const auto stream = static_cast<StreamId>(tag & kStreamMask);
     const std::size_t size = tag >> kSizeShift;
     if (size > sizeof(can::Bytes) && (size != kLong || stream == kStreamMask)) return false;
-    run.add(Entry::message(stream == kStreamMask ? protocol::kViewStream : stream,
-                           body.take_bytes(size == kLong ? body.take<std::uint8_t>() + 1U : size)));
+    if (size == kLong) {
+      run.add(Entry::message(stream, body.take_bytes(body.take<std::uint8_t>() + 1U)));
+    } else {
+      run.entries.push_back({body.take_short(size), stream == kStreamMask ? protocol::kViewStream : stream,
+                             static_cast<std::uint16_t>(size)});
+    }
   }
   return body.ok() && run.range().end >= run.first;
 }

@@ -1,6 +1,7 @@
 #include "link/stamp.hpp"
 
 #include <fcntl.h>
+#include <stdio_ext.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -47,7 +48,7 @@ Stamper::Stamper() {
 
 void Stamper::move_to(Nanos at, std::uint32_t life) {
   if (std::exchange(at_, at) == at || !stamp_) return;
-  std::fflush(stdout);
+  if (::__fpending(stdout) != 0) std::fflush(stdout);
   while (std::ranges::any_of(piped_, holds_bytes)) ::usleep(kDrainPause);
   stamp_->at = at;
   if (stamp_->life != 0) return;

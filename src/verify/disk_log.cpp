@@ -1,5 +1,7 @@
 #include "verify/disk_log.hpp"
 
+#include <utility>
+
 #include "disk/agreed_log.hpp"
 #include "record/bodies.hpp"
 
@@ -12,15 +14,16 @@ record::HistoryEntry recorded(const disk::Entry& entry) {
 }
 
 RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
-  // Each reading of crosswise buses scans it afresh.
-  const auto scan = [disks](const RecoveredLog::Visit& visit) {
-    disk::AgreedLog log(disks);
+  auto opened = std::make_shared<std::optional<disk::AgreedLog>>(disks);
+  // Each further reading of crosswise buses scans it afresh.
+  const auto scan = [disks, opened](const RecoveredLog::Visit& visit) {
+    disk::AgreedLog log = *opened ? *std::exchange(*opened, std::nullopt) : disk::AgreedLog(disks);
     while (const auto logged = log.next()) {
       visit(logged->position, recorded(logged->entry));
       if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
     }
   };
-  return {scan, disk::AgreedLog(disks).retained_from()};
+  return {scan, (*opened)->retained_from()};
 }
 
 RecoveredLog disk_log(const std::filesystem::path& directory) {
