@@ -1,6 +1,6 @@
 """Computers that were misled or missed a frame, and when that excuses a restart of the group.
 
-A history shows no frames. So a cut is taken to miss one, and a pause to overflow the queue as soon as it could.
+A history shows no frames. So a cut is taken to miss one, and a pause to fill the queue at the highest rate.
 """
 
 from bisect import bisect_left
@@ -38,7 +38,7 @@ def behind(history: History, node: str, missing: Spans, hindered: Spans) -> Span
 def excusing(
     history: History, fallen: dict[str, Spans], failed: dict[str, Spans], faulty: dict[str, Spans]
 ) -> Spans:
-    """While those behind or failed are a majority, and one failed badly, not long before another fell behind."""
+    """While most are behind or failed, and one failed badly, not long before another fell behind."""
     computers, excused = history.vehicle.computers, Spans()
     lacking = {node: fallen[node] | failed[node] for node in computers}
     for one, another in permutations(computers, 2):

@@ -3,7 +3,7 @@
 from bound import Bound
 from health import Health
 from history import History, Line, Message
-from spans import MS, NEVER, Spans
+from spans import MS, NEVER, Spans, more_than
 
 # The docs give "about 40 ms" after the last delivery and "200 ms". These only catch a node that is stuck.
 LEAVE_US = REFUSE_US = 500 * MS
@@ -50,14 +50,18 @@ def check_leaves(history: History, bound: Bound) -> None:
 
 
 def check_wrong_plans(history: History, bound: Bound) -> None:
-    for node, wrong in bound.health.wrong_plan.items():
+    # A majority of the computers that share another plan are a group by right.
+    plans = bound.health.wrong_plan
+    other_group = more_than(history.vehicle.majority - 1, (plans[node] for node in history.vehicle.computers))
+    other_group = other_group.extended(history.vehicle.grace_us)
+    for node, wrong in plans.items():
         for stint in history.stints[node]:
-            if stint.times[0] in wrong:
+            if stint.times[0] in wrong & ~other_group:
                 history.flag("Agreement", "wrong-plan-joins", f"{node} at {stint.times[0]}")
         refusals = [f["t"] for f in history.faults if (f["kind"], f.get("node")) == ("plan_refused", node)]
-        for t in (t for t in refusals if t not in wrong):
+        for t in (t for t in refusals if t not in wrong | other_group):
             history.flag("Recovery", "right-plan-refused", f"{node} at {t}")
-        unaware = wrong & ~Spans((t, wrong.first_outside(t)) for t in refusals)
+        unaware = wrong & ~other_group & ~Spans((t, wrong.first_outside(t)) for t in refusals)
         if since := untroubled_for(REFUSE_US, unaware, node, bound):
             history.flag("No silent failure", "wrong-plan-unnoticed", f"{node}, from {since[0]}")
 

@@ -68,7 +68,7 @@ class Health:
         return {node: Spans(self._spans[state, node]) for node in self.vehicle.nodes}
 
     def _no_quorum(self) -> Spans:
-        """Any correct computer counts, member or not, unless it is behind, or has an empty disk while one is missing."""
+        """Any correct computer counts unless it is behind, or has an empty disk while one is missing."""
         one_missing = more_than(0, (self.incorrect[node] for node in self.vehicle.computers))
         lacking = {}
         for node in self.vehicle.computers:

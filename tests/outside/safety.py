@@ -44,7 +44,7 @@ def check_outcomes(history: History, standing: Standing) -> None:
         """It lost its membership, and never came back, or the log or the group no longer had the answer."""
         outside = health.outside[message.node]
         lost = (outside & ~standing.wronged[message.node]).touches(message.t, message.told)
-        # A leaver must give its outcomes before it reports `excluded`, and that alone is no loss of membership.
+        # A leaver must give its outcomes before `excluded`, which alone is no loss of membership.
         if message.told in health.leaving[message.node] and not outside.touches(message.t, message.told - 1):
             if not (lost and standing.removable(message.node, message.told)):
                 ends = message.told + RESTART_ENDS_US

@@ -56,7 +56,7 @@ class Standing:
         self._unsupported = {node: spans | self.quorum_lost for node, spans in alone.items()}
 
     def _find_excused_holes(self) -> None:
-        """Each time that the buses become crosswise excuses one restart that the loss of the quorum does not."""
+        """Each time that the buses become crosswise excuses one restart, beside those for a lost quorum."""
         history, unspent = self.history, [start for start, _ in self.health.wiring.crosswise.pairs]
         self.excused_holes: list[Hole] = []
         self.restarting_crosswise = Spans()
