@@ -10,12 +10,22 @@ function(kestrel_test name)
   endforeach()
 endfunction()
 
+# kestrel_one_unit(TARGET) compiles its files together, since most of a file's time goes on the headers that they
+# share (journal/build-time.md). So no two files of a folder may keep the same name to themselves.
+option(KESTREL_UNITY "Compile each folder as one unit" ON)
+function(kestrel_one_unit target)
+  if(KESTREL_UNITY AND NOT KESTREL_TRAINED)  # which replaces single files
+    set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+  endif()
+endfunction()
+
 # kestrel_folder(NAME dependency...) builds src/NAME as kestrel_NAME, and tests/NAME/*.cpp as NAME_test.
 function(kestrel_folder name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.hpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
   add_library(kestrel_${name} STATIC ${sources})
   set_target_properties(kestrel_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  kestrel_one_unit(kestrel_${name})
   target_include_directories(kestrel_${name} PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(kestrel_${name} PUBLIC ${ARGN})
   set_property(GLOBAL APPEND PROPERTY kestrel_libraries kestrel_${name})

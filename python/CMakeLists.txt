@@ -4,6 +4,7 @@ find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 
 pybind11_add_module(_core MODULE NO_EXTRAS core.cpp plant.cpp signals.cpp)
+kestrel_one_unit(_core)
 target_link_libraries(_core PRIVATE Kestrel::Kestrel)
 set(package ${CMAKE_CURRENT_BINARY_DIR}/kestrel)
 set_target_properties(_core PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package})

@@ -27,7 +27,7 @@ struct Draft {
   std::vector<std::string> changes{};
 };
 
-double millis(Nanos time) { return Seconds(time).count() * 1e3; }
+double in_ms(Nanos time) { return Seconds(time).count() * 1e3; }
 
 bool is_urgent(const Vehicle& vehicle, const Stream& stream) {
   return deploy::is_urgent_class(vehicle, stream.class_index);
@@ -44,7 +44,7 @@ Draft at_full_speed(Draft draft) {
   draft.changes.push_back(fmt::format("raise the bitrate to {}", vehicle::kMaxBitrate));
   if (Nanos& removal = draft.vehicle.bound.removal; removal > vehicle::kDefaultRemoval) {
     removal = vehicle::kDefaultRemoval;
-    draft.changes.push_back(fmt::format("set removal_ms = {:g}", millis(removal)));
+    draft.changes.push_back(fmt::format("set removal_ms = {:g}", in_ms(removal)));
   }
   return draft;
 }
@@ -105,10 +105,10 @@ Draft unhurried(Draft draft) {
   Vehicle& changed = draft.vehicle;
   const Nanos least = kBits * changed.bit_time();
   for (vehicle::MessageClass& each : changed.classes) each.deadline = std::max(each.deadline, least);
-  draft.changes.push_back(fmt::format("raise every deadline to {:g} ms", millis(least)));
+  draft.changes.push_back(fmt::format("raise every deadline to {:g} ms", in_ms(least)));
   if (const Nanos longest = vehicle::longest_removal(changed.bitrate);
       std::exchange(changed.bound.removal, longest) != longest)
-    draft.changes.push_back(fmt::format("set removal_ms = {:g}", millis(longest)));
+    draft.changes.push_back(fmt::format("set removal_ms = {:g}", in_ms(longest)));
   return draft;
 }
 
@@ -210,10 +210,10 @@ class Adviser {
     for (std::size_t i = 0; i < changed.classes.size(); ++i) {
       if (changed.classes[i] == before.classes[i]) continue;
       draft.changes.push_back(fmt::format("raise the {} deadline to {:g} ms", changed.classes[i].name,
-                                          millis(changed.classes[i].deadline)));
+                                          in_ms(changed.classes[i].deadline)));
     }
     if (changed.bound != before.bound)
-      draft.changes.push_back(fmt::format("set removal_ms = {:g}", millis(changed.bound.removal)));
+      draft.changes.push_back(fmt::format("set removal_ms = {:g}", in_ms(changed.bound.removal)));
     note(draft);
     return true;
   }

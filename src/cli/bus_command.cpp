@@ -26,8 +26,9 @@ class BusCommand final : public Command {
   int wait_s_ = 60;
 };
 
-const bool kListed = list<BusCommand>("bus", "Start only the bus process; `kestrel node` attaches the nodes",
-                                      "kestrel bus vehicles/kestrel-9.toml --out runs/bench --realtime");
+const bool kBusListed =
+    list<BusCommand>("bus", "Start only the bus process; `kestrel node` attaches the nodes",
+                     "kestrel bus vehicles/kestrel-9.toml --out runs/bench --realtime");
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -120,7 +120,7 @@ class CampaignCommand : public Command {
   std::filesystem::path out_;
 };
 
-const bool kListed =
+const bool kCampaignListed =
     list<CampaignCommand>("campaign", "Run seeded random faults on all cores, and shrink what fails",
                           "kestrel campaign --seeds 20000 --out runs/campaign");
 

@@ -70,7 +70,7 @@ class CheckCommand final : public Command {
   bool json_ = false;
 };
 
-const bool kListed =
+const bool kCheckListed =
     list<CheckCommand>("check", "Check a recorded run against the promises", "kestrel check runs/mission");
 
 }  // namespace

@@ -51,7 +51,8 @@ struct Listing {
 
 std::vector<Listing>& listings();
 
-// Each <name>_command.cpp ends with: const bool kListed = list<MyCommand>("name", "Summary", "kestrel ...");
+// Each <name>_command.cpp ends with: const bool kMyListed = list<MyCommand>("name", "Summary", "kestrel
+// ...");
 template <class Kind>
 bool list(const char* name, const char* summary, const char* example) noexcept {
   listings().push_back({name, summary, example, [] { return std::make_unique<Kind>(); }});

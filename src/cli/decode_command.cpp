@@ -24,7 +24,7 @@ class DecodeCommand final : public Command {
   std::vector<std::string> interfaces_;
 };
 
-const bool kListed = list<DecodeCommand>(
+const bool kDecodeListed = list<DecodeCommand>(
     "decode", "Print the deliveries and views in a candump log of the buses, as JSON Lines",
     "kestrel decode vehicles/kestrel-9.toml mission.log");
 

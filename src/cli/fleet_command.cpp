@@ -95,7 +95,7 @@ class FleetCommand final : public Command {
   std::map<int, Kind> kinds_;  // by item
 };
 
-const bool kListed = list<FleetCommand>(
+const bool kFleetListed = list<FleetCommand>(
     "fleet", "Run many vehicles at once, each with its own seed and processes",
     "kestrel fleet vehicles/kestrel-9.toml scenarios/mission.toml --vehicles 20 --out runs/fleet");
 

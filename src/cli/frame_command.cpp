@@ -28,8 +28,8 @@ class FrameCommand : public Command {
   std::vector<std::string> frames_;
 };
 
-const bool kListed = list<FrameCommand>("frame", "Print each frame's bits on the wire; 0 is dominant",
-                                        "kestrel frame 123#1122334455667788 12345678#R");
+const bool kFrameListed = list<FrameCommand>("frame", "Print each frame's bits on the wire; 0 is dominant",
+                                             "kestrel frame 123#1122334455667788 12345678#R");
 
 }  // namespace
 }  // namespace kestrel::cli

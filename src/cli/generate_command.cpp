@@ -35,8 +35,9 @@ class GenerateCommand : public Command {
   std::optional<double> load_;
 };
 
-const bool kListed = list<GenerateCommand>("generate", "Print a seeded vehicle file of a given shape",
-                                           "kestrel generate --shape hot-senders --seed 7 > hot.toml");
+const bool kGenerateListed =
+    list<GenerateCommand>("generate", "Print a seeded vehicle file of a given shape",
+                          "kestrel generate --shape hot-senders --seed 7 > hot.toml");
 
 }  // namespace
 }  // namespace kestrel::cli

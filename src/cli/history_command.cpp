@@ -70,7 +70,7 @@ class HistoryCommand final : public Command {
   TimeWindow times_;
 };
 
-const bool kListed =
+const bool kHistoryListed =
     list<HistoryCommand>("history", "Print what the nodes' applications sent and got, as JSON Lines",
                          "kestrel history runs/mission --node fc-a --event view,excluded --from-ms 2000");
 

@@ -95,9 +95,9 @@ class ImportCommand : public Command {
   dbc::ImportOptions options_;
 };
 
-const bool kListed = list<ImportCommand>("import", "Print a vehicle file made from a DBC message set",
-                                         "kestrel import car.dbc --default-period 100 --classes "
-                                         "fast=10,slow=100 --computers VCU,BMS,GW > car.toml");
+const bool kImportListed = list<ImportCommand>("import", "Print a vehicle file made from a DBC message set",
+                                               "kestrel import car.dbc --default-period 100 --classes "
+                                               "fast=10,slow=100 --computers VCU,BMS,GW > car.toml");
 
 }  // namespace
 }  // namespace kestrel::cli

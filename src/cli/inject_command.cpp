@@ -36,7 +36,7 @@ class InjectCommand final : public Command {
   std::vector<std::string> vehicles_;
 };
 
-const bool kListed =
+const bool kInjectListed =
     list<InjectCommand>("inject", "Apply a fault to a running vehicle, or to those of a fleet",
                         "kestrel inject runs/bench crash node=leader restart_after_ms=200");
 

@@ -118,7 +118,7 @@ class LogCommand final : public Command {
   bool log_has_entries_ = false;
 };
 
-const bool kListed =
+const bool kLogListed =
     list<LogCommand>("log", "Print the agreed log as recovered from the computers' disks, as JSON Lines",
                      "kestrel log runs/mission | tail");
 

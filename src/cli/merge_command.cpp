@@ -53,7 +53,7 @@ class MergeCommand : public Command {
   campaign::ReportOptions options_;
 };
 
-const bool kListed =
+const bool kMergeListed =
     list<MergeCommand>("merge", "Report on the shards of a campaign or a fleet, naming any that is missing",
                        "kestrel merge runs/from-host-1 runs/from-host-2 --out runs/all");
 

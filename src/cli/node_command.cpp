@@ -75,8 +75,9 @@ class NodeCommand final : public Command {
   int wait_s_ = 30;
 };
 
-const bool kListed = list<NodeCommand>("node", "Attach nodes to a running bus, and restart them when it asks",
-                                       "kestrel node runs/bench imu-a imu-b");
+const bool kNodeListed =
+    list<NodeCommand>("node", "Attach nodes to a running bus, and restart them when it asks",
+                      "kestrel node runs/bench imu-a imu-b");
 
 }  // namespace
 }  // namespace kestrel::cli

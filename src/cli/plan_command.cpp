@@ -58,8 +58,9 @@ class PlanCommand final : public Command {
   bool tables_ = false;
 };
 
-const bool kListed = list<PlanCommand>("plan", "Print the protocol's constant tables as C++, for firmware",
-                                       "kestrel plan vehicles/kestrel-9.toml > plan.hpp");
+const bool kPlanListed =
+    list<PlanCommand>("plan", "Print the protocol's constant tables as C++, for firmware",
+                      "kestrel plan vehicles/kestrel-9.toml > plan.hpp");
 
 }  // namespace
 }  // namespace kestrel::cli

@@ -28,7 +28,7 @@ class ReportCommand final : public Command {
   std::vector<std::string> why_;
 };
 
-const bool kListed =
+const bool kReportListed =
     list<ReportCommand>("report", "Write one self-contained HTML page about a run, a fleet or a campaign",
                         "kestrel report runs/mission");
 

@@ -22,7 +22,7 @@ class RunCommand final : public Command {
   RunArguments given_;
 };
 
-const bool kListed =
+const bool kRunListed =
     list<RunCommand>("run", "Run a vehicle through a scenario and check the promises",
                      "kestrel run vehicles/kestrel-9.toml scenarios/mission.toml --out runs/mission");
 

@@ -67,7 +67,7 @@ class StatusCommand final : public Command {
   bool json_ = false;
 };
 
-const bool kListed = list<StatusCommand>(
+const bool kStatusListed = list<StatusCommand>(
     "status",
     "Show a running vehicle's view, leader, load and error counters, or a line for each of a fleet's",
     "kestrel status runs/bench");

@@ -8,7 +8,7 @@
 namespace kestrel::report {
 namespace {
 
-std::int64_t micros(Nanos time) { return time / std::chrono::microseconds(1); }
+std::int64_t whole_micros(Nanos time) { return time / std::chrono::microseconds(1); }
 
 Json streams_of(const vehicle::Vehicle& vehicle) {
   Json streams = Json::array();
@@ -16,7 +16,7 @@ Json streams_of(const vehicle::Vehicle& vehicle) {
     streams.push_back({{"name", stream.name},
                        {"sender", vehicle.nodes[stream.sender].name},
                        {"class", vehicle.classes[stream.class_index].name},
-                       {"deadline", micros(vehicle.deadline(stream))}});
+                       {"deadline", whole_micros(vehicle.deadline(stream))}});
   }
   return streams;
 }
@@ -25,7 +25,7 @@ Json chains_of(const vehicle::Vehicle& vehicle) {
   Json chains = Json::array();
   for (const vehicle::Chain& chain : vehicle.chains)
     chains.push_back(
-        {{"name", chain.name}, {"streams", chain.streams}, {"deadline", micros(chain.deadline)}});
+        {{"name", chain.name}, {"streams", chain.streams}, {"deadline", whole_micros(chain.deadline)}});
   return chains;
 }
 
@@ -61,9 +61,9 @@ Json design_of(const vehicle::Vehicle& vehicle, const std::string& protocol, con
               {"load", vehicle.application_load()},
               {"bound",
                {{"k", vehicle.bound.omissions},
-                {"window", micros(vehicle.bound.window)},
+                {"window", whole_micros(vehicle.bound.window)},
                 {"f", vehicle.bound.crashes},
-                {"removal", micros(vehicle.bound.removal)}}},
+                {"removal", whole_micros(vehicle.bound.removal)}}},
               {"streams", streams_of(vehicle)},
               {"chains", chains_of(vehicle)},
               {"proofs", Json::array()}};
