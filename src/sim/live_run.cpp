@@ -36,12 +36,9 @@ void require_carried_over(const Job& job, const std::filesystem::path& folder) {
 void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
                   const deploy::Deployment& deployment, NodeSet debugged) {
   try {
-    // A bus that starts the run again lets go of its launcher.
-    for (bool over = false; !over;) {
-      link::Channel channel =
-          link::greet_bus(attachment.bus, {.role = link::Role::launcher, .token = attachment.token}).first;
-      over = link::Launcher(std::move(channel), attachment, setup, deployment, debugged).serve();
-    }
+    link::Channel channel =
+        link::greet_bus(attachment.bus, {.role = link::Role::launcher, .token = attachment.token}).first;
+    link::Launcher(std::move(channel), attachment, setup, deployment, debugged).serve();
   } catch (const link::LinkError&) {
     return;  // the bus has ended already, and its exit status says why
   }
