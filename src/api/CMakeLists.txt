@@ -13,6 +13,9 @@ target_include_directories(kestrel_api PUBLIC
 target_compile_features(kestrel_api PUBLIC cxx_std_20)
 target_link_libraries(kestrel_api PRIVATE kestrel_link)
 target_link_options(kestrel_api PRIVATE LINKER:-Bsymbolic-functions)
+# The loader takes this as a hint. With the protocol at one address in every program, a core's branch predictor learns
+# from each node for the next. The program's own code, heap and stack stay randomised.
+target_link_options(kestrel_api PRIVATE LINKER:-Ttext-segment=0x7e8000000000)
 
 install(FILES kestrel.hpp DESTINATION ${headers} COMPONENT common)
 install(FILES ../node/application.hpp ../node/plant.hpp DESTINATION ${headers}/node COMPONENT common)
