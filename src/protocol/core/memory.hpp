@@ -4,8 +4,10 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
+#include <utility>
 
 namespace kestrel::protocol::core {
 
@@ -23,6 +25,13 @@ class Arena {
     T* first = static_cast<T*>(static_cast<void*>(block_.data() + offset));
     std::uninitialized_value_construct_n(first, count);
     return {first, count};
+  }
+  // So many bytes from `offset`, of which those below used() have been handed out before.
+  std::span<std::uint8_t> share(std::size_t offset, std::size_t count) {
+    const std::size_t end = std::exchange(used_, offset);
+    const std::span<std::uint8_t> bytes = take<std::uint8_t>(count);
+    used_ = std::max(used_, end);
+    return bytes;
   }
   [[nodiscard]] std::size_t used() const { return used_; }
   [[nodiscard]] bool fits() const { return used_ <= block_.size(); }

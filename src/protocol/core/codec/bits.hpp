@@ -1,6 +1,7 @@
 // Fields of any width in a run of bytes, low bits first.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -12,9 +13,11 @@ class BitWriter {
   explicit BitWriter(std::span<std::uint8_t> bytes, std::size_t at = 0) : bytes_(bytes), at_(at) {}
 
   void put(std::uint64_t value, int bits) {
-    for (int i = 0; i < bits; ++i, ++at_) {
+    for (int taken = 0; bits > 0; bits -= taken, at_ += taken, value >>= taken) {
+      taken = std::min<int>(bits, 8 - at_ % 8);
+      const unsigned mask = ((1U << taken) - 1) << at_ % 8;
       std::uint8_t& byte = bytes_[at_ / 8];
-      byte = static_cast<std::uint8_t>((byte & ~(1U << at_ % 8)) | (value >> i & 1) << at_ % 8);
+      byte = static_cast<std::uint8_t>((byte & ~mask) | (static_cast<unsigned>(value) << at_ % 8 & mask));
     }
   }
   [[nodiscard]] std::size_t size() const { return (at_ + 7) / 8; }
@@ -32,8 +35,10 @@ class BitReader {
 
   std::uint64_t get(int bits) {
     std::uint64_t value = 0;
-    for (int i = 0; i < bits && at_ < 8 * bytes_.size(); ++i, ++at_)
-      value |= std::uint64_t{bytes_[at_ / 8] >> at_ % 8 & 1U} << i;
+    for (int done = 0, taken = 0; done < bits && at_ < 8 * bytes_.size(); done += taken, at_ += taken) {
+      taken = std::min<int>(bits - done, 8 - at_ % 8);
+      value |= std::uint64_t{bytes_[at_ / 8] >> at_ % 8 & ((1U << taken) - 1)} << done;
+    }
     return value;
   }
 

@@ -39,8 +39,7 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
     case Kind::member:
     case Kind::time:
     case Kind::disk:
-      if (passed_.full()) reader_.close();
-      if (reader_.open()) passed_.push({event.frame, event.at});
+      if (reader_.open() && !passed_.add(event.frame, event.at)) reader_.close();
       break;
     default:
       break;
@@ -58,7 +57,7 @@ void Joiner::on_anchor(Seat seat, const can::Event& event) {
   server_ = seat;
   heard_at_ = event.at;
   reader_.on_head(event.frame);
-  passed_.clear();
+  passed_.begin(event.at);
   plead_at_ = event.at + context_.timing.patience;
   transmitter_.cancel(Kind::plea);
 }

@@ -3,21 +3,18 @@
 #pragma once
 
 #include "protocol/core/bus/parcel.hpp"
+#include "protocol/core/group/passed.hpp"
 
 namespace kestrel::protocol::core {
 
 class Joiner {
  public:
-  struct Passed {
-    can::Frame frame;
-    Nanos at{};
-  };
-
-  Joiner(Context& context, Transmitter& transmitter, Arena& arena)
+  // What the arena has handed out from `idle` on is not in use while the node has no log.
+  Joiner(Context& context, Transmitter& transmitter, Arena& arena, std::size_t idle)
       : context_(context),
         transmitter_(transmitter),
-        reader_(context.plan, context.plan.snapshot_bytes, arena),
-        passed_(arena, 256 + context.plan.snapshot_bytes) {}
+        passed_(arena.share(idle, (256 + context.plan.snapshot_bytes) * Passed::kUsualBytes)),
+        reader_(context.plan, context.plan.snapshot_bytes, arena) {}
 
   // Returns a snapshot once it is whole.
   std::optional<ByteSpan> on_frame(IdUse use, const can::Event& event);
@@ -25,7 +22,7 @@ class Joiner {
   // Returns when to call again.
   Nanos poll();
 
-  [[nodiscard]] std::span<const Passed> since_anchor() const { return {passed_.begin(), passed_.end()}; }
+  [[nodiscard]] const Passed& since_anchor() const { return passed_; }
   [[nodiscard]] bool collecting() const {
     return reader_.open() && context_.now < heard_at_ + context_.timing.patience;
   }
@@ -35,8 +32,8 @@ class Joiner {
 
   Context& context_;
   Transmitter& transmitter_;
+  Passed passed_;
   ParcelReader reader_;
-  List<Passed> passed_;
   Seat server_ = kNoSeat;
   Nanos heard_at_{};  // from that server
   Nanos plead_at_ = kLongAgo;

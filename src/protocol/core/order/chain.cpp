@@ -6,20 +6,27 @@
 namespace kestrel::protocol::core {
 
 // The waiting messages are made of the waiting frames, and of one unfinished message in each stream.
-Chain::Chain(const Plan& plan, Arena& arena)
+Chain::Chain(const Plan& plan, Arena& arena, std::size_t room)
     : plan_(plan),
-      links_(arena.take<Link>(kRoom)),
-      entries_(arena.take<Entry>(kRoom)),
-      dues_(arena.take<Nanos>(kRoom)),
+      room_(room),
+      links_(arena.take<Link>(room)),
+      digests_(arena.take<std::uint64_t>(room)),
+      entries_(arena.take<Entry>(room)),
+      dues_(arena.take<Nanos>(room)),
       bodies_(arena.take<std::uint8_t>(
-          plan.long_bytes == 0 ? 0 : 8 * kRoom + plan.long_bytes + 2 * kMaxMessageBytes)) {}
+          plan.long_bytes == 0 ? 0 : 8 * room + plan.long_bytes + 2 * kMaxMessageBytes)) {}
 
 void Chain::begin(const Machine& machine) {
   first_ = length_ = machine.length();
   confirmed_ = first_ - 1;
   given_ = machine.position();
-  link(length_) = {machine.digest(), machine.position()};
+  note(machine, kNoStream);
   begin_term();
+}
+
+void Chain::note(const Machine& machine, StreamId stream) {
+  digests_[place(length_)] = machine.digest();
+  link(length_) = {static_cast<std::uint16_t>(machine.position()), stream};
 }
 
 void Chain::begin_term() {
@@ -34,13 +41,14 @@ std::optional<Length> Chain::place_of(Sealed form, const can::Frame& frame) cons
 }
 
 void Chain::append(const Machine& machine, const Step& step, Nanos due) {
-  link(++length_) = {machine.digest(), machine.position(), step.stream};
+  ++length_;
+  note(machine, step.stream);
   if (!step.has_entry) return;
-  const std::size_t place = (machine.position() - 1) % kRoom;
-  Entry& entry = entries_[place];
+  const std::size_t at = place(machine.position() - 1);
+  Entry& entry = entries_[at];
   entry = step.entry();
   if (step.size > sizeof step.data) entry.data = keep_bytes(entry.bytes());
-  dues_[place] = due;
+  dues_[at] = due;
 }
 
 [[gnu::noinline]] can::Bytes Chain::keep_bytes(ByteSpan bytes) {
@@ -57,7 +65,7 @@ can::Frame Chain::vouch(std::uint32_t id, const can::Frame& unlike) const {
   can::Frame frame;
   for (unsigned salt = 0; salt < 1U << (kVouch.value_bits - kVouchLengthBits); ++salt) {
     const std::uint64_t value = low_bits(length_, kVouchLengthBits) | salt << kVouchLengthBits;
-    frame = kVouch.frame(id, value, link(length_).digest);
+    frame = kVouch.frame(id, value, digest(length_));
     if (frame != unlike && !can::fragile(frame)) break;
   }
   return frame;
@@ -69,7 +77,7 @@ std::optional<Length> Chain::on_vouch(Seat seat, const can::Frame& frame) {
   // tell.
   if (back > length_ - term_from_) return std::nullopt;
   const Length length = length_ - back;
-  if (!kVouch.fits(frame, link(length).digest)) {
+  if (!kVouch.fits(frame, digest(length))) {
     differing_ |= seat_bit(seat);
     return std::nullopt;
   }
@@ -93,10 +101,10 @@ SeatSet Chain::vouchers_for(Length length) const {
 
 std::span<const Entry> Chain::give(Nanos now) {
   if (!trusted()) return {};
-  const std::size_t place = given_ % kRoom;
-  const std::span<Entry> run =
-      entries_.subspan(place, std::min<Position>(link(confirmed_).position - given_, kRoom - place));
-  for (std::size_t i = 0; i < run.size(); ++i) run[i].late = now > dues_[place + i];
+  const std::size_t first = place(given_);
+  const auto waiting = static_cast<std::uint16_t>(link(confirmed_).position - given_);
+  const std::span<Entry> run = entries_.subspan(first, std::min<std::size_t>(waiting, room_ - first));
+  for (std::size_t i = 0; i < run.size(); ++i) run[i].late = now > dues_[first + i];
   given_ += run.size();
   return run;
 }

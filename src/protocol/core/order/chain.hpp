@@ -12,9 +12,10 @@ namespace kestrel::protocol::core {
 
 class Chain {
  public:
-  static constexpr std::size_t kRoom = 512;  // frames that are not yet confirmed
+  static constexpr std::size_t kRoom = 512;  // for frames that are not yet confirmed, at a computer
 
-  Chain(const Plan& plan, Arena& arena);
+  // `room` is a power of two.
+  Chain(const Plan& plan, Arena& arena, std::size_t room = kRoom);
 
   // From the machine's present state, of which nothing is confirmed yet.
   void begin(const Machine& machine);
@@ -30,9 +31,9 @@ class Chain {
   std::span<const Entry> give(Nanos now);
   // A run of those that it has given, again. They last until it is `forgetful`.
   [[nodiscard]] std::span<const Entry> given_from(Position from) const {
-    return entries_.subspan(from % kRoom, std::min(given_ - from, kRoom - from % kRoom));
+    return entries_.subspan(place(from), std::min<Position>(given_ - from, room_ - place(from)));
   }
-  [[nodiscard]] bool forgetful() const { return length_ - first_ >= kRoom - 1; }
+  [[nodiscard]] bool forgetful() const { return length_ - first_ >= room_ - 1; }
 
   [[nodiscard]] can::Frame vouch(std::uint32_t id, const can::Frame& unlike) const;
   [[nodiscard]] Length length() const { return length_; }
@@ -44,11 +45,11 @@ class Chain {
   // And for the last carry in it.
   [[nodiscard]] bool settled() const { return confirmed_ >= term_from_; }
   [[nodiscard]] bool holds(Length length) const {
-    return length >= term_from_ && length <= length_ && length_ - length < kRoom;
+    return length >= term_from_ && length <= length_ && length_ - length < room_;
   }
-  [[nodiscard]] std::uint64_t digest(Length length) const { return link(length).digest; }
-  [[nodiscard]] bool full() const { return length_ - confirmed_ >= kRoom - 1; }
-  [[nodiscard]] bool crowded() const { return length_ - confirmed_ >= kRoom / 2; }
+  [[nodiscard]] std::uint64_t digest(Length length) const { return digests_[place(length)]; }
+  [[nodiscard]] bool full() const { return length_ - confirmed_ >= room_ - 1; }
+  [[nodiscard]] bool crowded() const { return length_ - confirmed_ >= kRoom / 4; }
   // So many computers have another log that this one can have no majority.
   [[nodiscard]] bool hopeless() const { return plan_.seats() - std::popcount(differing_) < plan_.majority(); }
   [[nodiscard]] int unconfirmed_frames(StreamId stream) const;
@@ -59,16 +60,19 @@ class Chain {
  private:
   // The log after one frame.
   struct Link {
-    std::uint64_t digest = 0;
-    Position position = 0;
+    std::uint16_t position = 0;  // its low bits
     StreamId stream = kNoStream;
   };
 
-  [[nodiscard]] Link& link(Length length) const { return links_[length % kRoom]; }
+  [[nodiscard]] std::size_t place(std::uint64_t count) const { return count & (room_ - 1); }
+  [[nodiscard]] Link& link(Length length) const { return links_[place(length)]; }
+  void note(const Machine& machine, StreamId stream);
   can::Bytes keep_bytes(ByteSpan bytes);  // returns what a long entry has in their place
 
   const Plan& plan_;
+  std::size_t room_;
   std::span<Link> links_;
+  std::span<std::uint64_t> digests_;
   std::span<Entry> entries_;  // by position
   std::span<Nanos> dues_;     //
   std::span<std::uint8_t> bodies_;
