@@ -139,9 +139,9 @@ class Targets {
   }
 
  private:
-  static constexpr int kSieveShift = kCrcBits - 2;
+  static constexpr int kSieveShift = kCrcBits - 4;
 
-  std::array<std::uint32_t, 4> sieve_{};
+  std::array<std::uint32_t, 16> sieve_{};
   unsigned size_ = 0;
   std::array<std::uint16_t, kMaxFrameBits + kMaxFrameBits / 4> all_;  // one a wire bit, and one an ending
 };

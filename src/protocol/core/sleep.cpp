@@ -32,7 +32,7 @@ Sleep Node::act(Nanos now, bool callbacks) {
   can_wait_ = kNever;
   settle();
   asleep_ = true;
-  const Nanos timer = std::max(std::exchange(next_timer_, log_timer()), now + Nanos{1});
+  const Nanos timer = std::max(std::exchange(next_timer_, log_at_), now + Nanos{1});
   const bool calm = member_ && contains(machine_.roster().view(), context_.self) && clock_.known() &&
                     chain_.settled() && doubted_at_ == kNever && !leaving_ && fetcher_.idle() &&
                     !outbox_.awaits_vouches() && !line_.passive() && now >= line_.rests_until() &&
@@ -62,12 +62,8 @@ int Node::vouches_for(int beats) const {
 
 // 0 if it has none.
 int Node::beats_to_slot() const {
-  const Plan& plan = context_.plan;
-  for (int beats = 1; beats <= plan.quiet_beats; ++beats) {
-    if (contains(plan.slots[(machine_.roster().slot() + beats) % plan.quiet_beats], context_.self))
-      return beats;
-  }
-  return 0;
+  const int beats = context_.plan.quiet_beats;
+  return slot_ >= beats ? 0 : (slot_ - machine_.roster().slot() + beats - 1) % beats + 1;
 }
 
 // One that has been called already cannot be called again before it has been heard.

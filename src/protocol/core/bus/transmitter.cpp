@@ -17,9 +17,8 @@ void Transmitter::want(Tag tag, const can::Frame& frame) {
   }
   if (wanted_.full()) __builtin_trap();  // its owner has sized it for every tag
   const std::uint32_t key = frame.arbitration_key();
-  wanted_.insert(
-      std::find_if(wanted_.begin(), wanted_.end(), [&](const Wanted& one) { return one.key > key; }),
-      {frame, key, tag});
+  wanted_.insert(std::ranges::find_if(wanted_, [&](const Wanted& one) { return one.key > key; }),
+                 {frame, key, tag});
   changed_ = true;
 }
 

@@ -38,8 +38,8 @@ class Transmitter {
 
   [[nodiscard]] std::uint32_t wanted() const { return static_cast<std::uint32_t>(wanted_.size()); }
   [[nodiscard]] bool wants_any_from(Kind first, Kind last) const {
-    return std::any_of(wanted_.begin(), wanted_.end(),
-                       [&](const Wanted& one) { return one.tag.kind() >= first && one.tag.kind() <= last; });
+    return std::ranges::any_of(
+        wanted_, [&](const Wanted& one) { return one.tag.kind() >= first && one.tag.kind() <= last; });
   }
   [[nodiscard]] bool waits_for_mailbox() const { return placed_ < wanted(); }
   // A frame that it has taken out of a mailbox may still be on the wire.
@@ -65,9 +65,7 @@ class Transmitter {
     Tag tag;
   };
 
-  [[nodiscard]] Wanted* find(Tag tag) const {
-    return std::find_if(wanted_.begin(), wanted_.end(), [&](const Wanted& one) { return one.tag == tag; });
-  }
+  [[nodiscard]] Wanted* find(Tag tag) const { return std::ranges::find(wanted_, tag, &Wanted::tag); }
   void fill_mailboxes(bool rests, bool hushed);
 
   Context& context_;

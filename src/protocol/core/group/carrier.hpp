@@ -41,7 +41,9 @@ class Carrier {
   [[nodiscard]] bool stands() const { return term_.has_value(); }
   // The log's last carry is out of the term in which it stands.
   [[nodiscard]] bool may_follow() const { return term_ == machine_.last_term(); }
-  [[nodiscard]] bool another_stands() const { return std::ranges::any_of(witnesses_, &Witness::stands); }
+  [[nodiscard]] bool another_stands() const {
+    return std::ranges::any_of(std::span(witnesses_).first(context_.plan.seats()), &Witness::stands);
+  }
   // When another computer last told it something new.
   [[nodiscard]] Nanos progress_at() const { return progress_at_; }
   // `calls`: it still has the log with which it stood. `whole`: and every entry of it that is not yet safe.

@@ -67,7 +67,9 @@ int Voucher::rank() const {
 
 Nanos Voucher::first_due_after(Length length) const {
   Nanos first = kNever;
-  while (length < chain_.length()) first = std::min(first, dues_[++length % Chain::kRoom]);
+  auto place = static_cast<std::size_t>(length);
+  for (auto left = static_cast<int>(chain_.length() - std::min(length, chain_.length())); left > 0; --left)
+    first = std::min(first, dues_[++place % Chain::kRoom]);
   return first;
 }
 
