@@ -1,5 +1,6 @@
 """The protocol core on a Cortex-M4: no heap, no exceptions, and the same actions as in the simulator."""
 
+import itertools
 import json
 import subprocess
 import sys
@@ -23,9 +24,9 @@ def costs(root, binary):
 
 def test_kestrel_9_cross_compiles_and_acts_as_in_the_simulator(costs):
     for cost in costs.values():
-        for step in ("urgent data", "accept", "vote", "commit"):
+        for step in ("urgent data", "urgent submit", "beat"):
             assert cost["instructions_without_faults"][step]["calls"] > 20
-        assert {"error", "promise", "snapshot"} <= cost["instructions"].keys()
+        assert {"error", "vouch", "snapshot", "joining"} <= cost["instructions"].keys()
     assert 0 < costs["imu-a"]["processor_share"] < 1
 
 
@@ -35,25 +36,32 @@ def test_long_messages_need_no_heap_and_act_as_in_the_simulator(root, binary):
     assert all(cost["instructions"]["other submit"]["calls"] > 5 for cost in measured.values())
 
 
-# Instructions, which the emulator counts exactly. These are a little above today's, and far above the aim.
+# Instructions, which the emulator counts exactly, under faults too. 7,000 fit 50 us at 168 MHz.
 @pytest.mark.parametrize(
-    "node, step, most",
-    [("imu-a", "accept", 7500), ("fc-a", "urgent data", 40_000), ("fc-a", "joining", 200_000)],
+    "node, step",
+    [("fc-a", "urgent data"), *itertools.product(["imu-a", "fc-a"], ["urgent submit", "other submit"])],
+)
+def test_a_reply_takes_at_most_7000_instructions(costs, node, step):
+    assert costs[node]["to_the_reply"][step]["most"] <= 7000
+
+
+@pytest.mark.parametrize(
+    "node, step, most", [("imu-a", "beat", 7500), ("fc-a", "urgent data", 12_000), ("fc-a", "joining", 200_000)]
 )
 def test_the_longest_steps_do_not_grow_back(costs, node, step, most):
     assert costs[node]["instructions_without_faults"][step]["most"] < most
 
 
-def test_the_longest_urgent_step_is_the_longest_of_its_three_kinds(costs):
+def test_the_longest_urgent_step_is_the_longest_of_its_four_kinds(costs):
     for cost in costs.values():
         longest = cost["longest_urgent_step"]
-        kinds = ("urgent data", "accept", "vote")
+        kinds = ("urgent data", "urgent submit", "vouch", "beat")
         assert longest["instructions"] == max(cost["instructions"][step]["most"] for step in kinds)
         assert longest["instructions"] < longest["with_wait_states"] < 6 * longest["instructions"]
 
 
-def test_a_sensor_fits_its_ram(costs):
-    assert costs["imu-a"]["ram_bytes"] < 32 * 1024
+def test_a_sensor_fits_its_memory(costs):
+    assert costs["imu-a"]["ram_bytes"] < 32_000 and costs["imu-a"]["flash_bytes"] < 64_000
 
 
 def test_the_closed_loop_computer_makes_the_same_calls_on_arm(root, binary):

@@ -120,3 +120,26 @@ def test_nodes_come_back_from_a_long_absence_with_a_running_clock(
         joined = next((event["t"] for event in own if event["ev"] == "view"), 30_200_000)
         times = [joined, *(event["t"] for event in own if event["ev"] == "submit" and event["t"] > joined)]
         assert len(times) > 20 and max(b - a for a, b in zip(times, times[1:])) < 10_000, node
+
+
+ATTACKS = {
+    "babbler": '{kind = "babble", node = "leader", own_frames = true, any_recent = true, for_ms = 40, '
+    "every_ms = 93.7}",
+    "cuts": '{kind = "link_down", node = "leader", bus = "both", for_ms = 0.2, every_ms = 15.03}',
+    "last bits": '{kind = "noise", bus = "both", frame_error_rate = 0.02, last_bit_share = 1}',
+    "outages": '{kind = "bus_down", bus = "both", at_ms = 50, for_ms = 66, every_ms = 171}',
+}
+
+
+# Whatever becomes of the other promises on such hardware.
+@pytest.mark.parametrize("hardware", ["guardian = false", "monitor = false", "clock_ppm = 2000"])
+@pytest.mark.parametrize("attack", ATTACKS)
+def test_clocks_keep_the_bound_that_they_give(kestrel, six, tmp_path, attack, hardware):
+    (tmp_path / "vehicle.toml").write_text(f"{six.read_text()}\n[hardware]\n{hardware}\n")
+    restarts = '{kind = "crash", node = "any", at_ms = 20, every_ms = 131, restart_after_ms = 5}'
+    (tmp_path / "scenario.toml").write_text(f"duration_s = 5\nfault = [{ATTACKS[attack]}, {restarts}]")
+    files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    assert 0 < summary["max_clock_error_us"] <= (300 if "ppm" in hardware else 30)
+    assert "clock-error" not in json.dumps(summary["promises"])

@@ -47,19 +47,21 @@ void Transmitter::cancel_data() {
   changed_ = true;
 }
 
+bool Transmitter::is_hurried(const Wanted& one) const {
+  return one.frame.base_id() < context_.plan.id(Kind::beat, context_.plan.seats() * kBeatCounts);
+}
+
 void Transmitter::fill_mailboxes(bool rests, bool hushed) {
   changed_ = false;
   resting_ = rests;
   hushed_ = hushed;
-  const Plan& plan = context_.plan;
-  const int boxes = plan.mailboxes;
+  const int boxes = context_.plan.mailboxes;
   std::array<const Wanted*, can::kMaxMailboxes> choice;
   int chosen = 0;
   for (int slow = 0; const Wanted& one : wanted_) {
     if (rests || chosen == boxes) break;
     if (hushed && std::ranges::find(kNeverHushed, one.tag.kind()) == kNeverHushed.end()) continue;
-    const bool hurried = one.frame.base_id() < plan.id(Kind::beat, plan.seats() * kBeatCounts);
-    if (!hurried && ++slow > std::max(boxes - 1, 1)) break;
+    if (!is_hurried(one) && ++slow > std::max(boxes - 1, 1)) break;
     choice[chosen++] = &one;
   }
 

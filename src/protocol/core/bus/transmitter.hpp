@@ -57,6 +57,10 @@ class Transmitter {
     if (changed_ || rests != resting_ || hushed != hushed_) fill_mailboxes(rests, hushed);
     return rests ? line_.rests_until() : hushed || wanted_.empty() ? kNever : hushed_from;
   }
+  // Likewise, but only for a new frame that nothing could outrank, so that it need not wait for other work.
+  void hurry(Nanos hushed_from) {
+    if (changed_ && !wanted_.empty() && is_hurried(*wanted_.begin())) poll(hushed_from);
+  }
 
  private:
   struct Wanted {
@@ -66,6 +70,7 @@ class Transmitter {
   };
 
   [[nodiscard]] Wanted* find(Tag tag) const { return std::ranges::find(wanted_, tag, &Wanted::tag); }
+  [[nodiscard]] bool is_hurried(const Wanted& one) const;
   void fill_mailboxes(bool rests, bool hushed);
 
   Context& context_;

@@ -12,7 +12,7 @@ void Voucher::begin() {
   offered_ = sent_ = 0;
   view_ = ~NodeSet{0};
   yields_until_ = kLongAgo;
-  dues_[chain_.length() % Chain::kRoom] = context_.now;
+  oldest_ = dues_[chain_.length() % Chain::kRoom] = context_.now;
 }
 
 void Voucher::on_step(const Step& step, bool urgent, Nanos at, Nanos due) {
@@ -25,6 +25,7 @@ void Voucher::on_step(const Step& step, bool urgent, Nanos at, Nanos due) {
     by = std::popcount(stream.tick) > 1 ? at + wait_for_tick(stream, at) : std::max(at, due - timing.reserve);
   }
   dues_[chain_.length() % Chain::kRoom] = by;
+  oldest_ = std::min(oldest_, by);
 }
 
 // A vouch that is loaded between two frames of a tick goes out stale, and is wasted.
@@ -48,8 +49,10 @@ void Voucher::on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at) {
     sent_ = std::max(sent_, length);
     sent_at_ = at;
   }
-  if (std::exchange(confirmed_, chain_.confirmed()) != chain_.confirmed())
+  if (std::exchange(confirmed_, chain_.confirmed()) != chain_.confirmed()) {
     regulars_ = chain_.vouchers_for(confirmed_);
+    oldest_ = first_due_after(confirmed_);
+  }
   const int heard = std::popcount(chain_.vouchers_for(length));
   const int missing = plan.majority() - (beaters == 0 ? heard : std::min(heard, std::popcount(beaters)));
   const Timing& timing = context_.timing;
@@ -75,17 +78,16 @@ Nanos Voucher::first_due_after(Length length) const {
 
 Nanos Voucher::poll(Turn turn, bool reluctant) {
   const Timing& timing = context_.timing;
-  const Nanos oldest = first_due_after(chain_.confirmed());
-  Nanos due = sent_ > chain_.confirmed() ? first_due_after(sent_) : oldest;
+  Nanos due = sent_ > chain_.confirmed() ? first_due_after(sent_) : oldest_;
   // While its last is still needed for something that is due, the others go first. The rest of a tick is no
   // reason to wait, since nothing more is to come.
   const bool ends_tick = transmitter_.has(Kind::vouch) && context_.now <= tick_ends_;
-  defers_ = sent_ > chain_.confirmed() && oldest <= sent_at_ && due != kNever && !ends_tick;
+  defers_ = sent_ > chain_.confirmed() && oldest_ <= sent_at_ && due != kNever && !ends_tick;
   if (defers_) due = std::max(due, sent_at_ + timing.confirm / 4);
   due = std::max(std::min(due, turn.due), yields_until_);
   if (reluctant) due += timing.confirm / 8;
   // Somebody may have missed its last one.
-  due = std::min(due, std::max(oldest, sent_at_) + timing.beat);
+  due = std::min(due, std::max(oldest_, sent_at_) + timing.beat);
   if (context_.now < due) {
     transmitter_.cancel(Kind::vouch);
     replaced_ = false;

@@ -37,9 +37,7 @@ class Voucher {
 
   [[nodiscard]] Length offered() const { return offered_; }
   // Since when a vouch has been due, if its own has gone and made no majority.
-  [[nodiscard]] Nanos in_vain_since() const {
-    return sent_ > chain_.confirmed() ? first_due_after(chain_.confirmed()) : kNever;
-  }
+  [[nodiscard]] Nanos in_vain_since() const { return sent_ > chain_.confirmed() ? oldest_ : kNever; }
   // The next vouch may confirm its last, so that it can go on, or be one of its own that went out stale.
   [[nodiscard]] bool watches() const { return defers_ || replaced_; }
   [[nodiscard]] SeatSet regulars() const { return regulars_; }
@@ -70,6 +68,7 @@ class Voucher {
   const Chain& chain_;
   Transmitter& transmitter_;
   std::span<Nanos> dues_;  // by length
+  Nanos oldest_ = kNever;  // of those that are not confirmed
   Nanos sent_at_ = kLongAgo;
   Length confirmed_ = 0;
   NodeSet view_ = 0;  // the log's last, or everyone if it has not seen one
