@@ -24,7 +24,7 @@ def costs(root, binary):
 
 def test_kestrel_9_cross_compiles_and_acts_as_in_the_simulator(costs):
     for cost in costs.values():
-        for step in ("urgent data", "urgent submit", "beat"):
+        for step in ("urgent data", "other data", "life_sign", "beat"):
             assert cost["instructions_without_faults"][step]["calls"] > 20
         assert {"error", "vouch", "snapshot", "joining"} <= cost["instructions"].keys()
     assert 0 < costs["imu-a"]["processor_share"] < 1

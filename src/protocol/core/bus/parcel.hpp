@@ -56,6 +56,7 @@ class ParcelSender {
 
 class ParcelReader {
  public:
+  ParcelReader() = default;
   ParcelReader(const Plan& plan, std::size_t most, Arena& arena);
 
   void on_head(const can::Frame& head) {
@@ -69,7 +70,7 @@ class ParcelReader {
   [[nodiscard]] bool open() const { return open_; }
 
  private:
-  const Plan* plan_;
+  const Plan* plan_ = nullptr;
   std::span<std::uint8_t> bytes_;
   std::size_t whole_ = 0;  // it has so many parts,
   unsigned ahead_ = 0;     // and these of the next few

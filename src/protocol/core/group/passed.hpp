@@ -9,7 +9,7 @@ namespace kestrel::protocol::core {
 
 class Passed {
  public:
-  static constexpr std::size_t kUsualBytes = 12;  // of a frame
+  static constexpr std::size_t kUsualBytes = 11;  // of a frame
 
   explicit Passed(std::span<std::uint8_t> room) : room_(room), out_(room) {}
 

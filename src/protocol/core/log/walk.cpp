@@ -116,18 +116,21 @@ Nanos Survey::poll() {
   return silent_at();
 }
 
-PageReaders::PageReaders(const Context& context, Arena& arena) {
-  for (const Kind kind : kReplies) {
-    const bool reads = kind != Kind::refill || context.seat != kNoSeat;
-    for (int seat = 0; reads && seat < context.plan.seats(); ++seat)
-      readers_[rank_of(kind)][seat].emplace(context.plan, page_bytes(kind), arena);
+PageReaders::PageReaders(const Context& context, Arena& arena) : seats_(context.plan.computers.size()) {
+  const std::size_t count = seats_ * (context.seat == kNoSeat ? rank_of(Kind::refill) : kReplies.size());
+  readers_ = arena.take<ParcelReader>(count);
+  buffers_at_ = arena.used();
+  for (std::size_t i = 0; i < count; ++i) {
+    const ParcelReader reader(context.plan, page_bytes(kReplies[i / seats_]), arena);
+    if (arena.fits()) readers_[i] = reader;
   }
 }
 
 std::optional<ByteSpan> PageReaders::on_frame(IdUse use, const can::Frame& frame) {
-  std::optional<ParcelReader>& reader = readers_[rank_of(use.kind)][use.owner];
-  if (reader && !is_head(frame)) return reader->on_part(frame);
-  if (reader) reader->on_head(frame);
+  const std::size_t place = rank_of(use.kind) * seats_ + use.owner;
+  if (place >= readers_.size()) return std::nullopt;
+  if (!is_head(frame)) return readers_[place].on_part(frame);
+  readers_[place].on_head(frame);
   return std::nullopt;
 }
 
