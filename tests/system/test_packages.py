@@ -1,5 +1,6 @@
 """`pip install` and the Debian package. With KESTREL_TEST_BUILD=1, pip compiles its own build."""
 
+import csv
 import json
 import os
 import re
@@ -130,3 +131,46 @@ def test_the_debian_package_runs_a_python_program(binary, tmp_path):
         usr / "bin/kestrel", "run", vehicle, "--duration", 0.2, "--out", tmp_path / "run", env=environment
     )
     assert '"stream":"heater.state"' in succeed(usr / "bin/kestrel", "log", tmp_path / "run")
+
+
+def test_a_new_user_goes_from_a_closed_loop_to_a_design_review(kestrel, root, binary, tmp_path):
+    pip_install(binary, root, tmp_path / "venv")
+    blocks = re.findall(r"```sh\n(.*?)```", (root / "docs/closed-loop.md").read_text(), re.DOTALL)
+    script = f". ~/venv/bin/activate\n{''.join(blocks)}"
+    succeed("bash", "-ec", script, env=BARE | {"HOME": str(tmp_path)}, cwd=tmp_path)
+    loop = tmp_path / "loop"
+
+    assert "body.py" in (loop / "vehicle.toml").read_text()
+    *_, last = csv.DictReader((loop / "run/logs/plant.csv").read_text().splitlines())
+    assert abs(float(last["angle"]) - 0.1) < 0.01 and float(last["imu-b.angle"]) < 0.01
+    assert json.loads((loop / "campaign/summary.json").read_text())["programs_passed"]
+
+    def order(text):
+        lines = map(json.loads, text.splitlines())
+        return [(line["pos"], line["stream"], line["data"]) for line in lines if line["ev"] == "deliver"]
+
+    delivered = order(kestrel("history", loop / "run", "--node", "thruster-plus").stdout)
+    assert len(delivered) > 4000 and order((loop / "decoded.jsonl").read_text()) == delivered
+
+    proved = json.loads(kestrel("analyze", loop / "vehicle.toml", "--proof", "--json").stdout)["chains"]
+    seen = json.loads((loop / "run/summary.json").read_text())["chains"]
+    assert len(proved) == len(seen) == 3
+    for bound, measured in zip(proved, seen):
+        assert measured["passes"] > 500 and measured["max_us"] <= bound["worst_us"] <= bound["deadline_us"]
+        for page in "flight.html", "campaign.html":
+            entry = f'"name":"{bound["name"]}"[^{{}}]*"worst_us":{int(bound["worst_us"])}'
+            assert re.search(entry, (loop / page).read_text()), page
+
+
+def test_the_manuals_plant_runs_as_it_is_printed(kestrel, root, heater, environment, tmp_path):
+    table, program, force = re.findall(r"```\w+\n(.*?)```", (root / "docs/plant.md").read_text(), re.DOTALL)
+    vehicle = heater('def on_start(self): self.node.actuate("valve", 1)')
+    vehicle.write_text(vehicle.read_text() + table)
+    (tmp_path / "tank.py").write_text(program)
+    (tmp_path / "tank.py").chmod(0o755)
+    (tmp_path / "force.toml").write_text(f"duration_s = 1.1\n{force}")
+    result = kestrel(
+        "run", vehicle, tmp_path / "force.toml", "--out", tmp_path / "run", env=environment, status=1
+    )
+    assert "the tank overflows" in result.stdout
+    assert "\n0.2,1,0.5\n" in (tmp_path / "run/logs/plant.csv").read_text()
