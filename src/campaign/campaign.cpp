@@ -18,7 +18,7 @@ Tally run_shard(const Suite& suite, shard::Shard shard, const std::filesystem::p
                        suite.runs_programs() ? shard::Earlier::discard : shard::Earlier::resume);
   // A gate must not read an earlier campaign's verdict.
   if (shard.count == 1) std::filesystem::remove(folder / "summary.json");
-  if (suite.runs_programs()) require_programs_to_start(suite.job(0), folder);
+  if (suite.runs_programs()) require_programs_to_start(suite.job(0, folder), folder);
   const auto began = std::chrono::steady_clock::now();
   const auto period = isatty(STDERR_FILENO) != 0 ? 2s : 15s;
   auto shown = began;
