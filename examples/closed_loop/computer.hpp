@@ -35,6 +35,11 @@ class Voter {
 
 class Computer : public Program {
  public:
+  void on_view(Position position, kestrel::NodeSet members) override {
+    Program::on_view(position, members);
+    if (position == 0) in_step_ = true;  // it has missed nothing
+  }
+
   void on_excluded() override {
     Program::on_excluded();
     in_step_ = false;
@@ -46,7 +51,7 @@ class Computer : public Program {
     if (stream.ends_with(".sample")) take(position, read<Sample>(entry));
     if (stream.ends_with(".ask")) {
       handover_cycles_ = 0;
-      cycle_.reset();  // so that the one who asked counts the same cycles
+      drop_cycle();  // so that the one who asked counts the same cycles
     }
     if (stream.ends_with(".state") && handover_cycles_) start_from(read<State>(entry).integral);
   }
@@ -64,11 +69,19 @@ class Computer : public Program {
     cycle_ = sample.cycle;
     angle_.add(sample.angle * kSampleUnit);
     rate_.add(sample.rate * kSampleUnit);
+    sampled_ = sample.cycle;
+    if (whole_cycle_) steering_ = 25 * (kTarget - angle_.vote()) - 9 * rate_.vote();
+  }
+
+  void drop_cycle() {
+    cycle_.reset();
+    whole_cycle_ = false;
   }
 
   void end_cycle(Position position) {
     angle_.end_cycle();
     rate_.end_cycle();
+    whole_cycle_ = true;
     integral_ = std::clamp(integral_ + 0.02 * (kTarget - angle_.vote()), -0.22, 0.22);
     const std::array state{angle_.vote(), rate_.vote(), integral_};
     if (in_step_) host().check_state("controller", position, std::as_bytes(std::span(state)));
@@ -84,16 +97,15 @@ class Computer : public Program {
   void start_from(float integral) {
     angle_ = rate_ = {};
     integral_ = state_.integral = integral;
-    cycle_.reset();
+    drop_cycle();
     in_step_ = true;
     handover_cycles_.reset();
   }
 
-  // By now this cycle's samples are past their deadline, so every computer has them.
+  // By now this cycle's samples are past their deadline, so every computer has them. One that is not in step
+  // answers too, and the thrusters outvote it.
   void tick() override {
-    if (in_step_ && cycle_ == cycle())
-      send(".command",
-           Torque{static_cast<float>(25 * (kTarget - angle_.vote()) - 9 * rate_.vote() + integral_)});
+    if (sampled_ == cycle()) send(".command", Torque{static_cast<float>(steering_ + integral_)});
     if (cycle() % kCyclesPerState != 0) return;
     if (in_step_) {
       send(".state", state_);
@@ -103,8 +115,11 @@ class Computer : public Program {
   }
 
   bool in_step_ = false;
-  std::optional<int> handover_cycles_;  // since the last request, until it is met
-  std::optional<std::uint16_t> cycle_;  // of the samples that the voters have
+  std::optional<int> handover_cycles_;    // since the last request, until it is met
+  std::optional<std::uint16_t> cycle_;    // of the samples that the voters have
+  std::optional<std::uint16_t> sampled_;  // the newest sample's cycle
+  bool whole_cycle_ = true;               // the voters have all of its samples so far
+  double steering_ = 0;
   Voter angle_;
   Voter rate_;
   double integral_ = 0;

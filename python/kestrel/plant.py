@@ -12,4 +12,4 @@ class Plant:
         """Before any node starts."""
 
     def on_step(self, span_ns: int) -> None:
-        """Moves the model on by that much, over which no input changes. A step comes in pieces if one does."""
+        """Moves the model on by a span over which no input changes. A step comes in pieces if one does."""

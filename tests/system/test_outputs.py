@@ -1,4 +1,4 @@
-"""The files and folders that a command is told to write: none that is in use, and no link or pipe replaced."""
+"""Where a command is told to write: none that is in use, and no link or pipe replaced."""
 
 import json
 import os

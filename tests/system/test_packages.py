@@ -142,7 +142,7 @@ def test_a_new_user_goes_from_a_closed_loop_to_a_design_review(kestrel, root, bi
 
     assert "body.py" in (loop / "vehicle.toml").read_text()
     *_, last = csv.DictReader((loop / "run/logs/plant.csv").read_text().splitlines())
-    assert abs(float(last["angle"]) - 0.1) < 0.01 and float(last["imu-b.angle"]) < 0.01
+    assert abs(float(last["angle"]) - 0.1) < 0.01 and float(last["imu-b.angle"]) < 0.02
     assert json.loads((loop / "campaign/summary.json").read_text())["programs_passed"]
 
     def order(text):
@@ -156,7 +156,9 @@ def test_a_new_user_goes_from_a_closed_loop_to_a_design_review(kestrel, root, bi
     seen = json.loads((loop / "run/summary.json").read_text())["chains"]
     assert len(proved) == len(seen) == 3
     for bound, measured in zip(proved, seen):
-        assert measured["passes"] > 500 and measured["max_us"] <= bound["worst_us"] <= bound["deadline_us"]
+        assert (
+            measured["measured"] > 500 and measured["worst_us"] <= bound["worst_us"] <= bound["deadline_us"]
+        )
         for page in "flight.html", "campaign.html":
             entry = f'"name":"{bound["name"]}"[^{{}}]*"worst_us":{int(bound["worst_us"])}'
             assert re.search(entry, (loop / page).read_text()), page

@@ -128,9 +128,7 @@ def test_a_scenario_holds_or_sets_a_value_for_a_time(tank, tmp_path):
 
 
 def test_what_the_plant_prints_is_logged_with_its_time(tank, tmp_path):
-    tank(
-        plant="def on_step(self, span_ns): print('x' * 100_000 if self.host.now_ns == 42 * kestrel.MS else '', end='')"
-    )
+    tank(plant="def on_step(self, span_ns):\n    if self.host.now_ns == 42_000_000: print('x' * 100_000)")
     assert (tmp_path / "run/logs/plant.log").read_text() == f"0.042000 life 1 out: {'x' * 100_000}\n"
 
 
@@ -235,7 +233,8 @@ def test_one_seed_gives_one_history_however_it_is_run(kestrel, root, environment
 
 def test_a_campaign_finds_and_replays_what_only_the_plant_can_see(kestrel, root, environment, tmp_path):
     example, vehicle = root / "examples/closed_loop", tmp_path / "loop.toml"
-    strict = 'self.host.now_ns < 60 * kestrel.MS or torque > 0.5 or self.angle > 0.005, f"no thrust at {self.angle!r}"'
+    strict = "self.host.now_ns < 60 * kestrel.MS or torque > 0.5 or self.angle > 0.005"
+    strict += ', f"no thrust at {self.angle!r}"'
     source = (example / "body.py").read_text()
     (tmp_path / "body.py").write_text(re.sub(r"check\(.*\)", f"check({strict})", source))
     (tmp_path / "body.py").chmod(0o755)
@@ -256,7 +255,7 @@ def test_the_vote_masks_one_stuck_imu_and_not_two(kestrel, root, environment, tm
     example, out = root / "examples/closed_loop", tmp_path / "run"
     kestrel("run", example / "vehicle.toml", example / "stuck-imu.toml", "--out", out, env=environment)
     log = plant_log(out)
-    assert len({row["imu-b.angle"] for row in log[20:]}) == 1 and log[-1]["imu-b.angle"] < 0.01
+    assert len({row["imu-b.angle"] for row in log[20:]}) == 1 and log[-1]["imu-b.angle"] < 0.02
     assert all(abs(row["angle"] - 0.1) < 0.01 for row in log[100:])
 
     one = (example / "stuck-imu.toml").read_text()

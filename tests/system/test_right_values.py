@@ -123,7 +123,8 @@ def test_every_node_makes_its_release_at_time_zero(kestrel, tmp_path, protocol, 
             f'[[stream]]\nname = "s{n}"\nsender = "n{n}"\nclass = "control"\nbytes = 8\nperiod_ms = 1000\n'
         )
         text += f"offset_ms = {0 if n % 4 else 0.001}\n"
-    text += '[[stream]]\nname = "often"\nsender = "n7"\nclass = "control"\nbytes = 1\nperiod_ms = 5\noffset_ms = 0\n'
+    text += '[[stream]]\nname = "often"\nsender = "n7"\nclass = "control"\n'
+    text += "bytes = 1\nperiod_ms = 5\noffset_ms = 0\n"
     (tmp_path / "vehicle.toml").write_text(text)
     for seed in range(1, 9):
         arguments = "--duration", 0.098, "--seed", seed, "--protocol", protocol, "--out", tmp_path / "run"

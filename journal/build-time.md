@@ -1,0 +1,24 @@
+# Build time
+
+**Problem.** The first command of the README took 31 minutes of processor time, and `pip install` ten minutes on two cores.
+The goal was 12 minutes. Building only `kestrel`, untrained, still took 18.6.
+
+**Where it went.** `-fsyntax-only` over the 206 files took 496 s of their 819 s. No header was to blame: `<string>` takes 0.35 s,
+`vehicle/vehicle.hpp` 0.9 s and `campaign/trial.hpp` 4.6 s, and no header of ours added over a tenth by itself. Half of the
+parsing is the instantiation of templates, which each file repeats.
+
+| option | gain alone | verdict |
+| --- | --- | --- |
+| Build only what the demo runs, untrained | 31 to 18.6 minutes | Taken. |
+| `-O1` for cold code | 2 to 19% on four files | Too little. |
+| A precompiled header of the standard library, fmt and JSON | 3 to 34% on the same four | Too little, since instantiation is still repeated. GCC 12 also crashes if it was made at another `-O`. |
+| Each folder as one unit | 1,118 s to 358 s of processor time, and 44 s to 33 s on 32 cores | Taken. |
+
+The first wrong guess was a costly header, and the second that precompiling would remove the parsing.
+
+One unit a folder left the speed as it was. Twenty seconds of Kestrel-9 took 1.50 to 1.93 s before and 1.50 to 1.66 s after
+in one process, and 3.49 to 3.95 s against 3.50 to 4.05 s with processes (five runs each, AMD EPYC). It costs a name clash now and then,
+of which there were five kinds, and 10 to 40 s for an edit to one file. `can` stays apart, since a test replaces one of its files.
+
+**Training** replaces single files, so it builds them apart: 1,350 s of processor time with the Python package. On a busy machine it took
+13% off the median run in one process, and 4% with processes. It is off.
