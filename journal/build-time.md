@@ -20,5 +20,7 @@ One unit a folder left the speed as it was. Twenty seconds of Kestrel-9 took 1.5
 in one process, and 3.49 to 3.95 s against 3.50 to 4.05 s with processes (five runs each, AMD EPYC). It costs a name clash now and then,
 of which there were five kinds, and 10 to 40 s for an edit to one file. `can` stays apart, since a test replaces one of its files.
 
+`pip install` takes 465 s of processor time.
+
 **Training** replaces single files, so it builds them apart: 1,350 s of processor time with the Python package. On a busy machine it took
 13% off the median run in one process, and 4% with processes. It is off.

@@ -92,8 +92,7 @@ struct Rig final : deploy::Deployment {
       classes = {slow = 100}
       node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"}]
       stream = [{name = "s", sender = "c", class = "slow", bytes = 1, period_ms = 10, offset_ms = 1}])"),
-            {},
-            "native"};
+            vehicle::Scenario(), "native"};
     job.scenario = vehicle::parse_scenario("duration_s = 0.05\nfault = [" + faults + "]", job.vehicle);
     job.eager = eager;
     Extras extras;

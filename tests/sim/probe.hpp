@@ -86,8 +86,7 @@ struct Probe final : deploy::Deployment {
       classes = {slow = 100}
       node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"}]
       stream = [{name = "s", sender = "c", class = "slow", bytes = 1, period_ms = 10, offset_ms = 1}])"),
-            {},
-            "native"};
+            vehicle::Scenario(), "native"};
     job.eager = eager;
     job.scenario = vehicle::parse_scenario("duration_s = 0.1\nfault = [" + faults + "]", job.vehicle);
     Extras extras;
