@@ -38,8 +38,9 @@ class Voucher {
   [[nodiscard]] Length offered() const { return offered_; }
   // Since when a vouch has been due, if its own has gone and made no majority.
   [[nodiscard]] Nanos in_vain_since() const { return sent_ > chain_.confirmed() ? oldest_ : kNever; }
-  // The next vouch may confirm its last, so that it can go on, or be one of its own that went out stale.
-  [[nodiscard]] bool watches() const { return defers_ || replaced_; }
+  // The next vouch may confirm its last, so that it can go on, or be one of its own that went out stale, or
+  // be the one that it has yielded to.
+  [[nodiscard]] bool watches() const { return defers_ || replaced_ || context_.now < yields_until_; }
   [[nodiscard]] SeatSet regulars() const { return regulars_; }
   // Its vouch for the next beat is waiting for the bus.
   [[nodiscard]] bool beats() const {
