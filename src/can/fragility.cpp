@@ -154,12 +154,12 @@ class Search {
     lost_start_ = content_.sum_before(content_.start() + 1 + leading_ones_);
   }
 
-  // Returns whether the frame is fragile, or has more stuff bits than that.
-  bool run(unsigned most_stuff_bits) {
+  // Returns whether the frame is fragile.
+  bool run() {
     // The lengths that a header can announce are multiples of 4 bits apart, so only one kind of edit can fit
     // a lost start of frame.
     if (leading_ones_ != 2) targets_.add(times_x(lost_start_));
-    if (scan() || stuff_bits_ > most_stuff_bits) return true;
+    if (scan()) return true;
     if (leading_ones_ == 2 && targets_.has(lost_start_)) return true;
     for (unsigned i = 0; i < late_endings_; ++i) {
       if (targets_.has(times_x(content_.sum_before(late_ends_[i])))) return true;
@@ -247,11 +247,7 @@ class Search {
 
 }  // namespace
 
-bool fragile(const Frame& frame) { return !sturdy(frame, kMaxFrameBits); }
-
 // Inlined, its tables would stay on the call stack under all else that its caller does.
-[[gnu::noinline]] bool sturdy(const Frame& frame, int most_stuff_bits) {
-  return !Search(frame).run(most_stuff_bits);
-}
+[[gnu::noinline]] bool fragile(const Frame& frame) { return Search(frame).run(); }
 
 }  // namespace kestrel::can

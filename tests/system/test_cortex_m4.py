@@ -46,7 +46,8 @@ def test_a_reply_takes_at_most_7000_instructions(costs, node, step):
 
 
 @pytest.mark.parametrize(
-    "node, step, most", [("imu-a", "beat", 7500), ("fc-a", "urgent data", 12_000), ("fc-a", "joining", 200_000)]
+    "node, step, most",
+    [("imu-a", "beat", 7500), ("fc-a", "urgent data", 12_000), ("fc-a", "joining", 200_000)],
 )
 def test_the_longest_steps_do_not_grow_back(costs, node, step, most):
     assert costs[node]["instructions_without_faults"][step]["most"] < most

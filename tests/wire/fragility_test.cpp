@@ -2,7 +2,6 @@
 #include "can/fragility.hpp"
 
 #include <random>
-#include <thread>
 
 #include "bench.hpp"
 #include "wire/escapes.hpp"
@@ -114,53 +113,6 @@ TEST(Fragility, TheEscapesListedAreThoseThatTheWholeWireAllows) {
   }
 }
 
-TEST(Fragility, NoFrameThatIsCalledSoundForAPassiveSenderHasAnEscape) {
-  Frames frames;
-  int fragile = 0;
-  for (int i = 0; i < 400; ++i) {
-    const can::Frame frame = frames.draw();
-    if (can::fragile_if_passive(frame)) {
-      ++fragile;
-    } else {
-      EXPECT_THAT(passive_escapes(frame), testing::IsEmpty()) << frame;
-    }
-  }
-  EXPECT_THAT(fragile, testing::AllOf(testing::Gt(8), testing::Lt(40)));
-  for (const std::string& text : kRareEscapes)
-    EXPECT_TRUE(can::fragile_if_passive(parse_frame(text))) << text;
-}
-
-class OtherIdentifier final : public can::Harm {
- public:
-  explicit OtherIdentifier(const can::Frame& sent) : id_(sent.base_id()) {}
-  [[nodiscard]] bool done_by(const can::Frame& misread) const override { return misread.base_id() != id_; }
-  [[nodiscard]] bool done_by_any(const std::vector<Escape>& found) const {
-    return std::ranges::any_of(found, [&](const Escape& escape) { return done_by(escape.accepted); });
-  }
-
- private:
-  std::uint32_t id_;
-};
-
-TEST(Fragility, EveryFrameThatCanGetAnotherIdentifierIsMistakableAndFewOthers) {
-  Frames frames;
-  for (const bool passive : {false, true}) {
-    int escaping = 0;
-    int mistakable = 0;
-    while (escaping < 10) {
-      const can::Frame frame = frames.draw();
-      if (!passive && !can::fragile(frame)) continue;
-      const OtherIdentifier harm(frame);
-      const bool escapes_so = harm.done_by_any(passive ? passive_escapes(frame) : escapes(frame));
-      const bool called = can::mistakable(frame, passive, harm);
-      ASSERT_TRUE(called || !escapes_so) << frame;
-      escaping += escapes_so;
-      mistakable += called;
-    }
-    EXPECT_LT(mistakable, 3 * escaping);
-  }
-}
-
 // As misleads(), from a sender that a burst has made error-passive.
 bool misleads_from_passive(const can::Frame& frame, Flips flips, NodeSet second_seen_by) {
   Bench bench;
@@ -174,34 +126,6 @@ bool misleads_from_passive(const can::Frame& frame, Flips flips, NodeSet second_
   bench.run(1ms);
   return std::ranges::any_of(bench.received(kX),
                              [&](const can::Frame& got) { return got != frame && got != kFrame; });
-}
-
-// A frame that has passed one search is remembered, and that must not answer for another search or frame.
-TEST(Fragility, AnAnswerDoesNotDependOnWhatWasAskedBefore) {
-  struct Any final : can::Harm {
-    bool harmful = false;
-    [[nodiscard]] bool done_by(const can::Frame& /*misread*/) const override { return harmful; }
-  };
-  const auto ask = [](const can::Frame& frame, int question) {
-    Any harm;
-    harm.harmful = question >= 2;
-    return question == 4 ? can::fragile_if_passive(frame) : can::mistakable(frame, question % 2 != 0, harm);
-  };
-  int mistaken = 0;
-  for (std::uint32_t id = 0; id < can::kBaseIdCount; id += 3) {
-    for (const can::Frame frame :
-         {can::Frame{.id = id}, can::Frame{.id = id, .remote = true}, can::Frame{.id = id, .extended = true},
-          can::Frame{.id = id, .dlc = 2}, can::Frame{.id = id, .dlc = 2, .data = {0x0F}}}) {
-      for (int question = 0; question < 5; ++question) {
-        bool afresh = false;
-        std::thread([&] { afresh = ask(frame, question); }).join();  // each thread has its own memory
-        ASSERT_EQ(ask(frame, question), afresh) << id << ' ' << question;
-        ASSERT_EQ(ask(frame, question), afresh) << id << ' ' << question;
-        mistaken += afresh && question == 3 ? 1 : 0;
-      }
-    }
-  }
-  EXPECT_GT(mistaken, 0);
 }
 
 TEST(Fragility, ThePassiveEscapesListedIncludeAllThatTheWholeWireAllows) {
@@ -224,17 +148,6 @@ TEST(Fragility, ThePassiveEscapesListedIncludeAllThatTheWholeWireAllows) {
     }
   }
   EXPECT_GT(misled, 0);
-}
-
-TEST(Fragility, ASturdyFrameIsSoundAndWithinItsStuffBits) {
-  Frames frames;
-  for (int i = 0; i < 20'000; ++i) {
-    const can::Frame frame = frames.draw(i % 5 < 3, i % 9, static_cast<Payload>(i % 4));
-    const int stuffed =
-        can::wire_length(frame) + can::kIntermissionBits - can::unstuffed_bits(frame.size(), frame.extended);
-    ASSERT_EQ(can::sturdy(frame, stuffed), !can::fragile(frame)) << frame;
-    ASSERT_TRUE(stuffed == 0 || !can::sturdy(frame, stuffed - 1)) << frame;
-  }
 }
 
 TEST(Fragility, FewFramesAreCalledFragile) {

@@ -1,4 +1,4 @@
-// Vehicle time. The application's timers and the grid of the beats depend on it, and the order does not.
+// Vehicle time. Timers, late flags and the grid of the beats depend on it, and the order does not.
 //
 // A computer sends a *marker*, which every node timestamps, and then a *reading* of when that was.
 // Every copy of either is in the log. So nodes whose logs are confirmed have seen the same readings of the
