@@ -110,11 +110,11 @@ TEST(Host, ABabblerStarvesABusWithoutGuardianRules) {
   EXPECT_EQ(probe.notes[1].events.back().frame.id, 0x100U);
 }
 
-TEST(Host, ABabblerRepeatsItsLowestIdentifierHoweverOld) {
+TEST(Host, ABabblerRepeatsTheLowestIdentifierOfItsLast32Frames) {
   Probe probe;
   probe.id_step = 1;
   probe.run(R"({kind = "babble", node = "a", bus = "a", own_frames = true, at_ms = 50.5})");
-  EXPECT_EQ(probe.notes[1].events.back().frame, probe.notes[1].events.front().frame);
+  EXPECT_EQ(probe.notes[1].events.back().frame, probe.notes[1].events.at(50 - 32).frame);
   EXPECT_GT(probe.notes[1].events.size(), 500);
 }
 
