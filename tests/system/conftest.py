@@ -99,8 +99,8 @@ def history_of(kestrel):
 def simulate(kestrel, expect_known, request, tmp_path):
     """simulate(ARGUMENTS...) runs in one process, into tmp_path / "run", and gives the summary.
 
-    Every promise must hold, unless judged=False. A known failure calls the input `run.TEST`, and a test's later
-    runs `run.TEST-2` and so on.
+    Every promise must hold, unless judged=False. A known failure calls the input `run.TEST`, and a test's
+    later runs `run.TEST-2` and so on.
     """
     name, runs = re.sub(r"\W+", "-", request.node.name.removeprefix("test_")).strip("-"), itertools.count(1)
 
