@@ -11,6 +11,7 @@ have an index of their own.
 | [replacing-the-core](replacing-the-core.md) | Should the rounds core be pruned, or replaced? | Replaced, once replays, one bad bus and timeouts can do no harm. | decided |
 | [swapping-cores](swapping-cores.md) | What goes with the old core, and what stays? | All around it stays. Faults that are timed to the microsecond miss once frames move. | done |
 | [chain-prototype](chain-prototype.md) | Does a vouched hash chain keep the promises? | A quarter of the size and quicker, but at first it kept fewer. | became the core |
+| [changed-tests](changed-tests.md) | What became of the old core's tests, and which are gentler? | Aim by what a frame is for, and catch bugs with families of runs. | in use |
 | [what-one-channel-can-prove](what-one-channel-can-prove.md) | What is the least delay and overhead on one channel? | Thirteen rules prove Kestrel-9 on paper, given five omissions and equal logs. | calculation |
 | [slots-and-beats](slots-and-beats.md) | Does that calculation hold in runs? | Within 0.04 ms, wherever the channel keeps to its omissions. | in use |
 | [carrying-a-forked-log](carrying-a-forked-log.md) | Can a stuck group go on without a restart? | Yes, if no fork can have had a majority. | in use |

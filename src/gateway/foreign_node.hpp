@@ -1,5 +1,5 @@
-// The one extra node through which all outside clients send, and its guardian. Like the vehicle's nodes, it has
-// a controller on each bus or, where the protocol joins them, one that drives both.
+// The one extra node through which all outside clients send, and its guardian. Like the vehicle's nodes, it
+// has a controller on each bus or, where the protocol joins them, one that drives both.
 #pragma once
 
 #include <array>

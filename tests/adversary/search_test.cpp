@@ -66,7 +66,7 @@ TEST(Adversary, NeverBeatsTheBoundOfAnyClassUnderTheMostFaultsThatHaveOne) {
   for (int class_index = 0; class_index < std::ssize(vehicles.front().classes); ++class_index) {
     Search options = brief_search(200);
     options.target.class_index = class_index;
-    options.narrowing.one_bus_out = options.spare_slow_frames = options.senders_see_errors = class_index > 0;
+    options.narrowing.one_bus_out = class_index > 0;
     SCOPED_TRACE(vehicles.front().classes[class_index].name);
     const auto* bounded = std::ranges::find_if(
         vehicles, [&](const vehicle::Vehicle& vehicle) { return bound_of(vehicle, options) < kNever; });

@@ -14,11 +14,11 @@ class LayoutOf : public testing::TestWithParam<const char*> {
  protected:
   static sim::Job job_for(const char* vehicle) {
     sim::Job job = job_of(vehicle, "campaign/one_bus.toml");
-    job.scenario.faults = {{.kind = vehicle::FaultKind::crash,
-                            .at = std::chrono::milliseconds(50),
-                            .node = vehicle::kLeaderNode,
-                            .restart_after = std::chrono::milliseconds(30),
-                            .disk = vehicle::DiskFate::empty}};
+    vehicle::Fault& crash = job.scenario.faults.front() = {};
+    crash.at = std::chrono::milliseconds(50);
+    crash.node = vehicle::kLeaderNode;
+    crash.restart_after = std::chrono::milliseconds(30);
+    crash.disk = vehicle::DiskFate::empty;
     return job;
   }
 
@@ -32,7 +32,8 @@ TEST_P(LayoutOf, TheMostUrgentClassOutranksEveryOtherMessage) {
   for (const record::Attempt& attempt : frames_) {
     if (attempt.stream == record::kNoStream) continue;
     const int class_index = job_.vehicle.streams[attempt.stream].class_index;
-    deadlines_by_key.emplace_back(attempt.frame.arbitration_key(), job_.vehicle.classes[class_index].deadline);
+    deadlines_by_key.emplace_back(attempt.frame.arbitration_key(),
+                                  job_.vehicle.classes[class_index].deadline);
   }
   std::ranges::sort(deadlines_by_key);
   ASSERT_FALSE(deadlines_by_key.empty());

@@ -108,8 +108,9 @@ class Corruption : public testing::TestWithParam<const char*> {};
 TEST_P(Corruption, MisleadsTheSameNodesWhenItIsAimedAfreshAndBreaksNothing) {
   const std::filesystem::path folder = std::filesystem::path(KESTREL_SOURCE_DIR) / "tests" / GetParam();
   sim::Job job;
-  job.vehicle = vehicle::load_vehicle(
-      exists(folder / "vehicle.toml") ? folder / "vehicle.toml" : KESTREL_SOURCE_DIR "/vehicles/six-nodes.toml");
+  job.vehicle =
+      vehicle::load_vehicle(exists(folder / "vehicle.toml") ? folder / "vehicle.toml"
+                                                            : KESTREL_SOURCE_DIR "/vehicles/six-nodes.toml");
   job.scenario = vehicle::load_scenario(folder / "scenario.toml", job.vehicle);
   const vehicle::Fault last = job.scenario.faults.back();
   ASSERT_EQ(last.kind, vehicle::FaultKind::flip);
@@ -123,7 +124,9 @@ TEST_P(Corruption, MisleadsTheSameNodesWhenItIsAimedAfreshAndBreaksNothing) {
   ASSERT_NE(aim, frames.end());
   const Played played = misread(job, *aim, *three_flips(aim->frame), last.nodes);
   EXPECT_NE(played.misled & last.nodes, 0) << "the flips hit nothing";
-  EXPECT_THAT(breaches(played.verdict), IsEmpty());
+  // tests/system judges the deadlines that the input misses without its flips.
+  const bool overloaded = Played(job).verdict[verify::Promise::timeliness].breaches > 0;
+  EXPECT_THAT(overloaded ? wrong_or_lost(played.verdict) : breaches(played.verdict), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Inputs, Corruption,
@@ -155,7 +158,9 @@ TEST(Misread, ASenderWhoseBytesLoseToAMajoritysIsRefusedAndGoesOn) {
       Outcomes outcomes;
       outcomes.stream = attempt.stream;
       const Played played(job, {&outcomes});
-      ASSERT_TRUE(delivered_wrong_data(played.verdict));
+      ASSERT_NE(played.misled, 0) << "the flips hit nothing";
+      // A long message stays unfinished if its sender leaves after an earlier part.
+      ASSERT_TRUE(delivered_wrong_data(played.verdict) || job.vehicle.streams[attempt.stream].bytes > 8);
       EXPECT_THAT(wrong_or_lost(played.verdict), Each(StartsWith("agreement/not-submitted")));
       EXPECT_GT(outcomes.count[record::EventKind::refuse], 0);
       EXPECT_EQ(outcomes.count[record::EventKind::unknown], 0);

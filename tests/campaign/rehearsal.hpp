@@ -77,7 +77,8 @@ inline std::vector<std::string> breaches(const verify::Verdict& verdict) {
   std::vector<std::string> found;
   for (std::size_t promise = 0; promise < verdict.findings.size(); ++promise) {
     for (const verify::Violation& violation : verdict.findings[promise].first)
-      found.push_back(fmt::format("{}/{}: {}", verify::kPromiseNames[promise], violation.check, violation.what));
+      found.push_back(
+          fmt::format("{}/{}: {}", verify::kPromiseNames[promise], violation.check, violation.what));
   }
   return found;
 }
@@ -85,7 +86,8 @@ inline std::vector<std::string> breaches(const verify::Verdict& verdict) {
 inline std::vector<std::string> wrong_or_lost(const verify::Verdict& verdict) {
   std::vector<std::string> found = breaches(verdict);
   std::erase_if(found, [](const std::string& line) {
-    return line.starts_with("timeliness/") || line.starts_with("membership/") || line.starts_with("recovery/");
+    return line.starts_with("timeliness/") || line.starts_with("membership/") ||
+           line.starts_with("recovery/");
   });
   return found;
 }

@@ -1,0 +1,71 @@
+# The tests after the change of core
+
+On the day that the new core became the default, 149 of 1,255 system tests failed. A test of the old mechanism was
+ported to the promise behind it, or deleted. Only a clause of the promises may make a fault test gentler.
+
+## Gentler
+
+| test | was | is | why |
+| --- | --- | --- | --- |
+| `test_moving_cuts`, cuts of 2 to 13 ms | no restart, hole or `unknown` | only those that the checker excuses | Clause *behind*: a majority is behind, and one was away for over 3 ms. A hundred new runs, with cuts under 2.5 ms, have no excuse. |
+| `Misread.AMinority…` | no standstill of 5 ms | the same, unless the quorum needs a misled computer | Clause *behind*: it is no part of a quorum. |
+| `Misread.ASender…` | one refusal, `corrupted`, and all else accepted | some refusal, no `unknown`, no false accept, and it goes on | Clause *misled*: the sender counts as cut off, so its other messages may be refused. |
+| `test_processes`, `bus_off` on one bus | the controller turns passive | it stays a member, and turns passive once both buses fail it | One controller drives both buses. |
+| `test_socketcand`, dropped frames | one bad bus drops them | two do; with one, they go on the other | The buses are one channel. |
+
+These have no clause. None is a promise, and each stood for the old mechanism.
+
+| test | change |
+| --- | --- |
+| `test_load`, many prompt streams | The limits on votes (8.3%) and on data with life-signs (73%) are gone. Data must stay under 67%, and every promise hold. Ordering took 15.0% of the bus and takes 15.5%; data with life-signs 72.2% and 74.3%. |
+| `test_load`, a burst of 400 small messages | 45 ms in place of 42, against a deadline of 50. A stream's first message is now long. |
+| `test_load`, first messages are short | Later ones must be. |
+| `test_load`, backlog after noise | 10% noise no longer fills a queue, so a run at 30% is added, which must. |
+| `test_load`, a leader believes its own frames | Deleted. |
+| `test_regressions`, a computer that starts late | It need not wait 5 ms to join. It starts at 15 more times. |
+| `test_regressions`, back from a babble | It may learn of its exclusion before its next submit, and must get an accept again. |
+| `test_changes`, a leaver without a group | It may be told in the instant that it leaves. |
+| `test_long_messages`, no repairs; a dead sender's half message | No omission, exclusion or refill; the crash falls at 11 times, and nothing is late. |
+| `test_removal`, a burst on the last bus | The hit is shown by omissions, not by a back-off. |
+| `test_readers`, identifiers after a resume | The one that joins and goodbyes share is left out. |
+| `CrcEscape`, passive frames and asks have no escape | Deleted, as was `ControlEscape`'s passive half. Every escape of what a passive sender sends is played instead. |
+| `LayoutOf`, classes in order | Only the most urgent class, since a slow message may take a life-sign's rank. |
+
+The rest of `tests/deploy` and `tests/recoveries`, and the 202 deliberate bugs, were of rounds, ballots and repairs.
+
+## Stricter
+
+- A restart no longer stands in for wrong data in `tests/campaign/unguarded`.
+- No misread frame may have a message's identifier, whatever its size.
+- Runs whose exit status was ignored in `test_load` must keep every promise, but for the one under lasting noise.
+- Every input of `tests/adversary` runs. Fourteen attacks and reported faults are new cases.
+
+## Aiming
+
+Most timed faults already missed on the old core: flips that were set 1 ns before a frame came 55 to 540 µs early.
+Fields for aiming in the scenario file would not move the crashes and cuts that follow a flip. So a rehearsal finds the
+frame, and the fault and all later ones are delayed together. That reaches 48 inputs; the flips of five more must pass
+the CRC, and are searched for. Faults that name a node and need no frame are left as they were.
+
+Aims at rare frames, such as a refill's, broke within minutes as the core changed. Aims at data and vouches have lasted.
+
+## Deliberate bugs
+
+A recorded seed stops catching its bug when frames move, so each bug names a family of dense runs. Random cuts caught
+none of three bugs in the carry and the rejoin in 200 runs. Two cuts placed around one tick's vouches caught them 27 to
+35 times. Of 36 bugs, 31 are kept. No family caught these, so only a model, or nothing, guards them:
+
+| rule | guarded by |
+| --- | --- |
+| A computer that stands vouches no more | assumed by `tests/models/carrying.py`, and not tested in the code |
+| Only a founding that it backed gives a vote | `tests/models/eras.py`, and not tested in the code |
+| A call yields to a higher era | nothing |
+| A disk announces nothing beyond a hole | nothing; withheld writes hide it |
+| A stamp is dropped before it wraps | one run in 200, too few to rely on |
+
+## Models
+
+With a stand in an unconfirmed term added, the carry has no breach among three computers: in 578,000 states with two
+carries, 739,000 with a lapse too, and 1,955,000 with a rejoin. The searches of five computers, and of a rejoin with
+longer logs, were stopped at 100 s. The model's hashes are ideal and its frames are all true, so it cannot see that a
+carry may keep bytes which one computer misread. `Misread.AMinority…` does.
