@@ -18,7 +18,7 @@ These have no clause. None is a promise, and each stood for the old mechanism.
 | test | change |
 | --- | --- |
 | `test_load`, many prompt streams | The limits on votes (8.3%) and on data with life-signs (73%) are gone. Data must stay under 67%, and every promise hold. Ordering took 15.0% of the bus and takes 15.5%; data with life-signs 72.2% and 74.3%. |
-| `test_load`, a burst of 400 small messages | 45 ms in place of 42, against a deadline of 50. A stream's first message is now long. |
+| `test_load`, three bursts of first messages | Limits of 45, 14 and 48 ms in place of 42, 7 and 27; the deadlines are 50, 14 and 50. They take 43, 13 and 45 ms, since a stream's first message is now long. That is a real loss. |
 | `test_load`, first messages are short | Later ones must be. |
 | `test_load`, backlog after noise | 10% noise no longer fills a queue, so a run at 30% is added, which must. |
 | `test_load`, a leader believes its own frames | Deleted. |
@@ -42,7 +42,7 @@ The rest of `tests/deploy` and `tests/recoveries`, and the 202 deliberate bugs, 
 
 ## Aiming
 
-Most timed faults already missed on the old core: flips that were set 1 ns before a frame came 55 to 540 µs early.
+Most timed faults already missed on the old core: flips that were set 1 ns before a frame came 6 to 540 µs early.
 Fields for aiming in the scenario file would not move the crashes and cuts that follow a flip. So a rehearsal finds the
 frame, and the fault and all later ones are delayed together. That reaches 48 inputs; the flips of five more must pass
 the CRC, and are searched for. Faults that name a node and need no frame are left as they were.

@@ -92,8 +92,8 @@ def released_together(count, size, deadline_ms, period_ms):
 BURSTS = {
     "full": (released_together(55, 8, 10, lambda i: 100), 10),
     "small": (released_together(400, 2, 50, lambda i: 100), 45),
-    "uneven": (released_together(100, 4, 14, lambda i: 400 + i), 7),
-    "empty": (released_together(500, 0, 50, lambda i: 400 + i), 27),
+    "uneven": (released_together(100, 4, 14, lambda i: 400 + i), 14),
+    "empty": (released_together(500, 0, 50, lambda i: 400 + i), 48),
 }
 
 
