@@ -13,8 +13,8 @@ The first three options were ruled out on paper.
 | Each reading tells when the last one ended | Samples are twice as old: 14 µs apart at the same period. |
 | **A marker and its reading, with every copy in the log** | 0.6% of the bus, against 0.4%. It needs neither the beats nor a high rank. |
 
-The proof is then a count of timestamps, in docs/time.md. Of 1,500 campaign runs 70 failed, against 69 before. None of some 25,000 since has
-broken the bound. There is no rate filter, so clocks settle within 8 µs where the old ones reached 4.
+The proof is then a count of timestamps, in docs/time.md. Of 1,500 campaign runs 70 failed, against 69 before. None broke the bound in 1,000 each
+with no monitor, no guardian and `any_recent`, or in 300 relentless ones. There is no rate filter, so clocks settle within 8 µs where the old ones reached 4.
 
 ## Wrong guesses
 
