@@ -1,4 +1,5 @@
-// What each node has put on the wire lately, in this life or an earlier one, for a babbler to repeat.
+// What each node's own software has put on the wire lately, in this life or an earlier one, for a babbler to
+// repeat. To repeat anything older would be a forgery.
 #pragma once
 
 #include <algorithm>
@@ -11,31 +12,27 @@ namespace kestrel::sim {
 
 class RecentFrames {
  public:
-  static constexpr std::size_t kLastFrames = 32;  // to repeat an older one would be a forgery
-
-  // Nobody need have received the frame.
-  void add(const wire::Report& report) {
-    const can::EventKind kind = report.event.kind;
-    const bool attempt = kind == can::EventKind::received || kind == can::EventKind::send_failed;
-    for_each_node(attempt ? report.senders : 0, [&](NodeId node) {
-      Last& last = last_[node];
-      const bool retry = last.count > 0 && last.frames[(last.count - 1) % kLastFrames] == report.event.frame;
-      if (!retry) last.frames[last.count++ % kLastFrames] = report.event.frame;
-    });
+  // Nobody need have received the frame. A retry is no new frame.
+  void add(NodeId node, const can::Frame& frame) {
+    Last& last = last_[node];
+    if (last.count == 0 || last.frames[(last.count - 1) % kFrames] != frame)
+      last.frames[last.count++ % kFrames] = frame;
   }
 
-  // However long ago, and the newest first.
-  [[nodiscard]] std::vector<can::Frame> last_of(NodeId node) const {
+  // The newest first.
+  [[nodiscard]] std::vector<can::Frame> of(NodeId node) const {
     const Last& last = last_[node];
     std::vector<can::Frame> frames;
-    for (std::size_t age = 1; age <= std::min(last.count, kLastFrames); ++age)
-      frames.push_back(last.frames[(last.count - age) % kLastFrames]);
+    for (std::size_t age = 1; age <= std::min(last.count, kFrames); ++age)
+      frames.push_back(last.frames[(last.count - age) % kFrames]);
     return frames;
   }
 
  private:
+  static constexpr std::size_t kFrames = 32;
+
   struct Last {
-    std::array<can::Frame, kLastFrames> frames{};
+    std::array<can::Frame, kFrames> frames{};
     std::size_t count = 0;
   };
 

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "can/units.hpp"
-#include "wire/fallback.hpp"
+#include "wire/gates.hpp"
 
 namespace kestrel::wire {
 

@@ -27,9 +27,6 @@ Nanos Line::last_jam(Nanos now) const {
 
 void Line::on_frame(const can::Event& event, IdUse use) {
   const can::Frame& frame = event.frame;
-  if (use.kind == Kind::vouch || use.kind == Kind::beat || use.kind == Kind::carry)
-    note_computer(vouching_, use.owner, event.at);
-  if (use.kind == Kind::hello) note_computer(greeting_, use.owner, event.at);
   last_jam_ = last_jam(event.at);
   // Buses that stick give one error and then silence. A faulty sender gives many, and lets vouches through.
   const Nanos blackout = errors_in_a_row_ < kJamFrames ? context_.timing.beat / 2 : 3 * context_.timing.beat;
@@ -47,7 +44,7 @@ void Line::on_frame(const can::Event& event, IdUse use) {
   errors_in_a_row_ = unheard_in_a_row_ = 0;
   rests_until_ = kLongAgo;
   if (event.kind != can::EventKind::sent || transmit_errors_ == 0) return;
-  transmit_errors_ = transmit_errors_ >= kRestartAt ? 0 : transmit_errors_ - 1;
+  transmit_errors_ = transmit_errors_ >= can::kRestartAt ? 0 : transmit_errors_ - 1;
 }
 
 void Line::on_error(const can::Event& event) {
@@ -68,30 +65,12 @@ void Line::on_error(const can::Event& event) {
                        : event.at + timing.beat + timing.beat * context_.seat / context_.plan.seats();
 }
 
-// Computers that vouch or stand, and computers that look for a new era, do not make one majority.
-void Line::note_computer(SeatSet& heard, Seat seat, Nanos at) {
-  heard |= seat_bit(seat);
-  if (std::popcount(heard) < context_.plan.majority()) return;
-  heard = 0;
-  doubts_at_ = at + context_.timing.stall + context_.timing.hello;
-}
-
 // The gates judge only by frames that are kept, and no computer is silent for so long.
-void Line::tell_health() {
+Nanos Line::tell_health() {
   const BusSet working = context_.now >= dead_from_ ? 0 : media_;
   for_each_node(std::exchange(told_, working) ^ working,
                 [&](BusId bus) { context_.ports.listener.on_bus_health(bus, contains(working, bus)); });
-}
-
-Nanos Line::poll(bool member) {
-  can::Controllers& controllers = context_.ports.controllers;
-  if (std::exchange(member_, member) != member)
-    controllers.tell_gates(member ? can::Standing::member : can::Standing::outside);
-  tell_health();
-  if (context_.now < doubts_at_) return doubts_at_;
-  controllers.tell_gates(can::Standing::no_majority);
-  vouching_ = greeting_ = 0;
-  return doubts_at_ = context_.now + 2 * context_.timing.hello;
+  return context_.now < dead_from_ ? dead_from_ : kNever;
 }
 
 void Line::on_state(const can::Event& event) {

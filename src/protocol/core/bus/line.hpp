@@ -5,9 +5,6 @@
 
 namespace kestrel::protocol::core {
 
-// The driver restarts a controller that has this many transmit errors, at its next success.
-inline constexpr int kRestartAt = 64;
-
 class Line {
  public:
   explicit Line(Context& context) : context_(context) {}
@@ -18,8 +15,8 @@ class Line {
   void on_error(const can::Event& event);
   void on_state(const can::Event& event);
   void on_media(BusSet working) { media_ = working; }
-  // Tells the gates how this node stands, and the application which buses work. Returns when to call again.
-  Nanos poll(bool member);
+  // Tells the application which buses work. Returns when to call again.
+  Nanos tell_health();
 
   // When it last came back from a pause in which its mailboxes were emptied.
   [[nodiscard]] Nanos last_resumed() const { return last_resumed_; }
@@ -38,9 +35,6 @@ class Line {
   [[nodiscard]] bool passive() const { return transmit_errors_ >= 128; }
 
  private:
-  void tell_health();
-  void note_computer(SeatSet& heard, Seat seat, Nanos at);
-
   Context& context_;
   can::Frame last_frame_;
   Nanos last_event_ = kLongAgo;
@@ -53,12 +47,8 @@ class Line {
   Nanos rests_until_ = kLongAgo;
   Nanos burst_ended_ = kLongAgo;
   Nanos dead_from_ = kNever;
-  Nanos doubts_at_ = kLongAgo;  // that this medium reaches a majority
-  SeatSet vouching_ = 0;        // since the last majority that did
-  SeatSet greeting_ = 0;        //
-  BusSet media_ = kBothBuses;   // that work, by the gates
-  BusSet told_ = kBothBuses;    // and by what the application has been told
-  bool member_ = false;         // as far as the gates know
+  BusSet media_ = kBothBuses;  // that work, by the gates
+  BusSet told_ = kBothBuses;   // and by what the application has been told
   int errors_in_a_row_ = 0;
   int unheard_in_a_row_ = 0;  // attempts that nobody acknowledged
   int babble_in_a_row_ = 0;

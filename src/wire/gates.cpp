@@ -1,0 +1,345 @@
+#include "wire/gates.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace kestrel::wire {
+namespace {
+
+constexpr int kCutBits = 4;      // more than a few flips make
+constexpr int kSilentEdges = 3;  //
+constexpr int kQuietBits = 16;   // longer than the gap between two frames
+constexpr int kMostFlags = 3;    // in one error frame, which may then never end
+
+constexpr int kMostErrorsAlone = 4;  // counting the flags that close a roll call
+constexpr int kJoiningBits = 11;
+
+constexpr int kMarker = 0;
+constexpr int kFirstName = 1;
+constexpr int kObjection = 3;
+
+// A longer run of dominant bits would count eight errors against every other controller, until that restarts
+// too. So a restart is covered by two error frames.
+constexpr int kCoverFlagBits = 2 * can::kFlagBits;
+constexpr int kSecondCoverBits = can::kDelimiterBits + can::kIntermissionBits + kCoverFlagBits;
+constexpr int kCoverBits = 1 + kCoverFlagBits + kSecondCoverBits;
+
+constexpr BusSet media(bool a, bool b) { return (a ? 1 : 0) | (b ? 2 : 0); }
+constexpr BusId medium_of(BusSet one) { return one >> 1; }
+constexpr bool single(BusSet some) { return some == 1 || some == 2; }
+constexpr BusSet other(BusSet some) { return media(contains(some, 1), contains(some, 0)); }
+
+}  // namespace
+
+void Gates::Differences::add(BusSet lone, BusSet rising) {
+  for (BusId medium = 0; medium < kBusCount; ++medium) {
+    if (contains(rising, medium) && bits[medium ^ 1] > 0) resumed[medium] = std::min(resumed[medium] + 1, 2);
+  }
+  if (lone == 0) return;
+  const BusId medium = medium_of(lone);
+  bits[medium] = std::min(bits[medium] + 1, kCutBits);
+  if ((rising & lone) != 0) edges[medium] = std::min(edges[medium] + 1, kSilentEdges);
+}
+
+// The media that lacked a bit and still carry the frame. One that is cut goes on with the acknowledgement
+// only.
+BusSet Gates::Differences::carried_on() const { return media(resumed[0] == 2, resumed[1] == 2); }
+
+// Two wrong bits can pass the CRC, or make a receiver notice its error too late.
+bool Gates::Differences::two_versions() const {
+  return (other(carried_on()) & media(bits[0] >= 2, bits[1] >= 2)) != 0;
+}
+
+// A medium that did not carry the frame, or else one that added to it. Of two versions either may be true.
+BusSet Gates::Differences::suspects() const {
+  if (two_versions()) return kBothBuses;
+  const BusSet silent = media(edges[1] == kSilentEdges, edges[0] == kSilentEdges);
+  return silent != 0 ? silent : lone();
+}
+
+bool Gates::Differences::both_cut() const {
+  return lone() == kBothBuses && std::max(bits[0], bits[1]) == kCutBits;
+}
+
+Gates::Gates(const GateRules& rules, int computers, int seat)
+    : monitor_(rules.monitor), lines_{RollCall(computers), RollCall(computers)}, seat_(seat), rules_(rules) {
+  for (auto& times : blamed_at_) times.fill(kNeverBit);
+}
+
+BusSet Gates::trusted(BitTime now) const {
+  if (const BusSet out = this->out(); out != 0) return kBothBuses ^ out;
+  if (now < alone_until_) return bus_bit(alone_);
+  return now < shut_until_ ? bus_bit(shut_ ^ 1) : kBothBuses;
+}
+
+bool Gates::naming() const {
+  return frame_.flags > 0 && monitor_.position() != Monitor::kIdle && !monitor_.disputed() &&
+         monitor_.fitted();
+}
+
+bool Gates::names() const {
+  const int position = monitor_.position();
+  if (position == kMarker || position == kObjection) return position == kMarker || frame_.lone_name;
+  return contains(frame_.suspects, position - kFirstName);
+}
+
+RollCall::Answer Gates::answer(BusId medium, BitTime now) const {
+  const bool here = lines_[medium].majority();
+  const bool there =
+      (lines_[medium ^ 1].in_slots() || contains(rolled_, medium ^ 1)) && lines_[medium ^ 1].majority();
+  return {calling_, seat_, here && !there, here && there && crosswise(now) && alone_ == medium};
+}
+
+BusSet Gates::drives(bool sends, BitTime now) const {
+  const bool flags = flag_bits_ > 0 && !waits_;
+  const bool both = (sends && !monitor_.mutes()) || flags || monitor_.holds() || (naming() && names()) ||
+                    (cover_bits_ > 0 && cover_bits_ <= kCoverFlagBits);
+  BusSet driven = both ? kBothBuses : 0;
+  for (BusId medium = 0; medium < kBusCount; ++medium) {
+    const RollCall& line = lines_[medium];
+    if (line.out() && !(calling_ && flags && line.stuck())) driven &= ~bus_bit(medium);
+    if (line.in_slots() && line.answers(answer(medium, now))) driven |= bus_bit(medium);
+  }
+  return driven;
+}
+
+Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime now) {
+  const BusSet out = this->out();
+  const BusSet trusted = this->trusted(now);
+  const BusSet live = dominant & ~out;
+  const BusSet lone = out == 0 && single(dominant) ? dominant : 0;
+  const bool heard = out == kBothBuses || (live & trusted) != 0;
+  // A shut medium may be the only one left to a node that rejects the frame.
+  const BusSet usable = now < alone_until_ || now < spent_until_ ? trusted : kBothBuses ^ out;
+  // A sender hears itself while the gates change the medium, or it would be bus-off within 32 bits.
+  const bool flags = flag_bits_ > 0 && !waits_;
+  const bool echo = flags || (sends && (live != 0 || lines_[0].in_slots() || lines_[1].in_slots()));
+  const Monitor::Bit bit{
+      .heard = heard || echo,
+      .dominant = static_cast<BusSet>(out == kBothBuses || flags ? kBothBuses : live & usable),
+      .failed = static_cast<BusSet>((kBothBuses ^ usable) | other(differences_.lone() & trusted)),
+      .overload = overloads_<rules_.overloads, .error_frame = frame_.flags> 0};
+  const int position = monitor_.position();
+  const bool in_frame_end = position != Monitor::kIdle && !monitor_.disputed();
+  const bool passed = monitor_.passes(bit);
+  Reading reading{.dominant = show(passed)};
+
+  count_down();
+  // One flip in the break must not make a medium fail the roll call.
+  const BusSet dipped = driven & ~dominant & ~out & media(lines_[0].run() > 0, lines_[1].run() > 0);
+  if (calling_ && flags && dipped != 0 && rolled_ == 0 && !std::exchange(broke_again_, true))
+    flag_bits_ = RollCall::kBreakBits;
+  if (bit.error_frame && out == 0) frame_.unechoed |= driven & ~dominant;
+  if (naming()) hear_name(live, lone);
+  if (position == Monitor::kIdle) {
+    compare(live, lone, now);
+    overhear(sends, lone != 0 && !heard, heard, now);
+  }
+  if (monitor_.in_flags() && !passed) on_flags_end(now);
+  reading.verdict = monitor_.clock(bit);
+  if (monitor_.flag_seen()) on_flag();
+  if (monitor_.rose() && position == Monitor::kIdle) on_edge();
+  if (bit.error_frame && in_frame_end && passed && monitor_.fitted()) ++overloads_;
+  call_due_ |= in_frame_end && monitor_.disputed() && bit.dominant != 0 && (bit.dominant & trusted) == 0;
+  if (in_frame_end && monitor_.position() == Monitor::kIdle) on_frame_end(reading.verdict, now);
+  reading.restart = hear_rolls(dominant, now);
+  return reading;
+}
+
+// A controller that restarts waits for 11 recessive bits, and would miss a frame if one of them were flipped.
+bool Gates::show(bool passed) {
+  if (joining_bits_ == 0) return passed;
+  if (joining_bits_ == kJoiningBits && (passed || flag_bits_ + cover_bits_ > 0)) return true;
+  --joining_bits_;
+  return false;
+}
+
+void Gates::count_down() {
+  if (!std::exchange(waits_, false) && flag_bits_ > 0) --flag_bits_;
+  if (cover_bits_ > 0) --cover_bits_;
+}
+
+// Whatever comes over one medium only shows that the other is cut.
+void Gates::hear_name(BusSet live, BusSet lone) {
+  const int position = monitor_.position();
+  if (position == kMarker || live == 0) return;
+  frame_.lone_name |= lone != 0;
+  if (lone != 0) {
+    frame_.accused |= other(lone);
+  } else if (position != kObjection) {
+    frame_.accused |= bus_bit(position - kFirstName);
+  }
+}
+
+void Gates::compare(BusSet live, BusSet lone, BitTime now) {
+  const bool differed = differences_.two_versions();
+  differences_.add(lone, live & media(lines_[0].run() == 0, lines_[1].run() == 0));
+  if (!differed && differences_.two_versions() && frame_.flags == 0 && trusted(now) == kBothBuses)
+    flag_bits_ = std::max(flag_bits_, can::kFlagBits);
+}
+
+// Watches the medium that it does not listen to. Somebody may have only that one left.
+void Gates::overhear(bool sends, bool unheard, bool heard, BitTime now) {
+  if (now < alone_until_) {
+    overheard_ |= unheard;
+    // The medium in use does not even carry this node's own bits.
+    if (sends && unheard && ++unheard_ >= kCutBits) call();
+    return;
+  }
+  if (unheard) unheard_ = std::min(unheard_ + 1, kCutBits);
+  quiet_ = heard || unheard_ == 0 ? 0 : quiet_ + 1;
+  // The controller flags an error just after a bit that it did not get, such as the acknowledgement.
+  frame_.objects = sends ? (frame_.objects > 0 ? frame_.objects + 1 : 0) : (unheard ? 1 : 0);
+  const bool stalled = sends && monitor_.flag_seen() && differences_.bits[shut_] >= 2 && now < shut_until_;
+  const bool missed = unheard_ == kCutBits || frame_.objects > can::kFlagBits || stalled;
+  // A call destroys a frame. So there is one in a window, unless the channel is idle anyway.
+  if (missed && (now >= spent_until_ || quiet_ == kQuietBits)) {
+    spent_until_ = now + rules_.window;
+    call();
+  }
+  if (quiet_ == kQuietBits) unheard_ = quiet_ = 0;
+  frame_.objects %= can::kFlagBits + 1;
+}
+
+// Short runs are a frame, even if a flip has hidden the gap after the last error frame.
+void Gates::on_edge() {
+  if (frame_.edges == kSilentEdges || ++frame_.edges < kSilentEdges) return;
+  frame_ = {.edges = kSilentEdges};
+  overloads_ = 0;
+}
+
+void Gates::on_flag() {
+  frame_.edges = 0;
+  if (frame_.suspects == 0) frame_.suspects = differences_.suspects();
+  frame_.flags = std::min(frame_.flags + 1, kMostFlags);
+}
+
+void Gates::on_flags_end(BitTime now) {
+  const Differences differences = std::exchange(differences_, {});
+  if (now < alone_until_) {
+    if (overloads_ == 0) errors_alone_ = std::min(errors_alone_ + 1, kMostErrorsAlone);
+    return;
+  }
+  if (frame_.flags == kMostFlags && differences.lone() != 0) call();
+  if (!differences.both_cut()) return;
+  const bool again = now < std::exchange(both_cut_at_, now) + rules_.removal / 2;
+  if (again && now >= called_at_ + rules_.removal / 8) call();
+}
+
+void Gates::on_frame_end(Verdict verdict, BitTime now) {
+  BusSet guilty = frame_.unechoed != 0 ? frame_.unechoed
+                  : monitor_.fitted()  ? frame_.accused
+                                       : frame_.suspects;
+  if (frame_.flags == 0) {
+    // The frame was good, so a medium that differed was wrong. That keeps a noisy one shut at no cost.
+    const BusSet unheard = differences_.lone() & ~trusted(now);
+    if (verdict == Verdict::keep) guilty = unheard != 0 ? unheard : differences_.carried_on();
+    unheard_ = 0;
+  }
+  if (single(guilty) && out() == 0) blame(medium_of(guilty), now);
+  differences_ = {};
+  frame_ = {};
+  quiet_ = 0;
+  const bool due =
+      now >= called_at_ + rules_.removal / 4 || (errors_alone_ == kMostErrorsAlone && !crosswise_);
+  const bool renews = now < alone_until_ && due && (crosswise_ || overheard_);
+  if (call_due_) spent_until_ = now + rules_.window;
+  if (!std::exchange(call_due_, false) && !renews) return;
+  call();
+  waits_ = flag_bits_ == RollCall::kBreakBits && verdict == Verdict::keep;  // the next bit may be a vote
+}
+
+void Gates::blame(BusId medium, BitTime now) {
+  if (now < alone_until_ || (now < needed_until_ && medium == needed_)) return;
+  auto& times = blamed_at_[medium];
+  std::shift_right(times.begin(), times.end(), 1);
+  times[0] = now;
+  if (now >= times[rules_.blames - 1] + rules_.window) return;
+  if (medium != shut_) spent_until_ = kNeverBit;
+  shut_ = medium;
+  shut_until_ = times[rules_.blames - 1] + rules_.window;
+}
+
+void Gates::cover_restart() {
+  joining_bits_ = kJoiningBits;
+  if (calling_) return;
+  waits_ = true;
+  flag_bits_ = kCoverFlagBits;
+  cover_bits_ = kCoverBits;
+}
+
+void Gates::call() {
+  if (calling_ || out() != 0) return;
+  calling_ = true;
+  call_due_ = waits_ = broke_again_ = false;
+  cover_bits_ = unheard_ = quiet_ = 0;
+  flag_bits_ = RollCall::kBreakBits;
+}
+
+// Returns whether the controller is to restart.
+bool Gates::hear_rolls(BusSet dominant, BitTime now) {
+  // A controller would count the break, or a jam of both media, as errors until it was bus-off.
+  const bool shelters = out() == kBothBuses && !std::exchange(both_out_, true);
+  const bool a_ends = lines_[0].clock(contains(dominant, 0));
+  const BusSet ended = media(a_ends, lines_[1].clock(contains(dominant, 1)));
+  const BusSet called = ended & media(lines_[0].called(), lines_[1].called());
+  const bool takes_part = both_out_ || calling_;
+  if (ended != 0) {
+    differences_ = {};
+    frame_ = {.flags = std::min(frame_.flags, 1)};
+    rolled_ |= called;
+    if (!takes_part && called == 0) blame(medium_of(ended), now);
+  }
+  // Nodes that heard less of it may have begun a frame, which the others have missed.
+  const bool restarts = takes_part && (called != 0 || ended == kBothBuses);
+  if (restarts || (called & trusted(now)) != 0) flag_bits_ = std::max(flag_bits_, can::kFlagBits);
+  if (restarts || shelters) joining_bits_ = kJoiningBits;
+  if (out() == 0 && (ended != 0 || (calling_ && flag_bits_ == 0))) decide(ended == kBothBuses, now);
+  return restarts || shelters;
+}
+
+// `together`: the roll call ended on both media in the same bit.
+void Gates::decide(bool together, BitTime now) {
+  const BusSet rolled = std::exchange(rolled_, 0);
+  const bool called = std::exchange(calling_, false);
+  // One bad medium could forge a roll call of its own. But the medium in use may have died under a caller.
+  if (!std::exchange(both_out_, false) && !called) {
+    if (!single(rolled)) return;
+    if (lines_[medium_of(rolled)].majority()) need(medium_of(rolled), now);
+    if ((rolled & trusted(now)) == 0 && now >= called_at_ + rules_.removal / 16) call();
+    return;
+  }
+  if (rolled == 0 && !called) return;
+  const BusSet majority = rolled & media(lines_[0].majority(), lines_[1].majority());
+  // On the medium that ended first, nodes claimed to have no other before they could know.
+  const bool unclear = majority == kBothBuses && !together;
+  const BusSet sole = unclear ? 0 : majority & media(lines_[0].sole(), lines_[1].sole());
+  if (unclear && crosswise(now)) return;
+  crosswise_ = sole == kBothBuses;
+  alone_ = (crosswise_ ? lines_[1].chosen() && !lines_[0].chosen() : majority == bus_bit(1)) ? 1 : 0;
+  alone_until_ = crosswise_ || (single(majority) && called) ? now + rules_.removal / 2 : kNeverBit;
+  if (single(sole)) need(medium_of(sole), now);
+  if (now < alone_until_ || unclear) shut_until_ = spent_until_ = kNeverBit;
+  if (!unclear) called_at_ = now;
+  overheard_ = false;
+  errors_alone_ = 0;
+}
+
+void Gates::need(BusId medium, BitTime now) {
+  needed_ = medium;
+  needed_until_ = now + rules_.window;
+  if (medium == shut_) shut_until_ = spent_until_ = kNeverBit;
+}
+
+bool Gates::settled(BusSet dominant) const {
+  for (BusId medium = 0; medium < kBusCount; ++medium) {
+    const RollCall& line = lines_[medium];
+    if (contains(dominant, medium) ? !line.stuck() : line.run() != 0 || line.in_slots()) return false;
+  }
+  if (flag_bits_ + cover_bits_ > 0 || (joining_bits_ > 0 && dominant != kBothBuses)) return false;
+  if (dominant == kBothBuses) return monitor_.steady(true) && both_out_ && quiet_ + frame_.objects == 0;
+  return monitor_.steady(false) && frame_.flags == 0 && unheard_ == 0 && !call_due_ &&
+         differences_.lone() == 0;
+}
+
+}  // namespace kestrel::wire
