@@ -1,7 +1,7 @@
 // How frames are sorted, for the Sleep in sleep.cpp.
 #pragma once
 
-#include "protocol/core/plan.hpp"
+#include "protocol/core/codec/control.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -15,6 +15,7 @@ enum class Topic : std::uint8_t {
   disk,
   member,  // a request to join, or a goodbye
   rinse,
+  alarm = kAlarmTopic,
 };
 
 constexpr TopicSet bit(Topic topic) { return TopicSet{1} << static_cast<int>(topic); }
@@ -35,6 +36,7 @@ inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
     case Kind::rinse:
       return Topic::rinse;
     case Kind::carry:
+      return frame.dlc == kQuestion.size ? Topic::alarm : Topic::summons;
     case Kind::plea:
     case Kind::hello:
     case Kind::pledge:

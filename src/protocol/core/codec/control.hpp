@@ -49,9 +49,12 @@ inline constexpr int kTimeShift = 8;           // a reading counts in 256 ns
 inline constexpr int kPlaceBits = 9;
 inline constexpr Sealed kStand{
     7, 31};  // confirmed, vouched for, held, whether it calls; the digest at the first
-inline constexpr Sealed kProbe{4, 16};  // a length and a seat; the term
-inline constexpr Sealed kPrint{8, 44};  // a length and half the digest there; the digest of its stand
-inline constexpr Sealed kCarry{6, 21};  // a length and the heirs; the digest there
+inline constexpr Sealed kProbe{4, 16};     // a length and a seat; the term
+inline constexpr Sealed kQuestion{5, 18};  // a length, and the node that sent the frame there; the term
+inline constexpr Sealed kPrint{8, 44};     // a length and half the digest there; the digest of its stand
+inline constexpr Sealed kCarry{6, 21};     // a length and the heirs; the digest there
+// The answer to a question has a life-sign's identifier.
+inline constexpr Sealed kTestimony{5, 13};  // a length and a salt; the digest there
 constexpr bool is_call(const can::Frame& frame) {
   return frame.dlc == kStand.size && (kStand.value(frame) >> 3 * kPlaceBits & 1) != 0;
 }

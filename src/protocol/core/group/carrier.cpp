@@ -54,7 +54,8 @@ void Carrier::keep(Length offered) {
 
 void Carrier::sit() {
   term_.reset();
-  for (const Sealed form : {kStand, kProbe, kPrint, kCarry}) transmitter_.cancel({Kind::carry, form.size});
+  for (const Sealed form : {kStand, kProbe, kQuestion, kPrint, kCarry})
+    transmitter_.cancel({Kind::carry, form.size});
 }
 
 void Carrier::send(Sealed form, std::uint64_t value, std::uint64_t known) {
@@ -68,6 +69,7 @@ void Carrier::on_frame(Seat seat, const can::Event& event) {
   if (seat == context_.seat) return;
   if (frame.dlc == kStand.size) on_stand(seat, frame, event.at);
   if (frame.dlc == kPrint.size) on_print(seat, frame, event.at);
+  if (term_ && kQuestion.fits(frame, *term_)) progress_at_ = event.at;
   if (!term_ || !kProbe.fits(frame, *term_)) return;
   probed_at_ = progress_at_ = event.at;
   const Length length = confirmed_ + field(kProbe.value(frame) - confirmed_, 0);
@@ -89,6 +91,7 @@ void Carrier::on_stand(Seat seat, const can::Frame& frame, Nanos at) {
   }
   witness.heard_at = at;
   const Length length = *confirmed + field(value, 2);
+  witness.level |= calls && length >= chain_.length();
   witness.ahead = calls && (length > chain_.length() || (length == chain_.length() && seat < context_.seat));
 }
 
@@ -106,6 +109,34 @@ void Carrier::on_print(Seat seat, const can::Frame& frame, Nanos at) {
   }
   progress_at_ = at;
   asked_at_ = kLongAgo;
+}
+
+void Carrier::on_testimony(NodeId node, const can::Frame& frame) {
+  for (Witness& one : witnesses_) {
+    if (one.questioned_at == kNever || !chain_.holds(one.differs) || chain_.sender_at(one.differs) != node)
+      continue;
+    if (field(kTestimony.value(frame), 0) == field(one.differs, 0))
+      one.upheld = chain_.place_of(kTestimony, frame).has_value();
+  }
+}
+
+// Returns when no fork will stand in the way any more. A sender that does not answer, as after a blackout,
+// does not hold up a log that is the longer one.
+Nanos Carrier::question_senders() {
+  Nanos clear_at = kLongAgo;
+  for (Witness& one : witnesses_) {
+    if (!one.stands() || one.same >= std::min(one.last, chain_.length())) continue;
+    if (one.differs != one.same + 1 || one.upheld == false) return kNever;
+    const NodeId sender = chain_.sender_at(one.differs);
+    if (one.upheld || sender == kNoNode || sender == context_.self) continue;
+    if (one.questioned_at == kNever && !transmitter_.has({Kind::carry, kQuestion.size})) {
+      send(kQuestion, field(one.differs, 0) | std::uint64_t{sender} << kPlaceBits, *term_);
+      one.questioned_at = progress_at_ = context_.now;
+    }
+    clear_at = one.level ? kNever
+                         : std::max(clear_at, std::min(one.questioned_at + context_.timing.confirm, kNever));
+  }
+  return clear_at;
 }
 
 bool Carrier::no_fork_can_win() const {
@@ -155,7 +186,9 @@ Nanos Carrier::try_to_carry() {
   if (std::popcount(heirs) + 1 < plan.majority() || transmitter_.has({Kind::carry, kCarry.size}))
     return kNever;
   if (context_.now < turn) return turn;
-  if (no_fork_can_win()) {
+  const Nanos clear_at = no_fork_can_win() ? question_senders() : kNever;
+  if (context_.now < clear_at && clear_at != kNever) return clear_at;
+  if (clear_at != kNever) {
     send(kCarry, field(chain_.length(), 0) | std::uint64_t{heirs} << kPlaceBits,
          chain_.digest(chain_.length()));
     return kNever;

@@ -11,6 +11,7 @@
 //     it does not know whether it has, and so takes no part until it has had a vote again.
 //   - It may stand in a term that is not yet confirmed, if it has had a vote there. A carry out of that term
 //     needs a majority that has, so no rival of that term can be confirmed.
+//   - A fork may have begun with a frame that one side misread, so the carrier asks that frame's sender.
 //   - Only the carry's *heirs*, which are fewer than a majority, may vote without holding every entry that is
 //     not yet safe. So no majority can go on past a hole.
 #pragma once
@@ -34,6 +35,7 @@ class Carrier {
   // The chain has just taken a beat or a carry.
   void on_step(bool carry);
   void on_frame(Seat seat, const can::Event& event);
+  void on_testimony(NodeId node, const can::Frame& frame);
   // It has stopped vouching. `offered`: the longest log that it has vouched for.
   void stand(Length offered);
   // It has a vote again.
@@ -65,6 +67,10 @@ class Carrier {
     Nanos heard_at = kLongAgo;
     bool ahead = false;  // it has missed fewer frames, so more members are likely to have its log
 
+    bool level = false;            // its log has been as long as this one, so it may have missed nothing
+    Nanos questioned_at = kNever;  // the sender of this log's frame at `differs`
+    std::optional<bool> upheld{};  // by that sender
+
     [[nodiscard]] bool stands() const { return confirmed != 0 && lapsed == kNoLength; }
     [[nodiscard]] bool inside() const { return confirmed != 0 && same >= last; }
     [[nodiscard]] bool parts_from(const Witness& other) const;
@@ -76,6 +82,7 @@ class Carrier {
   void send(Sealed form, std::uint64_t value, std::uint64_t known);
   [[nodiscard]] bool no_fork_can_win() const;
   [[nodiscard]] SeatSet choose_heirs() const;
+  Nanos question_senders();
   Nanos try_to_carry();
 
   Context& context_;

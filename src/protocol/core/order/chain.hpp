@@ -48,6 +48,11 @@ class Chain {
     return length >= term_from_ && length <= length_ && length_ - length < room_;
   }
   [[nodiscard]] std::uint64_t digest(Length length) const { return digests_[place(length)]; }
+  // Of the frame there, if it was data.
+  [[nodiscard]] NodeId sender_at(Length length) const {
+    const StreamId stream = link(length).stream;
+    return stream == kNoStream ? kNoNode : plan_.streams[stream].sender;
+  }
   [[nodiscard]] bool full() const { return length_ - confirmed_ >= room_ - 1; }
   [[nodiscard]] bool crowded() const { return length_ - confirmed_ >= kRoom / 4; }
   // So many computers have another log that this one can have no majority.
