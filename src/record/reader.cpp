@@ -110,19 +110,6 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
   }
 }
 
-Assignment Reader::assignment_before(Nanos time) const {
-  ChunkReader chunks(file_);
-  std::optional<RunInfo> last;
-  Nanos from = kLongAgo;
-  for (auto header = chunks.next(); header && header->from < time; header = chunks.next()) {
-    if (header->kind != ChunkKind::info) continue;
-    RunInfo info = parse_run_info(text_of(chunks));
-    if (last && (info.identifiers != last->identifiers || info.vehicle != last->vehicle)) from = header->from;
-    last = std::move(info);
-  }
-  return {from, last ? last->identifiers : std::vector<Identifier>{}};
-}
-
 ResumePoint Reader::resume_point() const {
   LifeCounter counter(info_.first_nodes);
   replay(counter, {.attempts = false});

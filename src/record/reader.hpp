@@ -31,12 +31,6 @@ struct Extent {
   bool finished = false;  // it closes with the end of a run
 };
 
-// What the identifiers meant from some time on. A resumed run may have another plan.
-struct Assignment {
-  Nanos from = kLongAgo;
-  std::vector<Identifier> identifiers;
-};
-
 class Reader {
  public:
   // Throws vehicle::InputError if there is no record, or it is damaged or of another version.
@@ -45,8 +39,6 @@ class Reader {
   [[nodiscard]] const RunInfo& info() const { return info_; }
   [[nodiscard]] Extent extent() const;
   void replay(Observer& observer, const Selection& selection = {}) const;
-  // The one in force just before that time.
-  [[nodiscard]] Assignment assignment_before(Nanos time) const;
   [[nodiscard]] ResumePoint resume_point() const;
 
  private:

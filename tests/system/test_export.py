@@ -1,7 +1,9 @@
 """`kestrel export`, read back by can-utils, python-can, tshark, sigrok and canmatrix."""
 
+import math
 import re
 import subprocess
+import tomllib
 
 import can
 import canmatrix.formats
@@ -222,7 +224,7 @@ def test_sigrok_decodes_every_frame_of_a_run(kestrel, six, protocol, tmp_path):
     result = kestrel("run", six, tmp_path / "pause.toml", "--protocol", protocol, "--out", run, status=None)
     assert result.returncode in (0, 1), result.stderr
     kestrel("export", run, "--out", tmp_path / "run.vcd", "--bus", "a")
-    lines = candump(kestrel, run, "--bus", "a")
+    lines = candump(kestrel, run, "--bus", "a", "--from-ms", 1e-6)  # as a VCD, which begins at time 0
     expected = [(int(identifier, 16), data.partition("R")[0]) for _, _, identifier, data in lines]
     assert len(expected) > 50
     assert sigrok(tmp_path / "run.vcd", 1_000_000) == expected
@@ -252,18 +254,83 @@ def test_canmatrix_and_import_read_the_dbc(kestrel, run, tmp_path):
     kestrel("export", run, "--out", tmp_path / "run.dbc")
     matrix = canmatrix.formats.loadp_flat(str(tmp_path / "run.dbc"))
     assert [(frame.name, frame.size, frame.transmitters) for frame in matrix.frames] == [
-        ("imu_a_rates_000", 8, ["imu_a"]),
-        ("n9_tick_001", 0, ["imu_a_2"]),
+        ("imu_a_rates", 8, ["imu_a"]),
+        ("n9_tick", 0, ["imu_a_2"]),
     ]
-    assert matrix.frames[0].comment == "data of imu-a.rates, class slow"
+    assert matrix.frames[1].comment == "9.tick, class slow, every 12.5 ms"
+    assert [frame.cycle_time for frame in matrix.frames] == [10, 0], "it would read 12.5 as 12"
     assert re.findall(r"period_ms = (\S+)", kestrel("import", tmp_path / "run.dbc").stdout) == ["10", "12.5"]
 
 
-def test_the_dbc_names_every_frame_of_the_log(kestrel, extended_run, tmp_path):
-    kestrel("export", extended_run, "--out", tmp_path / "run.dbc")
-    matrix = canmatrix.formats.loadp_flat(str(tmp_path / "run.dbc"))
-    named = {frame.arbitration_id.id for frame in matrix.frames if frame.arbitration_id.extended}
-    assert named == {int(line[2], 16) for line in candump(kestrel, extended_run)}
+LONG = "a_name_that_is_longer_than_thirty_two_characters"
+SIGNALS = f"""
+bound = {{crashes = 0}}
+classes = {{slow = 50}}
+node = [{{name = "fc", role = "computer"}}]
+
+[[stream]]
+name = "plain"
+sender = "fc"
+class = "slow"
+bytes = 8
+period_ms = 2.5
+can_id = 0x123
+signals = [
+  {{name = "litres", start_bit = 3, bits = 13, scale = 0.1, offset = -40, max = 700, unit = "°C", initial_raw = 9}},
+  {{name = "{LONG}_1", start_bit = 23, bits = 8, byte_order = "big", type = "signed"}},
+  {{name = "{LONG}_2", start_bit = 24, bits = 8, type = "signed", labels = {{1 = "on", 255 = "broken"}}}},
+  {{name = "pressure", start_bit = 32, bits = 32, type = "float"}},
+]
+
+[[stream]]
+name = "{LONG}"
+sender = "fc"
+class = "slow"
+bytes = 3
+period_ms = 2
+signals = [
+  {{name = "page", start_bit = 0, bits = 1}},
+  {{name = "left", start_bit = 8, bits = 16, multiplexer = "page", when = [0]}},
+  {{name = "right", start_bit = 8, bits = 9, scale = 1e-3, multiplexer = "page", when = [1]}},
+]
+
+[[stream]]
+name = "nested"
+sender = "fc"
+class = "slow"
+bytes = 14
+period_ms = 2
+signals = [
+  {{name = "outer", start_bit = 0, bits = 2}},
+  {{name = "inner", start_bit = 8, bits = 1, multiplexer = "outer", when = [[1, 3]]}},
+  {{name = "deep", start_bit = 100, bits = 12, multiplexer = "inner", when = [1]}},
+]
+"""
+
+
+def test_the_dbc_decodes_the_delivered_log_and_imports_as_the_vehicle(kestrel, history_of, tmp_path):
+    vehicle, run, dbc, log = (tmp_path / name for name in ("vehicle.toml", "run", "app.dbc", "app.log"))
+    vehicle.write_text(SIGNALS)
+    kestrel("run", vehicle, "--duration", 0.2, "--in-process", "--out", run)
+    for file in dbc, log:
+        kestrel("export", run, "--delivered", "--out", file)
+    matrix, history = canmatrix.formats.loadp_flat(str(dbc)), history_of(run, "--event", "deliver")
+    frames = list(can.LogReader(log))
+    assert len(frames) == len(history) > 250 and any("deep" in line["signals"] for line in history)
+    for frame, line in zip(frames, history):
+        layout = matrix.frame_by_id(canmatrix.ArbitrationId(frame.arbitration_id, frame.is_extended_id))
+        theirs = {name: float(each.phys_value) for name, each in layout.decode(frame.data).items()}
+        finite = {name: value if math.isfinite(value) else None for name, value in theirs.items()}
+        assert (layout.name, layout.is_fd) == (line["stream"], frame.is_fd)
+        assert line["signals"] == pytest.approx(finite, rel=1e-12, abs=0)
+    assert matrix.frames[0].signals[0].unit == "°C"
+
+    def essence(stream):
+        return stream["name"], stream["period_ms"], stream["signals"]
+
+    original = tomllib.loads(SIGNALS.replace("255 =", "-1 =").replace("max =", "min = 0, max ="))["stream"]
+    again = tomllib.loads(kestrel("import", dbc).stdout)["stream"]
+    assert list(map(essence, again)) == list(map(essence, original))
 
 
 @pytest.mark.parametrize(

@@ -6,11 +6,12 @@ import re
 import resource
 import shutil
 import struct
+import tomllib
 
 import pytest
 
 HUGE = 20 * 10**9
-every_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+every_release = pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.3.0"])
 
 
 @pytest.fixture
@@ -184,41 +185,26 @@ def test_log_says_that_a_published_protocol_keeps_none(kestrel, released, tmp_pa
     assert "totcan keeps no log" in kestrel("log", tmp_path).stderr
 
 
-def dbc_names(text):
-    """By identifier, without the identifier's own digits."""
-    return {int(number): name for number, name in re.findall(r"^BO_ (\d+) (\w+)_[0-9A-F]+:", text, re.M)}
-
-
 @every_release
-def test_a_released_run_keeps_the_identifiers_that_it_ran_with(kestrel, released, run):
-    then = dbc_names((released / "identifiers.dbc").read_text())
-    result = kestrel("export", run, "--format", "dbc")
-    now = dbc_names(result.stdout)
-    assert "only those that its frames used" in result.stderr
-    frames = re.findall(r" ([0-9A-F]+)#", kestrel("export", run).stdout)
-    used = {int(digits, 16) | (len(digits) > 3) << 31 for digits in frames if int(digits, 16) < 1 << 29}
-    assert set(now) == used <= set(then)
-    # Its record has a frame's purpose, and not its kind.
-    purposes = {"poll": "life_sign", "accept": "order", "list": "order"}
-    purposes |= dict.fromkeys(["ask", "slow_ask", "recall"], "repair")
-    purposes |= dict.fromkeys(["echo", "commit", "promise"], "vote")
-    purposes |= dict.fromkeys(["hello", "join", "sync", "founding", "time", "time_ask"], "membership")
-    purposes |= dict.fromkeys(["fetch", "fetched", "snapshot", "refill", "recent"], "transfer")
-    assert now == {number: purposes.get(then[number], then[number]) for number in used}
+def test_a_released_run_keeps_the_labels_that_its_frames_had(kestrel, run):
     kestrel("report", run)
     kinds = json.loads(re.search(r'"kinds":(\[.*?\])', (run / "report.html").read_text())[1])
     assert "data" in kinds and "foreign" not in kinds
 
 
 @every_release
-def test_each_part_of_a_resumed_run_is_exported_by_its_own_plan(kestrel, released, run):
-    before = kestrel("export", run, "--format", "dbc").stdout
-    resume(kestrel, released, run)
-    later = kestrel("export", run, "--format", "dbc")
-    option = re.search(r"(--to-ms) ([\d.]+) gives the earlier", later.stderr).groups()
-    assert kestrel("export", run, "--format", "dbc", *option).stdout == before
-    kestrel("run", released / "vehicle.toml", "--duration", 0.1, "--in-process", "--out", run.parent / "new")
-    assigned = dbc_names(kestrel("export", run.parent / "new", "--format", "dbc").stdout)
-    # These two share an identifier, which is named after a frame that used it.
-    short = {n: name for n, name in assigned.items() if n < 2048 and name not in ("join", "goodbye")}
-    assert len(short) > 20 and short.items() <= dbc_names(later.stdout).items()
+def test_a_released_run_gives_a_dbc_file_of_its_streams(kestrel, released, run):
+    streams = tomllib.loads((released / "vehicle.toml").read_text())["stream"]
+    names = re.findall(r"^BO_ \d+ (\w+):", kestrel("export", run, "--format", "dbc").stdout, re.M)
+    assert names == [re.sub(r"\W", "_", stream["name"]) for stream in streams]
+
+
+@every_release
+def test_a_released_log_is_refilled_onto_disks_that_never_had_it(kestrel, released, run):
+    swaps = [
+        f'{{kind = "crash", node = "{node}", at_ms = {100 + 200 * turn}, restart_after_ms = 10, disk = "empty"}}'
+        for turn, node in enumerate(["fc-a", "fc-b", "fc-c"])
+    ]
+    options = "--duration", 0.8, "--inject", ",".join(swaps), "--resume", "--in-process"
+    kestrel("run", released / "vehicle.toml", "--out", run, *options)
+    assert kestrel("log", run).stdout.startswith((released / "log.jsonl").read_text())

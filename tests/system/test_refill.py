@@ -1,4 +1,4 @@
-"""Every disk of a loaded vehicle is replaced in turn, at the pace of two buses' spare capacity."""
+"""Every disk of a loaded vehicle is replaced in turn, at the pace of the channel's spare capacity."""
 
 import json
 import tomllib
@@ -6,12 +6,44 @@ import tomllib
 import cases
 import pytest
 from judge import failed_by_summary
+from runs import json_lines
 
-FIRST_MS = 750
+FIRST_MS = 400
 AWAY_MS = 100
-# At 65% application load and a quarter more for the protocol, each bus has 18.75% to spare. A copy with its
-# position is a fifth longer than the first frame was.
-COPY_MS_PER_MS = 0.65 * 1.2 / (2 * 0.1875)
+ALLOWANCE = 1.1  # over the time that the entries would take as plain frames, back to back
+REJOIN_MS = 15  # of the channel's time, for a snapshot, the inventories and half a page that comes too late
+
+
+@pytest.fixture
+def copy_ms(simulate):
+    """copy_ms(VEHICLE, LOG_MS, REJOINS) is how long the spare capacity takes to copy that much of the log."""
+
+    def measure(file, log_ms, rejoins):
+        vehicle = tomllib.loads(file.read_text())
+        spare = 1 - simulate(file, "--duration", 0.5, judged=False)["bus_load"]["a"]
+        bits = sum(s.get("burst", 1) * cases.frame_bits(s["bytes"]) / s["period_ms"] for s in vehicle["stream"])
+        return (log_ms * bits * 1000 / vehicle["bitrate"] * ALLOWANCE + rejoins * REJOIN_MS) / spare
+
+    return measure
+
+
+@pytest.fixture
+def swap_in_turn(simulate, copy_ms, tmp_path):
+    """The last disk goes as soon as the first could have been refilled."""
+
+    def run(vehicle, seed=1):
+        nodes = tomllib.loads(vehicle.read_text())["node"]
+        computers = [node["name"] for node in nodes if node.get("role") == "computer"]
+        last_ms = FIRST_MS + AWAY_MS + copy_ms(vehicle, FIRST_MS + AWAY_MS, len(computers) - 1)
+        scenario = f"duration_s = {last_ms / 1000 + 0.3:.3f}\nseed = {seed}\n"
+        for turn, node in enumerate(reversed(computers)):
+            at_ms = FIRST_MS + (last_ms - FIRST_MS) * turn / (len(computers) - 1)
+            scenario += f'[[fault]]\nkind = "crash"\nnode = "{node}"\nat_ms = {at_ms:.1f}\n'
+            scenario += f'restart_after_ms = {AWAY_MS}\ndisk = "empty"\n'
+        (tmp_path / "swaps.toml").write_text(scenario)
+        return simulate(vehicle, tmp_path / "swaps.toml")
+
+    return run
 
 
 def run_script(kestrel, folder, vehicle, script, seed):
@@ -21,42 +53,42 @@ def run_script(kestrel, folder, vehicle, script, seed):
     kestrel("run", *files, "--in-process", "--out", folder / "run")
 
 
-@pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates"])
-def test_the_oldest_entries_are_copied_before_the_last_disk_goes(kestrel, root, tmp_path, name):
-    vehicle = root / f"vehicles/{name}.toml"
-    nodes = tomllib.loads(vehicle.read_text())["node"]
-    computers = [node["name"] for node in nodes if node.get("role") == "computer"]
-    last_ms = (FIRST_MS + AWAY_MS) * (1 + COPY_MS_PER_MS) + AWAY_MS
-    scenario = f"duration_s = {last_ms / 1000 + 0.3:.3f}\n"
-    for turn, node in enumerate(reversed(computers)):
-        at_ms = FIRST_MS + (last_ms - FIRST_MS) * turn / (len(computers) - 1)
-        scenario += f'[[fault]]\nkind = "crash"\nnode = "{node}"\nat_ms = {at_ms:.1f}\n'
-        scenario += f'restart_after_ms = {AWAY_MS}\ndisk = "empty"\n'
-    (tmp_path / "swaps.toml").write_text(scenario)
-    kestrel("run", vehicle, tmp_path / "swaps.toml", "--in-process", "--out", tmp_path / "run")
+@pytest.mark.parametrize("name", ["kestrel-9", "six-nodes", "long-messages", "hot-senders", "loop-rates"])
+def test_the_oldest_entries_are_copied_before_the_last_disk_goes(swap_in_turn, root, name):
+    swap_in_turn(root / f"vehicles/{name}.toml")
 
 
 @pytest.mark.parametrize("seed", [2, 7303, 7305])
-def test_a_vehicle_of_mostly_prompt_messages_refills_in_time(kestrel, tmp_path, seed):
-    run_script(kestrel, tmp_path, cases.make_vehicle("station"), "disk_swaps", seed)
+def test_a_vehicle_of_mostly_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
+    (tmp_path / "station.toml").write_text(cases.to_toml(cases.make_vehicle("station")))
+    swap_in_turn(tmp_path / "station.toml", seed)
 
 
-def test_a_refill_keeps_its_room_to_the_end(kestrel, root, tmp_path):
-    """A second of log takes 1.2 s. It would take 1.5 s if the thrift ended once little was left."""
+def test_a_refill_keeps_its_pace_to_the_end(kestrel, copy_ms, root, tmp_path):
+    vehicle = root / "vehicles/kestrel-9.toml"
+    done_ms = 1000 + round(copy_ms(vehicle, 1000, 1))
     (tmp_path / "swap.toml").write_text(
-        """duration_s = 2.4
+        f"""duration_s = {done_ms / 1000 + 0.05}
         fault = [
-          {kind = "crash", node = "fc-b", at_ms = 900, restart_after_ms = 100, disk = "empty"},
-          {kind = "power_cycle", at_ms = 2350, for_ms = 10, nodes = OTHERS, disk = "empty"},
+          {{kind = "crash", node = "fc-b", at_ms = 900, restart_after_ms = 100, disk = "empty"}},
+          {{kind = "power_cycle", at_ms = {done_ms}, for_ms = 10, nodes = OTHERS, disk = "empty"}},
         ]""".replace(
             "OTHERS", '["fc-a", "fc-c", "dh-a", "dh-b"]'
         )
     )
-    files = root / "vehicles/kestrel-9.toml", tmp_path / "swap.toml"
-    kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
-    log = kestrel("log", tmp_path / "run", status=None).stdout.splitlines()
-    positions = [json.loads(line)["pos"] for line in log]
-    assert positions[:12_000] == list(range(positions[0], positions[0] + 12_000))
+    kestrel("run", vehicle, tmp_path / "swap.toml", "--in-process", "--out", tmp_path / "run", status=None)
+    positions = [line["pos"] for line in json_lines(kestrel("log", tmp_path / "run", status=None).stdout)]
+    assert positions[:12_000] == list(range(12_000))
+
+
+def test_more_eras_than_one_inventory_holds_are_all_refilled(simulate, root, tmp_path):
+    cycles = [f'{{kind = "power_cycle", at_ms = {90 * turn}, for_ms = 1}}' for turn in range(1, 41)]
+    swaps = [
+        f'{{kind = "crash", node = "fc-{node}", at_ms = {at_ms}, restart_after_ms = 10, disk = "empty"}}'
+        for node, at_ms in zip("abc", (3700, 4300, 4900))
+    ]
+    (tmp_path / "eras.toml").write_text(f"duration_s = 5\nfault = [{', '.join(cycles + swaps)}]")
+    assert simulate(root / "tests/released/0.3.0/vehicle.toml", tmp_path / "eras.toml")["group_restarts"] == 40
 
 
 def test_a_crash_and_then_f_lost_disks_leave_no_member_without_its_outcome(kestrel, root, tmp_path):
@@ -84,12 +116,12 @@ def test_last_copies_go_first_although_a_newcomer_has_others_to_send(kestrel, tm
 
 
 @pytest.mark.parametrize("seed", [1, 4])
-def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(kestrel, tmp_path, seed):
-    """Its buses are idle for an eighth of the time, and no message can wait for a list."""
+def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
     vehicle = cases.make_vehicle("station")
     streams = [s | {"class": "control"} if s["class"] != "attitude" else s for s in vehicle["stream"]]
     vehicle |= {"stream": streams, "classes": {"attitude": 2, "control": 14}}
-    run_script(kestrel, tmp_path, vehicle, "disk_swaps", seed)
+    (tmp_path / "station.toml").write_text(cases.to_toml(vehicle))
+    swap_in_turn(tmp_path / "station.toml", seed)
 
 
 @pytest.mark.parametrize("seed", [2, 6])
@@ -172,6 +204,23 @@ def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_know
     expect_known("refill", {"never-on-three-disks": failures_after(kestrel, root, tmp_path, scenario)})
 
 
+def test_an_era_whose_entries_are_on_no_disk_ends_and_the_next_accepts(history_of, simulate, six, tmp_path):
+    """Only fc-a's disk has a second of log, and is replaced. No later message could be accepted in that era."""
+    (tmp_path / "losses.toml").write_text(
+        """duration_s = 2.6
+        fault = [
+          {kind = "sync_fail", node = "fc-b", at_ms = 90, for_ms = 1160},
+          {kind = "link_down", node = "fc-c", bus = "both", at_ms = 100, for_ms = 1000},
+          {kind = "crash", node = "fc-b", at_ms = 1250, restart_after_ms = 2},
+          {kind = "crash", node = "fc-a", at_ms = 1450, restart_after_ms = 10, disk = "empty"},
+        ]"""
+    )
+    summary = simulate(six, tmp_path / "losses.toml", judged=False)
+    last = history_of(tmp_path / "run", "--from-ms", 2500, "--event", "accept,refuse,unknown")
+    assert summary["promises"]["durability"]["verdict"] == "held"
+    assert len(last) > 500 and {line["ev"] for line in last} == {"accept"}
+
+
 def test_a_loss_on_buses_with_nothing_to_spare_is_a_breach_and_names_the_limit(kestrel, tmp_path):
     vehicle = kestrel("generate", "--shape", "small-frames", "--load", 0.95).stdout
     computers = [node["name"] for node in tomllib.loads(vehicle)["node"] if node.get("role") == "computer"]
@@ -185,7 +234,7 @@ def test_a_loss_on_buses_with_nothing_to_spare_is_a_breach_and_names_the_limit(k
     run = kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=1)
     for verdict in (run, kestrel("check", tmp_path / "run", status=1)):
         assert "the disks lack the message that was accepted" in verdict.stdout
-        assert "more than f disks were lost before both buses could have refilled them" in verdict.stdout
+        assert "more than f disks were lost before the channel could have refilled them" in verdict.stdout
 
 
 def test_inventories_leave_a_slow_bus_time_for_the_refill(kestrel, root, tmp_path):

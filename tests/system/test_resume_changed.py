@@ -30,7 +30,8 @@ def fly(kestrel, tmp_path):
 
 def without_node(vehicle, name):
     nodes = [node for node in vehicle["node"] if node["name"] != name]
-    return vehicle | {"node": nodes, "stream": [one for one in vehicle["stream"] if one["sender"] != name]}
+    streams = [one for one in vehicle["stream"] if one["sender"] != name]
+    return {key: vehicle[key] for key in vehicle.keys() - {"chain"}} | {"node": nodes, "stream": streams}
 
 
 def with_gyro(vehicle):

@@ -1,0 +1,140 @@
+"""What a node learns from the disks under faults: replays, latest values and the outcomes of an ended era."""
+
+import json
+import sys
+
+import pytest
+from runs import json_lines
+
+VEHICLE = """
+bound = {crashes = 1}
+hardware = {%s}
+classes = {control = 20}
+node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"},
+        {name = "sonar"}, {name = "panel", program = ["./panel.py"]}]
+stream = [{name = "ping", sender = "sonar", class = "control", bytes = 100, period_ms = 3},
+          {name = "limit", sender = "panel", class = "control", bytes = 1, period_ms = 1000, min_gap_ms = 10}]
+"""
+# In its first life it sets the limit twice. In a later one it fetches once, ASK_MS after it has joined.
+PANEL = """#!{python}
+import json, kestrel
+
+class Panel(kestrel.Application):
+    joined, last, left, answer = False, 0, [b"1", b"2"], {{"entries": [], "provisional": None}}
+
+    def on_view(self, view):
+        if not self.joined:
+            self.joined = True
+            self.node.set_timer(self.node.now_ns + {ask_ms} * kestrel.MS)
+        self.last = view.position
+    def on_deliver(self, message):
+        self.last = message.position
+    def on_timer(self):
+        if self.node.life > 1:
+            self.answer["end"] = end = self.last + 1
+            assert self.node.{call}
+        elif self.left:
+            self.node.submit("limit", self.left.pop(0))
+            self.node.set_timer(self.node.now_ns + 20 * kestrel.MS)
+    def on_fetched(self, entry):
+        self.answer["entries"].append([entry.position, getattr(entry, "data", b"").hex()])
+    def on_provisional(self, position):
+        self.answer["provisional"] = position
+    def on_fetch_done(self):
+        json.dump(self.answer, open("{answer}", "w"))
+
+kestrel.run(Panel())
+"""
+
+
+def crash(node, at_ms, away_ms=None, disk="kept"):
+    back = "" if away_ms is None else f', restart_after_ms = {away_ms}, disk = "{disk}"'
+    return f'{{kind = "crash", node = "{node}", at_ms = {at_ms}{back}}}'
+
+
+def power_cycle(at_ms):
+    return f'{{kind = "power_cycle", at_ms = {at_ms}, for_ms = 5}}'
+
+
+@pytest.fixture
+def fetch(kestrel, environment, tmp_path):
+    """fetch(CALL, SECONDS, FAULTS...) gives the panel's answer, and the log as [position, data, stream]."""
+
+    def run(call, seconds, *faults, hardware="", ask_ms=5):
+        answer, program = tmp_path / "answer.json", tmp_path / "panel.py"
+        program.write_text(PANEL.format(python=sys.executable, call=call, answer=answer, ask_ms=ask_ms))
+        program.chmod(0o755)
+        (tmp_path / "vehicle.toml").write_text(VEHICLE % hardware)
+        (tmp_path / "faults.toml").write_text(f"duration_s = {seconds}\nfault = [{', '.join(faults)}]")
+        kestrel("run", "vehicle.toml", "faults.toml", "--out", "run", cwd=tmp_path, env=environment)
+        log = json_lines(kestrel("log", tmp_path / "run").stdout)
+        return json.loads(answer.read_text()), [[line["pos"], line.get("data", "")] for line in log]
+
+    return run
+
+
+def before(log, end):
+    return [entry for entry in log if entry[0] < end]
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [crash("panel", 200, 10)],
+        [power_cycle(200)],
+        [power_cycle(200), crash("a", 260, 10, "empty")],
+        [crash("a", 190, 5, "empty"), crash("panel", 200, 10), crash("b", 260, 30)],
+        [crash("panel", 200, 10), '{kind = "noise", frame_error_rate = 0.02, last_bit_share = 0.5}'],
+    ],
+    ids=["in one era", "across a restart", "its source is replaced", "from a disk with holes", "in noise"],
+)
+def test_a_final_replay_is_the_log(fetch, faults):
+    answer, log = fetch("replay(0, end)", 1, *faults)
+    assert (answer["entries"], answer["provisional"]) == (before(log, answer["end"]), None)
+    assert len(answer["entries"]) > 60
+
+
+def test_a_replay_across_a_restart_is_provisional_while_a_computer_is_missing(fetch):
+    answer, log = fetch("replay(0, end)", 1, power_cycle(200), crash("c", 206))
+    assert answer["entries"] == before(log, answer["end"])
+    assert answer["provisional"] == len(before(log, 1 << 30))
+
+
+def test_a_replay_is_provisional_from_what_was_not_yet_ordered(fetch):
+    answer, log = fetch("replay(0, end + 50)", 0.8, crash("panel", 200, 10))
+    assert (answer["entries"], answer["provisional"]) == (before(log, answer["end"]), answer["end"])
+
+
+def test_a_replay_is_provisional_from_what_too_few_disks_have_synced(fetch):
+    failing = [f'{{kind = "sync_fail", node = "{node}", at_ms = 150, for_ms = 600}}' for node in "ab"]
+    answer, log = fetch("replay(0, end)", 0.8, crash("panel", 200, 10), *failing)
+    assert answer["entries"] == before(log, answer["end"])
+    assert 45 <= answer["provisional"] <= 53  # a ping every 3 ms, a view and two limits
+
+
+def test_the_latest_values_do_not_come_from_a_disk_that_is_being_refilled(fetch):
+    answer, log = fetch("fetch_latest()", 1.2, crash("a", 900, 5, "empty"), crash("panel", 905, 10))
+    (ping, limit), provisional = answer["entries"], answer["provisional"]
+    assert (limit[1], provisional) == (b"2".hex(), None)
+    assert limit in log and ping in log and ping[0] >= answer["end"] - 1
+
+
+@pytest.mark.parametrize("call", ["fetch_latest()", "replay(0, end)"])
+def test_an_answer_is_provisional_where_retention_has_dropped_a_part(fetch, call):
+    answer, _ = fetch(call, 32.5, crash("panel", 32_000, 10), hardware="disk_retention_s = 0.1")
+    assert answer["provisional"] == 0 and b"2".hex() not in [data for _, data in answer["entries"]]
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_new_era_accepts_what_the_disks_hold_of_the_last(kestrel, simulate, history_of, six, tmp_path, disk, seed):
+    """Two of three computers crash. The third alone has the newest entries, which must first be copied."""
+    faults = crash("fc-a", 200 + seed, 30, disk), crash("fc-b", 200 + seed, 30)
+    (tmp_path / "faults.toml").write_text(f"duration_s = 0.9\nseed = {seed}\nfault = [{', '.join(faults)}]")
+    assert simulate(six, tmp_path / "faults.toml")["group_restarts"] == 1
+    logged = {(line.get("stream"), line.get("data")) for line in json_lines(kestrel("log", tmp_path / "run").stdout)}
+    history = history_of(tmp_path / "run", "--event", "submit,accept,unknown", "--node", "fc-c,imu,camera")
+    data = {(line["stream"], line["n"]): line["data"] for line in history if line["ev"] == "submit"}
+    settled = [line for line in history if line["ev"] == "accept" and line["pos"] < 1 << 30 and line["t"] > 240_000]
+    unknown = [(line["stream"], data[line["stream"], line["n"]]) for line in history if line["ev"] == "unknown"]
+    assert len(settled) > 20 and unknown and not logged.intersection(unknown)
