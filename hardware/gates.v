@@ -1,0 +1,390 @@
+// The gates of src/wire/gates.hpp as a circuit, with the same names. That file and gates.cpp give the reasons.
+//
+// One clock edge a bit, at the sample point; bit timing is not here. Dominant is 1, and in a pair bit 0 is
+// medium a. The model's points in time are counters of the bits that are left.
+module gates #(
+    parameter COMPUTERS = 5,
+    parameter SEAT = -1,  // among the computers
+    parameter BLAMES = 3,
+    parameter WINDOW = 10000,
+    parameter REMOVAL = 20000,
+    parameter OVERLOADS = 0,
+    parameter MONITOR = 1
+) (
+    input clock,
+    input reset,  // synchronous
+    input sends,  // the controller's transmit line
+    input [1:0] dominant,  // the receive lines
+    input cover_restart,  // the driver will restart the controller if this frame is kept
+    output [1:0] driven,  // the transmit lines
+    output shown,  // the controller's receive line
+    output keep, drop,  // the verdict
+    output reg restart,  // the driver is to restart the controller, unless it is bus-off
+    output [1:0] trusted
+);
+  localparam FLAG_BITS = 6, BREAK_BITS = 30, CUT_BITS = 4, SILENT_EDGES = 3, QUIET_BITS = 16, MOST_FLAGS = 3;
+  localparam MOST_ERRORS_ALONE = 4, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
+  localparam MARKER = 0, OBJECTION = 3;
+  localparam [1:0] BOTH = 3;
+  localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1);
+
+  // NAME_q is a register, and NAME its value as this bit's rules change it.
+  reg [2:0] bits_a, bits_a_q, bits_b, bits_b_q;
+  reg [1:0] edges_a, edges_a_q, edges_b, edges_b_q, resumed_a, resumed_a_q, resumed_b, resumed_b_q;
+  reg [1:0] flags, flags_q, edges, edges_q, suspects, suspects_q, accused, accused_q, unechoed, unechoed_q;
+  reg lone_name, lone_name_q, waits, waits_q, call_due, call_due_q, calling, calling_q;
+  reg broke_again, broke_again_q, both_out, both_out_q, shut, shut_q, needed, needed_q;
+  reg alone, alone_q, crosswise, crosswise_q, overheard, overheard_q;
+  reg [1:0] rolled, rolled_q;
+  reg [2:0] objects, objects_q, unheard, unheard_q, errors_alone, errors_alone_q;
+  reg [3:0] joining_bits, joining_bits_q;
+  reg [4:0] quiet, quiet_q, flag_bits, flag_bits_q;
+  reg [5:0] cover_bits, cover_bits_q;
+  reg [$clog2(OVERLOADS + 2)-1:0] overloads, overloads_q;
+  reg [W-1:0] shut_left, shut_left_q, spent_left, spent_left_q, needed_left, needed_left_q;
+  reg [R-1:0] alone_left, alone_left_q, both_cut_left, both_cut_left_q, since_call, since_call_q;
+  // For each medium, newest first: how long its last blames still count.
+  reg [BLAMES*W-1:0] blames_a, blames_a_q, blames_b, blames_b_q;
+
+  function single(input [1:0] some); single = ^some; endfunction
+  function [1:0] other(input [1:0] some); other = {some[0], some[1]}; endfunction
+  function [1:0] only(input medium_b); only = {medium_b, !medium_b}; endfunction
+  function [1:0] trust(input [1:0] left_out, input is_alone, alone_on, is_shut, shut_on);
+    trust = left_out != 0 ? ~left_out : is_alone ? only(alone_on) : is_shut ? only(!shut_on) : BOTH;
+  endfunction
+  function two_versions(input [2:0] a_bits, b_bits, input [1:0] a_resumed, b_resumed);
+    two_versions = (b_resumed == 2 && a_bits >= 2) || (a_resumed == 2 && b_bits >= 2);
+  endfunction
+
+  wire [1:0] answers, was_dominant, stuck, in_slots, majority;
+  wire [1:0] ended, next_out, next_called, next_majority, next_sole, next_chosen;
+  wire [1:0] there = other((in_slots | rolled_q) & majority);
+  wire [1:0] chosen = crosswise_q && alone_left_q != 0 ? only(alone_q) : 0;
+  genvar m;
+  generate
+    for (m = 0; m < 2; m = m + 1) begin : lines
+      roll_call #(.COMPUTERS(COMPUTERS), .SEAT(SEAT)) line (
+          .clock(clock), .reset(reset), .dominant(dominant[m]), .says_caller(calling_q),
+          .says_sole(majority[m] && !there[m]), .says_chosen(majority[m] && there[m] && chosen[m]),
+          .answers(answers[m]), .was_dominant(was_dominant[m]), .stuck(stuck[m]), .in_slots(in_slots[m]),
+          .majority(majority[m]), .ends(ended[m]), .next_out(next_out[m]), .next_called(next_called[m]),
+          .next_majority(next_majority[m]), .next_sole(next_sole[m]), .next_chosen(next_chosen[m]));
+    end
+  endgenerate
+
+  wire [1:0] out_q = stuck | in_slots;
+  assign trusted = trust(out_q, alone_left_q != 0, alone_q, shut_left_q != 0, shut_q);
+  wire [1:0] live = dominant & ~out_q;
+  wire [1:0] lone = out_q == 0 && single(dominant) ? dominant : 0;
+  wire [1:0] rising = live & ~was_dominant;
+  wire [1:0] usable = alone_left_q != 0 || spent_left_q != 0 ? trusted : ~out_q;
+  wire heard = out_q == BOTH || (live & trusted) != 0;
+  wire flagging = flag_bits_q != 0 && !waits_q;
+  wire echo = flagging || (sends && (live != 0 || in_slots != 0));
+  wire [1:0] votes = out_q == BOTH || flagging ? BOTH : live & usable;
+  wire error_frame = flags_q != 0;
+
+  wire passed, mutes, holds, idle, in_flags, flag_seen, disputed;
+  wire next_disputed, next_idle, next_rose, next_flag_seen;
+  wire [4:0] position;
+  monitor #(.FITTED(MONITOR)) monitor (
+      .clock(clock), .reset(reset), .heard(heard || echo), .overload(overloads_q != OVERLOADS),
+      .error_frame(error_frame), .dominant(votes),
+      .failed(~usable | other({bits_b_q != 0, bits_a_q != 0} & trusted)),
+      .passed(passed), .mutes(mutes), .holds(holds), .idle(idle), .in_flags(in_flags), .flag_seen(flag_seen),
+      .position(position), .disputed(disputed), .keep(keep), .drop(drop), .next_disputed(next_disputed),
+      .next_idle(next_idle), .next_rose(next_rose), .next_flag_seen(next_flag_seen));
+
+  wire in_frame_end = !idle && !disputed;
+  wire naming = error_frame && in_frame_end && MONITOR;
+  wire names = position == MARKER || (position == OBJECTION ? lone_name_q : suspects_q[position[1]]);
+  wire on_both = (sends && !mutes) || flagging || holds || (naming && names)
+              || (cover_bits_q != 0 && cover_bits_q <= COVER_FLAG_BITS);
+  assign driven = ({2{on_both}} & (~out_q | ({2{calling_q && flagging}} & stuck))) | answers;
+
+  wire not_yet_joining = joining_bits_q == JOINING_BITS && (passed || flag_bits_q != 0 || cover_bits_q != 0);
+  assign shown = joining_bits_q == 0 ? passed : not_yet_joining;
+
+  // Not state: each is set before it is read, in every bit.
+  reg [1:0] out, listens, guilty, unheard_media, called, won, sole;
+  reg differed, missed, shelters, takes_part, restarts, unclear;
+
+  task call;
+    if (!calling && out == 0) begin
+      calling = 1;
+      {call_due, waits, broke_again, cover_bits, unheard, quiet} = 0;
+      flag_bits = BREAK_BITS;
+    end
+  endtask
+
+  task raise_flag;
+    if (flag_bits < FLAG_BITS) flag_bits = FLAG_BITS;
+  endtask
+
+  task forget_differences;
+    {bits_a, bits_b, edges_a, edges_b, resumed_a, resumed_b} = 0;
+  endtask
+
+  task forget_frame;
+    {flags, edges, suspects, accused, unechoed, lone_name, objects} = 0;
+  endtask
+
+  task blame(input on);
+    reg [W-1:0] oldest;
+    begin
+      oldest = 0;
+      if (alone_left == 0 && !(needed_left != 0 && needed == on)) begin
+        if (on) blames_b = blames_b << W | WINDOW;
+        else blames_a = blames_a << W | WINDOW;
+        oldest = on ? blames_b[BLAMES*W-1-:W] : blames_a[BLAMES*W-1-:W];
+      end
+      if (oldest != 0) begin
+        if (on != shut) spent_left = 0;
+        {shut, shut_left} = {on, oldest};
+      end
+    end
+  endtask
+
+  task need(input on);
+    begin
+      needed = on;
+      needed_left = WINDOW;
+      if (on == shut) {shut_left, spent_left} = 0;
+    end
+  endtask
+
+  task hear_name;
+    if (position != MARKER && live != 0) begin
+      lone_name = lone_name || lone != 0;
+      if (lone != 0) accused = accused | other(lone);
+      else if (position != OBJECTION) accused = accused | only(position[1]);
+    end
+  endtask
+
+  task compare;
+    begin
+      differed = two_versions(bits_a, bits_b, resumed_a, resumed_b);
+      resumed_a = resumed_a + (rising[0] && bits_b != 0 && resumed_a < 2);
+      resumed_b = resumed_b + (rising[1] && bits_a != 0 && resumed_b < 2);
+      bits_a = bits_a + (lone[0] && bits_a < CUT_BITS);
+      bits_b = bits_b + (lone[1] && bits_b < CUT_BITS);
+      edges_a = edges_a + (lone[0] && rising[0] && edges_a < SILENT_EDGES);
+      edges_b = edges_b + (lone[1] && rising[1] && edges_b < SILENT_EDGES);
+      if (!differed && two_versions(bits_a, bits_b, resumed_a, resumed_b) && flags == 0 && trusted == BOTH)
+        raise_flag;
+    end
+  endtask
+
+  task overhear(input not_heard);
+    if (alone_left != 0) begin
+      overheard = overheard || not_heard;
+      if (sends && not_heard) begin
+        unheard = unheard + (unheard <= CUT_BITS);
+        if (unheard >= CUT_BITS) call;
+      end
+    end else begin
+      if (not_heard) unheard = unheard < CUT_BITS ? unheard + 1 : CUT_BITS;
+      quiet = heard || unheard == 0 ? 0 : quiet + 1;
+      objects = sends ? objects + (objects != 0) : not_heard;
+      missed = unheard == CUT_BITS || objects > FLAG_BITS
+            || (sends && flag_seen && (shut ? bits_b : bits_a) >= 2 && shut_left != 0);
+      if (missed && (spent_left == 0 || quiet == QUIET_BITS)) begin
+        spent_left = WINDOW;
+        call;
+      end
+      if (quiet == QUIET_BITS) {unheard, quiet} = 0;
+      if (objects > FLAG_BITS) objects = 0;
+    end
+  endtask
+
+  task on_edge;
+    if (edges == SILENT_EDGES - 1) begin
+      forget_frame;
+      edges = SILENT_EDGES;
+      overloads = 0;
+    end else edges = edges + (edges < SILENT_EDGES);
+  endtask
+
+  task on_flag;
+    begin
+      edges = 0;
+      if (suspects == 0 && two_versions(bits_a, bits_b, resumed_a, resumed_b)) suspects = BOTH;
+      if (suspects == 0) suspects = {edges_a == SILENT_EDGES, edges_b == SILENT_EDGES};
+      if (suspects == 0) suspects = {bits_b != 0, bits_a != 0};
+      flags = flags + (flags < MOST_FLAGS);
+    end
+  endtask
+
+  task on_flags_end;
+    begin
+      if (alone_left != 0) errors_alone = errors_alone + (overloads == 0 && errors_alone < MOST_ERRORS_ALONE);
+      else begin
+        if (flags == MOST_FLAGS && (bits_a != 0 || bits_b != 0)) call;
+        if (bits_a != 0 && bits_b != 0 && (bits_a == CUT_BITS || bits_b == CUT_BITS)) begin
+          if (both_cut_left != 0 && since_call >= REMOVAL / 8) call;
+          both_cut_left = REMOVAL / 2;
+        end
+      end
+      forget_differences;
+    end
+  endtask
+
+  task on_frame_end;
+    begin
+      guilty = unechoed != 0 ? unechoed : MONITOR ? accused : suspects;
+      if (flags == 0) begin
+        unheard_media = {bits_b != 0, bits_a != 0} & ~trusted;
+        if (keep) guilty = unheard_media != 0 ? unheard_media : {resumed_b == 2, resumed_a == 2};
+        unheard = 0;
+      end
+      if (single(guilty) && out == 0) blame(guilty[1]);
+      forget_differences;
+      forget_frame;
+      quiet = 0;
+      if (call_due) spent_left = WINDOW;
+      if (call_due || (alone_left != 0 && (crosswise || overheard)
+          && (since_call >= REMOVAL / 4 || (errors_alone == MOST_ERRORS_ALONE && !crosswise)))) begin
+        call_due = 0;
+        call;
+        waits = flag_bits == BREAK_BITS && keep;
+      end
+    end
+  endtask
+
+  task decide;
+    reg [1:0] rolls;
+    reg was_caller, was_out;
+    begin
+      {rolls, was_caller, was_out} = {rolled, calling, both_out};
+      {rolled, calling, both_out} = 0;
+      won = rolls & next_majority;
+      unclear = won == BOTH && ended != BOTH;
+      sole = unclear ? 0 : won & next_sole;
+      if (!was_out && !was_caller) begin
+        if (single(rolls)) begin
+          if (won != 0) need(rolls[1]);
+          listens = trust(out, alone_left != 0, alone, shut_left != 0, shut);
+          if ((rolls & listens) == 0 && since_call >= REMOVAL / 16) call;
+        end
+      end else if ((rolls != 0 || was_caller) && !(unclear && crosswise && alone_left != 0)) begin
+        crosswise = sole == BOTH;
+        alone = crosswise ? next_chosen == 2'b10 : won == 2'b10;
+        alone_left = crosswise || (single(won) && was_caller) ? REMOVAL / 2 : 0;
+        if (single(sole)) need(sole[1]);
+        if (alone_left != 0 || unclear) {shut_left, spent_left} = 0;
+        if (!unclear) since_call = 0;
+        {overheard, errors_alone} = 0;
+      end
+    end
+  endtask
+
+  task hear_rolls;
+    begin
+      shelters = out == BOTH && !both_out;
+      both_out = both_out || out == BOTH;
+      out = next_out;
+      called = ended & next_called;
+      takes_part = both_out || calling;
+      if (ended != 0) begin
+        forget_differences;
+        {edges, suspects, accused, unechoed, lone_name, objects} = 0;
+        flags = flags != 0;
+        rolled = rolled | called;
+        if (!takes_part && called == 0) blame(ended[1]);
+      end
+      restarts = takes_part && (called != 0 || ended == BOTH);
+      listens = trust(out, alone_left != 0, alone, shut_left != 0, shut);
+      if (restarts || (called & listens) != 0) raise_flag;
+      restart = restarts || shelters;
+      if (restart) joining_bits = JOINING_BITS;
+      if (out == 0 && (ended != 0 || (calling && flag_bits == 0))) decide;
+    end
+  endtask
+
+  // @* would miss what only the tasks read.
+  always @(dominant, sends, cover_restart, driven, trusted, out_q, live, lone, rising, heard, votes, flagging,
+           error_frame, naming, not_yet_joining, was_dominant, ended, next_out, next_called, next_majority,
+           next_sole, next_chosen, passed, idle, in_frame_end, in_flags, flag_seen, position, keep,
+           next_disputed, next_idle, next_rose, next_flag_seen, blames_a_q, blames_b_q,
+           bits_a_q, bits_b_q, edges_a_q, edges_b_q, resumed_a_q, resumed_b_q, flags_q, edges_q, suspects_q,
+           accused_q, unechoed_q, lone_name_q, waits_q, call_due_q, calling_q, broke_again_q, both_out_q,
+           shut_q, needed_q, alone_q, crosswise_q, overheard_q, rolled_q, objects_q, unheard_q,
+           errors_alone_q, joining_bits_q, quiet_q, flag_bits_q, cover_bits_q, overloads_q, shut_left_q,
+           spent_left_q, needed_left_q, alone_left_q, both_cut_left_q, since_call_q) begin
+    {bits_a, bits_b} = {bits_a_q, bits_b_q};
+    {edges_a, edges_b, resumed_a, resumed_b} = {edges_a_q, edges_b_q, resumed_a_q, resumed_b_q};
+    {flags, edges, suspects, accused, unechoed} = {flags_q, edges_q, suspects_q, accused_q, unechoed_q};
+    {lone_name, waits, call_due, calling} = {lone_name_q, waits_q, call_due_q, calling_q};
+    {broke_again, both_out, shut, needed} = {broke_again_q, both_out_q, shut_q, needed_q};
+    {alone, crosswise, overheard} = {alone_q, crosswise_q, overheard_q};
+    rolled = rolled_q;
+    {objects, unheard, errors_alone} = {objects_q, unheard_q, errors_alone_q};
+    joining_bits = joining_bits_q;
+    {quiet, flag_bits} = {quiet_q, flag_bits_q};
+    cover_bits = cover_bits_q;
+    overloads = overloads_q;
+    {shut_left, spent_left, needed_left} = {shut_left_q, spent_left_q, needed_left_q};
+    {alone_left, both_cut_left, since_call} = {alone_left_q, both_cut_left_q, since_call_q};
+    {blames_a, blames_b} = {blames_a_q, blames_b_q};
+    {listens, guilty, unheard_media, called, won, sole} = 0;
+    {differed, missed, shelters, takes_part, restarts, unclear} = 0;
+    out = out_q;
+
+    joining_bits = joining_bits - (joining_bits != 0 && !not_yet_joining);
+    flag_bits = flag_bits - flagging;
+    waits = 0;
+    cover_bits = cover_bits - (cover_bits != 0);
+    if (calling && flagging && (driven & ~dominant & ~out & was_dominant) != 0 && rolled == 0 && !broke_again)
+    begin
+      broke_again = 1;
+      flag_bits = BREAK_BITS;
+    end
+    if (error_frame && out == 0) unechoed = unechoed | (driven & ~dominant);
+    if (naming) hear_name;
+    if (idle) begin
+      compare;
+      overhear(lone != 0 && !heard);
+    end
+    if (in_flags && !passed) on_flags_end;
+    if (next_flag_seen) on_flag;
+    if (next_rose && idle) on_edge;
+    if (naming && passed) overloads = overloads + 1;
+    if (in_frame_end && next_disputed && votes != 0 && (votes & trusted) == 0) call_due = 1;
+    if (in_frame_end && next_idle) on_frame_end;
+    hear_rolls;
+    if (keep && cover_restart) begin
+      joining_bits = JOINING_BITS;
+      if (!calling) begin
+        waits = 1;
+        flag_bits = COVER_FLAG_BITS;
+        cover_bits = COVER_BITS;
+      end
+    end
+  end
+
+  integer i;
+  always @(posedge clock) begin
+    {bits_a_q, bits_b_q} <= reset ? 0 : {bits_a, bits_b};
+    {edges_a_q, edges_b_q, resumed_a_q, resumed_b_q} <= reset ? 0 : {edges_a, edges_b, resumed_a, resumed_b};
+    {flags_q, edges_q, suspects_q, accused_q, unechoed_q} <= reset ? 0 : {flags, edges, suspects, accused, unechoed};
+    {lone_name_q, waits_q, call_due_q, calling_q} <= reset ? 0 : {lone_name, waits, call_due, calling};
+    {broke_again_q, both_out_q, shut_q, needed_q} <= reset ? 0 : {broke_again, both_out, shut, needed};
+    {alone_q, crosswise_q, overheard_q} <= reset ? 0 : {alone, crosswise, overheard};
+    rolled_q <= reset ? 0 : rolled;
+    {objects_q, unheard_q, errors_alone_q} <= reset ? 0 : {objects, unheard, errors_alone};
+    joining_bits_q <= reset ? 0 : joining_bits;
+    {quiet_q, flag_bits_q} <= reset ? 0 : {quiet, flag_bits};
+    cover_bits_q <= reset ? 0 : cover_bits;
+    overloads_q <= reset ? 0 : overloads;
+    shut_left_q <= reset ? 0 : shut_left - (shut_left != 0);
+    spent_left_q <= reset ? 0 : spent_left - (spent_left != 0);
+    needed_left_q <= reset ? 0 : needed_left - (needed_left != 0);
+    alone_left_q <= reset ? 0 : alone_left - (alone_left != 0);
+    both_cut_left_q <= reset ? 0 : both_cut_left - (both_cut_left != 0);
+    since_call_q <= reset ? REMOVAL / 4 : since_call + (since_call < REMOVAL / 4);
+    for (i = 0; i < BLAMES; i = i + 1) begin
+      blames_a_q[i*W+:W] <= reset ? 0 : blames_a[i*W+:W] - (blames_a[i*W+:W] != 0);
+      blames_b_q[i*W+:W] <= reset ? 0 : blames_b[i*W+:W] - (blames_b[i*W+:W] != 0);
+    end
+  end
+endmodule

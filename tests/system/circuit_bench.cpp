@@ -1,0 +1,168 @@
+// Runs hardware/gates.v beside the model of one node, and compares every output in every bit.
+// The other nodes are models too, so that names, disputes and roll calls get real answers.
+#include <array>
+#include <cstdio>
+#include <map>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "Vgates.h"
+#include "wire/gates.hpp"
+
+namespace {
+
+using kestrel::BusSet;
+using namespace kestrel::wire;
+
+constexpr int kNodes = COMPUTERS + 2;
+constexpr int kTested = SEAT < 0 ? COMPUTERS : SEAT;
+constexpr GateRules kRules{BLAMES, WINDOW, REMOVAL, OVERLOADS, MONITOR != 0};
+
+struct Dice {
+  std::mt19937 engine;
+  unsigned below(unsigned limit) { return engine() % limit; }
+  bool one_in(unsigned odds) { return odds != 0 && below(odds) == 0; }
+};
+
+// Enough of a controller to shape the line: stuffed frames, acknowledgements and error flags.
+class Talker {
+ public:
+  [[nodiscard]] bool sends() const { return flag_ > 0 || (left_ > 0 && level_) || acknowledges_; }
+
+  void read(bool dominant, bool starts, Dice& dice) {
+    const bool sent = sends();
+    run_ = dominant == last_ ? run_ + 1 : 1;
+    last_ = dominant;
+    acknowledges_ = false;
+    if (flag_ > 0) {
+      --flag_;
+    } else if ((left_ > 0 && sent != dominant) || (dominant && run_ == 6)) {
+      left_ = 0;
+      flag_ = sent || run_ == 6 || dice.one_in(2) ? 6 : 0;
+    } else if (left_ > 0) {
+      --left_;
+      level_ = run_ >= 4 ? !dominant : dice.one_in(2);
+    } else if (!dominant && run_ >= 11 && starts) {
+      left_ = 20 + dice.below(40);
+      level_ = true;
+    } else if (!dominant && run_ == 5) {
+      acknowledges_ = dice.one_in(kNodes * 4);
+    }
+  }
+
+ private:
+  int run_ = 0;
+  int flag_ = 0;
+  unsigned left_ = 0;
+  bool last_ = false;
+  bool level_ = false;
+  bool acknowledges_ = false;
+};
+
+struct Medium {
+  unsigned side = 0;   // the nodes beyond a cut
+  unsigned flips = 0;  // odds, for each node and bit
+  unsigned jams = 0;   // odds, for each bit
+  unsigned jam = 0;    // bits left
+  bool dead = false;
+
+  void change(Dice& dice) {
+    side = std::array{0U, 1U << dice.below(kNodes), dice.below(1U << kNodes)}[dice.below(3)];
+    flips = std::array{0, 0, 0, 2000, 300, 40, 8, 2}[dice.below(8)];
+    jams = std::array{0, 0, 0, 1000, 100}[dice.below(5)];
+    dead = dice.one_in(12);
+  }
+
+  // Who reads it dominant.
+  unsigned carry(unsigned drivers, Dice& dice) {
+    if (jam > 0) --jam;
+    if (dice.one_in(jams)) jam = dice.below(60);
+    unsigned low = ((drivers & side) != 0 ? side : 0) | ((drivers & ~side) != 0 ? ~side : 0);
+    if (dead) low = 0;
+    if (jam > 0) low = ~0U;
+    for (int node = 0; node < kNodes; ++node) low ^= dice.one_in(flips) ? 1U << node : 0;
+    return low;
+  }
+};
+
+void tick(Vgates& circuit) {
+  for (const int level : {0, 1}) {
+    circuit.clock = level;
+    circuit.eval();
+  }
+}
+
+// From power-on. Returns whether the two matched.
+bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
+  Dice dice{std::mt19937(seed)};
+  std::vector<Gates> models;
+  for (int node = 0; node < kNodes; ++node)
+    models.emplace_back(kRules, COMPUTERS, node < COMPUTERS ? node : -1);
+  std::array<Talker, kNodes> talkers{};
+  std::array<Medium, 2> media{};
+  const unsigned gap = std::array{3, 40, 400}[dice.below(3)];
+  const unsigned garbles = std::array{0, 0, 0, 200, 2}[dice.below(5)];
+  circuit.reset = 1;
+  tick(circuit);
+  circuit.reset = 0;
+
+  for (BitTime now = 0; now < 40'000; ++now) {
+    std::array<bool, kNodes> sends{};
+    std::array<BusSet, kNodes> driven{};
+    std::array<unsigned, 2> low{};
+    for (int node = 0; node < kNodes; ++node) {
+      sends[node] = talkers[node].sends() != (node == kTested && dice.one_in(garbles));
+      driven[node] = models[node].drives(sends[node], now);
+      for (int bus = 0; bus < 2; ++bus) low[bus] |= (driven[node] >> bus & 1U) << node;
+    }
+    for (int bus = 0; bus < 2; ++bus) {
+      if (dice.one_in(WINDOW)) media[bus].change(dice);
+      low[bus] = media[bus].carry(low[bus], dice);
+    }
+    for (int node = 0; node < kNodes; ++node) {
+      Gates& model = models[node];
+      const auto dominant = static_cast<BusSet>((low[0] >> node & 1U) | (low[1] >> node & 1U) << 1U);
+      const BusSet trusted = model.trusted(now);
+      const Gates::Reading reading = model.clock(sends[node], driven[node], dominant, now);
+      const bool keep = reading.verdict == Verdict::keep;
+      const bool drop = reading.verdict == Verdict::drop;
+      const bool covers = dice.one_in(100);
+      if (keep && covers) model.cover_restart();
+      talkers[node].read(reading.dominant, dice.one_in(gap), dice);
+      if (node != kTested) continue;
+
+      circuit.sends = sends[node];
+      circuit.dominant = dominant;
+      circuit.cover_restart = covers;
+      circuit.clock = 0;
+      circuit.eval();
+      const std::array<int, 6> wanted{driven[node], trusted, reading.dominant, keep, drop, reading.restart};
+      const std::array<int, 6> got{circuit.driven, circuit.trusted, circuit.shown,
+                                   circuit.keep,   circuit.drop,    circuit.restart};
+      if (got != wanted) {
+        std::printf("seed %u, bit %ld: driven, trusted, shown, keep, drop, restart (model/circuit):", seed,
+                    now);
+        for (std::size_t i = 0; i < got.size(); ++i) std::printf(" %d/%d", wanted[i], got[i]);
+        return false;
+      }
+      tick(circuit);
+      if (keep) ++seen[covers ? "covered" : "kept"];
+      if (drop) ++seen["dropped"];
+      if (reading.restart) ++seen["restarted"];
+      if (model.alone(now) != 0) ++seen[model.crosswise(now) ? "crosswise" : "alone"];
+    }
+  }
+  return true;
+}
+
+}  // namespace
+
+int main(int /*count*/, char** arguments) {
+  Vgates circuit;
+  std::map<std::string, long> seen;
+  for (unsigned seed = 0; seed < std::stoul(arguments[1]); ++seed) {
+    if (!play(seed, circuit, seen)) return 1;
+  }
+  for (const auto& [what, bits] : seen) std::printf("%s %ld\n", what.c_str(), bits);
+}

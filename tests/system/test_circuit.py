@@ -1,0 +1,32 @@
+"""hardware/gates.v does what the simulator's gates do, bit for bit."""
+
+import os
+import subprocess
+
+import pytest
+
+RUNS = os.environ.get("KESTREL_CIRCUIT_RUNS", "300")  # of 40,000 bits
+DEFAULT = dict(COMPUTERS=5, SEAT=2, BLAMES=3, WINDOW=10000, REMOVAL=20000, OVERLOADS=0, MONITOR=1)
+BUILDS = {
+    "a computer": {},
+    "a slow node on a slow bus": dict(COMPUTERS=3, SEAT=-1, BLAMES=2, WINDOW=1250, REMOVAL=2500, OVERLOADS=2),
+    "no monitor": dict(COMPUTERS=4, SEAT=0, BLAMES=5, WINDOW=2500, REMOVAL=5000, MONITOR=0),
+}
+
+
+@pytest.mark.parametrize("build", BUILDS)
+def test_the_circuit_matches_the_model(root, tmp_path, build):
+    parameters = DEFAULT | BUILDS[build]
+    flags = ["-std=c++20", f"-I{root / 'src'}", *(f"-D{name}={value}" for name, value in parameters.items())]
+    subprocess.run(
+        ["verilator", "--cc", "--exe", "--build", "--default-language", "1364-2005", "-Wno-WIDTH"]
+        + ["--top-module", "gates", "--Mdir", tmp_path, "-CFLAGS", " ".join(flags)]
+        + [f"-G{name}={value}" for name, value in parameters.items()]
+        + [*root.glob("hardware/*.v"), root / "src/wire/gates.cpp", root / "tests/system/circuit_bench.cpp"],
+        check=True,
+    )
+    result = subprocess.run([tmp_path / "Vgates", RUNS], capture_output=True, text=True)
+    print(result.stdout)
+    assert result.returncode == 0, result.stdout
+    verdicts = {"kept", "covered", "dropped"} if parameters["MONITOR"] else set()
+    assert set(result.stdout.split()[::2]) == {"alone", "crosswise", "restarted"} | verdicts
