@@ -25,6 +25,10 @@ computer goes on vouching.
 - **A cut in the middle of a carry restarted the group,** in 4 of 100 runs of three brief cuts, since no vote could be given up under a carry that was not yet confirmed. It can: a second carry needs a majority that followed the first.
 - **The removal time runs during a carry, and beats do not.** Up to two are now made up at once. More would call a member sooner than its guardian lets it repeat a life-sign.
 
+- **A carry kept bytes that only its carrier had misread.** With one of three computers dead, the two logs were equally long and the lower seat won. Refusing every tie
+  would restart the group after ordinary cuts. So the carrier finds the first frame of the fork and asks its sender, which is the only node that knows. The answer first
+  ranked with joins and was held by the guardian as a repeat, and members gave up while the probes crowded out the calls. Each of those turned the wrong bytes into a restart.
+
 ## Founding
 
 The founding frame has no room for its backers' nonces. Sealing it with all of them fails for a backer that missed one. So each follower
