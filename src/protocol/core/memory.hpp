@@ -20,7 +20,7 @@ class Arena {
   std::span<T> take(std::size_t count) {
     static_assert(alignof(T) <= 8);
     const std::size_t offset = used_;
-    used_ += (count * sizeof(T) + 7) / 8 * 8;
+    used_ += (count * sizeof(T) + 7) / 8 * 8;  // NOLINT(bugprone-sizeof-expression): T may be a pointer
     if (!fits() || count == 0) return {};
     T* first = static_cast<T*>(static_cast<void*>(block_.data() + offset));
     std::uninitialized_value_construct_n(first, count);
