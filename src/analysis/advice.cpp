@@ -6,7 +6,9 @@
 #include <ranges>
 #include <utility>
 
+#include "can/frame.hpp"
 #include "deploy/core_layout.hpp"
+#include "deploy/deployment.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::analysis {
@@ -19,6 +21,7 @@ using vehicle::Vehicle;
 constexpr int kLeastPercent = 5;
 // Planning is what takes time, so large vehicles get fewer drafts: this many streams in all.
 constexpr int kStreamsPlanned = 2 * kMaxStreams;
+constexpr int kBeatsFilled = 240;
 constexpr int kDeadlinesTried = 5;
 
 // A changed copy of the vehicle, and the words for what was changed.
@@ -33,9 +36,10 @@ bool is_urgent(const Vehicle& vehicle, const Stream& stream) {
   return deploy::is_urgent_class(vehicle, stream.class_index);
 }
 
-Draft with_guardians(Draft draft) {
-  if (!std::exchange(draft.vehicle.hardware.guardian, true))
+Draft with_gates(Draft draft, const Faults& faults) {
+  if (!faults.crashes_only() && !std::exchange(draft.vehicle.hardware.guardian, true))
     draft.changes.emplace_back("set guardian = true");
+  if (!std::exchange(draft.vehicle.hardware.monitor, true)) draft.changes.emplace_back("set monitor = true");
   return draft;
 }
 
@@ -65,38 +69,61 @@ Draft on_default_hardware(Draft draft) {
   return draft;
 }
 
-Draft released_together(Draft draft) {
-  bool changed = false;
+// Each urgent stream gets a whole number of beats as its period, and the beat that is emptiest so far.
+Draft on_beats(Draft draft) {
+  const Nanos beat = deploy::beat_of(draft.vehicle);
+  std::vector<int> frames(kBeatsFilled);
+  std::vector<std::string> told;
   for (Stream& stream : draft.vehicle.streams) {
     if (!is_urgent(draft.vehicle, stream)) continue;
     const Stream before = stream;
-    stream.offset = stream.jitter = 0ns;
+    const std::int64_t beats = std::max<std::int64_t>(stream.period / beat, 1);
+    const auto first = std::min_element(frames.begin(), frames.begin() + std::min(beats, std::ssize(frames)));
+    for (auto at = first - frames.begin(); at < std::ssize(frames); at += beats)
+      frames[at] += stream.burst * can::frames_for(stream.bytes);
+    stream.period = beats * beat;
+    stream.offset = (first - frames.begin()) * beat;
+    stream.jitter = std::min(stream.jitter, beat / 50);
     stream.min_gap.reset();
-    changed |= stream != before;
+    if (stream == before) continue;
+    told.push_back(fmt::format(
+        "{} period_ms = {:g}, offset_ms = {:g}{}{}", stream.name, in_ms(stream.period), in_ms(*stream.offset),
+        stream.jitter < before.jitter ? fmt::format(", jitter_ms = {:g}", in_ms(stream.jitter)) : "",
+        before.min_gap ? ", no min_gap_ms" : ""));
   }
-  if (changed)
-    draft.changes.emplace_back("give every urgent stream offset_ms = 0, and no jitter_ms or min_gap_ms");
+  if (!told.empty())
+    draft.changes.push_back(
+        fmt::format("release the urgent streams on the beats ({})", fmt::join(told, "; ")));
   return draft;
 }
 
-Draft staggered(Draft draft, int class_index) {
-  auto streams = draft.vehicle.streams |
-                 std::views::filter([&](const Stream& stream) { return stream.class_index == class_index; });
-  const Nanos step = std::ranges::min(streams, {}, &Stream::period).period / std::ranges::distance(streams);
-  for (int turn = 0; Stream & stream : streams) stream.offset = step * turn++;
+Draft in_next_class(Draft draft, StreamId id) {
+  Stream& stream = draft.vehicle.streams[id];
+  if (stream.class_index + 1 == std::ssize(draft.vehicle.classes)) return draft;
   draft.changes.push_back(
-      fmt::format("give the {} streams offset_ms values spread evenly over their shortest period",
-                  draft.vehicle.classes[class_index].name));
+      fmt::format("move {} to the class {}", stream.name, draft.vehicle.classes[++stream.class_index].name));
   return draft;
 }
 
-Draft slowed(Draft draft, int percent) {
+void slow_down(Stream& stream, int percent) {
+  stream.period = stream.period * 100 / percent;
+  if (stream.min_gap) stream.min_gap = *stream.min_gap * 100 / percent;
+  if (stream.offset) stream.offset = *stream.offset * 100 / percent;
+}
+
+Draft halved(Draft draft, StreamId id) {
+  slow_down(draft.vehicle.streams[id], 50);
+  draft.changes.push_back(fmt::format("send {} half as often", draft.vehicle.streams[id].name));
+  return draft;
+}
+
+// Urgent streams keep their rates unless `all`, since most other rates would take them off the beats.
+Draft slowed(Draft draft, int percent, bool all = true) {
   for (Stream& stream : draft.vehicle.streams) {
-    stream.period = stream.period * 100 / percent;
-    if (stream.min_gap) stream.min_gap = *stream.min_gap * 100 / percent;
-    if (stream.offset) stream.offset = *stream.offset * 100 / percent;
+    if (all || !is_urgent(draft.vehicle, stream)) slow_down(stream, percent);
   }
-  draft.changes.push_back(fmt::format("send all streams at {}% of their rates", percent));
+  draft.changes.push_back(
+      fmt::format("send all streams {}at {}% of their rates", all ? "" : "that are not urgent ", percent));
   return draft;
 }
 
@@ -130,9 +157,10 @@ class Adviser {
   std::vector<std::string> run() {
     const Draft as_it_is{analyzer_.vehicle()};
     const Analysis& analysis = analyzer_.under(faults_);
-    const Draft start = analysis.obstacle ? with_guardians(as_it_is) : as_it_is;
+    const Draft start = analysis.obstacle ? with_gates(as_it_is, faults_) : as_it_is;
     if (offer(start)) return lines_;
-    const Draft best = released_together(on_default_hardware(at_full_speed(start)));
+    const Draft quickest = on_default_hardware(at_full_speed(start));
+    const Draft best = has_beats() ? on_beats(quickest) : quickest;
     const Draft easiest = unhurried(slowed(on_default_hardware(start), kLeastPercent));
     const auto at_ease = analysis_of(easiest.vehicle);
     with_removal_ =
@@ -144,14 +172,17 @@ class Adviser {
     };
     offer_if_changed(at_full_speed(start));
     offer_if_changed(on_default_hardware(start));
-    offer_if_changed(released_together(start));
-    if (const auto missed = misses(start.vehicle, analysis); !missed.empty())
-      offer(staggered(start, start.vehicle.streams[missed[0]].class_index));
+    if (has_beats()) offer_if_changed(on_beats(start));
+    if (const auto cause = cause_of(start.vehicle, analysis)) {
+      offer_if_changed(in_next_class(start, *cause));
+      offer(halved(start, *cause));
+    }
     offer_slower(start);
     offer_later(start);
     if (!lines_.empty()) return lines_;
 
-    if (best.changes != start.changes && (offer(best) || offer_slower(best))) return lines_;
+    if (best.changes != start.changes && (offer(best) || offer_slower(best) || offer_later(best)))
+      return lines_;
     if (!offer_later(slowed(start, 50))) offer_later(slowed(best, 20));
     if (lines_.empty() && at_ease && suffices(easiest.vehicle, *at_ease)) note(easiest);
     return lines_;
@@ -169,7 +200,8 @@ class Adviser {
   }
 
   [[nodiscard]] bool suffices(const Vehicle& vehicle, const Analysis& analysis) const {
-    return with_removal_ ? schedulable(vehicle, analysis) : misses(vehicle, analysis).empty();
+    if (with_removal_) return schedulable(vehicle, analysis);
+    return !analysis.obstacle && misses(vehicle, analysis).empty() && !missed_chain(vehicle, analysis);
   }
 
   [[nodiscard]] bool proved(const Draft& draft) {
@@ -189,12 +221,14 @@ class Adviser {
     return true;
   }
 
+  [[nodiscard]] bool has_beats() const { return analyzer_.protocol() == deploy::kDefaultProtocol; }
+
   bool offer_slower(const Draft& draft) {
-    const auto enough = [&](int percent) { return proved(slowed(draft, percent)); };
-    if (!enough(kLeastPercent)) return false;
+    const auto enough = [&](int percent) { return proved(slowed(draft, percent, !has_beats())); };
+    if (!enough(kLeastPercent)) return offer(slowed(draft, 50)) || offer(slowed(draft, 25));
     const auto more = std::views::iota(kLeastPercent + 1, 100);
     const auto gained = std::ranges::partition_point(more, enough) - more.begin();
-    note(slowed(draft, kLeastPercent + static_cast<int>(gained)));
+    note(slowed(draft, kLeastPercent + static_cast<int>(gained), !has_beats()));
     return true;
   }
 
@@ -211,6 +245,11 @@ class Adviser {
       if (changed.classes[i] == before.classes[i]) continue;
       draft.changes.push_back(fmt::format("raise the {} deadline to {:g} ms", changed.classes[i].name,
                                           in_ms(changed.classes[i].deadline)));
+    }
+    for (std::size_t i = 0; i < changed.chains.size(); ++i) {
+      if (changed.chains[i] == before.chains[i]) continue;
+      draft.changes.push_back(fmt::format("raise the deadline of the chain {} to {:g} ms",
+                                          changed.chains[i].name, in_ms(changed.chains[i].deadline)));
     }
     if (changed.bound != before.bound)
       draft.changes.push_back(fmt::format("set removal_ms = {:g}", in_ms(changed.bound.removal)));
@@ -229,6 +268,8 @@ class Adviser {
       of_class.deadline = least;
       bounded &= worst != kNever;
     }
+    for (std::size_t i = 0; bounded && i < vehicle.chains.size(); ++i)
+      vehicle.chains[i].deadline = enough_for(analysis.chains[i].worst, vehicle.chains[i].deadline);
     if (bounded && analysis.removal && analysis.removal->worst > vehicle.bound.removal)
       vehicle.bound.removal = vehicle::longest_removal(vehicle.bitrate);
     return vehicle != before;
@@ -242,6 +283,21 @@ class Adviser {
 };
 
 }  // namespace
+
+std::optional<StreamId> cause_of(const Vehicle& vehicle, const Analysis& analysis) {
+  const std::vector<StreamId> missed = misses(vehicle, analysis);
+  if (missed.empty() || analysis.obstacle) return std::nullopt;
+  const Stream& late = vehicle.streams[missed[0]];
+  const Nanos span = vehicle.deadline(late);
+  const auto bits = [&](StreamId id) {
+    const Stream& stream = vehicle.streams[id];
+    const auto releases = (span + stream.jitter - 1ns) / stream.min_gap.value_or(stream.period) + 1;
+    const bool contends = stream.class_index <= late.class_index || is_urgent(vehicle, stream);
+    return contends ? static_cast<double>(releases) * stream.burst * can::mean_message_bits(stream.bytes) : 0;
+  };
+  return std::ranges::max(std::views::iota(StreamId{0}, static_cast<StreamId>(vehicle.streams.size())), {},
+                          bits);
+}
 
 std::vector<std::string> remedies(Analyzer& analyzer, const Faults& faults) {
   return analyzer.proves(faults) ? std::vector<std::string>{} : Adviser(analyzer, faults).run();

@@ -5,6 +5,9 @@
 
 namespace kestrel::analysis {
 
+// Of the streams that can delay the first that is not proved, the one with the most frames in its deadline.
+std::optional<StreamId> cause_of(const vehicle::Vehicle& vehicle, const Analysis& analysis);
+
 // Changes to the vehicle, each of which proves every stream and the removal under those faults. Where
 // none proves the removal, they say so and prove the streams.
 std::vector<std::string> remedies(Analyzer& analyzer, const Faults& faults);

@@ -1,8 +1,11 @@
 #include "analysis/costs.hpp"
 
 #include "analysis/phasing.hpp"
+#include "can/bits.hpp"
 #include "protocol/core/codec/control.hpp"
 #include "protocol/core/order/claims.hpp"
+#include "protocol/core/order/voucher.hpp"
+#include "wire/gates.hpp"
 
 namespace kestrel::analysis {
 namespace {
@@ -20,8 +23,10 @@ constexpr double kLongShare = 0.03;
 constexpr int kDropBits = 23;
 // A medium that sticks dominant is heard for longer than that.
 constexpr int kStuckBits = 36;
-// The sender of a dropped frame loads it again in this time, or else a slower frame slips in.
-constexpr int kReloadBits = 20;
+
+// The selector shuts a bad bus out after k + 1 losses, and can be made to open it once more. Each of the good
+// bus's k can also cost a second.
+int losses_beside_bad_bus(int omissions) { return 2 * (omissions + 1) + 2 * omissions + 2; }
 
 Nanos scaled(Nanos time, double factor) { return std::chrono::ceil<Nanos>(time * factor); }
 
@@ -46,16 +51,16 @@ Costs::Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layou
       faults(under),
       skew(timing.clock_error + vehicle.hardware.jitter),
       watchdog(layout.watchdog()),
-      returning(vehicle.bound.crashes),
-      longest(frame(8)),
+      longest(frame(8, true)),
       vouch(frame(core::kVouch.size)),
       round(vouch * plan.majority()),
-      life_sign(frame(0)),
-      losses_in_window_(faults.crashes_only() || faults.one_bus_out ? faults.omissions
-                                                                    : 2 * faults.omissions + 4),
+      losses_in_window_(faults.crashes_only() || faults.one_bus_out
+                            ? faults.omissions
+                            : losses_beside_bad_bus(faults.omissions)),
       losses_once_(faults.crashes_only() && !faults.one_bus_out ? 1 : 0) {
-  for (StreamId id = 0; id < plan.streams.size(); ++id)
-    longest = std::ranges::max(longest, long_form(id), {}, &Work::mean);
+  for (NodeId node = 0; node < plan.nodes; ++node)
+    life_sign.mean = std::max(life_sign.mean,
+                              (can::wire_length(plan.life_sign(node)) + can::kIntermissionBits) * timing.bit);
   gap = Work{vehicle.hardware.reaction} + longest;
 }
 
@@ -94,15 +99,27 @@ int Costs::losses(Nanos length) const {
 
 // All the losses of a window may strike one frame, whose stuff bits then count each time.
 Work Costs::lost(int frames) const {
-  const bool reloads = vehicle.hardware.reaction <= kReloadBits * timing.bit;
-  const Nanos each = longest.mean + (reloads ? kDropBits * timing.bit : gap.mean + 3 * timing.bit);
-  return {frames * each + std::min(frames, losses_once_) * (kStuckBits - kDropBits) * timing.bit,
+  // The gates add overload frames until the sender has had time to load a dropped frame again.
+  const int overloads = wire::overloads_for(vehicle.hardware.reaction, timing.bit);
+  const Nanos each = longest.mean + (kDropBits + overloads * wire::kOverloadBits) * timing.bit;
+  // After more in a row than the plan expects, the sender rests for a frame each time.
+  const int rests =
+      frames * std::max(losses_in_window_ - plan.errors_in_a_row, 0) / std::max(losses_in_window_, 1);
+  return {frames * each + rests * timing.frame +
+              std::min(frames, losses_once_) * (kStuckBits - kDropBits) * timing.bit,
           frames * (std::min(frames, losses_in_window_ + losses_once_) + 2) * longest.variance};
 }
 
+Nanos Costs::lost_in(Nanos length) const {
+  const Nanos rest = length % vehicle.bound.window;
+  return std::min(lost(losses(length)).mean, lost(losses(length - rest) + 1).mean + rest);
+}
+
+int Costs::views() const { return faults.crashes + (core::joins_take_a_round(timing) ? 1 : 0); }
+
 double Costs::loss_load() const {
-  const Nanos each = lost(losses_once_ + 1).mean - lost(losses_once_).mean;
-  return losses_in_window_ * (Seconds(each) / vehicle.bound.window);
+  return Seconds(lost(losses_once_ + losses_in_window_).mean - lost(losses_once_).mean) /
+         vehicle.bound.window;
 }
 
 }  // namespace kestrel::analysis

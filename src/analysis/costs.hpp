@@ -45,6 +45,10 @@ class Costs {
   // The most frames that the channel loses in that time.
   [[nodiscard]] int losses(Nanos length) const;
   [[nodiscard]] Work lost(int frames) const;
+  // The time that they take of it, of which the last window may hold only a part.
+  [[nodiscard]] Nanos lost_in(Nanos length) const;
+  // That take a round of their own, while no request gets onto the bus.
+  [[nodiscard]] int views() const;
   // The share of the channel that losses take in the long run.
   [[nodiscard]] double loss_load() const;
 
@@ -54,8 +58,7 @@ class Costs {
   Faults faults;
   Nanos skew;      // between two nodes' timers for one instant of vehicle time
   Nanos watchdog;  // for which a paused node's controller goes on sending
-  int returning;   // nodes that rejoin within the recovery time
-  Work longest;    // frame on this channel
+  Work longest;    // a greeting or a part of a refill, whatever the streams are
   Work gap;        // software replies too late for the next arbitration, so a slower frame slips in
   Work vouch;
   Work round;  // a majority of vouches

@@ -10,6 +10,8 @@
 #include "protocol/core/codec/control.hpp"
 #include "protocol/core/codec/data.hpp"
 #include "protocol/core/group/clock.hpp"
+#include "protocol/core/log/pages.hpp"
+#include "protocol/core/order/voucher.hpp"
 
 namespace kestrel::analysis {
 namespace {
@@ -21,6 +23,10 @@ constexpr int kLongestCycle = 64;  // beats
 constexpr int kMostReleases = 2'000;
 constexpr int kPhaseSteps = 64;  // in a beat
 constexpr int kDeadlinesWaited = 4;
+// Until a computer has heard a majority vouch, and one more for each that starts.
+constexpr int kHellos = 2;
+constexpr int kParcelFrames = 2;  // for its size and checksum
+constexpr Nanos kLongestRejoin = 200ms;
 constexpr double kFullLoad = 0.999;
 
 double load_of(std::span<const Flow> flows) {
@@ -54,7 +60,7 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
   const core::Timing& timing = costs.timing;
   add_beats(unheard);
 
-  const auto expect = [&](core::Kind kind, const Work& work, Nanos period = kNever, Nanos jitter = {}) {
+  const auto expect = [&](core::Kind kind, const Work& work, Nanos period, Nanos jitter = {}) {
     to_come_.emplace_back(plan.id(kind), flow_of(work, period, jitter));
   };
   using enum core::Kind;
@@ -62,22 +68,62 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
   const Work announcements = costs.frame(core::kAnnouncement.size) * plan.seats();
   const bool reads = costs.vehicle.hardware.time_source == vehicle::TimeSource::bus;
   if (reads) expect(time, reading, core::kReadingPeriod * timing.bit, timing.beat);
-  if (reads) expect(snapshot, reading * (2 * costs.returning));  // they follow its anchor
-  expect(disk, announcements, timing.announce - timing.sync / 2, timing.beat);
-  // A computer's removal hurries the disks, and so do its snapshot and its return.
-  expect(disk, announcements * (costs.faults.crashes + 2 * costs.returning));
-  // A node that restarts says goodbye, pleads, and asks to join. Each view takes a round.
-  expect(plea, costs.frame(0, true) * costs.returning);
-  expect(anchor, costs.frame(core::kHead.size, true) * std::min(costs.returning, 1), timing.snapshot_gap);
-  expect(member,
-         (costs.frame(core::kGoodbyeSize) + costs.frame(core::kJoin.size) + costs.round) * costs.returning);
-  const auto parcel = [&](std::size_t bytes) { return costs.frame(8) * (static_cast<int>(bytes / 8) + 3); };
-  expect(snapshot, parcel(plan.snapshot_bytes) * costs.returning);
-  expect(rinse, costs.frame(0) * (core::kBabbleFrames * costs.returning));
+  // Vouches announce the disks, unless beats are too rare for that.
+  if (timing.checkpoint_beats == 0) expect(disk, announcements, timing.announce, timing.beat);
+
+  // A node that restarts greets, says goodbye, which takes a round, pleads, gets a snapshot and two readings,
+  // rinses and asks to join. It asks again if another's view comes first. The disks hurry for the anchor, and
+  // for each view with other computers.
+  const Restarts restarts = restarts_of(costs.vehicle);
+  const auto for_each_restart = [&](core::Kind kind, const Work& work) {
+    expect(kind, work * restarts.most, restarts.window, kLongestRejoin);
+  };
+  for_each_restart(hello, costs.frame(core::kHello.size, true) * (kHellos + restarts.most));
+  for_each_restart(plea, costs.frame(0, true));
+  for_each_restart(anchor, costs.frame(core::kHead.size, true));
+  for_each_restart(time, reading * (reads ? 2 : 0));
+  const Work of_others = costs.frame(core::kAnnouncement.size) * std::max(plan.seats() - 1, 1);
+  for_each_restart(disk, of_others * 2);
+  expect(disk, of_others * costs.faults.crashes, restarts.window, kLongestRejoin);
+  for_each_restart(member, costs.frame(core::kGoodbyeSize) + costs.round);
+  // A stream that holds up the snapshot meets either what comes before it, or this, which is less.
+  for_each_restart(snapshot, costs.frame(core::kJoin.size) * 2 + announcements +
+                                 costs.round * (core::joins_take_a_round(timing) ? 1 : 0));
+  for_each_restart(snapshot, costs.frame(8) * (static_cast<int>(plan.snapshot_bytes / 8) + kParcelFrames));
+  for_each_restart(rinse, costs.frame(0) * core::kBabbleFrames);
+  if (!costs.faults.crashes_only()) expect_other_failures();
   // A loss can also bring a spare's vouch that was not needed.
   const int each_window = costs.losses(costs.vehicle.bound.window) - costs.losses(0ns);
   const Nanos beyond = plan.seats() > plan.majority() ? 2 * costs.vouch.mean - costs.longest.mean : 0ns;
   expect(vouch, Work{std::max(beyond, 0ns)} * each_window, costs.vehicle.bound.window);
+}
+
+// A node that was paused sends what came due meanwhile, and one that was excluded asks for its outcomes. A
+// guardian lets a babbler repeat about one frame a beat, and one of each stream in three. A failing disk
+// makes all announce each sync.
+void SlowerStreams::expect_other_failures() {
+  const core::Plan& plan = costs_.plan;
+  const core::Timing& timing = costs_.timing;
+  std::array<Work, kMaxNodes> backlogs{};
+  std::array<Work, kMaxNodes> repeats{};
+  for (StreamId id = 0; const vehicle::Stream& stream : costs_.vehicle.streams) {
+    const Flow flow = flow_of(stream, 0ns);
+    const Nanos paused = std::min(costs_.vehicle.bound.removal, plan.streams[id].deadline);
+    backlogs[stream.sender] += costs_.long_form(id) * (flow.burst * releases(flow, -flow.jitter, paused));
+    repeats[stream.sender] += costs_.long_form(id++);
+  }
+  const auto expect = [&](core::Kind kind, const Work& work, Nanos period) {
+    to_come_.emplace_back(plan.id(kind), flow_of(work * costs_.faults.crashes, period, timing.beat));
+  };
+  const Nanos window = restarts_of(costs_.vehicle).window;
+  expect(core::Kind::vouch, std::ranges::max(backlogs, {}, &Work::mean), window);
+  expect(core::Kind::vouch, costs_.longest, timing.beat);
+  expect(core::Kind::vouch, std::ranges::max(repeats, {}, &Work::mean), 3 * timing.beat);
+  expect(core::Kind::pressing_ask,
+         costs_.frame(8) * (core::page_bytes(core::Kind::pressing_reply) / 8 + kParcelFrames + 2), window);
+  to_come_.emplace_back(
+      plan.id(core::Kind::disk),
+      flow_of(costs_.frame(core::kAnnouncement.size) * plan.seats(), timing.sync, timing.beat));
 }
 
 void SlowerStreams::add_beats(NodeSet unheard) {
@@ -170,7 +216,7 @@ Nanos SlowerStreams::end_of(const Own& own, const Case& one, Nanos since, std::v
     // The view of a removal takes a round after its beat. At most one can meet an era's first messages, which
     // are all long.
     const auto views = [&](int most) {
-      return costs_.round * std::min<std::int64_t>({beats, costs_.faults.crashes, most});
+      return costs_.round * std::min<std::int64_t>({beats, costs_.views(), most});
     };
     const Work ticks =
         ticks_.within(beats) + std::ranges::max(views(INT_MAX), views(1) + first_forms_, {}, &Work::mean);
@@ -229,9 +275,10 @@ SlowerStreams::Result SlowerStreams::respond(const Own& own) const {
       Nanos delivered = delivery_of(own, release, std::min(end + tail(), submitted + own.deadline));
       if (delivered > submitted + own.deadline) delivered = delivery_of(own, release, end + tail());
       delivered = std::min(delivered, end + tail());
+      const Nanos in_beat = delivered - total(terms);
       terms.push_back({"waiting for its sender's slot", own.held});
       terms.push_back({"less the time to its own submit, after the first", -submitted - own.held});
-      terms.push_back({"the next beat", delivered - end});
+      terms.push_back({"the next beat", in_beat});
       if (delivered - submitted > worst.bound.worst) worst.bound = {delivered - submitted, std::move(terms)};
     }
     if (end + costs_.gap.mean <= (release + 1) * own.flow.period - own.flow.jitter - own.held) return worst;
@@ -244,9 +291,9 @@ SlowerStreams::Result SlowerStreams::respond(const Own& own) const {
 Nanos SlowerStreams::held_for_slot(StreamId id) const {
   const vehicle::Stream& stream = costs_.vehicle.streams[id];
   const Nanos gap = stream.min_gap.value_or(stream.period) - stream.jitter;
-  const Nanos longest = slot_period() + costs_.timing.beat;
-  if (!costs_.plan.streams[id].rides) return 0ns;
-  if (gap > longest && rounds_.passing() <= costs_.timing.beat + rounds_.earliest()) return 0ns;
+  const Nanos uneven = rounds_.passing() - rounds_.earliest();
+  const Nanos longest = slot_period() + std::min(uneven, costs_.timing.beat);
+  if (!costs_.plan.streams[id].rides || (gap > longest && uneven <= costs_.timing.beat)) return 0ns;
   return std::min(stream.min_gap ? kNever : stream.period + stream.jitter, longest) + costs_.timing.reaction;
 }
 

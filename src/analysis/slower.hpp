@@ -53,6 +53,7 @@ class SlowerStreams {
     int most_losses = INT_MAX;
   };
 
+  void expect_other_failures();
   void add_beats(NodeSet unheard);
   void add_protocol_above(std::uint32_t id);
   void add_stream(const Own& own, StreamId stream);

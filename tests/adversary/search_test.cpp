@@ -19,6 +19,7 @@ vehicle::Vehicle load(const std::string& name, int omissions, int crashes) {
   vehicle::Vehicle vehicle = vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/" + name + ".toml");
   vehicle.bound.omissions = omissions;
   vehicle.bound.crashes = crashes;
+  vehicle.proof = {omissions, crashes, vehicle::FaultModel::crashes};
   return vehicle;
 }
 
@@ -59,30 +60,64 @@ TEST(Adversary, NeverBeatsABoundOfTheDefaultProtocol) {
   }
 }
 
-// "No bound" cannot be beaten, so each class is tried under the most faults for which it has one.
-TEST(Adversary, NeverBeatsTheBoundOfAnyClassUnderTheMostFaultsThatHaveOne) {
-  const std::array vehicles{load("six-nodes", 2, 1), load("six-nodes", 1, 1), load("six-nodes", 2, 0),
-                            load("six-nodes", 1, 0)};
-  for (int class_index = 0; class_index < std::ssize(vehicles.front().classes); ++class_index) {
+TEST(Adversary, BeatsNoBoundOfAnyClassAndBreaksNoPromiseInsideAProof) {
+  const auto vehicle = load("six-nodes", 2, 1);
+  for (int class_index = 0; class_index < std::ssize(vehicle.classes); ++class_index) {
     Search options = brief_search(200);
     options.target.class_index = class_index;
-    options.narrowing.one_bus_out = class_index > 0;
-    SCOPED_TRACE(vehicles.front().classes[class_index].name);
-    const auto* bounded = std::ranges::find_if(
-        vehicles, [&](const vehicle::Vehicle& vehicle) { return bound_of(vehicle, options) < kNever; });
-    ASSERT_NE(bounded, vehicles.end());
-    const Nanos found = search(*bounded, options).slowest.worst;
-    EXPECT_GT(found, 500us);
-    EXPECT_LE(found, bound_of(*bounded, options));
+    options.narrowing.proof = true;
+    SCOPED_TRACE(vehicle.classes[class_index].name);
+    const Findings found = search(vehicle, options);
+    EXPECT_GT(found.slowest.worst, 1ms);
+    EXPECT_LE(found.slowest.worst, bound_of(vehicle, options));
+    EXPECT_FALSE(found.beating);
+    EXPECT_FALSE(found.broken);
   }
 }
 
-TEST(Adversary, OneOmissionNeverCostsKestrel9AnElection) {
+TEST(Adversary, OneOmissionCostsKestrel9LittleMoreThanAFrame) {
   Search options = brief_search(300);
   options.narrowing.one_bus_out = true;
   const Findings found = search(load("kestrel-9", 1, 0), options);
   EXPECT_FALSE(found.broken);
   EXPECT_LT(found.slowest.worst, 1250us);
+}
+
+TEST(Adversary, ReportsTheBoundOfAStreamThatIsNotItsTarget) {
+  const auto vehicle = load("six-nodes", 2, 1);
+  const Budget budget{.faults = {2, 1, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
+  const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
+  analysis::Analysis bounds = analysis::analyze(vehicle, deploy::kDefaultProtocol, {.proof = true});
+  const auto beaten = [&] {
+    return run_trial({vehicle, {.duration = 40ms, .faults = {}}}, *deployment, {0}, budget, &bounds).beaten;
+  };
+  EXPECT_EQ(beaten(), "");
+  bounds.streams.back().worst = bounds.streams.back().flag_margin + 1ms;
+  EXPECT_TRUE(beaten().starts_with(vehicle.streams.back().name));
+}
+
+TEST(Budget, TheModelAllLetsTheOtherBusFailInOneWay) {
+  const Budget budget{.faults = {2, 1, vehicle::FaultModel::all}, .window = 10ms};
+  vehicle::Fault cut;
+  cut.kind = vehicle::FaultKind::split;
+  cut.bus = budget.other();
+  vehicle::Fault flip = cut;
+  flip.kind = vehicle::FaultKind::flip;
+  EXPECT_TRUE(budget.in_model({.faults = {cut}}));
+  EXPECT_TRUE(budget.in_model({.faults = {flip}}));
+  EXPECT_FALSE(budget.in_model({.faults = {cut, flip}}));
+  EXPECT_FALSE(budget.in_model({.faults = {flip, flip}}));
+}
+
+TEST(Budget, AProofCoversOnlySoManyRestartsInAWindow) {
+  const Budget budget{.faults = {}, .restarts = {1, 500ms}};
+  const auto keeps = [&](Nanos second) {
+    return budget.keeps_to_restarts(
+        std::array{record::Fault{.at = 1ms, .kind = record::FaultKind::restart, .node = 0},
+                   record::Fault{.at = second, .kind = record::FaultKind::restart, .node = 1}});
+  };
+  EXPECT_TRUE(keeps(501ms));
+  EXPECT_FALSE(keeps(500ms));
 }
 
 TEST(Budget, CountsOmissionsOnTheGoodBusInEachWindowButNoBabbler) {

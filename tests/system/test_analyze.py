@@ -49,11 +49,46 @@ def test_run_warns_of_a_vehicle_that_is_not_proved(kestrel, tmp_path):
     assert "not proved" in result.stderr
 
 
-def test_run_names_the_one_class_of_kestrel_9_that_is_proved(kestrel, root, tmp_path):
+def test_run_says_what_is_proved_of_kestrel_9(kestrel, root, tmp_path):
     options = ["--in-process", "--duration", 0.01, "--out", tmp_path / "run"]
     warning = kestrel("run", root / "vehicles/kestrel-9.toml", *options).stderr
-    assert 'attitude deadline is proved for faults "crashes" with k = 1 in 10 ms and f = 0' in warning
-    assert "only tested for the whole bound, k = 2 in 10 ms and f = 2" in warning
+    assert 'its times are proved for faults "crashes" with k = 2 in 10 ms and f = 2' in warning
+    assert "only tested for the whole bound" in warning
+
+
+def test_an_idle_vehicle_of_four_nodes_is_proved_and_told_what_that_leaves_out(kestrel, tmp_path):
+    vehicle = tmp_path / "idle.toml"
+    text = "[bound]\ncrashes = 1\n[classes]\ncontrol = 10\n"
+    for node in range(4):
+        text += f'[[node]]\nname = "n{node}"\nrole = "{"computer" if node else "sensor"}"\n'
+    vehicle.write_text(text)
+    assert "less than the whole bound" in kestrel("analyze", vehicle).stdout
+    assert "two ways" in json.loads(kestrel("analyze", vehicle, "--json").stdout)["faults"]["not_covered"]
+
+
+def test_a_node_that_keeps_restarting_does_not_starve_kestrel_9(kestrel, root, tmp_path):
+    scenario = tmp_path / "loop.toml"
+    crash = 'kind = "crash"\nnode = "sun-1"\nat_ms = 100\nevery_ms = 25\nrestart_after_ms = 1\n'
+    scenario.write_text("duration_s = 2\n[[fault]]\n" + crash)
+    kestrel("run", root / "vehicles/kestrel-9.toml", scenario, "--in-process", "--out", tmp_path / "run")
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    assert summary["share_within_bound"] == 1 and summary["marks"]["snapshot"] > 20
+
+
+def test_one_snapshot_is_enough_although_life_signs_pass_meanwhile(kestrel, root, tmp_path):
+    scenario = tmp_path / "crash.toml"
+    crash = 'kind = "crash"\nnode = "sun-1"\nat_ms = 50\nrestart_after_ms = 30\n'
+    scenario.write_text("duration_s = 0.3\n[[fault]]\n" + crash)
+    kestrel("run", root / "vehicles/kestrel-9.toml", scenario, "--in-process", "--out", tmp_path / "run")
+    marks = json.loads((tmp_path / "run/summary.json").read_text())["marks"]
+    assert (marks["snapshot"], marks["mismatch"]) == (1, 0)
+
+
+def test_vouches_announce_the_disks_of_kestrel_9(kestrel, root, tmp_path):
+    options = ["--in-process", "--duration", 1, "--out", tmp_path / "run"]
+    kestrel("run", root / "vehicles/kestrel-9.toml", *options)
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    assert summary["accepted"] == summary["submitted"] and summary["load_by_purpose"]["a"]["disk"] < 0.002
 
 
 def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_path):
@@ -79,12 +114,14 @@ def kestrel_9_without_crashes(root, tmp_path, omissions):
 
 
 def test_every_class_of_kestrel_9_is_proved_without_faults(kestrel, root, tmp_path):
-    result = json.loads(kestrel("analyze", kestrel_9_without_crashes(root, tmp_path, 0), "--json").stdout)
-    assert max(s["worst_us"] for s in result["streams"] if s["deadline_us"] == 2000) <= 1000
+    vehicle = kestrel_9_without_crashes(root, tmp_path, 0)
+    result = json.loads(kestrel("analyze", vehicle, "--json", "--one-bus-out").stdout)
+    assert max(s["worst_us"] for s in result["streams"] if s["deadline_us"] == 2000) <= 1250
 
 
-def test_one_omission_costs_kestrel_9_no_election_whenever_the_other_bus_fails(kestrel, root, tmp_path):
-    found = kestrel("adversary", kestrel_9_without_crashes(root, tmp_path, 1), "--climbs", 2, "--steps", 300)
+def test_one_omission_and_a_dying_bus_cost_kestrel_9_little(kestrel, root, tmp_path):
+    vehicle = kestrel_9_without_crashes(root, tmp_path, 1)
+    found = kestrel("adversary", vehicle, "--proof", "--climbs", 2, "--steps", 300)
     assert float(found.stdout.split()[2]) < 1400
 
 
@@ -106,9 +143,15 @@ def six_nodes_with(root, tmp_path, proof):
 def test_only_options_narrow_the_faults_and_the_output_names_them(kestrel, root, tmp_path):
     vehicle = six_nodes_with(root, tmp_path, '[proof]\nomissions = 0\ncrashes = 0\nfaults = "crashes"\n')
     whole = json.loads(kestrel("analyze", vehicle, "--json", status=1).stdout)["faults"]
-    assert (whole["model"], whole["omissions"], whole["crashes"], whole["whole_bound"]) == ("all", 2, 1, True)
+    assert (whole["model"], whole["omissions"], whole["crashes"], whole["whole_bound"]) == (
+        "all",
+        2,
+        1,
+        False,
+    )
     proof = json.loads(kestrel("analyze", vehicle, "--json", "--proof").stdout)
-    assert proof["faults"] == whole | {"model": "crashes", "omissions": 0, "crashes": 0, "whole_bound": False}
+    narrowed = {"model": "crashes", "omissions": 0, "crashes": 0}
+    assert proof["faults"] == whole | narrowed | {"not_covered": proof["faults"]["not_covered"]}
     spelled_out = ["--faults", "crashes", "--omissions", 0, "--crashes", 0]
     assert json.loads(kestrel("analyze", vehicle, "--json", *spelled_out).stdout) == proof
     named = 'faults "crashes" with k = 1 in 10 ms and f = 0, one bus out'
@@ -179,33 +222,38 @@ def test_at_full_rates_the_adversary_stays_within_bounds_for_k_1_and_f_1(kestrel
     assert_the_adversary_stays_within_bounds(kestrel, six_nodes_proving(root, tmp_path, 1, 1))
 
 
-SECOND_SENDER = """
-[[stream]]
-name = "thruster.position"
-sender = "thruster"
-class = "attitude"
-bytes = 8
-period_ms = 5
-offset_ms = 0
-jitter_ms = 0.05
-"""
-
-
-@pytest.mark.parametrize("k, f, at_full_rates", [(1, 0, True), (0, 1, True), (1, 1, False)])
-def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(
-    kestrel, root, tmp_path, k, f, at_full_rates
-):
-    vehicle = six_nodes_proving(root, tmp_path, k, f)
-    if k and f:  # no urgent deadline is proved while the imu is its tick's only sender
-        vehicle.write_text(vehicle.read_text() + SECOND_SENDER)
-    advice = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=1).stdout)["advice"]
-    line = next(line for line in advice if (line.startswith("raise") if at_full_rates else "raise" in line))
-    text = vehicle.read_text()
-    for percent in re.findall(r"send all streams at (\d+)%", line):
-        times = r"(?m)^((?:period|min_gap|offset)_ms = )([\d.]+)"
-        text = re.sub(times, lambda key: f"{key[1]}{float(key[2]) * 100 / int(percent)}", text)
-    for name, deadline in re.findall(r"raise the (\w+) deadline to (\S+) ms", line):
+def follow(advice, text):
+    for name, deadline in re.findall(r"raise the (\w+) deadline to (\S+) ms", advice):
         text = re.sub(rf"(?m)^{name} = .*", f"{name} = {deadline}", text)
-    vehicle.write_text(text)
+    for name, period, offset in re.findall(r"([\w.-]+) period_ms = (\S+), offset_ms = ([\d.]+)", advice):
+        timing = rf'(name = "{name}"\n(?:.*\n)*?)period_ms = .*'
+        text = re.sub(timing, rf"\g<1>period_ms = {period}\noffset_ms = {offset}", text, count=1)
+    return text
+
+
+@pytest.mark.parametrize(
+    "spoil, begins",
+    [
+        (lambda text: text.replace("control = 10", "control = 6"), "raise the control deadline"),
+        (lambda text: re.sub(r"(?m)^offset_ms.*\n", "", text), "release the urgent streams on the beats"),
+    ],
+)
+def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(
+    kestrel, root, tmp_path, spoil, begins
+):
+    vehicle = six_nodes_proving(root, tmp_path, 2, 1)
+    vehicle.write_text(spoil(re.sub(r"(?m)^\[\[chain\]\]\n(\w.*\n)*", "", vehicle.read_text())))
+    result = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=1).stdout)
+    assert result["cause"] in [stream["name"] for stream in result["streams"]]
+    advice = next(line for line in result["advice"] if line.startswith(begins))
+    vehicle.write_text(follow(advice, vehicle.read_text()))
     assert "Schedulable" in kestrel("analyze", vehicle, "--proof").stdout
     assert_the_adversary_stays_within_bounds(kestrel, vehicle)
+
+
+def test_a_run_measures_a_chain_within_its_bound(kestrel, root, tmp_path):
+    vehicle = root / "vehicles/six-nodes.toml"
+    (bound,) = json.loads(kestrel("analyze", vehicle, "--proof", "--json").stdout)["chains"]
+    kestrel("run", vehicle, "--in-process", "--duration", 0.5, "--out", tmp_path / "run")
+    (measured,) = json.loads((tmp_path / "run/summary.json").read_text())["chains"]
+    assert 2500 < measured["max_us"] <= bound["worst_us"] <= bound["deadline_us"]

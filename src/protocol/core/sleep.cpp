@@ -106,8 +106,9 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
     add(sleep.also, kVouches, voucher_.before_yield());
   if (voucher_.watches()) add(sleep.also, kVouches, 1);
   if (journal_.awaited()) sleep.wake.topics |= TopicSet{1} << kSyncTopic;
-  // A view is vouched for at once.
-  if (machine_.roster().changing(plan)) add(sleep.also, bit(Topic::beat), vouches_for(1));
+  // A removal is vouched for at once, and a checkpoint synced.
+  if (machine_.roster().changing(plan) || machine_.checkpoint_is_next())
+    add(sleep.also, bit(Topic::beat), vouches_for(1));
   if (servers_.wait_for_lull()) add(sleep.also, TopicSet{1} << kLullTopic, 1);
   // Three beats take longer than it ever sleeps.
   if (beats_to_call() < 3) add(sleep.also, bit(Topic::beat), vouches_for(beats_to_call()));
@@ -120,7 +121,8 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
     sleep.then = sleep.wake;
     sleep.then.count = voucher_.to_come();
   }
-  if (transmitter_.has(Kind::time) || transmitter_.wants_any_from(Kind::anchor, Kind::hello) ||
+  if (transmitter_.has(Kind::carry) || transmitter_.has(Kind::hello) ||
+      transmitter_.wants_any_from(Kind::anchor, Kind::time) ||
       transmitter_.wants_any_from(Kind::snapshot, Kind::refill))
     wake_when_sent(sleep);
   return true;

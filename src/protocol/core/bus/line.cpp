@@ -52,6 +52,7 @@ void Line::on_error(const can::Event& event) {
   last_error_ = last_event_ = event.at;
   const bool own = event.kind == can::EventKind::send_failed;
   unheard_in_a_row_ = own && event.unacknowledged ? unheard_in_a_row_ + 1 : 0;
+  ++errors_;
   ++errors_in_a_row_;
   if (unheard_in_a_row_ == 0) last_heard_ = event.at;
   if (!own) return;

@@ -27,6 +27,7 @@ class Line {
   // A burst or a babbler was keeping the others from being heard.
   [[nodiscard]] Nanos last_jam(Nanos now) const;
   [[nodiscard]] Nanos last_error() const { return last_error_; }
+  [[nodiscard]] std::uint32_t errors() const { return errors_; }  // so far, wrapping
   [[nodiscard]] bool in_burst() const { return errors_in_a_row_ > context_.plan.errors_in_a_row; }
   // It sends nothing before this, so that a burst is shared among the senders and drives none bus-off.
   [[nodiscard]] Nanos rests_until() const { return rests_until_; }
@@ -49,6 +50,7 @@ class Line {
   Nanos dead_from_ = kNever;
   BusSet media_ = kBothBuses;  // that work, by the gates
   BusSet told_ = kBothBuses;   // and by what the application has been told
+  std::uint32_t errors_ = 0;
   int errors_in_a_row_ = 0;
   int unheard_in_a_row_ = 0;  // attempts that nobody acknowledged
   int babble_in_a_row_ = 0;

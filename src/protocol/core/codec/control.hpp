@@ -35,7 +35,8 @@ struct Sealed {
 };
 
 inline constexpr int kVouchLengthBits = 5;
-inline constexpr Sealed kVouch{5, 7};          // the log's length and a salt; its hash
+inline constexpr int kVouchSaltBits = 2;
+inline constexpr Sealed kVouch{5, 8};          // the log's length, a salt and tells_of_sync; its hash
 inline constexpr Sealed kTime{8, 50};          // vehicle time at a marker; the log's hash there
 inline constexpr Sealed kAnnouncement{5, 24};  // a position, and whether the disk fails; the whole position
 inline constexpr Sealed kHello{8, 45};         // see Standing; the plan's fingerprint
@@ -44,6 +45,11 @@ inline constexpr Sealed kPledge{5, 24};        // a follower's nonce; the era an
 inline constexpr Sealed kEcho{6, 28};          // that nonce and its seat; likewise
 inline constexpr Sealed kHead{3, 8};           // of a parcel: a serial number; the plan's fingerprint
 inline constexpr int kTimeShift = 8;           // a reading counts in 256 ns
+
+// The vouch also announces its sender's disk, up to the last checkpoint in the log that it is for.
+constexpr bool tells_of_sync(const can::Frame& vouch) {
+  return kVouch.value(vouch) >> (kVouchLengthBits + kVouchSaltBits) != 0;
+}
 
 // A `carry` frame's size says what it is. Each begins with the low bits of a length, and ends with a salt.
 inline constexpr int kPlaceBits = 9;
@@ -62,9 +68,6 @@ constexpr bool is_call(const can::Frame& frame) {
 // A `member` frame's size says what it is.
 inline constexpr int kGoodbyeSize = 1;
 inline constexpr Sealed kJoin{6, 24};  // a nonce; the digest where the view last changed
-
-// A node has one identifier for its life-sign, and five for the stream that rides in its slot.
-inline constexpr int kLifeIds = 6;
 
 // A computer has one identifier for each count of the beats.
 inline constexpr int kBeatCounts = 4;

@@ -11,11 +11,20 @@ Nanos Pacer::next_beat() const {
 // the removal time has been running.
 void Pacer::on_beat(Nanos at) {
   // Nothing is owed from before the first view. Plain vouches then confirm it, as time 0 assumes.
-  if (viewless_) return begin();
+  if (std::exchange(viewless_, false)) {
+    midway_ = at + context_.timing.reaction + (context_.plan.majority() + 1) * context_.timing.vouch;
+    return;
+  }
   const Nanos beat = context_.timing.beat;
   const Nanos due = next_beat();
   const auto missed =
       static_cast<int>(std::min<std::int64_t>((at - due) / beat, context_.plan.made_up_beats()));
+  // If the others do not catch up with it, it is this computer that is a beat ahead.
+  late_in_a_row_ = at > due + beat ? late_in_a_row_ + 1 : 0;
+  if (late_in_a_row_ > kMostLateBeats && owed_ == 0) {
+    midway_ = at;
+    return;
+  }
   if (!catching_up_) owed_ = missed;
   catching_up_ = owed_ > 0;
   midway_ = std::clamp(due + beat / 2, at - beat / 2, at + beat / 2);

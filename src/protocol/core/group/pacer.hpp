@@ -15,6 +15,9 @@ struct Turn {
   Nanos due = kNever;    // of a vouch, if nothing else has caused one
 };
 
+// So many in a row may each pass after the next is due, and none be left out.
+inline constexpr int kMostLateBeats = 2;
+
 class Pacer {
  public:
   Pacer(Context& context, const Machine& machine, const Clock& clock, const Line& line)
@@ -45,6 +48,7 @@ class Pacer {
   Nanos midway_{};  // between the last beat and the next
   bool viewless_ = false;
   bool catching_up_ = false;
+  int late_in_a_row_ = 0;
   int owed_ = 0;  // beats
   Nanos last_member_ = kLongAgo;
 };

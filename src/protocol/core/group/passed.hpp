@@ -22,7 +22,7 @@ class Passed {
   bool add(const can::Frame& frame, Nanos at) {
     const auto gap = static_cast<std::uint64_t>((at - std::exchange(last_at_, at)).count());
     if (out_.bits_left() < kMostBits || gap >> kGapBits != 0) return false;
-    out_.put(gap << 5 | frame.dlc << 1 | (frame.extended ? 1 : 0), kGapBits + 5);
+    out_.put(gap << 6 | frame.dlc << 2 | (frame.remote ? 2 : 0) | (frame.extended ? 1 : 0), kGapBits + 6);
     out_.put(frame.id, id_bits(frame));
     out_.put(word_of(frame), 8 * frame.size());
     ++count_;
@@ -32,17 +32,19 @@ class Passed {
     BitReader in(room_);
     Nanos at = first_at_;
     for (std::size_t i = 0; i < count_; ++i) {
-      const std::uint64_t head = in.get(kGapBits + 5);
-      can::Frame frame{.extended = (head & 1) != 0, .dlc = static_cast<std::uint8_t>(head >> 1 & 15)};
+      const std::uint64_t head = in.get(kGapBits + 6);
+      can::Frame frame{.extended = (head & 1) != 0,
+                       .remote = (head & 2) != 0,
+                       .dlc = static_cast<std::uint8_t>(head >> 2 & 15)};
       frame.id = static_cast<std::uint32_t>(in.get(id_bits(frame)));
       frame.data = std::bit_cast<can::Bytes>(in.get(8 * frame.size()));
-      visit(frame, at += Nanos{head >> 5});
+      visit(frame, at += Nanos{head >> 6});
     }
   }
 
  private:
   static constexpr int kGapBits = 28;
-  static constexpr std::size_t kMostBits = kGapBits + 5 + 29 + 64;
+  static constexpr std::size_t kMostBits = kGapBits + 6 + 29 + 64;
 
   static int id_bits(const can::Frame& frame) { return frame.extended ? 29 : 11; }
 

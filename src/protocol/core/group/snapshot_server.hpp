@@ -7,6 +7,8 @@
 
 namespace kestrel::protocol::core {
 
+inline constexpr int kSnapshotsAtOnce = 3;
+
 class SnapshotServer {
  public:
   SnapshotServer(Context& context, const Machine& machine, const Frontier& frontier, Transmitter& transmitter,
@@ -24,7 +26,11 @@ class SnapshotServer {
     last_part_ = event.at;
     if (kind == Kind::anchor) {
       pleaded_at_ = kNever;
-      anchored_at_ = event.at;
+      const Timing& timing = context_.timing;
+      paid_at_ = std::max(paid_at_, event.at) + timing.snapshot_gap;
+      // One that came sooner than a retry would get no readings of the clock.
+      allowed_at_ =
+          std::max(event.at + timing.retry, paid_at_ - (kSnapshotsAtOnce - 1) * timing.snapshot_gap);
     }
     if (event.kind != can::EventKind::sent) return;
     if (kind == Kind::snapshot) return sender_.on_part_sent();
@@ -34,14 +40,13 @@ class SnapshotServer {
     sender_.fill(out.size());
     context_.marks.hit(Mark::snapshot);
   }
-  void volunteer() { pleaded_at_ = anchored_at_ = last_part_ = kLongAgo; }
+  void volunteer() { pleaded_at_ = allowed_at_ = last_part_ = kLongAgo; }
   void cancel() { sender_.cancel(); }
   // Only while it has a vote. Returns when to call again.
   Nanos poll(int rank) {
     if (pleaded_at_ == kNever || sender_.busy()) return kNever;
     const Timing& timing = context_.timing;
-    const Nanos turn = std::max({pleaded_at_, last_part_ + timing.beat, anchored_at_ + timing.snapshot_gap}) +
-                       rank * timing.retry;
+    const Nanos turn = std::max({pleaded_at_, last_part_ + timing.beat, allowed_at_}) + rank * timing.retry;
     if (context_.now < turn) return turn;
     sender_.begin();
     return kNever;
@@ -53,7 +58,8 @@ class SnapshotServer {
   const Frontier& frontier_;
   ParcelSender sender_;
   Nanos pleaded_at_ = kNever;
-  Nanos anchored_at_ = kLongAgo;
+  Nanos paid_at_ = kLongAgo;  // a leaky bucket, so that nodes that keep restarting leave room for slow data
+  Nanos allowed_at_ = kLongAgo;
   Nanos last_part_ = kLongAgo;
 };
 

@@ -26,11 +26,16 @@ class Frontier {
   void on_announcement(Seat seat, const can::Frame& frame, Position near) {
     const Position end =
         near - low_bits(near - (kAnnouncement.value(frame) >> 1), kAnnouncement.value_bits - 1);
-    if (end > near || !kAnnouncement.fits(frame, hash(first_, end))) return;
-    ends_[seat] = std::max(ends_[seat], end);
+    if (end <= near && kAnnouncement.fits(frame, hash(first_, end))) on_synced(seat, end);
+  }
+  // Returns whether that is news.
+  bool on_synced(Seat seat, Position end) {
+    if (end <= ends_[seat]) return false;
+    ends_[seat] = end;
     auto sorted = ends_;
     std::ranges::sort(sorted, std::greater{});
     safe_ = std::max(safe_, sorted[plan_.crashes]);
+    return true;
   }
 
   [[nodiscard]] can::Frame announcement(Seat seat, Position end, bool failing) const {

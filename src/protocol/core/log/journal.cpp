@@ -43,14 +43,26 @@ Nanos Journal::poll(std::optional<Position> end) {
     awaited_ = kNoPosition;
     hurried_ = true;
   }
+  // This needs no timer, since a computer wakes for every beat.
+  if (context_.now >= vouched_by_) {
+    vouched_by_ = kNever;
+    if (end && frontier_.safe() < vouched_for_) announce(*end);
+  }
   if (syncing_) return awaited() || context_.now >= next_due() ? kNever : next_due();
   const bool owed = failing_ || era_ > synced_era_;
   const bool due = context_.now >= next_sync_;
   announces_ = std::exchange(hurried_, false) || failing_ || context_.now >= announce_at_ || (due && brisk());
+  by_vouch_ = !announces_ && !brisk() && end >= checkpoint_;
+  if (end >= checkpoint_) {
+    vouched_for_ = std::exchange(checkpoint_, kNoPosition);
+    announces_ = true;
+  }
   if (!owed && !announces_ && !due) return next_due();
   const Timing& timing = context_.timing;
   if (announces_) announce_at_ = context_.now + timing.announce;
   next_sync_ = announces_ ? context_.now + timing.sync : std::max(next_sync_ + timing.sync, context_.now);
+  if (by_vouch_)
+    next_sync_ = checkpoint_at_ + timing.sync;  // or one that began late would make the next late
   if (next_sync_ + timing.disk_sync > announce_at_) next_sync_ = announce_at_;
   syncing_era_ = era_;
   // A refill writes below the highest entry, which a quiet sync does not look at.
@@ -74,18 +86,27 @@ void Journal::on_synced(bool ok, std::optional<Position> end) {
   syncing_ = false;
   const bool news = !std::exchange(failing_, !ok) || context_.now >= brisk_until_ - context_.timing.announce;
   if (ok) synced_era_ = syncing_era_;
-  if (end && (ok ? announces_ : news)) announce(*end);
+  if (end && ok && by_vouch_) {
+    find_held(*end);
+    vouched_by_ = context_.now + context_.timing.beat + context_.timing.confirm / 2;
+  } else if (end && (ok ? announces_ : news)) {
+    announce(*end);
+  }
 }
 
-void Journal::announce(Position end) {
+void Journal::find_held(Position end) {
   const Store& store = *context_.ports.store;
   const Position safe = std::max(frontier_.safe(), store.retained_from());
   auto range = store.synced_below(end);
   while (range && range->first > safe) range = store.synced_below(range->first);
-  const Position held = std::max(frontier_.safe(), range.value_or(Range{}).end);
+  held_ = std::max(frontier_.safe(), range.value_or(Range{}).end);
+}
+
+void Journal::announce(Position end) {
+  find_held(end);
   // Only one that would add something is taken back, so that the last is repeated for whoever missed it.
-  announced_ = held > frontier_.safe() ? held : kNoPosition;
-  transmitter_.want(Kind::disk, frontier_.announcement(context_.seat, held, failing_));
+  announced_ = held_ > frontier_.safe() ? held_ : kNoPosition;
+  transmitter_.want(Kind::disk, frontier_.announcement(context_.seat, held_, failing_));
 }
 
 }  // namespace kestrel::protocol::core

@@ -12,11 +12,21 @@ class Journal {
       : context_(context), frontier_(frontier), transmitter_(transmitter) {}
 
   void start();
+  // Of a new log, nothing is known to be synced.
+  void begin() {
+    held_ = 0;
+    checkpoint_ = kNoPosition;
+  }
   void record_era(Era era);
   // Somebody is waiting for the next announcement.
   void hurry() { hurried_ = true; }
   // A snapshot of the log up to `position` is on its way.
   void on_anchor(Position position, std::optional<Position> end);
+  // The sync for it is announced by vouches, and by a frame only if those have not moved the frontier.
+  void on_checkpoint(Position position) {
+    checkpoint_ = position;
+    checkpoint_at_ = context_.now;
+  }
   void on_announcement(const can::Event& event);
   // `end`: of the entries that it has had from the era at work, if it follows one.
   void on_synced(bool ok, std::optional<Position> end);
@@ -25,18 +35,22 @@ class Journal {
 
   [[nodiscard]] Era era() const { return era_; }
   [[nodiscard]] Era synced_era() const { return synced_era_; }
+  // Each entry before that is safe already, or synced here.
+  [[nodiscard]] bool holds(Position end) const { return held_ >= end && !failing_; }
   [[nodiscard]] bool blank() const { return blank_; }
   [[nodiscard]] bool failing() const { return failing_; }
   // Some disk has lately said that it fails.
   [[nodiscard]] bool brisk() const { return context_.now < brisk_until_; }
   // Somebody waits for the end of the sync that is under way.
   [[nodiscard]] bool awaited() const {
-    return announces_ || hurried_ || era_ > synced_era_ || brisk() || context_.now >= next_sync_;
+    return announces_ || hurried_ || checkpoint_ != kNoPosition || era_ > synced_era_ || brisk() ||
+           context_.now >= next_sync_;
   }
   void on_vote() { blank_ = false; }
 
  private:
   [[nodiscard]] Nanos next_due() const;
+  void find_held(Position end);
   void announce(Position end);
 
   Context& context_;
@@ -49,9 +63,15 @@ class Journal {
   Nanos announce_at_{};  // a sync that is announced begins then
   Nanos brisk_until_ = kLongAgo;
   Position awaited_ = kNoPosition;
+  Position checkpoint_ = kNoPosition;  // until it is confirmed, and its sync begins
+  Position vouched_for_ = 0;           // the checkpoint of the last such sync, while that may be needed
+  Nanos checkpoint_at_{};
+  Nanos vouched_by_ = kNever;
+  Position held_ = 0;
   Position announced_ = 0;
   bool syncing_ = false;
   bool announces_ = false;  // that sync
+  bool by_vouch_ = false;   // or else by a frame
   bool hurried_ = false;
   bool blank_ = false;  // it was found empty, and this computer has had no vote since
   bool failing_ = false;

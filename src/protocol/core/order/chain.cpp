@@ -61,10 +61,11 @@ void Chain::append(const Machine& machine, const Step& step, Nanos due) {
 
 // A node that misread it would deliver late, so it takes a salt with which two flipped bits cannot pass the
 // CRC. A guardian would not pass the same one twice.
-can::Frame Chain::vouch(std::uint32_t id, const can::Frame& unlike) const {
+can::Frame Chain::vouch(std::uint32_t id, const can::Frame& unlike, bool synced) const {
   can::Frame frame;
-  for (unsigned salt = 0; salt < 1U << (kVouch.value_bits - kVouchLengthBits); ++salt) {
-    const std::uint64_t value = low_bits(length_, kVouchLengthBits) | salt << kVouchLengthBits;
+  for (unsigned salt = 0; salt < 1U << kVouchSaltBits; ++salt) {
+    const std::uint64_t value = low_bits(length_, kVouchLengthBits) |
+                                (salt | (synced ? 1U : 0U) << kVouchSaltBits) << kVouchLengthBits;
     frame = kVouch.frame(id, value, digest(length_));
     if (frame != unlike && !can::fragile(frame)) break;
   }

@@ -35,7 +35,7 @@ class Chain {
   }
   [[nodiscard]] bool forgetful() const { return length_ - first_ >= room_ - 1; }
 
-  [[nodiscard]] can::Frame vouch(std::uint32_t id, const can::Frame& unlike) const;
+  [[nodiscard]] can::Frame vouch(std::uint32_t id, const can::Frame& unlike, bool synced = false) const;
   [[nodiscard]] Length length() const { return length_; }
   [[nodiscard]] Length confirmed() const { return confirmed_; }
   [[nodiscard]] Length term_from() const { return term_from_; }
@@ -52,6 +52,10 @@ class Chain {
   [[nodiscard]] NodeId sender_at(Length length) const {
     const StreamId stream = link(length).stream;
     return stream == kNoStream ? kNoNode : plan_.streams[stream].sender;
+  }
+  // Of the entry after so many frames.
+  [[nodiscard]] Position position(Length length) const {
+    return given_ + static_cast<std::int16_t>(link(length).position - given_);
   }
   [[nodiscard]] bool full() const { return length_ - confirmed_ >= room_ - 1; }
   [[nodiscard]] bool crowded() const { return length_ - confirmed_ >= kRoom / 4; }

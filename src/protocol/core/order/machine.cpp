@@ -26,6 +26,7 @@ void Machine::begin(Era era, const can::Frame& founding) {
   view_digest_ = term_ = static_cast<Term>(digest_);
   last_term_ = heirs_ = 0;
   roster_ = {};
+  beats_ = 0;
   std::ranges::fill(next_, Next{});
 }
 
@@ -102,6 +103,7 @@ can::Frame Machine::request_to_join(NodeId node, std::uint32_t nonce) const {
   const auto count = static_cast<int>((frame.id - plan_.id(Kind::beat)) % kBeatCounts);
   if (frame.dlc != kVouch.size || !roster_.on_beat(plan_, use.owner, count)) return {};
   if (heirs_ != 0) heirs_ &= ~lapsed();
+  if (roster_.beaters() == 0) beats_ = checkpoint_is_next() ? 0 : beats_ + 1;
   if (roster_.view() == before) return {true};
   view_digest_ = static_cast<std::uint32_t>(digest_);
   restart_streams(before ^ roster_.view());
@@ -121,6 +123,7 @@ void Machine::save(BitWriter& out) const {
   out.put(position_, kPositionBits);
   for (const Term term : {term_, last_term_, view_digest_}) out.put(term, 32);
   out.put(heirs_, kMaxComputers);
+  out.put(beats_, 8);
   roster_.save(out, plan_.nodes);
   for (StreamId id = 0; id < plan_.streams.size(); ++id) {
     const StreamPlan& stream = plan_.streams[id];
@@ -141,6 +144,7 @@ void Machine::load(BitReader& in) {
   position_ = in.get(kPositionBits);
   for (Term* term : {&term_, &last_term_, &view_digest_}) *term = static_cast<Term>(in.get(32));
   heirs_ = static_cast<SeatSet>(in.get(kMaxComputers));
+  beats_ = static_cast<std::uint8_t>(in.get(8));
   roster_.load(in, plan_.nodes);
   for (StreamId id = 0; id < plan_.streams.size(); ++id) {
     const StreamPlan& stream = plan_.streams[id];

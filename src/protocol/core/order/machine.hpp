@@ -59,6 +59,8 @@ class Machine {
   [[nodiscard]] Term last_term() const { return last_term_; }
   [[nodiscard]] SeatSet heirs() const { return heirs_; }  // of the carry between those two
   [[nodiscard]] const Roster& roster() const { return roster_; }
+  // The next beat to pass makes one.
+  [[nodiscard]] bool checkpoint_is_next() const { return beats_ + 1 == plan_.timing.checkpoint_beats; }
   [[nodiscard]] const Next& next(StreamId stream) const { return next_[stream]; }
   [[nodiscard]] can::Frame request_to_join(NodeId node, std::uint32_t nonce) const;
 
@@ -81,6 +83,7 @@ class Machine {
   Term last_term_ = 0;
   SeatSet heirs_ = 0;
   Roster roster_;
+  std::uint8_t beats_ = 0;          // since the last checkpoint
   std::uint32_t view_digest_ = 0;   // where the view last changed
   std::span<Next> next_;            // by stream
   std::span<std::uint8_t> bodies_;  // of long messages, as far as they have come

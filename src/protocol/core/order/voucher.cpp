@@ -19,7 +19,7 @@ void Voucher::on_step(const Step& step, bool urgent, Nanos at, Nanos due) {
   const Timing& timing = context_.timing;
   Nanos by = at + timing.beat + timing.confirm;  // inside the bound a beat comes first
   if (step.is_view()) {
-    if ((std::exchange(view_, step.data) & ~step.data) != 0) by = at;
+    if ((std::exchange(view_, step.data) & ~step.data) != 0 || joins_take_a_round(timing)) by = at;
   } else if (step.has_entry && urgent) {
     const StreamPlan& stream = context_.plan.streams[step.stream];
     by = std::popcount(stream.tick) > 1 ? at + wait_for_tick(stream, at) : std::max(at, due - timing.reserve);
@@ -52,13 +52,15 @@ void Voucher::on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at) {
   if (std::exchange(confirmed_, chain_.confirmed()) != chain_.confirmed()) {
     regulars_ = chain_.vouchers_for(confirmed_);
     oldest_ = first_due_after(confirmed_);
+    errors_ = line_.errors();
   }
   const int heard = std::popcount(chain_.vouchers_for(length));
   const int missing = plan.majority() - (beaters == 0 ? heard : std::min(heard, std::popcount(beaters)));
   const Timing& timing = context_.timing;
   const bool nearly =
       missing > 0 && missing <= 1 + timing.reaction / (can::unstuffed_bits(kVouch.size) * timing.bit);
-  const bool enough = first_due_after(length) > at && (regulars_ & seat_bit(context_.seat)) == 0;
+  const bool enough = first_due_after(length) > at && (regulars_ & seat_bit(context_.seat)) == 0 &&
+                      line_.errors() - errors_ < kErrorsThatKeepSpares;
   yields_until_ = nearly && enough ? at + missing * timing.vouch : kLongAgo;
 }
 
@@ -76,15 +78,15 @@ Nanos Voucher::first_due_after(Length length) const {
   return first;
 }
 
-Nanos Voucher::poll(Turn turn, bool reluctant) {
+Nanos Voucher::poll(Turn turn, bool reluctant, bool synced) {
   const Timing& timing = context_.timing;
   Nanos due = sent_ > chain_.confirmed() ? first_due_after(sent_) : oldest_;
   // While its last is still needed for something that is due, the others go first. The rest of a tick is no
   // reason to wait, since nothing more is to come.
   const bool ends_tick = transmitter_.has(Kind::vouch) && context_.now <= tick_ends_;
-  defers_ = sent_ > chain_.confirmed() && oldest_ <= sent_at_ && due != kNever && !ends_tick;
-  if (defers_) due = std::max(due, sent_at_ + timing.confirm / 4);
-  due = std::max(std::min(due, turn.due), yields_until_);
+  due = std::min(due, turn.due);
+  defers_ = sent_ > chain_.confirmed() && oldest_ <= sent_at_ && due <= context_.now && !ends_tick;
+  due = std::max(defers_ ? kNever : due, yields_until_);
   if (reluctant) due += timing.confirm / 8;
   // Somebody may have missed its last one.
   due = std::min(due, std::max(oldest_, sent_at_) + timing.beat);
@@ -102,7 +104,7 @@ Nanos Voucher::poll(Turn turn, bool reluctant) {
   replaced_ = transmitter_.has(Kind::vouch);
   offered_id_ = turn.id;
   offered_ = chain_.length();
-  transmitter_.want(Kind::vouch, chain_.vouch(turn.id, last_plain_));
+  transmitter_.want(Kind::vouch, chain_.vouch(turn.id, last_plain_, synced));
   return beat_at;
 }
 

@@ -18,10 +18,20 @@ constexpr int bits_in_tick(const StreamPlan& stream) {
   return stream.parts * (can::unstuffed_bits(stream.part_size, true) + 2 + stream.part_size / 2);
 }
 
+// After so many errors in one round there is no time for a spare to take its vouch back in vain.
+inline constexpr int kErrorsThatKeepSpares = 3;
+
+// A view that only admits nodes waits for the next beat, unless that would take much of the time to rejoin.
+constexpr bool joins_take_a_round(const Timing& timing) { return timing.beat > std::chrono::milliseconds(5); }
+
 class Voucher {
  public:
-  Voucher(Context& context, const Chain& chain, Transmitter& transmitter, Arena& arena)
-      : context_(context), chain_(chain), transmitter_(transmitter), dues_(arena.take<Nanos>(Chain::kRoom)) {}
+  Voucher(Context& context, const Chain& chain, const Line& line, Transmitter& transmitter, Arena& arena)
+      : context_(context),
+        chain_(chain),
+        line_(line),
+        transmitter_(transmitter),
+        dues_(arena.take<Nanos>(Chain::kRoom)) {}
 
   void begin();
   // The chain has just taken a frame, whose entry is provably on time until `due`.
@@ -30,7 +40,8 @@ class Voucher {
   void on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at);
   void on_plain_sent(const can::Frame& frame) { last_plain_ = frame; }
   // Only while it has a vote. If `reluctant`, it lets the others try first. Returns when to call again.
-  Nanos poll(Turn turn, bool reluctant);
+  // `synced`: see tells_of_sync.
+  Nanos poll(Turn turn, bool reluctant, bool synced);
 
   // That computer has carried the log on, and so takes the first turn at every job.
   void follow(Seat seat) { regulars_ = seat_bit(seat); }
@@ -67,12 +78,14 @@ class Voucher {
 
   Context& context_;
   const Chain& chain_;
+  const Line& line_;
   Transmitter& transmitter_;
   std::span<Nanos> dues_;  // by length
   Nanos oldest_ = kNever;  // of those that are not confirmed
   Nanos sent_at_ = kLongAgo;
   Length confirmed_ = 0;
-  NodeSet view_ = 0;  // the log's last, or everyone if it has not seen one
+  std::uint32_t errors_ = 0;  // by then
+  NodeSet view_ = 0;          // the log's last, or everyone if it has not seen one
   SeatSet regulars_ = 0;
   Length offered_ = 0;
   std::uint32_t offered_id_ = 0;
