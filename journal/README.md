@@ -57,3 +57,4 @@ have an index of their own.
 | [plant](plant.md) | How do nodes share physics and still repeat? | Fixed steps, with outputs in the event log and inputs at their true times. | in use |
 | [build-time](build-time.md) | Why did the build take so long? | Every file parsed the same headers. One unit a folder takes a third. | in use |
 | [packaging](packaging.md) | How is it installed with pip? | By a backend of our own, which needs no index. | in use |
+| [proving-the-core](proving-the-core.md) | What does it take to prove Kestrel-9? | Hold every stream of every search to its bound. Most gains were in ranks and wakes. | in use |
