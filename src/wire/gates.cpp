@@ -337,7 +337,10 @@ bool Gates::settled(BusSet dominant) const {
     if (contains(dominant, medium) ? !line.stuck() : line.run() != 0 || line.in_slots()) return false;
   }
   if (flag_bits_ + cover_bits_ > 0 || (joining_bits_ > 0 && dominant != kBothBuses)) return false;
-  if (dominant == kBothBuses) return monitor_.steady(true) && both_out_ && quiet_ + frame_.objects == 0;
+  if (dominant == kBothBuses) {
+    // After a missed frame, overhear() renews its window even during a jam.
+    return monitor_.steady(true) && both_out_ && quiet_ + frame_.objects == 0 && unheard_ < kCutBits;
+  }
   return monitor_.steady(false) && frame_.flags == 0 && unheard_ == 0 && !call_due_ &&
          differences_.lone() == 0;
 }
