@@ -8,7 +8,6 @@ Exits 1 if a search beats a bound, or breaks a promise of a proved vehicle. Thos
 
 import argparse
 import json
-import os
 import random
 import resource
 import subprocess
@@ -134,9 +133,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="the adversary's")
     parser.add_argument("--shard", default="1/1", help="I/N: make only this part of the searches")
     parser.add_argument("--jobs", type=int, default=8)
-    parser.add_argument("--kestrel", type=os.path.abspath, default=ROOT / "build/release/kestrel")
+    parser.add_argument("--kestrel", type=absolute, default=ROOT / "build/release/kestrel")
     parser.add_argument("--keep", type=Path, default=Path("runs/soundness"))
     return parser.parse_args()
+
+
+def absolute(path: str) -> Path:
+    return Path(path).resolve()
 
 
 def main() -> None:
