@@ -8,6 +8,12 @@ namespace {
 
 constexpr std::uint64_t kPayloadDraw = 0x7061'796C'6F61'6400;
 
+// Whether a late release would leave so little time before the next that the stream exceeds its rate.
+bool crowds(const vehicle::Stream& stream, Nanos until_next, Nanos bit) {
+  const Nanos gap = stream.min_gap.value_or(stream.period);
+  return until_next < gap - gap / 50 - stream.jitter - 2 * can::worst_bits(8, true) * bit;
+}
+
 }  // namespace
 
 // Every bit repeats the one before it on the wire, starting from the zeros and the length that precede it.
@@ -54,7 +60,7 @@ void Traffic::on_timer() {
     source.missed = !joined_;
     if (starting_) {
       schedule.skip_to(now + Nanos{1});
-      release(source);
+      if (!crowds(*source.stream, schedule.next() - now, host_->vehicle().bit_time())) release(source);
     }
     for (schedule.skip_to(now - leap); schedule.next() <= now; schedule.advance()) {
       if (joined_ && now < options_.duration) release(source);
