@@ -25,7 +25,9 @@ std::vector<Aim> aims_in(const sim::Job& job) {
     if (attempt.purpose != can::Purpose::data || attempt.bus != 0 || attempt.start < 60ms) continue;
     const vehicle::Stream& stream = job.vehicle.streams[attempt.stream];
     if (classes.contains(stream.class_index) || contains(job.vehicle.computers(), stream.sender)) continue;
-    if (const auto flips = three_flips(attempt.frame)) {
+    // Not every triple that passes the CRC misleads a node on the wire.
+    const auto flips = three_flips(attempt.frame);
+    if (flips && misread(job, attempt, *flips, 0b1).misled != 0) {
       aims.push_back({attempt, *flips});
       classes.insert(stream.class_index);
     }

@@ -4,6 +4,8 @@ namespace kestrel::protocol::core {
 
 // A disk may find at any time that it has lost a block.
 constexpr Nanos kCensusPeriod = std::chrono::seconds(4);
+// A page of last copies may have been missed, and must not wait for the end of a long refill.
+constexpr int kRecountBits = 500'000;
 
 Position entries_in(const Store& store) {
   Position count = 0;
@@ -81,7 +83,7 @@ Nanos Refiller::poll(SeatSet seats, Position era_first, Position end) {
     shortfall_ = counted_;
     outdated_ = copied_ = false;
     counted_at_ = context_.now;
-    census_at_ = context_.now + kCensusPeriod;
+    census_at_ = context_.now + (needs_.empty() ? kCensusPeriod : kRecountBits * context_.timing.bit);
   }
   if (!asks_) return kNever;
   if (census_.active()) return census_.poll();
