@@ -96,6 +96,7 @@ bool Computer::doze(Sleep& sleep, Nanos timer) const {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
   if (!votes_ || context_.now < shy_until_ || carrier_.another_stands() || pacer_.overdue()) return false;
+  if (context_.now >= confirmed_at_ + timing.beat * 3 / 2) return false;  // it may have to stand
   // Any frame but an urgent one waits for the next beat.
   sleep.wake = {std::min(timer, pacer_.next_turn(voucher_.beats())),
                 bit(Topic::urgent) | bit(Topic::summons) | bit(Topic::member)};
