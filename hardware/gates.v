@@ -14,6 +14,7 @@ module gates #(
     input clock,
     input reset,  // synchronous
     input sends,  // the controller's transmit line
+    input present,  // its computer counts in a roll call
     input [1:0] dominant,  // the receive lines
     input cover_restart,  // the driver will restart the controller if this frame is kept
     output [1:0] driven,  // the transmit lines
@@ -64,7 +65,7 @@ module gates #(
   generate
     for (m = 0; m < 2; m = m + 1) begin : lines
       roll_call #(.COMPUTERS(COMPUTERS), .SEAT(SEAT)) line (
-          .clock(clock), .reset(reset), .dominant(dominant[m]), .says_caller(calling_q),
+          .clock(clock), .reset(reset), .dominant(dominant[m]), .says_caller(calling_q), .says_seat(present),
           .says_sole(majority[m] && !there[m]), .says_chosen(majority[m] && there[m] && chosen[m]),
           .answers(answers[m]), .was_dominant(was_dominant[m]), .stuck(stuck[m]), .in_slots(in_slots[m]),
           .majority(majority[m]), .ends(ended[m]), .next_out(next_out[m]), .next_called(next_called[m]),

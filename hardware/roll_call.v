@@ -4,7 +4,7 @@ module roll_call #(
     parameter SEAT = -1
 ) (
     input clock, reset, dominant,
-    input says_caller, says_sole, says_chosen,
+    input says_caller, says_seat, says_sole, says_chosen,
     output answers, was_dominant, stuck, in_slots, majority,
     output ends, next_out, next_called, next_majority, next_sole, next_chosen
 );
@@ -27,7 +27,7 @@ module roll_call #(
   assign stuck = run == STUCK_BITS;
   assign in_slots = slot != 0;
   assign majority = called && seats > COMPUTERS / 2;
-  assign answers = (at_caller && says_caller) || (at_seat && called && slot == FIRST_SEAT + SEAT)
+  assign answers = (at_caller && says_caller) || (at_seat && says_seat && called && slot == FIRST_SEAT + SEAT)
                 || (at_sole && says_sole) || (slot == CHOSEN && says_chosen);
 
   wire [4:0] next_run = dominant ? run + !stuck : 0;

@@ -83,14 +83,15 @@ bool Gates::names() const {
   return contains(frame_.suspects, position - kFirstName);
 }
 
-RollCall::Answer Gates::answer(BusId medium, BitTime now) const {
+RollCall::Answer Gates::answer(BusId medium, BitTime now, bool present) const {
   const bool here = lines_[medium].majority();
   const bool there =
       (lines_[medium ^ 1].in_slots() || contains(rolled_, medium ^ 1)) && lines_[medium ^ 1].majority();
-  return {calling_, seat_, here && !there, here && there && crosswise(now) && alone_ == medium};
+  return {calling_, present ? seat_ : -1, here && !there,
+          here && there && crosswise(now) && alone_ == medium};
 }
 
-BusSet Gates::drives(bool sends, BitTime now) const {
+BusSet Gates::drives(bool sends, BitTime now, bool present) const {
   const bool flags = flag_bits_ > 0 && !waits_;
   const bool both = (sends && !monitor_.mutes()) || flags || monitor_.holds() || (naming() && names()) ||
                     (cover_bits_ > 0 && cover_bits_ <= kCoverFlagBits);
@@ -98,7 +99,7 @@ BusSet Gates::drives(bool sends, BitTime now) const {
   for (BusId medium = 0; medium < kBusCount; ++medium) {
     const RollCall& line = lines_[medium];
     if (line.out() && !(calling_ && flags && line.stuck())) driven &= ~bus_bit(medium);
-    if (line.in_slots() && line.answers(answer(medium, now))) driven |= bus_bit(medium);
+    if (line.in_slots() && line.answers(answer(medium, now, present))) driven |= bus_bit(medium);
   }
   return driven;
 }

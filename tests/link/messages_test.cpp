@@ -55,7 +55,8 @@ struct Replies : testing::Test {
     vehicle.streams.resize(2);
     vehicle.streams[1].sender = 1;
     const node::NodeState node_state;
-    const std::array commands{node::Command{.at = 10ms + 20us, .frame = {.id = 5}, .node = 1, .load = true}};
+    const std::array commands{
+        node::Command{.at = 10ms + 20us, .frame = {.id = 5}, .node = 1, .act = node::Command::Act::load}};
     const std::array events{record::Event{.at = 6ms, .stream = 1, .node = 1}};
     const std::array deliveries{node::Delivered{{7ms, 40, 1, 1}, 2, 1}};
     const std::array entries{record::HistoryEntry{.stream = 1, .size = 8}, record::HistoryEntry::view(3)};

@@ -111,9 +111,10 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
     std::array<bool, kNodes> sends{};
     std::array<BusSet, kNodes> driven{};
     std::array<unsigned, 2> low{};
+    const bool present = now / 1'000 % 4 != 0;
     for (int node = 0; node < kNodes; ++node) {
       sends[node] = talkers[node].sends() != (node == kTested && dice.one_in(garbles));
-      driven[node] = models[node].drives(sends[node], now);
+      driven[node] = models[node].drives(sends[node], now, present || node != kTested);
       for (int bus = 0; bus < 2; ++bus) low[bus] |= (driven[node] >> bus & 1U) << node;
     }
     for (int bus = 0; bus < 2; ++bus) {
@@ -133,6 +134,7 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
       if (node != kTested) continue;
 
       circuit.sends = sends[node];
+      circuit.present = present;
       circuit.dominant = dominant;
       circuit.cover_restart = covers;
       circuit.clock = 0;

@@ -23,15 +23,12 @@ class Quorum {
     if (std::popcount<SeatSet>(round_ | self_) < context_.plan.majority()) return;
     round_ = 0;
     if (lost(at)) since_ = at;
-    if (at > heard_until()) again_ = at;
     last_ = at;
   }
 
   // A guardian lets a vouch be repeated every second beat.
   [[nodiscard]] bool lost(Nanos now) const { return now > heard_until() + 2 * context_.timing.beat; }
   [[nodiscard]] Nanos since() const { return since_; }
-  // When a majority last started the timeouts again, after however short a gap.
-  [[nodiscard]] Nanos again() const { return again_; }
   [[nodiscard]] Nanos heard_until() const { return last_ + context_.timing.hello; }
   // From when the last jam no longer explains why one of those computers is silent.
   [[nodiscard]] Nanos calm_at(SeatSet expected) const {
@@ -48,7 +45,6 @@ class Quorum {
   SeatSet since_jam_ = 0;
   Nanos jam_ = kLongAgo;
   Nanos since_ = kLongAgo;
-  Nanos again_ = kLongAgo;
   Nanos last_ = kLongAgo;
 };
 
