@@ -25,7 +25,7 @@ module gates #(
 );
   localparam FLAG_BITS = 6, BREAK_BITS = 30, CUT_BITS = 4, SILENT_EDGES = 3, QUIET_BITS = 16, MOST_FLAGS = 3;
   localparam MOST_ERRORS_ALONE = 4, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
-  localparam MARKER = 0, OBJECTION = 3;
+  localparam DEAD_BITS = 3, MARKER = 0, OBJECTION = 3;
   localparam [1:0] BOTH = 3;
   localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1);
 
@@ -36,7 +36,7 @@ module gates #(
   reg lone_name, lone_name_q, waits, waits_q, call_due, call_due_q, calling, calling_q;
   reg broke_again, broke_again_q, both_out, both_out_q, shut, shut_q, needed, needed_q;
   reg alone, alone_q, crosswise, crosswise_q, overheard, overheard_q;
-  reg [1:0] rolled, rolled_q;
+  reg [1:0] rolled, rolled_q, lost_q;
   reg [2:0] objects, objects_q, unheard, unheard_q, errors_alone, errors_alone_q;
   reg [3:0] joining_bits, joining_bits_q;
   reg [4:0] quiet, quiet_q, flag_bits, flag_bits_q;
@@ -81,7 +81,7 @@ module gates #(
   wire [1:0] usable = alone_left_q != 0 || spent_left_q != 0 ? trusted : ~out_q;
   wire heard = out_q == BOTH || (live & trusted) != 0;
   wire flagging = flag_bits_q != 0 && !waits_q;
-  wire echo = flagging || (sends && (live != 0 || in_slots != 0));
+  wire echo = flagging || (sends && (live != 0 || lost_q == DEAD_BITS || in_slots != 0));
   wire [1:0] votes = out_q == BOTH || flagging ? BOTH : live & usable;
   wire error_frame = flags_q != 0;
 
@@ -372,6 +372,7 @@ module gates #(
     {broke_again_q, both_out_q, shut_q, needed_q} <= reset ? 0 : {broke_again, both_out, shut, needed};
     {alone_q, crosswise_q, overheard_q} <= reset ? 0 : {alone, crosswise, overheard};
     rolled_q <= reset ? 0 : rolled;
+    lost_q <= reset || dominant != 0 ? 0 : lost_q + (driven != 0 && lost_q != DEAD_BITS);
     {objects_q, unheard_q, errors_alone_q} <= reset ? 0 : {objects, unheard, errors_alone};
     joining_bits_q <= reset ? 0 : joining_bits;
     {quiet_q, flag_bits_q} <= reset ? 0 : {quiet, flag_bits};

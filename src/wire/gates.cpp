@@ -114,7 +114,8 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   const BusSet usable = now < alone_until_ || now < spent_until_ ? trusted : kBothBuses ^ out;
   // A sender hears itself while the gates change the medium, or it would be bus-off within 32 bits.
   const bool flags = flag_bits_ > 0 && !waits_;
-  const bool echo = flags || (sends && (live != 0 || lines_[0].in_slots() || lines_[1].in_slots()));
+  const bool echo =
+      flags || (sends && (live != 0 || loops_back() || lines_[0].in_slots() || lines_[1].in_slots()));
   const Monitor::Bit bit{
       .heard = heard || echo,
       .dominant = static_cast<BusSet>(out == kBothBuses || flags ? kBothBuses : live & usable),
@@ -126,6 +127,7 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   Reading reading{.dominant = show(passed)};
 
   count_down();
+  lost_ = dominant != 0 ? 0 : std::min(lost_ + (driven != 0 ? 1 : 0), kDeadBits);
   // One flip in the break must not make a medium fail the roll call.
   const BusSet dipped = driven & ~dominant & ~out & media(lines_[0].run() > 0, lines_[1].run() > 0);
   if (calling_ && flags && dipped != 0 && rolled_ == 0 && !std::exchange(broke_again_, true))
