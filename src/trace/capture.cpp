@@ -49,64 +49,97 @@ std::optional<Nanos> parse_timestamp(std::string_view word) {
   return std::chrono::seconds(*seconds) + Nanos(*nanos);
 }
 
-// What a node's gates do, as far as a capture shows it.
+// Joins what the two interfaces show, as a node's gates do. One may report later than the other.
 class Merger {
  public:
   explicit Merger(const std::function<void(const Captured&)>& visit) : visit_(visit) {}
 
-  void on_frame(BusId bus, const Captured& seen) {
+  void on_frame(BusId bus, Captured seen) {
     const BusSet side = 1U << bus;
-    auto copy = std::ranges::find_if(recent_, [&](const Recent& one) {
-      return (one.buses & side) == 0 && one.seen.frame == seen.frame &&
-             seen.at <= one.seen.at + kLongestSkew && one.seen.line > last_line_[bus];
-    });
-    if (copy == recent_.end()) {
-      drop_failed_attempt(seen.frame);
-      copy = recent_.insert(recent_.end(), {seen});
+    if (bus != 0) seen.at -= skew_;
+    const auto shown = [&](const Recent& one) { return (one.buses & side) != 0; };
+    const auto unseen = std::find_if(recent_.rbegin(), recent_.rend(), shown).base();
+    const auto distance = [&](const Recent& one) {
+      return one.seen.frame == seen.frame ? std::chrono::abs(one.seen.at - seen.at) : Nanos::max();
+    };
+    const auto copy = std::ranges::min_element(unseen, recent_.end(), {}, distance);
+    if (copy != recent_.end() && distance(*copy) <= kLongestSkew) {
+      copy->buses |= side;
+      skew_ += bus != 0 ? seen.at - copy->seen.at : copy->seen.at - seen.at;
+      return;
     }
-    copy->buses |= side;
-    last_line_[bus] = copy->seen.line;
+    const auto later = [&](const Recent& one) { return one.seen.at > seen.at; };
+    recent_.insert(std::find_if(unseen, recent_.end(), later), {seen, side});
     flush(kWindow);
   }
 
-  void on_error(BusId bus) {
-    for (Recent& one : recent_) one.doubtful |= one.seen.line == last_line_[bus];
-  }
-
   void flush(std::size_t keep) {
-    for (; recent_.size() > keep; recent_.pop_front()) {
-      if (!recent_.front().dropped) visit_(recent_.front().seen);
-    }
+    for (; recent_.size() > keep; recent_.pop_front()) visit_(recent_.front().seen);
   }
 
  private:
   struct Recent {
-    Captured seen;
+    Captured seen;  // by the first interface's clock
     BusSet buses = 0;
-    bool doubtful = false;  // an error frame came next
-    bool dropped = false;
   };
-
-  // An interface without gates keeps a frame that others rejected in its last bits. The repeat shows that
-  // they did, and no frame of lower priority can come before it.
-  void drop_failed_attempt(const can::Frame& frame) {
-    for (auto one = recent_.rbegin(); one != recent_.rend(); ++one) {
-      if (one->seen.frame.arbitration_key() > frame.arbitration_key()) return;
-      if (one->seen.frame != frame) continue;
-      one->dropped = one->doubtful;
-      return;
-    }
-  }
 
   const std::function<void(const Captured&)>& visit_;
   std::deque<Recent> recent_;
-  std::array<std::size_t, kBusCount> last_line_{};  // of the frame that each interface showed last
+  Nanos skew_{};  // by which the second interface was later, with the last frame that both showed
+};
+
+// An interface without gates keeps a frame that others rejected in its last bits. The repeat shows that they
+// did, and no frame of lower priority can come before it.
+class Attempts {
+ public:
+  explicit Attempts(const std::function<void(const Captured&)>& visit) : merger_(visit) {}
+
+  void on_frame(BusId bus, const Captured& seen) {
+    const auto first = latest(bus, [&](const can::Frame& frame) {
+      return frame == seen.frame || frame.arbitration_key() > seen.frame.arbitration_key();
+    });
+    if (first != recent_.rend() && first->seen.frame == seen.frame) first->failed = first->doubtful;
+    recent_.push_back({seen, bus});
+    pass_on(kBusCount * kWindow);
+  }
+
+  void on_error(BusId bus) {
+    const auto last = latest(bus, [](const can::Frame& /*frame*/) { return true; });
+    if (last != recent_.rend()) last->doubtful = true;
+  }
+
+  void finish() {
+    pass_on(0);
+    merger_.flush(0);
+  }
+
+ private:
+  struct Attempt {
+    Captured seen;
+    BusId bus = 0;
+    bool doubtful = false;  // an error frame came next
+    bool failed = false;
+  };
+
+  std::deque<Attempt>::reverse_iterator latest(BusId bus, const auto& wanted) {
+    return std::find_if(recent_.rbegin(), recent_.rend(),
+                        [&](const Attempt& one) { return one.bus == bus && wanted(one.seen.frame); });
+  }
+
+  void pass_on(std::size_t keep) {
+    for (; recent_.size() > keep; recent_.pop_front()) {
+      if (!recent_.front().failed) merger_.on_frame(recent_.front().bus, recent_.front().seen);
+    }
+  }
+
+  Merger merger_;
+  std::deque<Attempt> recent_;
 };
 
 class LineReader {
  public:
-  LineReader(std::vector<std::string> interfaces, Merger& merger)
-      : chosen_(!interfaces.empty()), interfaces_(std::move(interfaces)), merger_(merger) {}
+  LineReader(std::vector<std::string> interfaces, Attempts& attempts)
+      : chosen_(!interfaces.empty()), interfaces_(std::move(interfaces)), attempts_(attempts) {}
 
   void read(std::string_view text, std::size_t line) {
     if (text.find('\0') != std::string_view::npos)
@@ -124,8 +157,8 @@ class LineReader {
     const auto bus = bus_of(interface);
     if (!bus || frame.substr(mark).starts_with("##")) return;  // no node sends CAN FD
     if (mark == 8 && (parse_digits(frame.substr(0, mark), 16).value_or(0) & CAN_ERR_FLAG) != 0)
-      return merger_.on_error(*bus);
-    merger_.on_frame(*bus, {*at, wire::parse_frame(frame), line});
+      return attempts_.on_error(*bus);
+    attempts_.on_frame(*bus, {*at, wire::parse_frame(frame), line});
   }
 
  private:
@@ -141,7 +174,7 @@ class LineReader {
 
   bool chosen_;
   std::vector<std::string> interfaces_;
-  Merger& merger_;
+  Attempts& attempts_;
 };
 
 }  // namespace
@@ -151,8 +184,8 @@ void read_capture(const std::filesystem::path& file, const std::vector<std::stri
   if (interfaces.size() > kBusCount)
     throw InputError("a vehicle has two buses, so give two interfaces at most");
   std::ifstream in(file, std::ios::binary);
-  Merger merger(visit);
-  LineReader reader(interfaces, merger);
+  Attempts attempts(visit);
+  LineReader reader(interfaces, attempts);
   std::array<char, kLongestLine> text{};
   std::size_t line = 1;
   for (; in.getline(text.data(), text.size()); ++line) {
@@ -164,12 +197,12 @@ void read_capture(const std::filesystem::path& file, const std::vector<std::stri
         fmt::print(stderr, "kestrel: {}:{}: the last line is cut short\n", file.string(), line);
         break;
       }
-      merger.flush(0);
+      attempts.finish();
       throw InputError(fmt::format("{}:{}: {}", file.string(), line, error.what()));
     }
   }
   if (!in.is_open() || in.bad()) throw InputError(fmt::format("{}: {}", file.string(), std::strerror(errno)));
-  merger.flush(0);
+  attempts.finish();
   if (!in.eof()) {
     throw InputError(fmt::format("{}:{}: no line feed within {} bytes, so this is no candump log",
                                  file.string(), line, kLongestLine));

@@ -27,7 +27,9 @@ class Flight:
         (folder / "faults.toml").write_text(scenario)
         kestrel("run", vehicle, folder / "faults.toml", "--in-process", "--out", folder / "run", status=None)
         self.lines = kestrel("export", folder / "run").stdout.splitlines()
-        self.history = contents(json_lines(kestrel("history", folder / "run", "--event", "deliver,view").stdout))
+        self.history = contents(
+            json_lines(kestrel("history", folder / "run", "--event", "deliver,view").stdout)
+        )
 
     def decode(self, lines, *options, status=0, end="\n"):
         self.file.write_text("".join(line + end for line in lines), newline="")
@@ -64,13 +66,17 @@ def test_a_gap_is_named_and_the_next_snapshot_ends_it(flight):
     got = contents(heard)
     missing = sorted(flight.history.keys() - got.keys())
     assert got.items() <= flight.history.items() and missing == list(range(missing[0], missing[-1] + 1))
-    assert re.search(rf"gap after line \d+; position {missing[0] - 1} is followed by {missing[-1] + 1}", remarks)
+    assert re.search(
+        rf"gap after line \d+; position {missing[0] - 1} is followed by {missing[-1] + 1}", remarks
+    )
     resumed = next(line for line in heard if line.get("pos") == missing[-1] + 1)
     assert 250_000 < resumed["t"] < 290_000
 
 
 def test_a_gap_that_nothing_ends_is_named(flight):
-    heard, remarks = flight.decode([line for line in flight.lines if ms_of(line) < 150 or 151 < ms_of(line) < 190])
+    heard, remarks = flight.decode(
+        [line for line in flight.lines if ms_of(line) < 150 or 151 < ms_of(line) < 190]
+    )
     assert heard[-1]["ev"] == "excluded"
     assert f"gap from position {heard[-2]['pos'] + 1}," in remarks and "no snapshot follows" in remarks
 
@@ -79,7 +85,10 @@ def test_a_capture_that_begins_late_waits_for_a_snapshot(flight):
     heard, remarks = flight.decode([line for line in flight.lines if ms_of(line) > 100])
     assert f"it begins at position {heard[0]['pos']}" in remarks
     assert contents(heard) == {pos: what for pos, what in flight.history.items() if pos >= heard[0]["pos"]}
-    assert "no snapshot" in flight.decode([line for line in flight.lines if 100 < ms_of(line) < 190], status=2)[1]
+    assert (
+        "no snapshot"
+        in flight.decode([line for line in flight.lines if 100 < ms_of(line) < 190], status=2)[1]
+    )
 
 
 def test_a_bench_has_its_own_clock_names_and_delays_and_sees_rejected_frames(flight):
@@ -88,10 +97,16 @@ def test_a_bench_has_its_own_clock_names_and_delays_and_sees_rejected_frames(fli
         _, interface, frame = line.split()
         at_ms = ms_of(line) + (0.4 if interface == "can1" else 0)
         if index % 301 == 0 and "#" in frame[:4] and 120 < at_ms < 290:
-            lines += [(at_ms - 0.002, interface, frame), (at_ms - 0.001, interface, "20000088#0000201200000000")]
+            lines += [
+                (at_ms - 0.002, interface, frame),
+                (at_ms - 0.001, interface, "20000088#0000201200000000"),
+            ]
         lines += [(at_ms, interface, frame), (at_ms, "other", "123##1FF")]
     lines.sort(key=lambda line: line[0])
-    text = [f"({1_700_000_001 + at_ms / 1000:.6f})  v{interface} {frame.lower()} R" for at_ms, interface, frame in lines]
+    text = [
+        f"({1_700_000_001 + at_ms / 1000:.6f})  v{interface} {frame.lower()} R"
+        for at_ms, interface, frame in lines
+    ]
     assert "--interface" in flight.decode(text, status=2)[1]
     heard, _ = flight.decode(["\ufeff# bench 3", "", *text], "--interface", "vcan0,vcan1", end="\r\n")
     assert contents(heard) == flight.history

@@ -1,6 +1,7 @@
 """`kestrel export`, read back by can-utils, python-can, tshark, sigrok and canmatrix."""
 
 import math
+import os
 import re
 import subprocess
 import tomllib
@@ -190,10 +191,12 @@ def test_tshark_names_each_error(kestrel, run, tmp_path):
     assert errors[0][-1].startswith("bit error at bit 40 of 000#")
 
 
-def sigrok(file, bitrate):
+def sigrok(file, bitrate, environment=None):
     """(identifier, data) for each frame that its CAN decoder finds."""
     decoder = f"can:can_rx=can0:nominal_bitrate={bitrate}"
-    text = tool("sigrok-cli", "-I", "vcd", "-i", file, "-P", decoder, "-A", "can=fields:warnings")
+    text = tool(
+        "sigrok-cli", "-I", "vcd", "-i", file, "-P", decoder, "-A", "can=fields:warnings", env=environment
+    )
     assert "must" not in text
     frames = []
     for frame in text.split("Start of frame")[1:]:
@@ -213,9 +216,19 @@ def test_sigrok_decodes_a_window(kestrel, request, which, bitrate, tmp_path):
     assert sigrok(tmp_path / "run.vcd", bitrate) == expected
 
 
+def with_mended_decoder(root, folder):
+    """As docs/tools.md says. Sigrok gives data to a remote frame, and CAN FD lengths to codes over 8."""
+    steps = re.search(
+        r"^cp -r /usr/share/libsigrokdecode.*\nsed .*", (root / "docs/tools.md").read_text(), re.M
+    )
+    folder.mkdir()
+    tool("sh", "-ec", steps[0], cwd=folder)
+    return os.environ | {"SIGROKDECODE_DIR": str(folder)}
+
+
 @pytest.mark.parametrize("protocol", ["kestrel", "edcan", "relcan", "totcan", "native"])
-def test_sigrok_decodes_every_frame_of_a_run(kestrel, six, protocol, tmp_path):
-    """It misreads a remote frame whose length code is not 0, and any length code over 8."""
+def test_sigrok_decodes_every_frame_of_a_run(kestrel, root, six, protocol, tmp_path):
+    """Only the default protocol uses the length codes that it misreads."""
     # A node leaves and joins, with no error frame, which sigrok does not know.
     (tmp_path / "pause.toml").write_text(
         'duration_s = 0.2\nfault = [{kind = "pause", node = "leader", at_ms = 20, for_ms = 60}]'
@@ -225,9 +238,10 @@ def test_sigrok_decodes_every_frame_of_a_run(kestrel, six, protocol, tmp_path):
     assert result.returncode in (0, 1), result.stderr
     kestrel("export", run, "--out", tmp_path / "run.vcd", "--bus", "a")
     lines = candump(kestrel, run, "--bus", "a", "--from-ms", 1e-6)  # as a VCD, which begins at time 0
-    expected = [(int(identifier, 16), data.partition("R")[0]) for _, _, identifier, data in lines]
+    expected = [(int(identifier, 16), re.split("[R_]", data)[0]) for _, _, identifier, data in lines]
     assert len(expected) > 50
-    assert sigrok(tmp_path / "run.vcd", 1_000_000) == expected
+    environment = with_mended_decoder(root, tmp_path / "decoders") if protocol == "kestrel" else None
+    assert sigrok(tmp_path / "run.vcd", 1_000_000, environment) == expected
 
 
 def test_the_vcd_shows_a_flipped_bit_its_error_frame_and_the_retry(kestrel, run, tmp_path):
@@ -263,10 +277,11 @@ def test_canmatrix_and_import_read_the_dbc(kestrel, run, tmp_path):
 
 
 LONG = "a_name_that_is_longer_than_thirty_two_characters"
+START = "initial_raw = 9"
 SIGNALS = f"""
 bound = {{crashes = 0}}
 classes = {{slow = 50}}
-node = [{{name = "fc", role = "computer"}}]
+node = [{{name = "fc", role = "computer"}}, {{name = "panel", role = "display"}}]
 
 [[stream]]
 name = "plain"
@@ -276,7 +291,7 @@ bytes = 8
 period_ms = 2.5
 can_id = 0x123
 signals = [
-  {{name = "litres", start_bit = 3, bits = 13, scale = 0.1, offset = -40, max = 700, unit = "°C", initial_raw = 9}},
+  {{name = "heat", start_bit = 3, bits = 13, scale = 0.1, offset = -40, max = 700, unit = "°C", {START}}},
   {{name = "{LONG}_1", start_bit = 23, bits = 8, byte_order = "big", type = "signed"}},
   {{name = "{LONG}_2", start_bit = 24, bits = 8, type = "signed", labels = {{1 = "on", 255 = "broken"}}}},
   {{name = "pressure", start_bit = 32, bits = 32, type = "float"}},
@@ -314,7 +329,9 @@ def test_the_dbc_decodes_the_delivered_log_and_imports_as_the_vehicle(kestrel, h
     kestrel("run", vehicle, "--duration", 0.2, "--in-process", "--out", run)
     for file in dbc, log:
         kestrel("export", run, "--delivered", "--out", file)
-    matrix, history = canmatrix.formats.loadp_flat(str(dbc)), history_of(run, "--event", "deliver")
+    matrix, history = canmatrix.formats.loadp_flat(str(dbc)), history_of(
+        run, "--event", "deliver", "--node", "panel"
+    )
     frames = list(can.LogReader(log))
     assert len(frames) == len(history) > 250 and any("deep" in line["signals"] for line in history)
     for frame, line in zip(frames, history):
@@ -328,7 +345,7 @@ def test_the_dbc_decodes_the_delivered_log_and_imports_as_the_vehicle(kestrel, h
     def essence(stream):
         return stream["name"], stream["period_ms"], stream["signals"]
 
-    original = tomllib.loads(SIGNALS.replace("255 =", "-1 =").replace("max =", "min = 0, max ="))["stream"]
+    original = tomllib.loads(SIGNALS.replace("255 =", "-1 ="))["stream"]
     again = tomllib.loads(kestrel("import", dbc).stdout)["stream"]
     assert list(map(essence, again)) == list(map(essence, original))
 

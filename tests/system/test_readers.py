@@ -202,8 +202,8 @@ def test_a_released_run_gives_a_dbc_file_of_its_streams(kestrel, released, run):
 @every_release
 def test_a_released_log_is_refilled_onto_disks_that_never_had_it(kestrel, released, run):
     swaps = [
-        f'{{kind = "crash", node = "{node}", at_ms = {100 + 200 * turn}, restart_after_ms = 10, disk = "empty"}}'
-        for turn, node in enumerate(["fc-a", "fc-b", "fc-c"])
+        f'{{kind = "crash", node = "{node}", at_ms = {at_ms}, restart_after_ms = 10, disk = "empty"}}'
+        for node, at_ms in [("fc-a", 100), ("fc-b", 300), ("fc-c", 500)]
     ]
     options = "--duration", 0.8, "--inject", ",".join(swaps), "--resume", "--in-process"
     kestrel("run", released / "vehicle.toml", "--out", run, *options)

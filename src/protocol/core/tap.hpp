@@ -20,6 +20,7 @@ class Tap : public Node {
   void after_loss() final { context_.ports.listener.on_excluded(); }
   // Only other vouches or a founding make it give up its log.
   [[nodiscard]] Nanos stalls_at() const final { return kNever; }
+  [[nodiscard]] Nanos gives_up_at() const final { return chain_.hopeless() ? Node::gives_up_at() : kNever; }
 };
 
 }  // namespace kestrel::protocol::core
