@@ -30,8 +30,8 @@ License: {PROJECT["license"]["text"]}
 Requires-Python: {PROJECT["requires-python"]}
 """
 SOURCES = """.ci .clang-format .clang-tidy .flake8 .gitattributes .gitignore CHANGELOG.md CMakeLists.txt
-CMakePresets.json LICENSE README.md bench cmake docs examples experiments journal port pyproject.toml python
-scenarios scripts src tests vehicles""".split()
+CMakePresets.json LICENSE README.md bench cmake docs examples experiments hardware journal port
+pyproject.toml python scenarios scripts src tests vehicles""".split()
 
 
 def _cmake(*arguments: str | Path) -> None:

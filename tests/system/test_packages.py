@@ -94,7 +94,7 @@ def test_the_manuals_commands_build_and_run_a_cpp_node_from_pip_alone(root, bina
     commands = section.partition("```sh\n")[2].partition("```")[0]
     script = f". ~/venv/bin/activate\n{commands}"
     printed = succeed("bash", "-ec", script, env=BARE | {"HOME": str(tmp_path)}, cwd=tmp_path)
-    assert "Timeliness         held" in printed and "BROKEN" not in printed
+    assert "No promise was broken in what was judged. Not judged: Recovery." in printed
     libraries = succeed("ldd", tmp_path / "loop/closed-loop", env=BARE)
     assert f"{tmp_path}/venv/lib/libkestrel.so" in libraries
 
