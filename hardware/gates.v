@@ -25,6 +25,7 @@ module gates #(
 );
   localparam FLAG_BITS = 6, BREAK_BITS = 30, CUT_BITS = 4, SILENT_EDGES = 3, QUIET_BITS = 16, MOST_FLAGS = 3;
   localparam MOST_ERRORS_ALONE = 4, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
+  localparam MOST_STARTING_BITS = 1023;
   localparam DEAD_BITS = 3, MARKER = 0, OBJECTION = 3;
   localparam [1:0] BOTH = 3;
   localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1);
@@ -73,6 +74,11 @@ module gates #(
     end
   endgenerate
 
+  reg [9:0] starting_bits;
+  reg [3:0] rest;  // recessive bits in a row, while starting
+  wire starting = starting_bits != 0;
+  wire held = reset || starting;  // all but the lines
+
   wire [1:0] out_q = stuck | in_slots;
   assign trusted = trust(out_q, alone_left_q != 0, alone_q, shut_left_q != 0, shut_q);
   wire [1:0] live = dominant & ~out_q;
@@ -89,7 +95,7 @@ module gates #(
   wire next_disputed, next_idle, next_rose, next_flag_seen;
   wire [4:0] position;
   monitor #(.FITTED(MONITOR)) monitor (
-      .clock(clock), .reset(reset), .heard(heard || echo), .overload(overloads_q != OVERLOADS),
+      .clock(clock), .reset(held), .heard(heard || echo), .overload(overloads_q != OVERLOADS),
       .error_frame(error_frame), .dominant(votes),
       .failed(~usable | other({bits_b_q != 0, bits_a_q != 0} & trusted)),
       .passed(passed), .mutes(mutes), .holds(holds), .idle(idle), .in_flags(in_flags), .flag_seen(flag_seen),
@@ -101,10 +107,10 @@ module gates #(
   wire names = position == MARKER || (position == OBJECTION ? lone_name_q : suspects_q[position[1]]);
   wire on_both = (sends && !mutes) || flagging || holds || (naming && names)
               || (cover_bits_q != 0 && cover_bits_q <= COVER_FLAG_BITS);
-  assign driven = ({2{on_both}} & (~out_q | ({2{calling_q && flagging}} & stuck))) | answers;
+  assign driven = starting ? 0 : ({2{on_both}} & (~out_q | ({2{calling_q && flagging}} & stuck))) | answers;
 
   wire not_yet_joining = joining_bits_q == JOINING_BITS && (passed || flag_bits_q != 0 || cover_bits_q != 0);
-  assign shown = joining_bits_q == 0 ? passed : not_yet_joining;
+  assign shown = starting ? heard : joining_bits_q == 0 ? passed : not_yet_joining;
 
   // Not state: each is set before it is read, in every bit.
   reg [1:0] out, listens, guilty, unheard_media, called, won, sole;
@@ -296,14 +302,14 @@ module gates #(
       restarts = takes_part && (called != 0 || ended == BOTH);
       listens = trust(out, alone_left != 0, alone, shut_left != 0, shut);
       if (restarts || (called & listens) != 0) raise_flag;
-      restart = restarts || shelters;
+      restart = (restarts || shelters) && !starting;
       if (restart) joining_bits = JOINING_BITS;
       if (out == 0 && (ended != 0 || (calling && flag_bits == 0))) decide;
     end
   endtask
 
   // @* would miss what only the tasks read.
-  always @(dominant, sends, cover_restart, driven, trusted, out_q, live, lone, rising, heard, votes, flagging,
+  always @(starting, dominant, sends, cover_restart, driven, trusted, out_q, live, lone, rising, heard, votes, flagging,
            error_frame, naming, not_yet_joining, was_dominant, ended, next_out, next_called, next_majority,
            next_sole, next_chosen, passed, idle, in_frame_end, in_flags, flag_seen, position, keep,
            next_disputed, next_idle, next_rose, next_flag_seen, blames_a_q, blames_b_q,
@@ -365,28 +371,31 @@ module gates #(
 
   integer i;
   always @(posedge clock) begin
-    {bits_a_q, bits_b_q} <= reset ? 0 : {bits_a, bits_b};
-    {edges_a_q, edges_b_q, resumed_a_q, resumed_b_q} <= reset ? 0 : {edges_a, edges_b, resumed_a, resumed_b};
-    {flags_q, edges_q, suspects_q, accused_q, unechoed_q} <= reset ? 0 : {flags, edges, suspects, accused, unechoed};
-    {lone_name_q, waits_q, call_due_q, calling_q} <= reset ? 0 : {lone_name, waits, call_due, calling};
-    {broke_again_q, both_out_q, shut_q, needed_q} <= reset ? 0 : {broke_again, both_out, shut, needed};
-    {alone_q, crosswise_q, overheard_q} <= reset ? 0 : {alone, crosswise, overheard};
-    rolled_q <= reset ? 0 : rolled;
+    rest <= reset || heard ? 0 : rest + 1;
+    starting_bits <= reset ? MOST_STARTING_BITS
+                   : !starting || (!heard && rest == JOINING_BITS - 1) ? 0 : starting_bits - (next_out != BOTH);
+    {bits_a_q, bits_b_q} <= held ? 0 : {bits_a, bits_b};
+    {edges_a_q, edges_b_q, resumed_a_q, resumed_b_q} <= held ? 0 : {edges_a, edges_b, resumed_a, resumed_b};
+    {flags_q, edges_q, suspects_q, accused_q, unechoed_q} <= held ? 0 : {flags, edges, suspects, accused, unechoed};
+    {lone_name_q, waits_q, call_due_q, calling_q} <= held ? 0 : {lone_name, waits, call_due, calling};
+    {broke_again_q, both_out_q, shut_q, needed_q} <= held ? 0 : {broke_again, both_out, shut, needed};
+    {alone_q, crosswise_q, overheard_q} <= held ? 0 : {alone, crosswise, overheard};
+    rolled_q <= held ? 0 : rolled;
     lost_q <= reset || dominant != 0 ? 0 : lost_q + (driven != 0 && lost_q != DEAD_BITS);
-    {objects_q, unheard_q, errors_alone_q} <= reset ? 0 : {objects, unheard, errors_alone};
-    joining_bits_q <= reset ? 0 : joining_bits;
-    {quiet_q, flag_bits_q} <= reset ? 0 : {quiet, flag_bits};
-    cover_bits_q <= reset ? 0 : cover_bits;
-    overloads_q <= reset ? 0 : overloads;
-    shut_left_q <= reset ? 0 : shut_left - (shut_left != 0);
-    spent_left_q <= reset ? 0 : spent_left - (spent_left != 0);
-    needed_left_q <= reset ? 0 : needed_left - (needed_left != 0);
-    alone_left_q <= reset ? 0 : alone_left - (alone_left != 0);
-    both_cut_left_q <= reset ? 0 : both_cut_left - (both_cut_left != 0);
-    since_call_q <= reset ? REMOVAL / 4 : since_call + (since_call < REMOVAL / 4);
+    {objects_q, unheard_q, errors_alone_q} <= held ? 0 : {objects, unheard, errors_alone};
+    joining_bits_q <= held ? 0 : joining_bits;
+    {quiet_q, flag_bits_q} <= held ? 0 : {quiet, flag_bits};
+    cover_bits_q <= held ? 0 : cover_bits;
+    overloads_q <= held ? 0 : overloads;
+    shut_left_q <= held ? 0 : shut_left - (shut_left != 0);
+    spent_left_q <= held ? 0 : spent_left - (spent_left != 0);
+    needed_left_q <= held ? 0 : needed_left - (needed_left != 0);
+    alone_left_q <= held ? 0 : alone_left - (alone_left != 0);
+    both_cut_left_q <= held ? 0 : both_cut_left - (both_cut_left != 0);
+    since_call_q <= held ? REMOVAL / 4 : since_call + (since_call < REMOVAL / 4);
     for (i = 0; i < BLAMES; i = i + 1) begin
-      blames_a_q[i*W+:W] <= reset ? 0 : blames_a[i*W+:W] - (blames_a[i*W+:W] != 0);
-      blames_b_q[i*W+:W] <= reset ? 0 : blames_b[i*W+:W] - (blames_b[i*W+:W] != 0);
+      blames_a_q[i*W+:W] <= held ? 0 : blames_a[i*W+:W] - (blames_a[i*W+:W] != 0);
+      blames_b_q[i*W+:W] <= held ? 0 : blames_b[i*W+:W] - (blames_b[i*W+:W] != 0);
     end
   end
 endmodule

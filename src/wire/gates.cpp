@@ -92,6 +92,7 @@ RollCall::Answer Gates::answer(BusId medium, BitTime now, bool present) const {
 }
 
 BusSet Gates::drives(bool sends, BitTime now, bool present) const {
+  if (starting_bits_ > 0) return 0;
   const bool flags = flag_bits_ > 0 && !waits_;
   const bool both = (sends && !monitor_.mutes()) || flags || monitor_.holds() || (naming() && names()) ||
                     (cover_bits_ > 0 && cover_bits_ <= kCoverFlagBits);
@@ -110,6 +111,7 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   const BusSet live = dominant & ~out;
   const BusSet lone = out == 0 && single(dominant) ? dominant : 0;
   const bool heard = out == kBothBuses || (live & trusted) != 0;
+  if (starting_bits_ > 0) return {.dominant = start(heard, dominant)};
   // A shut medium may be the only one left to a node that rejects the frame.
   const BusSet usable = now < alone_until_ || now < spent_until_ ? trusted : kBothBuses ^ out;
   // A sender hears itself while the gates change the medium, or it would be bus-off within 32 bits.
@@ -147,6 +149,16 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   if (in_frame_end && monitor_.position() == Monitor::kIdle) on_frame_end(reading.verdict, now);
   reading.restart = hear_rolls(dominant, now);
   return reading;
+}
+
+// Fresh gates would take a stuck medium for a second version of the frame, and the end of an error frame for
+// votes. So they join with their controller, unless the line never rests.
+bool Gates::start(bool heard, BusSet dominant) {
+  for (BusId medium = 0; medium < kBusCount; ++medium) lines_[medium].clock(contains(dominant, medium));
+  quiet_ = heard ? 0 : quiet_ + 1;
+  if (out() != kBothBuses) --starting_bits_;
+  if (quiet_ == kJoiningBits || starting_bits_ == 0) starting_bits_ = quiet_ = 0;
+  return heard;
 }
 
 // A controller that restarts waits for 11 recessive bits, and would miss a frame if one of them were flipped.
@@ -339,6 +351,7 @@ bool Gates::settled(BusSet dominant) const {
     const RollCall& line = lines_[medium];
     if (contains(dominant, medium) ? !line.stuck() : line.run() != 0 || line.in_slots()) return false;
   }
+  if (starting_bits_ > 0) return dominant == kBothBuses && quiet_ == 0;
   if (flag_bits_ + cover_bits_ > 0 || (joining_bits_ > 0 && dominant != kBothBuses)) return false;
   if (dominant == kBothBuses) {
     // After a missed frame, overhear() renews its window even during a jam.

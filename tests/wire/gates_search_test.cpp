@@ -247,6 +247,33 @@ TEST(GatesAgree, UnderTwoFlipsOnOneMediumAndAnyCutOfIt) {
   EXPECT_EQ(search({flips(kFirst, 16), flips(-8, 16), cuts(kA)}).differ, 0);
 }
 
+// The frames that go by, with or without an error, take no longer than if the node stayed off.
+TEST(AFreshNode, DisturbsNoFrameWheneverItStarts) {
+  const auto frames_end = [](const Case& cut, int flip_at, std::optional<BitTime> starts_at) {
+    ChannelRig rig(kNodes, 0b0111);
+    rig.wire.power_off(2);
+    for (const Change& change : cut.changes) rig.wire.inject(change.media, *change.fault);
+    rig.run_to(kStart);
+    if (flip_at != 0) rig.wire.inject(kA, Flip{flip_at, 0b0010});
+    rig.send(0, kUrgent);
+    rig.send(1, kSlow);
+    if (starts_at) {
+      rig.run_to(kStart + *starts_at);
+      rig.wire.power_on(2);
+    }
+    rig.run_to(kStart + 600);
+    return rig.kept[3].size() == 2 ? rig.kept[3].back().at : 0;
+  };
+  for (const Case& cut : or_none(cuts(kB))) {
+    for (const int flip_at : {0, 20, -2}) {
+      const BitTime undisturbed = frames_end(cut, flip_at, {});
+      ASSERT_GT(undisturbed, 0);
+      for (BitTime at = 0; at < 200; ++at)
+        ASSERT_EQ(frames_end(cut, flip_at, at), undisturbed) << cut.name << flip_at << " " << at;
+    }
+  }
+}
+
 TEST(GatesDiffer, OnlyAsMisledUnderTwoFlipsOnTheOnlyMedium) {
   EXPECT_EQ(search({flips(kFirst, 16), flips(-8, 16), {cuts(kB)[0]}, kLoads}).unexcused, 0);
 }
