@@ -22,7 +22,7 @@ def copy_ms(simulate):
         vehicle = tomllib.loads(file.read_text())
         spare = 1 - simulate(file, "--duration", 0.5, judged=False)["bus_load"]["a"]
         bits = sum(s.get("burst", 1) * cases.frame_bits(s["bytes"]) / s["period_ms"] for s in vehicle["stream"])
-        return (log_ms * bits * 1000 / vehicle["bitrate"] * ALLOWANCE + rejoins * REJOIN_MS) / spare
+        return (log_ms * bits * 1000 / vehicle.get("bitrate", 1_000_000) * ALLOWANCE + rejoins * REJOIN_MS) / spare
 
     return measure
 
