@@ -1,5 +1,5 @@
 // Preloaded by test_real_syncs.py. It notes every write, cut and sync of a disk log in the file SPY_LOG, and
-// fails FAIL_FDATASYNC and FAIL_FSYNC per cent of those syncs.
+// fails FAIL_FDATASYNC and FAIL_FSYNC per cent of those syncs, as SPY_SEED decides.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -25,12 +25,19 @@ void note(char what, const std::string& path, const std::string& more = "") {
   close(log);
 }
 
+// Each life of each computer has draws of its own, since its disk has another name or size when it starts.
+unsigned draw(const std::filesystem::path& segment) {
+  static std::mt19937 random(std::hash<std::string>{}(std::getenv("SPY_SEED") +
+                                                      segment.parent_path().filename().string() +
+                                                      std::to_string(file_size(segment))));
+  return random() % 100;
+}
+
 int sync_or_fail(int fd, long call, const char* variable) {
-  static std::mt19937 random(getpid());
   const std::string path = path_of(fd);
   const char* share = std::getenv(variable);
   note('B', path);
-  const bool fails = path.ends_with(".klog") && share != nullptr && random() % 100 < std::stoul(share);
+  const bool fails = path.ends_with(".klog") && share != nullptr && draw(path) < std::stoul(share);
   const long result = fails ? -1 : syscall(call, fd);
   note(result == 0 ? 'S' : 'F', path);
   if (fails) errno = EIO;

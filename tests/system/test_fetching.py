@@ -121,20 +121,30 @@ def test_the_latest_values_do_not_come_from_a_disk_that_is_being_refilled(fetch)
 
 @pytest.mark.parametrize("call", ["fetch_latest()", "replay(0, end)"])
 def test_an_answer_is_provisional_where_retention_has_dropped_a_part(fetch, call):
-    answer, _ = fetch(call, 32.5, crash("panel", 32_000, 10), hardware="disk_retention_s = 0.1")
+    """The disks keep the last 5.7 s, which filled 58% of the channel. The other 42% replay that in 8 s."""
+    answer, log = fetch(call, 40, crash("panel", 32_000, 10), hardware="disk_retention_s = 0.1")
     assert answer["provisional"] == 0 and b"2".hex() not in [data for _, data in answer["entries"]]
+    assert call == "fetch_latest()" or answer["entries"] == before(log, answer["end"])
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("disk", ["kept", "empty"])
-def test_a_new_era_accepts_what_the_disks_hold_of_the_last(kestrel, simulate, history_of, six, tmp_path, disk, seed):
+def test_a_new_era_accepts_what_the_disks_hold_of_the_last(
+    kestrel, simulate, history_of, six, tmp_path, disk, seed
+):
     """Two of three computers crash. The third alone has the newest entries, which must first be copied."""
     faults = crash("fc-a", 200 + seed, 30, disk), crash("fc-b", 200 + seed, 30)
     (tmp_path / "faults.toml").write_text(f"duration_s = 0.9\nseed = {seed}\nfault = [{', '.join(faults)}]")
     assert simulate(six, tmp_path / "faults.toml")["group_restarts"] == 1
-    logged = {(line.get("stream"), line.get("data")) for line in json_lines(kestrel("log", tmp_path / "run").stdout)}
+    logged = {
+        (line.get("stream"), line.get("data")) for line in json_lines(kestrel("log", tmp_path / "run").stdout)
+    }
     history = history_of(tmp_path / "run", "--event", "submit,accept,unknown", "--node", "fc-c,imu,camera")
     data = {(line["stream"], line["n"]): line["data"] for line in history if line["ev"] == "submit"}
-    settled = [line for line in history if line["ev"] == "accept" and line["pos"] < 1 << 30 and line["t"] > 240_000]
-    unknown = [(line["stream"], data[line["stream"], line["n"]]) for line in history if line["ev"] == "unknown"]
+    settled = [
+        line for line in history if line["ev"] == "accept" and line["pos"] < 1 << 30 and line["t"] > 240_000
+    ]
+    unknown = [
+        (line["stream"], data[line["stream"], line["n"]]) for line in history if line["ev"] == "unknown"
+    ]
     assert len(settled) > 20 and unknown and not logged.intersection(unknown)

@@ -85,14 +85,17 @@ def copies_at_each_accept(log):
     [{}, {"FAIL_FSYNC": "100"}, {"FAIL_FDATASYNC": "30"}, {"FAIL_FSYNC": "50", "FAIL_FDATASYNC": "10"}],
     ids=lambda failing: "-".join(failing) or "none",
 )
-def test_no_accept_comes_before_its_copies_are_really_synced(kestrel, heater, environment, tmp_path, failing):
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_no_accept_comes_before_its_copies_are_really_synced(
+    kestrel, heater, environment, tmp_path, failing, seed
+):
     spy, log, scenario = tmp_path / "spy.so", tmp_path / "calls", tmp_path / "scenario.toml"
     source = Path(__file__).with_name("sync_spy.cpp")
     subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", source, "-o", spy], check=True)
     scenario.write_text(SCENARIO)
     vehicle = heater(PROGRAM, f"log = os.open('{log}', os.O_WRONLY | os.O_APPEND | os.O_CREAT)")
     vehicle.write_text(vehicle.read_text().replace("period_ms = 500", "period_ms = 2"))
-    spied = environment | failing | {"LD_PRELOAD": str(spy), "SPY_LOG": str(log)}
+    spied = environment | failing | {"LD_PRELOAD": str(spy), "SPY_LOG": str(log), "SPY_SEED": str(seed)}
     kestrel("run", vehicle, scenario, "--out", tmp_path / "run", env=spied)
     copies, failures = copies_at_each_accept(log)
     assert bool(failures) == bool(failing)

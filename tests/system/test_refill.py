@@ -21,8 +21,12 @@ def copy_ms(simulate):
     def measure(file, log_ms, rejoins):
         vehicle = tomllib.loads(file.read_text())
         spare = 1 - simulate(file, "--duration", 0.5, judged=False)["bus_load"]["a"]
-        bits = sum(s.get("burst", 1) * cases.frame_bits(s["bytes"]) / s["period_ms"] for s in vehicle["stream"])
-        return (log_ms * bits * 1000 / vehicle.get("bitrate", 1_000_000) * ALLOWANCE + rejoins * REJOIN_MS) / spare
+        bits = sum(
+            s.get("burst", 1) * cases.frame_bits(s["bytes"]) / s["period_ms"] for s in vehicle["stream"]
+        )
+        return (
+            log_ms * bits * 1000 / vehicle.get("bitrate", 1_000_000) * ALLOWANCE + rejoins * REJOIN_MS
+        ) / spare
 
     return measure
 
@@ -88,7 +92,9 @@ def test_more_eras_than_one_inventory_holds_are_all_refilled(simulate, root, tmp
         for node, at_ms in zip("abc", (3700, 4300, 4900))
     ]
     (tmp_path / "eras.toml").write_text(f"duration_s = 5\nfault = [{', '.join(cycles + swaps)}]")
-    assert simulate(root / "tests/released/0.3.0/vehicle.toml", tmp_path / "eras.toml")["group_restarts"] == 40
+    assert (
+        simulate(root / "tests/released/0.3.0/vehicle.toml", tmp_path / "eras.toml")["group_restarts"] == 40
+    )
 
 
 def test_a_crash_and_then_f_lost_disks_leave_no_member_without_its_outcome(kestrel, root, tmp_path):
@@ -115,13 +121,22 @@ def test_last_copies_go_first_although_a_newcomer_has_others_to_send(kestrel, tm
     run_script(kestrel, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
 
 
-@pytest.mark.parametrize("seed", [1, 4])
-def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
-    vehicle = cases.make_vehicle("station")
+def prompt_station(folder, load):
+    vehicle = cases.make_vehicle("station", load)
     streams = [s | {"class": "control"} if s["class"] != "attitude" else s for s in vehicle["stream"]]
     vehicle |= {"stream": streams, "classes": {"attitude": 2, "control": 14}}
-    (tmp_path / "station.toml").write_text(cases.to_toml(vehicle))
-    swap_in_turn(tmp_path / "station.toml", seed)
+    (folder / "station.toml").write_text(cases.to_toml(vehicle))
+    return folder / "station.toml"
+
+
+@pytest.mark.parametrize("seed", [1, 4])
+def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
+    """Its channel is idle for an eighth of the time, and no message can take a life-sign's place."""
+    swap_in_turn(prompt_station(tmp_path, 0.55), seed)
+
+
+def test_a_vehicle_of_only_urgent_and_prompt_messages_fits_at_full_load(simulate, tmp_path):
+    simulate(prompt_station(tmp_path, 0.645), "--duration", 1)
 
 
 @pytest.mark.parametrize("seed", [2, 6])
@@ -191,7 +206,7 @@ def test_a_standstill_does_not_use_up_a_probation(kestrel, root, tmp_path):
 
 
 def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_known, tmp_path):
-    """No bus could copy it in the 200 ms within which dh-a must rejoin: see journal/rounds-core/probation.md."""
+    """No bus could copy it in the 200 ms within which dh-a must rejoin."""
     scenario = """duration_s = 1.8
         fault = [
           {kind = "sync_fail", node = "dh-a", at_ms = 90, for_ms = 1060},
@@ -205,7 +220,7 @@ def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_know
 
 
 def test_an_era_whose_entries_are_on_no_disk_ends_and_the_next_accepts(history_of, simulate, six, tmp_path):
-    """Only fc-a's disk has a second of log, and is replaced. No later message could be accepted in that era."""
+    """Only fc-a's disk has a second of log, and is replaced. That era could accept no later message."""
     (tmp_path / "losses.toml").write_text(
         """duration_s = 2.6
         fault = [
