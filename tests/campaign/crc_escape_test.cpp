@@ -104,9 +104,10 @@ TEST(CrcEscape, TheCasesHaveNoHarmfulEscapeLeftToAimAt) {
   }
 }
 
-// A computer also sends control frames, some of which have escapes.
+// It sends no message, but some of its control frames have escapes.
 TEST(CrcEscape, NoPairOfFlipsAimedAtAnErrorPassiveSenderDoesHarm) {
   int frames = 0;
+  int pairs = 0;
   for (const char* name : {"imu", "camera", "fc-a", "fc-b"}) {
     PassiveCase passive;
     passive.job.scenario.faults.back().node =
@@ -115,17 +116,20 @@ TEST(CrcEscape, NoPairOfFlipsAimedAtAnErrorPassiveSenderDoesHarm) {
     for (; passive.job.scenario.seed < 300; passive.vary()) {
       for (const record::Attempt& attempt : passive.frames()) {
         ++frames;
+        EXPECT_NE(attempt.purpose, can::Purpose::data);
         for (const wire::Escape& escape : wire::passive_escapes(attempt.frame)) {
           SCOPED_TRACE(fmt::format("{}, seed {}: {} {} read as {}", name, passive.job.scenario.seed,
                                    attempt.kind.data(), wire::format_frame(attempt.frame),
                                    wire::format_frame(escape.accepted)));
           const Played played = misread(passive.job, attempt, escape.flips, passive.job.vehicle.all_nodes());
           EXPECT_THAT(wrong_or_lost(played.verdict), IsEmpty());
+          ++pairs;
         }
       }
     }
   }
   EXPECT_GT(frames, 100) << "too few senders were left error-passive";
+  EXPECT_GT(pairs, 0) << "no escape was played";
 }
 
 TEST(CrcEscape, TheCampaignFindsOneToAim) {

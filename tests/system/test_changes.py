@@ -101,11 +101,12 @@ def sent_by(nodes, after_us, trace):
     }
 
 
-def expect_greetings(frames, was_away):
-    """A node that was away goes on with its own group's frames until it finds that group gone."""
+def expect_greetings(frames, missed_founding=False):
+    """A node that missed the founding goes on with its own group's frames until it finds that group gone."""
     greetings = {frame for frame in frames if re.match(r"[0-9A-F]{3}[37BF]F55[46]#", frame[0])}
     others = {kind for _, kind in frames - greetings}
-    assert others <= ({"vouch", "beat", "life_sign", "stand"} if was_away else set()), frames
+    assert greetings
+    assert others <= ({"vouch", "beat", "life_sign", "stand"} if missed_founding else set()), frames
 
 
 @pytest.mark.parametrize("node", ["imu-a", "fc-a"])
@@ -142,7 +143,7 @@ def test_nodes_that_stay_on_while_the_computers_get_a_new_plan_only_greet(fly, r
     founded = views(history, reflashed[0], 2)[0]["t"]
     left_on = {node["name"] for node in nodes} - set(reflashed)
     # Beyond a cut, the new group does not hear them.
-    expect_greetings(sent_by(left_on, 249_000 if absence else founded, result.stdout), absence)
+    expect_greetings(sent_by(left_on, 249_000 if absence else founded, result.stdout), bool(absence))
     assert set(summary["plans_refused"]) == left_on
 
 
@@ -164,7 +165,9 @@ def test_a_member_that_misses_the_greetings_of_a_new_plan_only_greets_it(
     summary, history, result = fly(", ".join(faults), "--trace", "--duration", 0.2, vehicle=vehicle)
     assert set(absent) <= set(summary["plans_refused"])
     founded = views(history, "fc-a", 2)[0]["t"]
-    expect_greetings(sent_by(absent, founded, result.stdout), was_away=True)
+    # One plea serves all who hear it, so the absent need not be the ones who greet.
+    frames = sent_by(["fc-c", "imu", "thruster", "camera"], founded, result.stdout)
+    expect_greetings(frames, missed_founding="fc-c" in absent and away_ms == 70)
 
 
 def test_members_send_no_message_once_all_the_computers_have_founded_a_group_with_a_new_plan(
@@ -177,7 +180,7 @@ def test_members_send_no_message_once_all_the_computers_have_founded_a_group_wit
     faults = [f'{{kind = "wrong_plan", node = "{node}", at_ms = 100}}' for node in sorted(computers)]
     summary, history, result = fly(", ".join(faults), "--trace", "--duration", 0.3, vehicle=vehicle)
     left_on = {node["name"] for node in nodes} - computers
-    expect_greetings(sent_by(left_on, views(history, "fc-a", 2)[0]["t"], result.stdout), was_away=True)
+    expect_greetings(sent_by(left_on, views(history, "fc-a", 2)[0]["t"], result.stdout))
     assert set(summary["plans_refused"]) == left_on
 
 
