@@ -235,7 +235,10 @@ def follow(advice, text):
     "spoil, begins",
     [
         (lambda text: text.replace("control = 10", "control = 6"), "raise the control deadline"),
-        (lambda text: re.sub(r"(?m)^offset_ms.*\n", "", text), "release the urgent streams on the beats"),
+        (
+            lambda text: re.sub(r"(?m)^offset_ms.*\n", "", text).replace("attitude = 2", "attitude = 1.8"),
+            "release the urgent streams on the beats",
+        ),
     ],
 )
 def test_the_advice_gets_a_vehicle_proved_and_the_adversary_stays_within_its_bounds(
@@ -256,4 +259,4 @@ def test_a_run_measures_a_chain_within_its_bound(kestrel, root, tmp_path):
     (bound,) = json.loads(kestrel("analyze", vehicle, "--proof", "--json").stdout)["chains"]
     kestrel("run", vehicle, "--in-process", "--duration", 0.5, "--out", tmp_path / "run")
     (measured,) = json.loads((tmp_path / "run/summary.json").read_text())["chains"]
-    assert 2500 < measured["max_us"] <= bound["worst_us"] <= bound["deadline_us"]
+    assert 2500 < measured["worst_us"] <= bound["worst_us"] <= bound["deadline_us"]
