@@ -37,6 +37,32 @@ These have no clause. None is a promise, and each stood for the old mechanism.
 
 The rest of `tests/deploy` and `tests/recoveries`, and the 202 deliberate bugs, were of rounds, ballots and repairs.
 
+## A second reading
+
+A model that wrote none of these changes compared each changed test with 3783f5d, and ran the original system tests on the
+new core where they still apply. The tables above had left these out.
+
+| test | change | judgement |
+| --- | --- | --- |
+| `test_moving_cuts`, the size of it | 90 of its 100 original seeds now restart the group or end a message `unknown`. None did. | The clause *behind* allows it, and it is a real loss. |
+| `tests/known_failures.toml` | 18 lines became over 70. Regressions, other seeds of cases and plain runs may now be listed, which they could not be. | No clause. Each line is a promise that the product breaks, most of them on inputs that 0.3 passed. |
+| `test_refill`, `disk-refill-48` and `disk-refill-6` | Disks go every 1,625 and 1,630 ms, not 1,075 and 1,450. `test_refill` takes its pace from the measured idle time, and starts after 400 ms of log, not 750. | Durability's clause counts one channel's spare capacity. No clause covers the shorter log. A protocol that takes more of the bus earns more time. |
+| Babblers | They repeat one of their own last 32 frames, not any of the last 2,048 events. | A clause says so. `any_recent` is new, and harsher. |
+| `test_changes`, wrong plans | Any node could send vouches, beats and life-signs into the new group, and sending nothing passed. | Restored for 29 of 35 runs. The three in which a computer is away for 150 ms fail the original, as do three new ones at 70 ms, and are allowed those frames. No clause. |
+| `CrcEscape`, a passive sender | It no longer required that any pair was played, or that no message has an escape. | Restored: pairs are played, and a passive sender sends no message. |
+| `WithoutFragile`, two passive controls | Deleted with `fragile_if_passive`, which they showed to be needed. | The hold-back of messages replaces it, and the row above tests that. |
+| Both checkers, `accepted-undelivered` | Excused at a crosswise restart, and at any without a monitor. | The first has a clause. The second had none and is gone; 1,500 runs of `campaign --no-monitor` do not need it. |
+| The outside checker, wrong plans | A majority of the computers with another plan is a group by right. | The original was wrong there, and is as strict elsewhere. |
+| `test_outside_checker`, `Unknown.*` | Stories cut computers off in place of killing both buses, and one has a shorter cut. | Dead buses no longer excuse a restart, which is stricter. The cut was crosswise. |
+| `test_analyze`, Kestrel-9 with no faults | A bound of 1,250 µs with one bus out, in place of 1,000 with both. | No clause. The bound is worse. |
+| `test_analyze` and `Adversary.*`, the bound of each class | The search keeps to the model `crashes`, not to the whole bound. | The clause on proofs. It now also requires that no promise breaks. |
+| `test_packages` | A run without faults no longer prints "All promises held". | The clause on `not judged`. It again requires the whole last line. |
+| `joined_test` | Five tests of the prototype's fall-back went with it. | They were not in 3783f5d. `gates_search_test` and `gates_traffic_test` try the roll call. |
+| `short_cuts_test`, `late_wake_test`, `wake_index_test`, `test_late_wakes` | Deleted with the `thorough` switch and late wakes. | `compare_waking` and `test_waking` hold lazy waking to the eager history. |
+| `test_kernel` and its explorer | Deleted. It searched the real code of the old safety kernel. | `tests/models` searches models, and not the code. That is weaker. |
+| `log_test`, `founder_test`, `survey_test`, `plan_check_test` | Deleted: 1,500 lines of unit tests. | The new log and founder have only system tests, models and planted bugs. |
+| `experiments/chain` | Its scripts switch flake8 and mypy off. | They are kept as they ran at 4752f98, and are no part of the product. |
+
 ## Stricter
 
 - A restart no longer stands in for wrong data in `tests/campaign/unguarded`.

@@ -108,9 +108,7 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
     if (jumped && entry.is_view()) limits_.on_restart(position, entry.members());
     const bool restarted = jumped && restart_excused(position, slot, used_at_);
     if (restarted) unknowns_.on_restart(position, at);
-    if (restarted &&
-        (!context_->vehicle.hardware.monitor || context_->situation.crosswise().spent_on(position)))
-      free_holes_[position] = used_;
+    if (restarted && context_->situation.crosswise().spent_on(position)) free_holes_[position] = used_;
     used_at_ = at;
     context_->situation.on_newest_position();
     membership_->on_progress(restarted);

@@ -72,7 +72,7 @@ class AgreedOrder final : public Deliveries {
 
   std::optional<record::Position> went_back_to_;  // by the last restart that did not pass `used_`
 
-  // Likewise, those of restarts at which even correct members may leave: crosswise, or without a monitor.
+  // Likewise, those of restarts at which even correct members may leave, since the buses were crosswise.
   std::map<record::Position, record::Position> free_holes_;
 
   NodeSet joined_ = 0;

@@ -136,15 +136,11 @@ def check_members_deliver(history: History, standing: Standing) -> None:
     for pos, message in accepted.items():
         if history.agreed.get(pos) == message.entry:
             continue
-        # At these restarts even correct members may leave.
+        # While the buses become crosswise, even correct members may leave.
         holes = [
             hole for hole in standing.excused_holes if message.t <= hole.after and hole.before <= message.told
         ]
-        free = any(
-            not history.vehicle.monitor or hole.after in standing.restarting_crosswise
-            for hole in holes
-            if hole.after < NEVER
-        )
+        free = any(hole.after in standing.restarting_crosswise for hole in holes if hole.after < NEVER)
         if free and pos not in history.agreed:
             continue
         quorum_lost = standing.quorum_lost.touches(message.t, message.told)

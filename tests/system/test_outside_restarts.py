@@ -133,7 +133,7 @@ def test_a_leaver_may_give_up_on_an_outcome_only_as_the_group_restarts(story, ch
 
 
 @pytest.mark.parametrize("excuse", ["crosswise", "no monitor", None])
-def test_an_accepted_message_may_reach_nobody_only_at_a_restart_that_is_excused(story, checks, excuse):
+def test_an_accepted_message_may_reach_nobody_only_at_a_crosswise_restart(story, checks, excuse):
     story.vehicle["hardware"]["monitor"] = excuse != "no monitor"
     if excuse == "crosswise":
         crosswise(story)
@@ -141,4 +141,4 @@ def test_an_accepted_message_may_reach_nobody_only_at_a_restart_that_is_excused(
     accept = story.outcome("urgent", 105)
     accept["t"] = 151_000
     story.drop(lambda line: line["ev"] == "deliver" and line["pos"] == accept["pos"])
-    assert ("accepted-undelivered" in checks(story)) == (excuse is None)
+    assert ("accepted-undelivered" in checks(story)) == (excuse != "crosswise")
