@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Prints the tables of docs/figures.md: every protocol on Kestrel-9, and the default on every vehicle."""
+"""Prints the tables of docs/figures.md: by protocol, by vehicle and by reaction time."""
 
 import argparse
 import re
@@ -13,6 +13,8 @@ PAGE = ROOT / "docs/figures.md"
 SEEDS = 3
 QUIET = ONE_BUS | {"duration_s": 5}
 EDGE_S = 10
+PAYLOADS = ("random", "zeros")
+REACTIONS_US = ((20, 15), (50, 0), (100, 0), (190, 0))  # each with how much sooner a reply may come
 HEADROOM = 0.8  # of its capacity, for a protocol that cannot carry the whole vehicle
 
 
@@ -29,7 +31,7 @@ def over_seeds(kestrel: Path, protocol: str, vehicle: Table, scenario: Table) ->
 
 
 def edge_scenario(vehicle: Table, protocol: str = "kestrel") -> Table:
-    """one-bus-edge.toml at the vehicle's bit rate and f. With no leader, the first computers crash."""
+    """one-bus-edge.toml at the vehicle's bit rate and f. The baselines lose their first computers."""
     stretch = 1e6 / vehicle["bitrate"]
     faults = [
         {key: value * stretch if key.endswith("_ms") else value for key, value in fault.items()}
@@ -43,18 +45,13 @@ def edge_scenario(vehicle: Table, protocol: str = "kestrel") -> Table:
     return {"duration_s": EDGE_S * stretch, "fault": others + crashes}
 
 
-def load(runs: list[Table], purpose: str | None = None) -> float:
+def load(runs: list[Table]) -> float:
     """Of bus a, averaged over the runs."""
-    shares = [run["load_by_purpose"]["a"][purpose] if purpose else run["bus_load"]["a"] for run in runs]
-    return float(sum(shares) / len(shares))
+    return float(sum(run["bus_load"]["a"] for run in runs) / len(runs))
 
 
 def worst_ms(runs: list[Table], name: str = "attitude", figure: str = "max_latency_us") -> str:
     return f"{max(run[figure][name] for run in runs) / 1000:.2f}"
-
-
-def total(runs: list[Table], figure: str) -> str:
-    return f"{sum(run[figure] for run in runs):,}"
 
 
 def promises(runs: list[Table]) -> tuple[str, str]:
@@ -80,43 +77,39 @@ def protocol_row(kestrel: Path, protocol: str) -> list[str]:
     return [f"`{protocol}`", *figures, worst_ms(quiet), worst_ms(edge), *promises(edge)]
 
 
-def vehicle_row(kestrel: Path, path: Path, payload: str) -> list[str]:
-    vehicle = read(path)
-    quiet = over_seeds(kestrel, "kestrel", vehicle, QUIET | {"payload": payload})
-    edge = over_seeds(kestrel, "kestrel", vehicle, edge_scenario(vehicle) | {"payload": payload})
-    return [
-        f"`{path.stem}`",
-        payload,
-        f"{load(quiet, 'data'):.1%}",
-        f"{load(quiet):.1%}",
-        worst_ms(quiet),
-        " / ".join(worst_ms(edge, name, "max_latency_within_bound_us") for name in vehicle["classes"]),
-        " / ".join(str(deadline) for deadline in vehicle["classes"].values()),
-        total(quiet + edge, "refused_from_correct"),
-        total(quiet + edge, "late_between_correct"),
-        promises(quiet + edge)[1],
-    ]
+def vehicle_row(kestrel: Path, name: str, vehicle: Table) -> list[str]:
+    def runs_of(scenario: Table) -> list[Table]:
+        scenarios = (scenario | {"payload": payload} for payload in PAYLOADS)
+        return [run for one in scenarios for run in over_seeds(kestrel, "kestrel", vehicle, one)]
+
+    quiet, edge = runs_of(QUIET), runs_of(edge_scenario(vehicle))
+    by_class = [worst_ms(edge, one, "max_latency_within_bound_us") for one in vehicle["classes"]]
+    return [name, f"{load(quiet):.1%}", worst_ms(quiet), ", ".join(by_class), promises(quiet + edge)[1]]
+
+
+def reaction_row(kestrel: Path, reaction_us: int, spread_us: int) -> list[str]:
+    hardware = {"reaction_us": reaction_us, "reaction_spread_us": spread_us}
+    name = f"{reaction_us - spread_us} to {reaction_us}" if spread_us else str(reaction_us)
+    return vehicle_row(kestrel, name, read(ROOT / "vehicles/kestrel-9.toml") | {"hardware": hardware})
 
 
 def measure(kestrel: Path, jobs: int) -> dict[str, str]:
     with ThreadPoolExecutor(jobs) as pool:
         protocols = [pool.submit(protocol_row, kestrel, protocol) for protocol in PROTOCOLS]
         vehicles = [
-            pool.submit(vehicle_row, kestrel, path, payload)
+            pool.submit(vehicle_row, kestrel, f"`{path.stem}`", read(path))
             for path in sorted((ROOT / "vehicles").glob("*.toml"))
-            for payload in ("random", "zeros")
         ]
+        reactions = [pool.submit(reaction_row, kestrel, *reaction) for reaction in REACTIONS_US]
+    columns = ["bus load", "attitude, no faults", "by class, faults", "promises broken"]
     return {
         "protocols": markdown(
             ["protocol", "capacity, messages/s", "measured at", "overhead", "attitude, no faults"]
             + ["attitude, faults", "promises kept", "seen to fail"],
             [row.result() for row in protocols],
         ),
-        "vehicles": markdown(
-            ["vehicle", "payload", "data", "bus load", "attitude, no faults", "by class, faults"]
-            + ["deadlines", "refused", "late", "promises broken"],
-            [row.result() for row in vehicles],
-        ),
+        "vehicles": markdown(["vehicle", *columns], [row.result() for row in vehicles]),
+        "reactions": markdown(["reply, µs", *columns], [row.result() for row in reactions]),
     }
 
 
