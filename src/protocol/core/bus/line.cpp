@@ -42,7 +42,9 @@ void Line::on_frame(const can::Event& event, IdUse use) {
   dead_from_ = context_.now + context_.timing.stall;
   if (in_burst()) burst_ended_ = event.at;
   errors_in_a_row_ = unheard_in_a_row_ = 0;
-  rests_until_ = kLongAgo;
+  failed_alone_ =
+      event.kind == can::EventKind::sent ? 0 : failed_alone_ + (std::exchange(failed_, false) ? 1 : 0);
+  if (!faulty()) rests_until_ = kLongAgo;
   if (event.kind != can::EventKind::sent || transmit_errors_ == 0) return;
   transmit_errors_ = transmit_errors_ >= can::kRestartAt ? 0 : transmit_errors_ - 1;
 }
@@ -58,7 +60,9 @@ void Line::on_error(const can::Event& event) {
   if (!own) return;
   transmit_errors_ = event.transmit_errors;
   if (unheard_in_a_row_ >= kJamFrames) last_cut_off_ = event.at;
-  if (in_burst()) rests_until_ = event.at + timing.frame * (1 + transmit_errors_ * transmit_errors_ / 2048);
+  failed_ = true;
+  if (in_burst() || faulty())
+    rests_until_ = event.at + timing.frame * (1 + transmit_errors_ * transmit_errors_ / 2048);
   // A node that is cut off listens, or it would come back error-passive. Computers try now and then.
   if (in_burst() && unheard_in_a_row_ >= kJamFrames)
     rests_until_ = context_.seat == kNoSeat

@@ -34,6 +34,9 @@ class Line {
   // With the first kept frame, which also ends every rest.
   [[nodiscard]] Nanos burst_ended() const { return burst_ended_; }
   [[nodiscard]] bool passive() const { return transmit_errors_ >= 128; }
+  // Its own frames keep failing while others' pass. It then rests through those too, since a controller that
+  // has gone bus-off hears nothing for 128 frames.
+  [[nodiscard]] bool faulty() const { return passive() && failed_alone_ >= 2; }
 
  private:
   Context& context_;
@@ -53,6 +56,8 @@ class Line {
   std::uint32_t errors_ = 0;
   int errors_in_a_row_ = 0;
   int unheard_in_a_row_ = 0;  // attempts that nobody acknowledged
+  int failed_alone_ = 0;  // times that another's frame passed after its own failed, since it last sent one
+  bool failed_ = false;   // since the last frame that passed
   int babble_in_a_row_ = 0;
   int idle_words_ = 0;  // frames in a row from `speaker_` that outrank a beat and add nothing to the log
   NodeId speaker_ = kNoNode;
