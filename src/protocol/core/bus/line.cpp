@@ -28,9 +28,6 @@ Nanos Line::last_jam(Nanos now) const {
 void Line::on_frame(const can::Event& event, IdUse use) {
   const can::Frame& frame = event.frame;
   last_jam_ = last_jam(event.at);
-  // Buses that stick give one error and then silence. A faulty sender gives many, and lets vouches through.
-  const Nanos blackout = errors_in_a_row_ < kJamFrames ? context_.timing.beat / 2 : 3 * context_.timing.beat;
-  if (errors_in_a_row_ != 0 && event.at > last_kept_ + blackout) last_jam_ = event.at;
   babble_in_a_row_ = use.kind == Kind::foreign || frame == last_frame_ ? babble_in_a_row_ + 1 : 0;
   const bool back_to_back = event.at - last_event_ < 2 * context_.timing.frame;
   const NodeId speaker = speaker_of(context_.plan, use, frame);
