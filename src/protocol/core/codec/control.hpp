@@ -46,6 +46,9 @@ inline constexpr Sealed kEcho{6, 28};          // that nonce and its seat; likew
 inline constexpr Sealed kHead{3, 8};           // of a parcel: a serial number; the plan's fingerprint
 inline constexpr int kTimeShift = 8;           // a reading counts in 256 ns
 
+// A plea is empty. A *banner* is that greeting at a low rank, with a head that shows the group's plan.
+constexpr bool is_banner(const can::Frame& plea) { return plea.dlc == kHead.size; }
+
 // The vouch also announces its sender's disk, up to the last checkpoint in the log that it is for.
 constexpr bool tells_of_sync(const can::Frame& vouch) {
   return kVouch.value(vouch) >> (kVouchLengthBits + kVouchSaltBits) != 0;

@@ -13,6 +13,10 @@ void Joiner::reset() {
 std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
   switch (use.kind) {
     case Kind::plea:
+      if (is_banner(event.frame)) {
+        has_same_plan(event);
+        break;
+      }
       transmitter_.cancel(Kind::plea);
       plead_at_ = std::max(plead_at_, event.at + context_.timing.retry);
       break;
@@ -47,13 +51,15 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
   return std::nullopt;
 }
 
+bool Joiner::has_same_plan(const can::Event& head) {
+  if (kHead.fits(head.frame, context_.plan.fingerprint)) return true;
+  if (!std::exchange(wrong_plan_, true)) context_.ports.listener.on_wrong_plan();
+  plead_at_ = head.at + kRetriesSkippedForWrongPlan * context_.timing.retry;
+  return false;
+}
+
 void Joiner::on_anchor(Seat seat, const can::Event& event) {
-  if (!kHead.fits(event.frame, context_.plan.fingerprint)) {
-    if (!std::exchange(wrong_plan_, true)) context_.ports.listener.on_wrong_plan();
-    plead_at_ = event.at + kRetriesSkippedForWrongPlan * context_.timing.retry;
-    return;
-  }
-  if (collecting() && seat != server_) return;
+  if (!has_same_plan(event) || (collecting() && seat != server_)) return;
   server_ = seat;
   heard_at_ = event.at;
   reader_.on_head(event.frame);

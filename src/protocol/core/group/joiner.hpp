@@ -28,6 +28,7 @@ class Joiner {
   }
 
  private:
+  bool has_same_plan(const can::Event& head);
   void on_anchor(Seat seat, const can::Event& event);
 
   Context& context_;

@@ -14,13 +14,14 @@ class SnapshotServer {
   SnapshotServer(Context& context, const Machine& machine, const Frontier& frontier, Transmitter& transmitter,
                  Arena& arena)
       : context_(context),
+        transmitter_(transmitter),
         machine_(machine),
         frontier_(frontier),
         sender_(context, transmitter, Kind::anchor, Kind::snapshot, context.plan.snapshot_bytes, arena) {}
 
   void on_frame(Kind kind, const can::Event& event) {
     if (kind == Kind::plea) {
-      pleaded_at_ = std::min(pleaded_at_, event.at);
+      if (!is_banner(event.frame)) pleaded_at_ = std::min(pleaded_at_, event.at);
       return;
     }
     last_part_ = event.at;
@@ -44,6 +45,7 @@ class SnapshotServer {
   void cancel() { sender_.cancel(); }
   // Only while it has a vote. Returns when to call again.
   Nanos poll(int rank) {
+    if (rank == 0) show_banner();
     if (pleaded_at_ == kNever || sender_.busy()) return kNever;
     const Timing& timing = context_.timing;
     const Nanos turn = std::max({pleaded_at_, last_part_ + timing.beat, allowed_at_}) + rank * timing.retry;
@@ -53,10 +55,22 @@ class SnapshotServer {
   }
 
  private:
+  // A node that is missing may have another plan, and a guardian that lets none of its pleas out.
+  void show_banner() {
+    const Plan& plan = context_.plan;
+    if (std::popcount(machine_.roster().view()) == plan.nodes) banner_at_ = context_.now;
+    if (context_.now < banner_at_ + context_.timing.lonely) return;
+    banner_at_ = context_.now;
+    const std::uint32_t id = plan.id(Kind::ask, context_.self) << can::kExtensionBits | kFirstGreeting;
+    transmitter_.want({Kind::ask, kHead.size}, kHead.frame(id, context_.draw(), plan.fingerprint));
+  }
+
   Context& context_;
+  Transmitter& transmitter_;
   const Machine& machine_;
   const Frontier& frontier_;
   ParcelSender sender_;
+  Nanos banner_at_ = kLongAgo;
   Nanos pleaded_at_ = kNever;
   Nanos paid_at_ = kLongAgo;  // a leaky bucket, so that nodes that keep restarting leave room for slow data
   Nanos allowed_at_ = kLongAgo;
