@@ -10,7 +10,7 @@
 
 namespace kestrel::campaign {
 
-// Faults come in episodes, packed closely enough to meet inside one round, one leader change or one restart.
+// Faults come in episodes, packed closely enough to meet inside one delivery, one removal or one restart.
 // About half the scenarios aim to stay within the vehicle's bound; the checker decides where they really do.
 // A relentless one is all beyond the bound, with many short episodes and no time to recover between them.
 // Each harms at most f disks, and keeps to the other limits of the promises that always hold.

@@ -8,7 +8,7 @@
 
 namespace kestrel::campaign {
 
-// Three computers and a sensor, with bus b dead so that no mirrored copy masks a fault. The round runs from
+// Three computers and a sensor, with bus b dead so that it masks no fault. The round runs from
 // the submit of one urgent message to its last delivery, with two more frames for retransmissions.
 //
 // A bit fault is a frame of the round, a bit, and the set of nodes that see it inverted. A lone one is tried

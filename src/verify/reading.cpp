@@ -66,7 +66,6 @@ bool Reading::advance(Nanos to) {
   }
 }
 
-// Only a protocol with an agreed log uses both buses.
 std::unique_ptr<Reading> Reading::fork() {
   auto other = std::make_unique<Reading>(context_.vehicle, protocol_);
   other->context_ = context_;

@@ -79,8 +79,6 @@ class List {
     return erased;
   }
   void clear() { size_ = 0; }
-  // For a caller that has written the items itself.
-  void end_at(const T* end) { size_ = static_cast<std::size_t>(end - begin()); }
 
  private:
   std::span<T> room_;
