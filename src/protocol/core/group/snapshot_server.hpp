@@ -45,7 +45,7 @@ class SnapshotServer {
   void cancel() { sender_.cancel(); }
   // Only while it has a vote. Returns when to call again.
   Nanos poll(int rank) {
-    if (rank == 0) show_banner();
+    show_banner(rank);
     if (pleaded_at_ == kNever || sender_.busy()) return kNever;
     const Timing& timing = context_.timing;
     const Nanos turn = std::max({pleaded_at_, last_part_ + timing.beat, allowed_at_}) + rank * timing.retry;
@@ -56,11 +56,12 @@ class SnapshotServer {
 
  private:
   // A node that is missing may have another plan, and a guardian that lets none of its pleas out.
-  void show_banner() {
+  void show_banner(int rank) {
     const Plan& plan = context_.plan;
-    if (std::popcount(machine_.roster().view()) == plan.nodes) banner_at_ = context_.now;
-    if (context_.now < banner_at_ + context_.timing.lonely) return;
-    banner_at_ = context_.now;
+    const bool wanted = rank == 0 && std::popcount(machine_.roster().view()) < plan.nodes;
+    banner_at_ = wanted ? std::min(banner_at_, context_.now + context_.timing.lonely) : kNever;
+    if (context_.now < banner_at_) return;
+    banner_at_ = kNever;
     const std::uint32_t id = plan.id(Kind::ask, context_.self) << can::kExtensionBits | kFirstGreeting;
     transmitter_.want({Kind::ask, kHead.size}, kHead.frame(id, context_.draw(), plan.fingerprint));
   }
@@ -70,7 +71,7 @@ class SnapshotServer {
   const Machine& machine_;
   const Frontier& frontier_;
   ParcelSender sender_;
-  Nanos banner_at_ = kLongAgo;
+  Nanos banner_at_ = kNever;
   Nanos pleaded_at_ = kNever;
   Nanos paid_at_ = kLongAgo;  // a leaky bucket, so that nodes that keep restarting leave room for slow data
   Nanos allowed_at_ = kLongAgo;
