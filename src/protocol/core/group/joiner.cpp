@@ -54,7 +54,8 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
 bool Joiner::has_same_plan(const can::Event& head) {
   if (kHead.fits(head.frame, context_.plan.fingerprint)) return true;
   if (!std::exchange(wrong_plan_, true)) context_.ports.listener.on_wrong_plan();
-  plead_at_ = head.at + kRetriesSkippedForWrongPlan * context_.timing.retry;
+  if (plead_at_ < head.at + context_.timing.patience)
+    plead_at_ = head.at + kRetriesSkippedForWrongPlan * context_.timing.retry;
   return false;
 }
 
