@@ -20,8 +20,8 @@ struct Trial {
   vehicle::Scenario scenario;
   Nanos worst{};  // as the checker measured it; 0 if the run left the bound or the budget
   std::uint64_t violations = 0;
-  std::string beaten;  // a bound that it beat, in words
-  Nanos from{};        // the stretch in which that time was spent
+  std::string beaten{};  // a bound that it beat, in words
+  Nanos from{};          // the stretch in which that time was spent
   Nanos to{};
   Nanos power_on{};  // in vehicle time
   std::vector<record::Attempt> attempts;
