@@ -25,7 +25,7 @@ void LoadMeter::add(std::span<const record::Attempt> attempts) {
     free_from = attempt.end;
     if (attempt.end <= channel_free_from_) continue;
     if (attempt.purpose != can::Purpose::transfer)
-      spent_ += attempt.end - (start - channel_free_from_ < frame_ ? channel_free_from_ : start);
+      spent_ += attempt.end - std::max(start - intermission_, channel_free_from_);
     channel_free_from_ = attempt.end;
   }
 }

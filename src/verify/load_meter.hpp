@@ -25,13 +25,13 @@ using Load = ByBusAndUse<double>;
 
 class LoadMeter {
  public:
-  explicit LoadMeter(Nanos bit_time) : frame_(can::unstuffed_bits(8) * bit_time) {}
+  explicit LoadMeter(Nanos bit_time) : intermission_(can::kIntermissionBits * bit_time) {}
 
   void add(std::span<const record::Attempt> attempts);
   // `end` must be within two seconds of the last attempt, or after it.
   [[nodiscard]] Load until(Nanos end) const;
   // What the channel had left for copying the log, up to a few milliseconds before that: the time of
-  // transfers, and of every gap that would hold a full frame.
+  // transfers, and all idle time.
   [[nodiscard]] Nanos spare_before(Nanos end) const;
 
  private:
@@ -42,7 +42,7 @@ class LoadMeter {
     Nanos spent{};
   };
 
-  Nanos frame_;
+  Nanos intermission_;
   Nanos spent_{};  // all that was not spare
   Nanos channel_free_from_{};
   ByBusAndUse<Nanos> busy_{};

@@ -21,7 +21,9 @@ constexpr std::size_t kLongestTrain = 48;
 
 std::size_t room_for(std::size_t most) { return kSizeBytes + most + kChecksumBytes + kLongestPartBytes; }
 
-std::size_t part_bits(bool extended) { return 64 + (extended ? can::kExtensionBits : 0); }
+std::size_t part_bits(const Plan& plan, bool extended) {
+  return 64 + (extended ? can::kExtensionBits + std::countr_zero(plan.refill_ids()) : 0);
+}
 
 std::uint64_t checksum(const Plan& plan, ByteSpan bytes) {
   return low_bits(hash_bytes(plan.fingerprint, bytes), 8 * kChecksumBytes);
@@ -41,9 +43,13 @@ ParcelSender::ParcelSender(Context& context, Transmitter& transmitter, Kind head
       bytes_(arena.take<std::uint8_t>(room_for(most))),
       serial_(static_cast<std::uint8_t>(context.ports.entropy)) {}
 
+int ParcelSender::owner() const {
+  return context_.seat * static_cast<int>(part_ == Kind::refill ? context_.plan.refill_ids() : 1);
+}
+
 void ParcelSender::begin() {
   const Plan& plan = context_.plan;
-  transmitter_.want(head_, kHead.frame(plan.whole_id(head_, context_.seat), ++serial_, plan.fingerprint));
+  transmitter_.want(head_, kHead.frame(plan.whole_id(head_, owner()), ++serial_, plan.fingerprint));
 }
 
 std::span<std::uint8_t> ParcelSender::room() const {
@@ -54,7 +60,7 @@ void ParcelSender::fill(std::size_t size) {
   BitWriter(bytes_).put(size, 8 * kSizeBytes);
   size += kSizeBytes;
   BitWriter(bytes_.subspan(size)).put(checksum(context_.plan, bytes_.first(size)), 8 * kChecksumBytes);
-  parts_ = (8 * (size + kChecksumBytes) - 1) / part_bits(part_ == Kind::refill) + 1;
+  parts_ = (8 * (size + kChecksumBytes) - 1) / part_bits(context_.plan, part_ == Kind::refill) + 1;
   next_ = 0;
   rests_before_ = kLongestTrain;
   sent_at_ = context_.now;
@@ -84,13 +90,14 @@ Nanos ParcelSender::poll() {
 
 can::Frame ParcelSender::part_frame(std::size_t part) const {
   const bool extended = part_ == Kind::refill;
-  BitReader in(bytes_, part * part_bits(extended));
-  can::Frame frame = frame_of(context_.plan.id(part_, context_.seat), static_cast<int>(8 + part % kTurns),
+  const std::size_t bits = part_bits(context_.plan, extended);
+  BitReader in(bytes_, part * bits);
+  can::Frame frame = frame_of(context_.plan.id(part_, owner()), static_cast<int>(8 + part % kTurns),
                               in.get(64) ^ mask(serial_, part));
   if (!extended) return frame;
   frame.extended = true;
-  frame.id =
-      frame.id << can::kExtensionBits | ((in.get(can::kExtensionBits) ^ mask(serial_, part)) & kExtension);
+  const auto more = static_cast<int>(bits - 64);
+  frame.id = (frame.id << can::kExtensionBits) + low_bits(in.get(more) ^ mask(serial_, part), more);
   if (context_.plan.use_of(frame).kind == part_) return frame;
   frame.id ^= kExtension;
   frame.dlc += kInverted;
@@ -120,12 +127,13 @@ ParcelReader::ParcelReader(const Plan& plan, std::size_t most, Arena& arena)
 
 std::optional<ByteSpan> ParcelReader::on_part(const can::Frame& frame) {
   const std::size_t part = whole_ + (frame.dlc - whole_) % kTurns;
-  const std::size_t bits = part_bits(frame.extended);
+  const std::size_t bits = part_bits(*plan_, frame.extended);
   open_ &= (part + 1) * bits <= 8 * bytes_.size();
   if (!open_) return std::nullopt;
   BitWriter out(bytes_, part * bits);
   out.put(word_of(frame) ^ mask(serial_, part), 64);
-  out.put(((frame.dlc & kInverted) != 0 ? ~frame.id : frame.id) ^ mask(serial_, part),
+  const std::uint32_t more = frame.id - (plan_->id(Kind::refill) << can::kExtensionBits);
+  out.put(more ^ ((frame.dlc & kInverted) != 0 ? kExtension : 0) ^ mask(serial_, part),
           static_cast<int>(bits - 64));
   for (ahead_ |= 1U << (part - whole_); (ahead_ & 1) != 0; ahead_ >>= 1) ++whole_;
   const std::size_t end = kSizeBytes + BitReader(bytes_).get(8 * kSizeBytes);

@@ -3,7 +3,7 @@
 // again.
 //
 // Two parts of a page wait at a time, so that they go back to back. Their length codes, from 8 to 15, give
-// their order. A refill's parts have 18 more bits in a 29-bit identifier, which saves 8% of its time.
+// their order. A refill's parts have up to 24 more bits in a 29-bit identifier, which saves 14% of its time.
 #pragma once
 
 #include "protocol/core/bus/transmitter.hpp"
@@ -34,6 +34,8 @@ class ParcelSender {
  private:
   static constexpr std::size_t kNoPart = 0xFFFF;
 
+  // The place of its first identifier among those of their kind.
+  [[nodiscard]] int owner() const;
   [[nodiscard]] can::Frame part_frame(std::size_t part) const;
   void offer_parts();
   [[nodiscard]] std::size_t oldest_offer() const { return std::min(offers_[0], offers_[1]); }

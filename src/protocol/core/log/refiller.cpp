@@ -4,8 +4,8 @@ namespace kestrel::protocol::core {
 
 // A disk may find at any time that it has lost a block.
 constexpr Nanos kCensusPeriod = std::chrono::seconds(4);
-// A page of last copies may have been missed, and must not wait for the end of a long refill.
-constexpr int kRecountBits = 500'000;
+// So that a computer which can read no page leaves the others time for theirs.
+constexpr int kObjectionGapBits = 100'000;
 
 Position entries_in(const Store& store) {
   Position count = 0;
@@ -28,7 +28,8 @@ void Refiller::begin_census(Position end) {
   counted_ = {};
 }
 
-void Refiller::on_ask(const Ask& ask, Nanos at, Position end) {
+void Refiller::on_ask(Kind kind, const Ask& ask, Nanos at, Position end) {
+  if (kind == Kind::ask && ask.query == Query::refill) asked_for_ = ask.from;
   if (ask.query == Query::inventory && ask.from == 0 && !(asks_ && census_.active())) begin_census(end);
   census_.on_ask(ask, at);
 }
@@ -42,6 +43,7 @@ void Refiller::on_page(Seat seat, const Page& page) {
   census_.on_page(seat, page);
   if (walk_.awaits(page)) walk_.on_page(seat, page);
   if (page.query != Query::refill || page.lacks || census_.active()) return;
+  if (page.from == asked_for_) asked_for_ = kNoPosition;
   needs_.erase_if([&](Need& need) {
     if (need.range.first < page.from || need.range.first >= page.next) return false;
     const Position done = std::min(page.next, need.range.end) - need.range.first;
@@ -71,6 +73,16 @@ void Refiller::count(const Stretch& stretch, SeatSet seats) {
   needs_.insert(place, {stretch.range, stretch.holders, now, now <= f && copies(seats) > f});
 }
 
+// The asker knows only that it has read a page itself, perhaps as it sent it.
+void Refiller::object_if_behind(Position end) {
+  const Position asked = std::exchange(asked_for_, kNoPosition);
+  if (asked == kNoPosition || context_.now < objected_at_ + kObjectionGapBits * context_.timing.bit) return;
+  if (!census_.active() && !outdated_ && (needs_.empty() || needs_.begin()->range.first == asked)) return;
+  objected_at_ = context_.now;
+  begin_census(end);
+  census_.poll();
+}
+
 Nanos Refiller::poll(SeatSet seats, Position era_first, Position end) {
   if (seats == 0) return kNever;
   asks_ = std::countr_zero(seats) == context_.seat;
@@ -83,9 +95,13 @@ Nanos Refiller::poll(SeatSet seats, Position era_first, Position end) {
     shortfall_ = counted_;
     outdated_ = copied_ = false;
     counted_at_ = context_.now;
-    census_at_ = context_.now + (needs_.empty() ? kCensusPeriod : kRecountBits * context_.timing.bit);
+    census_at_ = context_.now + kCensusPeriod;
   }
-  if (!asks_) return kNever;
+  if (!asks_) {
+    object_if_behind(end);
+    return kNever;
+  }
+  asked_for_ = kNoPosition;
   if (census_.active()) return census_.poll();
   if (needs_.empty()) {
     walk_.stop();

@@ -1,7 +1,8 @@
 // Gives every disk what it lacks, fewest copies first, in the time that nothing else wants.
 //
 // Every computer takes a *census* from the same inventories, and writes every page that passes. Only the
-// first of the view asks, so one page serves all and no lesser need takes a share of the bus.
+// first of the view asks, so one page serves all and no lesser need takes a share of the bus. Another that
+// would have asked for something else has missed a page, and *objects*: it calls a new census.
 #pragma once
 
 #include "protocol/core/log/walk.hpp"
@@ -21,7 +22,7 @@ class Refiller {
   // The computer has a new log, or the view has other computers.
   void start_over();
   // `end`: of the confirmed entries.
-  void on_ask(const Ask& ask, Nanos at, Position end);
+  void on_ask(Kind kind, const Ask& ask, Nanos at, Position end);
   void on_part(Seat seat, Nanos at);
   // A page of entries has been read to its end.
   void on_page(Seat seat, const Page& page);
@@ -44,6 +45,7 @@ class Refiller {
 
   void begin_census(Position end);
   void count(const Stretch& stretch, SeatSet seats);
+  void object_if_behind(Position end);
 
   Context& context_;
   Walk walk_;
@@ -53,6 +55,8 @@ class Refiller {
   Shortfall counted_;  // so far
   Nanos census_at_ = kLongAgo;
   Nanos counted_at_ = kLongAgo;
+  Nanos objected_at_ = kLongAgo;
+  Position asked_for_ = kNoPosition;  // by the first computer, since the last poll
   bool asks_ = false;
   bool outdated_ = true;
   bool copied_ = false;  // since the last census
