@@ -18,6 +18,7 @@ have an index of their own.
 | [carrying-a-forked-log](carrying-a-forked-log.md) | Can a stuck group go on without a restart? | Yes, if no fork can have had a majority. | in use |
 | [repeated-frames](repeated-frames.md) | How is a repeated frame told from a new one, in 11 bits? | Count past the babbler's reach, with the length code's spare values, and rinse before joining. | in use |
 | [late-flags](late-flags.md) | How does a receiver know a message's age? | Only a claim in vehicle time is as true of a repeat as of the original. | in use |
+| [refill](refill.md) | Can one channel refill a disk as fast as the promise counts on? | Only if a frame carries more than it first did. The asker cannot know who read a page. | in use |
 | [silence](silence.md) | When may a stuck log be given up? | Only while a majority is heard. | in use |
 | [a-clock-in-the-log](a-clock-in-the-log.md) | How is the clock's bound kept without electing a source? | Put every copy of a marker and its reading in the log. Also: bus health, and other plans. | in use |
 | [fitting-a-cortex-m4](fitting-a-cortex-m4.md) | What does a reply cost on a microcontroller? | Give the commands first. The search for escapes is the floor. | in use |

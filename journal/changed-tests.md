@@ -13,6 +13,7 @@ ported to the promise behind it, or deleted. Only a clause of the promises may m
 | `test_processes`, `bus_off` on one bus | the controller turns passive | it stays a member, and turns passive once both buses fail it | One controller drives both buses. |
 | `test_fetching`, a replay under retention | 1.5 s for the answer | 9 s, and the entries must be the log's | The disks keep 5.7 s of a log that filled 58% of the channel. No replay in the other 42% takes under 7 s. The test had never passed. |
 | `test_refill`, only urgent and prompt messages | application load 64.5% | 55%, which again leaves an eighth of the channel idle | No clause. At 64.5% the channel is 97% full and misses deadlines with no fault; a new test lists that as a known failure. That is a real loss. |
+| `disk-refill-48` | the last disk goes at 5.3 s | at 6.25 s | Durability's spare capacity, for all but 0.4 s: see [the refill](refill.md). It was at 7.5 s for a day. |
 | `test_socketcand`, dropped frames | one bad bus drops them | two do; with one, they go on the other | The buses are one channel. |
 
 These have no clause. None is a promise, and each stood for the old mechanism.
@@ -65,6 +66,8 @@ new core where they still apply. The tables above had left these out.
 
 ## Stricter
 
+- `disk-refill-6` has its first timing again. The checker counts every idle bit as spare capacity, and not only gaps that hold a frame.
+- `test_real_syncs` has three fixed seeds, in place of the process id.
 - A restart no longer stands in for wrong data in `tests/campaign/unguarded`.
 - No misread frame may have a message's identifier, whatever its size.
 - Runs whose exit status was ignored in `test_load` must keep every promise, but for the one under lasting noise.

@@ -267,10 +267,10 @@ TEST_F(Durability, ADiskCountsAsLostUntilTheBusesCouldHaveRefilledIt) {
   }
 }
 
-TEST_F(Durability, OnlyTransfersAndGapsThatHoldAFrameAreSpareCapacity) {
+TEST_F(Durability, OnlyTransfersAndIdleTimeAreSpareCapacity) {
   using can::Purpose;
-  for (const auto& [purpose, gap, passed] : {std::tuple(Purpose::data, 100us, true),
-                                             {Purpose::data, 200us, false},
+  for (const auto& [purpose, gap, passed] : {std::tuple(Purpose::data, 3us, true),
+                                             {Purpose::data, 100us, false},
                                              {Purpose::transfer, 0us, false}}) {
     Story story;
     story.traffic(1s);
