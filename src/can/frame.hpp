@@ -5,16 +5,26 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <type_traits>
 
 namespace kestrel::can {
 
 using Bytes = std::array<std::uint8_t, 8>;
 
-// At most the first eight of `bytes`, and then zeros.
+// At most the first eight of `bytes`, the first lowest. Bytes that are stored one by one and then loaded
+// together would stall the processor.
+constexpr std::uint64_t first_word(std::span<const std::uint8_t> bytes) {
+  std::uint64_t word = 0;
+  if (bytes.size() >= sizeof word && !std::is_constant_evaluated()) {
+    __builtin_memcpy(&word, bytes.data(), sizeof word);
+    return word;
+  }
+  for (std::size_t i = bytes.size(); i-- > 0;) word = word << 8 | bytes[i];
+  return word;
+}
+// Likewise, and then zeros.
 constexpr Bytes first_eight(std::span<const std::uint8_t> bytes) {
-  Bytes data{};
-  for (std::size_t i = 0; i < bytes.size() && i < data.size(); ++i) data[i] = bytes[i];
-  return data;
+  return std::bit_cast<Bytes>(first_word(bytes));
 }
 
 inline constexpr std::uint32_t kBaseIdCount = 2032;  // the first seven bits must not all be ones
@@ -25,7 +35,7 @@ struct Frame {
   bool extended = false;
   bool remote = false;
   std::uint8_t dlc = 0;
-  Bytes data{};  // zero past size()
+  alignas(4) Bytes data{};  // zero past size(). Aligned, a frame is copied in whole words.
 
   [[nodiscard]] constexpr int size() const { return remote ? 0 : (dlc > 8 ? 8 : dlc); }
   // The first 11 identifier bits on the wire.

@@ -112,8 +112,9 @@ bool parse_run(Cursor body, Run& run) {
     if (size == kLong) {
       run.add(Entry::message(stream, body.take_bytes(body.take<std::uint8_t>() + 1U)));
     } else {
-      run.entries.push_back({body.take_short(size), stream == kStreamMask ? protocol::kViewStream : stream,
-                             static_cast<std::uint16_t>(size)});
+      new (&run.entries.emplace_back())
+          Entry{body.take_short(size), stream == kStreamMask ? protocol::kViewStream : stream,
+                static_cast<std::uint16_t>(size)};
     }
   }
   return body.ok() && run.range().end >= run.first;
@@ -138,23 +139,24 @@ void Stamp::raise_to(const Stamp& other) {
   retained_from = std::max(retained_from, other.retained_from);
 }
 
-void Run::add(Entry entry) {
-  if (entry.is_long()) {
-    const ByteSpan bytes = entry.bytes();
-    entry = Entry::message(entry.stream,
-                           *bodies.emplace_back(std::make_shared<Buffer>(bytes.begin(), bytes.end())));
-  }
-  entry.late = false;
-  entries.push_back(entry);
+void Run::add(const Entry& entry) {
+  if (entries.empty()) entries.reserve(kBlockEntries / 4);
+  Entry& kept = entries.emplace_back(entry);
+  if (entry.late) kept.late = false;
+  if (!entry.is_long()) return;
+  const ByteSpan bytes = entry.bytes();
+  kept = Entry::message(entry.stream,
+                        *bodies.emplace_back(std::make_shared<Buffer>(bytes.begin(), bytes.end())));
 }
 
 void Latest::note(StreamId stream, Position position) {
   const auto slot = static_cast<StreamId>(stream + 1);
-  if (slot >= ends_.size()) ends_.resize(slot + 1U);
+  if (slot >= ends_.size()) [[unlikely]]
+    ends_.resize(slot + 1U);
   ends_[slot] = std::max(ends_[slot], position + 1);
 }
 
-void Latest::note(Position first, std::span<const Entry> entries) {
+[[gnu::flatten]] void Latest::note(Position first, std::span<const Entry> entries) {
   for (const Entry& entry : entries) note(entry.stream, first++);
 }
 
@@ -179,13 +181,24 @@ std::vector<std::pair<StreamId, Position>> Latest::all() const {
 void append_run(Buffer& to, std::size_t offset, const Stamp& stamp, const Run& run) {
   append_block(to, offset, version_for(run), Kind::run, stamp, [&] {
     put(to, run.first);
+    std::size_t most = 0;
+    for (const Entry& entry : run.entries) most += 3 + std::max<std::size_t>(entry.size, sizeof entry.data);
+    to.resize(to.size() + most);
+    std::uint8_t* next = to.data() + to.size() - most;
     for (const Entry& entry : run.entries) {
-      const ByteSpan bytes = entry.bytes();
-      const std::size_t size = entry.is_long() ? kLong : bytes.size();
-      put(to, static_cast<std::uint16_t>(size << kSizeShift | (entry.stream & kStreamMask)));
-      if (entry.is_long()) put(to, static_cast<std::uint8_t>(bytes.size() - 1));
-      to.insert(to.end(), bytes.begin(), bytes.end());
+      const std::size_t size = entry.is_long() ? kLong : entry.size;
+      const auto tag = static_cast<std::uint16_t>(size << kSizeShift | (entry.stream & kStreamMask));
+      std::memcpy(next, &tag, sizeof tag);
+      next += sizeof tag;
+      if (entry.is_long()) {
+        *next++ = static_cast<std::uint8_t>(entry.size - 1);
+        std::ranges::copy(entry.bytes(), next);
+      } else {
+        std::memcpy(next, entry.data.data(), sizeof entry.data);  // the next one covers what is too much
+      }
+      next += entry.size;
     }
+    to.resize(next - to.data());
   });
 }
 

@@ -39,7 +39,7 @@ struct Run {
   std::vector<std::shared_ptr<const Buffer>> bodies{};  // the bytes of the long ones
 
   // Keeps a copy of a long message's bytes.
-  void add(Entry entry);
+  void add(const Entry& entry);
   [[nodiscard]] Range range() const { return {first, first + entries.size()}; }
 };
 

@@ -10,8 +10,9 @@
 namespace kestrel::link {
 namespace {
 
-// Untouched pages cost nothing. The odd size keeps the nodes' replies in different cache sets.
-constexpr std::size_t kReplyStride = kLongestReply + 17 * 64;
+// Most replies are short. Those lie close to the ring, so that one page table serves both. The odd size
+// keeps them in different cache sets. Of the room for long ones, untouched pages cost nothing.
+constexpr std::size_t kShortReply = 65 * 64;
 
 constexpr int kMostYields = 4;
 constexpr std::chrono::microseconds kCostlyYield{700};
@@ -38,7 +39,8 @@ Fd make_bell() { return Fd(checked(::eventfd(0, EFD_CLOEXEC), "eventfd")); }
 
 Board::Board(std::size_t ring_size)
     : memory_(checked(::memfd_create("kestrel", MFD_CLOEXEC), "memfd_create")) {
-  const std::size_t size = sizeof(Head) + ring_size * sizeof(wire::Report) + kMaxNodes * kReplyStride;
+  const std::size_t size =
+      sizeof(Head) + ring_size * sizeof(wire::Report) + kMaxNodes * (kShortReply + kLongestReply);
   checked(::ftruncate(fd(), static_cast<off_t>(size)), "ftruncate");
   map();
   head_->ring_size = ring_size;
@@ -59,8 +61,9 @@ void Board::map() {
   ring_ = {reinterpret_cast<wire::Report*>(head_ + 1), head_->ring_size};
 }
 
-std::byte* Board::reply_room(NodeId node) const {
-  return reinterpret_cast<std::byte*>(ring_.data() + ring_.size()) + node * kReplyStride;
+std::byte* Board::reply_room(NodeId node, std::size_t size) const {
+  return reinterpret_cast<std::byte*>(ring_.data() + ring_.size()) +
+         (size <= kShortReply ? node * kShortReply : kMaxNodes * kShortReply + node * kLongestReply);
 }
 
 void Board::post(NodeId node, const node::Turn& turn, const Fd& bell) {
@@ -73,7 +76,8 @@ void Board::post(NodeId node, const node::Turn& turn, const Fd& bell) {
 std::optional<Message> Board::await_reply(NodeId node, std::chrono::milliseconds patience) {
   if (!answered(node)) step_aside(node);
   if (!answered(node) && !sleep_for(node, patience)) return std::nullopt;
-  return Message(reply_room(node), std::min<std::size_t>(head_->seats[node].reply_size, kLongestReply));
+  const auto size = std::min<std::size_t>(head_->seats[node].reply_size, kLongestReply);
+  return Message(reply_room(node, size), size);
 }
 
 // Yielding saves the bus being put to sleep and woken. But it gives any other busy program on this core a
@@ -106,6 +110,7 @@ const node::Turn& Board::await_turn(NodeId node, const Fd& bell) {
     errno = static_cast<int>(-result);
     if (errno != EINTR) checked(-1, "eventfd_read");
   }
+  __builtin_prefetch(reply_room(node, 0));
   return head_->seats[node].turn;
 }
 

@@ -38,10 +38,10 @@ class Board {
   // With a node::Reply or a Thrown.
   template <class Answer>
   void answer(NodeId node, const Answer& answer) {
-    if (encoded_size(answer) > kLongestReply)
-      throw LinkError("more history in one turn than the link carries");
-    encode(answer, reply_room(node));
-    hand_in(node, encoded_size(answer));
+    const std::size_t size = encoded_size(answer);
+    if (size > kLongestReply) throw LinkError("more history in one turn than the link carries");
+    encode(answer, reply_room(node, size));
+    hand_in(node, size);
   }
 
  private:
@@ -61,7 +61,7 @@ class Board {
   [[nodiscard]] bool answered(NodeId node) const { return !contains(head_->unanswered.load(), node); }
   void step_aside(NodeId node);
   bool sleep_for(NodeId node, std::chrono::milliseconds patience);
-  [[nodiscard]] std::byte* reply_room(NodeId node) const;
+  [[nodiscard]] std::byte* reply_room(NodeId node, std::size_t size) const;
 
   Fd memory_;
   std::size_t size_ = 0;

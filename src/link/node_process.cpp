@@ -36,6 +36,7 @@ template <class Answer>
 void take_turn(node::Software& software, const node::Turn& turn, node::EventRing log, const Stamper& stamper,
                Answer answer) {
   node::Reply reply;
+  software.prefetch();
   try {
     reply = software.take(turn, log);
   } catch (const std::exception& error) {

@@ -3,8 +3,6 @@
 namespace kestrel::record {
 namespace {
 
-constexpr std::size_t kIdSlots = 2048;
-
 // An attempt's tag says what differs from the last attempt with its identifier.
 constexpr unsigned kOnBusB = 1;
 constexpr unsigned kNewLabel = 2;
@@ -100,9 +98,6 @@ void AttemptCodec::code_kind(Io& io, Attempt& attempt) {
 
 template <class Io>
 void AttemptCodec::code(Io& io, Attempt& attempt) {
-  const auto last_of = [this](std::uint32_t id) -> Attempt& {
-    return last_by_id_[(id ^ id >> 11 ^ id >> 22) % kIdSlots];
-  };
   unsigned tag = 0;
   if constexpr (Io::kWrites) {
     const Attempt& last = last_of(attempt.frame.id);
@@ -137,10 +132,11 @@ void AttemptCodec::code(Io& io, Attempt& attempt) {
   last = last_on_bus_[attempt.bus] = attempt;
 }
 
-void AttemptCodec::put(ColumnWriter& out, Attempt attempt) {
+[[gnu::flatten]] void AttemptCodec::put(ColumnWriter& out, Attempt attempt) {
   attempt.senders &= all_nodes_;  // a foreign node has no name to be known by
   // Bytes past the size are not stored, so the guesses of the writer and a reader must not depend on them.
-  std::fill(attempt.frame.data.begin() + attempt.frame.size(), attempt.frame.data.end(), 0);
+  if (attempt.frame.size() < 8)
+    attempt.frame.data = can::first_eight(std::span(attempt.frame.data).first(attempt.frame.size()));
   code(out, attempt);
 }
 

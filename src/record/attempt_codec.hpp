@@ -14,9 +14,18 @@ class AttemptCodec {
   explicit AttemptCodec(const vehicle::Vehicle& vehicle);
 
   void put(ColumnWriter& out, Attempt attempt);
+  // A hint that it will be put soon.
+  void prefetch(const Attempt& attempt) {
+    const Attempt& last = last_of(attempt.frame.id);
+    __builtin_prefetch(&last);
+    __builtin_prefetch(&last.accepted);
+  }
   Attempt get(ColumnReader& in);
 
  private:
+  static constexpr std::size_t kIdSlots = 2048;
+
+  Attempt& last_of(std::uint32_t id) { return last_by_id_[(id ^ id >> 11 ^ id >> 22) % kIdSlots]; }
   template <class Io>
   void code(Io& io, Attempt& attempt);
   template <class Io>

@@ -92,11 +92,11 @@ class ColumnWriter {
   Buffer& with_room(Column column) {
     constexpr std::size_t kLongestValue = 10;
     Buffer& buffer = buffers_[static_cast<std::size_t>(column)];
-    if (buffer.used + kLongestValue > buffer.bytes.size()) [[unlikely]] {
-      buffer.bytes.resize(2 * buffer.used + 1024);
-    }
+    if (buffer.used + kLongestValue > buffer.bytes.size()) [[unlikely]]
+      grow(buffer);
     return buffer;
   }
+  [[gnu::noinline]] static void grow(Buffer& buffer) { buffer.bytes.resize(2 * buffer.used + 1024); }
 
   std::array<Buffer, kColumnCount> buffers_;
 };

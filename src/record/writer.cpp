@@ -74,7 +74,11 @@ void Writer::on_delivery(const Delivery& delivery) { state_->history.put(state_-
 void Writer::on_fault(const Fault& fault) { state_->history.put(state_->history_columns, fault); }
 
 void Writer::on_attempts(std::span<const Attempt> attempts) {
-  for (const Attempt& attempt : attempts) state_->attempts.put(state_->attempt_columns, attempt);
+  constexpr std::size_t kAhead = 4;
+  for (std::size_t i = 0; i < attempts.size(); ++i) {
+    if (i + kAhead < attempts.size()) state_->attempts.prefetch(attempts[i + kAhead]);
+    state_->attempts.put(state_->attempt_columns, attempts[i]);
+  }
 }
 
 void Writer::on_boot(std::span<const Attempt> attempts) {

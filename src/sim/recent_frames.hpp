@@ -14,29 +14,31 @@ class RecentFrames {
  public:
   // Nobody need have received the frame. A retry is no new frame.
   void add(NodeId node, const can::Frame& frame) {
-    Last& last = last_[node];
-    if (last.count == 0 || last.frames[(last.count - 1) % kFrames] != frame)
-      last.frames[last.count++ % kFrames] = frame;
+    Newest& newest = newest_[node];
+    if (newest.count == 0 || newest.frame != frame)
+      frames_[node][newest.count++ % kFrames] = newest.frame = frame;
   }
 
   // The newest first.
   [[nodiscard]] std::vector<can::Frame> of(NodeId node) const {
-    const Last& last = last_[node];
+    const std::size_t count = newest_[node].count;
     std::vector<can::Frame> frames;
-    for (std::size_t age = 1; age <= std::min(last.count, kFrames); ++age)
-      frames.push_back(last.frames[(last.count - age) % kFrames]);
+    for (std::size_t age = 1; age <= std::min(count, kFrames); ++age)
+      frames.push_back(frames_[node][(count - age) % kFrames]);
     return frames;
   }
 
  private:
   static constexpr std::size_t kFrames = 32;
 
-  struct Last {
-    std::array<can::Frame, kFrames> frames{};
+  // Apart, so that it stays in the cache.
+  struct Newest {
+    can::Frame frame;
     std::size_t count = 0;
   };
 
-  std::vector<Last> last_{kMaxNodes};
+  std::array<Newest, kMaxNodes> newest_{};
+  std::vector<std::array<can::Frame, kFrames>> frames_{kMaxNodes};
 };
 
 }  // namespace kestrel::sim

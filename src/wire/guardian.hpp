@@ -30,17 +30,21 @@ class Guardian {
     return rule < std::ssize(rules_) && rules_[rule].first_key <= key ? rule : kNoRule;
   }
 
-  [[nodiscard]] Nanos allowed_from(int rule, const can::Frame& frame) const {
-    if (rule == kNoRule) return rules_.empty() ? kLongAgo : kNever;
+  // No earlier than `loaded`.
+  [[nodiscard]] Nanos allowed_from(int rule, const can::Frame& frame, Nanos loaded = kLongAgo) const {
+    if (rule == kNoRule) return rules_.empty() ? loaded : kNever;
     const Bucket& bucket = buckets_[rule];
     const can::GuardianRule& limits = rules_[rule];
-    const Nanos token_at = bucket.full_at - (limits.depth - 1) * limits.period;
-    return remembers(frame) ? std::max(token_at, bucket.last_at + limits.repeat_gap) : token_at;
+    const Nanos token_at = std::max(bucket.full_at - (limits.depth - 1) * limits.period, loaded);
+    const Nanos repeat_at = bucket.last_at + limits.repeat_gap;
+    return repeat_at > token_at && remembers(frame) ? repeat_at : token_at;
   }
 
   void spend(int rule, const can::Frame& frame, Nanos now) {
     buckets_[rule] = {std::max(buckets_[rule].full_at, now) + rules_[rule].period, now};
-    if (!remembers(frame)) recent_[sent_++ % recent_.size()] = Print(frame);
+    if (remembers(frame)) return;
+    tags_[sent_ % recent_.size()] = Print(frame).tag();
+    recent_[sent_++ % recent_.size()] = Print(frame);
   }
 
  private:
@@ -55,20 +59,25 @@ class Guardian {
         : head(std::uint64_t{frame.arbitration_key()} << 8 | frame.dlc),
           data(std::bit_cast<std::uint64_t>(frame.data)) {}
     bool operator==(const Print&) const = default;
+    [[nodiscard]] std::uint16_t tag() const { return (head ^ data) * 0x9E3779B97F4A7C15U >> 48; }
 
     std::uint64_t head = ~std::uint64_t{0};
     std::uint64_t data = 0;
   };
 
   [[nodiscard]] bool remembers(const can::Frame& frame) const {
-    return std::ranges::find(recent_, Print(frame)) != recent_.end();
+    const Print print(frame);
+    std::uint16_t alike = 0;
+    for (const std::uint16_t tag : tags_) alike |= tag == print.tag() ? 1 : 0;
+    return alike != 0 && std::ranges::find(recent_, print) != recent_.end();
   }
 
-  std::array<Print, can::GuardianRule::kMemory> recent_{};
+  std::array<std::uint16_t, can::GuardianRule::kMemory> tags_{};  // of `recent_`, in one cache line
   std::size_t sent_ = 0;
   std::vector<can::GuardianRule> rules_;
   std::vector<std::uint32_t> last_keys_;  // apart, so that a search touches few cache lines
   std::vector<Bucket> buckets_;
+  std::array<Print, can::GuardianRule::kMemory> recent_{};
 };
 
 }  // namespace kestrel::wire

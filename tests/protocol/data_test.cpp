@@ -28,7 +28,7 @@ class Data : public testing::TestWithParam<std::string> {
     }
     Part read{.count = part.count};
     read_part(plan.streams[id], frame, read);
-    EXPECT_EQ(read.bytes, part.bytes);
+    EXPECT_EQ(read.word, part.word);
     EXPECT_EQ(frame.extended ? read.stamp : read.gap, frame.extended ? part.stamp : part.gap);
   }
 };
@@ -45,7 +45,7 @@ TEST_P(Data, AFrameIsReadBackAtItsOwnCountAndAtNoOther) {
                                    ? kUndated
                                    : Claim{static_cast<std::int64_t>(random.below(9999))}.stamp(stream),
                       .salt = static_cast<std::uint8_t>(random.below(kSalts)),
-                      .bytes = std::bit_cast<can::Bytes>(low_bits(random.next(), 8 * stream.part_size))};
+                      .word = low_bits(random.next(), 8 * stream.part_size)};
       expect_only_its_own_count(id, part, long_frame(stream, part));
       if (stream.turns > 0 && (stream.rides || !other))
         expect_only_its_own_count(id, part, short_frame(stream, part));

@@ -19,8 +19,7 @@
 namespace kestrel::protocol::core {
 
 constexpr std::uint64_t hash_bytes(std::uint64_t digest, ByteSpan bytes) {
-  for (std::size_t i = 0; i < bytes.size(); i += 8)
-    digest = hash(digest, std::bit_cast<std::uint64_t>(can::first_eight(bytes.subspan(i))));
+  for (std::size_t i = 0; i < bytes.size(); i += 8) digest = hash(digest, can::first_word(bytes.subspan(i)));
   return digest;
 }
 
@@ -59,8 +58,8 @@ class Queue {
   }
   T& push() { return (*this)[size_++]; }
   void pop() {
-    if (++head_ == room_.size()) head_ = 0;
-    --size_;
+    // One that often runs empty keeps to its first few places, which stay in the cache.
+    if (--size_ == 0 || ++head_ == room_.size()) head_ = 0;
   }
   void keep_first(std::size_t count) { size_ = count; }
 

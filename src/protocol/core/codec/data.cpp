@@ -11,16 +11,26 @@ constexpr int kVariantBits = can::kExtensionBits - kStampBits;
 static_assert(kCounts * kVariants <= (kFirstGreeting >> kStampBits) &&
               kCounts * kVariants <= low_bits(kFirstGreeting >> (kStampBits - kShareBits), kVariantBits));
 
+// For divisors up to kCounts and numbers under 2^18. Each frame would wait for four divisions in a row.
+constexpr int kInverseBits = 24;
+constexpr auto kInverses = [] {
+  std::array<std::uint32_t, kCounts + 1> inverses{};
+  for (int divisor = 1; divisor <= kCounts; ++divisor) inverses[divisor] = (1U << kInverseBits) / divisor + 1;
+  return inverses;
+}();
+int quotient(std::uint32_t number, int divisor) {
+  return static_cast<int>(std::uint64_t{number} * kInverses[divisor] >> kInverseBits);
+}
+
 // It makes the stuffing of a constant payload average, and tells the salts apart.
-can::Bytes masked(const StreamPlan& stream, int count, int salt, const can::Bytes& data) {
-  const std::uint64_t mask = mix(stream.first_id, count * kSalts + salt);
-  return std::bit_cast<can::Bytes>(low_bits(std::bit_cast<std::uint64_t>(data) ^ mask, 8 * stream.part_size));
+std::uint64_t masked(const StreamPlan& stream, int count, int salt, std::uint64_t word) {
+  return low_bits(word ^ mix(stream.first_id, count * kSalts + salt), 8 * stream.part_size);
 }
 
 // The first identifier of that count's turn.
 std::uint32_t turn_id(const StreamPlan& stream, int count, bool other) {
   if (other && !stream.rides) return stream.other_id;
-  const int turn = stream.turns == 0 ? 0 : count % stream.turns;
+  const int turn = stream.turns == 0 ? 0 : count - quotient(count, stream.turns) * stream.turns;
   return (other ? stream.other_id : stream.first_id) + turn * stream.ids_a_turn;
 }
 
@@ -42,7 +52,7 @@ can::Frame short_frame(const StreamPlan& stream, const Part& part) {
   const int code = part.gap * (kCounts / stream.turns) + part.count / stream.turns;
   return with_tail({.id = turn_id(stream, part.count, part.other) + code / stream.tails,
                     .dlc = stream.part_size,
-                    .data = masked(stream, part.count, 0, part.bytes)},
+                    .data = std::bit_cast<can::Bytes>(masked(stream, part.count, 0, part.word))},
                    stream.tails > 1, code % stream.tails);
 }
 
@@ -55,7 +65,8 @@ can::Frame long_frame(const StreamPlan& stream, const Part& part) {
   return with_tail({.id = turn_id(stream, part.count, part.other) << can::kExtensionBits | extension,
                     .extended = true,
                     .dlc = stream.part_size,
-                    .data = masked(stream, part.count, dated ? part.salt : 2 * tail, part.bytes)},
+                    .data = std::bit_cast<can::Bytes>(
+                        masked(stream, part.count, dated ? part.salt : 2 * tail, part.word))},
                    tail != 0, tail);
 }
 
@@ -85,11 +96,12 @@ bool read_part(const StreamPlan& stream, const can::Frame& frame, Part& part) {
     if (place >= stream.ids_a_turn || frame.size() != short_size(stream) || (part.other && !stream.rides))
       return false;
     const int code = static_cast<int>(place) * stream.tails + tail_of(stream, frame);
-    const int rounds = kCounts / stream.turns;
-    if (code % rounds != count / stream.turns || code / rounds >= stream.gaps) return false;
-    part.gap = static_cast<std::uint8_t>(code / rounds);
+    const int rounds = quotient(kCounts, stream.turns);
+    const int gap = quotient(code, rounds);
+    if (code - gap * rounds != quotient(count, stream.turns) || gap >= stream.gaps) return false;
+    part.gap = static_cast<std::uint8_t>(gap);
   }
-  part.bytes = masked(stream, count, part.salt, frame.data);
+  part.word = masked(stream, count, part.salt, word_of(frame));
   return true;
 }
 

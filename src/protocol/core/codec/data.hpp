@@ -38,7 +38,7 @@ struct Part {
   std::uint8_t gap = 0;     // short form: see steps_of
   std::uint16_t stamp = 0;  // long form
   std::uint8_t salt = 0;    // long form. From 2 on it needs a tail.
-  can::Bytes bytes{};
+  std::uint64_t word = 0;   // its bytes, the first lowest
 };
 
 constexpr int stamp_bits(const StreamPlan& stream) { return kStampBits - (stream.shares ? kShareBits : 0); }

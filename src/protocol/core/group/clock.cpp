@@ -18,7 +18,7 @@ Clock::Clock(const Context& context, std::uint32_t& changes)
 
 void Clock::begin(Era era, bool founding) {
   if (std::exchange(era_, era) != era || founding) {
-    proved_ = false;
+    proved_until_ = kLongAgo;
     latest_ = {};
   }
   untimed_ = founding;
@@ -48,7 +48,8 @@ void Clock::on_first_view(Seat seat, Nanos at, Length length, bool alone) {
 
 void Clock::take(const Sample& sample, Seat seat, Length length, bool sure) {
   earlier_at_ = agree(latest_, sample) ? latest_.at : kLongAgo;
-  const bool proved = sure || earlier_at_ != kLongAgo || (proved_ && agree(anchor_, sample));
+  const bool proved =
+      sure || earlier_at_ != kLongAgo || (proved_until_ != kLongAgo && agree(anchor_, sample));
   untimed_ = false;
   marker_.seat = kNoSeat;
   latest_ = sample;
@@ -70,7 +71,7 @@ bool Clock::agree(const Sample& earlier, const Sample& later) const {
   floor_ = before.now;
   floor_proved_ = before.error != kNever;
   anchor_ = pending_;
-  proved_ = pending_proved_;
+  proved_until_ = pending_proved_ ? anchor_.at + lease() : kLongAgo;
   known_ = true;
   pending_length_ = kNoLength;
   ++changes_;
@@ -86,10 +87,13 @@ Nanos Clock::at(Nanos local) const {
 
 Nanos Clock::error(Nanos local) const {
   if (context_.ports.pulse != nullptr) return Nanos{0};
-  return proved_ && local <= anchor_.at + lease() ? context_.timing.clock_error : kNever;
+  return local <= proved_until_ ? context_.timing.clock_error : kNever;
 }
 
 VehicleTime Clock::read(Nanos local) const {
+  if (local <= proved_until_ && context_.ports.pulse == nullptr && local + anchor_.offset >= floor_)
+      [[likely]]
+    return {local + anchor_.offset, context_.timing.clock_error, era_};
   if (!known_) return {.era = era_};
   const Nanos time = at(local);
   return {std::max(time, floor_), floor_proved_ || time >= floor_ ? error(local) : kNever, era_};

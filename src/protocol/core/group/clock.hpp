@@ -82,13 +82,13 @@ class Clock {
   Sample latest_;
   Length pending_length_ = kNoLength;
   Nanos earlier_at_ = kLongAgo;
-  Nanos lapsed_at_ = kNever;  // by then no node has a bound from any sample so far
+  Nanos lapsed_at_ = kNever;       // by then no node has a bound from any sample so far
+  Nanos proved_until_ = kLongAgo;  // the anchor gives a bound, for a lease
   Nanos floor_ = kLongAgo;
   Seat source_ = kNoSeat;
   bool known_ = false;
   bool untimed_ = false;         // this node has the whole log, and no sample is in it
-  bool proved_ = false;          // the anchor gives a bound, for a lease
-  bool pending_proved_ = false;  //
+  bool pending_proved_ = false;  // it will give a bound
   bool floor_proved_ = false;    //
 };
 

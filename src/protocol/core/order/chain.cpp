@@ -46,7 +46,7 @@ void Chain::append(const Machine& machine, const Step& step, Nanos due) {
   if (!step.has_entry) return;
   const std::size_t at = place(machine.position() - 1);
   Entry& entry = entries_[at];
-  entry = step.entry();
+  step.write(entry);
   if (step.size > sizeof step.data) entry.data = keep_bytes(entry.bytes());
   dues_[at] = due;
 }
@@ -84,7 +84,7 @@ std::optional<Length> Chain::on_vouch(Seat seat, const can::Frame& frame) {
   }
   differing_ &= ~seat_bit(seat);
   vouched_[seat] = std::max(vouched_[seat], length);
-  if (std::popcount(vouchers_for(confirmed_ + 1)) < plan_.majority()) return length;
+  if (length <= confirmed_ || std::popcount(vouchers_for(confirmed_ + 1)) < plan_.majority()) return length;
   for (Seat other = 0; other < plan_.seats(); ++other) {
     if (vouched_[other] <= confirmed_ || std::popcount(vouchers_for(vouched_[other])) < plan_.majority())
       continue;
@@ -105,7 +105,9 @@ std::span<const Entry> Chain::give(Nanos now) {
   const std::size_t first = place(given_);
   const auto waiting = static_cast<std::uint16_t>(link(confirmed_).position - given_);
   const std::span<Entry> run = entries_.subspan(first, std::min<std::size_t>(waiting, room_ - first));
-  for (std::size_t i = 0; i < run.size(); ++i) run[i].late = now > dues_[first + i];
+  for (std::size_t i = 0; i < run.size(); ++i) {
+    if (now > dues_[first + i]) run[i].late = true;
+  }
   given_ += run.size();
   return run;
 }

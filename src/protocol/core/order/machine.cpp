@@ -68,7 +68,7 @@ Step Machine::take_data(IdUse use, const can::Frame& frame) {
   if (!read_part(stream, frame, part)) return {};
   roster_.on_life(stream.sender);
   if (++next.count == kCounts) next.count = 0;
-  auto data = std::bit_cast<std::uint64_t>(part.bytes);
+  std::uint64_t data = part.word;
   if (stream.parts > 1) {
     const std::span<std::uint8_t> body = bodies_.subspan(stream.first_byte, stream.parts * stream.part_size);
     for (int i = 0; i < stream.part_size; ++i)

@@ -28,7 +28,15 @@ struct Step {
 
   [[nodiscard]] bool is_view() const { return has_entry && stream == kNoStream; }
   [[nodiscard]] Entry entry() const {
-    return {std::bit_cast<can::Bytes>(data), is_view() ? kViewStream : stream, size};
+    Entry made;
+    write(made);
+    return made;
+  }
+  void write(Entry& entry) const {
+    entry.data = std::bit_cast<can::Bytes>(data);
+    entry.stream = is_view() ? kViewStream : stream;
+    entry.size = size & 0x7FFFU;
+    entry.late = false;
   }
 };
 
