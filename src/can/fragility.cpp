@@ -58,29 +58,32 @@ class Content {
   explicit Content(const Frame& frame) {
     const unsigned data_byte = kCrcByte - frame.size();
     start_ = 8 * data_byte - header_size(frame.extended);
-    std::uint64_t header = header_bits(frame);
-    for (unsigned byte = data_byte; byte-- > start_ / 8; header >>= 8) bytes_[byte] = header & 0xFFU;
-    std::copy_n(frame.data.begin(), frame.size(), &bytes_[data_byte]);
+    // The longest header and data, whatever this frame has. What is too much is never read, or written over.
+    const std::uint64_t header = header_bits(frame);
+    bytes_[data_byte - 5] = header >> 32 & 0xFFU;
+    put(data_byte - 4, __builtin_bswap32(static_cast<std::uint32_t>(header)));
+    put(data_byte, frame.data);
 
-    sums_[start_ / 8] = 0;
-    for (unsigned byte = start_ / 8; byte < kCrcByte; ++byte) sums_[byte + 1] = sum_with(byte, bytes_[byte]);
-    const Syndrome crc = sums_[kCrcByte];
+    Syndrome crc = sums_[start_ / 8] = 0;
+    for (unsigned byte = start_ / 8; byte < kCrcByte; ++byte)
+      sums_[byte + 1] = crc ^= weight_of(byte, bytes_[byte]);
     bytes_[kCrcByte] = crc >> 7;
     bytes_[kCrcByte + 1] = (crc << 1 | 1U) & 0xFFU;
     sums_[kCrcByte + 1] = crc & 0x7FU;
-    std::fill(bytes_.begin() + kCrcByte + 2, bytes_.end(), 0xFF);
+    put(kCrcByte + 2, ~std::uint32_t{0});
   }
 
   [[nodiscard]] unsigned start() const { return start_; }
 
   // The 24 bits from this one on, first highest.
   [[nodiscard]] std::uint32_t from(unsigned bit) const {
-    const std::uint8_t* at = &bytes_[bit / 8];
-    return (std::uint32_t{at[0]} << 24 | at[1] << 16 | at[2] << 8 | at[3]) << bit % 8 >> 8;
+    std::uint32_t word = 0;
+    __builtin_memcpy(&word, &bytes_[bit / 8], sizeof word);
+    return __builtin_bswap32(word) << bit % 8 >> 8;
   }
 
   [[nodiscard, gnu::always_inline]] Syndrome sum_before(unsigned bit) const {
-    return sum_with(bit / 8, bytes_[bit / 8] & 0xFF00U >> bit % 8);
+    return sums_[bit / 8] ^ weight_of(bit / 8, bytes_[bit / 8] & 0xFF00U >> bit % 8);
   }
 
   // The syndrome of inserting a bit of that level before this one, or of removing this one.
@@ -90,12 +93,15 @@ class Content {
   }
 
  private:
-  [[nodiscard, gnu::always_inline]] Syndrome sum_with(std::size_t byte, unsigned value) const {
-    return sums_[byte] ^ kNibbleWeight[2 * byte][value >> 4] ^ kNibbleWeight[2 * byte + 1][value & 0xFU];
+  [[gnu::always_inline]] void put(unsigned byte, auto value) {
+    __builtin_memcpy(&bytes_[byte], &value, sizeof value);
+  }
+  [[gnu::always_inline]] static Syndrome weight_of(std::size_t byte, unsigned value) {
+    return kNibbleWeight[2 * byte][value >> 4] ^ kNibbleWeight[2 * byte + 1][value & 0xFU];
   }
 
   unsigned start_;
-  std::array<std::uint8_t, kCrcByte + 6> bytes_;
+  std::array<std::uint8_t, kCrcByte + sizeof(Bytes)> bytes_;
   std::array<std::uint16_t, kCrcByte + 2> sums_;  // of the bytes before each
 };
 
@@ -129,6 +135,12 @@ constexpr std::uint32_t endings(std::uint32_t wire) {
 // Syndromes that no revealing flip may have.
 class Targets {
  public:
+  // A small C library's memset would take three times as long.
+  Targets() {
+#pragma GCC unroll 32
+    for (std::uint32_t& word : sieve_) word = 0;
+  }
+
   [[gnu::always_inline]] void add(Syndrome syndrome) {
     all_[size_++] = syndrome;
     sieve_[syndrome >> kSieveShift] |= 1U << syndrome % 32;
@@ -139,9 +151,9 @@ class Targets {
   }
 
  private:
-  static constexpr int kSieveShift = kCrcBits - 4;
+  static constexpr int kSieveShift = kCrcBits - 5;
 
-  std::array<std::uint32_t, 16> sieve_{};
+  std::array<std::uint32_t, 32> sieve_;
   unsigned size_ = 0;
   std::array<std::uint16_t, kMaxFrameBits + kMaxFrameBits / 4> all_;  // one a wire bit, and one an ending
 };
@@ -196,7 +208,9 @@ class Search {
         const int back = std::countr_zero(marks);
         hide(next - 1 - back, wire >> back);
       }
-      for (std::uint32_t marks = endings(wire) & fresh; marks != 0; marks &= marks - 1) {
+      // An ending has at most two stuff bits.
+      const bool may_end = next + 2 >= content_.start() + kShortest + kEndingBits;
+      for (std::uint32_t marks = may_end ? endings(wire) & fresh : 0; marks != 0; marks &= marks - 1) {
         const int back = std::countr_zero(marks);
         const unsigned after = next - back + std::popcount(stuffed >> back & ((1U << kEndingBits) - 1));
         if (after >= content_.start() + kShortest + kEndingBits && ends_early(after - kEndingBits))

@@ -20,7 +20,8 @@ struct Rig final : Board, protocol::Stack, node::Application {
     std::vector<std::byte> memory(2048);
     protocol::core::Arena arena(memory);
     const Boot boot{.now = kAhead};
-    const std::vector<protocol::core::IdUse> ids{{protocol::core::Kind::disk}, {protocol::core::Kind::vouch}};
+    const std::vector<protocol::core::PackedUse> ids{protocol::core::IdUse{protocol::core::Kind::disk},
+                                                     protocol::core::IdUse{protocol::core::Kind::vouch}};
     protocol::core::Plan plan;
     plan.ids = ids;
     plan.timing.frame = 160us;

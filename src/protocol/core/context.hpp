@@ -18,6 +18,12 @@
 
 namespace kestrel::protocol::core {
 
+#ifdef __OPTIMIZE_SIZE__
+inline constexpr bool kFlat = false;
+#else
+inline constexpr bool kFlat = true;
+#endif
+
 constexpr std::uint64_t hash_bytes(std::uint64_t digest, ByteSpan bytes) {
   for (std::size_t i = 0; i < bytes.size(); i += 8) digest = hash(digest, can::first_word(bytes.subspan(i)));
   return digest;

@@ -32,9 +32,11 @@ class Frontier {
   bool on_synced(Seat seat, Position end) {
     if (end <= ends_[seat]) return false;
     ends_[seat] = end;
-    auto sorted = ends_;
-    std::ranges::sort(sorted, std::greater{});
-    safe_ = std::max(safe_, sorted[plan_.crashes]);
+    for (const Position one : ends_) {
+      if (one > safe_ &&
+          std::ranges::count_if(ends_, [&](Position other) { return other >= one; }) > plan_.crashes)
+        safe_ = one;
+    }
     return true;
   }
 
