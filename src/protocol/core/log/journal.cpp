@@ -59,6 +59,15 @@ Nanos Journal::poll(std::optional<Position> end) {
   }
   if (!owed && !announces_ && !due) return next_due();
   const Timing& timing = context_.timing;
+  // On a slow disk a sync of nothing would keep the next entry waiting for too long.
+  if (timing.announce <= timing.disk_sync && !owed && end && !has_unsynced()) {
+    if (context_.now >= repeat_at_) {
+      repeat_at_ = context_.now + timing.announce;
+      announce(*end);
+    }
+    announce_at_ = context_.now;
+    return repeat_at_;
+  }
   if (announces_) announce_at_ = context_.now + timing.announce;
   next_sync_ = announces_ ? context_.now + timing.sync : std::max(next_sync_ + timing.sync, context_.now);
   if (by_vouch_)
@@ -74,6 +83,15 @@ Nanos Journal::poll(std::optional<Position> end) {
     syncing_ = store.sync_quietly();
   }
   return next_due();
+}
+
+bool Journal::has_unsynced() const {
+  const Store& store = *context_.ports.store;
+  for (auto held = store.held_from(0); held; held = store.held_from(held->end)) {
+    const Range synced = store.synced_below(held->end).value_or(Range{});
+    if (synced.first > held->first || synced.end < held->end) return true;
+  }
+  return false;
 }
 
 // A disk that works for three syncs' time must hold what came before, so no two begin further apart than two.

@@ -50,6 +50,7 @@ class Journal {
 
  private:
   [[nodiscard]] Nanos next_due() const;
+  [[nodiscard]] bool has_unsynced() const;
   void find_held(Position end);
   void announce(Position end);
 
@@ -61,6 +62,7 @@ class Journal {
   Era synced_era_ = 0;
   Nanos next_sync_{};
   Nanos announce_at_{};  // a sync that is announced begins then
+  Nanos repeat_at_{};    // its announcement, while it has nothing to sync
   Nanos brisk_until_ = kLongAgo;
   Position awaited_ = kNoPosition;
   Position checkpoint_ = kNoPosition;  // until it is confirmed, and its sync begins

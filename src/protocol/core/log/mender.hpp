@@ -22,6 +22,10 @@ class Mender {
   Nanos poll(SeatSet others, Position end, bool needed);
 
   [[nodiscard]] bool busy() const { return walk_.active(); }
+  // Outcomes are waiting for its pages, and may yet be in time.
+  [[nodiscard]] bool pressed() const {
+    return busy() && context_.now < waits_until_ + context_.timing.announce;
+  }
   // Its first page is on its way. A sync now could announce nothing, and would hold up the one that can.
   [[nodiscard]] bool starting() const {
     return busy() && walk_.range().first <= frontier_.safe() && context_.now < waits_until_;
