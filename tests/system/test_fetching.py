@@ -2,6 +2,7 @@
 
 import json
 import sys
+import tomllib
 
 import pytest
 from runs import json_lines
@@ -148,3 +149,13 @@ def test_a_new_era_accepts_what_the_disks_hold_of_the_last(
         (line["stream"], data[line["stream"], line["n"]]) for line in history if line["ev"] == "unknown"
     ]
     assert len(settled) > 20 and unknown and not logged.intersection(unknown)
+
+
+@pytest.mark.parametrize("name", ["nodes-64", "sporadic"])
+def test_the_asks_of_many_excluded_senders_leave_room_for_the_replies(simulate, root, tmp_path, name):
+    vehicle = root / f"vehicles/{name}.toml"
+    nodes = tomllib.loads(vehicle.read_text())["node"]
+    side = json.dumps([node["name"] for node in nodes if node.get("role") != "computer"])
+    cut = f'{{kind = "split", bus = "both", side = {side}, at_ms = 100, for_ms = 40}}'
+    (tmp_path / "cut.toml").write_text(f"duration_s = 1\nfault = [{cut}]")
+    assert simulate(vehicle, tmp_path / "cut.toml")["exclusions"] > 40

@@ -40,6 +40,7 @@ struct Context {
   std::uint64_t draw() { return hash(ports.entropy, ++draws); }
 
   Nanos now{};  // on the node's own clock, as all times are unless they are called vehicle time
+  Nanos pressed_at = kLongAgo;  // the last pressing ask or reply
   const Plan& plan;
   const Timing& timing;
   Ports ports;

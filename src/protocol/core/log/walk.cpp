@@ -4,6 +4,8 @@ namespace kestrel::protocol::core {
 
 // The lowest priority can wait long for the bus.
 constexpr int kPatienceInRetries = 4;
+// Other nodes' asks outrank the reply, so to ask again while they pass could keep every reply out for good.
+constexpr int kLongestCrowding = 16;  // retries
 
 void Asker::ask(Query query, Seat server) {
   int scale = 0;
@@ -20,7 +22,9 @@ void Asker::withdraw() {
 
 Nanos Asker::silent_at() {
   if (transmitter_.has(tag_)) heard_at_ = context_.now;
-  return heard_at_ + context_.timing.retry * (kind_ == Kind::ask ? kPatienceInRetries : 1);
+  const Nanos retry = context_.timing.retry;
+  return std::clamp(context_.pressed_at, heard_at_, heard_at_ + kLongestCrowding * retry) +
+         retry * (kind_ == Kind::ask ? kPatienceInRetries : 1);
 }
 
 void Walk::begin(Query query, Range range) {
