@@ -78,6 +78,7 @@ Json verdicts(const Tally& tally, const Json& failed) {
 record::Provenance provenance_of(const Spec& spec) {
   record::Provenance made{provenance::version(), {}};
   if (!spec.vehicle.empty()) made.inputs.push_back({"vehicle", "", spec.vehicle_sha256});
+  for (const auto& [file, sha256] : spec.program_sha256) made.inputs.push_back({"program", file, sha256});
   return made;
 }
 

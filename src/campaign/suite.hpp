@@ -1,6 +1,7 @@
 // The numbered runs of one campaign. Run n is the same job on every machine.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -20,9 +21,10 @@ struct Spec {
   bool relentless = false;
   std::uint64_t first_seed = 1;
   std::uint64_t seeds = 1000;
-  std::string vehicle;           // a vehicle file's text; empty for random vehicles
-  std::string vehicle_sha256;    // of the file that it came from
-  std::int64_t duration_ns = 0;  // zero: as long as each run's faults need
+  std::string vehicle;                                // a vehicle file's text; empty for random vehicles
+  std::string vehicle_sha256;                         // of the file that it came from
+  std::map<std::string, std::string> program_sha256;  // by path
+  std::int64_t duration_ns = 0;                       // zero: as long as each run's faults need
   Scope scope = Scope::anything;
   Kinds kinds = every_kind();
   // In every run.
@@ -31,8 +33,8 @@ struct Spec {
   bool any_recent = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
-                                   vehicle, vehicle_sha256, duration_ns, scope, kinds, no_guardian,
-                                   no_monitor, any_recent)
+                                   vehicle, vehicle_sha256, program_sha256, duration_ns, scope, kinds,
+                                   no_guardian, no_monitor, any_recent)
 
 class Suite {
  public:

@@ -103,7 +103,10 @@ class CampaignCommand : public Command {
     }
     spec_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
     if (vehicle_.empty()) return;
-    spec_.vehicle = to_toml(vehicle::load_vehicle(vehicle_));
+    const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_);
+    spec_.vehicle = to_toml(vehicle);
+    for (const record::Input& program : provenance::programs_of(vehicle))
+      spec_.program_sha256[program.file] = program.sha256;
     spec_.vehicle_sha256 = provenance::input("vehicle", vehicle_).sha256;
   }
 

@@ -9,6 +9,14 @@
 namespace kestrel::cli {
 namespace {
 
+campaign::Spec spec_of(const shard::Merged& merged) {
+  try {
+    return merged.job.plan;
+  } catch (const shard::Json::exception&) {
+    throw vehicle::InputError("these shards are damaged, or from another release; run them again");
+  }
+}
+
 class MergeCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
@@ -40,7 +48,7 @@ class MergeCommand : public Command {
     }
     const bool broken = merged.job.kind == "fleet"
                             ? fleet::report(merged, out_, options_.junit, options_.gate) != 0
-                            : !campaign::report(campaign::Suite(merged.job.plan), merged, out_, options_);
+                            : !campaign::report(campaign::Suite(spec_of(merged)), merged, out_, options_);
     if (!merged.missing.empty())
       fmt::print("INCOMPLETE: missing shard {}\n", fmt::join(merged.missing, ", "));
     if (broken) return kExitBroken;

@@ -99,9 +99,10 @@ Suite empty_suite(std::string name, const json& summary) {
   suite.properties = {{"share_judged", summary.at("share_judged").dump()},
                       {"version", summary.at("version")}};
   for (const json& input : summary.at("inputs")) {
-    suite.properties.emplace_back(fmt::format("sha256 of {} {}", input.at("role").get<std::string>(),
-                                              input.at("file").get<std::string>()),
-                                  input.at("sha256"));
+    const std::string file = input.at("file");
+    suite.properties.emplace_back(
+        fmt::format("sha256 of {}{}{}", input.at("role").get<std::string>(), file.empty() ? "" : " ", file),
+        input.at("sha256"));
   }
   return suite;
 }

@@ -49,10 +49,7 @@ record::Input input(std::string role, const fs::path& file) {
   return {std::move(role), file, is_file(file) ? sha256_of(file) : ""};
 }
 
-record::Provenance of_run(const fs::path& vehicle_file, const vehicle::Vehicle& vehicle,
-                          const fs::path& scenario_file) {
-  record::Provenance made{version(), {input("vehicle", vehicle_file)}};
-  if (!scenario_file.empty()) made.inputs.push_back(input("scenario", scenario_file));
+std::vector<record::Input> programs_of(const vehicle::Vehicle& vehicle) {
   std::set<std::string> files;
   const auto add = [&](const std::vector<std::string>& program) {
     if (program.empty()) return;
@@ -61,9 +58,18 @@ record::Provenance of_run(const fs::path& vehicle_file, const vehicle::Vehicle& 
   };
   for (const vehicle::Node& node : vehicle.nodes) add(node.program);
   if (vehicle.plant) add(vehicle.plant->program);
+  std::vector<record::Input> programs;
   for (const std::string& file : files) {
-    if (is_file(file)) made.inputs.push_back(input("program", file));
+    if (is_file(file)) programs.push_back(input("program", file));
   }
+  return programs;
+}
+
+record::Provenance of_run(const fs::path& vehicle_file, const vehicle::Vehicle& vehicle,
+                          const fs::path& scenario_file) {
+  record::Provenance made{version(), {input("vehicle", vehicle_file)}};
+  if (!scenario_file.empty()) made.inputs.push_back(input("scenario", scenario_file));
+  std::ranges::move(programs_of(vehicle), std::back_inserter(made.inputs));
   return made;
 }
 

@@ -11,7 +11,9 @@ std::string version();
 
 // The hash is empty for what cannot be read again, such as a pipe.
 record::Input input(std::string role, const std::filesystem::path& file);
-// The vehicle, the scenario if there is one, and every file that a `program` names.
+// Every file that a `program` names.
+std::vector<record::Input> programs_of(const vehicle::Vehicle& vehicle);
+// The vehicle, the scenario if there is one, and those.
 record::Provenance of_run(const std::filesystem::path& vehicle_file, const vehicle::Vehicle& vehicle,
                           const std::filesystem::path& scenario_file);
 

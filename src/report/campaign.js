@@ -6,7 +6,8 @@ function showFailures({ failures, runs }) {
   const groups = Object.entries(failures).map(([check, group]) => element("div", { className: "broken" },
     element("b", {}, `${check}, in ${count(group.count)} of ${count(runs)} runs`), element("p", {}, group.what), ...seeds(group),
     ...group.examples.map(example => element("p", { className: "quiet" }, "Saved in ", element("code", {}, example.folder)))));
-  byId("failures").replaceChildren(...(groups.length ? groups : ["None."]));
+  byId("failures").parentElement.hidden = !groups.length;
+  byId("failures").replaceChildren(...groups);
 }
 
 function showCampaign(summary, design) {
@@ -19,7 +20,8 @@ function showCampaign(summary, design) {
   const gaps = summary.missing_shards.map(shard => `shard ${shard}, which is missing`);
   const whole = { ...summary, not_judged: gaps, program_failures: Array(failed.programs.count + failed.simulator.count) };
   showBadge("verdict", [whole]);
-  showPromises(summary, name => `in ${count(summary.failed_promises[name]?.count ?? summary.judged_runs[name] ?? 0)} of ${count(summary.runs)}`);
+  const extent = name => (summary.failed_promises[name] ? `in ${count(summary.failed_promises[name].count)}` : `judged in ${count(summary.judged_runs[name] ?? 0)}`);
+  showPromises(summary, name => `${extent(name)} of ${count(summary.runs)} runs`);
   showGaps(whole);
   showFigures({
     runs: count(summary.runs), failed: count(summary.failed_runs), "vehicle-hours": summary.vehicle_hours.toFixed(2),

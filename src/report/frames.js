@@ -99,8 +99,8 @@ function explain(detail, moment, frames) {
   if (sent && !message.undelivered) {
     lines.push(
       `It waited ${ms(sent.start - message.submitted)} until ${message.parts > 1 ? `the last of its ${message.parts} frames` : "its stream"} (outlined) got through on bus ${"ab"[sent.bus]}${sent.error ? ", to some nodes only" : ""}. Ahead of it: ${whatFilled(frames, sent.bus, since, sent.start)}.`,
-      `From then it took ${ms(delivered - sent.end)} to be delivered everywhere. On that bus meanwhile: ${whatFilled(frames, sent.bus, sent.end, delivered)}.`);
-  } else {
+      `That frame took ${ms(sent.end - sent.start)}. From then it took ${ms(delivered - sent.end)} to be delivered everywhere. On that bus meanwhile: ${whatFilled(frames, sent.bus, sent.end, delivered)}.`);
+  } else if (delivered > since) {
     lines.push(...[0, 1].map(bus => `On bus ${"ab"[bus]} meanwhile: ${whatFilled(frames, bus, since, delivered)}.`));
   }
   const faults = detail.faults.filter(([at, until, kind]) => kind !== "omission" && at <= delivered && Math.max(at + 20000, until) >= message.submitted);

@@ -6,12 +6,14 @@
 #include "wire/notation.hpp"
 
 namespace kestrel::trace {
+namespace {
 
-void write_candump(const record::Reader& run, const Window& window, std::FILE* out) {
+void write_log(const record::Reader& run, const Window& window, std::uint8_t highest_code, std::FILE* out) {
   const Nanos bit_time = run.info().vehicle.bit_time();
   const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
     const std::string_view interface = kInterfaceNames.at(attempt.bus);
-    if (const auto seen = frame_of(attempt, bit_time)) {
+    if (auto seen = frame_of(attempt, bit_time)) {
+      seen->frame.dlc = std::min(seen->frame.dlc, highest_code);
       sorter.add(seen->at, fmt::format("{} {}", interface, wire::format_frame(seen->frame)));
     }
     if (const auto error = error_of(attempt, bit_time)) {
@@ -23,6 +25,16 @@ void write_candump(const record::Reader& run, const Window& window, std::FILE* o
   TimeSorter().play(run, window, describe, [&](Nanos at, const std::string& line) {
     fmt::print(out, "({}) {}\n", format_timestamp(at), line);
   });
+}
+
+}  // namespace
+
+void write_candump(const record::Reader& run, const Window& window, std::FILE* out) {
+  write_log(run, window, CAN_MAX_RAW_DLC, out);
+}
+
+void write_candump8(const record::Reader& run, const Window& window, std::FILE* out) {
+  write_log(run, window, CAN_MAX_DLC, out);
 }
 
 }  // namespace kestrel::trace

@@ -16,6 +16,8 @@ struct Window {
 
 // A log as `candump -L` writes it.
 void write_candump(const record::Reader& run, const Window& window, std::FILE* out);
+// The same with 8 for any higher length code, which python-can cannot read. Nothing can decode it.
+void write_candump8(const record::Reader& run, const Window& window, std::FILE* out);
 // LINKTYPE_CAN_SOCKETCAN, one interface a bus.
 void write_pcapng(const record::Reader& run, const Window& window, std::FILE* out);
 // Each bus's level, bit by bit.

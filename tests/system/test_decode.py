@@ -113,6 +113,27 @@ def test_a_bench_has_its_own_clock_names_and_delays_and_sees_rejected_frames(fli
     assert abs(heard[0]["t"] - 1_700_000_001_000_000) < 10
 
 
+@pytest.mark.parametrize("skew_ms", [-0.9, 0, 0.4])
+def test_each_interface_makes_up_for_frames_that_the_other_lost(flight, skew_ms):
+    lines = []
+    for line in flight.lines:
+        _, interface, frame = line.split()
+        if 120 < ms_of(line) < 290 and int(ms_of(line)) % 10 == (0 if interface == "can0" else 5):
+            continue
+        lines.append((ms_of(line) + (skew_ms if interface == "can1" else 0), interface, frame))
+    lines.sort(key=lambda line: line[0])
+    heard, remarks = flight.decode([f"({EPOCH + at / 1000:.6f}) {' '.join(rest)}" for at, *rest in lines])
+    assert contents(heard) == flight.history and "gap" not in remarks
+
+
+@pytest.mark.parametrize("stuck", ["recessive", "dominant"])
+def test_silence_on_both_buses_is_no_gap(kestrel, six, tmp_path, stuck):
+    fault = f'{{kind = "bus_down", bus = "both", stuck = "{stuck}", at_ms = 50, for_ms = 150}}'
+    silent = Flight(kestrel, six, tmp_path, f"duration_s = 0.3\nfault = [{fault}]")
+    heard, remarks = silent.decode(silent.lines)
+    assert (contents(heard), remarks) == (silent.history, "") and heard[-1]["t"] > 290_000
+
+
 def test_a_tool_that_drops_the_length_codes_is_named(flight):
     stripped = [line.partition("_")[0] for line in flight.lines if ms_of(line) < 190]
     assert "cc-len8-dlc" in flight.decode(stripped)[1]

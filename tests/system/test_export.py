@@ -142,6 +142,18 @@ def test_python_can_and_can_utils_read_every_line(kestrel, request, which, tmp_p
     assert long_form.count("ERRORFRAME") == sum(message.is_error_frame for message in messages)
 
 
+def test_python_can_reads_the_default_protocol_without_its_length_codes(kestrel, six, tmp_path):
+    run = tmp_path / "run"
+    kestrel("run", six, "--duration", 0.1, "--in-process", "--out", run)
+    kestrel("export", run, "--format", "candump8", "--out", tmp_path / "run.log")
+    lines = candump(kestrel, run)
+    assert sum("_" in data for *_, data in lines) > 100
+    assert [(one.arbitration_id, one.data.hex().upper()) for one in can.LogReader(tmp_path / "run.log")] == [
+        (int(identifier, 16), re.split("[R_]", data)[0]) for _, _, identifier, data in lines
+    ]
+    assert len(tool("log2long", input=kestrel("export", run).stdout).splitlines()) == len(lines)
+
+
 def test_log2asc_keeps_the_times_of_the_first_second(kestrel, run):
     text = tool("log2asc", "can0", "can1", input=kestrel("export", run).stdout)
     assert len(re.findall("^date ", text, re.M)) == 1

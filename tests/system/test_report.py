@@ -213,6 +213,7 @@ def test_a_campaign_has_a_page_with_its_faults_and_failures(kestrel, six, tmp_pa
     assert printed.index("BROKEN") < printed.index("Rare paths taken")
     part = show(tmp_path / "random")
     assert part("verdict").text == "A promise was broken" and "agreement/" in part("failures").text
+    assert part("failures").location["y"] < part("marks").location["y"]
     assert not part("proved").is_displayed()
 
 

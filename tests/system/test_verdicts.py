@@ -153,10 +153,16 @@ def test_every_result_names_its_version_and_inputs(kestrel, inputs, tmp_path):
     assert {version, sha256(vehicle), sha256(scenario)} <= set(properties(tmp_path / "r.xml").values())
 
 
-def test_a_run_hashes_its_programs_where_it_finds_them(kestrel, root, binary, environment, tmp_path):
-    vehicle = root / "examples/closed_loop/vehicle.toml"
-    kestrel("run", vehicle, "--duration", 0.05, "--out", tmp_path, env=environment)
-    program = binary.parent / "closed-loop"
-    assert {"role": "program", "file": str(program), "sha256": sha256(program)} in summary_of(tmp_path)[
-        "inputs"
-    ]
+@pytest.mark.parametrize("command", [["run"], ["campaign", "--proof", "--seeds", 1]], ids=["run", "campaign"])
+def test_programs_are_hashed_where_they_are_found(kestrel, root, binary, environment, tmp_path, command):
+    vehicle, program = root / "examples/closed_loop/vehicle.toml", binary.parent / "closed-loop"
+    kestrel(*command, vehicle, "--duration", 0.05, "--out", tmp_path, env=environment)
+    expected = {"role": "program", "file": str(program), "sha256": sha256(program)}
+    assert expected in summary_of(tmp_path)["inputs"]
+
+
+def test_shards_of_another_release_are_refused_by_name(kestrel, six, tmp_path):
+    kestrel("campaign", six, "--proof", "--seeds", 1, "--out", tmp_path)
+    ledger = tmp_path / "shard-1-of-1.jsonl"
+    ledger.write_text(ledger.read_text().replace('"vehicle_sha256"', '"older"'))
+    assert "from another release" in kestrel("merge", tmp_path, status=2).stderr
