@@ -52,6 +52,7 @@ have an index of their own.
 | [real-machines](real-machines.md) | What do real power losses show? | A missing sync, which no simulated one could. | in use |
 | [live-fleet](live-fleet.md) | How is a running fleet asked? | Vehicles publish to shared memory, since they may be waiting for a core. | in use |
 | [signals](signals.md) | Where do DBC signals live? | In the vehicle file, with one implementation of packing. | in use |
+| [decoding-captures](decoding-captures.md) | Why did good captures have gaps? | A listener must not time out, and two interfaces are merged by their skew. | in use |
 | [socketcand](socketcand.md) | How do CAN tools attach? | Polled by the bus itself, with no thread. | in use |
 | [inherited-pages](inherited-pages.md) | What may a reopened log count as synced? | Only what it has written again. No return value shows an earlier failure. | in use |
 | [time-zero](time-zero.md) | Why was the release at time 0 skipped? | Clocks and the first view disagreed on when that was. | in use |

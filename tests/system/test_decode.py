@@ -128,7 +128,10 @@ def test_each_interface_makes_up_for_frames_that_the_other_lost(flight, skew_ms)
 
 @pytest.mark.parametrize("stuck", ["recessive", "dominant"])
 def test_silence_on_both_buses_is_no_gap(kestrel, six, tmp_path, stuck):
-    fault = f'{{kind = "bus_down", bus = "both", stuck = "{stuck}", at_ms = 50, for_ms = 150}}'
+    """They die in the last bits of a frame, which the nodes may still keep."""
+    calm = Flight(kestrel, six, tmp_path, "duration_s = 0.06")
+    at_ms = next(ms_of(line) for line in calm.lines if ms_of(line) > 50 and "_" in line) - 0.003
+    fault = f'{{kind = "bus_down", bus = "both", stuck = "{stuck}", at_ms = {at_ms}, for_ms = 150}}'
     silent = Flight(kestrel, six, tmp_path, f"duration_s = 0.3\nfault = [{fault}]")
     heard, remarks = silent.decode(silent.lines)
     assert (contents(heard), remarks) == (silent.history, "") and heard[-1]["t"] > 290_000
