@@ -24,8 +24,9 @@ class SnapshotServer {
       if (!is_banner(event.frame)) pleaded_at_ = std::min(pleaded_at_, event.at);
       return;
     }
-    last_part_ = event.at;
+    const bool stale = event.at >= std::exchange(last_part_, event.at) + context_.timing.patience;
     if (kind == Kind::anchor) {
+      if (stale && event.kind != can::EventKind::sent) cancel();  // the joiners turn to this one
       pleaded_at_ = kNever;
       const Timing& timing = context_.timing;
       paid_at_ = std::max(paid_at_, event.at) + timing.snapshot_gap;
