@@ -20,6 +20,7 @@ have an index of their own.
 | [late-flags](late-flags.md) | How does a receiver know a message's age? | Only a claim in vehicle time is as true of a repeat as of the original. | in use |
 | [refill](refill.md) | Can one channel refill a disk as fast as the promise counts on? | Only if a frame carries more than it first did. The asker cannot know who read a page. | in use |
 | [silence](silence.md) | When may a stuck log be given up? | Only while a majority is heard. | in use |
+| [keeping-the-group](keeping-the-group.md) | Why did the group restart without need? | A correct computer had been deaf, or on the wrong cable. Cure that, not the carry. | in use |
 | [a-clock-in-the-log](a-clock-in-the-log.md) | How is the clock's bound kept without electing a source? | Put every copy of a marker and its reading in the log. Also: bus health, and other plans. | in use |
 | [fitting-a-cortex-m4](fitting-a-cortex-m4.md) | What does a reply cost on a microcontroller? | Give the commands first. The search for escapes is the floor. | in use |
 | [sleep](sleep.md) | Can lazy waking be right by construction? | Yes, if it is an interrupt mask and not a forecast. | in use |
