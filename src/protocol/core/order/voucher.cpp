@@ -78,7 +78,7 @@ Nanos Voucher::first_due_after(Length length) const {
   return first;
 }
 
-Nanos Voucher::poll(Turn turn, bool reluctant, bool synced) {
+Nanos Voucher::poll(Turn turn, bool reluctant, bool synced, Nanos progress_at) {
   const Timing& timing = context_.timing;
   Nanos due = sent_ > chain_.confirmed() ? first_due_after(sent_) : oldest_;
   // While its last is still needed for something that is due, the others go first. The rest of a tick is no
@@ -88,8 +88,8 @@ Nanos Voucher::poll(Turn turn, bool reluctant, bool synced) {
   defers_ = sent_ > chain_.confirmed() && oldest_ <= sent_at_ && due <= context_.now && !ends_tick;
   due = std::max(defers_ ? kNever : due, yields_until_);
   if (reluctant) due += timing.confirm / 8;
-  // Somebody may have missed its last one.
-  due = std::min(due, std::max(oldest_, sent_at_) + timing.beat);
+  // Somebody may have missed its last one. Even with nothing to confirm it speaks in the end, since no timeout runs in silence.
+  due = std::min(due, std::max(std::min(oldest_, progress_at + 2 * timing.stall), sent_at_) + timing.beat);
   if (context_.now < due) {
     transmitter_.cancel(Kind::vouch);
     replaced_ = false;

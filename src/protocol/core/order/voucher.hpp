@@ -41,7 +41,7 @@ class Voucher {
   void on_plain_sent(const can::Frame& frame) { last_plain_ = frame; }
   // Only while it has a vote. If `reluctant`, it lets the others try first. Returns when to call again.
   // `synced`: see tells_of_sync.
-  Nanos poll(Turn turn, bool reluctant, bool synced);
+  Nanos poll(Turn turn, bool reluctant, bool synced, Nanos progress_at);
 
   // That computer has carried the log on, and so takes the first turn at every job.
   void follow(Seat seat) { regulars_ = seat_bit(seat); }
