@@ -15,8 +15,8 @@ class TimeSource {
   void on_anchor(Nanos at) {
     if (at >= asked_at_ + context_.timing.retry) asked_at_ = at;
   }
-  // Only while it has a vote. It needs no timer, since a computer wakes for every beat.
-  void poll(int rank) {
+  // Only while it has a vote. Returns when to call again, which only matters while no beats wake it.
+  Nanos poll(int rank) {
     const Clock::Marker& marker = clock_.marker();
     if (marker.seat == context_.seat && marker.at >= clock_.may_read_from()) {
       transmitter_.want(Kind::time, clock_.reading());
@@ -25,7 +25,9 @@ class TimeSource {
                         frame_of(context_.plan.id(Kind::time, context_.seat), kMarkerSize, marker.digest));
     } else {
       transmitter_.cancel(Kind::time);
+      return turn(rank);
     }
+    return kNever;
   }
 
  private:
