@@ -41,7 +41,7 @@ void Line::on_frame(const can::Event& event, IdUse use) {
   errors_in_a_row_ = unheard_in_a_row_ = 0;
   failed_alone_ =
       event.kind == can::EventKind::sent ? 0 : failed_alone_ + (std::exchange(failed_, false) ? 1 : 0);
-  if (!faulty()) rests_until_ = kLongAgo;
+  if (!faulty() || rests_until_ == kNever) rests_until_ = kLongAgo;
   if (event.kind != can::EventKind::sent || transmit_errors_ == 0) return;
   transmit_errors_ = transmit_errors_ >= can::kRestartAt ? 0 : transmit_errors_ - 1;
 }
