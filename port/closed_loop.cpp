@@ -37,7 +37,8 @@ class TapeBoard final : public firmware::Board, Devices {
   firmware::Input wait(Nanos until) override {
     using Input = firmware::Input::Kind;
     const bool queued = next_call->now == now_ && next_call->kind == Call::Kind::event;
-    if (until <= now_ && !queued) return {now_};
+    off_tape_ = until <= now_ && !queued;
+    if (off_tape_) return {now_};
     const Call& call = take_call();
     const Input kind = call.kind == Call::Kind::event         ? Input::event
                        : call.kind == Call::Kind::synced      ? Input::synced
@@ -57,11 +58,12 @@ class TapeBoard final : public firmware::Board, Devices {
   // The runner also looks for a lull, and the tape has an input then only if there was one.
   can::Activity activity(BusId bus) const override {
     const Answer* found = find_answer(Question::activity, bus);
-    return found != nullptr ? value_of<can::Activity>(*found) : can::Activity{};
+    return found != nullptr ? value_of<can::Activity>(*found) : can::Activity{.busy = off_tape_};
   }
   static void note(const Order& order) { write_note(std::as_bytes(std::span(&order, 1))); }
 
   Nanos now_{};
+  bool off_tape_ = false;  // the last input was a timer that the simulator did not have
 };
 
 class Computer final : public Witnessed<closed_loop::Computer> {

@@ -43,11 +43,12 @@ constexpr auto kWeight = [] {
   return weight;
 }();
 
+// For each byte, by its high nibble and then by its low one.
 constexpr auto kNibbleWeight = [] {
-  std::array<std::array<std::uint16_t, 16>, kWeight.size() / 4> table{};
+  std::array<std::array<std::uint16_t, 32>, kWeight.size() / 8> table{};
   for (unsigned bit = 0; bit < kWeight.size(); ++bit) {
     for (unsigned value = 0; value < 16; ++value)
-      table[bit / 4][value] ^= (value >> (3 - bit % 4) & 1U) * kWeight[bit];
+      table[bit / 8][bit / 4 % 2 * 16 + value] ^= (value >> (3 - bit % 4) & 1U) * kWeight[bit];
   }
   return table;
 }();
@@ -97,12 +98,24 @@ class Content {
     __builtin_memcpy(&bytes_[byte], &value, sizeof value);
   }
   [[gnu::always_inline]] static Syndrome weight_of(std::size_t byte, unsigned value) {
-    return kNibbleWeight[2 * byte][value >> 4] ^ kNibbleWeight[2 * byte + 1][value & 0xFU];
+    const std::uint16_t* row = kNibbleWeight[byte].data();
+    return row[value >> 4] ^ (row + 16)[value & 0xFU];
   }
 
   unsigned start_;
   std::array<std::uint8_t, kCrcByte + sizeof(Bytes)> bytes_;
   std::array<std::uint16_t, kCrcByte + 2> sums_;  // of the bytes before each
+};
+
+// Of the set bits in a stretch that ends at each place.
+struct Tally {
+  std::uint32_t any;
+  std::uint32_t several = 0;
+
+  // With the stretch before it. This one is `length` long.
+  [[nodiscard]] constexpr Tally join(Tally before, int length) const {
+    return {any | before.any >> length, several | before.several >> length | (any & before.any >> length)};
+  }
 };
 
 // The next two mark where their pattern ends, as runs_of_five does.
@@ -122,14 +135,10 @@ constexpr std::uint32_t hideable(std::uint32_t wire) {
 
 // A recessive delimiter, a dominant ACK slot, and seven bits of which at most one is not recessive.
 constexpr std::uint32_t endings(std::uint32_t wire) {
-  std::uint32_t all = ~0U;
-  std::uint32_t all_but_one = ~0U;
-#pragma GCC unroll 7
-  for (unsigned back = 0; back < kEndingBits - 2; ++back) {
-    all_but_one = (all_but_one & wire >> back) | all;
-    all &= wire >> back;
-  }
-  return all_but_one & ~(wire >> (kEndingBits - 2)) & wire >> (kEndingBits - 1);
+  const Tally one{~wire};
+  const Tally two = one.join(one, 1);
+  const Tally seven = two.join(two, 2).join(two.join(one, 2), 4);
+  return ~seven.several & ~(wire >> (kEndingBits - 2)) & wire >> (kEndingBits - 1);
 }
 
 // Syndromes that no revealing flip may have.
@@ -196,7 +205,7 @@ class Search {
     std::uint32_t stuffed = 0;
     for (unsigned next = content_.start(); next < kLast;) {
       const std::uint32_t ahead = wire << 24 | content_.from(next);
-      const auto until_run = static_cast<unsigned>(std::countl_zero(runs_of_five(ahead) << 8)) + 1;
+      const auto until_run = static_cast<unsigned>(std::countl_zero(runs_of_five(ahead) << 8 | 1U)) + 1;
       const bool stuffs = until_run <= 24 && next + until_run <= kEnd;
       const unsigned taken = stuffs ? until_run : std::min(24U, kLast - next);
       const std::uint32_t fresh = (1U << taken) - 1;
@@ -204,15 +213,17 @@ class Search {
       stuffed <<= taken;
       next += taken;
 
+      // An ending has at most two stuff bits. Both are found first, so that few values outlive the loops.
+      const bool may_end = next + 2 >= content_.start() + kShortest + kEndingBits;
+      std::uint32_t ends = may_end ? endings(wire) & fresh : 0;
       for (std::uint32_t marks = hideable(wire) & fresh; marks != 0; marks &= marks - 1) {
         const int back = std::countr_zero(marks);
         hide(next - 1 - back, wire >> back);
       }
-      // An ending has at most two stuff bits.
-      const bool may_end = next + 2 >= content_.start() + kShortest + kEndingBits;
-      for (std::uint32_t marks = may_end ? endings(wire) & fresh : 0; marks != 0; marks &= marks - 1) {
-        const int back = std::countr_zero(marks);
-        const unsigned after = next - back + std::popcount(stuffed >> back & ((1U << kEndingBits) - 1));
+      for (; ends != 0; ends &= ends - 1) {
+        const int back = std::countr_zero(ends);
+        const std::uint32_t inside = stuffed >> back & ((1U << kEndingBits) - 1);
+        const unsigned after = next - back + (inside != 0 ? 1 : 0) + ((inside & (inside - 1)) != 0 ? 1 : 0);
         if (after >= content_.start() + kShortest + kEndingBits && ends_early(after - kEndingBits))
           return true;
       }

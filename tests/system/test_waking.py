@@ -15,6 +15,8 @@ REACTS_AFTER_ALL = """
 @pytest.mark.parametrize("way", ["", "--transport tcp", "--realtime"])
 def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, heater, environment, tmp_path, way):
     vehicle = heater(REACTS_AFTER_ALL)
+    # Out of step with the beats, so that not every reading comes with the one that wakes the heater.
+    vehicle.write_text(vehicle.read_text().replace("period_ms = 500", "period_ms = 47"))
 
     def fly(out, *options):
         kestrel("run", vehicle, "--duration", 0.7, "--out", out, *options, env=environment)
