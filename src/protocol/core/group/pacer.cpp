@@ -38,7 +38,7 @@ Nanos Pacer::next_turn(bool offered) const {
   return context_.now < turn && !offered ? turn : turn + context_.timing.beat;
 }
 
-Turn Pacer::poll() const {
+Turn Pacer::poll(bool leaving) const {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
   const Seat seat = context_.seat;
@@ -50,7 +50,8 @@ Turn Pacer::poll() const {
   const Nanos grid = next_beat();
   if (line_.in_burst() && line_.burst_ended() < grid) return {plain, grid + timing.lead};
   // An era's first view waits for all that are asking to join.
-  if (roster.view() == 0 && !contains(roster.joining(), context_.self)) return {plain};
+  const NodeSet awaited = leaving ? ~NodeSet{0} : only(context_.self);
+  if (roster.view() == 0 && (roster.joining() & awaited) == 0) return {plain};
   const Nanos held = roster.view() == 0 ? last_member_ + timing.beat / 2 : kLongAgo;
   const bool counts = context_.now >= std::max(grid, held);
   return {counts ? plan.id(Kind::beat, seat * kBeatCounts + roster.next_count()) : plain,

@@ -36,6 +36,8 @@ class Voucher {
   void begin();
   // The chain has just taken a frame, whose entry is provably on time until `due`.
   void on_step(const Step& step, bool urgent, Nanos at, Nanos due);
+  // That frame is to be vouched for by then.
+  void hurry(Nanos by) { oldest_ = std::min(oldest_, dues_[chain_.length() % Chain::kRoom] = by); }
   // A vouch that matches this log, its own or another's.
   void on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at);
   void on_plain_sent(const can::Frame& frame) { last_plain_ = frame; }
