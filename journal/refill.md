@@ -48,6 +48,9 @@ keeps the same list of needs, and strikes off only what it has read. So one that
 missed a page. It calls a census at once, and at most every 100,000 bits. That costs nothing while all are in step, and the range waits for
 one page in place of 500 ms.
 
+Without objections, a new disk whose computer restarted in mid-page kept that hole in 7 of 10 runs, and with them in none. That is now the test: the
+babbler's run no longer hits since frames moved, and a first test with a babbler passed without the rule too.
+
 ## How soon the last disk may go
 
 Every disk is emptied in turn, evenly spaced from 1 s, and is away for 100 ms. These are the earliest times for the last, in seconds, by bisection.

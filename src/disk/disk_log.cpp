@@ -94,7 +94,7 @@ void DiskLog::begin_sync(bool quietly) {
   const bool stamps = stamp_on_disk_ != stamp_ && stamp_ != Stamp{};
   Batch& batch = batch_.emplace(Batch{stamp_, unsynced_.size(), stamps ? 2U : 0U, {}, false});
   // An era counts as soon as its sync ends, with no question asked.
-  if (quietly && !stamps && !tail_is_done && !medium_fails_) batch.quiet.emplace();
+  if (quietly && !stamps && !tail_is_done && !medium_fails_ && !medium_failed_) batch.quiet.emplace();
   batch.failed = fault_ == DiskFault::full || (owes_again && (tail_is_done || !write_debt())) ||
                  !write_batch(batch) || fault_ == DiskFault::failing_sync;
   if (batch.failed) batch.quiet.reset();
@@ -105,6 +105,7 @@ bool DiskLog::finish_medium_sync() const {
   // After a failure, only what has been written afresh can be trusted to the next sync.
   const bool unwritten = medium_fails_ && batch_ && batch_->failed;
   medium_fails_ = !medium_->finish_sync() || unwritten;
+  medium_failed_ |= medium_fails_;
   if (!medium_fails_) debt_.reset();
   return !medium_fails_;
 }

@@ -6,7 +6,8 @@
 //
 // A quiet sync hands its writes to the medium, where they outlast this process, but leaves the medium's own
 // sync, which is costly, as a debt. The next ordinary sync pays it. So does synced_below, before it counts
-// any such entry: nothing is ever said to be synced that a power cut of the host could take.
+// any such entry: nothing is ever said to be synced that a power cut of the host could take. A medium
+// that has once failed gets no more credit, since it might fail again just when the debt is called in.
 //
 // The last life may have left a debt too, and after a failed sync a kernel calls pages clean that never
 // reached the disk. So the newest two segments, which are all that can be owed, are written and synced again
@@ -99,7 +100,8 @@ class DiskLog final : public protocol::Store {
   std::deque<Run> unsynced_;
   std::vector<std::shared_ptr<const Buffer>> lent_;  // the bytes of the long messages last read
   std::optional<Batch> batch_;
-  mutable bool medium_fails_ = false;  // its last sync did
+  mutable bool medium_fails_ = false;   // its last sync did
+  mutable bool medium_failed_ = false;  // or any in this life
   DiskFault fault_ = DiskFault::none;
   std::uint64_t losses_seen_ = 0;
   std::uint64_t syncs_ = 0;

@@ -84,6 +84,18 @@ TEST(QuietSync, OutlastsTheProcessAndCostsNothingUntilItIsToldOf) {
   EXPECT_EQ(medium->syncs, 1);
 }
 
+TEST(QuietSync, AMediumThatHasFailedIsNeverLeftOwing) {
+  const auto medium = std::make_shared<CachedMedium>();
+  DiskLog log(medium);
+  medium->fails = true;
+  ASSERT_TRUE(append_quietly(log, 10));
+  EXPECT_EQ(synced_end(log), 0);
+  medium->fails = false;
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(append_quietly(log, 10));
+  medium->fails = true;
+  EXPECT_EQ(synced_end(log), 30);
+}
+
 TEST(QuietSync, TheNextLifePaysTheDebt) {
   const auto medium = std::make_shared<CachedMedium>();
   DiskLog log(medium);

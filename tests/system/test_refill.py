@@ -85,6 +85,22 @@ def test_a_refill_keeps_its_pace_to_the_end(kestrel, copy_ms, root, tmp_path):
     assert positions[:12_000] == list(range(12_000))
 
 
+@pytest.mark.parametrize("at_ms", [2070, 2110, 2170, 2210])
+def test_a_page_that_only_the_asker_has_read_is_sent_again_at_once(kestrel, six, tmp_path, at_ms):
+    """The new disk's computer restarts in the middle of it. The others go long before the refill's end."""
+    (tmp_path / "swap.toml").write_text(
+        f"""duration_s = 2.75
+        fault = [
+          {{kind = "crash", node = "fc-c", at_ms = 2000, restart_after_ms = 10, disk = "empty"}},
+          {{kind = "crash", node = "fc-c", at_ms = {at_ms}, restart_after_ms = 1}},
+          {{kind = "power_cycle", at_ms = 2700, for_ms = 10, nodes = ["fc-a", "fc-b"], disk = "empty"}},
+        ]"""
+    )
+    kestrel("run", six, tmp_path / "swap.toml", "--in-process", "--out", tmp_path / "run", status=None)
+    positions = [line["pos"] for line in json_lines(kestrel("log", tmp_path / "run", status=None).stdout)]
+    assert positions[:700] == list(range(700))
+
+
 def test_more_eras_than_one_inventory_holds_are_all_refilled(simulate, root, tmp_path):
     cycles = [f'{{kind = "power_cycle", at_ms = {90 * turn}, for_ms = 1}}' for turn in range(1, 41)]
     swaps = [
