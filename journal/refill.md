@@ -51,6 +51,17 @@ one page in place of 500 ms.
 Without objections, a new disk whose computer restarted in mid-page kept that hole in 7 of 10 runs, and with them in none. That is now the test: the
 babbler's run no longer hits since frames moved, and a first test with a babbler passed without the rule too.
 
+## Many that ask at once
+
+An asker that hears no reply asks again. Asks outranked replies, so once a round of asks took longer than that patience, no reply went for good.
+
+| case | before | rule | after |
+| --- | --- | --- | --- |
+| `nodes-64`, all but the computers cut off for 40 ms | 1,811 asks, and 606 breaches | pressing replies outrank their asks | 45 asks, and none |
+| 40 nodes call `fetch_latest` with 10% of the channel spare | no answer until the traffic stops | patience counts from the last ask of any node | 77 ms |
+
+The second rule cures the first case too. The first does not cure the second: the lowest replies wait for a lull, whatever their rank.
+
 ## How soon the last disk may go
 
 Every disk is emptied in turn, evenly spaced from 1 s, and is away for 100 ms. These are the earliest times for the last, in seconds, by bisection.

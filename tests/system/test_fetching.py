@@ -4,6 +4,7 @@ import json
 import sys
 import tomllib
 
+import cases
 import pytest
 from runs import json_lines
 
@@ -159,3 +160,34 @@ def test_the_asks_of_many_excluded_senders_leave_room_for_the_replies(simulate, 
     cut = f'{{kind = "split", bus = "both", side = {side}, at_ms = 100, for_ms = 40}}'
     (tmp_path / "cut.toml").write_text(f"duration_s = 1\nfault = [{cut}]")
     assert simulate(vehicle, tmp_path / "cut.toml")["exclusions"] > 40
+
+
+CROWD_MEMBER = """#!{python}
+import kestrel
+
+class Member(kestrel.Application):
+    asked = None
+
+    def on_view(self, view):
+        self.node.set_timer(self.node.now_ns + 20 * kestrel.MS)
+    def on_timer(self):
+        if not self.asked and self.node.fetch_latest():
+            self.asked = self.node.now_ns
+    def on_fetch_done(self):
+        print((self.node.now_ns - self.asked) // kestrel.MS, file=open("answers", "a"))
+
+kestrel.run(Member())
+"""
+
+
+def test_a_crowd_that_fetches_at_once_on_a_busy_channel_is_answered(kestrel, environment, tmp_path):
+    (tmp_path / "member.py").write_text(CROWD_MEMBER.format(python=sys.executable))
+    (tmp_path / "member.py").chmod(0o755)
+    nodes = [{"name": name, "role": "computer"} for name in "abc"]
+    nodes += [{"name": f"m{i}", "program": ["./member.py"]} for i in range(40)]
+    streams = [{"name": n, "sender": n, "class": "control", "bytes": 8, "period_ms": 0.49} for n in "abc"]
+    vehicle = {"bound": {"crashes": 1}, "classes": {"control": 10}, "node": nodes, "stream": streams}
+    (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
+    kestrel("run", "vehicle.toml", "--duration", 1, "--out", "run", cwd=tmp_path, env=environment)
+    waits_ms = [int(line) for line in (tmp_path / "answers").read_text().split()]
+    assert len(waits_ms) == 40 and max(waits_ms) < 300  # and not only once the traffic has stopped

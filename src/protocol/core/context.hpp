@@ -39,8 +39,8 @@ struct Context {
   // No two calls give the same, in this life or another, except by chance.
   std::uint64_t draw() { return hash(ports.entropy, ++draws); }
 
-  Nanos now{};  // on the node's own clock, as all times are unless they are called vehicle time
-  Nanos pressed_at = kLongAgo;  // the last pressing ask or reply
+  Nanos now{};                // on the node's own clock, as all times are unless they are called vehicle time
+  Nanos asked_at = kLongAgo;  // by any node
   const Plan& plan;
   const Timing& timing;
   Ports ports;

@@ -4,8 +4,8 @@ namespace kestrel::protocol::core {
 
 // The lowest priority can wait long for the bus.
 constexpr int kPatienceInRetries = 4;
-// Other nodes' asks outrank the reply, so to ask again while they pass could keep every reply out for good.
-constexpr int kLongestCrowding = 16;  // retries
+// Its replies wait for a lull, so a crowd that asked again while others' asks passed would get none for good.
+constexpr int kLongestCrowding = 64;  // retries
 
 void Asker::ask(Query query, Seat server) {
   int scale = 0;
@@ -23,8 +23,9 @@ void Asker::withdraw() {
 Nanos Asker::silent_at() {
   if (transmitter_.has(tag_)) heard_at_ = context_.now;
   const Nanos retry = context_.timing.retry;
-  return std::clamp(context_.pressed_at, heard_at_, heard_at_ + kLongestCrowding * retry) +
-         retry * (kind_ == Kind::ask ? kPatienceInRetries : 1);
+  if (kind_ != Kind::ask) return heard_at_ + retry;
+  return std::clamp(context_.asked_at, heard_at_, heard_at_ + kLongestCrowding * retry) +
+         kPatienceInRetries * retry;
 }
 
 void Walk::begin(Query query, Range range) {
