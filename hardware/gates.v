@@ -24,27 +24,32 @@ module gates #(
     output [1:0] trusted
 );
   localparam FLAG_BITS = 6, BREAK_BITS = 30, CUT_BITS = 4, SILENT_EDGES = 3, QUIET_BITS = 16, MOST_FLAGS = 3;
-  localparam MOST_ERRORS_ALONE = 4, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
-  localparam MOST_STARTING_BITS = 1023;
+  localparam MOST_ERRORS = 8, ERROR_GAP_BITS = 200, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
+  localparam MOST_STARTING_BITS = 1023, CALL_BITS = 64, REPEAT_BITS = 250;
   localparam DEAD_BITS = 3, MARKER = 0, OBJECTION = 3;
   localparam [1:0] BOTH = 3;
-  localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1);
+  localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1), E = $clog2(WINDOW / 8 + 1);
+  localparam LONG_AGO = REMOVAL / 8 > REPEAT_BITS ? REMOVAL / 8 : REPEAT_BITS;
 
   // NAME_q is a register, and NAME its value as this bit's rules change it.
   reg [2:0] bits_a, bits_a_q, bits_b, bits_b_q;
   reg [1:0] edges_a, edges_a_q, edges_b, edges_b_q, resumed_a, resumed_a_q, resumed_b, resumed_b_q;
   reg [1:0] flags, flags_q, edges, edges_q, suspects, suspects_q, accused, accused_q, unechoed, unechoed_q;
-  reg lone_name, lone_name_q, waits, waits_q, call_due, call_due_q, calling, calling_q;
-  reg broke_again, broke_again_q, both_out, both_out_q, shut, shut_q, needed, needed_q;
-  reg alone, alone_q, crosswise, crosswise_q, overheard, overheard_q;
+  reg lone_name, lone_name_q, waits, waits_q, call_due, call_due_q, voided, voided_q;
+  reg both_out, both_out_q, shut, shut_q, alone, alone_q;
   reg [1:0] rolled, rolled_q, lost_q;
-  reg [2:0] objects, objects_q, unheard, unheard_q, errors_alone, errors_alone_q;
+  reg [2:0] unheard, unheard_q;
+  reg [3:0] errors, errors_q;
+  reg [6:0] calling_bits, calling_bits_q;
+  reg [7:0] erred_left, erred_left_q;
   reg [3:0] joining_bits, joining_bits_q;
   reg [4:0] quiet, quiet_q, flag_bits, flag_bits_q;
   reg [5:0] cover_bits, cover_bits_q;
   reg [$clog2(OVERLOADS + 2)-1:0] overloads, overloads_q;
-  reg [W-1:0] shut_left, shut_left_q, spent_left, spent_left_q, needed_left, needed_left_q;
-  reg [R-1:0] alone_left, alone_left_q, both_cut_left, both_cut_left_q, since_call, since_call_q;
+  reg [W-1:0] shut_left, shut_left_q, spent_left, spent_left_q;
+  reg [E-1:0] informed_left, informed_left_q, garbled_left, garbled_left_q;
+  reg [R-1:0] alone_left, alone_left_q, both_cut_left, both_cut_left_q;
+  reg [$clog2(LONG_AGO + 1)-1:0] since_call, since_call_q;
   // For each medium, newest first: how long its last blames still count.
   reg [BLAMES*W-1:0] blames_a, blames_a_q, blames_b, blames_b_q;
 
@@ -58,19 +63,25 @@ module gates #(
     two_versions = (b_resumed == 2 && a_bits >= 2) || (a_resumed == 2 && b_bits >= 2);
   endfunction
 
-  wire [1:0] answers, was_dominant, stuck, in_slots, majority;
-  wire [1:0] ended, next_out, next_called, next_majority, next_sole, next_chosen;
+  wire [1:0] answers, was_dominant, stuck, in_slots, signed_for, majority, central;
+  wire [1:0] ended, next_out, next_in_slots, next_called, next_majority, next_central, next_lost, next_needed;
+  wire [11:0] slots;
+  wire calling = calling_bits_q != 0;
+  wire [1:0] lines_out = stuck | in_slots;
   wire [1:0] there = other((in_slots | rolled_q) & majority);
-  wire [1:0] chosen = crosswise_q && alone_left_q != 0 ? only(alone_q) : 0;
+  wire [1:0] sure = ~there & ~(other(lines_out) & {slots[5:0] < slots[11:6], slots[11:6] < slots[5:0]});
   genvar m;
   generate
     for (m = 0; m < 2; m = m + 1) begin : lines
       roll_call #(.COMPUTERS(COMPUTERS), .SEAT(SEAT)) line (
-          .clock(clock), .reset(reset), .dominant(dominant[m]), .says_caller(calling_q), .says_seat(present),
-          .says_sole(majority[m] && !there[m]), .says_chosen(majority[m] && there[m] && chosen[m]),
+          .clock(clock), .reset(reset), .dominant(dominant[m]), .says_caller(calling), .says_seat(present),
+          .says_central(majority[m] && there[m]), .says_lost(!majority[m] && sure[m]),
+          .says_needs(majority[m] && sure[m] && (calling || central[m])),
           .answers(answers[m]), .was_dominant(was_dominant[m]), .stuck(stuck[m]), .in_slots(in_slots[m]),
-          .majority(majority[m]), .ends(ended[m]), .next_out(next_out[m]), .next_called(next_called[m]),
-          .next_majority(next_majority[m]), .next_sole(next_sole[m]), .next_chosen(next_chosen[m]));
+          .signed_for(signed_for[m]), .majority(majority[m]), .central(central[m]), .slot(slots[6*m+:6]),
+          .ends(ended[m]), .next_out(next_out[m]), .next_in_slots(next_in_slots[m]),
+          .next_called(next_called[m]), .next_majority(next_majority[m]), .next_central(next_central[m]),
+          .next_lost(next_lost[m]), .next_needed(next_needed[m]));
     end
   endgenerate
 
@@ -79,8 +90,10 @@ module gates #(
   wire starting = starting_bits != 0;
   wire held = reset || starting;  // all but the lines
 
-  wire [1:0] out_q = stuck | in_slots;
-  assign trusted = trust(out_q, alone_left_q != 0, alone_q, shut_left_q != 0, shut_q);
+  wire [1:0] chosen = trust(0, alone_left_q != 0, alone_q, shut_left_q != 0, shut_q);
+  wire answering = calling ? flag_bits_q == 0 : (signed_for & chosen) != 0;
+  wire [1:0] out_q = answering ? BOTH : lines_out;
+  assign trusted = lines_out != 0 ? ~lines_out : chosen;
   wire [1:0] live = dominant & ~out_q;
   wire [1:0] lone = out_q == 0 && single(dominant) ? dominant : 0;
   wire [1:0] rising = live & ~was_dominant;
@@ -107,20 +120,21 @@ module gates #(
   wire names = position == MARKER || (position == OBJECTION ? lone_name_q : suspects_q[position[1]]);
   wire on_both = (sends && !mutes) || flagging || holds || (naming && names)
               || (cover_bits_q != 0 && cover_bits_q <= COVER_FLAG_BITS);
-  assign driven = starting ? 0 : ({2{on_both}} & (~out_q | ({2{calling_q && flagging}} & stuck))) | answers;
+  assign driven = starting ? 0 :
+      ({2{on_both && !answering}} & (~lines_out | ({2{calling && flagging}} & stuck))) | answers;
 
   wire not_yet_joining = joining_bits_q == JOINING_BITS && (passed || flag_bits_q != 0 || cover_bits_q != 0);
   assign shown = starting ? heard : joining_bits_q == 0 ? passed : not_yet_joining;
 
   // Not state: each is set before it is read, in every bit.
-  reg [1:0] out, listens, guilty, unheard_media, called, won, sole;
-  reg differed, missed, shelters, takes_part, restarts, unclear;
+  reg [1:0] out, listens, guilty, unheard_media, called, won, needed;
+  reg differed, missed, again, shelters, takes_part, restarts;
 
   task call;
-    if (!calling && out == 0) begin
-      calling = 1;
-      {call_due, waits, broke_again, cover_bits, unheard, quiet} = 0;
+    if (calling_bits == 0 && out == 0) begin
+      {call_due, waits, cover_bits, unheard, quiet} = 0;
       flag_bits = BREAK_BITS;
+      calling_bits = CALL_BITS;
     end
   endtask
 
@@ -133,35 +147,37 @@ module gates #(
   endtask
 
   task forget_frame;
-    {flags, edges, suspects, accused, unechoed, lone_name, objects} = 0;
+    {flags, edges, suspects, accused, unechoed, lone_name} = 0;
+  endtask
+
+  task shut_out(input on, input [W-1:0] left);
+    begin
+      if (on != shut) {shut_left, spent_left} = 0;
+      shut = on;
+      if (left > shut_left) shut_left = left;
+    end
   endtask
 
   task blame(input on);
     reg [W-1:0] oldest;
-    begin
-      oldest = 0;
-      if (alone_left == 0 && !(needed_left != 0 && needed == on)) begin
-        if (on) blames_b = blames_b << W | WINDOW;
-        else blames_a = blames_a << W | WINDOW;
-        oldest = on ? blames_b[BLAMES*W-1-:W] : blames_a[BLAMES*W-1-:W];
-      end
-      if (oldest != 0) begin
-        if (on != shut) spent_left = 0;
-        {shut, shut_left} = {on, oldest};
-      end
+    if (alone_left == 0) begin
+      if (on) blames_b = blames_b << W | WINDOW;
+      else blames_a = blames_a << W | WINDOW;
+      oldest = on ? blames_b[BLAMES*W-1-:W] : blames_a[BLAMES*W-1-:W];
+      if (oldest != 0) shut_out(on, oldest);
     end
   endtask
 
-  task need(input on);
+  task reopen(input on);
     begin
-      needed = on;
-      needed_left = WINDOW;
+      if (on) blames_b = 0;
+      else blames_a = 0;
       if (on == shut) {shut_left, spent_left} = 0;
     end
   endtask
 
   task hear_name;
-    if (position != MARKER && live != 0) begin
+    if (position != MARKER) begin
       lone_name = lone_name || lone != 0;
       if (lone != 0) accused = accused | other(lone);
       else if (position != OBJECTION) accused = accused | only(position[1]);
@@ -184,23 +200,17 @@ module gates #(
 
   task overhear(input not_heard);
     if (alone_left != 0) begin
-      overheard = overheard || not_heard;
-      if (sends && not_heard) begin
-        unheard = unheard + (unheard <= CUT_BITS);
-        if (unheard >= CUT_BITS) call;
-      end
+      unheard = unheard + (sends && not_heard && unheard < CUT_BITS);
+      if (unheard == CUT_BITS) call;
     end else begin
-      if (not_heard) unheard = unheard < CUT_BITS ? unheard + 1 : CUT_BITS;
+      unheard = unheard + (not_heard && unheard < CUT_BITS);
       quiet = heard || unheard == 0 ? 0 : quiet + 1;
-      objects = sends ? objects + (objects != 0) : not_heard;
-      missed = unheard == CUT_BITS || objects > FLAG_BITS
-            || (sends && flag_seen && (shut ? bits_b : bits_a) >= 2 && shut_left != 0);
-      if (missed && (spent_left == 0 || quiet == QUIET_BITS)) begin
+      missed = unheard >= (flags != 0 ? 2 : CUT_BITS);
+      if (missed && (spent_left == 0 || (quiet == QUIET_BITS && garbled_left == 0))) begin
         spent_left = WINDOW;
         call;
       end
       if (quiet == QUIET_BITS) {unheard, quiet} = 0;
-      if (objects > FLAG_BITS) objects = 0;
     end
   endtask
 
@@ -224,13 +234,16 @@ module gates #(
 
   task on_flags_end;
     begin
-      if (alone_left != 0) errors_alone = errors_alone + (overloads == 0 && errors_alone < MOST_ERRORS_ALONE);
-      else begin
+      errors = erred_left != 0 ? errors + (errors < MOST_ERRORS) : 1;
+      erred_left = ERROR_GAP_BITS;
+      if (alone_left == 0) begin
         if (flags == MOST_FLAGS && (bits_a != 0 || bits_b != 0)) call;
+        again = errors == MOST_ERRORS && (bits_a != 0 || bits_b != 0);
         if (bits_a != 0 && bits_b != 0 && (bits_a == CUT_BITS || bits_b == CUT_BITS)) begin
-          if (both_cut_left != 0 && since_call >= REMOVAL / 8) call;
+          again = again || both_cut_left != 0;
           both_cut_left = REMOVAL / 2;
         end
+        if (again && since_call >= REMOVAL / 8) call;
       end
       forget_differences;
     end
@@ -249,8 +262,7 @@ module gates #(
       forget_frame;
       quiet = 0;
       if (call_due) spent_left = WINDOW;
-      if (call_due || (alone_left != 0 && (crosswise || overheard)
-          && (since_call >= REMOVAL / 4 || (errors_alone == MOST_ERRORS_ALONE && !crosswise)))) begin
+      if (call_due || (alone_left != 0 && alone_left <= REMOVAL / 4)) begin
         call_due = 0;
         call;
         waits = flag_bits == BREAK_BITS && keep;
@@ -260,41 +272,50 @@ module gates #(
 
   task decide;
     reg [1:0] rolls;
-    reg was_caller, was_out;
+    reg caller, is_void, in_step, repeated, voided_twice;
     begin
-      {rolls, was_caller, was_out} = {rolled, calling, both_out};
-      {rolled, calling, both_out} = 0;
+      {rolls, caller} = {rolled, calling_bits != 0};
+      {rolled, calling_bits} = 0;
+      both_out = both_out && out == BOTH;
       won = rolls & next_majority;
-      unclear = won == BOTH && ended != BOTH;
-      sole = unclear ? 0 : won & next_sole;
-      if (!was_out && !was_caller) begin
-        if (single(rolls)) begin
-          if (won != 0) need(rolls[1]);
-          listens = trust(out, alone_left != 0, alone, shut_left != 0, shut);
-          if ((rolls & listens) == 0 && since_call >= REMOVAL / 16) call;
+      needed = won & next_needed;
+      is_void = caller && (rolls | out) != BOTH;
+      in_step = rolls != BOTH || called == BOTH;
+      repeated = caller && since_call < REPEAT_BITS;
+      voided_twice = voided && is_void && repeated;
+      if (needed[0]) reopen(0);
+      if (needed[1]) reopen(1);
+      if (!caller && (won & next_central) == 0) begin
+        if (rolls != 0 && alone_left == 0 && since_call >= REPEAT_BITS) call;
+      end else begin
+        if (caller) since_call = 0;
+        voided = is_void;
+        if (informed_left != 0) garbled_left = WINDOW / 8;
+        informed_left = WINDOW / 8;
+        if (is_void ? !voided_twice : caller && !in_step && !repeated) call;
+        else begin
+          if (is_void && won != 0) shut_out(won[0], WINDOW);
+          if (won == 0) reopen(shut);
+          if (shut_left != 0) spent_left = WINDOW;
+          if (in_step && (caller || alone_left == 0 || won != only(alone))) begin
+            alone = won == 2'b10;
+            alone_left = needed == BOTH || (caller && single(won) && (rolls & next_lost & ~won) != 0) ? REMOVAL / 2 : 0;
+          end
         end
-      end else if ((rolls != 0 || was_caller) && !(unclear && crosswise && alone_left != 0)) begin
-        crosswise = sole == BOTH;
-        alone = crosswise ? next_chosen == 2'b10 : won == 2'b10;
-        alone_left = crosswise || (single(won) && was_caller) ? REMOVAL / 2 : 0;
-        if (single(sole)) need(sole[1]);
-        if (alone_left != 0 || unclear) {shut_left, spent_left} = 0;
-        if (!unclear) since_call = 0;
-        {overheard, errors_alone} = 0;
       end
     end
   endtask
 
   task hear_rolls;
     begin
-      shelters = out == BOTH && !both_out;
-      both_out = both_out || out == BOTH;
+      shelters = out_q == BOTH && !both_out;
+      both_out = both_out || out_q == BOTH;
       out = next_out;
       called = ended & next_called;
-      takes_part = both_out || calling;
+      takes_part = both_out || calling_bits != 0;
       if (ended != 0) begin
         forget_differences;
-        {edges, suspects, accused, unechoed, lone_name, objects} = 0;
+        {edges, suspects, accused, unechoed, lone_name} = 0;
         flags = flags != 0;
         rolled = rolled | called;
         if (!takes_part && called == 0) blame(ended[1]);
@@ -304,50 +325,45 @@ module gates #(
       if (restarts || (called & listens) != 0) raise_flag;
       restart = (restarts || shelters) && !starting;
       if (restart) joining_bits = JOINING_BITS;
-      if (out == 0 && (ended != 0 || (calling && flag_bits == 0))) decide;
+      if ((ended != 0 || rolled != 0 || calling_bits == 1) && next_in_slots == 0) decide;
     end
   endtask
 
   // @* would miss what only the tasks read.
-  always @(starting, dominant, sends, cover_restart, driven, trusted, out_q, live, lone, rising, heard, votes, flagging,
-           error_frame, naming, not_yet_joining, was_dominant, ended, next_out, next_called, next_majority,
-           next_sole, next_chosen, passed, idle, in_frame_end, in_flags, flag_seen, position, keep,
-           next_disputed, next_idle, next_rose, next_flag_seen, blames_a_q, blames_b_q,
+  always @(starting, dominant, sends, cover_restart, driven, trusted, lines_out, out_q, live, lone, rising,
+           heard, votes, flagging, error_frame, naming, not_yet_joining, ended, next_out, next_in_slots,
+           next_called, next_majority, next_central, next_lost, next_needed, passed, idle, in_frame_end,
+           in_flags, position, keep, next_disputed, next_idle, next_rose, next_flag_seen, blames_a_q, blames_b_q,
            bits_a_q, bits_b_q, edges_a_q, edges_b_q, resumed_a_q, resumed_b_q, flags_q, edges_q, suspects_q,
-           accused_q, unechoed_q, lone_name_q, waits_q, call_due_q, calling_q, broke_again_q, both_out_q,
-           shut_q, needed_q, alone_q, crosswise_q, overheard_q, rolled_q, objects_q, unheard_q,
-           errors_alone_q, joining_bits_q, quiet_q, flag_bits_q, cover_bits_q, overloads_q, shut_left_q,
-           spent_left_q, needed_left_q, alone_left_q, both_cut_left_q, since_call_q) begin
+           accused_q, unechoed_q, lone_name_q, waits_q, call_due_q, calling_bits_q, voided_q, both_out_q,
+           shut_q, alone_q, rolled_q, unheard_q, errors_q, joining_bits_q, quiet_q, flag_bits_q, cover_bits_q,
+           overloads_q, shut_left_q, spent_left_q, erred_left_q, informed_left_q, garbled_left_q, alone_left_q,
+           both_cut_left_q, since_call_q) begin
     {bits_a, bits_b} = {bits_a_q, bits_b_q};
     {edges_a, edges_b, resumed_a, resumed_b} = {edges_a_q, edges_b_q, resumed_a_q, resumed_b_q};
     {flags, edges, suspects, accused, unechoed} = {flags_q, edges_q, suspects_q, accused_q, unechoed_q};
-    {lone_name, waits, call_due, calling} = {lone_name_q, waits_q, call_due_q, calling_q};
-    {broke_again, both_out, shut, needed} = {broke_again_q, both_out_q, shut_q, needed_q};
-    {alone, crosswise, overheard} = {alone_q, crosswise_q, overheard_q};
-    rolled = rolled_q;
-    {objects, unheard, errors_alone} = {objects_q, unheard_q, errors_alone_q};
+    {lone_name, waits, call_due, calling_bits} = {lone_name_q, waits_q, call_due_q, calling_bits_q};
+    {voided, both_out, shut, alone} = {voided_q, both_out_q, shut_q, alone_q};
+    {rolled, unheard, errors} = {rolled_q, unheard_q, errors_q};
     joining_bits = joining_bits_q;
     {quiet, flag_bits} = {quiet_q, flag_bits_q};
     cover_bits = cover_bits_q;
     overloads = overloads_q;
-    {shut_left, spent_left, needed_left} = {shut_left_q, spent_left_q, needed_left_q};
+    {shut_left, spent_left} = {shut_left_q, spent_left_q};
+    {erred_left, informed_left, garbled_left} = {erred_left_q, informed_left_q, garbled_left_q};
     {alone_left, both_cut_left, since_call} = {alone_left_q, both_cut_left_q, since_call_q};
     {blames_a, blames_b} = {blames_a_q, blames_b_q};
-    {listens, guilty, unheard_media, called, won, sole} = 0;
-    {differed, missed, shelters, takes_part, restarts, unclear} = 0;
-    out = out_q;
+    {listens, guilty, unheard_media, called, won, needed} = 0;
+    {differed, missed, again, shelters, takes_part, restarts} = 0;
+    out = lines_out;
 
     joining_bits = joining_bits - (joining_bits != 0 && !not_yet_joining);
     flag_bits = flag_bits - flagging;
     waits = 0;
     cover_bits = cover_bits - (cover_bits != 0);
-    if (calling && flagging && (driven & ~dominant & ~out & was_dominant) != 0 && rolled == 0 && !broke_again)
-    begin
-      broke_again = 1;
-      flag_bits = BREAK_BITS;
-    end
-    if (error_frame && out == 0) unechoed = unechoed | (driven & ~dominant);
-    if (naming) hear_name;
+    calling_bits = calling_bits - (calling_bits > 1);
+    if (error_frame && out_q == 0) unechoed = unechoed | (driven & ~dominant);
+    if (naming && (live & trusted) != 0) hear_name;
     if (idle) begin
       compare;
       overhear(lone != 0 && !heard);
@@ -361,7 +377,7 @@ module gates #(
     hear_rolls;
     if (keep && cover_restart) begin
       joining_bits = JOINING_BITS;
-      if (!calling) begin
+      if (calling_bits == 0) begin
         waits = 1;
         flag_bits = COVER_FLAG_BITS;
         cover_bits = COVER_BITS;
@@ -377,22 +393,22 @@ module gates #(
     {bits_a_q, bits_b_q} <= held ? 0 : {bits_a, bits_b};
     {edges_a_q, edges_b_q, resumed_a_q, resumed_b_q} <= held ? 0 : {edges_a, edges_b, resumed_a, resumed_b};
     {flags_q, edges_q, suspects_q, accused_q, unechoed_q} <= held ? 0 : {flags, edges, suspects, accused, unechoed};
-    {lone_name_q, waits_q, call_due_q, calling_q} <= held ? 0 : {lone_name, waits, call_due, calling};
-    {broke_again_q, both_out_q, shut_q, needed_q} <= held ? 0 : {broke_again, both_out, shut, needed};
-    {alone_q, crosswise_q, overheard_q} <= held ? 0 : {alone, crosswise, overheard};
-    rolled_q <= held ? 0 : rolled;
+    {lone_name_q, waits_q, call_due_q, calling_bits_q} <= held ? 0 : {lone_name, waits, call_due, calling_bits};
+    {voided_q, both_out_q, shut_q, alone_q} <= held ? 0 : {voided, both_out, shut, alone};
     lost_q <= reset || dominant != 0 ? 0 : lost_q + (driven != 0 && lost_q != DEAD_BITS);
-    {objects_q, unheard_q, errors_alone_q} <= held ? 0 : {objects, unheard, errors_alone};
+    {rolled_q, unheard_q, errors_q} <= held ? 0 : {rolled, unheard, errors};
     joining_bits_q <= held ? 0 : joining_bits;
     {quiet_q, flag_bits_q} <= held ? 0 : {quiet, flag_bits};
     cover_bits_q <= held ? 0 : cover_bits;
     overloads_q <= held ? 0 : overloads;
     shut_left_q <= held ? 0 : shut_left - (shut_left != 0);
     spent_left_q <= held ? 0 : spent_left - (spent_left != 0);
-    needed_left_q <= held ? 0 : needed_left - (needed_left != 0);
+    erred_left_q <= held ? 0 : erred_left - (erred_left != 0);
+    informed_left_q <= held ? 0 : informed_left - (informed_left != 0);
+    garbled_left_q <= held ? 0 : garbled_left - (garbled_left != 0);
     alone_left_q <= held ? 0 : alone_left - (alone_left != 0);
     both_cut_left_q <= held ? 0 : both_cut_left - (both_cut_left != 0);
-    since_call_q <= held ? REMOVAL / 4 : since_call + (since_call < REMOVAL / 4);
+    since_call_q <= held ? LONG_AGO : since_call + (since_call < LONG_AGO);
     for (i = 0; i < BLAMES; i = i + 1) begin
       blames_a_q[i*W+:W] <= held ? 0 : blames_a[i*W+:W] - (blames_a[i*W+:W] != 0);
       blames_b_q[i*W+:W] <= held ? 0 : blames_b[i*W+:W] - (blames_b[i*W+:W] != 0);

@@ -4,52 +4,58 @@ module roll_call #(
     parameter SEAT = -1
 ) (
     input clock, reset, dominant,
-    input says_caller, says_seat, says_sole, says_chosen,
-    output answers, was_dominant, stuck, in_slots, majority,
-    output ends, next_out, next_called, next_majority, next_sole, next_chosen
+    input says_caller, says_seat, says_central, says_lost, says_needs,
+    output answers, was_dominant, stuck, in_slots, signed_for, majority,
+    output reg central,
+    output reg [5:0] slot,
+    output ends, next_out, next_in_slots, next_called, next_majority, next_central, next_lost, next_needed
 );
-  localparam STUCK_BITS = 27, FIRST_CALLER = 3, FIRST_SEAT = 5;
-  localparam FIRST_SOLE = FIRST_SEAT + COMPUTERS, CHOSEN = FIRST_SOLE + 3, LAST = CHOSEN + 2;
+  localparam STUCK_BITS = 27, FIRST_SEAT = 9, LEAST_NEEDS = 5;
+  localparam PAST_SEATS = FIRST_SEAT + COMPUTERS, LAST = PAST_SEATS + 11;
+  // Bit n stands for slot n.
+  localparam [63:0] SIGNS = 64'b10110100, NEEDS = 64'b111001110000 << PAST_SEATS;
 
   reg [4:0] run;
-  reg [$clog2(LAST + 1)-1:0] slot, seats;
-  reg [2:0] guards;
-  reg [1:0] soles;
-  reg caller, chosen;
+  reg [$clog2(COMPUTERS + 1)-1:0] seats;
+  reg [2:0] needs;
+  reg [1:0] wrong;
+  reg lost;
 
-  wire at_guard = slot < FIRST_CALLER || slot > CHOSEN;
-  wire at_caller = slot >= FIRST_CALLER && slot < FIRST_SEAT;
-  wire at_seat = slot >= FIRST_SEAT && slot < FIRST_SOLE;
-  wire at_sole = slot >= FIRST_SOLE && slot < CHOSEN;
-  wire called = caller && guards < 2;
+  wire at_sign = SIGNS[slot], at_need = NEEDS[slot];
+  wire at_seat = slot >= FIRST_SEAT && slot < PAST_SEATS;
+  wire at_central = slot == PAST_SEATS + 1, at_lost = slot == PAST_SEATS + 2;
+  wire at_guard = !(at_sign || at_need || at_seat || at_central || at_lost);
+  wire called = wrong < 2;
 
   assign was_dominant = run != 0;
   assign stuck = run == STUCK_BITS;
   assign in_slots = slot != 0;
+  assign signed_for = slot >= FIRST_SEAT && called;
   assign majority = called && seats > COMPUTERS / 2;
-  assign answers = (at_caller && says_caller) || (at_seat && says_seat && called && slot == FIRST_SEAT + SEAT)
-                || (at_sole && says_sole) || (slot == CHOSEN && says_chosen);
+  assign answers = (at_sign && says_caller) || (at_seat && says_seat && called && slot == FIRST_SEAT + SEAT)
+                || (at_central && says_central) || (at_lost && called && says_lost) || (at_need && says_needs);
 
   wire [4:0] next_run = dominant ? run + !stuck : 0;
   wire next_stuck = next_run == STUCK_BITS;
   wire forgets = next_stuck || reset;
   wire counts = in_slots && dominant;
-  wire [$clog2(LAST + 1)-1:0] next_slot = forgets || ends ? 0 : slot + (in_slots || stuck);
-  wire [$clog2(LAST + 1)-1:0] next_seats = forgets ? 0 : seats + (counts && at_seat);
-  wire [2:0] next_guards = forgets ? 0 : guards + (counts && at_guard);
-  wire [1:0] next_soles = forgets ? 0 : soles + (counts && at_sole);
-  wire next_caller = !forgets && (caller || (counts && at_caller));
+  wire [5:0] next_slot = forgets || ends ? 0 : slot + (in_slots || stuck);
+  wire [$clog2(COMPUTERS + 1)-1:0] next_seats = forgets ? 0 : seats + (counts && at_seat);
+  wire [2:0] next_needs = forgets ? 0 : needs + (counts && at_need);
+  wire [1:0] next_wrong = forgets ? 0 : wrong + (in_slots && called && (dominant ? at_guard : at_sign));
 
   assign ends = slot == LAST && !next_stuck;
-  assign next_out = next_stuck || next_slot != 0;
-  assign next_called = next_caller && next_guards < 2;
+  assign next_in_slots = next_slot != 0;
+  assign next_out = next_stuck || next_in_slots;
+  assign next_called = next_wrong < 2;
   assign next_majority = next_called && next_seats > COMPUTERS / 2;
-  assign next_sole = next_soles >= 2;
-  assign next_chosen = !forgets && (chosen || (counts && slot == CHOSEN));
+  assign next_central = !forgets && (central || (counts && at_central));
+  assign next_lost = !forgets && (lost || (counts && at_lost));
+  assign next_needed = next_needs >= LEAST_NEEDS;
 
   always @(posedge clock) begin
     run <= reset ? 0 : next_run;
-    {slot, seats, guards, soles} <= {next_slot, next_seats, next_guards, next_soles};
-    {caller, chosen} <= {next_caller, next_chosen};
+    {slot, seats, needs, wrong} <= {next_slot, next_seats, next_needs, next_wrong};
+    {central, lost} <= {next_central, next_lost};
   end
 endmodule

@@ -6,12 +6,15 @@
 namespace kestrel::wire {
 namespace {
 
-constexpr int kCutBits = 4;      // more than a few flips make
-constexpr int kSilentEdges = 3;  //
-constexpr int kQuietBits = 16;   // longer than the gap between two frames
-constexpr int kMostFlags = 3;    // in one error frame, which may then never end
+constexpr int kCutBits = 4;         // more than a few flips make
+constexpr int kSilentEdges = 3;     //
+constexpr int kQuietBits = 16;      // longer than the gap between two frames
+constexpr int kMostErrors = 8;      // in a row, which is
+constexpr int kErrorGapBits = 200;  // no further apart than this
+constexpr int kMostFlags = 3;       // in one error frame, which may then never end
 
-constexpr int kMostErrorsAlone = 4;  // counting the flags that close a roll call
+constexpr int kCallBits = 2 * RollCall::kBreakBits + 4;  // a second caller may lengthen the break
+constexpr int kRepeatBits = 250;                         // more than two roll calls
 constexpr int kJoiningBits = 11;
 
 constexpr int kMarker = 0;
@@ -66,10 +69,17 @@ Gates::Gates(const GateRules& rules, int computers, int seat)
   for (auto& times : blamed_at_) times.fill(kNeverBit);
 }
 
-BusSet Gates::trusted(BitTime now) const {
-  if (const BusSet out = this->out(); out != 0) return kBothBuses ^ out;
+BusSet Gates::chosen(BitTime now) const {
   if (now < alone_until_) return bus_bit(alone_);
   return now < shut_until_ ? bus_bit(shut_ ^ 1) : kBothBuses;
+}
+
+BusSet Gates::trusted(BitTime now) const { return out() != 0 ? kBothBuses ^ out() : chosen(now); }
+
+// It then neither listens nor sends on the other medium, even if it has missed the break there.
+bool Gates::answering(BitTime now) const {
+  if (calling()) return flag_bits_ == 0;
+  return (media(lines_[0].signed_for(), lines_[1].signed_for()) & chosen(now)) != 0;
 }
 
 bool Gates::naming() const {
@@ -83,12 +93,18 @@ bool Gates::names() const {
   return contains(frame_.suspects, position - kFirstName);
 }
 
-RollCall::Answer Gates::answer(BusId medium, BitTime now, bool present) const {
-  const bool here = lines_[medium].majority();
-  const bool there =
-      (lines_[medium ^ 1].in_slots() || contains(rolled_, medium ^ 1)) && lines_[medium ^ 1].majority();
-  return {calling_, present ? seat_ : -1, here && !there,
-          here && there && crosswise(now) && alone_ == medium};
+RollCall::Answer Gates::answer(BusId medium, bool present) const {
+  const RollCall& line = lines_[medium];
+  const RollCall& twin = lines_[medium ^ 1];
+  const bool here = line.majority();
+  const bool there = (twin.in_slots() || contains(rolled_, medium ^ 1)) && twin.majority();
+  const bool sure = !there && !(twin.out() && twin.slot() < line.slot());
+  // A node that did not call may be central, and merely cut off from the caller.
+  return {.caller = calling(),
+          .seat = present ? seat_ : -1,
+          .central = here && there,
+          .lost = !here && sure,
+          .needs = here && sure && (calling() || line.central())};
 }
 
 BusSet Gates::drives(bool sends, BitTime now, bool present) const {
@@ -96,17 +112,17 @@ BusSet Gates::drives(bool sends, BitTime now, bool present) const {
   const bool flags = flag_bits_ > 0 && !waits_;
   const bool both = (sends && !monitor_.mutes()) || flags || monitor_.holds() || (naming() && names()) ||
                     (cover_bits_ > 0 && cover_bits_ <= kCoverFlagBits);
-  BusSet driven = both ? kBothBuses : 0;
+  BusSet driven = both && !answering(now) ? kBothBuses : 0;
   for (BusId medium = 0; medium < kBusCount; ++medium) {
     const RollCall& line = lines_[medium];
-    if (line.out() && !(calling_ && flags && line.stuck())) driven &= ~bus_bit(medium);
-    if (line.in_slots() && line.answers(answer(medium, now, present))) driven |= bus_bit(medium);
+    if (line.out() && !(calling() && flags && line.stuck())) driven &= ~bus_bit(medium);
+    if (line.in_slots() && line.answers(answer(medium, present))) driven |= bus_bit(medium);
   }
   return driven;
 }
 
 Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime now) {
-  const BusSet out = this->out();
+  const BusSet out = answering(now) ? kBothBuses : this->out();
   const BusSet trusted = this->trusted(now);
   const BusSet live = dominant & ~out;
   const BusSet lone = out == 0 && single(dominant) ? dominant : 0;
@@ -130,12 +146,8 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
 
   count_down();
   lost_ = dominant != 0 ? 0 : std::min(lost_ + (driven != 0 ? 1 : 0), kDeadBits);
-  // One flip in the break must not make a medium fail the roll call.
-  const BusSet dipped = driven & ~dominant & ~out & media(lines_[0].run() > 0, lines_[1].run() > 0);
-  if (calling_ && flags && dipped != 0 && rolled_ == 0 && !std::exchange(broke_again_, true))
-    flag_bits_ = RollCall::kBreakBits;
   if (bit.error_frame && out == 0) frame_.unechoed |= driven & ~dominant;
-  if (naming()) hear_name(live, lone);
+  if (naming() && (live & trusted) != 0) hear_name(lone);
   if (position == Monitor::kIdle) {
     compare(live, lone, now);
     overhear(sends, lone != 0 && !heard, heard, now);
@@ -147,7 +159,7 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   if (bit.error_frame && in_frame_end && passed && monitor_.fitted()) ++overloads_;
   call_due_ |= in_frame_end && monitor_.disputed() && bit.dominant != 0 && (bit.dominant & trusted) == 0;
   if (in_frame_end && monitor_.position() == Monitor::kIdle) on_frame_end(reading.verdict, now);
-  reading.restart = hear_rolls(dominant, now);
+  reading.restart = hear_rolls(out == kBothBuses, dominant, now);
   return reading;
 }
 
@@ -172,12 +184,13 @@ bool Gates::show(bool passed) {
 void Gates::count_down() {
   if (!std::exchange(waits_, false) && flag_bits_ > 0) --flag_bits_;
   if (cover_bits_ > 0) --cover_bits_;
+  if (calling_bits_ > 1) --calling_bits_;
 }
 
 // Whatever comes over one medium only shows that the other is cut.
-void Gates::hear_name(BusSet live, BusSet lone) {
+void Gates::hear_name(BusSet lone) {
   const int position = monitor_.position();
-  if (position == kMarker || live == 0) return;
+  if (position == kMarker) return;
   frame_.lone_name |= lone != 0;
   if (lone != 0) {
     frame_.accused |= other(lone);
@@ -196,24 +209,20 @@ void Gates::compare(BusSet live, BusSet lone, BitTime now) {
 // Watches the medium that it does not listen to. Somebody may have only that one left.
 void Gates::overhear(bool sends, bool unheard, bool heard, BitTime now) {
   if (now < alone_until_) {
-    overheard_ |= unheard;
     // The medium in use does not even carry this node's own bits.
-    if (sends && unheard && ++unheard_ >= kCutBits) call();
+    if (sends && unheard) unheard_ = std::min(unheard_ + 1, kCutBits);
+    if (unheard_ == kCutBits) call();
     return;
   }
   if (unheard) unheard_ = std::min(unheard_ + 1, kCutBits);
   quiet_ = heard || unheard_ == 0 ? 0 : quiet_ + 1;
-  // The controller flags an error just after a bit that it did not get, such as the acknowledgement.
-  frame_.objects = sends ? (frame_.objects > 0 ? frame_.objects + 1 : 0) : (unheard ? 1 : 0);
-  const bool stalled = sends && monitor_.flag_seen() && differences_.bits[shut_] >= 2 && now < shut_until_;
-  const bool missed = unheard_ == kCutBits || frame_.objects > can::kFlagBits || stalled;
+  const bool missed = unheard_ >= (frame_.flags > 0 ? 2 : kCutBits);  // those may be why there was an error
   // A call destroys a frame. So there is one in a window, unless the channel is idle anyway.
-  if (missed && (now >= spent_until_ || quiet_ == kQuietBits)) {
+  if (missed && (now >= spent_until_ || (quiet_ == kQuietBits && now >= garbled_until_))) {
     spent_until_ = now + rules_.window;
     call();
   }
   if (quiet_ == kQuietBits) unheard_ = quiet_ = 0;
-  frame_.objects %= can::kFlagBits + 1;
 }
 
 // Short runs are a frame, even if a flip has hidden the gap after the last error frame.
@@ -231,14 +240,12 @@ void Gates::on_flag() {
 
 void Gates::on_flags_end(BitTime now) {
   const Differences differences = std::exchange(differences_, {});
-  if (now < alone_until_) {
-    if (overloads_ == 0) errors_alone_ = std::min(errors_alone_ + 1, kMostErrorsAlone);
-    return;
-  }
+  errors_ = now < std::exchange(erred_at_, now) + kErrorGapBits ? std::min(errors_ + 1, kMostErrors) : 1;
+  if (now < alone_until_) return;
   if (frame_.flags == kMostFlags && differences.lone() != 0) call();
-  if (!differences.both_cut()) return;
-  const bool again = now < std::exchange(both_cut_at_, now) + rules_.removal / 2;
-  if (again && now >= called_at_ + rules_.removal / 8) call();
+  const bool again = differences.both_cut() && now < std::exchange(both_cut_at_, now) + rules_.removal / 2;
+  const bool stalled = errors_ == kMostErrors && differences.lone() != 0;
+  if ((again || stalled) && now >= called_at_ + rules_.removal / 8) call();
 }
 
 void Gates::on_frame_end(Verdict verdict, BitTime now) {
@@ -255,9 +262,7 @@ void Gates::on_frame_end(Verdict verdict, BitTime now) {
   differences_ = {};
   frame_ = {};
   quiet_ = 0;
-  const bool due =
-      now >= called_at_ + rules_.removal / 4 || (errors_alone_ == kMostErrorsAlone && !crosswise_);
-  const bool renews = now < alone_until_ && due && (crosswise_ || overheard_);
+  const bool renews = now < alone_until_ && now >= alone_until_ - rules_.removal / 4;
   if (call_due_) spent_until_ = now + rules_.window;
   if (!std::exchange(call_due_, false) && !renews) return;
   call();
@@ -265,40 +270,48 @@ void Gates::on_frame_end(Verdict verdict, BitTime now) {
 }
 
 void Gates::blame(BusId medium, BitTime now) {
-  if (now < alone_until_ || (now < needed_until_ && medium == needed_)) return;
+  if (now < alone_until_) return;
   auto& times = blamed_at_[medium];
   std::shift_right(times.begin(), times.end(), 1);
   times[0] = now;
-  if (now >= times[rules_.blames - 1] + rules_.window) return;
-  if (medium != shut_) spent_until_ = kNeverBit;
+  if (const BitTime until = times[rules_.blames - 1] + rules_.window; now < until) shut(medium, until);
+}
+
+void Gates::shut(BusId medium, BitTime until) {
+  if (medium != shut_) shut_until_ = spent_until_ = kNeverBit;
   shut_ = medium;
-  shut_until_ = times[rules_.blames - 1] + rules_.window;
+  shut_until_ = std::max(shut_until_, until);
+}
+
+void Gates::reopen(BusId medium) {
+  blamed_at_[medium].fill(kNeverBit);
+  if (medium == shut_) shut_until_ = spent_until_ = kNeverBit;
 }
 
 void Gates::cover_restart() {
   joining_bits_ = kJoiningBits;
-  if (calling_) return;
+  if (calling()) return;
   waits_ = true;
   flag_bits_ = kCoverFlagBits;
   cover_bits_ = kCoverBits;
 }
 
 void Gates::call() {
-  if (calling_ || out() != 0) return;
-  calling_ = true;
-  call_due_ = waits_ = broke_again_ = false;
+  if (calling() || out() != 0) return;
+  call_due_ = waits_ = false;
   cover_bits_ = unheard_ = quiet_ = 0;
   flag_bits_ = RollCall::kBreakBits;
+  calling_bits_ = kCallBits;
 }
 
 // Returns whether the controller is to restart.
-bool Gates::hear_rolls(BusSet dominant, BitTime now) {
+bool Gates::hear_rolls(bool deaf, BusSet dominant, BitTime now) {
   // A controller would count the break, or a jam of both media, as errors until it was bus-off.
-  const bool shelters = out() == kBothBuses && !std::exchange(both_out_, true);
+  const bool shelters = deaf && !std::exchange(both_out_, true);
   const bool a_ends = lines_[0].clock(contains(dominant, 0));
   const BusSet ended = media(a_ends, lines_[1].clock(contains(dominant, 1)));
   const BusSet called = ended & media(lines_[0].called(), lines_[1].called());
-  const bool takes_part = both_out_ || calling_;
+  const bool takes_part = both_out_ || calling();
   if (ended != 0) {
     differences_ = {};
     frame_ = {.flags = std::min(frame_.flags, 1)};
@@ -309,41 +322,47 @@ bool Gates::hear_rolls(BusSet dominant, BitTime now) {
   const bool restarts = takes_part && (called != 0 || ended == kBothBuses);
   if (restarts || (called & trusted(now)) != 0) flag_bits_ = std::max(flag_bits_, can::kFlagBits);
   if (restarts || shelters) joining_bits_ = kJoiningBits;
-  if (out() == 0 && (ended != 0 || (calling_ && flag_bits_ == 0))) decide(ended == kBothBuses, now);
+  const bool over = (ended | rolled_) != 0 || calling_bits_ == 1;
+  if (over && !lines_[0].in_slots() && !lines_[1].in_slots()) decide(called, now);
   return restarts || shelters;
 }
 
-// `together`: the roll call ended on both media in the same bit.
-void Gates::decide(bool together, BitTime now) {
+// `last`: the media on which the roll call has ended in this bit.
+void Gates::decide(BusSet last, BitTime now) {
   const BusSet rolled = std::exchange(rolled_, 0);
-  const bool called = std::exchange(calling_, false);
-  // One bad medium could forge a roll call of its own. But the medium in use may have died under a caller.
-  if (!std::exchange(both_out_, false) && !called) {
-    if (!single(rolled)) return;
-    if (lines_[medium_of(rolled)].majority()) need(medium_of(rolled), now);
-    if ((rolled & trusted(now)) == 0 && now >= called_at_ + rules_.removal / 16) call();
+  const bool caller = std::exchange(calling_bits_, 0) > 0;
+  both_out_ &= out() == kBothBuses;
+  const auto said = [&](bool (RollCall::*what)() const) {
+    return static_cast<BusSet>(rolled & media((lines_[0].*what)(), (lines_[1].*what)()));
+  };
+  const BusSet majority = said(&RollCall::majority);
+  const BusSet needed = majority & said(&RollCall::needed);
+  const bool informed = caller || (majority & said(&RollCall::central)) != 0;
+  for (BusId medium = 0; medium < kBusCount; ++medium) {
+    if (contains(needed, medium)) reopen(medium);
+  }
+  if (!informed) {
+    // A call by all that heard this one reaches the central nodes, and so everybody.
+    if (rolled != 0 && now >= std::max(alone_until_, called_at_ + kRepeatBits)) call();
     return;
   }
-  if (rolled == 0 && !called) return;
-  const BusSet majority = rolled & media(lines_[0].majority(), lines_[1].majority());
-  // On the medium that ended first, nodes claimed to have no other before they could know.
-  const bool unclear = majority == kBothBuses && !together;
-  const BusSet sole = unclear ? 0 : majority & media(lines_[0].sole(), lines_[1].sole());
-  if (unclear && crosswise(now)) return;
-  crosswise_ = sole == kBothBuses;
-  alone_ = (crosswise_ ? lines_[1].chosen() && !lines_[0].chosen() : majority == bus_bit(1)) ? 1 : 0;
-  alone_until_ = crosswise_ || (single(majority) && called) ? now + rules_.removal / 2 : kNeverBit;
-  if (single(sole)) need(medium_of(sole), now);
-  if (now < alone_until_ || unclear) shut_until_ = spent_until_ = kNeverBit;
-  if (!unclear) called_at_ = now;
-  overheard_ = false;
-  errors_alone_ = 0;
-}
-
-void Gates::need(BusId medium, BitTime now) {
-  needed_ = medium;
-  needed_until_ = now + rules_.window;
-  if (medium == shut_) shut_until_ = spent_until_ = kNeverBit;
+  const bool voided = caller && (rolled | out()) != kBothBuses;
+  const bool in_step = rolled != kBothBuses || last == kBothBuses;
+  const bool repeated = caller && now < std::exchange(called_at_, now) + kRepeatBits;
+  const bool voided_twice = std::exchange(voided_, voided) && voided && repeated;
+  // One flip can void a roll call or shift it, or hide it from a node that needs the medium.
+  if (now < std::exchange(informed_at_, now) + rules_.window / 8) garbled_until_ = now + rules_.window / 8;
+  if (voided ? !voided_twice : caller && !in_step && !repeated) return call();
+  if (voided && majority != 0) shut(medium_of(other(majority)), now + rules_.window);
+  if (majority == 0) reopen(shut_);
+  if (now < shut_until_) spent_until_ = now + rules_.window;
+  // Nodes could not yet say what they need, or outsiders have not heard the caller.
+  if (!in_step || (!caller && majority == alone(now))) return;
+  // A node with a majority on one medium must not take frames from outsiders on the other.
+  const bool outsiders = caller && single(majority) && (said(&RollCall::lost) & ~majority) != 0;
+  crosswise_ = needed == kBothBuses;
+  alone_ = majority == bus_bit(1) ? 1 : 0;
+  alone_until_ = crosswise_ || outsiders ? now + rules_.removal / 2 : kNeverBit;
 }
 
 bool Gates::settled(BusSet dominant) const {
@@ -352,13 +371,13 @@ bool Gates::settled(BusSet dominant) const {
     if (contains(dominant, medium) ? !line.stuck() : line.run() != 0 || line.in_slots()) return false;
   }
   if (starting_bits_ > 0) return dominant == kBothBuses && quiet_ == 0;
-  if (flag_bits_ + cover_bits_ > 0 || (joining_bits_ > 0 && dominant != kBothBuses)) return false;
+  if (flag_bits_ + cover_bits_ + calling_bits_ > 0 || (joining_bits_ > 0 && dominant != kBothBuses))
+    return false;
   if (dominant == kBothBuses) {
     // After a missed frame, overhear() renews its window even during a jam.
-    return monitor_.steady(true) && both_out_ && quiet_ + frame_.objects == 0 && unheard_ < kCutBits;
+    return monitor_.steady(true) && both_out_ && quiet_ == 0 && unheard_ < 2;
   }
-  return monitor_.steady(false) && frame_.flags == 0 && unheard_ == 0 && !call_due_ &&
-         differences_.lone() == 0;
+  return monitor_.steady(false) && frame_.flags + unheard_ == 0 && !call_due_ && differences_.lone() == 0;
 }
 
 }  // namespace kestrel::wire

@@ -1,18 +1,16 @@
 // One medium's line, as the gates watch it: whether it is stuck, and the roll call that follows if it was.
 //
-// When both media are cut, a node must know on which of them it reaches a majority of the computers. So it
-// holds both dominant for longer than any flags, which is a *break*. All that hear a break on a medium are in
-// step from its end, and answer there in one-bit slots. Until the last slot the medium carries nothing else.
+// A node must know on which media it reaches a majority of the computers. So it holds both dominant for
+// longer than any flags, which is a *break*. All that hear a break on a medium are in step from its end, and
+// answer there in one-bit slots. Until the last slot the medium carries nothing else.
 //
-//   2 guards, 2 for the caller, one for each computer, 3 for "sole", 1 for "chosen", 2 guards
-//
-// Guards are recessive, so they show a medium that carries noise. One wrong bit changes nothing but a
-// computer's answer. A medium that was merely stuck ends in the same way, with no caller.
+// The callers sign it, and guards stay recessive. Two wrong bits in those void it, so noise forges none, and
+// nor does a medium that was merely stuck.
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <cstdint>
+#include <string_view>
 
 namespace kestrel::wire {
 
@@ -24,28 +22,32 @@ class RollCall {
   // What this node has to say.
   struct Answer {
     bool caller = false;
-    int seat = -1;        // if it is a computer
-    bool sole = false;    // it reaches a majority on this medium only
-    bool chosen = false;  // it reaches one on both, and listens to this alone
+    int seat = -1;         // if it is a computer
+    bool central = false;  // it reaches a majority on both media
+    bool lost = false;     // on neither
+    bool needs = false;    // on this one only
   };
 
   explicit RollCall(int computers) : computers_(computers) {}
 
   [[nodiscard]] int run() const { return run_; }
+  [[nodiscard]] int slot() const { return slot_; }
   [[nodiscard]] bool stuck() const { return run_ == kStuckBits; }
   [[nodiscard]] bool in_slots() const { return slot_ != 0; }
   [[nodiscard]] bool out() const { return stuck() || in_slots(); }
 
   [[nodiscard]] bool answers(const Answer& answer) const {
-    switch (slot()) {
-      case Slot::caller:
+    switch (kind()) {
+      case kSign:
         return answer.caller;
-      case Slot::seat:
+      case kSeat:
         return called() && slot_ - kFirstSeat == answer.seat;
-      case Slot::sole:
-        return answer.sole;
-      case Slot::chosen:
-        return answer.chosen;
+      case kCentral:
+        return answer.central;
+      case kLost:
+        return called() && answer.lost;
+      case kNeed:
+        return answer.needs;
       default:
         return false;
     }
@@ -60,36 +62,58 @@ class RollCall {
       slot_ = released ? 1 : 0;
       return false;
     }
-    heard_[static_cast<int>(slot())] += dominant ? 1 : 0;
-    slot_ = slot_ == kFirstSeat + computers_ + kSlotsAfterSeats - 1 ? 0 : slot_ + 1;
+    heard_.add(kind(), dominant);
+    slot_ = (slot_ + 1) % (kFirstSeat + computers_ + static_cast<int>(kAfterSeats.size()));
     return !in_slots();
   }
 
   // What the slots have said, until the next break.
-  [[nodiscard]] bool called() const { return heard(Slot::caller) > 0 && heard(Slot::guard) < 2; }
-  [[nodiscard]] bool majority() const { return called() && 2 * heard(Slot::seat) > computers_; }
-  [[nodiscard]] bool sole() const { return heard(Slot::sole) >= 2; }
-  [[nodiscard]] bool chosen() const { return heard(Slot::chosen) > 0; }
+  [[nodiscard]] bool called() const { return heard_.wrong < 2; }
+  [[nodiscard]] bool signed_for() const { return slot_ >= kFirstSeat && called(); }
+  [[nodiscard]] bool majority() const { return called() && 2 * heard_.seats > computers_; }
+  [[nodiscard]] bool central() const { return heard_.central; }
+  [[nodiscard]] bool lost() const { return heard_.lost; }
+  [[nodiscard]] bool needed() const { return heard_.needs >= kLeastNeeds; }
 
  private:
-  enum class Slot : std::uint8_t { guard, caller, seat, sole, chosen };
-  static constexpr int kFirstCaller = 3;  // the bit that ends the break is slot 0
-  static constexpr int kFirstSeat = 5;
-  static constexpr int kSoleSlots = 3;
-  static constexpr int kSlotsAfterSeats = 6;
+  // A letter for each slot. The bit that ends the break is slot 0, and each computer has a seat.
+  static constexpr std::string_view kBeforeSeats = "..s.ss.s.";
+  static constexpr std::string_view kAfterSeats = ".cl.nnn..nnn";
+  static constexpr char kGuard = '.';
+  static constexpr char kSign = 's';
+  static constexpr char kSeat = '#';
+  static constexpr char kCentral = 'c';
+  static constexpr char kLost = 'l';
+  static constexpr char kNeed = 'n';
+  static constexpr int kFirstSeat = kBeforeSeats.size();
+  static constexpr int kLeastNeeds = 5;
 
-  [[nodiscard]] Slot slot() const {
-    const int past_seats = slot_ - kFirstSeat - computers_;
-    if (slot_ < kFirstCaller || past_seats > kSoleSlots) return Slot::guard;
-    if (past_seats < 0) return slot_ < kFirstSeat ? Slot::caller : Slot::seat;
-    return past_seats < kSoleSlots ? Slot::sole : Slot::chosen;
+  struct Heard {
+    std::uint8_t wrong = 0;
+    std::uint8_t seats = 0;
+    std::uint8_t needs = 0;
+    bool central = false;
+    bool lost = false;
+
+    void add(char slot, bool dominant) {
+      if (slot == (dominant ? kGuard : kSign)) ++wrong;
+      if (!dominant) return;
+      if (slot == kSeat) ++seats;
+      if (slot == kNeed) ++needs;
+      central |= slot == kCentral;
+      lost |= slot == kLost;
+    }
+  };
+
+  [[nodiscard]] char kind() const {
+    if (slot_ < kFirstSeat) return kBeforeSeats[slot_];
+    return slot_ < kFirstSeat + computers_ ? kSeat : kAfterSeats[slot_ - kFirstSeat - computers_];
   }
-  [[nodiscard]] int heard(Slot slot) const { return heard_[static_cast<int>(slot)]; }
 
   int computers_;
   int run_ = 0;  // of dominant bits
   int slot_ = 0;
-  std::array<std::uint8_t, 5> heard_{};  // dominant slots, by kind
+  Heard heard_;
 };
 
 }  // namespace kestrel::wire

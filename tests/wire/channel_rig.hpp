@@ -19,12 +19,14 @@ class ChannelRig {
   // Who misreads that bit on that medium, given who would read it dominant.
   using Waveform = std::function<NodeSet(BitTime, BusId, NodeSet low)>;
 
-  ChannelRig(int nodes, NodeSet computers, Waveform waveform = {}, std::uint64_t seed = 1)
+  ChannelRig(int nodes, NodeSet computers, Waveform waveform = {}, std::uint64_t seed = 1,
+             const GateRules& rules = {})
       : wire({.nodes = nodes,
               .seed = seed,
               .every_bit = waveform != nullptr,
               .joined = true,
               .computers = computers,
+              .gates = rules,
               .misreads = std::move(waveform)}),
         all(only(static_cast<NodeId>(nodes)) - 1),
         kept(nodes),

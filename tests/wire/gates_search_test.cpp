@@ -218,9 +218,18 @@ const Case kShutB{.shut_b = kAll, .name = "b shut"};
 const Choices kLoads{{}, {.alone = true, .name = "alone"}};
 const std::vector<BusSet> kAnyMedia{kA, kB, kBothBuses};
 
+TEST(GatesAgree, UnderOneFlipWhateverTheCutAndTheSelectors) {
+  EXPECT_EQ(search({flips(kFirst, 4, kAnyMedia), or_none(cuts(kB)), selectors(), kLoads}).differ, 0);
+}
+
 TEST(GatesAgree, UnderOneFlipAndTheSendersCrash) {
   const Choices crash = at_each({crashes()[0]}, kFirst + 1, 20);
   EXPECT_EQ(search({flips(kFirst, 4, kAnyMedia), crash, or_none(cuts(kB))}).differ, 0);
+}
+
+TEST(GatesAgree, UnderOneCrashOrCutAtAnyBitWhateverTheSelectors) {
+  EXPECT_EQ(search({at_each(crashes(), kFirst + 1, 20), or_none(cuts(kB)), selectors(), kLoads}).differ, 0);
+  EXPECT_EQ(search({at_each(cuts(kA), kFirst - 4, 20), selectors(), kLoads}).differ, 0);
 }
 
 TEST(GatesAgree, UnderTwoFlipsInTheLastTwoBits) {

@@ -1,4 +1,4 @@
-// The gates under running traffic, with one medium that is bad or cut.
+// The gates under running traffic: one medium that does anything, bursts, and two media that are both cut.
 // KESTREL_WIRE_SEEDS=2000 makes longer runs.
 #include <gtest/gtest.h>
 
@@ -162,6 +162,24 @@ TEST(OneBadMedium, WhoseCutsMove) {
   expect_agreement("moving cuts", {.fault = cut, .every = 500}, kAny, false);
 }
 
+TEST(OneBadMedium, WithRandomBitsWrongAtRandomNodes) {
+  for (const double share : {0.01, 0.1, 0.5}) {
+    const auto waveform = [share](Random& random, BitTime /*bit*/, NodeSet /*low*/) {
+      return random.chance(share) ? some_nodes(random) : 0;
+    };
+    expect_agreement(fmt::format("{} of the bits", share), {.waveform = waveform}, kAny, false);
+  }
+}
+
+TEST(OneBadMedium, ThatCarriesASquareWave) {
+  for (const int half : {1, 5, 24}) {
+    const auto waveform = [half](Random& /*random*/, BitTime bit, NodeSet low) {
+      return bit / half % 2 == 0 ? kAll & ~low : 0;
+    };
+    expect_agreement(fmt::format("square wave of {} bits", 2 * half), {.waveform = waveform}, kAny, false);
+  }
+}
+
 // Senders take turns, as the protocol has them do in a burst.
 TEST(TheOnlyMedium, IsNeverShutOutHoweverNoisy) {
   int differ = 0;
@@ -179,6 +197,57 @@ TEST(TheOnlyMedium, IsNeverShutOutHoweverNoisy) {
     if (!agreed && (rig.misled | rig.were_passive) == 0 && differ++ < 8) fmt::print("seed {}\n", seed);
   }
   EXPECT_EQ(differ, 0);
+}
+
+// The part of a cut medium that holds a majority of the computers, if any does.
+NodeSet majority_segment(const Fault& cut) {
+  const auto* link = std::get_if<LinkDown>(&cut);
+  const NodeSet side = link != nullptr ? only(link->node) : std::get<Split>(cut).side;
+  return 2 * std::popcount(side & kComputers) > std::popcount(kComputers) ? side : kAll & ~side;
+}
+
+TEST(BothMediaCut, OneMajoritySegmentGoesOnAndNoNodeOfALargerOneIsLeftOut) {
+  int crosswise = 0;
+  int bad = 0, early = 0, most = 0, lost_after = 0, unhealed = 0;
+  for (int seed = 0; seed < 6 * seeds(); ++seed) {
+    Random random(seed);
+    ChannelRig rig(kNodes, kComputers, {}, seed);
+    Traffic traffic(rig, random);
+    const std::array cuts{some_cut(random), some_cut(random)};
+    const NodeSet a = majority_segment(cuts[0]);
+    const NodeSet b = majority_segment(cuts[1]);
+    const bool nested = (a | b) == a || (a | b) == b;
+    crosswise += nested ? 0 : 1;
+    const auto first = static_cast<BusId>(random.below(kBusCount));
+    rig.wire.inject(bus_bit(first), cuts[first]);
+    traffic.run_to(random.between(100, 3000));
+    rig.wire.inject(bus_bit(first ^ 1), cuts[first ^ 1]);
+    const BitTime since = rig.now();
+    traffic.run_to(since + 2 * kWindow);
+    const BitTime settled = rig.now();
+    const std::size_t lost = rig.lost_at.size();
+    traffic.run_to(since + 5 * kWindow);
+    const NodeSet kept = nested ? a | b : a;
+    const bool ok = rig.drain(kept, rig.now() + kWindow) && rig.agree(kept, nested ? 0 : settled);
+    early += rig.agree(kept) ? 0 : 1;
+    most = std::max<int>(most, lost);
+    lost_after += rig.lost_at.size() - lost;
+    if (!ok && bad++ < 8) fmt::print("seed {}: a {:x} b {:x} {}\n", seed, a, b, rig.agree(kept, settled));
+
+    // Once the cuts are mended, everybody hears everybody.
+    for (BusId bus = 0; bus < kBusCount; ++bus) rig.wire.lift(bus_bit(bus), cuts[bus]);
+    traffic.run_to(rig.now() + kWindow);
+    rig.drain(kAll, rig.now() + 10 * kWindow);
+    const BitTime mended = rig.now();
+    traffic.run_to(mended + 2 * kWindow);
+    unhealed += rig.drain(kAll, rig.now() + kWindow) && rig.agree(kAll, mended) ? 0 : 1;
+    for_each_node(kAll, [&](NodeId node) { EXPECT_EQ(rig.wire.gates(node).alone(rig.now()), 0) << seed; });
+  }
+  fmt::print(
+      "{} crosswise; bad {}, differ at first {}, most lost at first {}, later in all {}, unhealed {}\n",
+      crosswise, bad, early, most, lost_after, unhealed);
+  EXPECT_GT(crosswise, seeds());
+  EXPECT_EQ(bad + unhealed, 0);
 }
 
 }  // namespace
