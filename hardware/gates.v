@@ -28,7 +28,7 @@ module gates #(
   localparam MOST_STARTING_BITS = 1023, CALL_BITS = 64, REPEAT_BITS = 250;
   localparam DEAD_BITS = 3, MARKER = 0, OBJECTION = 3;
   localparam [1:0] BOTH = 3;
-  localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1), E = $clog2(WINDOW / 8 + 1);
+  localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1);
   localparam LONG_AGO = REMOVAL / 8 > REPEAT_BITS ? REMOVAL / 8 : REPEAT_BITS;
 
   // NAME_q is a register, and NAME its value as this bit's rules change it.
@@ -47,7 +47,7 @@ module gates #(
   reg [5:0] cover_bits, cover_bits_q;
   reg [$clog2(OVERLOADS + 2)-1:0] overloads, overloads_q;
   reg [W-1:0] shut_left, shut_left_q, spent_left, spent_left_q;
-  reg [E-1:0] informed_left, informed_left_q, garbled_left, garbled_left_q;
+  reg [W-1:0] informed_left, informed_left_q;
   reg [R-1:0] alone_left, alone_left_q, both_cut_left, both_cut_left_q;
   reg [$clog2(LONG_AGO + 1)-1:0] since_call, since_call_q;
   // For each medium, newest first: how long its last blames still count.
@@ -63,7 +63,7 @@ module gates #(
     two_versions = (b_resumed == 2 && a_bits >= 2) || (a_resumed == 2 && b_bits >= 2);
   endfunction
 
-  wire [1:0] answers, was_dominant, stuck, in_slots, signed_for, majority, central;
+  wire [1:0] answers, was_dominant, flag_long, stuck, in_slots, signed_for, majority, central;
   wire [1:0] ended, next_out, next_in_slots, next_called, next_majority, next_central, next_lost, next_needed;
   wire [11:0] slots;
   wire calling = calling_bits_q != 0;
@@ -77,7 +77,8 @@ module gates #(
           .clock(clock), .reset(reset), .dominant(dominant[m]), .says_caller(calling), .says_seat(present),
           .says_central(majority[m] && there[m]), .says_lost(!majority[m] && sure[m]),
           .says_needs(majority[m] && sure[m] && (calling || central[m])),
-          .answers(answers[m]), .was_dominant(was_dominant[m]), .stuck(stuck[m]), .in_slots(in_slots[m]),
+          .answers(answers[m]), .flag_long(flag_long[m]),
+          .was_dominant(was_dominant[m]), .stuck(stuck[m]), .in_slots(in_slots[m]),
           .signed_for(signed_for[m]), .majority(majority[m]), .central(central[m]), .slot(slots[6*m+:6]),
           .ends(ended[m]), .next_out(next_out[m]), .next_in_slots(next_in_slots[m]),
           .next_called(next_called[m]), .next_majority(next_majority[m]), .next_central(next_central[m]),
@@ -205,11 +206,8 @@ module gates #(
     end else begin
       unheard = unheard + (not_heard && unheard < CUT_BITS);
       quiet = heard || unheard == 0 ? 0 : quiet + 1;
-      missed = unheard >= (flags != 0 ? 2 : CUT_BITS);
-      if (missed && (spent_left == 0 || (quiet == QUIET_BITS && garbled_left == 0))) begin
-        spent_left = WINDOW;
-        call;
-      end
+      missed = unheard >= (flags != 0 || (not_heard && (flag_long[shut] || !idle)) ? 2 : CUT_BITS);
+      if (missed && spent_left <= (quiet == QUIET_BITS ? WINDOW - WINDOW / 8 : 0)) call;
       if (quiet == QUIET_BITS) {unheard, quiet} = 0;
     end
   endtask
@@ -255,13 +253,11 @@ module gates #(
       if (flags == 0) begin
         unheard_media = {bits_b != 0, bits_a != 0} & ~trusted;
         if (keep) guilty = unheard_media != 0 ? unheard_media : {resumed_b == 2, resumed_a == 2};
-        unheard = 0;
       end
       if (single(guilty) && out == 0) blame(guilty[1]);
       forget_differences;
       forget_frame;
-      quiet = 0;
-      if (call_due) spent_left = WINDOW;
+      {unheard, quiet} = 0;
       if (call_due || (alone_left != 0 && alone_left <= REMOVAL / 4)) begin
         call_due = 0;
         call;
@@ -272,7 +268,7 @@ module gates #(
 
   task decide;
     reg [1:0] rolls;
-    reg caller, is_void, in_step, repeated, voided_twice;
+    reg caller, is_void, in_step, repeated, voided_twice, second;
     begin
       {rolls, caller} = {rolled, calling_bits != 0};
       {rolled, calling_bits} = 0;
@@ -290,13 +286,13 @@ module gates #(
       end else begin
         if (caller) since_call = 0;
         voided = is_void;
-        if (informed_left != 0) garbled_left = WINDOW / 8;
-        informed_left = WINDOW / 8;
+        second = informed_left != 0;
+        informed_left = WINDOW;
         if (is_void ? !voided_twice : caller && !in_step && !repeated) call;
         else begin
           if (is_void && won != 0) shut_out(won[0], WINDOW);
           if (won == 0) reopen(shut);
-          if (shut_left != 0) spent_left = WINDOW;
+          if (shut_left != 0 && (is_void || (second && errors < MOST_ERRORS))) spent_left = WINDOW;
           if (in_step && (caller || alone_left == 0 || won != only(alone))) begin
             alone = won == 2'b10;
             alone_left = needed == BOTH || (caller && single(won) && (rolls & next_lost & ~won) != 0) ? REMOVAL / 2 : 0;
@@ -330,14 +326,14 @@ module gates #(
   endtask
 
   // @* would miss what only the tasks read.
-  always @(starting, dominant, sends, cover_restart, driven, trusted, lines_out, out_q, live, lone, rising,
+  always @(starting, flag_long, dominant, sends, cover_restart, driven, trusted, lines_out, out_q, live, lone, rising,
            heard, votes, flagging, error_frame, naming, not_yet_joining, ended, next_out, next_in_slots,
            next_called, next_majority, next_central, next_lost, next_needed, passed, idle, in_frame_end,
            in_flags, position, keep, next_disputed, next_idle, next_rose, next_flag_seen, blames_a_q, blames_b_q,
            bits_a_q, bits_b_q, edges_a_q, edges_b_q, resumed_a_q, resumed_b_q, flags_q, edges_q, suspects_q,
            accused_q, unechoed_q, lone_name_q, waits_q, call_due_q, calling_bits_q, voided_q, both_out_q,
            shut_q, alone_q, rolled_q, unheard_q, errors_q, joining_bits_q, quiet_q, flag_bits_q, cover_bits_q,
-           overloads_q, shut_left_q, spent_left_q, erred_left_q, informed_left_q, garbled_left_q, alone_left_q,
+           overloads_q, shut_left_q, spent_left_q, erred_left_q, informed_left_q, alone_left_q,
            both_cut_left_q, since_call_q) begin
     {bits_a, bits_b} = {bits_a_q, bits_b_q};
     {edges_a, edges_b, resumed_a, resumed_b} = {edges_a_q, edges_b_q, resumed_a_q, resumed_b_q};
@@ -350,7 +346,7 @@ module gates #(
     cover_bits = cover_bits_q;
     overloads = overloads_q;
     {shut_left, spent_left} = {shut_left_q, spent_left_q};
-    {erred_left, informed_left, garbled_left} = {erred_left_q, informed_left_q, garbled_left_q};
+    {erred_left, informed_left} = {erred_left_q, informed_left_q};
     {alone_left, both_cut_left, since_call} = {alone_left_q, both_cut_left_q, since_call_q};
     {blames_a, blames_b} = {blames_a_q, blames_b_q};
     {listens, guilty, unheard_media, called, won, needed} = 0;
@@ -364,10 +360,8 @@ module gates #(
     calling_bits = calling_bits - (calling_bits > 1);
     if (error_frame && out_q == 0) unechoed = unechoed | (driven & ~dominant);
     if (naming && (live & trusted) != 0) hear_name;
-    if (idle) begin
-      compare;
-      overhear(lone != 0 && !heard);
-    end
+    if (idle) compare;
+    if (idle || position == MARKER) overhear(lone != 0 && !heard);
     if (in_flags && !passed) on_flags_end;
     if (next_flag_seen) on_flag;
     if (next_rose && idle) on_edge;
@@ -405,7 +399,6 @@ module gates #(
     spent_left_q <= held ? 0 : spent_left - (spent_left != 0);
     erred_left_q <= held ? 0 : erred_left - (erred_left != 0);
     informed_left_q <= held ? 0 : informed_left - (informed_left != 0);
-    garbled_left_q <= held ? 0 : garbled_left - (garbled_left != 0);
     alone_left_q <= held ? 0 : alone_left - (alone_left != 0);
     both_cut_left_q <= held ? 0 : both_cut_left - (both_cut_left != 0);
     since_call_q <= held ? LONG_AGO : since_call + (since_call < LONG_AGO);

@@ -5,7 +5,7 @@ module roll_call #(
 ) (
     input clock, reset, dominant,
     input says_caller, says_seat, says_central, says_lost, says_needs,
-    output answers, was_dominant, stuck, in_slots, signed_for, majority,
+    output answers, was_dominant, flag_long, stuck, in_slots, signed_for, majority,
     output reg central,
     output reg [5:0] slot,
     output ends, next_out, next_in_slots, next_called, next_majority, next_central, next_lost, next_needed
@@ -28,6 +28,7 @@ module roll_call #(
   wire called = wrong < 2;
 
   assign was_dominant = run != 0;
+  assign flag_long = run >= 5;  // if this bit is dominant too
   assign stuck = run == STUCK_BITS;
   assign in_slots = slot != 0;
   assign signed_for = slot >= FIRST_SEAT && called;

@@ -148,10 +148,9 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   lost_ = dominant != 0 ? 0 : std::min(lost_ + (driven != 0 ? 1 : 0), kDeadBits);
   if (bit.error_frame && out == 0) frame_.unechoed |= driven & ~dominant;
   if (naming() && (live & trusted) != 0) hear_name(lone);
-  if (position == Monitor::kIdle) {
-    compare(live, lone, now);
-    overhear(sends, lone != 0 && !heard, heard, now);
-  }
+  if (position == Monitor::kIdle) compare(live, lone, now);
+  // A call that begins so early still outvotes it.
+  if (position <= kMarker) overhear(sends, lone != 0 && !heard, heard, now);
   if (monitor_.in_flags() && !passed) on_flags_end(now);
   reading.verdict = monitor_.clock(bit);
   if (monitor_.flag_seen()) on_flag();
@@ -216,12 +215,13 @@ void Gates::overhear(bool sends, bool unheard, bool heard, BitTime now) {
   }
   if (unheard) unheard_ = std::min(unheard_ + 1, kCutBits);
   quiet_ = heard || unheard_ == 0 ? 0 : quiet_ + 1;
-  const bool missed = unheard_ >= (frame_.flags > 0 ? 2 : kCutBits);  // those may be why there was an error
-  // A call destroys a frame. So there is one in a window, unless the channel is idle anyway.
-  if (missed && (now >= spent_until_ || (quiet_ == kQuietBits && now >= garbled_until_))) {
-    spent_until_ = now + rules_.window;
-    call();
-  }
+  // Fewer may be why there was an error, or what shows of another node's error frame.
+  const bool flagged =
+      frame_.flags > 0 ||
+      (unheard && (lines_[shut_].run() >= can::kFlagBits - 1 || monitor_.position() == kMarker));
+  const bool missed = unheard_ >= (flagged ? 2 : kCutBits);
+  // A call destroys a frame. So there are two in a window, and a few more while the channel is idle anyway.
+  if (missed && now >= spent_until_ - (quiet_ == kQuietBits ? rules_.window - rules_.window / 8 : 0)) call();
   if (quiet_ == kQuietBits) unheard_ = quiet_ = 0;
 }
 
@@ -256,14 +256,12 @@ void Gates::on_frame_end(Verdict verdict, BitTime now) {
     // The frame was good, so a medium that differed was wrong. That keeps a noisy one shut at no cost.
     const BusSet unheard = differences_.lone() & ~trusted(now);
     if (verdict == Verdict::keep) guilty = unheard != 0 ? unheard : differences_.carried_on();
-    unheard_ = 0;
   }
   if (single(guilty) && out() == 0) blame(medium_of(guilty), now);
   differences_ = {};
   frame_ = {};
-  quiet_ = 0;
+  unheard_ = quiet_ = 0;
   const bool renews = now < alone_until_ && now >= alone_until_ - rules_.removal / 4;
-  if (call_due_) spent_until_ = now + rules_.window;
   if (!std::exchange(call_due_, false) && !renews) return;
   call();
   waits_ = flag_bits_ == RollCall::kBreakBits && verdict == Verdict::keep;  // the next bit may be a vote
@@ -351,11 +349,11 @@ void Gates::decide(BusSet last, BitTime now) {
   const bool repeated = caller && now < std::exchange(called_at_, now) + kRepeatBits;
   const bool voided_twice = std::exchange(voided_, voided) && voided && repeated;
   // One flip can void a roll call or shift it, or hide it from a node that needs the medium.
-  if (now < std::exchange(informed_at_, now) + rules_.window / 8) garbled_until_ = now + rules_.window / 8;
+  const bool second = now < std::exchange(informed_at_, now) + rules_.window;
   if (voided ? !voided_twice : caller && !in_step && !repeated) return call();
   if (voided && majority != 0) shut(medium_of(other(majority)), now + rules_.window);
   if (majority == 0) reopen(shut_);
-  if (now < shut_until_) spent_until_ = now + rules_.window;
+  if (now < shut_until_ && (voided || (second && errors_ < kMostErrors))) spent_until_ = now + rules_.window;
   // Nodes could not yet say what they need, or outsiders have not heard the caller.
   if (!in_step || (!caller && majority == alone(now))) return;
   // A node with a majority on one medium must not take frames from outsiders on the other.
