@@ -41,7 +41,10 @@ void Recorder::set_zero(Nanos zero) {
     attempt.end -= zero;
   }
   if (!boot_attempts_.empty()) sink_.add_boot(std::exchange(boot_attempts_, {}));
-  for (const record::Fault& fault : boot_faults_) add(fault);
+  for (const record::Fault& fault : boot_faults_) {
+    // The window that holds time 0 also holds these omissions.
+    if (fault.kind != vehicle::FaultKind::omission || fault.at > zero - vehicle_.bound.window) add(fault);
+  }
 }
 
 Nanos Recorder::vehicle_time(Nanos bus_time) const {
@@ -105,14 +108,17 @@ void Recorder::add(const wire::Attempt& attempt) {
                                  .waveform = attempt.waveform,
                                  .sent = attempt.sent,
                                  .accepted = attempt.accepted != 0};
-  if (zero_ == kNever) return boot_attempts_.push_back(recorded);
+  const record::Fault omission{.at = attempt.end - zero,
+                               .kind = vehicle::FaultKind::omission,
+                               .node = first_of(senders),
+                               .buses = bus_bit(attempt.bus)};
+  if (zero_ == kNever) {
+    if (attempt.omission) boot_faults_.push_back(omission);
+    return boot_attempts_.push_back(recorded);
+  }
   sink_.add(recorded);
   if (tap_) tap_(recorded);
-  if (!attempt.omission) return;
-  sink_.add(record::Fault{.at = attempt.end - zero_,
-                          .kind = vehicle::FaultKind::omission,
-                          .node = first_of(senders),
-                          .buses = bus_bit(attempt.bus)});
+  if (attempt.omission) sink_.add(omission);
 }
 
 void Recorder::add(record::Fault fault) {

@@ -43,6 +43,15 @@ def test_deadlines_that_were_never_judged_did_not_hold(kestrel, inputs, tmp_path
     assert outcomes(tmp_path / "r.xml")["share_judged"] == ["failure"]
 
 
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_omissions_just_before_time_zero_count_against_the_bound(kestrel, inputs, tmp_path, seed):
+    noise = '{kind = "noise", frame_error_rate = 0.35, at_power_on = true}'
+    kestrel(
+        "run", *inputs("lander"), "--inject", noise, "--seed", seed, "--duration", 0.05, "--out", tmp_path
+    )
+    assert summary_of(tmp_path)["share_judged"] == 0
+
+
 def test_the_gate_is_met_at_the_share_itself(kestrel, six, tmp_path):
     kestrel(
         "run",
