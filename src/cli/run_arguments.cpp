@@ -146,6 +146,9 @@ sim::Job RunArguments::job() const {
   if (!scenario.empty()) made.scenario = vehicle::load_scenario(scenario, made.vehicle);
   made.injections =
       vehicle::parse_scenario(fmt::format("fault = [{}]", injections), made.vehicle, "--inject").faults;
+  if (std::ranges::count(made.injections, vehicle::kAtPowerOn, &vehicle::Fault::at) != 0)
+    throw vehicle::InputError(
+        "--inject begins at time 0, so put a fault with at_power_on in the scenario file");
   if (seed) made.scenario.seed = *seed;
   if (duration_s) made.scenario.duration = positive_time(*duration_s, "--duration");
   return made;

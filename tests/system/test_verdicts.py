@@ -46,10 +46,11 @@ def test_deadlines_that_were_never_judged_did_not_hold(kestrel, inputs, tmp_path
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_omissions_just_before_time_zero_count_against_the_bound(kestrel, inputs, tmp_path, seed):
     noise = '{kind = "noise", frame_error_rate = 0.35, at_power_on = true}'
-    kestrel(
-        "run", *inputs("lander"), "--inject", noise, "--seed", seed, "--duration", 0.05, "--out", tmp_path
-    )
-    assert summary_of(tmp_path)["share_judged"] == 0
+    (tmp_path / "noise.toml").write_text(f"duration_s = 0.05\nseed = {seed}\nfault = [{noise}]")
+    run = "run", *inputs("lander"), "--out", tmp_path / "run"
+    kestrel(*run, tmp_path / "noise.toml")
+    assert summary_of(tmp_path / "run")["share_judged"] == 0
+    assert "in the scenario file" in kestrel(*run, "--inject", noise, status=2).stderr
 
 
 def test_the_gate_is_met_at_the_share_itself(kestrel, six, tmp_path):
