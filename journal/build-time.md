@@ -24,3 +24,9 @@ of which there were five kinds, and 10 to 40 s for an edit to one file. `can` st
 
 **Training** replaces single files, so it builds them apart: 1,350 s of processor time with the Python package. On a busy machine it took
 13% off the median run in one process, and 4% with processes. It is off.
+
+## On a bare machine
+
+A minimal Debian 12 from `debootstrap`, with only `git`, was pinned to two cores of a busy machine, at c46d2e7. `scripts/demo` installed its
+packages, built and flew in 4 min 21 s. `scripts/test` then took 28 minutes: 4.4 to build, 1.6 for the unit tests, 16.5 for the system tests
+and 2.2 for the planted bugs. No package was missing. The browser's tests need `localhost` in `/etc/hosts`, which such a tree lacks.
