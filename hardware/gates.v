@@ -24,7 +24,7 @@ module gates #(
     output [1:0] trusted
 );
   localparam FLAG_BITS = 6, BREAK_BITS = 30, CUT_BITS = 4, SILENT_EDGES = 3, QUIET_BITS = 16, MOST_FLAGS = 3;
-  localparam MOST_ERRORS = 8, ERROR_GAP_BITS = 200, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
+  localparam MOST_ERRORS = BLAMES + 5, ERROR_GAP_BITS = 200, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
   localparam MOST_STARTING_BITS = 1023, CALL_BITS = 64, REPEAT_BITS = 250;
   localparam DEAD_BITS = 3, MARKER = 0, OBJECTION = 3;
   localparam [1:0] BOTH = 3;
@@ -39,7 +39,7 @@ module gates #(
   reg both_out, both_out_q, shut, shut_q, alone, alone_q;
   reg [1:0] rolled, rolled_q, lost_q;
   reg [2:0] unheard, unheard_q;
-  reg [3:0] errors, errors_q;
+  reg [$clog2(MOST_ERRORS + 1)-1:0] errors, errors_q;
   reg [6:0] calling_bits, calling_bits_q;
   reg [7:0] erred_left, erred_left_q;
   reg [3:0] joining_bits, joining_bits_q;
@@ -128,7 +128,7 @@ module gates #(
   assign shown = starting ? heard : joining_bits_q == 0 ? passed : not_yet_joining;
 
   // Not state: each is set before it is read, in every bit.
-  reg [1:0] out, listens, guilty, unheard_media, called, won, needed;
+  reg [1:0] out, listens, guilty, called, won, needed;
   reg differed, missed, again, shelters, takes_part, restarts;
 
   task call;
@@ -232,7 +232,8 @@ module gates #(
 
   task on_flags_end;
     begin
-      errors = erred_left != 0 ? errors + (errors < MOST_ERRORS) : 1;
+      if (erred_left == 0) errors = 0;
+      errors = errors + (overloads == 0 && errors < MOST_ERRORS);
       erred_left = ERROR_GAP_BITS;
       if (alone_left == 0) begin
         if (flags == MOST_FLAGS && (bits_a != 0 || bits_b != 0)) call;
@@ -250,10 +251,7 @@ module gates #(
   task on_frame_end;
     begin
       guilty = unechoed != 0 ? unechoed : MONITOR ? accused : suspects;
-      if (flags == 0) begin
-        unheard_media = {bits_b != 0, bits_a != 0} & ~trusted;
-        if (keep) guilty = unheard_media != 0 ? unheard_media : {resumed_b == 2, resumed_a == 2};
-      end
+      if (flags == 0 && keep) guilty = {bits_b != 0, bits_a != 0} & ~trusted;
       if (single(guilty) && out == 0) blame(guilty[1]);
       forget_differences;
       forget_frame;
@@ -349,7 +347,7 @@ module gates #(
     {erred_left, informed_left} = {erred_left_q, informed_left_q};
     {alone_left, both_cut_left, since_call} = {alone_left_q, both_cut_left_q, since_call_q};
     {blames_a, blames_b} = {blames_a_q, blames_b_q};
-    {listens, guilty, unheard_media, called, won, needed} = 0;
+    {listens, guilty, called, won, needed} = 0;
     {differed, missed, again, shelters, takes_part, restarts} = 0;
     out = lines_out;
 
@@ -365,7 +363,7 @@ module gates #(
     if (in_flags && !passed) on_flags_end;
     if (next_flag_seen) on_flag;
     if (next_rose && idle) on_edge;
-    if (naming && passed) overloads = overloads + 1;
+    if (naming && passed && position != OBJECTION) overloads = overloads + 1;
     if (in_frame_end && next_disputed && votes != 0 && (votes & trusted) == 0) call_due = 1;
     if (in_frame_end && next_idle) on_frame_end;
     hear_rolls;
@@ -389,7 +387,7 @@ module gates #(
     {flags_q, edges_q, suspects_q, accused_q, unechoed_q} <= held ? 0 : {flags, edges, suspects, accused, unechoed};
     {lone_name_q, waits_q, call_due_q, calling_bits_q} <= held ? 0 : {lone_name, waits, call_due, calling_bits};
     {voided_q, both_out_q, shut_q, alone_q} <= held ? 0 : {voided, both_out, shut, alone};
-    lost_q <= reset || dominant != 0 ? 0 : lost_q + (driven != 0 && lost_q != DEAD_BITS);
+    lost_q <= reset || (dominant & ~stuck) != 0 ? 0 : lost_q + (driven != 0 && lost_q != DEAD_BITS);
     {rolled_q, unheard_q, errors_q} <= held ? 0 : {rolled, unheard, errors};
     joining_bits_q <= held ? 0 : joining_bits;
     {quiet_q, flag_bits_q} <= held ? 0 : {quiet, flag_bits};

@@ -24,7 +24,8 @@ module monitor #(
   assign holds = disputed && !(position == LAST_VOTE && votes < 3) && (position <= HOLD_ENDS || kept);
   assign passed = idle || !FITTED ? heard
                 : disputed ? heard || holds || mutes
-                : position == WATCHED_BITS && (error_frame ? overload : votes + |dominant >= 2);
+                : position != WATCHED_BITS ? level
+                : error_frame ? overload : votes + |dominant >= 2;
   assign in_flags = level && run >= FLAG_BITS;
   assign flag_seen = level && run == FLAG_BITS;
 

@@ -9,8 +9,8 @@ namespace {
 constexpr int kCutBits = 4;         // more than a few flips make
 constexpr int kSilentEdges = 3;     //
 constexpr int kQuietBits = 16;      // longer than the gap between two frames
-constexpr int kMostErrors = 8;      // in a row, which is
-constexpr int kErrorGapBits = 200;  // no further apart than this
+constexpr int kSpareErrors = 5;     // beyond the blames that shut a medium
+constexpr int kErrorGapBits = 200;  // between errors in a row, at most
 constexpr int kMostFlags = 3;       // in one error frame, which may then never end
 
 constexpr int kCallBits = 2 * RollCall::kBreakBits + 4;  // a second caller may lengthen the break
@@ -82,6 +82,8 @@ bool Gates::answering(BitTime now) const {
   return (media(lines_[0].signed_for(), lines_[1].signed_for()) & chosen(now)) != 0;
 }
 
+bool Gates::stalled() const { return errors_ == rules_.blames + kSpareErrors; }
+
 bool Gates::naming() const {
   return frame_.flags > 0 && monitor_.position() != Monitor::kIdle && !monitor_.disputed() &&
          monitor_.fitted();
@@ -145,9 +147,11 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   Reading reading{.dominant = show(passed)};
 
   count_down();
-  lost_ = dominant != 0 ? 0 : std::min(lost_ + (driven != 0 ? 1 : 0), kDeadBits);
+  const bool carried = (dominant & ~media(lines_[0].stuck(), lines_[1].stuck())) != 0;
+  lost_ = carried ? 0 : std::min(lost_ + (driven != 0 ? 1 : 0), kDeadBits);
   if (bit.error_frame && out == 0) frame_.unechoed |= driven & ~dominant;
-  if (naming() && (live & trusted) != 0) hear_name(lone);
+  const bool named = naming();
+  if (named && (live & trusted) != 0) hear_name(lone);
   if (position == Monitor::kIdle) compare(live, lone, now);
   // A call that begins so early still outvotes it.
   if (position <= kMarker) overhear(sends, lone != 0 && !heard, heard, now);
@@ -155,7 +159,7 @@ Gates::Reading Gates::clock(bool sends, BusSet driven, BusSet dominant, BitTime 
   reading.verdict = monitor_.clock(bit);
   if (monitor_.flag_seen()) on_flag();
   if (monitor_.rose() && position == Monitor::kIdle) on_edge();
-  if (bit.error_frame && in_frame_end && passed && monitor_.fitted()) ++overloads_;
+  if (named && passed && position == Monitor::kWatchedBits) ++overloads_;
   call_due_ |= in_frame_end && monitor_.disputed() && bit.dominant != 0 && (bit.dominant & trusted) == 0;
   if (in_frame_end && monitor_.position() == Monitor::kIdle) on_frame_end(reading.verdict, now);
   reading.restart = hear_rolls(out == kBothBuses, dominant, now);
@@ -240,23 +244,20 @@ void Gates::on_flag() {
 
 void Gates::on_flags_end(BitTime now) {
   const Differences differences = std::exchange(differences_, {});
-  errors_ = now < std::exchange(erred_at_, now) + kErrorGapBits ? std::min(errors_ + 1, kMostErrors) : 1;
+  if (now >= std::exchange(erred_at_, now) + kErrorGapBits) errors_ = 0;
+  if (overloads_ == 0 && !stalled()) ++errors_;
   if (now < alone_until_) return;
   if (frame_.flags == kMostFlags && differences.lone() != 0) call();
   const bool again = differences.both_cut() && now < std::exchange(both_cut_at_, now) + rules_.removal / 2;
-  const bool stalled = errors_ == kMostErrors && differences.lone() != 0;
-  if ((again || stalled) && now >= called_at_ + rules_.removal / 8) call();
+  if ((again || (stalled() && differences.lone() != 0)) && now >= called_at_ + rules_.removal / 8) call();
 }
 
 void Gates::on_frame_end(Verdict verdict, BitTime now) {
   BusSet guilty = frame_.unechoed != 0 ? frame_.unechoed
                   : monitor_.fitted()  ? frame_.accused
                                        : frame_.suspects;
-  if (frame_.flags == 0) {
-    // The frame was good, so a medium that differed was wrong. That keeps a noisy one shut at no cost.
-    const BusSet unheard = differences_.lone() & ~trusted(now);
-    if (verdict == Verdict::keep) guilty = unheard != 0 ? unheard : differences_.carried_on();
-  }
+  // The frame was good, so a shut medium that added to it was wrong. That keeps a noisy one shut at no cost.
+  if (frame_.flags == 0 && verdict == Verdict::keep) guilty = differences_.lone() & ~trusted(now);
   if (single(guilty) && out() == 0) blame(medium_of(guilty), now);
   differences_ = {};
   frame_ = {};
@@ -353,7 +354,7 @@ void Gates::decide(BusSet last, BitTime now) {
   if (voided ? !voided_twice : caller && !in_step && !repeated) return call();
   if (voided && majority != 0) shut(medium_of(other(majority)), now + rules_.window);
   if (majority == 0) reopen(shut_);
-  if (now < shut_until_ && (voided || (second && errors_ < kMostErrors))) spent_until_ = now + rules_.window;
+  if (now < shut_until_ && (voided || (second && !stalled()))) spent_until_ = now + rules_.window;
   // Nodes could not yet say what they need, or outsiders have not heard the caller.
   if (!in_step || (!caller && majority == alone(now))) return;
   // A node with a majority on one medium must not take frames from outsiders on the other.
