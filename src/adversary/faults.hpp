@@ -22,6 +22,7 @@ class FaultDraw {
   Nanos restart();
   // A node crashes some time before, and is back about now.
   vehicle::Fault comeback();
+  vehicle::Fault restart_loop();
   // A node has crashed before, and the view that removes it may come about now.
   vehicle::Fault earlier_crash();
   // The frame is its sender's last sign of life.

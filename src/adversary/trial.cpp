@@ -67,7 +67,7 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
       std::ranges::count(trial.scenario.faults, vehicle::kAtPowerOn, &vehicle::Fault::at);
   for (record::Fault& fault : tape.faults | std::views::take(at_power_on)) fault.at = trial.power_on;
   if (verdict.share_within_bound < 1 || !budget.covers(tape.faults, tape.views)) return trial;
-  const bool in_model = budget.in_model(trial.scenario) && budget.keeps_to_restarts(tape.faults);
+  const bool in_model = budget.in_model(trial.scenario);
   if (!in_model && !budget.whole_bound) return trial;
   trial.violations = verdict.violations();
   if (bounds != nullptr && !bounds->obstacle && in_model)

@@ -24,10 +24,6 @@ constexpr int kDropBits = 23;
 // A medium that sticks dominant is heard for longer than that.
 constexpr int kStuckBits = 36;
 
-// The selector shuts a bad bus out after k + 1 losses, and can be made to open it once more. Each of the good
-// bus's k can also cost a second.
-int losses_beside_bad_bus(int omissions) { return 2 * (omissions + 1) + 2 * omissions + 2; }
-
 Nanos scaled(Nanos time, double factor) { return std::chrono::ceil<Nanos>(time * factor); }
 
 double squared(Nanos time) { return std::pow(static_cast<double>(time.count()), 2); }
@@ -44,11 +40,13 @@ Work released(std::span<const Flow> flows, Nanos length) {
   return sum;
 }
 
-Costs::Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layout, const Faults& under)
+Costs::Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layout, const Faults& under,
+             Turnover with)
     : vehicle(of_vehicle),
       plan(layout.plan()),
       timing(plan.timing),
       faults(under),
+      turnover(with),
       skew(timing.clock_error + vehicle.hardware.jitter),
       watchdog(layout.watchdog()),
       longest(frame(8, true)),
@@ -56,7 +54,7 @@ Costs::Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layou
       round(vouch * plan.majority()),
       losses_in_window_(faults.crashes_only() || faults.one_bus_out
                             ? faults.omissions
-                            : losses_beside_bad_bus(faults.omissions)),
+                            : deploy::losses_beside_bad_bus(faults.omissions)),
       losses_once_(faults.crashes_only() && !faults.one_bus_out ? 1 : 0) {
   for (NodeId node = 0; node < plan.nodes; ++node)
     life_sign.mean = std::max(life_sign.mean,
@@ -115,7 +113,19 @@ Nanos Costs::lost_in(Nanos length) const {
   return std::min(lost(losses(length)).mean, lost(losses(length - rest) + 1).mean + rest);
 }
 
-int Costs::views() const { return faults.crashes + (core::joins_take_a_round(timing) ? 1 : 0); }
+std::int64_t Costs::views(std::int64_t beats, bool joins) const {
+  // Unless their number is assumed, the members at the start can leave as well as those that come back.
+  const Flow windows{.period = turnover.window, .offset = {}};
+  const std::int64_t removals =
+      turnover.most * releases(windows, turnover.assumed ? Nanos{0} : -turnover.window, beats * timing.beat);
+  const std::int64_t admissions = joins ? outsiders() + removals : 1;
+  return std::min(beats, removals + (core::joins_take_a_round(timing) ? admissions : 0));
+}
+
+double Costs::views_a_beat() const {
+  const int each = core::joins_take_a_round(timing) ? 2 : 1;
+  return std::min(each * turnover.most * Seconds(timing.beat) / turnover.window, 1.0);
+}
 
 double Costs::loss_load() const {
   return Seconds(lost(losses_once_ + losses_in_window_).mean - lost(losses_once_).mean) /

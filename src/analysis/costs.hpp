@@ -30,9 +30,17 @@ Flow flow_of(const Work& work, Nanos period, Nanos jitter = {});
 // All that flows of unknown phase can release in that time.
 Work released(std::span<const Flow> flows, Nanos length);
 
+// So many members may fail in any such window, and come back.
+struct Turnover {
+  int most = 0;
+  Nanos window{};
+  bool assumed = false;  // or else the model allows no more
+};
+
 class Costs {
  public:
-  Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layout, const Faults& under);
+  Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layout, const Faults& under,
+        Turnover with);
 
   [[nodiscard]] Work frame(int size, bool long_form = false) const;
   [[nodiscard]] Work long_form(StreamId stream) const;
@@ -47,8 +55,12 @@ class Costs {
   [[nodiscard]] Work lost(int frames) const;
   // The time that they take of it, of which the last window may hold only a part.
   [[nodiscard]] Nanos lost_in(Nanos length) const;
-  // That take a round of their own, while no request gets onto the bus.
-  [[nodiscard]] int views() const;
+  // The most that take a round of their own in so many beats. `joins`: requests get onto the bus meanwhile.
+  [[nodiscard]] std::int64_t views(std::int64_t beats, bool joins = false) const;
+  // Of each beat in the long run.
+  [[nodiscard]] double views_a_beat() const;
+  // The most nodes that can be outside the view.
+  [[nodiscard]] int outsiders() const { return plan.nodes - plan.majority(); }
   // The share of the channel that losses take in the long run.
   [[nodiscard]] double loss_load() const;
 
@@ -56,6 +68,7 @@ class Costs {
   const protocol::core::Plan& plan;
   const protocol::core::Timing& timing;
   Faults faults;
+  Turnover turnover;
   Nanos skew;      // between two nodes' timers for one instant of vehicle time
   Nanos watchdog;  // for which a paused node's controller goes on sending
   Work longest;    // a greeting or a part of a refill, whatever the streams are

@@ -7,8 +7,6 @@
 namespace kestrel::analysis {
 namespace {
 
-constexpr int kRestartWindowBits = 500'000;
-
 int part_of(int declared, std::string_view what, int value) {
   if (value >= 0 && value <= declared) return value;
   throw vehicle::InputError(
@@ -16,10 +14,6 @@ int part_of(int declared, std::string_view what, int value) {
 }
 
 }  // namespace
-
-Restarts restarts_of(const vehicle::Vehicle& vehicle) {
-  return {std::max(vehicle.bound.crashes, 1), kRestartWindowBits * vehicle.bit_time()};
-}
 
 Faults faults_of(const vehicle::Vehicle& vehicle, const Narrowing& narrowing) {
   const vehicle::Bound& bound = vehicle.bound;

@@ -20,15 +20,6 @@ struct Faults {
   auto operator<=>(const Faults&) const = default;
 };
 
-// A proof covers so many restarts of nodes in any such window. Each costs a snapshot, which outranks the most
-// patient classes, so a busy bus could not carry any number.
-struct Restarts {
-  int most = 0;
-  Nanos window{};
-};
-
-Restarts restarts_of(const vehicle::Vehicle& vehicle);
-
 // What a user leaves out of the bound. The rest overrides `proof`.
 struct Narrowing {
   bool proof = false;  // start from the vehicle's [proof]

@@ -10,6 +10,7 @@
 #include "protocol/core/codec/control.hpp"
 #include "protocol/core/codec/data.hpp"
 #include "protocol/core/group/clock.hpp"
+#include "protocol/core/group/snapshot_server.hpp"
 #include "protocol/core/log/pages.hpp"
 #include "protocol/core/order/voucher.hpp"
 
@@ -26,7 +27,9 @@ constexpr int kDeadlinesWaited = 4;
 // Until a computer has heard a majority vouch, and one more for each that starts.
 constexpr int kHellos = 2;
 constexpr int kParcelFrames = 2;  // for its size and checksum
-constexpr Nanos kLongestRejoin = 200ms;
+constexpr Nanos kOnce = 1h;       // as a period
+// A request to join is void if a view has come since it was made. Of many in a row, few are.
+constexpr int kJoinsToAVoidOne = 4;
 constexpr double kFullLoad = 0.999;
 
 double load_of(std::span<const Flow> flows) {
@@ -60,9 +63,6 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
   const core::Timing& timing = costs.timing;
   add_beats(unheard);
 
-  const auto expect = [&](core::Kind kind, const Work& work, Nanos period, Nanos jitter = {}) {
-    to_come_.emplace_back(plan.id(kind), flow_of(work, period, jitter));
-  };
   using enum core::Kind;
   const Work reading = costs.frame(core::kMarkerSize) + costs.frame(core::kTime.size);
   const Work announcements = costs.frame(core::kAnnouncement.size) * plan.seats();
@@ -71,31 +71,53 @@ SlowerStreams::SlowerStreams(const Costs& costs, const Rounds& rounds, NodeSet u
   // Vouches announce the disks, unless beats are too rare for that.
   if (timing.checkpoint_beats == 0) expect(disk, announcements, timing.announce, timing.beat);
 
-  // A node that restarts greets, says goodbye, which takes a round, pleads, gets a snapshot and two readings,
-  // rinses and asks to join. It asks again if another's view comes first. The disks hurry for the anchor, and
-  // for each view with other computers.
-  const Restarts restarts = restarts_of(costs.vehicle);
-  const auto for_each_restart = [&](core::Kind kind, const Work& work) {
-    expect(kind, work * restarts.most, restarts.window, kLongestRejoin);
-  };
-  for_each_restart(hello, costs.frame(core::kHello.size, true) * (kHellos + restarts.most));
-  for_each_restart(plea, costs.frame(0, true));
-  for_each_restart(anchor, costs.frame(core::kHead.size, true));
-  for_each_restart(time, reading * (reads ? 2 : 0));
-  const Work of_others = costs.frame(core::kAnnouncement.size) * std::max(plan.seats() - 1, 1);
-  for_each_restart(disk, of_others * 2);
-  expect(disk, of_others * costs.faults.crashes, restarts.window, kLongestRejoin);
-  for_each_restart(member, costs.frame(core::kGoodbyeSize) + costs.round);
-  // A stream that holds up the snapshot meets either what comes before it, or this, which is less.
-  for_each_restart(snapshot, costs.frame(core::kJoin.size) * 2 + announcements +
-                                 costs.round * (core::joins_take_a_round(timing) ? 1 : 0));
-  for_each_restart(snapshot, costs.frame(8) * (static_cast<int>(plan.snapshot_bytes / 8) + kParcelFrames));
-  for_each_restart(rinse, costs.frame(0) * core::kBabbleFrames);
+  expect_joiners(reading * (reads ? 1 : 0));
   if (!costs.faults.crashes_only()) expect_other_failures();
   // A loss can also bring a spare's vouch that was not needed.
   const int each_window = costs.losses(costs.vehicle.bound.window) - costs.losses(0ns);
   const Nanos beyond = plan.seats() > plan.majority() ? 2 * costs.vouch.mean - costs.longest.mean : 0ns;
   expect(vouch, Work{std::max(beyond, 0ns)} * each_window, costs.vehicle.bound.window);
+}
+
+void SlowerStreams::expect(core::Kind kind, const Work& work, Nanos period, Nanos jitter) {
+  to_come_.emplace_back(costs_.plan.id(kind), flow_of(work, period, jitter));
+}
+
+// Hellos, pleas and snapshots follow an idle bus, or else keep their distance, however often nodes restart.
+void SlowerStreams::expect_joiners(const Work& reading) {
+  using enum core::Kind;
+  const core::Plan& plan = costs_.plan;
+  const core::Timing& timing = costs_.timing;
+  const Turnover& turnover = costs_.turnover;
+  const int absent = costs_.vehicle.bound.crashes;
+  expect(hello, costs_.frame(core::kHello.size, true) * (absent * (kHellos + absent)), kOnce);
+  // A second plea can begin before its sender has heard the first.
+  expect(plea, costs_.frame(0, true) * 2, timing.patience);
+
+  // The disks hurry for each anchor.
+  const Work announcement = costs_.frame(core::kAnnouncement.size);
+  const auto for_each_snapshot = [&](core::Kind kind, const Work& work) {
+    expect(kind, work, std::max(timing.snapshot_gap, timing.patience), timing.retry);
+    if (core::may_skip_a_gap(timing)) expect(kind, work, kOnce);
+  };
+  for_each_snapshot(anchor, costs_.frame(core::kHead.size, true));
+  for_each_snapshot(time, reading * 2);
+  for_each_snapshot(disk, announcement * plan.seats());
+  for_each_snapshot(snapshot, costs_.frame(8) * (static_cast<int>(plan.snapshot_bytes / 8) + kParcelFrames));
+  for_each_snapshot(rinse, costs_.frame(0) * core::kBabbleFrames);
+
+  // Nodes that are still in the view say goodbye before they ask to join.
+  const Work join = costs_.frame(core::kJoin.size);
+  const auto joins = [&](int nodes) {
+    return join * (nodes + (nodes + kJoinsToAVoidOne - 1) / kJoinsToAVoidOne);
+  };
+  expect(member, joins(costs_.outsiders()), kOnce);
+  expect(member, joins(turnover.most) + costs_.frame(core::kGoodbyeSize) * costs_.faults.crashes,
+         turnover.window, timing.retry);
+  // The disks also hurry for each view with other computers.
+  const Work hurry = announcement * std::max(plan.seats() - 1, 1);
+  expect(disk, hurry * absent, kOnce);
+  expect(disk, hurry * (2 * std::min(turnover.most, absent)), turnover.window, timing.retry);
 }
 
 // A node that was paused sends what came due meanwhile, and one that was excluded asks for its outcomes. A
@@ -112,18 +134,14 @@ void SlowerStreams::expect_other_failures() {
     backlogs[stream.sender] += costs_.long_form(id) * (flow.burst * releases(flow, -flow.jitter, paused));
     repeats[stream.sender] += costs_.long_form(id++);
   }
-  const auto expect = [&](core::Kind kind, const Work& work, Nanos period) {
-    to_come_.emplace_back(plan.id(kind), flow_of(work * costs_.faults.crashes, period, timing.beat));
-  };
-  const Nanos window = restarts_of(costs_.vehicle).window;
-  expect(core::Kind::vouch, std::ranges::max(backlogs, {}, &Work::mean), window);
-  expect(core::Kind::vouch, costs_.longest, timing.beat);
-  expect(core::Kind::vouch, std::ranges::max(repeats, {}, &Work::mean), 3 * timing.beat);
-  expect(core::Kind::pressing_ask,
-         costs_.frame(8) * (core::page_bytes(core::Kind::pressing_reply) / 8 + kParcelFrames + 2), window);
-  to_come_.emplace_back(
-      plan.id(core::Kind::disk),
-      flow_of(costs_.frame(core::kAnnouncement.size) * plan.seats(), timing.sync, timing.beat));
+  using enum core::Kind;
+  const int failed = costs_.faults.crashes;
+  expect(vouch, std::ranges::max(backlogs, {}, &Work::mean) * failed, kOnce);
+  expect(vouch, costs_.longest * failed, timing.beat, timing.beat);
+  expect(vouch, std::ranges::max(repeats, {}, &Work::mean) * failed, 3 * timing.beat, timing.beat);
+  const Work answer = costs_.frame(8) * (core::page_bytes(pressing_reply) / 8 + kParcelFrames + 2);
+  expect(pressing_ask, answer * costs_.turnover.most, costs_.turnover.window, timing.beat);
+  expect(disk, costs_.frame(core::kAnnouncement.size) * plan.seats(), timing.sync, timing.beat);
 }
 
 void SlowerStreams::add_beats(NodeSet unheard) {
@@ -166,6 +184,7 @@ void SlowerStreams::add_beats(NodeSet unheard) {
 }
 
 void SlowerStreams::add_protocol_above(std::uint32_t id) {
+  below_joins_ = id > costs_.plan.id(core::Kind::member);
   std::erase_if(to_come_, [&](const auto& entry) {
     if (entry.first < id) merge(higher_, entry.second);
     return entry.first < id;
@@ -195,8 +214,9 @@ SlowerStreams::Own SlowerStreams::own_of(StreamId id) const {
 }
 
 double SlowerStreams::load() const {
-  return Seconds(ticks_.mean() + bare_slots_.mean()) / costs_.timing.beat + load_of(riders_) +
-         load_of(higher_) + costs_.loss_load();
+  return Seconds(ticks_.mean() + bare_slots_.mean() + costs_.round.mean * costs_.views_a_beat()) /
+             costs_.timing.beat +
+         load_of(riders_) + load_of(higher_) + costs_.loss_load();
 }
 
 // From the end of a frame that has just missed one beat, until the next has passed.
@@ -215,11 +235,11 @@ Nanos SlowerStreams::end_of(const Own& own, const Case& one, Nanos since, std::v
     const std::int64_t beats = releases(beat, one.to_beat, start);
     // The view of a removal takes a round after its beat. At most one can meet an era's first messages, which
     // are all long.
-    const auto views = [&](int most) {
-      return costs_.round * std::min<std::int64_t>({beats, costs_.views(), most});
-    };
+    const std::int64_t views = costs_.views(beats, below_joins_);
     const Work ticks =
-        ticks_.within(beats) + std::ranges::max(views(INT_MAX), views(1) + first_forms_, {}, &Work::mean);
+        ticks_.within(beats) +
+        std::ranges::max(costs_.round * views, costs_.round * std::min<std::int64_t>(views, 1) + first_forms_,
+                         {}, &Work::mean);
     const Work slots = std::ranges::min(bare_slots_.within(beats) + released(riders_, start),
                                         full_slots_.within(beats), {}, &Work::mean);
     const Work higher = released(higher_, start);

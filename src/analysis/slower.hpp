@@ -53,6 +53,8 @@ class SlowerStreams {
     int most_losses = INT_MAX;
   };
 
+  void expect(protocol::core::Kind kind, const Work& work, Nanos period, Nanos jitter = {});
+  void expect_joiners(const Work& reading);
   void expect_other_failures();
   void add_beats(NodeSet unheard);
   void add_protocol_above(std::uint32_t id);
@@ -75,6 +77,7 @@ class SlowerStreams {
   Cycle bare_slots_;          // with life-signs alone
   std::vector<Flow> riders_;  // what they add to those
   std::vector<Flow> higher_;
+  bool below_joins_ = false;
   Work first_forms_;  // what the long form adds to one frame of each stream so far
   std::vector<std::pair<std::uint32_t, Flow>> to_come_;  // the protocol's other frames, by identifier
 };

@@ -109,17 +109,6 @@ TEST(Budget, TheModelAllLetsTheOtherBusFailInOneWay) {
   EXPECT_FALSE(budget.in_model({.faults = {flip, flip}}));
 }
 
-TEST(Budget, AProofCoversOnlySoManyRestartsInAWindow) {
-  const Budget budget{.faults = {}, .restarts = {1, 500ms}};
-  const auto keeps = [&](Nanos second) {
-    return budget.keeps_to_restarts(
-        std::array{record::Fault{.at = 1ms, .kind = record::FaultKind::restart, .node = 0},
-                   record::Fault{.at = second, .kind = record::FaultKind::restart, .node = 1}});
-  };
-  EXPECT_TRUE(keeps(501ms));
-  EXPECT_FALSE(keeps(500ms));
-}
-
 TEST(Budget, CountsOmissionsOnTheGoodBusInEachWindowButNoBabbler) {
   using enum record::FaultKind;
   const Budget budget{.faults = {.omissions = 1, .crashes = 1}, .window = 10ms, .good_bus = 1};

@@ -52,6 +52,16 @@ TEST(Proof, EachFaultCostsTime) {
   }
 }
 
+TEST(Proof, OnlyWhatNeedsItAssumesThatFewMembersFail) {
+  const auto assuming = [](const Analysis& analysis) {
+    const auto found = std::ranges::find_if(analysis.assumptions,
+                                            [](const std::string& line) { return line.starts_with("For "); });
+    return found == analysis.assumptions.end() ? "" : found->substr(0, found->find(':'));
+  };
+  EXPECT_EQ(assuming(proof_of(shipped("six-nodes"))), "");
+  EXPECT_EQ(assuming(proof_of(shipped("kestrel-9"))), "For control, telemetry, bulk");
+}
+
 TEST(Proof, ABareControllerOrTooFewMailboxesHaveNone) {
   auto vehicle = shipped("six-nodes");
   vehicle.hardware.tx_mailboxes = 2;

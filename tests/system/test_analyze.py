@@ -66,13 +66,27 @@ def test_an_idle_vehicle_of_four_nodes_is_proved_and_told_what_that_leaves_out(k
     assert "two ways" in json.loads(kestrel("analyze", vehicle, "--json").stdout)["faults"]["not_covered"]
 
 
-def test_a_node_that_keeps_restarting_does_not_starve_kestrel_9(kestrel, root, tmp_path):
-    scenario = tmp_path / "loop.toml"
-    crash = 'kind = "crash"\nnode = "sun-1"\nat_ms = 100\nevery_ms = 25\nrestart_after_ms = 1\n'
-    scenario.write_text("duration_s = 2\n[[fault]]\n" + crash)
-    kestrel("run", root / "vehicles/kestrel-9.toml", scenario, "--in-process", "--out", tmp_path / "run")
+def restart_loop(node, at_ms, every_ms):
+    return f'{{kind = "crash", node = "{node}", at_ms = {at_ms}, every_ms = {every_ms}, restart_after_ms = 0.01}}'
+
+
+OMISSIONS = '{kind = "flip", bus = "a", bit = -3, at_ms = 10, every_ms = 6}'
+LOOPS = {
+    "snapshots": [restart_loop("sun-1", 100, 25), OMISSIONS],
+    "pleas": [restart_loop(f"thruster-{n}", 80 + 21 * n, 5) for n in range(1, 13)],
+}
+
+
+@pytest.mark.parametrize("flood", LOOPS)
+def test_nodes_that_keep_restarting_beat_no_bound_of_kestrel_9(kestrel, root, tmp_path, flood):
+    vehicle, scenario = root / "vehicles/kestrel-9.toml", tmp_path / "loop.toml"
+    scenario.write_text(f"duration_s = 6\nfault = [{', '.join(LOOPS[flood])}]\n")
+    kestrel("run", vehicle, scenario, "--in-process", "--out", tmp_path / "run")
     summary = json.loads((tmp_path / "run/summary.json").read_text())
-    assert summary["share_within_bound"] == 1 and summary["marks"]["snapshot"] > 20
+    assert summary["share_judged"] > 0.95 and summary["marks"]["snapshot"] > 60 and summary["late"] == 0
+    streams = json.loads(kestrel("analyze", vehicle, "--proof", "--json").stdout)["streams"]
+    for name, found_us in summary["max_latency_us"].items():
+        assert found_us <= max(stream["worst_us"] for stream in streams if stream["class"] == name)
 
 
 def test_one_snapshot_is_enough_although_life_signs_pass_meanwhile(kestrel, root, tmp_path):

@@ -133,8 +133,8 @@ def test_the_demand_on_one_bus_is_what_a_run_takes(kestrel, root, tmp_path):
 
 
 def test_a_vehicle_that_is_too_much_for_one_bus_is_told_and_still_fails(kestrel, campaign, tmp_path):
-    vehicle, words = unphased(tmp_path, 21), "too much for one bus"
-    assert words not in kestrel("analyze", unphased(tmp_path, 3), status=None).stdout
+    vehicle, words = unphased(tmp_path, 33), "too much for one bus"
+    assert words not in kestrel("analyze", unphased(tmp_path, 21), status=None).stdout
     assert words in kestrel("analyze", vehicle, status=1).stdout
     assert words in kestrel("run", vehicle, "--duration", 1, "--out", tmp_path / "run", status=1).stderr
     found = campaign(

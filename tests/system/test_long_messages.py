@@ -227,9 +227,10 @@ def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_
         return json.loads(kestrel("analyze", vehicle, "--json", *narrowing).stdout)["streams"][0]["worst_us"]
 
     assert bound_us(8) >= bound_us(8, "--omissions", 0)
-    assert bound_us(8, "--omissions", 0) + 31 * 111 < bound_us(256, "--omissions", 0)
+    # A message of one frame may wait for its sender's slot, so two frames are the base.
+    assert bound_us(16, "--omissions", 0) + 30 * 111 < bound_us(256, "--omissions", 0)
     # The run below has no crash, so it must keep to this tighter bound.
-    assert bound_us(8, "--crashes", 0) + 31 * 111 < (bound := bound_us(256, "--crashes", 0))
+    assert bound_us(16, "--crashes", 0) + 30 * 111 < (bound := bound_us(256, "--crashes", 0))
     faults = [{"kind": "bus_down", "bus": "b"}]
     faults += [{"kind": "last_bit", "bus": "a", "class": "only", "rejected_by": 1, "every_ms": 5.3}]
     scenario = write(tmp_path / "scenario.toml", {"duration_s": 3, "fault": faults})

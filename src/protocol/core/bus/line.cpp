@@ -35,6 +35,10 @@ void Line::on_frame(const can::Event& event, IdUse use) {
       std::exchange(speaker_, speaker) == speaker && speaker != kNoNode && back_to_back ? idle_words_ + 1 : 0;
   if ((babble_in_a_row_ >= kJamFrames && back_to_back) || idle_words_ >= kMostIdleWords) last_jam_ = event.at;
   last_frame_ = frame;
+  if (event.at >= idle_at()) last_idle_ = idle_at();
+  // One page part can slip in before any frame, but a second only if none is waiting.
+  const bool lowest = use.kind == Kind::reply || use.kind == Kind::refill;
+  if (std::exchange(was_lowest_, lowest) && lowest) last_idle_ = event.at;
   last_heard_ = last_kept_ = last_event_ = event.at;
   dead_from_ = context_.now + context_.timing.stall;
   if (in_burst()) burst_ended_ = event.at;

@@ -9,6 +9,7 @@ class Line {
  public:
   explicit Line(Context& context) : context_(context) {}
 
+  void start() { last_event_ = context_.now; }
   void on_frame(const can::Event& event, IdUse use);
   // That frame went into the log.
   void on_taken() { idle_words_ = 0; }
@@ -26,6 +27,10 @@ class Line {
   [[nodiscard]] Nanos last_heard() const { return last_heard_; }
   // A burst or a babbler was keeping the others from being heard.
   [[nodiscard]] Nanos last_jam(Nanos now) const;
+  // No node had a frame to send, so what a joiner sends next adds to no backlog.
+  [[nodiscard]] Nanos last_idle() const { return context_.now >= idle_at() ? context_.now : last_idle_; }
+  // If nothing is heard before.
+  [[nodiscard]] Nanos idle_at() const { return last_event_ + context_.timing.idle; }
   [[nodiscard]] Nanos last_error() const { return last_error_; }
   [[nodiscard]] std::uint32_t errors() const { return errors_; }  // so far, wrapping
   [[nodiscard]] bool in_burst() const { return errors_in_a_row_ > context_.plan.errors_in_a_row; }
@@ -44,6 +49,7 @@ class Line {
   Nanos last_event_ = kLongAgo;
   Nanos last_heard_ = kLongAgo;
   Nanos last_kept_ = kLongAgo;
+  Nanos last_idle_ = kLongAgo;
   Nanos last_resumed_ = kLongAgo;
   Nanos last_cut_off_ = kLongAgo;
   Nanos last_jam_ = kLongAgo;
@@ -61,6 +67,7 @@ class Line {
   int babble_in_a_row_ = 0;
   int idle_words_ = 0;  // frames in a row from `speaker_` that outrank a beat and add nothing to the log
   NodeId speaker_ = kNoNode;
+  bool was_lowest_ = false;  // the last frame ranked below all data
   int transmit_errors_ = 0;
 };
 

@@ -144,6 +144,10 @@ Nanos Founder::poll(bool in_era) {
     enough_since_ = kNever;
     return working_until();
   }
+  // On a busy bus it first listens for vouches, or one that keeps restarting could fill it with hellos.
+  if (const Nanos listened = started_at_ + 2 * context_.timing.beat;
+      context_.now < listened && line_.last_idle() < started_at_)
+    return std::min(listened, line_.idle_at());
   if (journal_.era() > own().era) own() = {journal_.era()};
   own().blank = journal_.blank();
   own().unfit = journal_.failing();

@@ -24,8 +24,8 @@ std::optional<Era> founded_by(const Plan& plan, const can::Frame& frame);
 
 class Founder {
  public:
-  Founder(Context& context, Journal& journal, Transmitter& transmitter)
-      : context_(context), journal_(journal), transmitter_(transmitter) {}
+  Founder(Context& context, const Line& line, Journal& journal, Transmitter& transmitter)
+      : context_(context), line_(line), journal_(journal), transmitter_(transmitter) {}
 
   void start();
   void on_vouch(Seat seat, Nanos at) { vouched_at_[seat] = at; }
@@ -69,6 +69,7 @@ class Founder {
   void stand_down();
 
   Context& context_;
+  const Line& line_;
   Journal& journal_;
   Transmitter& transmitter_;
   std::array<Standing, kMaxComputers> standings_{};

@@ -18,6 +18,7 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
         break;
       }
       transmitter_.cancel(Kind::plea);
+      pleaded_at_ = event.at;
       plead_at_ = std::max(plead_at_, event.at + context_.timing.retry);
       break;
     case Kind::anchor:
@@ -72,6 +73,10 @@ void Joiner::on_anchor(Seat seat, const can::Event& event) {
 // Only a group that is at work can answer. A node that has just started asks without waiting to hear one.
 Nanos Joiner::poll() {
   if (context_.now < plead_at_) return plead_at_;
+  // On a bus that is never idle pleas are rare, however many nodes keep restarting.
+  if (const Nanos overdue = pleaded_at_ + context_.timing.patience;
+      context_.now < overdue && line_.last_idle() < pleaded_at_)
+    return std::min(overdue, line_.idle_at());
   if (std::exchange(fresh_, false) || context_.now < last_vouch_ + context_.timing.stall)
     transmitter_.want(Kind::plea, frame_of(context_.plan.whole_id(Kind::plea, context_.self)));
   return kNever;

@@ -10,12 +10,14 @@ namespace kestrel::protocol::core {
 class Joiner {
  public:
   // What the arena has handed out from `idle` on is not in use while the node has no log.
-  Joiner(Context& context, Transmitter& transmitter, Arena& arena, std::size_t idle)
+  Joiner(Context& context, const Line& line, Transmitter& transmitter, Arena& arena, std::size_t idle)
       : context_(context),
+        line_(line),
         transmitter_(transmitter),
         passed_(arena.share(idle, (256 + context.plan.snapshot_bytes) * Passed::kUsualBytes)),
         reader_(context.plan, context.plan.snapshot_bytes, arena) {}
 
+  void start() { pleaded_at_ = context_.now; }
   // Returns a snapshot once it is whole.
   std::optional<ByteSpan> on_frame(IdUse use, const can::Event& event);
   void reset();
@@ -32,12 +34,14 @@ class Joiner {
   void on_anchor(Seat seat, const can::Event& event);
 
   Context& context_;
+  const Line& line_;
   Transmitter& transmitter_;
   Passed passed_;
   ParcelReader reader_;
   Seat server_ = kNoSeat;
   Nanos heard_at_{};  // from that server
   Nanos plead_at_ = kLongAgo;
+  Nanos pleaded_at_{};  // by any node, as far as it can know
   Nanos last_vouch_ = kLongAgo;
   bool fresh_ = true;
   bool wrong_plan_ = false;

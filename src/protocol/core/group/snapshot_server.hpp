@@ -1,4 +1,7 @@
 // Answers pleas. One snapshot serves every node that hears its anchor.
+//
+// A snapshot outranks the most patient data. So the next waits until the bus has been idle, and that data has
+// caught up, or else for a fixed gap.
 #pragma once
 
 #include "protocol/core/bus/parcel.hpp"
@@ -7,34 +10,35 @@
 
 namespace kestrel::protocol::core {
 
-inline constexpr int kSnapshotsAtOnce = 3;
+// Once, until the bus is idle again, if the gap is too long for a joiner.
+constexpr bool may_skip_a_gap(const Timing& timing) { return timing.snapshot_gap > kRecovery; }
 
 class SnapshotServer {
  public:
-  SnapshotServer(Context& context, const Machine& machine, const Frontier& frontier, Transmitter& transmitter,
-                 Arena& arena)
+  SnapshotServer(Context& context, const Line& line, const Machine& machine, const Frontier& frontier,
+                 Transmitter& transmitter, Arena& arena)
       : context_(context),
         transmitter_(transmitter),
+        line_(line),
         machine_(machine),
         frontier_(frontier),
         sender_(context, transmitter, Kind::anchor, Kind::snapshot, context.plan.snapshot_bytes, arena) {}
 
-  void on_frame(Kind kind, const can::Event& event) {
+  void on_frame(Kind kind, const can::Event& event, bool votes) {
     if (kind == Kind::plea) {
-      if (!is_banner(event.frame)) pleaded_at_ = std::min(pleaded_at_, event.at);
+      if (votes && !is_banner(event.frame)) pleaded_at_ = std::min(pleaded_at_, event.at);
       return;
     }
-    const bool stale = event.at >= std::exchange(last_part_, event.at) + context_.timing.patience;
     if (kind == Kind::anchor) {
+      const bool stale = event.at >= last_part_ + context_.timing.patience;
       if (stale && event.kind != can::EventKind::sent) cancel();  // the joiners turn to this one
-      pleaded_at_ = kNever;
-      const Timing& timing = context_.timing;
-      paid_at_ = std::max(paid_at_, event.at) + timing.snapshot_gap;
-      // One that came sooner than a retry would get no readings of the clock.
-      allowed_at_ =
-          std::max(event.at + timing.retry, paid_at_ - (kSnapshotsAtOnce - 1) * timing.snapshot_gap);
+      pleaded_at_ = allowed_at_ = kNever;
+      skipped_ = !is_free() && (skipped_ || event.at < anchored_at_ + context_.timing.snapshot_gap);
+      anchored_at_ = event.at;
+      errors_ = line_.errors();
     }
-    if (event.kind != can::EventKind::sent) return;
+    last_part_ = event.at;
+    if (!votes || event.kind != can::EventKind::sent) return;
     if (kind == Kind::snapshot) return sender_.on_part_sent();
     BitWriter out(sender_.room());
     out.put(frontier_.safe(), kPositionBits);
@@ -49,6 +53,11 @@ class SnapshotServer {
     show_banner(rank);
     if (pleaded_at_ == kNever || sender_.busy()) return kNever;
     const Timing& timing = context_.timing;
+    // No anchor comes sooner than a retry, or it would get no readings of the clock.
+    const bool skips = !skipped_ && may_skip_a_gap(timing);
+    allowed_at_ =
+        std::min(allowed_at_, is_free() || skips ? std::max(anchored_at_ + timing.retry, context_.now)
+                                                 : anchored_at_ + timing.snapshot_gap);
     const Nanos turn = std::max({pleaded_at_, last_part_ + timing.beat, allowed_at_}) + rank * timing.retry;
     if (context_.now < turn) return turn;
     sender_.begin();
@@ -56,6 +65,11 @@ class SnapshotServer {
   }
 
  private:
+  // Beyond the bound the bus may never be idle, and no deadline is owed.
+  [[nodiscard]] bool is_free() const {
+    const auto windows = (context_.now - anchored_at_) / context_.timing.error_window + 1;
+    return line_.last_idle() > last_part_ || line_.errors() - errors_ > windows * context_.plan.most_errors;
+  }
   // A node that is missing may have another plan, and a guardian that lets none of its pleas out.
   void show_banner(int rank) {
     const Plan& plan = context_.plan;
@@ -69,14 +83,17 @@ class SnapshotServer {
 
   Context& context_;
   Transmitter& transmitter_;
+  const Line& line_;
   const Machine& machine_;
   const Frontier& frontier_;
   ParcelSender sender_;
   Nanos banner_at_ = kNever;
   Nanos pleaded_at_ = kNever;
-  Nanos paid_at_ = kLongAgo;  // a leaky bucket, so that nodes that keep restarting leave room for slow data
+  Nanos anchored_at_ = kLongAgo;
   Nanos allowed_at_ = kLongAgo;
   Nanos last_part_ = kLongAgo;
+  bool skipped_ = false;
+  std::uint32_t errors_ = 0;  // on the line, at that anchor
 };
 
 }  // namespace kestrel::protocol::core
