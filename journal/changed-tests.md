@@ -34,14 +34,12 @@ These have no clause. None is a promise, and each stood for the old mechanism.
 | `CrcEscape`, passive frames and asks have no escape | Deleted, as was `ControlEscape`'s passive half. Every escape of what a passive sender sends is played instead. |
 | `test_export`, sigrok reads every frame | For the default protocol, with one expression of sigrok's decoder mended. The core uses length codes over 8, and remote frames with a length, on purpose. CAN allows both, and version 0.7.2 misreads both. |
 | `test_analyze`, advice to use the beats | The spoilt vehicle also has a 1.8 ms deadline, since it is now proved at 2 ms without offsets. It is no gentler. |
-<<<<<<< HEAD
 | `test_verdicts`, `test_report`: nothing judged | A burst of five frames now starts the noise. Without it the first millisecond can be within the bound, and is rightly judged. The assertions are the same. |
-=======
 | `test_long_messages`, every frame counts | 32 frames are compared with 2, not with 1, which may ride in a slot and so has the larger bound. |
 | `test_campaign_gate`, too much for one bus | 33 urgent streams in place of 21, which now share their rounds and fit. That 21 draw no warning is checked too. |
 | `Budget.AProofCoversOnlySoManyRestarts…` | Deleted with that limit: the adversary now holds every bound to any rate of restarts, which is stricter. |
 | `test_analyze`, a node that keeps restarting | Stricter: 6 s in place of 2, with omissions or twelve nodes, and held to the proved bounds. |
->>>>>>> 7e23234 (Let hellos, pleas and snapshots wait for an idle bus, and bound them whatever the rate of restarts)
+| `test_long_messages`, the urgent class pays nothing | Its bound may now be lower beside long messages, where it had to be equal. |
 | `LayoutOf`, classes in order | Only the most urgent class, since a slow message may take a life-sign's rank. |
 
 The rest of `tests/deploy` and `tests/recoveries`, and the 202 deliberate bugs, were of rounds, ballots and repairs.

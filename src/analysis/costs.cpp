@@ -55,7 +55,9 @@ Costs::Costs(const vehicle::Vehicle& of_vehicle, const deploy::CoreLayout& layou
       losses_in_window_(faults.crashes_only() || faults.one_bus_out
                             ? faults.omissions
                             : deploy::losses_beside_bad_bus(faults.omissions)),
-      losses_once_(faults.crashes_only() && !faults.one_bus_out ? 1 : 0) {
+      losses_once_(faults.one_bus_out      ? 0
+                   : faults.crashes_only() ? 1
+                                           : faults.omissions + 1) {
   for (NodeId node = 0; node < plan.nodes; ++node)
     life_sign.mean = std::max(life_sign.mean,
                               (can::wire_length(plan.life_sign(node)) + can::kIntermissionBits) * timing.bit);
@@ -96,16 +98,16 @@ int Costs::losses(Nanos length) const {
 }
 
 // All the losses of a window may strike one frame, whose stuff bits then count each time.
-Work Costs::lost(int frames) const {
+Work Costs::lost(int frames, const Work& frame) const {
   // The gates add overload frames until the sender has had time to load a dropped frame again.
   const int overloads = wire::overloads_for(vehicle.hardware.reaction, timing.bit);
-  const Nanos each = longest.mean + (kDropBits + overloads * wire::kOverloadBits) * timing.bit;
+  const Nanos each = frame.mean + (kDropBits + overloads * wire::kOverloadBits) * timing.bit;
   // After more in a row than the plan expects, the sender rests for a frame each time.
   const int rests =
       frames * std::max(losses_in_window_ - plan.errors_in_a_row, 0) / std::max(losses_in_window_, 1);
   return {frames * each + rests * timing.frame +
               std::min(frames, losses_once_) * (kStuckBits - kDropBits) * timing.bit,
-          frames * (std::min(frames, losses_in_window_ + losses_once_) + 2) * longest.variance};
+          frames * (std::min(frames, losses_in_window_ + losses_once_) + 2) * frame.variance};
 }
 
 Nanos Costs::lost_in(Nanos length) const {

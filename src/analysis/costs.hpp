@@ -52,7 +52,9 @@ class Costs {
   [[nodiscard]] int lap(StreamId stream) const;
   // The most frames that the channel loses in that time.
   [[nodiscard]] int losses(Nanos length) const;
-  [[nodiscard]] Work lost(int frames) const;
+  [[nodiscard]] Work lost(int frames) const { return lost(frames, longest); }
+  // If no longer frame than that contends.
+  [[nodiscard]] Work lost(int frames, const Work& frame) const;
   // The time that they take of it, of which the last window may hold only a part.
   [[nodiscard]] Nanos lost_in(Nanos length) const;
   // The most that take a round of their own in so many beats. `joins`: requests get onto the bus meanwhile.
@@ -79,7 +81,7 @@ class Costs {
 
  private:
   int losses_in_window_;
-  int losses_once_;  // as a bus dies
+  int losses_once_;  // as a bus dies, or a node starts that has yet to shut the bad one out
 };
 
 }  // namespace kestrel::analysis

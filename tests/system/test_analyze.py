@@ -105,9 +105,11 @@ def test_vouches_announce_the_disks_of_kestrel_9(kestrel, root, tmp_path):
     assert summary["accepted"] == summary["submitted"] and summary["load_by_purpose"]["a"]["disk"] < 0.002
 
 
-def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_path):
+@pytest.mark.parametrize("model", [[], ["--proof"]], ids=["whole", "proof"])
+def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_path, model):
     vehicle, scenario = root / "vehicles/six-nodes.toml", tmp_path / "worst.toml"
-    scenario.write_text(kestrel("adversary", vehicle, "--omissions", 1, "--crashes", 0, "--climbs", 2).stdout)
+    options = [*model, "--omissions", 1, "--crashes", 0, "--climbs", 2]
+    scenario.write_text(kestrel("adversary", vehicle, *options).stdout)
     found_us = float(scenario.read_text().split()[2])
     kestrel("run", vehicle, scenario, "--out", tmp_path / "run")
     summary = json.loads((tmp_path / "run/summary.json").read_text())

@@ -209,7 +209,7 @@ def test_a_program_sends_gets_and_fetches_them(kestrel, example, copier, environ
 
 
 def test_a_slow_long_message_costs_the_urgent_class_nothing(kestrel, example, tmp_path):
-    """Its bound is the same as beside a stream of single frames, and a run stays within it."""
+    """Its bound is no more than beside single frames, which may ride in the slots above the beats."""
     vehicle = tomllib.loads(example.read_text())
     single = [s if s["class"] == "attitude" else s | {"bytes": min(s["bytes"], 8)} for s in vehicle["stream"]]
 
@@ -218,7 +218,7 @@ def test_a_slow_long_message_costs_the_urgent_class_nothing(kestrel, example, tm
         return {stream["name"]: stream["worst_us"] for stream in streams}
 
     long, short = bounds(example), bounds(write(tmp_path / "single.toml", vehicle | {"stream": single}))
-    assert long["imu.rates"] == short["imu.rates"] and long["fc-a.thrust"] == short["fc-a.thrust"]
+    assert long["imu.rates"] <= short["imu.rates"] and long["fc-a.thrust"] <= short["fc-a.thrust"]
 
 
 def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_path):
