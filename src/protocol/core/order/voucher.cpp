@@ -88,7 +88,8 @@ Nanos Voucher::poll(Turn turn, bool reluctant, bool synced, Nanos progress_at) {
   defers_ = sent_ > chain_.confirmed() && oldest_ <= sent_at_ && due <= context_.now && !ends_tick;
   due = std::max(defers_ ? kNever : due, yields_until_);
   if (reluctant) due += timing.confirm / 8;
-  // Somebody may have missed its last one. Even with nothing to confirm it speaks in the end, since no timeout runs in silence.
+  // Somebody may have missed its last one. Even with nothing to confirm it speaks in the end, since no
+  // timeout runs in silence.
   due = std::min(due, std::max(std::min(oldest_, progress_at + 2 * timing.stall), sent_at_) + timing.beat);
   if (context_.now < due) {
     transmitter_.cancel(Kind::vouch);
