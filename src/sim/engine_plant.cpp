@@ -20,7 +20,7 @@ void Engine::show_plant_outputs(NodeId node) {
 }
 
 void Engine::log_plant_output(std::size_t value, const can::Bytes& bytes, NodeSet nodes) {
-  wire::Report& report = ring_[log_end_++ & (ring_.size() - 1)] = {{.at = now_}, nodes, 0, wire::Edge::plant};
+  wire::Report& report = log({{.at = now_}, nodes, 0, wire::Edge::plant});
   report.event.frame.id = static_cast<std::uint32_t>(value);
   report.event.frame.data = bytes;
 }

@@ -25,8 +25,9 @@ void Chain::begin(const Machine& machine) {
 }
 
 void Chain::note(const Machine& machine, StreamId stream) {
-  digests_[place(length_)] = machine.digest();
-  link(length_) = {static_cast<std::uint16_t>(machine.position()), stream};
+  const std::size_t at = place(length_);
+  links_[at] = {static_cast<std::uint16_t>(machine.position()), stream};
+  digests_[at] = machine.digest();
 }
 
 void Chain::begin_term() {
@@ -41,14 +42,14 @@ std::optional<Length> Chain::place_of(Sealed form, const can::Frame& frame) cons
 }
 
 void Chain::append(const Machine& machine, const Step& step, Nanos due) {
+  const std::size_t at = place(machine.position() - 1);
   ++length_;
   note(machine, step.stream);
   if (!step.has_entry) return;
-  const std::size_t at = place(machine.position() - 1);
   Entry& entry = entries_[at];
+  dues_[at] = due;
   step.write(entry);
   if (step.size > sizeof step.data) entry.data = keep_bytes(entry.bytes());
-  dues_[at] = due;
 }
 
 [[gnu::noinline]] can::Bytes Chain::keep_bytes(ByteSpan bytes) {

@@ -35,8 +35,8 @@ struct Step {
   void write(Entry& entry) const {
     entry.data = std::bit_cast<can::Bytes>(data);
     entry.stream = is_view() ? kViewStream : stream;
-    entry.size = size & 0x7FFFU;
     entry.late = false;
+    entry.size = size & 0x7FFFU;
   }
 };
 
