@@ -74,6 +74,7 @@ new core where they still apply. The tables above had left these out.
 
 - `disk-refill-6` has its first timing again. The checker counts every idle bit as spare capacity, and not only gaps that hold a frame.
 - `test_waking` has a reading every 47 ms, not 500. Both of its readings came with the beat that woke the heater, so no submit was held.
+- The status of a refill is looked for once the computer is back. A brief count before its restart could pass for the refill.
 - `test_real_syncs` has three fixed seeds, in place of the process id.
 - A restart no longer stands in for wrong data in `tests/campaign/unguarded`.
 - No misread frame may have a message's identifier, whatever its size.

@@ -129,6 +129,8 @@ def test_status_shows_a_replaced_disk_being_refilled(kestrel, live):
         run.wait_for_view(6)
         run.run_on(1.5)
         kestrel("inject", run.folder, "crash", "node=fc-b", "disk=empty", "restart_after_ms=50")
+        eventually(lambda: run.status()["nodes"][1]["life"] == 2, "a restart")
+        run.wait_for_view(6)
         eventually(lambda: run.status()["log"]["to_refill"] > 0, "a refill")
         eventually(lambda: run.status()["log"] == {"short_of_copies": 0, "to_refill": 0}, "its end")
         assert "0 entries short of f+1 copies, 0 still to refill" in kestrel("status", run.folder).stdout
