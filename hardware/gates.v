@@ -29,7 +29,6 @@ module gates #(
   localparam DEAD_BITS = 3, MARKER = 0, OBJECTION = 3;
   localparam [1:0] BOTH = 3;
   localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1);
-  localparam LONG_AGO = REMOVAL / 8 > REPEAT_BITS ? REMOVAL / 8 : REPEAT_BITS;
 
   // NAME_q is a register, and NAME its value as this bit's rules change it.
   reg [2:0] bits_a, bits_a_q, bits_b, bits_b_q;
@@ -49,7 +48,7 @@ module gates #(
   reg [W-1:0] shut_left, shut_left_q, spent_left, spent_left_q;
   reg [W-1:0] informed_left, informed_left_q;
   reg [R-1:0] alone_left, alone_left_q, both_cut_left, both_cut_left_q;
-  reg [$clog2(LONG_AGO + 1)-1:0] since_call, since_call_q;
+  reg [7:0] since_call, since_call_q;
   // For each medium, newest first: how long its last blames still count.
   reg [BLAMES*W-1:0] blames_a, blames_a_q, blames_b, blames_b_q;
 
@@ -242,7 +241,7 @@ module gates #(
           again = again || both_cut_left != 0;
           both_cut_left = REMOVAL / 2;
         end
-        if (again && since_call >= REMOVAL / 8) call;
+        if (again && informed_left <= WINDOW - WINDOW / 4) call;
       end
       forget_differences;
     end
@@ -399,7 +398,7 @@ module gates #(
     informed_left_q <= held ? 0 : informed_left - (informed_left != 0);
     alone_left_q <= held ? 0 : alone_left - (alone_left != 0);
     both_cut_left_q <= held ? 0 : both_cut_left - (both_cut_left != 0);
-    since_call_q <= held ? LONG_AGO : since_call + (since_call < LONG_AGO);
+    since_call_q <= held ? REPEAT_BITS : since_call + (since_call < REPEAT_BITS);
     for (i = 0; i < BLAMES; i = i + 1) begin
       blames_a_q[i*W+:W] <= held ? 0 : blames_a[i*W+:W] - (blames_a[i*W+:W] != 0);
       blames_b_q[i*W+:W] <= held ? 0 : blames_b[i*W+:W] - (blames_b[i*W+:W] != 0);

@@ -249,7 +249,7 @@ void Gates::on_flags_end(BitTime now) {
   if (now < alone_until_) return;
   if (frame_.flags == kMostFlags && differences.lone() != 0) call();
   const bool again = differences.both_cut() && now < std::exchange(both_cut_at_, now) + rules_.removal / 2;
-  if ((again || (stalled() && differences.lone() != 0)) && now >= called_at_ + rules_.removal / 8) call();
+  if ((again || (stalled() && differences.lone() != 0)) && now >= informed_at_ + rules_.window / 4) call();
 }
 
 void Gates::on_frame_end(Verdict verdict, BitTime now) {
