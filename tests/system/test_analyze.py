@@ -67,7 +67,8 @@ def test_an_idle_vehicle_of_four_nodes_is_proved_and_told_what_that_leaves_out(k
 
 
 def restart_loop(node, at_ms, every_ms):
-    return f'{{kind = "crash", node = "{node}", at_ms = {at_ms}, every_ms = {every_ms}, restart_after_ms = 0.01}}'
+    times = f"at_ms = {at_ms}, every_ms = {every_ms}, restart_after_ms = 0.01"
+    return f'{{kind = "crash", node = "{node}", {times}}}'
 
 
 OMISSIONS = '{kind = "flip", bus = "a", bit = -3, at_ms = 10, every_ms = 6}'
