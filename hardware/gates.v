@@ -64,6 +64,7 @@ module gates #(
 
   wire [1:0] answers, was_dominant, flag_long, stuck, in_slots, signed_for, majority, central;
   wire [1:0] ended, next_out, next_in_slots, next_called, next_majority, next_central, next_lost, next_needed;
+  wire [1:0] next_preferred;
   wire [11:0] slots;
   wire calling = calling_bits_q != 0;
   wire [1:0] lines_out = stuck | in_slots;
@@ -76,6 +77,7 @@ module gates #(
           .clock(clock), .reset(reset), .dominant(dominant[m]), .says_caller(calling), .says_seat(present),
           .says_central(majority[m] && there[m]), .says_lost(!majority[m] && sure[m]),
           .says_needs(majority[m] && sure[m] && (calling || central[m])),
+          .says_prefers(majority[m] && shut_left_q != 0 && shut_q != m), .next_preferred(next_preferred[m]),
           .answers(answers[m]), .flag_long(flag_long[m]),
           .was_dominant(was_dominant[m]), .stuck(stuck[m]), .in_slots(in_slots[m]),
           .signed_for(signed_for[m]), .majority(majority[m]), .central(central[m]), .slot(slots[6*m+:6]),
@@ -264,7 +266,7 @@ module gates #(
   endtask
 
   task decide;
-    reg [1:0] rolls;
+    reg [1:0] rolls, preferred;
     reg caller, is_void, in_step, repeated, voided_twice, second;
     begin
       {rolls, caller} = {rolled, calling_bits != 0};
@@ -276,6 +278,7 @@ module gates #(
       in_step = rolls != BOTH || called == BOTH;
       repeated = caller && since_call < REPEAT_BITS;
       voided_twice = voided && is_void && repeated;
+      preferred = is_void ? won : won & next_preferred;
       if (needed[0]) reopen(0);
       if (needed[1]) reopen(1);
       if (!caller && (won & next_central) == 0) begin
@@ -287,7 +290,7 @@ module gates #(
         informed_left = WINDOW;
         if (is_void ? !voided_twice : caller && !in_step && !repeated) call;
         else begin
-          if (is_void && won != 0) shut_out(won[0], WINDOW);
+          if (single(preferred) && in_step && (needed & ~preferred) == 0) shut_out(preferred[0], WINDOW);
           if (won == 0) reopen(shut);
           if (shut_left != 0 && (is_void || (second && errors < MOST_ERRORS))) spent_left = WINDOW;
           if (in_step && (caller || alone_left == 0 || won != only(alone))) begin
@@ -323,7 +326,7 @@ module gates #(
   endtask
 
   // @* would miss what only the tasks read.
-  always @(starting, flag_long, dominant, sends, cover_restart, driven, trusted, lines_out, out_q, live, lone, rising,
+  always @(next_preferred, starting, flag_long, dominant, sends, cover_restart, driven, trusted, lines_out, out_q, live, lone, rising,
            heard, votes, flagging, error_frame, naming, not_yet_joining, ended, next_out, next_in_slots,
            next_called, next_majority, next_central, next_lost, next_needed, passed, idle, in_frame_end,
            in_flags, position, keep, next_disputed, next_idle, next_rose, next_flag_seen, blames_a_q, blames_b_q,

@@ -95,7 +95,7 @@ bool Gates::names() const {
   return contains(frame_.suspects, position - kFirstName);
 }
 
-RollCall::Answer Gates::answer(BusId medium, bool present) const {
+RollCall::Answer Gates::answer(BusId medium, BitTime now, bool present) const {
   const RollCall& line = lines_[medium];
   const RollCall& twin = lines_[medium ^ 1];
   const bool here = line.majority();
@@ -106,7 +106,8 @@ RollCall::Answer Gates::answer(BusId medium, bool present) const {
           .seat = present ? seat_ : -1,
           .central = here && there,
           .lost = !here && sure,
-          .needs = here && sure && (calling() || line.central())};
+          .needs = here && sure && (calling() || line.central()),
+          .prefers = here && now < shut_until_ && shut_ != medium};
 }
 
 BusSet Gates::drives(bool sends, BitTime now, bool present) const {
@@ -118,7 +119,7 @@ BusSet Gates::drives(bool sends, BitTime now, bool present) const {
   for (BusId medium = 0; medium < kBusCount; ++medium) {
     const RollCall& line = lines_[medium];
     if (line.out() && !(calling() && flags && line.stuck())) driven &= ~bus_bit(medium);
-    if (line.in_slots() && line.answers(answer(medium, present))) driven |= bus_bit(medium);
+    if (line.in_slots() && line.answers(answer(medium, now, present))) driven |= bus_bit(medium);
   }
   return driven;
 }
@@ -352,7 +353,10 @@ void Gates::decide(BusSet last, BitTime now) {
   // One flip can void a roll call or shift it, or hide it from a node that needs the medium.
   const bool second = now < std::exchange(informed_at_, now) + rules_.window;
   if (voided ? !voided_twice : caller && !in_step && !repeated) return call();
-  if (voided && majority != 0) shut(medium_of(other(majority)), now + rules_.window);
+  // A node that has just started, or has missed some blames, follows the others.
+  const BusSet preferred = majority & (voided ? kBothBuses : said(&RollCall::preferred));
+  if (single(preferred) && in_step && (needed & ~preferred) == 0)
+    shut(medium_of(other(preferred)), now + rules_.window);
   if (majority == 0) reopen(shut_);
   if (now < shut_until_ && (voided || (second && !stalled()))) spent_until_ = now + rules_.window;
   // Nodes could not yet say what they need, or outsiders have not heard the caller.

@@ -26,6 +26,7 @@ class RollCall {
     bool central = false;  // it reaches a majority on both media
     bool lost = false;     // on neither
     bool needs = false;    // on this one only
+    bool prefers = false;  // it has shut the other
   };
 
   explicit RollCall(int computers) : computers_(computers) {}
@@ -48,6 +49,8 @@ class RollCall {
         return called() && answer.lost;
       case kNeed:
         return answer.needs;
+      case kPrefer:
+        return answer.prefers;
       default:
         return false;
     }
@@ -73,17 +76,19 @@ class RollCall {
   [[nodiscard]] bool majority() const { return called() && 2 * heard_.seats > computers_; }
   [[nodiscard]] bool central() const { return heard_.central; }
   [[nodiscard]] bool lost() const { return heard_.lost; }
+  [[nodiscard]] bool preferred() const { return heard_.prefers == 2; }
   [[nodiscard]] bool needed() const { return heard_.needs >= kLeastNeeds; }
 
  private:
   // A letter for each slot. The bit that ends the break is slot 0, and each computer has a seat.
   static constexpr std::string_view kBeforeSeats = "..s.ss.s.";
-  static constexpr std::string_view kAfterSeats = ".cl.nnn..nnn";
+  static constexpr std::string_view kAfterSeats = ".clpp.nnn..nnn";
   static constexpr char kGuard = '.';
   static constexpr char kSign = 's';
   static constexpr char kSeat = '#';
   static constexpr char kCentral = 'c';
   static constexpr char kLost = 'l';
+  static constexpr char kPrefer = 'p';
   static constexpr char kNeed = 'n';
   static constexpr int kFirstSeat = kBeforeSeats.size();
   static constexpr int kLeastNeeds = 5;
@@ -92,6 +97,7 @@ class RollCall {
     std::uint8_t wrong = 0;
     std::uint8_t seats = 0;
     std::uint8_t needs = 0;
+    std::uint8_t prefers = 0;
     bool central = false;
     bool lost = false;
 
@@ -100,6 +106,7 @@ class RollCall {
       if (!dominant) return;
       if (slot == kSeat) ++seats;
       if (slot == kNeed) ++needs;
+      if (slot == kPrefer) ++prefers;
       central |= slot == kCentral;
       lost |= slot == kLost;
     }
