@@ -30,7 +30,14 @@ the oldest messages are all due at once.
 
 Pages in 29-bit frames would gain 8%, and were not built. The kind remains, and is a breach.
 
-No accept was late in 500 runs of `slow-bus` inside a proof for crashes, with k = 1 or 2, or in 600 runs of random proved vehicles.
+## A slow bus
+
+No accept was late in 1,100 runs of `slow-bus` shapes inside a proof for crashes. But at 125 kbit/s a deadline of 110 ms is still *prompt*, and
+outranked the announcements, which are frames there. One burst of 40 messages made accepts late with no fault, on a proved vehicle.
+
+Where one release of the urgent and prompt streams is longer than an accept has left, announcements now go before prompt data. Of 400 campaign
+runs of that vehicle, 245 failed before and 3 after. Its burst is no longer proved, since the announcements now count against it. Other plans
+are unchanged, because a failing disk makes announcements take 40% of such a bus. 4,000 random runs had as many failures, to within one.
 
 ## A slow disk
 

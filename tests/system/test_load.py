@@ -119,3 +119,16 @@ def test_computers_that_begin_the_same_page_send_it_once(simulate, root, tmp_pat
     )
     summary = simulate(root / "vehicles/kestrel-9.toml", tmp_path / "scenario.toml")
     assert summary["violations"] == 0 and summary["max_latency_us"]["telemetry"] < 35_000
+
+
+def test_a_burst_on_a_slow_bus_does_not_hold_up_the_accepts(simulate, tmp_path):
+    (tmp_path / "vehicle.toml").write_text(
+        """bitrate = 125_000
+        bound = {crashes = 1, omissions = 1, window_ms = 80, removal_ms = 160}
+        classes = {fast = 16, control = 110}
+        node = [{name = "a", role = "computer"}, {name = "b", role = "computer"},
+                {name = "c", role = "computer"}, {name = "d"}]
+        stream = [{name = "x", sender = "d", class = "fast", bytes = 8, period_ms = 20},
+                  {name = "y", sender = "a", class = "control", bytes = 8, period_ms = 203, burst = 40}]"""
+    )
+    assert simulate(tmp_path / "vehicle.toml", "--duration", 5)["accepted"] > 1000
