@@ -60,8 +60,9 @@ inline constexpr Sealed kStand{
     7, 31};  // confirmed, vouched for, held, whether it calls; the digest at the first
 inline constexpr Sealed kProbe{4, 16};     // a length and a seat; the term
 inline constexpr Sealed kQuestion{5, 18};  // a length, and the node that sent the frame there; the term
-inline constexpr Sealed kPrint{8, 44};     // a length and half the digest there; the digest of its stand
-inline constexpr Sealed kCarry{6, 21};     // a length and the heirs; the digest there
+inline constexpr Sealed kPrint{
+    8, 50};  // a length, half the digest there and that frame's tag; the digest of its stand
+inline constexpr Sealed kCarry{6, 21};  // a length and the heirs; the digest there
 // The answer to a question has a life-sign's identifier.
 inline constexpr Sealed kTestimony{5, 13};  // a length and a salt; the digest there
 constexpr bool is_call(const can::Frame& frame) {

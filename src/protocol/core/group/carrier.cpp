@@ -11,6 +11,9 @@ constexpr int kTurnBits = 3;  // a guardian would not pass the same frame again
 std::uint64_t field(std::uint64_t value, int index) {
   return low_bits(value >> index * kPlaceBits, kPlaceBits);
 }
+// It tells most streams apart.
+constexpr int kTagBits = 6;
+std::uint8_t tag_of(StreamId stream) { return stream == kNoStream ? 0 : 1 + stream % ((1 << kTagBits) - 1); }
 std::uint32_t print_of(std::uint64_t digest) { return static_cast<std::uint32_t>(digest >> 32); }
 
 }  // namespace
@@ -48,8 +51,10 @@ void Carrier::keep(Length offered) {
   era_ = machine_.era();
   confirmed_ = std::max(chain_.confirmed(), chain_.term_from());
   last_ = std::max(offered, confirmed_);
-  for (Length length = confirmed_; length <= last_; ++length)
+  for (Length length = confirmed_; length <= last_; ++length) {
     digests_[length % Chain::kRoom] = chain_.digest(length);
+    tags_[length % Chain::kRoom] = tag_of(chain_.stream_at(length));
+  }
 }
 
 void Carrier::sit() {
@@ -74,7 +79,8 @@ void Carrier::on_frame(Seat seat, const can::Event& event) {
   probed_at_ = progress_at_ = event.at;
   const Length length = confirmed_ + field(kProbe.value(frame) - confirmed_, 0);
   if (low_bits(field(kProbe.value(frame), 1), kProbedSeatBits) != context_.seat || length > last_) return;
-  const std::uint64_t print = print_of(digests_[length % Chain::kRoom]);
+  const std::uint64_t print =
+      print_of(digests_[length % Chain::kRoom]) | std::uint64_t{tags_[length % Chain::kRoom]} << 32;
   send(kPrint, field(length, 0) | print << kPlaceBits, digests_[confirmed_ % Chain::kRoom]);
 }
 
@@ -91,7 +97,6 @@ void Carrier::on_stand(Seat seat, const can::Frame& frame, Nanos at) {
   }
   witness.heard_at = at;
   const Length length = *confirmed + field(value, 2);
-  witness.level |= calls && length >= chain_.length();
   witness.ahead = calls && (length > chain_.length() || (length == chain_.length() && seat < context_.seat));
 }
 
@@ -106,6 +111,8 @@ void Carrier::on_print(Seat seat, const can::Frame& frame, Nanos at) {
   } else {
     witness.differs = length;
     witness.print = print;
+    witness.alike =
+        low_bits(kPrint.value(frame) >> (kPlaceBits + 32), kTagBits) == tag_of(chain_.stream_at(length));
   }
   progress_at_ = at;
   asked_at_ = kLongAgo;
@@ -120,23 +127,21 @@ void Carrier::on_testimony(NodeId node, const can::Frame& frame) {
   }
 }
 
-// Returns when no fork will stand in the way any more. A sender that does not answer, as after a blackout,
-// does not hold up a log that is the longer one.
-Nanos Carrier::question_senders() {
-  Nanos clear_at = kLongAgo;
+// Returns whether no fork may have begun with a message that this computer misread.
+bool Carrier::question_senders() {
+  bool clear = true;
   for (Witness& one : witnesses_) {
     if (!one.stands() || one.same >= std::min(one.last, chain_.length())) continue;
-    if (one.differs != one.same + 1 || one.upheld == false) return kNever;
+    if (one.differs != one.same + 1 || one.upheld == false) return false;
     const NodeId sender = chain_.sender_at(one.differs);
-    if (one.upheld || sender == kNoNode || sender == context_.self) continue;
+    if (!one.alike || one.upheld || sender == kNoNode || sender == context_.self) continue;
     if (one.questioned_at == kNever && !transmitter_.has({Kind::carry, kQuestion.size})) {
       send(kQuestion, field(one.differs, 0) | std::uint64_t{sender} << kPlaceBits, *term_);
       one.questioned_at = progress_at_ = context_.now;
     }
-    clear_at = one.level ? kNever
-                         : std::max(clear_at, std::min(one.questioned_at + context_.timing.confirm, kNever));
+    clear = false;
   }
-  return clear_at;
+  return clear;
 }
 
 bool Carrier::no_fork_can_win() const {
@@ -186,9 +191,7 @@ Nanos Carrier::try_to_carry() {
   if (std::popcount(heirs) + 1 < plan.majority() || transmitter_.has({Kind::carry, kCarry.size}))
     return kNever;
   if (context_.now < turn) return turn;
-  const Nanos clear_at = no_fork_can_win() ? question_senders() : kNever;
-  if (context_.now < clear_at && clear_at != kNever) return clear_at;
-  if (clear_at != kNever) {
+  if (no_fork_can_win() && question_senders()) {
     send(kCarry, field(chain_.length(), 0) | std::uint64_t{heirs} << kPlaceBits,
          chain_.digest(chain_.length()));
     return kNever;
@@ -208,7 +211,7 @@ Nanos Carrier::try_to_carry() {
 }
 
 Nanos Carrier::poll(bool trusted, bool calls, bool whole) {
-  if (!calls) transmitter_.cancel({Kind::carry, kCarry.size});
+  if (!calls || !whole) transmitter_.cancel({Kind::carry, kCarry.size});
   if (!term_ || (!calls && called_at_ <= said_at_)) return kNever;
   // Whatever it has vouched for is by now confirmed, or at odds with what is.
   if (trusted && chain_.settled() && machine_.era() == era_ && chain_.confirmed() > confirmed_ &&

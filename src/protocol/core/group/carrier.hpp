@@ -11,7 +11,8 @@
 //     it does not know whether it has, and so takes no part until it has had a vote again.
 //   - It may stand in a term that is not yet confirmed, if it has had a vote there. A carry out of that term
 //     needs a majority that has, so no rival of that term can be confirmed.
-//   - A fork may have begun with a frame that one side misread, so the carrier asks that frame's sender.
+//   - A fork may have begun with a frame that one side misread, so where both have a frame of one stream the
+//   carrier asks its sender.
 //   - Only the carry's *heirs*, which are fewer than a majority, may vote without holding every entry that is
 //     not yet safe. So no majority can go on past a hole.
 #pragma once
@@ -29,7 +30,8 @@ class Carrier {
         machine_(machine),
         chain_(chain),
         transmitter_(transmitter),
-        digests_(arena.take<std::uint64_t>(Chain::kRoom)) {}
+        digests_(arena.take<std::uint64_t>(Chain::kRoom)),
+        tags_(arena.take<std::uint8_t>(Chain::kRoom)) {}
 
   void begin();
   // The chain has just taken a beat or a carry.
@@ -38,6 +40,10 @@ class Carrier {
   void on_testimony(NodeId node, const can::Frame& frame);
   // It has stopped vouching. `offered`: the longest log that it has vouched for.
   void stand(Length offered);
+  // Those that it has not heard since then may have followed another carry.
+  void forget_heirs(Nanos cut_at) {
+    for (Witness& one : witnesses_) one.heard_at = one.heard_at > cut_at ? one.heard_at : kLongAgo;
+  }
   // It has a vote again.
   void sit();
   [[nodiscard]] bool stands() const { return term_.has_value(); }
@@ -67,7 +73,7 @@ class Carrier {
     Nanos heard_at = kLongAgo;
     bool ahead = false;  // it has missed fewer frames, so more members are likely to have its log
 
-    bool level = false;            // its log has been as long as this one, so it may have missed nothing
+    bool alike = false;            // its frame there is of the same stream, so one of the two misread it
     Nanos questioned_at = kNever;  // the sender of this log's frame at `differs`
     std::optional<bool> upheld{};  // by that sender
 
@@ -82,7 +88,7 @@ class Carrier {
   void send(Sealed form, std::uint64_t value, std::uint64_t known);
   [[nodiscard]] bool no_fork_can_win() const;
   [[nodiscard]] SeatSet choose_heirs() const;
-  Nanos question_senders();
+  bool question_senders();
   Nanos try_to_carry();
 
   Context& context_;
@@ -97,6 +103,7 @@ class Carrier {
   Length confirmed_ = 0;
   Length last_ = 0;
   std::span<std::uint64_t> digests_;  // by length
+  std::span<std::uint8_t> tags_;      //
   Nanos said_at_ = kLongAgo;
   Nanos called_at_ = kLongAgo;
   Nanos stood_at_ = kLongAgo;   // it or another, for the first time

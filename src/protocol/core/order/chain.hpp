@@ -49,8 +49,9 @@ class Chain {
   }
   [[nodiscard]] std::uint64_t digest(Length length) const { return digests_[place(length)]; }
   // Of the frame there, if it was data.
+  [[nodiscard]] StreamId stream_at(Length length) const { return link(length).stream; }
   [[nodiscard]] NodeId sender_at(Length length) const {
-    const StreamId stream = link(length).stream;
+    const StreamId stream = stream_at(length);
     return stream == kNoStream ? kNoNode : plan_.streams[stream].sender;
   }
   // Of the entry after so many frames.
