@@ -37,15 +37,24 @@ std::vector<Aim> aims_in(const sim::Job& job) {
 
 // The longest time in which no node delivers a new position, from `last` on.
 struct Standstill : record::Observer {
+  void on_event(const record::Event& event) override {
+    if (event.kind == record::EventKind::submit && !contains(misled, event.node))
+      submitted = std::min(submitted, event.at);
+  }
   void on_delivery(const record::Delivery& delivery) override {
     if (delivery.first <= position || delivery.at < last) return;
     position = delivery.first;
     if (last < until) longest = std::max(longest, delivery.at - last);
+    if (last < until) longest_wait = std::max(longest_wait, delivery.at - std::max(last, submitted));
     last = delivery.at;
+    submitted = kNever;
   }
   Nanos last{};
   Nanos until{};
   Nanos longest{};
+  Nanos longest_wait{};  // likewise, from the first submit in it
+  Nanos submitted = kNever;
+  NodeSet misled = 0;  // whose submits do not count
   record::Position position = 0;
 };
 
@@ -85,6 +94,7 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheGroupGoesOn) {
                                    setting.dead, one_bus, job.vehicle.streams[attempt.stream].name,
                                    minority));
           Standstill standstill;
+          standstill.misled = minority;
           standstill.last = attempt.start;
           standstill.until = attempt.start + 10ms;
           sim::Job brief = job;
@@ -94,10 +104,10 @@ TEST(Misread, AMinoritysBytesAreNeverDeliveredAndTheGroupGoesOn) {
           // A misled computer is no part of a quorum.
           const NodeSet computers = job.vehicle.computers();
           if (2 * std::popcount(computers & ~setting.dead & ~minority) > std::popcount(computers)) {
-            // A known failure: that vehicle's messages are 5 ms apart, and the misled computer wastes a
-            // vouch.
-            const bool known = std::string_view(setting.vehicle) == "long-messages" && minority == 0b1;
-            EXPECT_LT(standstill.longest, known ? 5100us : 5000us);
+            // Without that computer's own ticks, the others' are 5 ms apart, and nothing need be delivered
+            // between.
+            const bool idles = std::string_view(setting.vehicle) == "long-messages" && minority == 0b1;
+            EXPECT_LT(idles ? standstill.longest_wait : standstill.longest, idles ? 3500us : 5000us);
           }
           EXPECT_THAT(breaches(played.verdict), IsEmpty());
           EXPECT_EQ(played.verdict.tally.group_restarts, 0);
