@@ -132,7 +132,7 @@ bool Carrier::question_senders() {
   bool clear = true;
   for (Witness& one : witnesses_) {
     if (!one.stands() || one.same >= std::min(one.last, chain_.length())) continue;
-    if (one.differs != one.same + 1 || one.upheld == false) return false;
+    if (one.differs != one.same + 1) return false;
     const NodeId sender = chain_.sender_at(one.differs);
     if (!one.alike || one.upheld || sender == kNoNode || sender == context_.self) continue;
     if (one.questioned_at == kNever && !transmitter_.has({Kind::carry, kQuestion.size})) {
@@ -180,11 +180,13 @@ SeatSet Carrier::choose_heirs() const {
 Nanos Carrier::try_to_carry() {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
+  if (std::ranges::any_of(witnesses_, [](const Witness& one) { return one.upheld == false; })) return kNever;
   // One that vouches for another log and has not stood yet may be ahead too.
   bool yields = false;
   for (Seat seat = 0; seat < plan.seats(); ++seat) {
     const Witness& one = witnesses_[seat];
-    yields |= one.confirmed != 0 ? one.ahead : (chain_.differing() & seat_bit(seat)) != 0;
+    const bool differs = (chain_.differing() & seat_bit(seat)) != 0;
+    yields |= one.confirmed != 0 ? one.ahead && !(differs && seconded(one.last)) : differs;
   }
   const Nanos turn = std::max(stood_at_, probed_at_) + (yields ? timing.confirm : timing.lull);
   const SeatSet heirs = choose_heirs();

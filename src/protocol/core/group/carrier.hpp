@@ -86,6 +86,10 @@ class Carrier {
   void on_stand(Seat seat, const can::Frame& frame, Nanos at);
   void on_print(Seat seat, const can::Frame& frame, Nanos at);
   void send(Sealed form, std::uint64_t value, std::uint64_t known);
+  // Another computer has read as much of this log alike.
+  [[nodiscard]] bool seconded(Length length) const {
+    return (chain_.vouchers_for(length) & ~seat_bit(context_.seat)) != 0;
+  }
   [[nodiscard]] bool no_fork_can_win() const;
   [[nodiscard]] SeatSet choose_heirs() const;
   bool question_senders();
