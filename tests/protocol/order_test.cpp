@@ -116,6 +116,15 @@ TEST(Machine, OnlyAnAdmissionRenewsTheVoteOfAComputerThatIsOut) {
   EXPECT_TRUE(log.machine.roster().lapsed(plan().computers[0]));
 }
 
+TEST(Machine, AComputerThatIsOutKeepsItsVoteWhileTheMembersNeedIt) {
+  Log log;
+  log.admit(plan().computers[0]);
+  for (int i = 0; i <= kLapseBeats; ++i) log.beat();
+  EXPECT_EQ(log.machine.roster().view(), only(plan().computers[0]));
+  EXPECT_FALSE(log.machine.roster().lapsed(plan().computers[1]));
+  EXPECT_TRUE(log.machine.roster().lapsed(plan().computers.back()));
+}
+
 TEST(Machine, RemovesASilentMemberAtTheBeatAfterItsLastCall) {
   Log log;
   log.admit(kSensor);

@@ -24,8 +24,8 @@ bool Roster::on_goodbye(NodeId node) {
 bool Roster::on_beat(const Plan& plan, Seat seat, int count) {
   if (count != count_ || (beaters_ & seat_bit(seat)) != 0) return false;
   const NodeId computer = plan.computers[seat];
-  if (!on_life(computer) && !lapsed(computer) && std::popcount(plan.seats_in(view_)) < plan.majority())
-    on_heir(computer);
+  const int members = std::popcount(plan.seats_in(view_));
+  if (!on_life(computer) && !lapsed(computer) && members > 0 && members < plan.majority()) on_heir(computer);
   beaters_ |= seat_bit(seat);
   if (std::popcount(beaters_) < plan.majority()) return true;
   beaters_ = 0;

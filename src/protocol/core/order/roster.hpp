@@ -16,7 +16,8 @@ inline constexpr int kLapseBeats = kMostQuietBeats + 4;
 class Roster {
  public:
   // Each returns false if the frame is void.
-  // The beats of a computer that is out of the view keep its vote from lapsing only while it is needed.
+  // The beats of a computer that is out of the view keep its vote from lapsing only while those in it are a
+  // minority.
   bool on_life(NodeId node) {
     if (!contains(view_, node)) return false;
     on_heir(node);
