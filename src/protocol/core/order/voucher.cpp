@@ -57,8 +57,7 @@ void Voucher::on_vouch(Seat seat, Length length, SeatSet beaters, Nanos at) {
   const int heard = std::popcount(chain_.vouchers_for(length));
   const int missing = plan.majority() - (beaters == 0 ? heard : std::min(heard, std::popcount(beaters)));
   const Timing& timing = context_.timing;
-  const bool nearly =
-      missing > 0 && missing <= 1 + timing.reaction / (can::unstuffed_bits(kVouch.size) * timing.bit);
+  const bool nearly = missing > 0 && missing <= vouches_ahead(timing);
   const bool enough = first_due_after(length) > at && (regulars_ & seat_bit(context_.seat)) == 0 &&
                       line_.errors() - errors_ < kErrorsThatKeepSpares;
   yields_until_ = nearly && enough ? at + missing * timing.vouch : kLongAgo;

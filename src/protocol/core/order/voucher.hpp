@@ -24,6 +24,11 @@ inline constexpr int kErrorsThatKeepSpares = 3;
 // A view that only admits nodes waits for the next beat, unless that would take much of the time to rejoin.
 constexpr bool joins_take_a_round(const Timing& timing) { return timing.beat > std::chrono::milliseconds(5); }
 
+// A spare takes its vouch back when no more than so many are missing, or its driver would be too late.
+constexpr int vouches_ahead(const Timing& timing) {
+  return 1 + static_cast<int>(timing.reaction / (can::unstuffed_bits(kVouch.size) * timing.bit));
+}
+
 class Voucher {
  public:
   Voucher(Context& context, const Chain& chain, const Line& line, Transmitter& transmitter, Arena& arena)
