@@ -62,3 +62,4 @@ have an index of their own.
 | [build-time](build-time.md) | Why did the build take so long? | Every file parsed the same headers. One unit a folder takes a third. | in use |
 | [packaging](packaging.md) | How is it installed with pip? | By a backend of our own, which needs no index. | in use |
 | [proving-the-core](proving-the-core.md) | What does it take to prove Kestrel-9? | Hold every stream of every search to its bound. Most gains were in ranks and wakes. | in use |
+| [restart-loops](restart-loops.md) | How can nodes that keep restarting cost no deadline? | Their frames follow an idle bus, or else a fixed time. | in use |

@@ -24,14 +24,19 @@ stuffing of the sum at five standard deviations.
 - A node that crashed just after its request to join was removed a beat late.
 - One computer could stay a beat ahead for good. Its stale vouch made the beat, and slow messages waited for the next.
 - A restarted computer's hellos outranked prompt data.
-- A node that restarted every 25 ms starved bulk. A fixed budget of one snapshot in 60 ms doubled the late rejoins. The budget now
-  follows the spare bus, and anchors stay a retry apart, or the second joiner gets no readings of the clock.
+- A node that restarted every 25 ms starved bulk: see [restart-loops](restart-loops.md).
 - A joiner's packed list dropped the remote bit, so its log differed after each snapshot.
-- A restart beside a stuck bus destroys a frame. We guessed that fresh gates take the line for flags, but ignoring those changed
-  nothing. It is open.
+- A restart beside a stuck bus destroyed a frame. Fresh gates took the stuck line for a second version of it, and now wait for an idle line.
+- With `reaction_us = 100` a spare takes its vouch back two vouches early, so a dead computer costs time. A run took 2,022 µs against
+  a bound of 2,006. That is now counted, and the bound is 4.4 ms since it reaches the next tick.
 
-**Restarts need a rate.** At its worst Kestrel-9 leaves 8% of the bus, and a snapshot with its rinses takes 10 ms. That is one in
-130 ms, and a server that dies doubles a joiner's wait, past its 200 ms.
+**Out of reach.**
 
-**Out of reach.** Most generated vehicles that are not proved have unphased urgent streams, whose rounds overload the bus at their
-least gaps. Vouches take 10.7% and life-signs 7.7%, so 14% overhead needs another rule for membership.
+| goal | reached | cause, and what we tried |
+| --- | --- | --- |
+| 150 or 180 of 200 generated vehicles | 144 | Most of the rest have unphased urgent streams, whose rounds overload the bus at their least gaps. Six on slow buses were proved only by assuming rare restarts, and searches beat that. Counting a loss at the longest frame that contends gained one. Three miss by under 35 µs, which a finer claim would buy by halving the time in which a stamp comes round. |
+| 3 ms under `all` | no | The gates lose up to 12 frames, and 3 as a node starts: 2.4 ms beside the 1.3 ms of a faultless tick. A search found 3.8 ms, so no true bound is under 3. |
+| `reaction_us = 100` | 50 | A search found 2.07 ms, so the deadline is really missed. |
+| k = 6 | 4 | Each loss is 158 µs on a base of 1,437. Six need 2.38 ms, and short forms would save only 20 µs a frame. |
+
+Vouches take 10.7% and life-signs 7.7%, so 14% overhead needs another rule for membership.

@@ -72,7 +72,7 @@ class Voucher {
   // So many more vouches may make it take its own back.
   [[nodiscard]] int before_yield() const {
     const Timing& timing = context_.timing;
-    const auto nearly = 1 + timing.reaction / (can::unstuffed_bits(kVouch.size) * timing.bit);
+    const auto nearly = vouches_ahead(timing);
     return std::max<int>(
         context_.plan.majority() - std::popcount(chain_.vouchers_for(chain_.confirmed() + 1)) - nearly, 1);
   }
