@@ -15,10 +15,10 @@ them, whatever the nodes do, and a bus with room serves joiners as fast as it ha
 | 40 turns for heavy streams, so that fewer slow frames slip in | Bulk 186 ms (with the gap raised from 131 ms). Kept. |
 | Joins rank with snapshots | Telemetry need not count 45 of them. Kept. |
 | Two page parts in a row count as idle | A refill hid every idle moment, and searches broke Recovery. Kept. |
-| More errors than the bound allows lift the gap | Three of seven new late rejoins in 4,000 runs were under 50% noise. Kept. |
-| A failed server lifts the gap, each time or once | Bulk 216 or 213 ms. Not kept, and after a full gap the retry is too late anyway. |
+| More errors than the bound allows lift the gap | Three of seven new late rejoins in 4,000 runs were under heavy noise. Kept. |
+| A failed server lifts the gap, each time or once | Bulk 216 ms, or 213 with the smaller snapshot below. Not kept, and after a full gap the retry is too late anyway. |
 | No short form for rare streams, for a smaller snapshot | 9 frames of 46 fewer, for 0.1 points of overhead. Not kept. |
-| Slow buses: a gap of 100 ms, and assume rare restarts | 150 vehicles proved, but searches beat the bounds of seven by up to 43%. |
+| Slow buses: a gap of 100 ms, and assume rare restarts | 150 vehicles proved, but searches beat the bounds of nine by up to 43%. |
 | Slow buses: wait for an idle bus | 146 proved; 42 late rejoins in 8,000 runs. |
 | Slow buses: likewise, but one snapshot need not wait | 143 proved; 28 late rejoins. Kept. |
 
