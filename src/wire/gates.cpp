@@ -76,7 +76,8 @@ BusSet Gates::chosen(BitTime now) const {
 
 BusSet Gates::trusted(BitTime now) const { return out() != 0 ? kBothBuses ^ out() : chosen(now); }
 
-// It then neither listens nor sends on the other medium, even if it has missed the break there.
+// In a roll call a node uses neither medium. What it sent where it had missed the break would pass for
+// answers.
 bool Gates::answering(BitTime now) const {
   if (calling()) return flag_bits_ == 0;
   return (media(lines_[0].signed_for(), lines_[1].signed_for()) & chosen(now)) != 0;
@@ -350,14 +351,15 @@ void Gates::decide(BusSet last, BitTime now) {
   const bool in_step = rolled != kBothBuses || last == kBothBuses;
   const bool repeated = caller && now < std::exchange(called_at_, now) + kRepeatBits;
   const bool voided_twice = std::exchange(voided_, voided) && voided && repeated;
-  // One flip can void a roll call or shift it, or hide it from a node that needs the medium.
   const bool second = now < std::exchange(informed_at_, now) + rules_.window;
+  // One flip can void a roll call or shift it.
   if (voided ? !voided_twice : caller && !in_step && !repeated) return call();
   // A node that has just started, or has missed some blames, follows the others.
   const BusSet preferred = majority & (voided ? kBothBuses : said(&RollCall::preferred));
   if (single(preferred) && in_step && (needed & ~preferred) == 0)
     shut(medium_of(other(preferred)), now + rules_.window);
   if (majority == 0) reopen(shut_);
+  // One flip can also hide it from a node that needs the medium, so only a second settles the matter.
   if (now < shut_until_ && (voided || (second && !stalled()))) spent_until_ = now + rules_.window;
   // Nodes could not yet say what they need, or outsiders have not heard the caller.
   if (!in_step || (!caller && majority == alone(now))) return;

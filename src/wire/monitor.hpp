@@ -45,7 +45,7 @@ class Monitor {
   [[nodiscard]] bool passes(const Bit& bit) const {
     if (position_ == kIdle || !fitted_) return bit.heard;
     if (disputed_) return bit.heard || holds() || mutes();
-    if (position_ != kWatchedBits) return dominant_;  // only the first bit of an overload flag is
+    if (position_ != kWatchedBits) return dominant_;  // an overload flag, once begun, goes on
     return bit.error_frame ? bit.overload : votes_ + (bit.dominant != 0 ? 1 : 0) >= 2;
   }
   [[nodiscard]] bool mutes() const { return disputed_ && position_ <= kHoldEnds; }

@@ -111,14 +111,15 @@ Damage with_one_bad_medium(const char* name, const Trouble& trouble, bool good_e
   return damage;
 }
 
-// Each with and without a cut of the same medium.
-void expect_agreement(const std::string& name, Trouble trouble, int most_lost, bool good_errs = true) {
+// Each without and with a cut of the same medium. `most_lost` is for a window, in that order.
+void expect_agreement(const std::string& name, Trouble trouble, std::array<int, 2> most_lost,
+                      bool good_errs = true) {
   for (const bool cut : {false, true}) {
     trouble.cut = cut;
     const Damage damage =
         with_one_bad_medium((name + (cut ? ", and a cut" : "")).c_str(), trouble, good_errs);
     EXPECT_EQ(damage.differ, 0) << name << cut;
-    EXPECT_LE(damage.most_lost, most_lost) << name << cut;
+    EXPECT_LE(damage.most_lost, most_lost[cut ? 1 : 0]) << name << cut;
   }
 }
 
@@ -126,17 +127,18 @@ Trouble lasting(const Fault& fault) {
   return {.fault = [fault](Wire& wire, BusSet bad, Random& /*random*/) { wire.inject(bad, fault); }};
 }
 
-constexpr int kAny = 1000;
+// What the analysis allows for a medium that fails in one way, and half as much again for two.
+constexpr std::array kOneWay{4 * kOmissions + 4, 6 * kOmissions + 6};
 
-TEST(OneBadMedium, InABurst) { expect_agreement("burst", lasting(Burst{300}), kAny); }
-TEST(OneBadMedium, WithNoise) { expect_agreement("noise", lasting(Noise{0.3, 0.5}), kAny); }
-TEST(OneBadMedium, WithABadTransmitter) { expect_agreement("transmitter", lasting(BusOff{2}), kAny); }
+TEST(OneBadMedium, InABurst) { expect_agreement("burst", lasting(Burst{300}), kOneWay); }
+TEST(OneBadMedium, WithNoise) { expect_agreement("noise", lasting(Noise{0.3, 0.5}), kOneWay); }
+TEST(OneBadMedium, WithABadTransmitter) { expect_agreement("transmitter", lasting(BusOff{2}), kOneWay); }
 
 TEST(OneBadMedium, WithOneWrongBitInEveryFrame) {
   const auto flip = [](Wire& wire, BusSet bad, Random& random) {
     if (wire.faults_waiting() == 0) wire.inject(bad, Flip{random.between(-12, 50), some_nodes(random)});
   };
-  expect_agreement("one flip", {.fault = flip, .every = 100}, kAny);
+  expect_agreement("one flip", {.fault = flip, .every = 100}, kOneWay);
 }
 
 TEST(OneBadMedium, WithSeveralWrongBitsInEveryFrame) {
@@ -144,7 +146,7 @@ TEST(OneBadMedium, WithSeveralWrongBitsInEveryFrame) {
     for (int left = wire.faults_waiting() == 0 ? random.between(2, 5) : 0; left > 0; --left)
       wire.inject(bad, Flip{random.between(-12, 60), some_nodes(random)});
   };
-  expect_agreement("several flips", {.fault = flips, .every = 100}, kAny, false);
+  expect_agreement("several flips", {.fault = flips, .every = 100}, {50, 50}, false);
 }
 
 TEST(OneBadMedium, ThatDiesAndSticksByTurns) {
@@ -152,14 +154,14 @@ TEST(OneBadMedium, ThatDiesAndSticksByTurns) {
     const Nanos length = random.between(1, random.pick(std::array{8, 30, 300})) * ChannelRig::kBit;
     wire.inject(bad, BusDown{random.chance(0.7), wire.now() + length});
   };
-  expect_agreement("glitches", {.fault = glitch, .every = 700}, kAny, false);
+  expect_agreement("glitches", {.fault = glitch, .every = 700}, {12, 24}, false);
 }
 
 TEST(OneBadMedium, WhoseCutsMove) {
   const auto cut = [](Wire& wire, BusSet bad, Random& random) {
     wire.inject(bad, Split{some_nodes(random), wire.now() + random.between(1, 600) * ChannelRig::kBit});
   };
-  expect_agreement("moving cuts", {.fault = cut, .every = 500}, kAny, false);
+  expect_agreement("moving cuts", {.fault = cut, .every = 500}, {28, 28}, false);
 }
 
 TEST(OneBadMedium, WithRandomBitsWrongAtRandomNodes) {
@@ -167,7 +169,7 @@ TEST(OneBadMedium, WithRandomBitsWrongAtRandomNodes) {
     const auto waveform = [share](Random& random, BitTime /*bit*/, NodeSet /*low*/) {
       return random.chance(share) ? some_nodes(random) : 0;
     };
-    expect_agreement(fmt::format("{} of the bits", share), {.waveform = waveform}, kAny, false);
+    expect_agreement(fmt::format("{} of the bits", share), {.waveform = waveform}, {30, 36}, false);
   }
 }
 
@@ -176,7 +178,8 @@ TEST(OneBadMedium, ThatCarriesASquareWave) {
     const auto waveform = [half](Random& /*random*/, BitTime bit, NodeSet low) {
       return bit / half % 2 == 0 ? kAll & ~low : 0;
     };
-    expect_agreement(fmt::format("square wave of {} bits", 2 * half), {.waveform = waveform}, kAny, false);
+    expect_agreement(fmt::format("square wave of {} bits", 2 * half), {.waveform = waveform}, {16, 30},
+                     false);
   }
 }
 
@@ -208,7 +211,6 @@ NodeSet majority_segment(const Fault& cut) {
 
 TEST(BothMediaCut, OneMajoritySegmentGoesOnAndNoNodeOfALargerOneIsLeftOut) {
   int crosswise = 0;
-  int bad = 0, early = 0, most = 0, lost_after = 0, unhealed = 0;
   for (int seed = 0; seed < 6 * seeds(); ++seed) {
     Random random(seed);
     ChannelRig rig(kNodes, kComputers, {}, seed);
@@ -225,14 +227,10 @@ TEST(BothMediaCut, OneMajoritySegmentGoesOnAndNoNodeOfALargerOneIsLeftOut) {
     const BitTime since = rig.now();
     traffic.run_to(since + 2 * kWindow);
     const BitTime settled = rig.now();
-    const std::size_t lost = rig.lost_at.size();
+    EXPECT_LE(rig.lost_at.size(), 30) << seed;
     traffic.run_to(since + 5 * kWindow);
     const NodeSet kept = nested ? a | b : a;
-    const bool ok = rig.drain(kept, rig.now() + kWindow) && rig.agree(kept, nested ? 0 : settled);
-    early += rig.agree(kept) ? 0 : 1;
-    most = std::max<int>(most, lost);
-    lost_after += rig.lost_at.size() - lost;
-    if (!ok && bad++ < 8) fmt::print("seed {}: a {:x} b {:x} {}\n", seed, a, b, rig.agree(kept, settled));
+    EXPECT_TRUE(rig.drain(kept, rig.now() + kWindow) && rig.agree(kept, nested ? 0 : settled)) << seed;
 
     // Once the cuts are mended, everybody hears everybody.
     for (BusId bus = 0; bus < kBusCount; ++bus) rig.wire.lift(bus_bit(bus), cuts[bus]);
@@ -240,14 +238,10 @@ TEST(BothMediaCut, OneMajoritySegmentGoesOnAndNoNodeOfALargerOneIsLeftOut) {
     rig.drain(kAll, rig.now() + 10 * kWindow);
     const BitTime mended = rig.now();
     traffic.run_to(mended + 2 * kWindow);
-    unhealed += rig.drain(kAll, rig.now() + kWindow) && rig.agree(kAll, mended) ? 0 : 1;
+    EXPECT_TRUE(rig.drain(kAll, rig.now() + kWindow) && rig.agree(kAll, mended)) << seed;
     for_each_node(kAll, [&](NodeId node) { EXPECT_EQ(rig.wire.gates(node).alone(rig.now()), 0) << seed; });
   }
-  fmt::print(
-      "{} crosswise; bad {}, differ at first {}, most lost at first {}, later in all {}, unhealed {}\n",
-      crosswise, bad, early, most, lost_after, unhealed);
   EXPECT_GT(crosswise, seeds());
-  EXPECT_EQ(bad + unhealed, 0);
 }
 
 }  // namespace
