@@ -65,6 +65,7 @@ def test_a_run_shows_its_verdict_and_why_a_message_was_slow(kestrel, examples, t
     part("zoom-in").click()
     assert browser.execute_script("return frameChart.span") == span / 2
     spot = browser.execute_script("return frameChart.spots.find(one => one.describe().includes('error'))")
+    browser.execute_script("arguments[0].scrollIntoView({block: 'center'})", part("frames"))
     size = part("frames").size
     offset = [round(spot["x"] + spot["w"] / 2 - size["width"] / 2), round(spot["y"] + 9 - size["height"] / 2)]
     ActionChains(browser).move_to_element_with_offset(part("frames"), *offset).perform()
