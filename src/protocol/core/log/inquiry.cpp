@@ -4,10 +4,12 @@ namespace kestrel::protocol::core {
 
 // A healthy computer is a member within this.
 constexpr Nanos kRejoinTime = std::chrono::milliseconds(200);
+constexpr int kMostDoublings = 4;
 
 void Inquiry::start_over() {
   survey_.stop();
   survey_at_ = kLongAgo;
+  vain_ = 0;
   waits_until_ = context_.now + kRejoinTime;
 }
 
@@ -74,8 +76,10 @@ Nanos Inquiry::settle_era(SeatSet seats) {
     safe_.end = range.end;
     receipts_.on_safe(safe_);
   }
-  survey_at_ =
-      context_.now + context_.timing.announce + context_.timing.sync;  // for the refill, and its sync
+  // For the refill, and its sync. Surveys outrank it, so they grow rarer for as long as it makes no progress.
+  if (!survey_.active())
+    vain_ = std::exchange(settled_end_, safe_.end) == safe_.end ? std::min(vain_ + 1, kMostDoublings) : 0;
+  survey_at_ = context_.now + (context_.timing.announce + context_.timing.sync) * (1 << vain_);
   return survey_.active() ? survey_.poll() : survey_at_;
 }
 

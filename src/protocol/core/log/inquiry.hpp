@@ -44,8 +44,10 @@ class Inquiry {
   Receipts& receipts_;
   Walk walk_;
   Survey survey_;
-  Range safe_{};           // of the oldest open message's era
-  Position held_end_ = 0;  // the disks hold that era up to here
+  Range safe_{};              // of the oldest open message's era
+  Position held_end_ = 0;     // the disks hold that era up to here
+  Position settled_end_ = 0;  // by the last survey
+  int vain_ = 0;              // surveys in a row that settled no more
   Nanos search_at_ = kLongAgo;
   Nanos survey_at_ = kLongAgo;
   Nanos waits_until_{};  // for absent computers
