@@ -36,10 +36,37 @@ Writing bits by the byte cut a snapshot from 88,000 instructions to 38,000, and 
 
 With the first four the same 69 of 3,000 runs failed. Cutting the table of identifiers after the last in use saved 2.4 kB of flash.
 
+## After the core had grown
+
+Later rules took a sensor to 63.3 kB of flash, and a submit to 8,275 instructions. That submit makes three searches: its short form
+is fragile, and so is its first salt. So the aim became that three searches fit.
+
+| change, added to those above it | flash | three searches and their submit |
+| --- | --- | --- |
+| A payload is one word, and a frame's data is aligned. It came with the simulator's handlers. | +600 | about −230 |
+| The table of identifiers has two bytes an entry, and the disks' frontier needs no sort | −4,600 | |
+| The search copies whole words, clears a larger sieve without `memset`, and seeks no ending too early | with those | 7,473 |
+| Endings are found before the loops, and counted without a call | | −190 |
+| `-fno-section-anchors` | | −96 |
+| `-O2` for the codec, eight bytes copied without a loop, and a member does not ask whether it may join | +400 | −58 |
+| Endings by doubling stretches, in place of a bit at a time | | −235 |
+| after | 60,100 | 6,894 |
+
+The search gave the same answer as before for 20 million frames. It now takes about 1,750 instructions.
+**The 7,000 is still no bound.** A computer that is refilling spends 3,500 around its searches, and took 7,117 for two at one commit.
+
+## The goals
+
+| goal | try | result |
+| --- | --- | --- |
+| 3,300 instructions | The changes above. | A sensor's usual submit takes 3,200 to 3,400, and a computer's usual reply 4,000 to 4,300. Half is one search. |
+| 16 kB of RAM | [A chain of a quarter the length](../experiments/cortex-m4) | 24.9 kB. 9 of 400 campaign runs failed, against 8. Not kept: it is far from the goal, and senders would stop at 32 unconfirmed frames. |
+| 40 kB of flash | [A sensor that cannot fetch](../experiments/cortex-m4) | 54.1 kB, and outcomes are lost. The plan is 16 kB of that. Without other nodes' queues, rates and ticks it would be 5 kB less, by arithmetic. |
+
 ## What failed, and what is left
 
-- `-O2` for the outbox and codec too gained 80 instructions for 1,500 bytes.
+- `-O2` for the outbox gained nothing. For every file that a computer polls it gained 50 instructions, for 11 kB.
+- `-O3`, unrolled loops, plain comparisons of times in place of `<=>`, and masks in place of the search's range checks were no better, or worse.
 - Loading a frame first and searching it afterwards would meet 3,300 here, but only because the simulator applies both commands at once. Not built.
-- 16 kB of RAM would take a shorter chain, and receipts for less than a second. 40 kB of flash would take a plan without other nodes' queues and
-  rates (12 kB for all streams), and a sensor that cannot fetch. Neither was built.
-- A computer's longest steps write a page or a snapshot whole, and cannot be pre-empted. A step that ends a beat can take 12,000 to its reply.
+- Loading a slow frame before a computer's other work would save it 1,400. But that frame could then start ahead of a vouch. Not built.
+- A computer's longest steps write a page or a snapshot whole, and cannot be pre-empted. A step that ends a beat can take 11,000 to its reply.
