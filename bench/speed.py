@@ -51,6 +51,9 @@ class Bench:
         shutil.rmtree(self.out, ignore_errors=True)
         wall = self.seconds(cores, *arguments, "--out", self.out)
         summary: dict[str, Any] = json.loads((self.out / "summary.json").read_text())
+        if summary["violations"] or summary.get("program_failures"):
+            failures = len(summary.get("program_failures") or [])
+            print(f"  (the next has {summary['violations']} violations and {failures} failed programs)")
         return {**summary, "speed": summary["simulated_s"] / wall}
 
 
@@ -155,7 +158,8 @@ def hard_loads(bench: Bench) -> Iterator[str]:
 def campaign(bench: Bench) -> Iterator[str]:
     shutil.rmtree(bench.out, ignore_errors=True)
     wall = bench.seconds(4, "campaign", "--seeds", 200, "--no-shrink", "--out", bench.out)
-    yield f"campaign of 200, 4 cores: {wall:.2f} s"
+    failed = json.loads((bench.out / "summary.json").read_text())["failed_runs"]
+    yield f"campaign of 200, 4 cores: {wall:.2f} s, {failed} failed"
 
 
 def many_streams(bench: Bench) -> Iterator[str]:

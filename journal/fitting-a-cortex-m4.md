@@ -65,8 +65,8 @@ The search gave the same answer as before for 20 million frames. It now takes ab
 
 ## What failed, and what is left
 
-- `-O2` for the outbox gained nothing. For every file that a computer polls it gained 50 instructions, for 11 kB.
+- `-O2` for the outbox gained nothing. For every file that a computer polls it gained under 100 instructions, for 11 kB.
 - `-O3`, unrolled loops, plain comparisons of times in place of `<=>`, and masks in place of the search's range checks were no better, or worse.
 - Loading a frame first and searching it afterwards would meet 3,300 here, but only because the simulator applies both commands at once. Not built.
-- Loading a slow frame before a computer's other work would save it 1,400. But that frame could then start ahead of a vouch. Not built.
+- Loading a slow frame before a computer's other work would save it about 1,400. But that frame could then start ahead of a vouch. Not built.
 - A computer's longest steps write a page or a snapshot whole, and cannot be pre-empted. A step that ends a beat can take 11,000 to its reply.
