@@ -181,6 +181,8 @@ Nanos Carrier::try_to_carry() {
   const Plan& plan = context_.plan;
   const Timing& timing = context_.timing;
   if (std::ranges::any_of(witnesses_, [](const Witness& one) { return one.upheld == false; })) return kNever;
+  // No vouch for so short a log can count beside what is confirmed, and its computer may have died since.
+  for (Witness& one : witnesses_) one.same = one.last <= chain_.confirmed() ? one.last : one.same;
   // One that vouches for another log and has not stood yet may be ahead too.
   bool yields = false;
   for (Seat seat = 0; seat < plan.seats(); ++seat) {
