@@ -56,7 +56,7 @@ new core where they still apply. The tables above had left these out.
 | `test_refill`, `disk-refill-48` and `disk-refill-6` | Disks go every 1,625 and 1,630 ms, not 1,075 and 1,450. `test_refill` takes its pace from the measured idle time, and starts after 400 ms of log, not 750. | Durability's clause counts one channel's spare capacity. No clause covers the shorter log. A protocol that takes more of the bus earns more time. |
 | Babblers | They repeat one of their own last 32 frames, not any of the last 2,048 events. | A clause says so. `any_recent` is new, and harsher. |
 | `test_changes`, wrong plans | Any node could send vouches, beats and life-signs into the new group, and sending nothing passed. | Restored for 29 of 35 runs. The three in which a computer is away for 150 ms fail the original, as do three new ones at 70 ms, and are allowed those frames. No clause. |
-| `CrcEscape`, a passive sender | It no longer required that any pair was played, or that no message has an escape. | Restored: pairs are played, and a passive sender sends no message. |
+| `CrcEscape`, a passive sender | It no longer required that any pair was played, or that no message has an escape. | Restored: pairs are played, and a passive sender sends no message. Its state is now read off the wire, since a count of its errors missed the restart at a roll call. |
 | `WithoutFragile`, two passive controls | Deleted with `fragile_if_passive`, which they showed to be needed. | The hold-back of messages replaces it, and the row above tests that. |
 | Both checkers, `accepted-undelivered` | Excused at a crosswise restart, and at any without a monitor. | The first has a clause. The second had none and is gone; 1,500 runs of `campaign --no-monitor` do not need it. |
 | The outside checker, wrong plans | A majority of the computers with another plan is a group by right. | The original was wrong there, and is as strict elsewhere. |

@@ -23,8 +23,10 @@ inline sim::Job job_of(const std::string& vehicle, const std::string& scenario) 
 
 // What a run did, beyond its verdict.
 struct Played : record::Observer {
-  explicit Played(const sim::Job& job, std::vector<record::Observer*> observers = {}) {
+  explicit Played(const sim::Job& job, std::vector<record::Observer*> observers = {},
+                  sim::Attendant attendant = {}) {
     sim::Extras extras;
+    extras.attendant = std::move(attendant);
     extras.observers = std::move(observers);
     extras.observers.push_back(this);
     verdict = sim::run_in_memory(job, extras);
@@ -110,18 +112,21 @@ struct PassiveCase {
                   [](const auto& fault) { return fault.kind == vehicle::FaultKind::flip; });
   }
 
-  // What it sends with success while its error counter is at the limit or above.
+  // What it sends with success while its controller is error-passive. That is read off the wire, more often
+  // than the shortest frame lasts.
   [[nodiscard]] std::vector<record::Attempt> frames() const {
-    constexpr int kPassive = 128;
-    constexpr int kBusOff = 256;
-    std::vector<record::Attempt> sent;
-    int errors = 0;
-    for (const record::Attempt& attempt : Played(job).attempts) {
-      if (attempt.bus != 0 || attempt.senders != only(job.scenario.faults.back().node)) continue;
-      if (attempt.clean() && errors >= kPassive) sent.push_back(attempt);
-      // Its driver restarts the controller after a success.
-      errors = attempt.sent || errors + 8 >= kBusOff ? 0 : errors + 8;
-    }
+    constexpr Nanos kLookPeriod = std::chrono::microseconds(40);
+    const NodeId node = job.scenario.faults.back().node;
+    std::set<Nanos> passive_at;
+    const auto look = [&](sim::Simulation& simulation) {
+      if (simulation.engine().wire().counters(node, 0).state == can::ErrorState::passive)
+        passive_at.insert(simulation.vehicle_time());
+    };
+    std::vector<record::Attempt> sent = Played(job, {}, {kLookPeriod, look}).attempts;
+    std::erase_if(sent, [&](const record::Attempt& attempt) {
+      return attempt.bus != 0 || attempt.senders != only(node) || !attempt.clean() ||
+             passive_at.upper_bound(attempt.start) == passive_at.upper_bound(attempt.start + kLookPeriod);
+    });
     return sent;
   }
 
