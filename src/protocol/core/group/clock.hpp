@@ -12,8 +12,12 @@ namespace kestrel::protocol::core {
 // In bit times.
 inline constexpr int kReadingPeriod = 27'500;  // and then at the source's next beat
 inline constexpr int kClockLease = 70'000;     // for which a reading gives a bound
-inline constexpr int kSourceChanges = 5;       // within a lease, at the most
-inline constexpr int kMarkerSize = 1;          // any byte, so that a guardian takes it for no repeat
+
+// Within a lease, at the most. A slow bus has more, or a joiner would wait too long for a dead source's heir.
+constexpr std::int64_t source_changes(Nanos bit) {
+  return std::max<std::int64_t>(5, kClockLease * bit / std::chrono::milliseconds(28));
+}
+inline constexpr int kMarkerSize = 1;  // any byte, so that a guardian takes it for no repeat
 inline constexpr Nanos kClockGrain{1 << kTimeShift};
 
 class Clock {

@@ -13,7 +13,7 @@ class TimeSource {
 
   // Those that take this snapshot get two readings with it, and so have the time before they join.
   void on_anchor(Nanos at) {
-    if (at >= asked_at_ + context_.timing.retry) asked_at_ = at;
+    if (at > asked_at_) asked_at_ = std::max(at, asked_at_ + context_.timing.retry);
   }
   // Only while it has a vote. Returns when to call again, which only matters while no beats wake it.
   Nanos poll(int rank) {
