@@ -37,6 +37,6 @@ stuffing of the sum at five standard deviations.
 | 150 or 180 of 200 generated vehicles | 144 | Most of the rest have unphased urgent streams, whose rounds overload the bus at their least gaps. Six on slow buses were proved only by assuming rare restarts, and searches beat that. Counting a loss at the longest frame that contends gained one. Three miss by under 35 µs, which a finer claim would buy by halving the time in which a stamp comes round. |
 | 3 ms under `all` | no | The gates lose up to 12 frames, and 3 as a node starts: 2.4 ms beside the 1.3 ms of a faultless tick. A search found 3.8 ms, so no true bound is under 3. |
 | `reaction_us = 100` | 50 | A search found 2.07 ms, so the deadline is really missed. |
-| k = 6 | 4 | Each loss is 158 µs on a base of 1,437. Six need 2.38 ms, and short forms would save only 20 µs a frame. |
+| k = 6 | 4 | Each loss is about 160 µs. Six need 2.33 ms, and short forms would save only 20 µs a frame. |
 
 Vouches take 10.7% and life-signs 7.7%, so 14% overhead needs another rule for membership.
