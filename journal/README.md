@@ -13,7 +13,7 @@ have an index of their own.
 | [chain-prototype](chain-prototype.md) | Does a vouched hash chain keep the promises? | A quarter of the size and quicker, but at first it kept fewer. | became the core |
 | [changed-tests](changed-tests.md) | What became of the old core's tests, and which are gentler? | Aim by what a frame is for, and catch bugs with families of runs. | in use |
 | [what-one-channel-can-prove](what-one-channel-can-prove.md) | What is the least delay and overhead on one channel? | Thirteen rules prove Kestrel-9 on paper, given five omissions and equal logs. | calculation |
-| [gates](gates.md) | How do two cables become one channel? | Vote on each frame, blame alike, and call the roll when both are cut. Heavy noise on one still splits nodes. | in use, five tests fail |
+| [gates](gates.md) | How do two cables become one channel? | Vote on each frame, blame alike, and call the roll when blame cannot tell. One bad cable splits no nodes in our searches. | in use, five tests fail |
 | [slots-and-beats](slots-and-beats.md) | Does that calculation hold in runs? | Within 0.04 ms, wherever the channel keeps to its omissions. | in use |
 | [carrying-a-forked-log](carrying-a-forked-log.md) | Can a stuck group go on without a restart? | Yes, if no fork can have had a majority. | in use |
 | [repeated-frames](repeated-frames.md) | How is a repeated frame told from a new one, in 11 bits? | Count past the babbler's reach, with the length code's spare values, and rinse before joining. | in use |

@@ -72,6 +72,7 @@ new core where they still apply. The tables above had left these out.
 
 ## Stricter
 
+- `OneBadMedium` has limits on the frames lost in a window: 12 for one way of failing, and 12 to 50 otherwise. The limit was 1,000. Five tests that the gates failed are back in `wire_test`.
 - `disk-refill-6` has its first timing again. The checker counts every idle bit as spare capacity, and not only gaps that hold a frame.
 - `test_waking` has a reading every 47 ms, not 500. Both of its readings came with the beat that woke the heater, so no submit was held.
 - The status of a refill is looked for once the computer is back. A brief count before its restart could pass for the refill.

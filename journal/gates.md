@@ -60,40 +60,115 @@ One bad bus could also exclude a correct node. Pulses made controllers passive, 
 dropper for a keeper. So the gates were rebuilt. They destroy a frame of which the media carry two versions, and take the second look on the medium that carried no vote.
 When both media are cut they ask the computers, in bit slots, on which one a majority is. That needs no software, and never tries the wrong medium.
 
-With the new gates 82 of 4,000 campaign runs from seed 920000 fail (2.1%). Before, 160 of 6,000 failed (2.7%). These are different campaigns,
-so the gain is only indicated, and no rule was measured alone.
+With those gates 82 of 4,000 campaign runs failed (2.1%), where 160 of another 6,000 had before (2.7%). But five tests still found nodes
+that kept different frames, and the adversary delayed an attitude message by up to 17 ms.
 
-The rest is from `KESTREL_WIRE_CASES=40000 KESTREL_WIRE_SEEDS=100 wire_test`. Searches play even samples, not every case.
-No nodes differed under a flip with the sender's crash, two flips in the last two bits, two flips on one medium with any cut of it, four around a
-frame's end, or a pulse of up to 48 bits. They differed, but only where the wire records them as misled, under two flips on the only medium (12 of 34,240),
-and under one or two flips with a medium that fails (10 of 38,144 and 26 of 38,035).
+## Why one bad bus still split nodes
 
-Under traffic, eight nodes agreed in all 100 runs of each of these. The tests put no useful limit on the frames lost, which often exceed the prototype's eight:
+Bit traces of those tests, of 23 shrunk campaign failures and of the adversary's scenarios showed these kinds.
+
+| kind | cause | cure |
+| --- | --- | --- |
+| forged roll call | One dominant slot made a call, and two made a need. Error flags after a stuck medium's release passed for both. The bad medium was then safe from blame for a window, so the good one was shut. | Callers sign, a need takes five of six slots around two guards, and it only reopens the medium. |
+| stale caller | A node that called just as a medium stuck answered as a caller when that was released, however much later. | A call lasts 64 bits. |
+| half deaf | A node that missed the break on one medium went on using it. Its flags forged answers, and it turned passive. | It uses neither during a roll call. |
+| one flip in a break | The needed medium seemed dead, or its answers came too early. | Call again. Shut a medium only if it is void twice. |
+| a flag on the shut medium | Over the end of the CRC it shows as two or three bits, and we waited for four. | Two are enough in a run of six, or with an error. |
+| a silent bridge | A node between the group and an outsider never saw an error frame end, so it never called. | Whoever hears a call that reached no central node calls too. |
+| stragglers | A fresh node had not shut the noisy medium, and further flips hid its names. | The roll call says which is shut. Eight errors in a row cause one. |
+| wrong blame | A medium that reopened in mid-frame made the other seem to have lacked a bit. Once the good one is shut, every lost bit is blamed on it. | A masked bit blames nobody. |
+| a fresh node | It took a stuck medium for a second version of the frame, and flagged it. That beat the proved attitude bound. | It listens first. |
+| a slow driver | The gates hid the first bit of each overload flag, which counted eight errors. Restarts then fed each other for up to 300 ms. | They show it. |
+| no way back | With both media dead, or one dead and one stuck, a sender went bus-off and was deaf when they returned. | The loop-back. |
+| an absent voter | A paused computer, or one with no vote, made a majority on a cable that had none. | Only one that is present answers. |
+
+Our wrong guesses:
+
+- **A shifted roll call needs no repeat.** Without one, a flip near a break's end hid a need in at least 8 of 600 runs.
+- **A call may begin one bit after the frame.** That is too late to outvote it: 33 of 100 runs differed at 1% wrong bits.
+- **Count the shut medium's bits across errors.** A burst on both then used up the calls that a later cut needed.
+- **A sender with 48 errors should shut the medium that it suspects.** That saved 3 of 10 excluded nodes in 4,000 runs with wire faults only. But 150 runs failed, not 125, mostly on the time to remove a node.
+
+## What each rule gains alone
+
+At 1afd045, with one rule left out ([the patch](../experiments/gates/README.md)). The cases are 188,654 with one flip, crash or cut, under any mix of shut media.
+The runs are 850 under traffic with a noisy medium, and 300 with both media cut.
+
+| `OFF` | left out | cases that differ | noisy runs that differ | most lost in a window | both cut: runs that fail, most lost while settling |
+| --- | --- | --- | --- | --- | --- |
+| | nothing | 0 | 0 | 31 | 0, 21 |
+| 1 | silence during a roll call | 2 | 2 | 108 | 0, 16 |
+| 2 | the repeat | 145 | 2 | 29 | 0, 21 |
+| 3 | calling after another's call | 0 | 0 | 60 | 1, 790 |
+| 4 | saying which is shut | 0 | 0 | 128 | 0, 21 |
+| 5 | a call after eight errors | 0 | 0 | 77 | 0, 85 |
+| 6 | two bits of a flag | 2 | 0 | 36 | 0, 21 |
+| 7 | a second call for the shut medium | 20 | 0 | 31 | 0, 21 |
+| 8 | no names from the shut medium | 0 | 0 | 31 | 0, 21 |
+| 9 | ignoring a medium with outsiders | 0 | 0 | 31 | 128, 846 |
+
+Rule 8 was added when a square wave got the good medium blamed. With the others in place these runs show no gain from it. The signature was not measured alone.
+
+**The second look stays.** Without it, nodes differ beside a sound medium in 2,899 of 39,912 cases of four flips, and in 701 of 38,075 pulses. With it they differ in none.
+It costs nothing that we could find: 63 of 3,000 campaign runs with wire faults fail either way, and 444 nodes are misled with it, 491 without.
+
+## Searches
+
+Four nodes, every case, at 1afd045 (`KESTREL_WIRE_CASES=1000000000 wire_test`). Wherever nodes differ, the wire has recorded them as misled.
+
+EXHAUSTIVE
+
+Three and four flips around a frame's end were only sampled: none differ in 75,573 of 65 million cases.
+
+## Frames lost
+
+The analysis allows 4k + 4 in a window for a medium that fails in one way, beside k omissions on the other. This is the most that four climbs of 6,000 steps found
+(`KESTREL_WIRE_STEPS=6000`). It is no proof, and no node starts in these runs. One that does can cost k + 1 more.
+
+| bad medium | k = 1 | k = 2 | k = 3 |
+| --- | --- | --- | --- |
+| one flip in any frame, with the gates of c738a53 | 18 | 18 | 25 |
+| one flip in any frame | 4 | 10 | 14 |
+| dead, stuck or cut, once | 2 | 5 | 6 |
+
+Under random traffic at k = 2, eight nodes agreed in all 200 runs of each row. In brackets are 100 runs with the old gates, where a star means that nodes differed.
 
 | bad medium | most lost in a window | if it is also cut |
 | --- | --- | --- |
-| burst | 5 | 14 |
-| noise | 5 | 9 |
-| bad transmitter | 7 | 6 |
-| one flip a frame | 5 | 10 |
-| two to five flips a frame | 81 | 58 |
-| dies and sticks by turns | 17 | 39 |
-| moving cuts | 21 | 19 |
+| burst | 5 (5) | 14 (14) |
+| noise | 5 (5) | 10 (9) |
+| bad transmitter | 7 (7) | 7 (6) |
+| one flip a frame | 5 (5) | 10 (10) |
+| two to five flips a frame | 35 (81) | 23 (58) |
+| dies and sticks by turns | 10 (17) | 16 (39) |
+| moving cuts | 24 (21) | 20 (19) |
+| 1% of the bits wrong | 11 (13) | 23 (64) |
+| 10% | 20 (194*) | 26 (286*) |
+| 50% | 8 (156) | 11 (211*) |
+
+With both media cut, none of 1,200 runs fails, where 2 of 600 did.
+
+## Campaigns
+
+The same commit, 1afd045, with the gates of c738a53 and with its own. The seeds were not used in the work above.
+
+| | runs that fail | a correct node excluded | removed | needless restarts | misled nodes |
+| --- | --- | --- | --- | --- | --- |
+| 3,000 from 53000000, before | 37 | 1 | 0 | 0 | 131 |
+| after | 35 | 0 | 0 | 0 | 151 |
+| 3,000 from 54000000 with wire faults only, before | 74 | 14 | 2 | 6 | 1,289 |
+| after | 63 | 9 | 1 | 1 | 444 |
+
+ADVERSARY
 
 ## What still fails
 
-These five tests are in [experiments/gates](../experiments/gates/README.md), not in the suite. The causes have not been traced.
-
-| test | nodes differ, or frames do not get through |
-| --- | --- |
-| one flip, any cut of b, and any mix of shut media | 121 of 39,516 cases, none recorded as misled. One: a flip at -27 on a, b dead, and one node has shut each. |
-| a cut of a at any bit, and any mix of shut media | 2 of 22,745, neither recorded as misled. In both, a is cut at -17 while all have shut b. |
-| random wrong bits on one medium | At 10%, 19 of 100 runs, and 69 if it is also cut. At 50%, 0 and 38. At 1%, none. |
-| a square wave on one medium | With a period of 48 bits, 3 of 100 runs, and 41 if it is also cut. With 2 or 10 bits, none. |
-| both media cut | 2 of 600 runs, seeds 41 and 284. All healed once the cuts were mended. |
+- **Several wrong bits in every frame** get both media named, so neither is shut. That costs time only. The controller's acknowledgement could tell which version is true; we did not try it.
+- **Faults on both media can still cost a correct node its membership.** In most of the runs that we shrank, a node's transmitter was bad on the medium that the others needed,
+  or a node that was bus-off on both made the cables seem crosswise. The gates cannot see either. We did not trace the ten runs in the last row above.
 
 ## The circuit
 
-`hardware/gates.v` takes 1,120 LUTs and 266 flip-flops of an iCE40, where the prototype's, which lacked the fallback, took 394 cells with 119.
+`hardware/gates.v` takes 1,343 LUTs and 291 flip-flops of an iCE40 (Yosys 0.69), where the prototype's, which lacked the fallback, took 394 cells with 119.
 It matches the model over 12 million bits for each of three sets of parameters (`tests/system/test_circuit.py`). The other nodes there are models too,
 so that roll calls are answered and crosswise cuts are reached.

@@ -30,8 +30,8 @@ struct Plan {
 
 struct Cost {
   int frames = 0;
-  BitTime bits = 0;  // in which the channel, which is never idle, carried no frame that was kept
-  bool agreed = true;
+  BitTime bits = 0;    // in which the channel, which is never idle, carried no frame that was kept
+  bool agreed = true;  // all that the wire has not recorded as misled
 };
 
 can::Frame nth_frame(NodeId node, int count) {
@@ -83,7 +83,7 @@ Cost play(const Plan& plan, Failure failure, int omissions) {
     rig.wire.inject(bus_bit(plan.bad), BusDown{failure == Failure::stuck, until});
   rig.run_to(kRunBits);
   const Cost cost{rig.most_lost(kWindow), most_wasted(rig.kept[0])};
-  return {cost.frames, cost.bits, rig.drain(kAll, 10 * kRunBits) && rig.agree(kAll)};
+  return {cost.frames, cost.bits, rig.drain(kAll, 10 * kRunBits) && rig.agree(kAll & ~rig.misled)};
 }
 
 Flip some_flip(Random& random) {
