@@ -116,7 +116,19 @@ It costs nothing that we could find: 63 of 3,000 campaign runs with wire faults 
 
 Four nodes, every case, at 1afd045 (`KESTREL_WIRE_CASES=1000000000 wire_test`). Wherever nodes differ, the wire has recorded them as misled.
 
-EXHAUSTIVE
+| faults | cases | nodes differ |
+| --- | --- | --- |
+| one flip, any cut of a medium, any mix of shut media | 4,228,200 | 0 |
+| one flip, the sender's crash at any bit, any cut | 1,905,300 | 0 |
+| a crash or a cut at any bit, any mix of shut media | 586,764 | 0 |
+| two flips in the last two bits, with the sender's crash, and a cut or shut media | 8,845,200 | 0 |
+| two flips anywhere on one medium | 2,737,800 | 0 |
+| two flips on one medium, the second near the end, and any cut of it | 3,543,750 | 0 |
+| two flips near the end on either or both media, any cut | 4,232,250 | 0 |
+| a pulse of up to 48 bits on one medium, any cut of it | 2,246,400 | 0 |
+| two flips on the only medium | 787,500 | 240 |
+| a flip, and a medium that fails near the end | 419,580 | 112 |
+| two flips in the last two bits, and such a failure | 874,800 | 584 |
 
 Three and four flips around a frame's end were only sampled: none differ in 75,573 of 65 million cases.
 
@@ -159,7 +171,9 @@ The same commit, 1afd045, with the gates of c738a53 and with its own. The seeds 
 | 3,000 from 54000000 with wire faults only, before | 74 | 14 | 2 | 6 | 1,289 |
 | after | 63 | 9 | 1 | 1 | 444 |
 
-ADVERSARY
+`kestrel adversary vehicles/kestrel-9.toml --climbs 12 --steps 500` found 8.5 ms for attitude under the whole bound before, and finds 3.4 ms.
+But `--seed 2 --climbs 16 --steps 700` finds 6.7 ms in one climb, and at most 3.8 in the others. There a computer is cut off twice while another is away, and the group
+takes some 40 stands to carry its log on. No connected nodes kept different frames in that run. The simulator's speed is unchanged within the noise of three runs.
 
 ## What still fails
 
