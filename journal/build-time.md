@@ -30,3 +30,6 @@ of which there were five kinds, and 10 to 40 s for an edit to one file. `can` st
 A minimal Debian 12 from `debootstrap`, with only `git`, was pinned to two cores of a busy machine, at c46d2e7. `scripts/demo` installed its
 packages, built and flew in 4 min 21 s. `scripts/test` then took 28 minutes: 4.4 to build, 1.6 for the unit tests, 16.5 for the system tests
 and 2.2 for the planted bugs. No package was missing. The browser's tests need `localhost` in `/etc/hosts`, which such a tree lacks.
+
+Neither that run nor one at 6f01c65 was green, since the branch was not. In the second, no failure was traced to the two cores: they were
+stale known failures, tests that were red on 32 cores too, and a plan that took socketcand's free identifiers.

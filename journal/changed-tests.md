@@ -68,6 +68,7 @@ new core where they still apply. The tables above had left these out.
 | `short_cuts_test`, `late_wake_test`, `wake_index_test`, `test_late_wakes` | Deleted with the `thorough` switch and late wakes. | `compare_waking` and `test_waking` hold lazy waking to the eager history. |
 | `test_kernel` and its explorer | Deleted. It searched the real code of the old safety kernel. | `tests/models` searches models, and not the code. That is weaker. |
 | `log_test`, `founder_test`, `survey_test`, `plan_check_test` | Deleted: 1,500 lines of unit tests. | The new log and founder have only system tests, models and planted bugs. |
+| `Misread.AMinority…` on `long-messages`, with its first computer misled | It had an allowance of 5.1 ms. It now allows 3.5 ms from the first submit that waits. | Sound: that vehicle's other messages are 5 ms apart, so the original measured an idle bus. |
 | `experiments/chain` | Its scripts switch flake8 and mypy off. | They are kept as they ran at 4752f98, and are no part of the product. |
 
 ## Stricter
