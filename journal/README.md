@@ -25,7 +25,7 @@ have an index of their own.
 | [a-clock-in-the-log](a-clock-in-the-log.md) | How is the clock's bound kept without electing a source? | Put every copy of a marker and its reading in the log. Also: bus health, and other plans. | in use |
 | [fitting-a-cortex-m4](fitting-a-cortex-m4.md) | What does a reply cost on a microcontroller? | Give the commands first. The search for escapes is the floor. | in use |
 | [sleep](sleep.md) | Can lazy waking be right by construction? | Yes, if it is an interrupt mask and not a forecast. | in use |
-| [simulator-speed](simulator-speed.md) | Do twenty vehicles fit four cores? | Not quite: five. The profile is flat, and idle turns are cheap. | aim missed |
+| [simulator-speed](simulator-speed.md) | Do twenty vehicles fit four cores? | Not quite: five. The profile is flat, and a turn is near the scheduler's floor. | aim missed |
 
 ## Around it
 

@@ -55,6 +55,9 @@ is fragile, and so is its first salt. So the aim became that three searches fit.
 The search gave the same answer as before for 20 million frames. It now takes about 1,750 instructions.
 **The 7,000 is still no bound.** A computer that is refilling spends 3,500 around its searches, and took 7,117 for two at one commit.
 
+At c65031c the most seen at `imu-a`, `imu-b`, `fc-a`, `fc-b` and `dh-a` was 5,897 from urgent data and 6,799 from a submit.
+A sensor took 60,691 bytes of flash and 31,040 of RAM.
+
 ## The goals
 
 | goal | try | result |
