@@ -27,7 +27,7 @@ std::optional<std::string_view> ForeignNode::objection(const can::Frame& frame) 
   bool assigned = deployment_.label(frame).purpose != deploy::Purpose::foreign;
   for (; variant.dlc <= 8; ++variant.dlc)
     assigned |= deployment_.label(variant).purpose != deploy::Purpose::foreign;
-  if (assigned) return "the identifier belongs to the protocol";
+  if (assigned) return "the identifier belongs to the protocol; 7E0 to 7EF are always free";
   return {};
 }
 
