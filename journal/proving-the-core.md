@@ -30,6 +30,20 @@ stuffing of the sum at five standard deviations.
 - With `reaction_us = 100` a spare takes its vouch back two vouches early, so a dead computer costs time. A run took 2,022 µs against
   a bound of 2,006. That is now counted, and the bound is 4.4 ms since it reaches the next tick.
 
+**The long search.** 58 core-hours at f0456e2, on Kestrel-9 and the 144 proved vehicles, under `crashes`. Rehearsals of 5 had found none of these beaten bounds.
+
+| found | cause | state |
+| --- | --- | --- |
+| Every member excluded for good, 14 times; attitude 1,676 µs against 1,606, twice | Beside a dead bus, two wrong bits in one frame start a roll call. Nodes that restart in it fall out of step, and answer each other's calls for ever. | open |
+| A removal, by 14 µs | The first view passes at time 0 itself, sooner after its time on the grid than any later beat. | open |
+| Bulk at 250 kbit/s, 591 ms against 368 | Each computer that restarted took the snapshot that need not wait for an idle bus. | open |
+| Under `all`, attitude 9.65 ms against 8.56 | The logs forked, and a carry was not counted. | open |
+| A message of two frames, 5.3 ms against 4.6 | Its frames left in the wrong order just as the run wound down, and the void one was offered again a beat later. Seen once. | open |
+| Late rejoins, and one late accept | Buses of 500 kbit/s or less, or Kestrel-9 with a bus that is never idle: see [restart-loops](restart-loops.md). | open |
+
+A node that starts in the middle of a frame can take its wait for that frame's end for an idle bus, and plead at once. The analysis does not
+count those pleas. No search has beaten a bound with them.
+
 **Out of reach.**
 
 | goal | reached | cause, and what we tried |
