@@ -23,9 +23,9 @@ module gates #(
     output reg restart,  // the driver is to restart the controller, unless it is bus-off
     output [1:0] trusted
 );
-  localparam FLAG_BITS = 6, BREAK_BITS = 30, CUT_BITS = 4, SILENT_EDGES = 3, QUIET_BITS = 16, MOST_FLAGS = 3;
+  localparam FLAG_BITS = 6, BREAK_BITS = 30, CUT_BITS = 4, SILENT_EDGES = 3, QUIET_BITS = 16, MOST_FLAGS = 5;
   localparam MOST_ERRORS = BLAMES + 5, ERROR_GAP_BITS = 200, JOINING_BITS = 11, COVER_FLAG_BITS = 12, COVER_BITS = 36;
-  localparam MOST_STARTING_BITS = 1023, CALL_BITS = 64, REPEAT_BITS = 250;
+  localparam MOST_STARTING_BITS = 1023, CALL_BITS = 64, REPEAT_BITS = 250, MANY_FLAGS = 3;
   localparam DEAD_BITS = 3, MARKER = 0, OBJECTION = 3;
   localparam [1:0] BOTH = 3;
   localparam W = $clog2(WINDOW + 1), R = $clog2(REMOVAL / 2 + 1);
@@ -33,7 +33,8 @@ module gates #(
   // NAME_q is a register, and NAME its value as this bit's rules change it.
   reg [2:0] bits_a, bits_a_q, bits_b, bits_b_q;
   reg [1:0] edges_a, edges_a_q, edges_b, edges_b_q, resumed_a, resumed_a_q, resumed_b, resumed_b_q;
-  reg [1:0] flags, flags_q, edges, edges_q, suspects, suspects_q, accused, accused_q, unechoed, unechoed_q;
+  reg [2:0] flags, flags_q;
+  reg [1:0] edges, edges_q, suspects, suspects_q, accused, accused_q, unechoed, unechoed_q;
   reg lone_name, lone_name_q, waits, waits_q, call_due, call_due_q, voided, voided_q;
   reg both_out, both_out_q, shut, shut_q, alone, alone_q;
   reg [1:0] rolled, rolled_q, lost_q;
@@ -237,7 +238,7 @@ module gates #(
       errors = errors + (overloads == 0 && errors < MOST_ERRORS);
       erred_left = ERROR_GAP_BITS;
       if (alone_left == 0) begin
-        if (flags == MOST_FLAGS && (bits_a != 0 || bits_b != 0)) call;
+        if (flags >= (unechoed == 0 ? MANY_FLAGS : MOST_FLAGS) && (bits_a != 0 || bits_b != 0)) call;
         again = errors == MOST_ERRORS && (bits_a != 0 || bits_b != 0);
         if (bits_a != 0 && bits_b != 0 && (bits_a == CUT_BITS || bits_b == CUT_BITS)) begin
           again = again || both_cut_left != 0;
@@ -282,7 +283,9 @@ module gates #(
       if (needed[0]) reopen(0);
       if (needed[1]) reopen(1);
       if (!caller && (won & next_central) == 0) begin
-        if (rolls != 0 && alone_left == 0 && since_call >= REPEAT_BITS) call;
+        if (rolls != 0 && !(voided && informed_left > WINDOW - WINDOW / 4) && alone_left == 0 &&
+            since_call >= REPEAT_BITS)
+          call;
       end else begin
         if (caller) since_call = 0;
         voided = is_void;

@@ -34,10 +34,10 @@ stuffing of the sum at five standard deviations.
 
 | found | cause | state |
 | --- | --- | --- |
-| Every member excluded for good, 14 times; attitude 1,676 µs against 1,606, twice | Beside a dead bus, two wrong bits in one frame start a roll call. Nodes that restart in it fall out of step, and answer each other's calls for ever. | open |
-| A removal, by 14 µs | The first view passes at time 0 itself, sooner after its time on the grid than any later beat. | open |
-| Bulk at 250 kbit/s, 591 ms against 368 | Each computer that restarted took the snapshot that need not wait for an idle bus. | open |
-| Under `all`, attitude 9.65 ms against 8.56 | The logs forked, and a carry was not counted. | open |
+| Every member excluded for good, 14 times; attitude 1,676 µs against 1,606, twice | Beside a dead bus, two wrong bits in one frame start a roll call. Nodes that restart in it fall out of step, and answer each other's calls for ever. | A call that was in vain is not repeated for a quarter window, which alone ends the collapse. Beside a dead medium a call takes five runs of flags, not three; five everywhere let nodes differ under a square wave. |
+| A removal, by 14 µs | The first view passes at time 0 itself, sooner after its time on the grid than any later beat. | Counted: 0.6 ms on Kestrel-9, and one vehicle fewer. |
+| Bulk at 250 kbit/s, 591 ms against 368 | Each computer that restarted took the snapshot that need not wait for an idle bus. | It now takes that for spent: 163 ms. |
+| Under `all`, attitude 9.65 ms against 8.56 | The logs forked, and a carry was not counted. | Counted as 10,000 bit times. |
 | A message of two frames, 5.3 ms against 4.6 | Its frames left in the wrong order just as the run wound down, and the void one was offered again a beat later. Seen once. | open |
 | Late rejoins, and one late accept | Buses of 500 kbit/s or less, or Kestrel-9 with a bus that is never idle: see [restart-loops](restart-loops.md). | open |
 
@@ -48,7 +48,7 @@ count those pleas. No search has beaten a bound with them.
 
 | goal | reached | cause, and what we tried |
 | --- | --- | --- |
-| 150 or 180 of 200 generated vehicles | 144 | Most of the rest have unphased urgent streams, whose rounds overload the bus at their least gaps. Six on slow buses were proved only by assuming rare restarts, and searches beat that. Counting a loss at the longest frame that contends gained one. Three miss by under 35 µs, which a finer claim would buy by halving the time in which a stamp comes round. |
+| 150 or 180 of 200 generated vehicles | 143 | Most of the rest have unphased urgent streams, whose rounds overload the bus at their least gaps. Six on slow buses were proved only by assuming rare restarts, and searches beat that. Counting a loss at the longest frame that contends gained one. Three miss by under 35 µs, which a finer claim would buy by halving the time in which a stamp comes round. |
 | 3 ms under `all` | no | The gates lose up to 12 frames, and 3 as a node starts: 2.4 ms beside the 1.3 ms of a faultless tick. A search found 3.8 ms, so no true bound is under 3. |
 | `reaction_us = 100` | 50 | A search found 2.07 ms, so the deadline is really missed. |
 | k = 6 | 4 | Each loss is about 160 µs. Six need 2.33 ms, and short forms would save only 20 µs a frame. |

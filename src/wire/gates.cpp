@@ -11,7 +11,8 @@ constexpr int kSilentEdges = 3;     //
 constexpr int kQuietBits = 16;      // longer than the gap between two frames
 constexpr int kSpareErrors = 5;     // beyond the blames that shut a medium
 constexpr int kErrorGapBits = 200;  // between errors in a row, at most
-constexpr int kMostFlags = 3;       // in one error frame, which may then never end
+constexpr int kManyFlags = 3;       // in one error frame, which may then never end
+constexpr int kMostFlags = 5;       // likewise beside a dead medium, where two flips alone look like that
 
 constexpr int kCallBits = 2 * RollCall::kBreakBits + 4;  // a second caller may lengthen the break
 constexpr int kRepeatBits = 250;                         // more than two roll calls
@@ -249,7 +250,7 @@ void Gates::on_flags_end(BitTime now) {
   if (now >= std::exchange(erred_at_, now) + kErrorGapBits) errors_ = 0;
   if (overloads_ == 0 && !stalled()) ++errors_;
   if (now < alone_until_) return;
-  if (frame_.flags == kMostFlags && differences.lone() != 0) call();
+  if (frame_.flags >= (frame_.unechoed == 0 ? kManyFlags : kMostFlags) && differences.lone() != 0) call();
   const bool again = differences.both_cut() && now < std::exchange(both_cut_at_, now) + rules_.removal / 2;
   if ((again || (stalled() && differences.lone() != 0)) && now >= informed_at_ + rules_.window / 4) call();
 }
@@ -344,7 +345,9 @@ void Gates::decide(BusSet last, BitTime now) {
   }
   if (!informed) {
     // A call by all that heard this one reaches the central nodes, and so everybody.
-    if (rolled != 0 && now >= std::max(alone_until_, called_at_ + kRepeatBits)) call();
+    // Beside a dead medium none is central, and nodes that are out of step would answer each other for ever.
+    const bool in_vain = voided_ && now < informed_at_ + rules_.window / 4;
+    if (rolled != 0 && !in_vain && now >= std::max(alone_until_, called_at_ + kRepeatBits)) call();
     return;
   }
   const bool voided = caller && (rolled | out()) != kBothBuses;

@@ -33,7 +33,9 @@ class SnapshotServer {
       const bool stale = event.at >= last_part_ + context_.timing.patience;
       if (stale && event.kind != can::EventKind::sent) cancel();  // the joiners turn to this one
       pleaded_at_ = allowed_at_ = kNever;
-      skipped_ = !is_free() && (skipped_ || event.at < anchored_at_ + context_.timing.snapshot_gap);
+      // One that has no vote may have missed earlier anchors.
+      skipped_ =
+          !votes || (!is_free() && (skipped_ || event.at < anchored_at_ + context_.timing.snapshot_gap));
       anchored_at_ = event.at;
       errors_ = line_.errors();
     }
