@@ -38,6 +38,42 @@ Failed runs, with the needless restarts in brackets. A change of timing moves ab
 
 The last cures seven late rejoins, and costs nine missed deadlines.
 
+## Three brief cuts
+
+Each of three computers is cut off once, for under 2.5 ms, which excuses nothing. Needless restarts in 1,000 seeds of `brief_cuts` in `test_moving_cuts.py`:
+
+| after | restarts |
+| --- | --- |
+| the rules above | 33 |
+| a vouch is not in vain until the carry's heirs have had time | 33 |
+| a carrier that was cut off waits 1 ms | 35 |
+| a print names its frame's stream, in place of comparing the logs' lengths | 29 |
+| the sender is questioned only if both logs have its stream at the fork | 24 |
+| a beat more of patience | 23 |
+| a carrier that was cut off takes a new frame first, and names only heirs that it has heard since | 10 |
+| *not kept:* a vouch is in vain from when it was sent | 15, and 50 missed deadlines |
+
+Later changes of timing gave 10 to 12. In those that we read, the third cut falls within 5 ms of a carry, while the first computer is not yet back. It has
+not told in the new term, so it counts for both forks. Clearing it needs a new rule in the model. Two runs left a position that no member delivered.
+
+Skipping the question when a second computer has read the frame alike delivered wrong bytes in the `Corruption` tests, where two of five misread it. That now only decides who searches first.
+
+## Standstills that never ended
+
+`stalled-leaders` had nine known failures of "rejoin-time", which we had taken for slow rejoins. The group had been dead since the first second. An era with no
+view has no beats, so nothing woke the next source of the time, nobody could join, and no timeout ran in the silence. Now the source has a timer, and a voter
+speaks after 17 ms even with nothing to confirm. A leaver that never beat for a first view, and a sender that rested for ever, were of the same kind.
+A listed failure should say for how long.
+
+Three more came from reading shrunk runs:
+
+- A vote outside the view lapsed after ten beats, even as one of a bare majority. It now lasts while the members need it.
+- A computer that stood and then died was asked about its fork for ever.
+- An anchor that came soon after another got no readings of the clock, so its joiners waited 220 ms on a slow bus.
+
+The independent check found surveys of an ended era starving the refill that they waited for, at 125 kbit/s, so that every message was refused for good. They now back off.
+Streams are still refused for up to 4 s there.
+
 ## Wrong guesses
 
 - **That resting a faulty sender could do no harm.** Its rare attempts looked like a stuck bus, which holds every timeout, so late removals rose
