@@ -41,6 +41,11 @@ stuffing of the sum at five standard deviations.
 | A message of two frames, 5.3 ms against 4.6 | Its frames left in the wrong order just as the run wound down, and the void one was offered again a beat later. Seen once. | open |
 | Late rejoins, and one late accept | Buses of 500 kbit/s or less, or Kestrel-9 with a bus that is never idle: see [restart-loops](restart-loops.md). | open |
 
+At 7fbc4d5, 6.5 core-hours beat no bound. They had 144 climbs from the runs with a roll call (1.47 ms at worst) and 848 fresh ones on
+Kestrel-9's attitude (1.49 ms). Two rejoins were late: one at 125 kbit/s, and one on Kestrel-9 with the leader restarting every 59 ms.
+There the joiner seems to go on waiting for a server that has restarted, and so misses the next one's anchor. That server's hello used to end
+the wait, and it now sends none. Letting its plea end the wait should cure that, and is not tried.
+
 A node that starts in the middle of a frame can take its wait for that frame's end for an idle bus, and plead at once. The analysis does not
 count those pleas. No search has beaten a bound with them.
 
