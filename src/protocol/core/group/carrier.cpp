@@ -131,7 +131,8 @@ void Carrier::on_testimony(NodeId node, const can::Frame& frame) {
 bool Carrier::question_senders() {
   bool clear = true;
   for (Witness& one : witnesses_) {
-    if (!one.stands() || one.same >= std::min(one.last, chain_.length())) continue;
+    const Length end = std::min(one.last, chain_.length());
+    if (!one.stands() || one.same >= end || (!is_present(one) && seconded(end))) continue;
     if (one.differs != one.same + 1) return false;
     const NodeId sender = chain_.sender_at(one.differs);
     if (!one.alike || one.upheld || sender == kNoNode || sender == context_.self) continue;
@@ -169,8 +170,7 @@ SeatSet Carrier::choose_heirs() const {
   for (const bool inside : {true, false}) {
     for (Seat seat = 0; seat < plan.seats() && std::popcount(heirs) + 1 < plan.majority(); ++seat) {
       const Witness& one = witnesses_[seat];
-      const bool present = context_.now < one.heard_at + 3 * context_.timing.hello;
-      if (present && one.stands() && one.inside() == inside) heirs |= seat_bit(seat);
+      if (is_present(one) && one.stands() && one.inside() == inside) heirs |= seat_bit(seat);
     }
   }
   return heirs;
@@ -205,7 +205,7 @@ Nanos Carrier::try_to_carry() {
     const Length seat = (salt_ + i) % plan.seats();
     const Witness& one = witnesses_[seat];
     const Length most = std::min({one.last, chain_.length(), one.differs - 1});
-    if (one.confirmed == 0 || most <= one.same) continue;
+    if (one.confirmed == 0 || most <= one.same || !is_present(one)) continue;
     const Length length = one.differs == kNoLength ? most : (one.same + 1 + most) / 2;
     send(kProbe, field(length, 0) | seat << kPlaceBits, *term_);
     asked_at_ = context_.now;

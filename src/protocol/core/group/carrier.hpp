@@ -86,6 +86,9 @@ class Carrier {
   void on_stand(Seat seat, const can::Frame& frame, Nanos at);
   void on_print(Seat seat, const can::Frame& frame, Nanos at);
   void send(Sealed form, std::uint64_t value, std::uint64_t known);
+  [[nodiscard]] bool is_present(const Witness& one) const {
+    return context_.now < one.heard_at + 3 * context_.timing.hello;
+  }
   // Another computer has read as much of this log alike.
   [[nodiscard]] bool seconded(Length length) const {
     return (chain_.vouchers_for(length) & ~seat_bit(context_.seat)) != 0;
