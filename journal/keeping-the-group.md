@@ -68,7 +68,7 @@ A listed failure should say for how long.
 Three more came from reading shrunk runs:
 
 - A vote outside the view lapsed after ten beats, even as one of a bare majority. It now lasts while the members need it.
-- A computer that stood and then died was asked about its fork for ever.
+- A computer that stood and then died was asked about its fork for ever, or for 190 ms if the others' probes kept each other waiting.
 - An anchor that came soon after another got no readings of the clock, so its joiners waited 220 ms on a slow bus.
 
 The independent check found surveys of an ended era starving the refill that they waited for, at 125 kbit/s, so that every message was refused for good. They now back off.

@@ -17,6 +17,8 @@ std::optional<ByteSpan> Joiner::on_frame(IdUse use, const can::Event& event) {
         has_same_plan(event);
         break;
       }
+      if (server_ != kNoSeat && use.owner == context_.plan.computers[server_])
+        reader_.close();  // it has restarted
       transmitter_.cancel(Kind::plea);
       pleaded_at_ = event.at;
       plead_at_ = std::max(plead_at_, event.at + context_.timing.retry);
