@@ -42,7 +42,7 @@ stuffing of the sum at five standard deviations.
 | Late rejoins, and one late accept | Buses of 500 kbit/s or less, or Kestrel-9 with a bus that is never idle: see [restart-loops](restart-loops.md). | open |
 
 At 7fbc4d5, 6.5 core-hours beat no bound. They had 144 climbs from the runs with a roll call (1.47 ms at worst) and 848 fresh ones on
-Kestrel-9's attitude (1.49 ms). Two rejoins were late: one at 125 kbit/s, and one on Kestrel-9 with the leader restarting every 59 ms.
+Kestrel-9's attitude (1.49 ms). Two rejoins were late: one at 125 kbit/s, and one on Kestrel-9 with the leader restarting every 59 ms. A server's plea now ends the wait for its snapshot, which cures that one.
 There the joiner seems to go on waiting for a server that has restarted, and so misses the next one's anchor. That server's hello used to end
 the wait, and it now sends none. Letting its plea end the wait should cure that, and is not tried.
 
