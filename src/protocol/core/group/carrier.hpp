@@ -12,7 +12,7 @@
 //   - It may stand in a term that is not yet confirmed, if it has had a vote there. A carry out of that term
 //     needs a majority that has, so no rival of that term can be confirmed.
 //   - A fork may have begun with a frame that one side misread, so where both have a frame of one stream the
-//   carrier asks its sender.
+//     carrier asks its sender.
 //   - Only the carry's *heirs*, which are fewer than a majority, may vote without holding every entry that is
 //     not yet safe. So no majority can go on past a hole.
 #pragma once
