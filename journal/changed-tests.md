@@ -34,7 +34,7 @@ These have no clause. None is a promise, and each stood for the old mechanism.
 | `CrcEscape`, passive frames and asks have no escape | Deleted, as was `ControlEscape`'s passive half. Every escape of what a passive sender sends is played instead. |
 | `test_export`, sigrok reads every frame | For the default protocol, with one expression of sigrok's decoder mended. The core uses length codes over 8, and remote frames with a length, on purpose. CAN allows both, and version 0.7.2 misreads both. |
 | `test_analyze`, advice to use the beats | The spoilt vehicle also has a 1.8 ms deadline, since it is now proved at 2 ms without offsets. It is no gentler. |
-| `test_verdicts`, `test_report`: nothing judged | A burst of five frames now starts the noise. Without it the first millisecond can be within the bound, and is rightly judged. The assertions are the same. |
+| `test_verdicts`, `test_report`: nothing judged | Restored. For a while a burst began the noise, since the first millisecond can be within the bound, and is then rightly judged. |
 | `test_long_messages`, every frame counts | 32 frames are compared with 2, not with 1, which may ride in a slot and so has the larger bound. |
 | `test_campaign_gate`, too much for one bus | 33 urgent streams in place of 21, which now share their rounds and fit. That 21 draw no warning is checked too. |
 | `Budget.AProofCoversOnlySoManyRestarts…` | Deleted with that limit: the adversary now holds every bound to any rate of restarts, which is stricter. |
