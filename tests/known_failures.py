@@ -13,18 +13,32 @@ import os
 import sys
 import tomllib
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 FILE = Path(__file__).with_suffix(".toml")
-Failures = dict[str, str]  # a check's name, and what goes wrong
+Failures = dict[str, Any]  # what tests/breaches.py gives
+# Only time, a member or the group may be lost. A wrong answer, lost data or a crash needs its own test.
+LISTABLE = (
+    "timeliness/",
+    "membership/",
+    "recovery/",
+    "order/needless-restart",
+    "no_silent_failure/needless-unknown",
+    "limit/",  # a test's own limit on a time
+    "commands/analyze light.toml: the verdict",  # a vehicle that is not proved
+)
+NOT_AS_KNOWN = "Not as in tests/known_failures.toml:"
 
 
-class NotAsKnown(AssertionError):
-    """An input fails other checks than those that are listed for it."""
+def unlistable(failures: Failures) -> list[str]:
+    return [
+        check for check, pin in failures.items() if not check.startswith(LISTABLE) or "breaches" not in pin
+    ]
 
 
-def load() -> tuple[dict[str, Failures], Failures]:
+def load() -> tuple[dict[str, Failures], dict[str, str]]:
     """The failures of each KIND.INPUT, and those of whole tests."""
     entries = tomllib.loads(FILE.read_text())
     tests = {test: what for test, what in entries.items() if isinstance(what, str)}
@@ -32,8 +46,14 @@ def load() -> tuple[dict[str, Failures], Failures]:
     return {f"{kind}.{name}": checks for kind in kinds for name, checks in kinds[kind].items()}, tests
 
 
+def inline(value: object) -> str:
+    if not isinstance(value, dict):
+        return json.dumps(value)
+    return "{" + ", ".join(f"{key} = {inline(item)}" for key, item in value.items()) + "}"
+
+
 def lines(name: str, failures: Failures) -> str:
-    return "".join(f'{name}."{check}" = {json.dumps(failures[check])}\n' for check in sorted(failures))
+    return "".join(f'{name}."{check}" = {inline(failures[check])}\n' for check in sorted(failures))
 
 
 def differences(kind: str, found: dict[str, Failures]) -> str:
@@ -41,8 +61,8 @@ def differences(kind: str, found: dict[str, Failures]) -> str:
     known, text = load()[0], ""
     for name, failures in found.items():
         listed = known.get(f"{kind}.{name}", {})
-        for verb, these, those in (("fails", failures, listed), ("passes, so delete", listed, failures)):
-            for check in sorted(these.keys() - those.keys()):
+        for verb, these, those in (("found", failures, listed), ("listed", listed, failures)):
+            for check in sorted(check for check in these if these[check] != those.get(check)):
                 text += f"{verb}: {lines(f'{kind}.{name}', {check: these[check]})}"
     return text
 
@@ -57,12 +77,10 @@ class Collector:
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         if report.when == "call":
             for _, value in report.user_properties:
-                for name, failures in json.loads(str(value)).items():
-                    listed = self.inputs.get(name, {})
-                    self.inputs[name] = {check: listed.get(check, what) for check, what in failures.items()}
+                self.inputs |= json.loads(str(value))
         if report.failed and report.longreprtext.startswith("[XPASS(strict)]"):
             del self.tests[report.nodeid]
-        elif report.failed and NotAsKnown.__name__ not in report.longreprtext:
+        elif report.failed and not report.longreprtext.startswith(NOT_AS_KNOWN):
             self.other_failures.append(report.nodeid)
 
 

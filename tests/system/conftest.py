@@ -14,10 +14,11 @@ from pathlib import Path
 
 import known_failures
 import pytest
-from judge import failed_by_summary
+from breaches import failures_in
 from runs import json_lines, summary_of
 
 ROOT = Path(__file__).resolve().parents[2]
+LISTED, DIFFERENCES = pytest.StashKey[list[str]](), pytest.StashKey[list[str]]()
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -33,17 +34,31 @@ def pytest_collection_modifyitems(items):
             item.add_marker(pytest.mark.may_be_known)
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """A test makes all its other checks before it is held against the known failures."""
+    report = (yield).get_result()
+    if report.when != "call" or not report.passed:
+        return
+    if differences := "".join(item.stash.get(DIFFERENCES, [])):
+        report.outcome, report.longrepr = "failed", f"{known_failures.NOT_AS_KNOWN}\n{differences}"
+    elif listed := item.stash.get(LISTED, []):
+        report.outcome, report.wasxfail = "skipped", ", ".join(listed)
+
+
 @pytest.fixture
 def expect_known(request):
-    """expect_known(KIND, {INPUT: {CHECK: WHAT}}) requires each input to fail just its known checks."""
+    """expect_known(KIND, {INPUT: failures_in(FOLDER)}) requires each input to fail just as it is listed."""
+    listed = request.node.stash[LISTED] = []
+    differences = request.node.stash[DIFFERENCES] = []
 
     def expect(kind, found):
         named = {f"{kind}.{name}": failures for name, failures in found.items()}
+        for name, failures in named.items():
+            assert not known_failures.unlistable(failures), f"{name}: {failures}"
         request.node.user_properties.append(("failures", json.dumps(named)))
-        if differences := known_failures.differences(kind, found):
-            raise known_failures.NotAsKnown(f"against tests/known_failures.toml:\n{differences}")
-        if listed := [f"{name} {check}" for name, failures in named.items() for check in failures]:
-            pytest.xfail(", ".join(listed))
+        differences.append(known_failures.differences(kind, found))
+        listed.extend(f"{name} {check}" for name, failures in named.items() for check in failures)
 
     return expect
 
@@ -108,12 +123,11 @@ def simulate(kestrel, expect_known, request, tmp_path):
         result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
         assert result.returncode in (0, 1), result.stderr
         print(shlex.join(map(str, result.args)))
-        summary = summary_of(tmp_path / "run")
-        failed = failed_by_summary(summary)
+        failed = failures_in(tmp_path / "run")
         assert result.returncode == int(bool(failed)), result.stdout
         if judged:
             expect_known("run", {name if (count := next(runs)) == 1 else f"{name}-{count}": failed})
-        return summary
+        return summary_of(tmp_path / "run")
 
     return run
 

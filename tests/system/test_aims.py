@@ -9,10 +9,10 @@ import subprocess
 import tomllib
 
 import pytest
+from breaches import failures_in
 from cases import to_toml
 from inputs import TESTS, files_of
-from judge import failed_by_summary
-from runs import json_lines, summary_of
+from runs import json_lines
 
 AIMS = tomllib.loads((TESTS / "aims/aims.toml").read_text())
 ON_ONE_FRAME = {"flip", "last_bit", "burst"}
@@ -44,7 +44,7 @@ def play(kestrel, binary, tmp_path):
         result = kestrel("run", vehicle, file, "--in-process", "--out", out, status=None)
         assert result.returncode in (0, 1), result.stderr
         listed = subprocess.check_output([binary.with_name("list_attempts"), out], text=True)
-        return summary_of(out), sorted(json_lines(listed), key=lambda attempt: attempt["start_ns"])
+        return failures_in(out), sorted(json_lines(listed), key=lambda attempt: attempt["start_ns"])
 
     return run
 
@@ -78,19 +78,18 @@ def take_aim(play, vehicle, scenario, aim, turn):
 def test_the_faults_hit_and_every_promise_holds(play, expect_known, tmp_path, name):
     vehicle, file = files_of(name)
     print(f"kestrel run {vehicle} {tmp_path / 'aimed.toml'} --in-process --out replay")
-    failed = {}
+    found = {}
     for turn in range(AIMS[name].get("turns", 3)):
         scenario, targets = tomllib.loads(file.read_text()), []
         for aim in AIMS[name]["aims"]:
             scenario, target = take_aim(play, vehicle, scenario, aim, turn)
             targets.append(target)
-        summary, attempts = play(vehicle, to_toml(scenario))
+        failed, attempts = play(vehicle, to_toml(scenario))
         for aim, target in zip(AIMS[name]["aims"], targets):
             fault = scenario["fault"][aim["fault"]]
             hit = [one for one in attempts if one["start_ns"] == target["start_ns"] and matches(one, aim)]
             assert hit, f"{aim} missed its frame"
             if fault["kind"] in ON_ONE_FRAME:
                 assert not all(one["clean"] for one in hit), f"{aim} left its frame whole"
-        if failed := failed_by_summary(summary):
-            break
-    expect_known("aimed", {name.rpartition("/")[2]: failed})
+        found[f"{name.rpartition('/')[2]}-turn-{turn}"] = failed
+    expect_known("aimed", found)

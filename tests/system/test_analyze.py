@@ -4,6 +4,7 @@ import json
 import re
 
 import pytest
+from breaches import over_limit
 
 
 def three_messages(path):
@@ -134,6 +135,14 @@ def test_every_class_of_kestrel_9_is_proved_without_faults(kestrel, root, tmp_pa
     vehicle = kestrel_9_without_crashes(root, tmp_path, 0)
     result = json.loads(kestrel("analyze", vehicle, "--json", "--one-bus-out").stdout)
     assert max(s["worst_us"] for s in result["streams"] if s["deadline_us"] == 2000) <= 1250
+
+
+def test_without_faults_kestrel_9_is_proved_on_both_buses_at_1_ms(kestrel, expect_known, root, tmp_path):
+    vehicle = kestrel_9_without_crashes(root, tmp_path, 0)
+    result = json.loads(kestrel("analyze", vehicle, "--json", status=None).stdout)
+    attitude = max(s["worst_us"] for s in result["streams"] if s["deadline_us"] == 2000)
+    unproved = over_limit("unproved", int(not result["schedulable"]), 0)
+    expect_known("analyze", {"kestrel-9-without-faults": over_limit("attitude", attitude, 1000) | unproved})
 
 
 def test_one_omission_and_a_dying_bus_cost_kestrel_9_little(kestrel, root, tmp_path):

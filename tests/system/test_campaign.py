@@ -2,8 +2,10 @@
 
 import re
 import shlex
+from pathlib import Path
 
 import pytest
+from breaches import failures_in
 from runs import TIMED, summary_of
 
 SLICE = range(1, 201)
@@ -31,7 +33,7 @@ def fixed_slice(once, kestrel, tmp_path):
         )
         found = summary_of(tmp_path)
         assert (found["runs"], result.returncode) == (len(SLICE), int(bool(found["failures"])))
-        return found
+        return found | {"folder": str(tmp_path)}
 
     return once("fixed-slice", run)
 
@@ -41,13 +43,17 @@ def test_fixed_slice_has_no_wrong_answer_lost_data_or_crash(fixed_slice):
     assert {check: of for check, of in fixed_slice["failures"].items() if not check.startswith(TIMED)} == {}
 
 
-def test_fixed_slice_breaks_a_timed_promise_only_where_that_is_known(fixed_slice, expect_known):
+def test_fixed_slice_breaks_a_timed_promise_only_where_that_is_known(
+    fixed_slice, simulate, expect_known, tmp_path
+):
     found = {f"seed-{seed}": {} for seed in SLICE}
     for check, failure in fixed_slice["failures"].items():
-        told = {example["folder"].rpartition("-")[2]: example["what"] for example in failure["examples"]}
-        for seed in seeds_of(f"{failure['proved']['runs']} {failure['unproved']['runs']}"):
-            if check.startswith(TIMED):
-                found[f"seed-{seed}"][check] = told.get(str(seed), "")
+        assert len(failure["examples"]) == failure["count"]
+        for example in failure["examples"]:
+            saved = Path(fixed_slice["folder"], example["folder"])
+            simulate(saved / "vehicle.toml", saved / "scenario.toml", judged=False)
+            found[f"seed-{saved.name.rpartition('-')[2]}"] = failed = failures_in(tmp_path / "run")
+            assert check in failed
     expect_known("campaign", found)
 
 

@@ -4,8 +4,9 @@ import json
 import shutil
 
 import pytest
+from breaches import failures_in, pin
 from inputs import CASES, files_of
-from judge import broken_by_summary, describe, failed_by_summary, judge_folder
+from judge import broken_by_summary, describe, judge_folder
 
 BOUND_TO_FAIL = {"held": set(), "lost": {"durability/lost"}}
 
@@ -15,12 +16,15 @@ def run_and_judge(kestrel, name, out):
     run = kestrel("run", vehicle, scenario, "--out", out, status=None)
     check = kestrel("check", out, "--json", status=None)
     verdict, summary = judge_folder(out, vehicle), json.loads(check.stdout)
+    outside = {check: pin(first) for check, first in verdict.failed_checks().items()}
+    (out / "summary.json").write_text(check.stdout)
+    checks = outside | failures_in(out)
     shutil.rmtree(out)
     return {
         "statuses": [run.returncode, check.returncode],
         "own": sorted(broken_by_summary(summary)),
         "outside": sorted(verdict.broken()),
-        "checks": verdict.failed_checks() | failed_by_summary(summary),
+        "checks": checks,
         "details": "\n".join([run.stdout, *describe(verdict.findings)]),
     }
 
@@ -57,6 +61,6 @@ ONCE_FAILED = {
 
 
 @pytest.mark.parametrize("case, seed", [(case, seed) for case in ONCE_FAILED for seed in ONCE_FAILED[case]])
-def test_it_holds_with_other_seeds(simulate, expect_known, case, seed):
-    summary = simulate(*files_of(f"cases/{case}"), "--seed", seed, judged=False)
-    expect_known("case", {f"{case}-seed-{seed}": failed_by_summary(summary)})
+def test_it_holds_with_other_seeds(simulate, expect_known, tmp_path, case, seed):
+    simulate(*files_of(f"cases/{case}"), "--seed", seed, judged=False)
+    expect_known("case", {f"{case}-seed-{seed}": failures_in(tmp_path / "run")})

@@ -4,6 +4,7 @@ import re
 
 import cases
 import pytest
+from breaches import over_limit
 
 
 @pytest.mark.parametrize("vehicle", ["loop-rates", "sporadic", "streams-1000"])
@@ -91,20 +92,20 @@ def released_together(count, size, deadline_ms, period_ms):
 
 BURSTS = {
     "full": (released_together(55, 8, 10, lambda i: 100), 10),
-    "small": (released_together(400, 2, 50, lambda i: 100), 45),
-    "uneven": (released_together(100, 4, 14, lambda i: 400 + i), 14),
-    "empty": (released_together(500, 0, 50, lambda i: 400 + i), 48),
+    "small": (released_together(400, 2, 50, lambda i: 100), 42),
+    "uneven": (released_together(100, 4, 14, lambda i: 400 + i), 7),
+    "empty": (released_together(500, 0, 50, lambda i: 400 + i), 27),
 }
 
 
 @pytest.mark.parametrize("name", BURSTS)
-def test_a_burst_is_ordered_as_fast_as_the_bus_carries_it(simulate, tmp_path, name):
+def test_a_burst_is_ordered_as_fast_as_the_bus_carries_it(simulate, expect_known, tmp_path, name):
     vehicle, most_ms = BURSTS[name]
     (tmp_path / "vehicle.toml").write_text(cases.to_toml(vehicle))
     summary = simulate(tmp_path / "vehicle.toml", "--duration", 0.5)
     assert summary["accepted"] == summary["submitted"] > 100
-    assert summary["late"] == 0
-    assert summary["max_latency_us"]["slow"] < 1000 * most_ms
+    slowest = over_limit("slowest", summary["max_latency_us"]["slow"], 1000 * most_ms - 1)
+    expect_known("burst", {name: slowest | over_limit("flagged", summary["late"], 0)})
 
 
 def test_computers_that_begin_the_same_page_send_it_once(simulate, root, tmp_path):

@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from judge import failed_by_summary
+from breaches import failures_in
 from runs import TIMED
 
 THREE_CUTS = [("computer-3", 32.842), ("computer-1", 41.598), ("computer-2", 48.122)]
@@ -47,7 +47,7 @@ def play(simulate, expect_known, root, tmp_path):
             scenario.write_text(f"duration_s = 0.2\nseed = {seed}\n{faults}")
             summary = simulate(root / "vehicles/nodes-3.toml", scenario, judged=False)
             assert summary["omissions"] + summary["exclusions"] > 0, "the cuts met no frame"
-            failed = failed_by_summary(summary).items()
+            failed = failures_in(tmp_path / "run").items()
             found[f"{name}-{seed}"] = {check: what for check, what in failed if not check.startswith(TIMED)}
         expect_known("cuts", found)
 

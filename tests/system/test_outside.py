@@ -6,6 +6,7 @@ import subprocess
 
 import cases
 import pytest
+from breaches import pin
 from commands import check_commands
 from compare import both_verdicts
 from history import Vehicle
@@ -45,7 +46,7 @@ def test_without_one_a_program_sees_the_same_history_on_a_clock_that_drifts(tmp_
 
 
 def test_the_commands_are_as_promised(expect_known, tmp_path):
-    failed = {finding.check: finding.text for finding in check_commands(tmp_path / "run")}
+    failed = {f"commands/{finding.check}": pin(finding.text) for finding in check_commands(tmp_path / "run")}
     expect_known("outside", {"commands": failed})
 
 

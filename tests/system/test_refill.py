@@ -5,6 +5,7 @@ import tomllib
 
 import cases
 import pytest
+from breaches import failures_in
 from judge import failed_by_summary
 from runs import json_lines
 
@@ -232,7 +233,8 @@ def test_a_second_of_log_that_only_two_disks_ever_had(kestrel, root, expect_know
           {kind = "crash", node = "fc-a", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
           {kind = "crash", node = "dh-b", at_ms = 1360, restart_after_ms = 10, disk = "empty"},
         ]"""
-    expect_known("refill", {"never-on-three-disks": failures_after(kestrel, root, tmp_path, scenario)})
+    failures_after(kestrel, root, tmp_path, scenario)
+    expect_known("refill", {"never-on-three-disks": failures_in(tmp_path / "run")})
 
 
 def test_an_era_whose_entries_are_on_no_disk_ends_and_the_next_accepts(history_of, simulate, six, tmp_path):

@@ -4,8 +4,8 @@ A seed soon stops reaching its bug, so these are only hard runs. test_aims.py ai
 """
 
 import pytest
+from breaches import failures_in
 from inputs import TESTS, files_of
-from judge import failed_by_summary
 
 CASES = sorted(folder.name for folder in (TESTS / "regressions").iterdir())
 ADVERSARY = sorted(f"{file.parent.name}/{file.stem}" for file in TESTS.glob("adversary/*/*.toml"))
@@ -13,10 +13,9 @@ VEHICLES = sorted(TESTS.parent.glob("vehicles/*.toml"))
 
 
 @pytest.mark.parametrize("name", CASES)
-def test_a_run_that_once_broke_a_promise(simulate, expect_known, name):
-    expect_known(
-        "regression", {name: failed_by_summary(simulate(*files_of(f"regressions/{name}"), judged=False))}
-    )
+def test_a_run_that_once_broke_a_promise(simulate, expect_known, tmp_path, name):
+    simulate(*files_of(f"regressions/{name}"), judged=False)
+    expect_known("regression", {name: failures_in(tmp_path / "run")})
 
 
 @pytest.mark.parametrize("scenario, seed", [("mission", 6), ("mission", 17), ("one-bus-edge", 2)])
@@ -72,7 +71,7 @@ def test_a_short_pause_costs_no_deadline(simulate, root, tmp_path, node, pause_m
 def test_nodes_that_fall_behind_together_do_not_fill_the_bus_with_asks(simulate, root, seed):
     case = root / "tests/regressions/burst-on-the-only-bus-across-a-cut"
     files = case / "vehicle.toml", case / "many-bursts.toml"
-    summary = simulate(*files, "--seed", seed, judged=False)
+    summary = simulate(*files, "--seed", seed)
     assert summary["unknown"] == 0
     assert summary["accepted"] > 0.95 * summary["submitted"]
 
@@ -93,7 +92,7 @@ def test_a_node_back_from_a_babble_does_not_doubt_the_quorum(simulate, history_o
     back = [event for event in events if event.get("node") == "imu-a" and event["t"] >= 299_990]
     kinds = [event["ev"] for event in back]
     assert kinds.index("excluded") < kinds.index("view") and "accept" in kinds
-    assert "no_quorum" not in [event.get("reason") for event in back]
+    assert "refuse" not in kinds[kinds.index("view") :]
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, 4])
