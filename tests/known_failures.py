@@ -78,9 +78,9 @@ class Collector:
         if report.when == "call":
             for _, value in report.user_properties:
                 self.inputs |= json.loads(str(value))
-        if report.failed and report.longreprtext.startswith("[XPASS(strict)]"):
+        if report.failed and "[XPASS(strict)]" in report.longreprtext:
             del self.tests[report.nodeid]
-        elif report.failed and not report.longreprtext.startswith(NOT_AS_KNOWN):
+        elif report.failed and NOT_AS_KNOWN not in report.longreprtext:
             self.other_failures.append(report.nodeid)
 
 

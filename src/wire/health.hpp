@@ -1,12 +1,11 @@
 // The gates' status register, at every node: which media work.
 //
 // A medium's bit drops when a frame is kept that the controller did not hear over it, since it is dead, cut
-// on the way, or shut out. It rises after a whole period with no such frame, and every member sends in each.
-// A change interrupts the driver.
+// on the way, or shut out. It rises once the node has heard every frame over it, unspoilt, for a period in
+// which every member sends. A change interrupts the driver.
 #pragma once
 
 #include <array>
-#include <utility>
 
 #include "can/units.hpp"
 #include "wire/gates.hpp"
@@ -18,34 +17,47 @@ class Health {
   using ByMedium = std::array<NodeSet, kBusCount>;
 
   void reset(NodeId node) {
-    for (BusId medium = 0; medium < kBusCount; ++medium) {
-      missed_[medium] &= ~only(node);
-      down_[medium] &= ~only(node);
-    }
+    for (Medium& medium : media_) medium.down &= ~only(node);
   }
 
-  // Returns the nodes whose register has changed.
-  NodeSet on_frame(const ByMedium& missed, BitTime now, BitTime removal) {
-    const bool period_ends = now >= period_ends_;
-    if (period_ends) period_ends_ = now + removal * 5 / 4;
+  // `keepers` have kept a frame, which was wrong on the media `spoilt`. Returns those whose register changed.
+  NodeSet on_frame(NodeSet keepers, const ByMedium& missed, BusSet spoilt, BitTime now, BitTime removal) {
     NodeSet changed = 0;
-    for (BusId medium = 0; medium < kBusCount; ++medium) {
-      const NodeSet still_down = period_ends ? std::exchange(missed_[medium], 0) : down_[medium];
-      missed_[medium] |= missed[medium];
-      changed |= down_[medium] ^ (still_down | missed[medium]);
-      down_[medium] = still_down | missed[medium];
+    for (BusId bus = 0; bus < kBusCount; ++bus) {
+      Medium& medium = media_[bus];
+      const NodeSet before = medium.down;
+      const NodeSet wrong = contains(spoilt, bus) ? keepers : missed[bus];
+      medium.down |= missed[bus];
+      medium.on_trial &= ~wrong;
+      for_each_node(before & keepers & ~wrong, [&](NodeId node) {
+        Trial& trial = medium.trials[node];
+        // A group is never silent for so long, so the node was cut off, and knows nothing of that time.
+        if (!contains(medium.on_trial, node) || now > trial.heard_at + removal) trial.began_at = now;
+        trial.heard_at = now;
+        medium.on_trial |= only(node);
+        if (now >= trial.began_at + removal * 5 / 4) medium.down &= ~only(node);
+      });
+      changed |= before ^ medium.down;
     }
     return changed;
   }
 
   [[nodiscard]] BusSet working(NodeId node) const {
-    return (contains(down_[0], node) ? 0 : 1) | (contains(down_[1], node) ? 0 : 2);
+    return (contains(media_[0].down, node) ? 0 : 1) | (contains(media_[1].down, node) ? 0 : 2);
   }
 
  private:
-  ByMedium missed_{};  // in this period
-  ByMedium down_{};
-  BitTime period_ends_ = 0;
+  struct Trial {
+    BitTime began_at = 0;
+    BitTime heard_at = 0;
+  };
+  struct Medium {
+    NodeSet down = 0;
+    NodeSet on_trial = 0;  // the last frame that they kept came over it
+    std::array<Trial, kMaxNodes> trials{};
+  };
+
+  std::array<Medium, kBusCount> media_{};
 };
 
 }  // namespace kestrel::wire

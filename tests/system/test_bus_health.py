@@ -30,6 +30,8 @@ FAULTS = {
     "another's link": ('kind = "link_down", node = "thermometer", bus = "b"', "b"),
     "cut": ('kind = "split", bus = "b", side = ["fc-a", "heater"]', "b"),
     "noise": ('kind = "noise", bus = "a", frame_error_rate = 1', "a"),
+    "a computer's transmitter": ('kind = "bus_off", node = "fc-a", bus = "a"', "a"),
+    "a sensor's transmitter": ('kind = "bus_off", node = "thermometer", bus = "b"', "b"),
     "both dead": ('kind = "bus_down", bus = "both"', "ab"),
     "both stuck": ('kind = "bus_down", bus = "both", stuck = "dominant"', "ab"),
     "both links": ('kind = "link_down", node = "heater", bus = "both"', "ab"),
@@ -40,8 +42,9 @@ FAULTS = {
 
 @pytest.fixture
 def told(kestrel, environment, tmp_path):
-    def run(vehicle, fault):
-        (tmp_path / "scenario.toml").write_text(f"fault = [{{{fault}, at_ms = 200, for_ms = 200}}]")
+    def run(vehicle, fault, *others):
+        faults = f"{fault}, at_ms = 200, for_ms = 200", *others
+        (tmp_path / "scenario.toml").write_text("fault = [{" + "}, {".join(faults) + "}]")
         out = tmp_path / "run"
         kestrel("run", vehicle, tmp_path / "scenario.toml", "--duration", 0.6, "--out", out, env=environment)
         lines = re.findall(r"out: health (\d+) (\w) (\d)", (out / "logs/heater.log").read_text())
@@ -62,6 +65,24 @@ def expect_failure_and_repair(told, buses):
 def test_a_python_program_is_told_once_of_a_failure_and_once_of_its_repair(told, heater, fault):
     text, buses = FAULTS[fault]
     expect_failure_and_repair(told(heater(PYTHON), text), buses)
+
+
+CUT_OFF = 'kind = "link_down", node = "heater", bus = "both", at_ms = 300, for_ms = 120'
+
+
+@pytest.mark.parametrize("fault", ["dead", "own link", "another's link"])
+def test_a_repair_while_the_node_is_cut_off_is_told_when_it_is_back(told, heater, fault):
+    text, failed = FAULTS[fault]
+    reports = told(heater(PYTHON), text, CUT_OFF)
+    assert {bus: working for _, bus, working in reports} == {"a": True, "b": True}
+    assert max(ms for ms, bus, _ in reports if bus == failed) >= 445
+
+
+@pytest.mark.parametrize("fault", ["dead", "another's link"])
+def test_a_time_of_being_cut_off_repairs_no_bus(told, heater, fault):
+    text, failed = FAULTS[fault]
+    reports = told(heater(PYTHON), text, CUT_OFF.replace("300, for_ms = 120", "230, for_ms = 80"))
+    assert [(ms >= 400, working) for ms, bus, working in reports if bus == failed] == [(0, 0), (1, 1)]
 
 
 def test_so_is_a_cpp_program(told, heater, root, binary, tmp_path):

@@ -1,0 +1,45 @@
+"""Whatever one bus does, the vehicle goes on with the other."""
+
+import pytest
+from cases import to_toml
+
+CHATTERS = {
+    "a loose connector": {"kind": "link_down", "node": "imu-a", "for_ms": 0.02, "every_ms": 0.1},
+    "a loose joint": {"kind": "split", "side": ["fc-a", "imu-b"], "for_ms": 0.05, "every_ms": 0.13},
+    "dies and returns": {"kind": "bus_down", "for_ms": 0.10684, "every_ms": 0.27363},
+}
+
+
+@pytest.fixture
+def fly(simulate, root, tmp_path):
+    def run(vehicle, faults, *options, seed=1, **judging):
+        (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.15, "seed": seed, "fault": faults}))
+        return simulate(vehicle, tmp_path / "faults.toml", *options, **judging)
+
+    return run
+
+
+@pytest.mark.parametrize("bus", "ab")
+@pytest.mark.parametrize("chatter", CHATTERS)
+def test_a_bus_that_chatters_costs_no_deadline(fly, root, chatter, bus):
+    summary = fly(root / "vehicles/kestrel-9.toml", [CHATTERS[chatter] | {"bus": bus, "at_ms": 20}])
+    assert summary["share_within_bound"] == 1 and summary["accepted"] == summary["submitted"]
+    assert summary["max_latency_us"]["attitude"] < 1600 and summary["max_latency_us"]["bulk"] < 50_000
+
+
+def test_a_bus_with_two_wrong_bits_in_every_frame_at_one_node_costs_nothing(fly, root):
+    flip = {"kind": "flip", "bus": "b", "seen_by": ["fc-a"], "at_ms": 20, "every_ms": 0.1}
+    fly(root / "vehicles/kestrel-9.toml", [flip | {"bit": 32}, flip | {"bit": 38}], seed=9)
+
+
+@pytest.mark.parametrize("reaction_us", [30, 50, 100])
+def test_short_cuts_keep_the_overload_frames_of_a_slow_driver(fly, kestrel, six, tmp_path, reaction_us):
+    vehicle = tmp_path / "slow.toml"
+    vehicle.write_text(f"{six.read_text()}\n[hardware]\nreaction_us = {reaction_us}\n")
+    noise = {"kind": "noise", "bus": "both", "frame_error_rate": 0.1}
+    for seed in range(4):
+        histories = set()
+        for options in (), ("--every-bit",):
+            fly(vehicle, [noise], *options, seed=seed, judged=False)
+            histories.add(kestrel("history", tmp_path / "run").stdout)
+        assert len(histories) == 1
