@@ -5,6 +5,7 @@
 #include "campaign/campaign.hpp"
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
+#include "deploy/deployment.hpp"
 #include "junit/junit.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/shell.hpp"
@@ -104,6 +105,7 @@ class CampaignCommand : public Command {
     spec_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
     if (vehicle_.empty()) return;
     const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_);
+    deploy::require_room(vehicle, spec_.protocol);
     spec_.vehicle = to_toml(vehicle);
     for (const record::Input& program : provenance::programs_of(vehicle))
       spec_.program_sha256[program.file] = program.sha256;

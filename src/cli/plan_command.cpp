@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "deploy/core.hpp"
 #include "deploy/core_layout.hpp"
+#include "deploy/deployment.hpp"
 #include "deploy/vehicle_source.hpp"
 #include "vehicle/revision.hpp"
 #include "vehicle/vehicle_file.hpp"
@@ -40,6 +41,7 @@ class PlanCommand final : public Command {
   int run() override {
     if (tables_ && guardians_) throw vehicle::InputError("give either --vehicle or --guardians");
     const vehicle::Vehicle declared = vehicle::load_vehicle(vehicle_file_);
+    deploy::require_room(declared, deploy::kDefaultProtocol);
     if (tables_) {
       fmt::print("{}", deploy::to_source(declared));
       return kExitOk;
