@@ -30,6 +30,22 @@ bool remove_node(sim::Job& job, NodeId node) {
   return vehicle.nodes.size() >= 3 && std::popcount(vehicle.computers()) > 2 * vehicle.bound.crashes;
 }
 
+void remove_faults(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
+  job.scenario.faults.erase(job.scenario.faults.begin() + first, job.scenario.faults.begin() + end);
+}
+
+// A chain goes with any of its streams.
+void remove_streams(sim::Job& job, std::ptrdiff_t first, std::ptrdiff_t end) {
+  vehicle::Vehicle& vehicle = job.vehicle;
+  vehicle.streams.erase(vehicle.streams.begin() + first, vehicle.streams.begin() + end);
+  std::erase_if(vehicle.chains, [&](const vehicle::Chain& chain) {
+    return std::ranges::any_of(chain.streams, [&](StreamId id) { return first <= id && id < end; });
+  });
+  for (vehicle::Chain& chain : vehicle.chains) {
+    for (StreamId& id : chain.streams) id = static_cast<StreamId>(id < end ? id : id - (end - first));
+  }
+}
+
 class Shrinker {
  public:
   Shrinker(sim::Job job, const StillFails& still_fails, Allowance allowance)
@@ -40,11 +56,11 @@ class Shrinker {
     do {
       progress_ = false;
       shorten();
-      thin_out([](sim::Job & job) -> auto& { return job.scenario.faults; });
+      thin_out(best_.scenario.faults, remove_faults);
       simplify_faults();
       name_victims();
       if (has_programs(best_.vehicle)) continue;  // which may need any of its streams and nodes
-      thin_out([](sim::Job & job) -> auto& { return job.vehicle.streams; });
+      thin_out(best_.vehicle.streams, remove_streams);
       remove_nodes();
     } while (progress_);
     return std::move(best_);
@@ -86,14 +102,13 @@ class Shrinker {
   }
 
   // Drops all the items, then halves, then quarters, down to single ones or sixteenths of a long list.
-  template <class List>
-  void thin_out(List list) {
-    const auto size = [&] { return std::ssize(list(best_)); };
+  // `list` is part of `best_`, and so shrinks meanwhile.
+  template <class List, class Remove>
+  void thin_out(const List& list, Remove remove) {
+    const auto size = [&] { return std::ssize(list); };
     for (auto chunk = size(); chunk > size() / 32; chunk /= 2) {
       for (auto end = size(); end > 0; end -= chunk) {
-        attempt([&](sim::Job& job) {
-          list(job).erase(list(job).begin() + std::max(0L, end - chunk), list(job).begin() + end);
-        });
+        attempt([&](sim::Job& job) { remove(job, std::max(0L, end - chunk), end); });
       }
     }
   }

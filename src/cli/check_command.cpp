@@ -44,6 +44,9 @@ class CheckCommand final : public Command {
       if (protocol_ != deploy::kDefaultProtocol) deploy::deploy(info.vehicle, protocol_);  // refuses a typo
     }
 
+    std::optional<record::Position> retained_earlier;
+    if (reader && info.vehicle.hardware.disk_retention && !reader->extent().finished)
+      retained_earlier = verify::disk_log(directory_).retained_from;
     verify::Checker checker(info);
     if (history_.empty()) {
       reader->replay(checker);
@@ -54,8 +57,9 @@ class CheckCommand final : public Command {
         throw vehicle::InputError(history_.string() + ": cannot read the file");
       record::parse_history(lines, history_.string(), info.vehicle, checker);
     }
-    const verify::Verdict verdict =
-        checker.finish(reader ? verify::disk_log(directory_) : verify::RecoveredLog{});
+    verify::RecoveredLog log = reader ? verify::disk_log(directory_) : verify::RecoveredLog{};
+    log.retained_earlier = retained_earlier;
+    const verify::Verdict verdict = checker.finish(log);
     const std::string summary = verify::summary_json(info, verdict);
     std::cout << (json_ ? summary : verify::verdict_text(info, verdict)) << std::flush;
     return !gate_.passes(nlohmann::json::parse(summary)) || verdict.failed() ? kExitBroken : kExitOk;

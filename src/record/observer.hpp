@@ -22,6 +22,8 @@ class Observer {
  public:
   virtual ~Observer() = default;
 
+  // From a Reader, before all else, for each time that the run was started or resumed.
+  virtual void on_part(const Part& /*part*/) {}
   // Precedes the first line of each of a node's lives after the first.
   virtual void on_life(Nanos /*at*/, NodeId /*node*/, std::uint32_t /*life*/) {}
   // The bytes of a long message. They come just before each event and delivery that has it.

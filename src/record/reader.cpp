@@ -57,9 +57,16 @@ Reader::Reader(const std::filesystem::path& directory) : file_(record_in(directo
   if (!header || header->kind != ChunkKind::info) throw_damaged("it does not begin with its vehicle");
   info_ = parse_run_info(text_of(chunks));
   const NodeSet first_nodes = info_.vehicle.all_nodes();
+  parts_.push_back({info_.provenance.version});
   try {
     while (const auto later = chunks.next()) {
-      if (later->kind == ChunkKind::info) info_ = parse_run_info(text_of(chunks));
+      if (later->kind == ChunkKind::info) {
+        info_ = parse_run_info(text_of(chunks));
+        parts_.push_back({info_.provenance.version, parts_.back().to});
+      } else if (later->kind != ChunkKind::attempts) {
+        parts_.back().to = std::max(parts_.back().to, later->to);
+        parts_.back().finished = later->kind == ChunkKind::end;
+      }
     }
   } catch (const vehicle::InputError&) {
     // The names still serve to read the disks. Reading the history finds the same damage, and reports it.
@@ -84,6 +91,7 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
   std::vector<Attempt> attempts;
   const vehicle::Vehicle& latest = selection.as_of != nullptr ? *selection.as_of : info_.vehicle;
   std::vector<int> classes;  // of the part in hand, as `latest` numbers them
+  for (const Part& part : parts_) observer.on_part(part);
   for (auto header = chunks.next(); header && chunks.offset() <= whole; header = chunks.next()) {
     if (header->kind == ChunkKind::info) {
       classes.clear();

@@ -44,6 +44,7 @@ class Reader {
  private:
   std::filesystem::path file_;
   RunInfo info_;
+  std::vector<Part> parts_;
 };
 
 }  // namespace kestrel::record

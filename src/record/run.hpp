@@ -45,6 +45,13 @@ struct RunInfo {
   Provenance provenance{};
 };
 
+// What one start or resume of a run added to its record.
+struct Part {
+  std::string version;  // that wrote it; empty for the first releases
+  Nanos to{};
+  bool finished = false;  // or else the run was killed, or is still going
+};
+
 // A node's software failed by itself, or failed a check of its own.
 struct ProgramFailure {
   Nanos at{};

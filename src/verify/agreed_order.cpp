@@ -273,6 +273,14 @@ void AgreedOrder::forget_pages() {
   });
 }
 
+// Positions are judged in order, so one long deadline keeps all that follow it waiting.
+void AgreedOrder::keep_what_is_needed(Nanos now) {
+  oldest_open_[now] = std::min({now, submits_->oldest_open(), unknowns_.oldest_open()});
+  const Nanos unjudged_from = settled_ == used_ ? now : settled_at_;
+  oldest_open_.erase(oldest_open_.begin(), oldest_open_.lower_bound(unjudged_from - kRemembered));
+  context_->situation.remember_from(oldest_open_.begin()->second);
+}
+
 void AgreedOrder::sweep() {
   const Nanos now = context_->situation.now();
   matching_.sweep(now - kRemembered / 2);
@@ -282,6 +290,7 @@ void AgreedOrder::sweep() {
   settle(now);
   timeliness_.settle_slow_accepts(now);
   forget_pages();
+  keep_what_is_needed(now);
 }
 
 // What a correct member lacks at the end, it will never deliver.
@@ -292,10 +301,8 @@ void AgreedOrder::judge_final_position(NodeId node) {
               context_->line(*highest_accept_)};
     });
   }
-  // A position from the run's last moments may still be on its way.
   const Slot* next = find(next_[node]);
   if (next == nullptr || !next->filled()) return;
-  if (next->first_at + context_->vehicle.bound.grace() >= context_->situation.now()) return;
   context_->breach(Promise::agreement, "stopped-short", next->first_at, [&]() -> Description {
     return {context_->name(node) + " stayed a correct member, but never delivered this",
             context_->line(next->first_at, next->first_node, next_[node], next->entry)};

@@ -42,6 +42,7 @@ class AgreedOrder final : public Deliveries {
   void notice_restart_backwards(const record::Delivery& delivery);
   void settle_hole(record::Position position, const Slot& slot);
   void forget_pages();
+  void keep_what_is_needed(Nanos now);
   void judge_early_accepts(Nanos before);
   void judge_final_position(NodeId node);
   [[nodiscard]] bool had_correct_member(Nanos at) const;
@@ -74,6 +75,8 @@ class AgreedOrder final : public Deliveries {
 
   // Likewise, those of restarts at which even correct members may leave, since the buses were crosswise.
   std::map<record::Position, record::Position> free_holes_;
+
+  std::map<Nanos, Nanos> oldest_open_;  // by sweep: when the oldest message that was open then was submitted
 
   NodeSet joined_ = 0;
   std::array<record::Position, kMaxNodes> next_{};

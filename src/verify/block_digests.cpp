@@ -9,12 +9,14 @@ using record::Position;
 
 constexpr Position kBlock = 4096;
 
+std::uint64_t hash_of(Position position, const record::HistoryEntry& entry) {
+  return vehicle::Random(entry.members(), std::uint64_t{entry.stream} << 8 | entry.size, position).next();
+}
+
 }  // namespace
 
-void BlockDigests::Digest::add(Position position, const record::HistoryEntry& entry, int sign) {
-  const std::uint64_t label = std::uint64_t{entry.stream} << 8 | entry.size;
-  const std::uint64_t hash =
-      vehicle::Random(entry.members(), label, position).next() * static_cast<std::uint64_t>(sign);
+void BlockDigests::Digest::add(Position position, std::uint64_t hash, int sign) {
+  hash *= static_cast<std::uint64_t>(sign);
   plain += hash;
   weighted += hash * (position % kBlock);
   count += sign;
@@ -39,19 +41,36 @@ bool BlockDigests::insert(Runs& runs, Position position) {
 
 BlockDigests::Digest& BlockDigests::digest_of(Position position) {
   if (!digests_.empty() && digests_.rbegin()->first == position / kBlock) return digests_.rbegin()->second;
-  return digests_[position / kBlock];
+  const auto [block, fresh] = digests_.try_emplace(position / kBlock);
+  if (fresh) block->second.hashes.resize(kBlock);
+  return block->second;
 }
 
 bool BlockDigests::add(Position position, const record::HistoryEntry& entry) {
   if (!insert(held_, position)) return false;
-  digest_of(position).add(position, entry, 1);
+  Digest& digest = digest_of(position);
+  const std::uint64_t hash = hash_of(position, entry);
+  digest.add(position, hash, 1);
+  if (!digest.hashes.empty()) digest.hashes[position % kBlock] = hash;
   return true;
+}
+
+void BlockDigests::fold_before(Position position, Position spared) {
+  for (Position block = (position - std::min(position, spared)) / kBlock; block-- > 0;) {
+    const auto found = digests_.find(block);
+    if (found == digests_.end() || found->second.hashes.empty()) return;
+    found->second.hashes = std::vector<std::uint64_t>{};
+  }
 }
 
 void BlockDigests::compare(Position position, const record::HistoryEntry& entry) {
   const auto next = held_.upper_bound(position);
   if (next == held_.begin() || position >= std::prev(next)->second) return;
-  if (insert(found_, position)) digest_of(position).add(position, entry, -1);
+  if (!insert(found_, position)) return;
+  Digest& digest = digest_of(position);
+  const std::uint64_t hash = hash_of(position, entry);
+  if (digest.hashes.empty()) return digest.add(position, hash, -1);
+  if (digest.hashes[position % kBlock] != hash && changed_.count++ == 0) changed_.first = position;
 }
 
 BlockDigests::Discrepancy BlockDigests::missing(Position from) const {
@@ -75,9 +94,10 @@ BlockDigests::Discrepancy BlockDigests::missing(Position from) const {
 }
 
 BlockDigests::Discrepancy BlockDigests::changed() const {
-  Discrepancy result;
+  Discrepancy result = changed_;
   for (const auto& [block, digest] : digests_) {
-    if (digest.count != 0 || digest.plain == 0 || result.count++ != 0) continue;
+    if (!digest.hashes.empty() || digest.count != 0 || digest.plain == 0) continue;
+    if (result.count++ != 0 && result.first < block * kBlock) continue;
     Position offset = 0;
     while (offset < kBlock && digest.plain * offset != digest.weighted) ++offset;
     result.exact = offset < kBlock;

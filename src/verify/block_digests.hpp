@@ -1,7 +1,9 @@
-// Remembers what many positions hold, in one digest for each block of them, to compare with the disks later.
+// Remembers what many positions hold, to compare with the disks later. A block of them that the disks must
+// hold whole, or not at all, is folded into one digest.
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "record/events.hpp"
 
@@ -17,6 +19,8 @@ class BlockDigests {
 
   // False if the position is there already.
   bool add(record::Position position, const record::HistoryEntry& entry);
+  // Folds the blocks that lead up to this position without a break, but for the last `spared` positions.
+  void fold_before(record::Position position, record::Position spared);
 
   [[nodiscard]] bool holds(record::Position position) const {
     const auto next = held_.upper_bound(position);
@@ -25,7 +29,7 @@ class BlockDigests {
   // Give it the whole log once, in rising positions, and then ask. Positions below `from` do not count.
   void compare(record::Position position, const record::HistoryEntry& entry);
   [[nodiscard]] Discrepancy missing(record::Position from) const;
-  // Only blocks that the log holds completely can tell.
+  // A folded block can tell only if the log holds it completely.
   [[nodiscard]] Discrepancy changed() const;
 
  private:
@@ -36,7 +40,8 @@ class BlockDigests {
     std::uint64_t plain = 0;
     std::uint64_t weighted = 0;
     int count = 0;
-    void add(record::Position position, const record::HistoryEntry& entry, int sign);
+    std::vector<std::uint64_t> hashes;  // by offset, until it is folded
+    void add(record::Position position, std::uint64_t hash, int sign);
   };
 
   static bool insert(Runs& runs, record::Position position);
@@ -45,6 +50,7 @@ class BlockDigests {
   Runs held_;
   Runs found_;  // of those, the ones in the log
   std::map<record::Position, Digest> digests_;
+  Discrepancy changed_;  // in blocks that are not folded
 };
 
 }  // namespace kestrel::verify

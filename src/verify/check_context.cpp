@@ -49,6 +49,11 @@ void CheckContext::on_settled(const TimedMessage& message) {
     verdict.watched.push_back(message);
 }
 
+bool CheckContext::rests_on_one_channel(Promise promise, std::string_view check) {
+  return promise == Promise::timeliness || promise == Promise::membership || promise == Promise::recovery ||
+         check.starts_with("needless-");
+}
+
 bool CheckContext::is_shown(const Finding& finding, const char* check, Nanos at) {
   return finding.first.size() < kShown || at < finding.first[kShown - 1].at ||
          std::ranges::find(finding.first, check, &Violation::check) == finding.first.end();

@@ -28,6 +28,10 @@ struct CheckContext {
   void breach(Promise promise, const char* check, Nanos at, Describe describe) {
     Finding& finding = verdict[promise];
     if (finding.waived) return;
+    if (at <= two_channels_until && rests_on_one_channel(promise, check)) {
+      finding.of_other_rules = true;
+      return;
+    }
     ++finding.breaches;
     if (is_shown(finding, check, at)) keep(finding, check, at, describe());
   }
@@ -59,9 +63,14 @@ struct CheckContext {
   std::array<std::uint32_t, kMaxNodes> lives{};
   std::vector<std::pair<StreamId, std::uint32_t>> watched;
   Verdict verdict;
+  // Until then, the record is of a release that had a controller on each bus, and other rules for who is
+  // correct.
+  Nanos two_channels_until = kLongAgo;
+  Nanos ran_until = kLongAgo;  // at the latest, in a part whose record is cut short
 
  private:
   static constexpr std::size_t kShown = 5;
+  static bool rests_on_one_channel(Promise promise, std::string_view check);
   static bool is_shown(const Finding& finding, const char* check, Nanos at);
   static void keep(Finding& finding, const char* check, Nanos at, Description description);
 

@@ -58,6 +58,8 @@ void Checker::keep_best(std::size_t count) {
   readings_.resize(count);
 }
 
+void Checker::on_part(const record::Part& part) { readings_.front()->on_part(part); }
+
 void Checker::on_life(Nanos at, NodeId node, std::uint32_t life) {
   advance(at);
   for (const auto& reading : readings_) reading->on_life(node, life);

@@ -24,6 +24,7 @@ class Checker final : public record::Observer {
   // Asks for Verdict::watched to have message `n` of this stream, of every life. Call before the first event.
   void watch(StreamId stream, std::uint32_t n);
 
+  void on_part(const record::Part& part) override;
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;

@@ -4,8 +4,21 @@ namespace kestrel::verify {
 namespace {
 
 constexpr Nanos kSampleEvery = std::chrono::milliseconds(10);
+// Disks drop whole segments, so their log begins up to a few of those before the span does.
+constexpr record::Position kPositionsPastTheSpan = record::Position{1} << 19;
 
 }  // namespace
+
+// The disks may hold only part of the block in which an era ends, or their log begins.
+void Durability::fold_before(BlockDigests& digests, record::Position accepted) const {
+  digests.fold_before(young_.empty() ? accepted : std::min(accepted, young_.begin()->second),
+                      context_->vehicle.hardware.disk_retention ? kPositionsPastTheSpan : 0);
+}
+
+void Durability::on_delivered(record::Position position, const record::HistoryEntry& entry) {
+  delivered_.add(position, entry);
+  if (accepted_.holds(position)) fold_before(delivered_, position);
+}
 
 void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content,
                            Nanos submitted) {
@@ -14,6 +27,7 @@ void Durability::on_accept(const record::Event& accept, const record::HistoryEnt
       young_[submitted] = accept.position;
     young_.erase(young_.begin(), young_.lower_bound(accept.at - *retention));
   }
+  fold_before(accepted_, accept.position);
   if (accepted_.add(accept.position, content)) return;
   context_->breach(Promise::durability, "accept-position", accept.at, [&]() -> CheckContext::Description {
     return {"another message was already accepted at this position", context_->line(accept)};
@@ -32,8 +46,11 @@ void Durability::report(Promise promise, const char* check, const BlockDigests::
 record::Position Durability::first_promised(const RecoveredLog& log) const {
   const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention;
   if (!retention) return 0;
-  const auto oldest = young_.lower_bound(context_->situation.now() - *retention);
-  return oldest == young_.end() ? log.retained_from : std::min(log.retained_from, oldest->second);
+  const auto oldest =
+      young_.lower_bound(std::max(context_->situation.now(), context_->ran_until) - *retention);
+  const bool kept =
+      oldest == young_.end() || log.retained_earlier.value_or(log.retained_from) <= oldest->second;
+  return kept ? log.retained_from : oldest->second;
 }
 
 void Durability::finish(const RecoveredLog& log) {

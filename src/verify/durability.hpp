@@ -13,15 +13,14 @@ class Durability {
  public:
   explicit Durability(CheckContext& context) : context_(context) {}
 
-  void on_delivered(record::Position position, const record::HistoryEntry& entry) {
-    delivered_.add(position, entry);
-  }
+  void on_delivered(record::Position position, const record::HistoryEntry& entry);
   void on_accept(const record::Event& accept, const record::HistoryEntry& content, Nanos submitted);
   void finish(const RecoveredLog& log);
 
  private:
   // Where the log must begin at the latest.
   [[nodiscard]] record::Position first_promised(const RecoveredLog& log) const;
+  void fold_before(BlockDigests& digests, record::Position accepted) const;
   void report(Promise promise, const char* check, const BlockDigests::Discrepancy& found, const char* what);
 
   Link<CheckContext> context_;

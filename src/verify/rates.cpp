@@ -13,7 +13,7 @@ constexpr Nanos kSurgeSlack = std::chrono::microseconds(1);
 }  // namespace
 
 // A leaky bucket that lets through what the stream declares: its burst, its jitter and clock drift.
-void Rates::on_submit(const record::Event& submit, const Health& health) {
+void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   const vehicle::Stream& stream = vehicle_->streams[submit.stream];
   Meter& meter = meters_[submit.stream];
   // As the history has it, so that a run and its history get the same verdict.
@@ -23,7 +23,7 @@ void Rates::on_submit(const record::Event& submit, const Health& health) {
   const Nanos drift{
       static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_->hardware.clock_ppm * 1e-6)};
   const Nanos filled = std::max(meter.drained_at, at) + share - drift;
-  const bool surging = (health.surging >> stream.class_index & 1) != 0;
+  const bool surging = (situation.health().surging >> stream.class_index & 1) != 0;
   const Nanos brim =
       at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_->bit_time());
   // An excess starts the count afresh. A bucket left full would overflow at the stream's next jitter.
@@ -32,7 +32,7 @@ void Rates::on_submit(const record::Event& submit, const Health& health) {
 
   if (meter.lapses.empty() || meter.lapses.back().to < at) meter.lapses.push_back({at});
   meter.lapses.back().to = at + kDeadlineRecovery;
-  while (meter.lapses.front().to < at - kRemembered) meter.lapses.pop_front();
+  while (meter.lapses.front().to < situation.remembered_from()) meter.lapses.pop_front();
 }
 
 bool Rates::kept(StreamId stream, Nanos from, Nanos to) const {

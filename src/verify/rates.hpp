@@ -12,7 +12,7 @@ class Rates {
  public:
   explicit Rates(const vehicle::Vehicle& vehicle) : vehicle_(vehicle), meters_(vehicle.streams.size()) {}
 
-  void on_submit(const record::Event& submit, const Health& health);
+  void on_submit(const record::Event& submit, const Situation& situation);
   // Whether the stream had its Timeliness over all of a stretch.
   [[nodiscard]] bool kept(StreamId stream, Nanos from, Nanos to) const;
 

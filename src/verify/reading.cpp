@@ -12,6 +12,9 @@ namespace {
 
 // Sweeps fall on fixed times, so a live check and one from the record give the same verdict.
 constexpr Nanos kSweepEvery = std::chrono::milliseconds(100);
+// A run that is killed, or loses its power, has gone on for up to so long past its record.
+constexpr Nanos kMostLostOfARecord = std::chrono::milliseconds(500);
+constexpr auto kTwoChannelReleases = std::to_array<std::string_view>({"0.1.", "0.2.", "0.3."});
 
 // The published protocols run on bus a, keep no log and make at most these two of our promises.
 struct PublishedClaims {
@@ -85,6 +88,13 @@ void Reading::keep(BusId bus) {
   membership_.update();
 }
 
+void Reading::on_part(const record::Part& part) {
+  const auto is_it = [&](std::string_view release) { return part.version.starts_with(release); };
+  if (part.version.empty() || std::ranges::any_of(kTwoChannelReleases, is_it))
+    context_.two_channels_until = part.to;
+  if (!part.finished) context_.ran_until = part.to + kMostLostOfARecord;
+}
+
 void Reading::on_life(NodeId node, std::uint32_t life) {
   context_.lives[node] = life;
   submits_.on_life(node);
@@ -97,7 +107,7 @@ void Reading::on_life(NodeId node, std::uint32_t life) {
 void Reading::on_event(const record::Event& event) {
   Situation& situation = context_.situation;
   if (event.kind == record::EventKind::submit) {
-    context_.rates.on_submit(event, situation.health());
+    context_.rates.on_submit(event, situation);
     submits_.on_submit(event);
   } else if (event.kind == record::EventKind::excluded) {
     ++context_.verdict.tally.exclusions;

@@ -20,6 +20,7 @@ class Reading {
   std::unique_ptr<Reading> fork();
 
   void watch(StreamId stream, std::uint32_t n) { context_.watched.emplace_back(stream, n); }
+  void on_part(const record::Part& part);
   void on_life(NodeId node, std::uint32_t life);
   void on_event(const record::Event& event);
   void on_delivery(const record::Delivery& delivery);

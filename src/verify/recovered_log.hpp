@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "record/events.hpp"
 
@@ -12,6 +13,8 @@ struct RecoveredLog {
   // In rising positions; a position that two disks disagree on comes twice. If empty, no disks are checked.
   std::function<void(const Visit&)> scan;
   record::Position retained_from = 0;  // under the user's retention limit
+  // The same before the record was read. The disks of a run that is still going have moved on since.
+  std::optional<record::Position> retained_earlier{};
 };
 
 }  // namespace kestrel::verify

@@ -37,6 +37,7 @@ void Situation::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
   take_frames();
   faults_.add(fault);
+  faulted_ = true;
   const bool counts = fault.node == kNoNode || !contains(outcasts(), fault.node);
   if (fault.kind == FaultKind::power_cycle) joined_ = 0;
   const bool life_changes = fault.kind == FaultKind::crash || fault.kind == FaultKind::restart;
@@ -142,7 +143,8 @@ std::string_view Situation::excess_other_than_omissions() const {
   if (health_.joining == 0) return "no bus joins all correct nodes";
   const NodeSet sound = health_.correct & ~behind_.nodes();
   if (std::popcount(view_ & ~sound) > most) return "more than f failed nodes in the view";
-  if (std::popcount(computers_ & ~(((view_ & ~restarted_) | wronged_) & sound)) > most)
+  // The product's own slow start excuses nothing.
+  if (faulted_ && std::popcount(computers_ & ~(((view_ & ~restarted_) | wronged_) & sound)) > most)
     return "more than f computers out";
   if (health_.babbled != 0 && !vehicle_->hardware.guardian) return "a node babbles without a guardian";
   return {};
@@ -263,7 +265,7 @@ void Situation::refresh() {
   removal_clock_.runs = !outage && !quorum_lost_at_;
   rejoin_clock_.runs = removal_clock_.runs && !cannot_restart;
   timeline_.set(now_, conditions);
-  timeline_.forget_before(now_ - kRemembered);
+  timeline_.forget_before(remembered_from());
 }
 
 void Situation::end() {

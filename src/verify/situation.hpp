@@ -50,6 +50,9 @@ class Situation {
   // `timely`: on time, and of the most urgent class.
   void on_delivery(NodeSet nodes, Nanos submitted, bool timely);
   void on_newest_position() { progress_ = now_; }
+  // A message that was submitted then has yet to be judged.
+  void remember_from(Nanos at) { needed_from_ = at; }
+  [[nodiscard]] Nanos remembered_from() const { return std::min(now_ - kRemembered, needed_from_); }
 
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] const Health& health() const { return health_; }
@@ -139,6 +142,8 @@ class Situation {
   PausingClock removal_clock_;  // as of the last refresh
   PausingClock rejoin_clock_;
   Nanos progress_ = kLongAgo;
+  Nanos needed_from_ = kNever;
+  bool faulted_ = false;  // anything has been injected yet
   Nanos time_passed_over_{};
   Nanos time_guarded_{};
   Nanos time_beyond_{};

@@ -109,6 +109,15 @@ bool Submits::any_open(NodeId node) const {
       streams_, [&](const Stream& stream) { return std::ranges::any_of(stream.messages, open); });
 }
 
+Nanos Submits::oldest_open() const {
+  Nanos oldest = kNever;
+  for (const Stream& stream : streams_) {
+    const auto open = std::ranges::find(stream.messages, kNever, &Message::ended);
+    if (open != stream.messages.end()) oldest = std::min(oldest, open->submitted);
+  }
+  return oldest;
+}
+
 void Submits::sweep() {
   const Nanos horizon = context_->situation.now() - kKept;
   // A stalled node may still deliver what nobody else did, or have done so just before it crashed.

@@ -46,6 +46,8 @@ class Submits {
 
   // Whether a message of the node's present life has no outcome yet.
   [[nodiscard]] bool any_open(NodeId node) const;
+  // When the oldest message that has no outcome yet was submitted, or kNever.
+  [[nodiscard]] Nanos oldest_open() const;
   // In submit order.
   std::vector<Message>& of_stream(StreamId stream) { return streams_[stream].messages; }
   Message* find(StreamId stream, std::uint32_t life, std::uint32_t n);

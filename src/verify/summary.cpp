@@ -48,6 +48,7 @@ std::string_view why_not_judged(const Verdict& verdict, std::size_t promise) {
   const Finding& finding = verdict.findings[promise];
   if (!finding.claimed || finding.judged()) return {};
   if (finding.waived) return "the vehicle has no monitor";
+  if (finding.of_other_rules) return "a release before 0.4 made part of the run, under other rules";
   if (&finding == &verdict[Promise::durability] && !verdict.had_disks) return "the disks were not at hand";
   return kUntested[promise];
 }

@@ -9,7 +9,7 @@
 
 namespace kestrel::verify {
 
-// How far back the checker can look.
+// How far back the checker can look, beyond the oldest submit that it has yet to judge.
 inline constexpr Nanos kRemembered = std::chrono::seconds(60);
 
 // How things stand at an instant, or what held throughout a stretch.

@@ -22,6 +22,10 @@ class Unknowns {
   void on_gap_closed(record::Position to) { restarts_.erase(to); }
   // Judges all but those whose senders are still outside.
   void sweep(Nanos now);
+  // When the oldest of the rest was submitted, or kNever.
+  [[nodiscard]] Nanos oldest_open() const {
+    return open_.empty() ? kNever : std::ranges::min(open_, {}, &Unknown::submitted).submitted;
+  }
 
  private:
   struct Unknown {

@@ -35,13 +35,16 @@ struct Violation {
 };
 
 struct Finding {
-  bool claimed = true;  // breaches of a promise that the protocol does not make are only observations
-  bool waived = false;  // the vehicle has no monitor, so this promise is not judged
-  bool tested = false;  // something in the run could have broken it
+  bool claimed = true;          // breaches of a promise that the protocol does not make are only observations
+  bool waived = false;          // the vehicle has no monitor, so this promise is not judged
+  bool tested = false;          // something in the run could have broken it
+  bool of_other_rules = false;  // part of the run cannot be held to it, since an earlier release made that
   std::uint64_t breaches = 0;
   std::vector<Violation> first;  // the earliest few, and at least one of every check that failed
 
-  [[nodiscard]] bool judged() const { return claimed && !waived && (tested || breaches != 0); }
+  [[nodiscard]] bool judged() const {
+    return claimed && !waived && ((tested && !of_other_rules) || breaches != 0);
+  }
 };
 
 struct Tally {

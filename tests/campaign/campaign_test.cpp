@@ -144,6 +144,24 @@ TEST(Shrink, KeepsOnlyWhatTheFailureNeeds) {
   EXPECT_EQ(vehicle::parse_vehicle(to_toml(small.vehicle)), small.vehicle);
 }
 
+TEST(Shrink, KeepsEachChainWithItsOwnStreams) {
+  sim::Job job = random_job(3, 1s);
+  const auto last = static_cast<StreamId>(job.vehicle.streams.size() - 1);
+  ASSERT_GT(last, 3);
+  job.vehicle.chains = {{"needless", {0, last}, 1s, {}}, {"needed", {last, 2}, 1s, {}}};
+  const std::vector needed{job.vehicle.streams[last].name, job.vehicle.streams[2].name};
+  const auto fails = [&](const sim::Job& tried) {
+    const auto has = [&](const std::string& name) {
+      return std::ranges::count(tried.vehicle.streams, name, &vehicle::Stream::name) != 0;
+    };
+    return Rerun{std::ranges::all_of(needed, has) ? std::optional(1ms) : std::nullopt, 1};
+  };
+  const vehicle::Vehicle small = shrink(job, fails, {.runs = 2000, .steps = 2000}).vehicle;
+  ASSERT_EQ(small.chains.size(), 1);
+  const auto& chain = small.chains[0].streams;
+  EXPECT_EQ((std::vector{small.streams.at(chain[0]).name, small.streams.at(chain[1]).name}), needed);
+}
+
 TEST(Placements, AreAllDifferent) {
   const Placements placements("native", false);
   std::set<std::string> seen;

@@ -166,7 +166,9 @@ class Bound:
         # Nodes install the first view at slightly different times, and are not outside it meanwhile.
         started = min((view.t for view in views), default=NEVER)
         first = [stint.times[0] for stint in self.history.all_stints if stint.got[0].pos == views[0].pos]
-        booting = Spans([(-NEVER, max(first, default=started))])
+        # Nor does the product's own slow start excuse anything.
+        first_fault = min((fault["t"] for fault in self.history.faults), default=NEVER)
+        booting = Spans([(-NEVER, max(*first, started, first_fault))])
         return more_than(f, lingering) | (more_than(f, computers) & ~booting)
 
     def _swamped(self, bus: str) -> Spans:

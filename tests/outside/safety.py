@@ -151,10 +151,8 @@ def check_members_deliver(history: History, standing: Standing) -> None:
         owed_until = last
         if stayed(stint):
             owed_until = stint.removal.pos if stint.removal else NEVER
-            # A position from the run's last moments may still be on its way.
-            if history.first_seen.get(last + 1, NEVER) < history.end - history.vehicle.grace_us:
-                if last + 1 < owed_until:
-                    history.flag("Agreement", "member-stops", f"{stint.node} stops at position {last}")
+            if last + 1 in history.first_seen and last + 1 < owed_until:
+                history.flag("Agreement", "member-stops", f"{stint.node} stops at position {last}")
         got = {delivery.pos for delivery in stint.got}
         if skipped := [pos for pos in accepted.keys() - got if first < pos < owed_until]:
             history.flag("Durability", "member-lacks", f"{stint.node} lacks position {min(skipped)}")

@@ -162,6 +162,7 @@ class Story {
 
   [[nodiscard]] Verdict judge() const {
     Checker checker(info_);
+    for (const record::Part& part : parts) checker.on_part(part);
     record::Sequencer sink({&checker});
     std::multimap<Nanos, std::function<void()>> lines;
     for (const record::Fault& one : faults) sink.add(one);
@@ -177,7 +178,7 @@ class Story {
         if (position == disks_differ_at) visit(position, HistoryEntry::view(1));
       }
     };
-    return checker.finish({scan, retained_from});
+    return checker.finish({scan, retained_from, retained_earlier});
   }
 
   // Each as "promise/check", with a leading '~' if the protocol does not make that promise.
@@ -195,6 +196,7 @@ class Story {
   std::map<std::string, std::uint64_t> counters;
   Position next = 0;
   NodeSet members = 0;
+  std::vector<record::Part> parts;
   std::vector<record::Event> events;
   std::vector<Delivered> deliveries;
   std::vector<record::Fault> faults;
@@ -202,6 +204,7 @@ class Story {
   std::map<Position, HistoryEntry> log;
   std::optional<Position> disks_differ_at;
   Position retained_from = 0;
+  std::optional<Position> retained_earlier;
 
  private:
   record::RunInfo info_;
