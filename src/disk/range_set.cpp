@@ -12,6 +12,10 @@ void RangeSet::add(Range range) {
   ranges_.insert(ranges_.erase(begin, end), range);
 }
 
+void RangeSet::add(const RangeSet& other) {
+  for (const Range& range : other.ranges_) add(range);
+}
+
 std::optional<Range> RangeSet::below(Position limit) const {
   const auto next = std::ranges::lower_bound(ranges_, limit, {}, &Range::first);
   if (next == ranges_.begin()) return std::nullopt;
@@ -27,6 +31,15 @@ std::optional<Range> RangeSet::from(Position from) const {
 bool RangeSet::contains(Position position) const {
   const auto range = from(position);
   return range && range->first == position;
+}
+
+bool RangeSet::covers(Range range) const {
+  const auto found = from(range.first);
+  return found && found->first == range.first && found->end >= range.end;
+}
+
+bool RangeSet::covers(const RangeSet& other) const {
+  return std::ranges::all_of(other.ranges_, [this](Range range) { return covers(range); });
 }
 
 }  // namespace kestrel::disk

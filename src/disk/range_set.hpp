@@ -15,10 +15,14 @@ using protocol::Range;
 class RangeSet {
  public:
   void add(Range range);
+  void add(const RangeSet& other);
   // The highest range below `limit`, and the lowest at or above `from`, each cut at that point.
   [[nodiscard]] std::optional<Range> below(Position limit) const;
   [[nodiscard]] std::optional<Range> from(Position from) const;
   [[nodiscard]] bool contains(Position position) const;
+  [[nodiscard]] bool covers(Range range) const;
+  [[nodiscard]] bool covers(const RangeSet& other) const;
+  [[nodiscard]] bool empty() const { return ranges_.empty(); }
   [[nodiscard]] const std::vector<Range>& ranges() const { return ranges_; }
 
  private:
