@@ -36,7 +36,7 @@ class NodeCommand final : public Command {
         lock = sim::claim_disks(dir_, welcome.text);
       }
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
-      if (link::Launcher(std::move(channel), attachment, setup, *deployment).serve()) return kExitOk;
+      if (link::Launcher(std::move(channel), attachment, setup, *deployment, names_).serve()) return kExitOk;
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);
     }
   }
@@ -48,7 +48,8 @@ class NodeCommand final : public Command {
       try {
         return link::greet_bus(
             attachment.bus,
-            {.role = link::Role::launcher, .token = attachment.token, .names = names_, .wants_setup = true});
+            {.role = link::Role::launcher, .token = attachment.token, .names = names_, .wants_setup = true},
+            link::kNetworkPatience);
       } catch (const link::LinkError& error) {
         const bool refused = typeid(error) == typeid(link::LinkError);
         if (refused || link::WallClock::now() >= deadline) {

@@ -15,11 +15,12 @@ namespace {
 constexpr std::size_t kMostSilent = 256;
 constexpr std::chrono::seconds kGreetingPatience{10};
 
-// Takes the same time wherever the two differ.
-bool same_token(const std::string& given, const std::string& token) {
-  unsigned difference = given.size() == token.size() ? 0 : 1;
-  for (std::size_t i = 0; i < given.size(); ++i) difference |= given[i] ^ token[i % token.size()];
-  return difference == 0;
+bool read_greeting(Client& client) {
+  // Its time runs from when the bus first attends to it, since the handshake needs an answer.
+  if (!std::exchange(client.heard, true)) client.came = WallClock::now();
+  const std::optional<Message> message = client.channel.receive({});
+  if (message) client.hello = decode_hello(*message);
+  return message.has_value();
 }
 
 }  // namespace
@@ -77,12 +78,13 @@ void Acceptor::accept_from(const Fd& listener) {
     try {
       const Peer peer = meet(socket);
       Client client{Channel(std::move(socket), kLongestHello), peer, WallClock::now()};
+      if (&listener == &tcp_) client.channel.secure(Side::bus, token_);
       if (&listener == &local_ && !peer.same_user) {
         client.turn_away("it belongs to another user");
       } else {
         silent_.push_back(std::move(client));
       }
-    } catch (const Closed&) {
+    } catch (const LinkError&) {
       continue;
     }
     if (silent_.size() > kMostSilent) {
@@ -92,16 +94,11 @@ void Acceptor::accept_from(const Fd& listener) {
   }
 }
 
-bool Acceptor::read_greeting(Client& client) const {
-  const std::optional<Message> message = client.channel.receive({});
-  if (!message) return false;
-  client.hello = decode_hello(*message);
-  if (!client.peer.same_user && !same_token(client.hello.token, token_))
-    throw LinkError("its token is wrong");
-  return true;
-}
-
 std::optional<Client> Acceptor::next(Role one, Role other) {
+  // One who has given up was told that nothing came of it.
+  std::erase_if(greeted_, [](const Client& client) {
+    return client.hello.role != Role::status && client.channel.hung_up();
+  });
   const auto found = std::ranges::find_if(
       greeted_, [&](const Client& client) { return client.hello.role == one || client.hello.role == other; });
   if (found == greeted_.end()) return std::nullopt;
@@ -110,17 +107,25 @@ std::optional<Client> Acceptor::next(Role one, Role other) {
   return client;
 }
 
-std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello) {
+std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello,
+                                      std::chrono::milliseconds patience) {
+  constexpr const char* kSilent = "the bus does not answer";
   Channel channel(connect_to(address), kLongestWelcome);
+  if (address.starts_with(kTcpScheme)) {
+    channel.secure(Side::peer, hello.token);
+    if (!channel.await_handshake(patience)) throw Unreachable(kSilent);
+  }
   channel.send(encode(hello));
-  Welcome welcome = decode_welcome(*channel.receive(Channel::kForever));
+  const std::optional<Message> answer = channel.receive(patience);
+  if (!answer) throw Unreachable(kSilent);
+  Welcome welcome = decode_welcome(*answer);
   if (!welcome.error.empty()) throw LinkError(welcome.error);
   return {std::move(channel), std::move(welcome)};
 }
 
 std::string ask(const std::string& address, const Hello& hello) {
   try {
-    return greet_bus(address, hello).second.text;
+    return greet_bus(address, hello, kAnswerPatience).second.text;
   } catch (const LinkError& error) {
     throw vehicle::InputError(fmt::format("{}: {}", address, error.what()));
   }

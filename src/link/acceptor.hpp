@@ -12,6 +12,7 @@ struct Client {
   Channel channel;
   Peer peer;
   WallClock::time_point came;
+  bool heard = false;
   Hello hello{};
 
   // Sends the last message of a connection. The client may have left already.
@@ -34,7 +35,6 @@ class Acceptor {
 
  private:
   void accept_from(const Fd& listener);
-  bool read_greeting(Client& client) const;
 
   Fd folder_;  // held open, so that its inode number cannot pass to another folder
   Fd local_;
@@ -44,8 +44,13 @@ class Acceptor {
   std::list<Client> greeted_;
 };
 
-// The peer's side: connects, greets and returns the bus's answer. Throws LinkError if turned away.
-std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello);
+// How long a command waits for a bus that has taken its connection and says nothing.
+inline constexpr std::chrono::seconds kAnswerPatience{30};
+
+// The peer's side: connects, greets and returns the bus's answer. Over TCP the bus has by then proved that it
+// knows the token. Throws LinkError if either turns the other away.
+std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello,
+                                      std::chrono::milliseconds patience = Channel::kForever);
 // For a connection that is one question. Throws vehicle::InputError with the address and the cause.
 std::string ask(const std::string& address, const Hello& hello);
 

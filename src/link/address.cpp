@@ -128,6 +128,13 @@ Fd connect_to(const std::string& address) {
   throw Unreachable(std::strerror(errno == EINPROGRESS ? ETIMEDOUT : errno));
 }
 
+void send_patiently(int socket) {
+  const timeval forever{};
+  checked(::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &forever, sizeof forever), "setsockopt");
+  const int unset = 0;
+  ::setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &unset, sizeof unset);  // a Unix socket has none
+}
+
 ucred credentials_of_peer(int socket) {
   ucred who{};
   socklen_t size = sizeof who;

@@ -24,6 +24,9 @@ std::string bound_address(const Fd& listener);
 Fd connect_to(const std::string& address);
 inline constexpr std::string_view kTcpScheme = "tcp://";
 
+// For a node, whose reply may have to wait while the bus attends to another.
+void send_patiently(int socket);
+
 // Over TCP its pid is 0.
 ucred credentials_of_peer(int socket);
 

@@ -9,6 +9,8 @@
 #include <cstring>
 #include <system_error>
 
+#include "link/tls.hpp"
+
 namespace kestrel::link {
 namespace {
 
@@ -24,6 +26,11 @@ struct alignas(cmsghdr) Control {
   throw Unreachable(errno == EAGAIN ? "it stopped reading" : std::strerror(errno));
 }
 
+std::chrono::milliseconds left_of(std::chrono::milliseconds patience, WallClock::time_point began) {
+  if (patience == Channel::kForever) return patience;
+  return std::max(std::chrono::ceil<std::chrono::milliseconds>(began + patience - WallClock::now()), {});
+}
+
 }  // namespace
 
 int checked(int result, const char* what) {
@@ -31,9 +38,37 @@ int checked(int result, const char* what) {
   return result;
 }
 
+Channel::Channel(Fd socket, std::size_t longest_message)
+    : socket_(std::move(socket)), longest_(longest_message) {}
+Channel::Channel(Channel&& other) noexcept = default;
+Channel& Channel::operator=(Channel&& other) noexcept = default;
+Channel::~Channel() = default;
+
+void Channel::secure(Side side, const std::string& token) {
+  tls_ = std::make_unique<Tls>(side, token);
+  write(tls_->take_output(), {});
+}
+
+bool Channel::await_handshake(std::chrono::milliseconds patience) {
+  for (const WallClock::time_point began = WallClock::now(); !tls_->established();) {
+    const std::chrono::milliseconds left = left_of(patience, began);
+    if (!read_some(left) && left.count() == 0) return false;
+  }
+  return true;
+}
+
 void Channel::send(Message message, std::span<const int> attached) {
-  Length length = message.size();
-  std::array<iovec, 2> parts{{{&length, sizeof length}, {const_cast<std::byte*>(message.data()), length}}};
+  const Length length = message.size();
+  const Message head = std::as_bytes(std::span(&length, 1));
+  if (!tls_) return write(head, message, attached);
+  tls_->seal(head);
+  tls_->seal(message);
+  write(tls_->take_output(), {});
+}
+
+void Channel::write(Message head, Message body, std::span<const int> attached) {
+  std::array<iovec, 2> parts{{{const_cast<std::byte*>(head.data()), head.size()},
+                              {const_cast<std::byte*>(body.data()), body.size()}}};
   msghdr header{};
   header.msg_iov = parts.data();
   header.msg_iovlen = parts.size();
@@ -65,10 +100,8 @@ std::optional<Message> Channel::receive(std::chrono::milliseconds patience) {
     filled_ -= handed_out_;
     std::memmove(inbox_.data(), inbox_.data() + std::exchange(handed_out_, 0), filled_);
   }
-  const WallClock::time_point deadline = WallClock::now() + patience;
-  while (filled_ < wanted()) {
-    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - WallClock::now());
-    if (!read_some(patience == kForever ? kForever : std::max(left, {}))) return std::nullopt;
+  for (const WallClock::time_point began = WallClock::now(); filled_ < wanted();) {
+    if (!read_some(left_of(patience, began))) return std::nullopt;
   }
   handed_out_ = wanted();
   return Message(inbox_).subspan(sizeof(Length), handed_out_ - sizeof(Length));
@@ -77,6 +110,13 @@ std::optional<Message> Channel::receive(std::chrono::milliseconds patience) {
 bool Channel::hung_up() const {
   pollfd socket{fd(), POLLRDHUP, 0};
   return ::poll(&socket, 1, 0) > 0;
+}
+
+bool Channel::timed_out() const {
+  int error = 0;
+  socklen_t size = sizeof error;
+  ::getsockopt(fd(), SOL_SOCKET, SO_ERROR, &error, &size);
+  return error != 0 && error != EPIPE && error != ECONNRESET;
 }
 
 // How many bytes the first message takes, as far as is known.
@@ -95,7 +135,7 @@ bool Channel::read_some(std::chrono::milliseconds patience) {
     pollfd readable{fd(), POLLIN, 0};
     if (::poll(&readable, 1, static_cast<int>(patience.count())) <= 0) return false;
   }
-  inbox_.resize(std::max({inbox_.size(), wanted(), kFirstRead}));
+  inbox_.resize(std::max({inbox_.size(), wanted(), filled_ + kFirstRead}));
   iovec room{inbox_.data() + filled_, inbox_.size() - filled_};
   Control control;
   msghdr header{};
@@ -113,8 +153,27 @@ bool Channel::read_some(std::chrono::milliseconds patience) {
     std::memcpy(fds.data(), CMSG_DATA(rights), fds.size() * sizeof(int));
     attached_ = std::vector<Fd>(fds.begin(), fds.end());
   }
-  filled_ += count;
+  if (tls_) {
+    decrypt(count);
+  } else {
+    filled_ += count;
+  }
   return true;
+}
+
+// Replaces that many bytes, which follow the filled part of the inbox, with what they say.
+void Channel::decrypt(std::size_t count) {
+  std::vector<std::byte> plain;
+  try {
+    plain = tls_->open(Message(inbox_).subspan(filled_, count));
+  } catch (const LinkError&) {
+    const std::vector<std::byte> alert = tls_->take_output();
+    ::send(fd(), alert.data(), alert.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    throw;
+  }
+  write(tls_->take_output(), {});
+  inbox_.resize(std::max(inbox_.size(), filled_ + plain.size()));
+  std::ranges::copy(plain, inbox_.data() + std::exchange(filled_, filled_ + plain.size()));
 }
 
 }  // namespace kestrel::link

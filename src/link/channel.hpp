@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <memory>
 #include <optional>
 #include <span>
 #include <stdexcept>
@@ -65,11 +66,23 @@ class Fd {
 // Returns `result`, or throws std::system_error if it is negative.
 int checked(int result, const char* what);
 
+enum class Side : std::uint8_t { bus, peer };
+class Tls;
+
 class Channel {
  public:
   static constexpr std::chrono::milliseconds kForever{-1};
 
-  Channel(Fd socket, std::size_t longest_message) : socket_(std::move(socket)), longest_(longest_message) {}
+  Channel(Fd socket, std::size_t longest_message);
+  Channel(Channel&& other) noexcept;
+  Channel& operator=(Channel&& other) noexcept;
+  ~Channel();
+
+  // From now on everything goes through TLS. receive() carries the handshake on, and nothing can be sent or
+  // received until that is done.
+  void secure(Side side, const std::string& token);
+  // False if the handshake is not done in time.
+  bool await_handshake(std::chrono::milliseconds patience);
 
   // On a Unix socket, up to two file descriptors can be passed along.
   void send(Message message, std::span<const int> attached = {});
@@ -81,14 +94,19 @@ class Channel {
   std::vector<Fd> take_attached() { return std::move(attached_); }
 
   [[nodiscard]] bool hung_up() const;
+  // Whether the network gave up on it, as against a close or a reset.
+  [[nodiscard]] bool timed_out() const;
   void allow(std::size_t longest_message) { longest_ = longest_message; }
   [[nodiscard]] int fd() const { return socket_.get(); }
 
  private:
   [[nodiscard]] std::size_t wanted() const;
+  void write(Message head, Message body, std::span<const int> attached = {});
   bool read_some(std::chrono::milliseconds patience);
+  void decrypt(std::size_t count);
 
   Fd socket_;
+  std::unique_ptr<Tls> tls_;
   std::vector<Fd> attached_;
   std::size_t longest_;
   std::vector<std::byte> inbox_;

@@ -13,7 +13,8 @@ constexpr int kShellSignalBase = 128;
 
 // What an operator sends, as against what a program brings on itself. A wrapper script passes it on as a
 // status.
-bool ended_from_outside(int status) {
+bool ended_from_outside(int status, bool wrapped) {
+  if (!WIFSIGNALED(status) && !wrapped) return false;
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status) - kShellSignalBase;
   return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
 }
@@ -26,9 +27,15 @@ void ExitClassifier::on_launch(NodeId node, std::uint16_t serial) {
   process = {State::starting, serial, process.life + 1, process.at};
 }
 
-void ExitClassifier::on_attach(NodeId node) {
+void ExitClassifier::on_attach(NodeId node, int pid) {
   if (latest_[node].state != State::starting) on_launch(node, 0);
   latest_[node].state = State::running;
+  latest_[node].pid = pid;
+}
+
+void ExitClassifier::on_overdue(NodeId node) {
+  if (vehicle_.nodes[node].program.empty()) return;
+  blame(node, latest_[node], "hang", "it stalled before it attached to the bus");
 }
 
 void ExitClassifier::on_turn(NodeId node, const Asked& asked) {
@@ -58,12 +65,18 @@ void ExitClassifier::on_drop(NodeId node, const LinkError& error) {
   }
 }
 
-void ExitClassifier::on_ended(const Notice& notice) {
+bool ExitClassifier::on_ended(const Notice& notice) {
   auto earlier = earlier_.extract({notice.node, notice.serial});
-  if (!earlier && latest_[notice.node].serial != notice.serial) return;
+  if (!earlier && latest_[notice.node].serial != notice.serial) return false;
   Process& process = earlier ? earlier.mapped() : latest_[notice.node];
   const State state = std::exchange(process.state, State::closed);
-  if (state == State::closed || ended_from_outside(notice.status)) return;
+  if (notice.phase == Phase::lost) return !earlier && state == State::vanished;
+  if (state != State::closed) judge(notice, process, state);
+  return false;
+}
+
+void ExitClassifier::judge(const Notice& notice, Process& process, State state) {
+  if (ended_from_outside(notice.status, process.pid != 0 && process.pid != notice.pid)) return;
   if (notice.at >= Nanos{0}) process.at = notice.at;
 
   const std::string words(notice.last_words.data(),

@@ -14,14 +14,18 @@ class ExitClassifier {
 
   // These are about the node's latest process.
   void on_launch(NodeId node, std::uint16_t serial);
-  void on_attach(NodeId node);
+  void on_attach(NodeId node, int pid);
+  // It has used up its time to attach.
+  void on_overdue(NodeId node);
   void on_turn(NodeId node, const Asked& asked);
   void on_kill(NodeId node);
   // The bus has lost it, or given up on it.
   void on_drop(NodeId node, const LinkError& error);
 
-  // A launcher's word on any of its processes.
-  void on_ended(const Notice& notice);
+  // A launcher's word on any of its processes. True if a failed connection is all that ended the latest.
+  bool on_ended(const Notice& notice);
+  // Whether the latest one's connection has closed, and nothing says why.
+  [[nodiscard]] bool vanished(NodeId node) const { return latest_[node].state == State::vanished; }
 
   // Nodes whose launcher has yet to say how a process ended, where that could be a failure.
   [[nodiscard]] NodeSet unexplained() const;
@@ -41,8 +45,10 @@ class ExitClassifier {
     std::uint16_t serial = 0;  // 0 if no launcher started it
     std::uint32_t life = 0;
     Nanos at{};
+    int pid = 0;  // of the one that attached
   };
 
+  void judge(const Notice& notice, Process& process, State state);
   void blame(NodeId node, Process& process, std::string_view cause, std::string error);
 
   const vehicle::Vehicle& vehicle_;

@@ -38,7 +38,6 @@ auto parse(Message message, Read read) {
 std::string encode(const Hello& hello) {
   return dump({{"kestrel", kLinkVersion},
                {"role", kRoleNames[static_cast<std::size_t>(hello.role)]},
-               {"token", hello.token},
                {"names", hello.names},
                {"text", hello.text},
                {"pid", hello.pid},
@@ -53,7 +52,6 @@ Hello decode_hello(Message message) {
     }
     return Hello{
         .role = value_named<Role>(hello.at("role"), kRoleNames),
-        .token = hello.value("token", ""),
         .names = hello.value("names", std::vector<std::string>{}),
         .text = hello.value("text", ""),
         .pid = hello.contains("pid") && hello["pid"].is_number_integer() ? hello["pid"].get<int>() : 0,
@@ -90,7 +88,8 @@ Message encode(const Notice& notice) { return std::as_bytes(std::span(&notice, 1
 Notice decode_notice(Message message) {
   Notice notice;
   if (message.size() == sizeof notice) std::memcpy(&notice, message.data(), sizeof notice);
-  if (message.size() != sizeof notice || notice.kind > Notice::Kind::ended || notice.node >= kMaxNodes) {
+  if (message.size() != sizeof notice || notice.kind > Notice::Kind::ended || notice.node >= kMaxNodes ||
+      notice.state.activity > ProcessState::Activity::gone) {
     throw LinkError("its notice is malformed");
   }
   return notice;

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <optional>
 #include <vector>
 
 namespace kestrel::link {
@@ -13,10 +14,22 @@ struct ProcessState {
     working,   // running, ready to run, or waiting for a disk or a debugger
     sleeping,  // in every thread
     stopped,
-    gone,
+    gone,  // or on its way out
   };
   Activity activity = Activity::gone;
   std::chrono::milliseconds processor_time{};
+};
+
+// The processor time and sleep of a process since the first look at it. A slow host adds to neither.
+class TimeSpent {
+ public:
+  void add(const ProcessState& state, std::chrono::milliseconds since_last_look);
+  [[nodiscard]] std::chrono::milliseconds total() const { return used_ + slept_; }
+
+ private:
+  std::optional<std::chrono::milliseconds> first_;
+  std::chrono::milliseconds used_{};
+  std::chrono::milliseconds slept_{};
 };
 
 ProcessState state_of(pid_t pid);

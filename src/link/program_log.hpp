@@ -30,6 +30,7 @@ class ProgramLog {
 
   // That of its latest callback.
   [[nodiscard]] std::optional<Nanos> time() const;
+  [[nodiscard]] Phase phase() const { return stamp_->phase; }
   // The last line of standard error, if it is from the latest callback.
   [[nodiscard]] std::string last_words() const;
 

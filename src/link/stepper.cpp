@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "link/process_state.hpp"
@@ -45,7 +46,13 @@ bool Stepper::keep_running() {
   return traced;
 }
 
+void Stepper::continue_by_signal() {
+  signalled_ = true;
+  ::kill(pid_, SIGCONT);
+}
+
 bool Stepper::end() {
+  if (signalled_) ::kill(pid_, SIGSTOP);
   release_threads();
   const ProcessState first = state_of(pid_);
   ProcessState state = first;

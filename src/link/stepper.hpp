@@ -24,6 +24,8 @@ class Stepper {
   // Call it again and again: a thread halts at each signal, and a new one starts halted. Returns false if the
   // kernel does not let this process trace that one.
   bool keep_running();
+  // For when it does not: SIGCONT now, and SIGSTOP at the end.
+  void continue_by_signal();
   // Returns whether the process is stopped again.
   bool end();
 
@@ -31,6 +33,7 @@ class Stepper {
   void release_threads();
 
   pid_t pid_;
+  bool signalled_ = false;
   std::vector<pid_t> threads_;  // those being traced
 };
 

@@ -8,6 +8,7 @@
 namespace kestrel::node {
 
 Claim& Software::claim(Claim::Kind kind, std::string_view text) {
+  if (claims_.size() >= kManyLines) pass_lines();
   Claim& made = claims_.emplace_back(Claim{.at = now(), .life = life_, .node = node_, .kind = kind});
   text.copy(made.text.data(), made.text.size());
   return made;
@@ -25,7 +26,9 @@ void Software::look_at_clock() {
 }
 
 void Software::check(bool condition, std::string_view what) {
-  if (!condition && !std::exchange(check_failed_, true)) claim(Claim::Kind::failed_check, what);
+  if (condition || std::exchange(check_failed_, true)) return;
+  claim(Claim::Kind::failed_check, what);
+  pass_lines();  // the program may well not survive this callback
 }
 
 void Software::check_state(std::string_view name, Position position, std::span<const std::byte> state) {

@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <csignal>
 
 namespace kestrel::sim {
@@ -13,16 +15,23 @@ namespace {
 constexpr int kWindUp = SIGUSR1;
 
 volatile std::sig_atomic_t asked = 0;
-volatile std::sig_atomic_t signalled = 0;
+// `timeout` sends its one signal twice, to its child and then to the whole group.
+constexpr std::chrono::milliseconds kSameRequest{100};
+using Instant = std::chrono::steady_clock::time_point;
+std::atomic<Instant> first_signalled{};
 std::span<const pid_t> told;
 
 void on_signal(int signal) {
   const int saved = errno;
-  if (signal == SIGINT && signalled != 0) {
-    std::signal(signal, SIG_DFL);
-    std::raise(signal);
+  if (signal != kWindUp) {
+    const Instant now = Instant::clock::now();
+    Instant first{};
+    if (!first_signalled.compare_exchange_strong(first, now) &&
+        (signal == SIGINT || now - first > kSameRequest)) {
+      std::signal(signal, SIG_DFL);
+      std::raise(signal);
+    }
   }
-  if (signal == SIGINT) signalled = 1;
   asked = 1;
   for (const pid_t child : told) {
     if (child != 0) ::kill(child, kWindUp);

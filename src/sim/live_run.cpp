@@ -38,7 +38,7 @@ void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
   try {
     link::Channel channel =
         link::greet_bus(attachment.bus, {.role = link::Role::launcher, .token = attachment.token}).first;
-    link::Launcher(std::move(channel), attachment, setup, deployment, debugged).serve();
+    link::Launcher(std::move(channel), attachment, setup, deployment, {}, debugged).serve();
   } catch (const link::LinkError&) {
     return;  // the bus has ended already, and its exit status says why
   }

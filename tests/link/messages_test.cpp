@@ -130,8 +130,8 @@ TEST(Greetings, PassWholeAndSurviveFuzzing) {
 TEST(Greetings, OfAnyShapeAreRefused) {
   const std::string deep = std::string(30'000, '[') + std::string(30'000, ']');
   for (const std::string& text : std::vector<std::string>{
-           "", "7", "[]", deep, R"({"kestrel": 9, "role": "node"})", R"({"kestrel": 4, "role": "root"})",
-           R"({"kestrel": 4, "role": "node", "names": )" + deep + "}"}) {
+           "", "7", "[]", deep, R"({"kestrel": 9, "role": "node"})", R"({"kestrel": 5, "role": "root"})",
+           R"({"kestrel": 5, "role": "node", "names": )" + deep + "}"}) {
     EXPECT_THROW(decode_hello(bytes_of(text)), LinkError) << text.substr(0, 60);
   }
 }

@@ -1,0 +1,164 @@
+// The bus's dealings with launchers: which has what node, and what they say of their processes.
+#include <fmt/format.h>
+
+#include "link/process_crew.hpp"
+
+namespace kestrel::link {
+
+void ProcessCrew::Launcher::tell(const Notice& notice) {
+  try {
+    client.channel.send(encode(notice));
+  } catch (const LinkError&) {
+    return;  // hear_launchers() finds out too, and says so
+  }
+}
+
+void ProcessCrew::seat_applicants() {
+  if (!applicants_.empty()) hear_launchers();
+  std::erase_if(applicants_, [&](Applicant& applicant) {
+    try {
+      return applicant.client.channel.hung_up() || seat_launcher(applicant);
+    } catch (const LinkError& error) {
+      applicant.client.turn_away(error.what());
+      return true;
+    }
+  });
+}
+
+// False while a rival has yet to show whether it is still there.
+bool ProcessCrew::seat_launcher(Applicant& applicant) {
+  Client& client = applicant.client;
+  for (const Launcher& rival : launchers_) {
+    // It may bring back a node that has died, unless that would part a computer from its disk.
+    const bool same_disks = !rival.remote() && client.peer.pid != 0;
+    const NodeSet free = dropped_ & ~starting_ & (same_disks ? ~NodeSet{0} : ~setup_.vehicle.computers());
+    const NodeSet taken = applicant.nodes & rival.nodes & ~free;
+    if (taken == 0) continue;
+    if (rival.remote() && rival.answered <= applicant.since) return false;
+    throw LinkError(fmt::format("another launcher has {}, and starts it at a `kestrel inject BUS restart`",
+                                setup_.vehicle.nodes[std::countr_zero(taken)].name));
+  }
+  client.channel.send(encode(welcome(client.hello)));
+  watch(client.channel, kNoNode);
+  launchers_.push_back({std::move(client), applicant.nodes});
+  news_.arrived |= applicant.nodes;
+  return true;
+}
+
+NodeSet ProcessCrew::offered() const {
+  NodeSet nodes = 0;
+  for (const Launcher& launcher : launchers_) nodes |= launcher.nodes;
+  return nodes;
+}
+
+// Returns the nodes that some launcher was asked for.
+NodeSet ProcessCrew::ask_launchers(NodeSet nodes) {
+  NodeSet asked = 0;
+  for (auto launcher = launchers_.rbegin(); launcher != launchers_.rend(); ++launcher) {
+    for_each_node(nodes & launcher->nodes & ~asked, [&](NodeId node) {
+      if (!contains(launcher->children, node)) have_killed(node);  // two lives must never share a disk
+      disown(node);
+      const auto serial = static_cast<std::uint16_t>(launches_[node].serial + 1);
+      launches_[node] = {.serial = serial, .spent = {}};
+      launcher->children |= only(node);
+      launcher->tell({Notice::Kind::start, node, serial});
+      exits_.on_launch(node, serial);
+      asked |= only(node);
+    });
+  }
+  return asked;
+}
+
+void ProcessCrew::disown(NodeId node) {
+  for (Launcher& launcher : launchers_) launcher.children &= ~only(node);
+}
+
+void ProcessCrew::have_killed(NodeId node) {
+  for (Launcher& launcher : launchers_) {
+    if (contains(launcher.children, node)) launcher.tell({Notice::Kind::kill, node, launches_[node].serial});
+  }
+}
+
+// Asks after the processes that the bus cannot see for itself. Cheap unless a round is due.
+void ProcessCrew::call_roll() {
+  const WallClock::time_point now = WallClock::now();
+  if (now < next_round_) return;
+  next_round_ = std::max(next_round_ + kRoundPeriod, now + kRoundPeriod / 2);
+  ++round_;
+  hear_launchers();
+  for (Launcher& launcher : launchers_) {
+    const NodeSet unseen = launcher.children & (launcher.remote() ? ~NodeSet{0} : starting_);
+    if (launcher.pinged || (unseen == 0 && !launcher.remote())) continue;
+    for_each_node(unseen, [&](NodeId node) {
+      launcher.tell({Notice::Kind::probe, node, launches_[node].serial, launches_[node].pid});
+    });
+    launcher.tell({.kind = Notice::Kind::ping});
+    launcher.pinged = round_;
+  }
+}
+
+void ProcessCrew::hear_launchers() {
+  std::erase_if(launchers_, [&](Launcher& launcher) {
+    try {
+      while (const std::optional<Message> message = launcher.client.channel.receive({}))
+        hear(launcher, decode_notice(*message));
+      // Until it is ready, it has its disks to see to and the protocol to lay out.
+      const Round patience = launcher.ready ? kPatientRounds : kAnswerPatience / kRoundPeriod;
+      if (launcher.remote() && round_ - launcher.pinged.value_or(round_) >= patience)
+        throw Unreachable("it fell silent");
+      return false;
+    } catch (const LinkError& error) {
+      if (dismissed_) return true;
+      fmt::print(stderr, "kestrel: lost the launcher at {}: {}\n", launcher.client.peer.name, error.what());
+      for_each_node(launcher.remote() ? launcher.children & seated_ : 0,
+                    [&](NodeId node) { seats_[node].orphaned = true; });
+      return true;
+    }
+  });
+}
+
+void ProcessCrew::hear(Launcher& launcher, const Notice& notice) {
+  launcher.ready = true;
+  if (notice.kind == Notice::Kind::ping) launcher.answered = std::exchange(launcher.pinged, {}).value_or(0);
+  if (!contains(launcher.nodes, notice.node)) return;
+  const bool latest =
+      contains(launcher.children, notice.node) && notice.serial == launches_[notice.node].serial;
+  if (notice.kind == Notice::Kind::probe && latest) take_probe(notice);
+  if (notice.kind != Notice::Kind::ended) return;
+  if (latest) starting_ &= ~only(notice.node);
+  if (latest && contains(seated_, notice.node)) {
+    seats_[notice.node].ending = notice;
+  } else {
+    take_ending(notice);
+  }
+}
+
+void ProcessCrew::take_probe(const Notice& notice) {
+  const NodeId node = notice.node;
+  if (contains(starting_, node)) return launches_[node].spent.add(notice.state, kRoundPeriod);
+  if (notice.pid == 0 || notice.state.activity == ProcessState::Activity::gone) return;
+  const bool stopped = notice.state.activity == ProcessState::Activity::stopped;
+  const bool at_work = notice.phase == Phase::in_turn && !stopped;
+  if (exits_.vanished(node) && !at_work) {
+    // It lives, so it is only its connection that has ended.
+    exits_.on_drop(node, Unreachable("the network failed"));
+    news_.arrived |= only(node);
+  }
+  Seat& seat = seats_[node];
+  if (!seat.channel || seat.local_pid != 0) return;
+  seat.stopped_since = stopped ? std::optional(seat.stopped_since.value_or(round_)) : std::nullopt;
+  if (!at_work) return;
+  seat.last_sign = round_;
+  seat.spent.add(notice.state, kRoundPeriod);
+}
+
+void ProcessCrew::take_ending(const Notice& notice) {
+  if (exits_.on_ended(notice)) news_.arrived |= only(notice.node);
+}
+
+void ProcessCrew::dismiss_launchers() {
+  if (std::exchange(dismissed_, true)) return;
+  for (Launcher& launcher : launchers_) launcher.tell({.kind = Notice::Kind::finished});
+}
+
+}  // namespace kestrel::link
