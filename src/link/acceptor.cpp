@@ -15,9 +15,15 @@ namespace {
 constexpr std::size_t kMostSilent = 256;
 constexpr std::chrono::seconds kGreetingPatience{10};
 
-bool read_greeting(Client& client) {
+bool read_greeting(Client& client, const std::string& token) {
   // Its time runs from when the bus first attends to it, since the handshake needs an answer.
   if (!std::exchange(client.heard, true)) client.came = WallClock::now();
+  if (!client.peer.same_user && !client.channel.secured()) {
+    const std::optional<Message> opening = client.channel.receive({});
+    if (!opening) return false;
+    decode_hello(*opening);
+    client.channel.secure(Side::bus, token);
+  }
   const std::optional<Message> message = client.channel.receive({});
   if (message) client.hello = decode_hello(*message);
   return message.has_value();
@@ -57,7 +63,7 @@ void Acceptor::attend(std::chrono::milliseconds patience) {
   for (auto next = silent_.begin(); next != silent_.end(); ++socket) {
     const auto client = next++;
     try {
-      if (socket->revents != 0 && read_greeting(*client)) {
+      if (socket->revents != 0 && read_greeting(*client, token_)) {
         greeted_.splice(greeted_.end(), silent_, client);
       } else if (WallClock::now() - client->came > kGreetingPatience) {
         throw LinkError("it stalled before the end of its greeting");
@@ -78,13 +84,12 @@ void Acceptor::accept_from(const Fd& listener) {
     try {
       const Peer peer = meet(socket);
       Client client{Channel(std::move(socket), kLongestHello), peer, WallClock::now()};
-      if (&listener == &tcp_) client.channel.secure(Side::bus, token_);
       if (&listener == &local_ && !peer.same_user) {
         client.turn_away("it belongs to another user");
       } else {
         silent_.push_back(std::move(client));
       }
-    } catch (const LinkError&) {
+    } catch (const Closed&) {
       continue;
     }
     if (silent_.size() > kMostSilent) {
@@ -112,6 +117,7 @@ std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& h
   constexpr const char* kSilent = "the bus does not answer";
   Channel channel(connect_to(address), kLongestWelcome);
   if (address.starts_with(kTcpScheme)) {
+    channel.send(encode(Hello{}));
     channel.secure(Side::peer, hello.token);
     if (!channel.await_handshake(patience)) throw Unreachable(kSilent);
   }

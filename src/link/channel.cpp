@@ -46,7 +46,8 @@ Channel::~Channel() = default;
 
 void Channel::secure(Side side, const std::string& token) {
   tls_ = std::make_unique<Tls>(side, token);
-  write(tls_->take_output(), {});
+  // Whatever has come behind the last message belongs to the handshake.
+  decrypt(std::exchange(filled_, handed_out_) - handed_out_);
 }
 
 bool Channel::await_handshake(std::chrono::milliseconds patience) {

@@ -81,6 +81,7 @@ class Channel {
   // From now on everything goes through TLS. receive() carries the handshake on, and nothing can be sent or
   // received until that is done.
   void secure(Side side, const std::string& token);
+  [[nodiscard]] bool secured() const { return tls_ != nullptr; }
   // False if the handshake is not done in time.
   bool await_handshake(std::chrono::milliseconds patience);
 
