@@ -1,8 +1,10 @@
 """Starts a vehicle, injects faults and reads the results, by driving the kestrel program."""
 
+import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sysconfig
 import tempfile
@@ -17,6 +19,8 @@ from kestrel._command import PROGRAM
 
 Line = dict[str, Any]
 Value = str | int | float | bool | Sequence[str]
+
+INTERRUPTED = 130  # the status of a run that was wound up early, with no promise broken
 
 
 class KestrelError(Exception):
@@ -133,9 +137,16 @@ class Simulation:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        self._process.terminate()
+        must_look = kind is None and not self._waited
         try:
-            if self._process.wait() == 1 and kind is None and not self._waited:
+            if must_look:
+                # Until it answers, it may yet refuse its input.
+                with contextlib.suppress(KestrelError):
+                    self.status()
+        finally:
+            self._process.terminate()
+        try:
+            if self._process.wait() not in (0, INTERRUPTED, -signal.SIGTERM) and must_look:
                 self.wait()
         finally:
             self._scratch.cleanup()

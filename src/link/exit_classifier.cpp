@@ -76,6 +76,11 @@ bool ExitClassifier::on_ended(const Notice& notice) {
 }
 
 void ExitClassifier::judge(const Notice& notice, Process& process, State state) {
+  if (notice.phase == Phase::lingering && state == State::dismissed &&
+      !vehicle_.nodes[notice.node].program.empty()) {
+    return blame(notice.node, process, "hang",
+                 fmt::format("it had not exited {} s after the run ended", kTimeToFinish.count()));
+  }
   if (ended_from_outside(notice.status, process.pid != 0 && process.pid != notice.pid)) return;
   if (notice.at >= Nanos{0}) process.at = notice.at;
 

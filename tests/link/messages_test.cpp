@@ -91,6 +91,20 @@ TEST_F(Replies, CarryLongMessagesOnlyWhole) {
   EXPECT_THROW(pass(std::span(bodies).first(kMaxMessageBytes)), LinkError);
 }
 
+TEST_F(Replies, CarryEveryReasonForARefusalAndNoOther) {
+  const node::NodeState node_state;
+  const auto pass = [&](std::size_t reason) {
+    std::array events{record::Event{.at = 6ms, .stream = 1, .node = 1, .kind = record::EventKind::refuse}};
+    events[0].reason = static_cast<Refusal>(reason);
+    const node::Reply reply{&node_state, {}, events, {}, {}};
+    good.resize(encoded_size(reply));
+    encode(reply, good.data());
+    decode_reply(good, vehicle, asked);
+  };
+  for (std::size_t reason = 0; reason < kRefusalNames.size(); ++reason) EXPECT_NO_THROW(pass(reason));
+  EXPECT_THROW(pass(kRefusalNames.size()), LinkError);
+}
+
 TEST_F(Replies, AreRefusedFromAnotherNodeOrTime) {
   for (const auto& change : std::array<void (*)(Asked&), 4>{
            [](Asked& other) { other.node = 0; }, [](Asked& other) { other.life = 2; },

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -75,21 +76,24 @@ def test_lazy_and_eager_waking_agree_under_random_faults(binary, options):
 
 
 def test_a_slow_host_changes_nothing(kestrel, binary, six, tmp_path):
-    kestrel("run", six, "--duration", 2, "--in-process", "--out", tmp_path / "quick")
-    arguments = ["run", six, "--duration", 2, "--realtime", "--out", tmp_path / "slow"]
+    arguments = ["run", six, "--duration", 3600, "--realtime", "--out", tmp_path / "slow"]
     with Running(binary, arguments, tmp_path / "slow", tmp_path / "log") as run:
         eventually((tmp_path / "slow/pids.json").exists, "a start")
         bus = run.pids()["bus"]
         # The first stop strikes while the nodes boot.
         for _ in range(4):
             os.kill(bus, signal.SIGSTOP)
+            eventually(lambda: process_state(bus) == "T", "a stop")
             time.sleep(0.1)
             os.kill(bus, signal.SIGCONT)
-            time.sleep(0.02)
             eventually(run.status, "the first view, from which lag is counted")
-        run.wait()
+        eventually(lambda: run.status()["time_s"] >= 2, "two seconds")
+        run.interrupt()
+    summary = json.loads((tmp_path / "slow/summary.json").read_text())
+    duration = re.search(r"--duration (\S+)", summary["replay"])[1]
+    kestrel("run", six, "--duration", duration, "--in-process", "--out", tmp_path / "quick")
     assert kestrel("history", tmp_path / "slow").stdout == kestrel("history", tmp_path / "quick").stdout
-    assert json.loads((tmp_path / "slow/summary.json").read_text())["counters"]["lag_max_us"] > 50_000
+    assert summary["counters"]["lag_max_us"] > 50_000
 
 
 @pytest.mark.parametrize("transport", ["shared", "socket"])
@@ -120,7 +124,8 @@ def test_a_continuation_is_never_lost_however_soon_it_follows_the_stop(live):
             os.kill(pid, signal.SIGSTOP)
             time.sleep(0.005 + step * 0.0001)
             os.kill(pid, signal.SIGCONT)
-            time.sleep(0.005)
+            # A continuation that was lost would leave it stopped for good, however far the bus goes on.
+            run.run_on(0.005)
             assert process_state(pid) != "T"
 
 
