@@ -11,4 +11,7 @@ probe. Either is started again. A node also retries attaching for 5 s.
 
 **Cost.** None.
 
+**Wrong turn.** A probe's answer from before a real crash could pass for a sign of life, and excuse the crash. Only a later one counts now.
+And a program that closed its own socket would have been restarted without end.
+
 **Test.** `test_lost_links.py`: `test_a_node_whose_connection_fails_comes_back_unblamed`.

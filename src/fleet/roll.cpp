@@ -16,7 +16,8 @@ using shard::Json;
 // Empty if no fleet process listens there, or if it ends meanwhile.
 Roll ask_for_roll(const fs::path& desk) {
   try {
-    return Json::parse(link::greet_bus(desk, {.role = link::Role::status}).second.text);
+    return Json::parse(
+        link::greet_bus(desk, {.role = link::Role::status}, link::kAnswerPatience).second.text);
   } catch (const link::LinkError& error) {
     if (link::is<link::Unreachable>(error) || link::is<link::Closed>(error)) return {};
     throw vehicle::InputError(fmt::format("{}: {}", desk.string(), error.what()));

@@ -112,6 +112,15 @@ std::optional<Client> Acceptor::next(Role one, Role other) {
   return client;
 }
 
+void Acceptor::put_off_status(const std::string& why) {
+  attend({});
+  std::erase_if(greeted_, [&](Client& client) {
+    if (client.hello.role != Role::status || WallClock::now() - client.came < kNetworkPatience) return false;
+    client.answer({.error = why});
+    return true;
+  });
+}
+
 std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello,
                                       std::chrono::milliseconds patience) {
   constexpr const char* kSilent = "the bus does not answer";

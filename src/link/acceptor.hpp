@@ -32,6 +32,8 @@ class Acceptor {
   void attend(std::chrono::milliseconds patience);
   // The next client who has greeted in either of two roles.
   std::optional<Client> next(Role one, Role other);
+  // Gives that as an error to each `status` that has waited for some seconds. Most starts are over by then.
+  void put_off_status(const std::string& why);
 
  private:
   void accept_from(const Fd& listener);

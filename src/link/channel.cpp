@@ -22,6 +22,7 @@ struct alignas(cmsghdr) Control {
 };
 
 [[noreturn]] void fail() {
+  if (errno == EBADF || errno == ENOTSOCK) checked(-1, "this process has closed its own link");
   if (errno == EPIPE || errno == ECONNRESET) throw Closed();
   throw Unreachable(errno == EAGAIN ? "it stopped reading" : std::strerror(errno));
 }

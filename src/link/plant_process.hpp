@@ -13,6 +13,8 @@ class PlantProcess final : public node::PlantModel {
     std::filesystem::path folder;             // the run's
     std::chrono::milliseconds stall_limit{};  // as for a node
     std::function<bool()> interrupted;
+    // Called again and again while it has held up the bus for a second or more.
+    std::function<void(WallClock::duration)> on_held;
   };
 
   // Throws vehicle::InputError if the program cannot be run, or is no plant.

@@ -123,7 +123,7 @@ void ProcessCrew::hear(Launcher& launcher, const Notice& notice) {
   if (!contains(launcher.nodes, notice.node)) return;
   const bool latest =
       contains(launcher.children, notice.node) && notice.serial == launches_[notice.node].serial;
-  if (notice.kind == Notice::Kind::probe && latest) take_probe(notice);
+  if (notice.kind == Notice::Kind::probe && latest) take_probe(notice, launcher.pinged.value_or(0));
   if (notice.kind != Notice::Kind::ended) return;
   if (latest) starting_ &= ~only(notice.node);
   if (latest && contains(seated_, notice.node)) {
@@ -133,14 +133,14 @@ void ProcessCrew::hear(Launcher& launcher, const Notice& notice) {
   }
 }
 
-void ProcessCrew::take_probe(const Notice& notice) {
+void ProcessCrew::take_probe(const Notice& notice, Round asked) {
   const NodeId node = notice.node;
   if (contains(starting_, node)) return launches_[node].spent.add(notice.state, kRoundPeriod);
   if (notice.pid == 0 || notice.state.activity == ProcessState::Activity::gone) return;
   const bool stopped = notice.state.activity == ProcessState::Activity::stopped;
   const bool at_work = notice.phase == Phase::in_turn && !stopped;
-  if (exits_.vanished(node) && !at_work) {
-    // It lives, so it is only its connection that has ended.
+  if (exits_.vanished(node) && asked > launches_[node].dropped && !at_work) {
+    // It has outlived its connection, so only that has failed.
     exits_.on_drop(node, Unreachable("the network failed"));
     news_.arrived |= only(node);
   }

@@ -104,8 +104,7 @@ void publish(Progress& progress, Simulation& simulation, Nanos elapsed, const ve
 void answer_while_held(link::Acceptor& acceptor, Simulation& simulation, const Job& job, Hold hold) {
   while (std::optional<link::Client> client = acceptor.next(link::Role::status, link::Role::status)) {
     Json report = status(simulation, job);
-    report["held_by"] = {{"node", job.vehicle.nodes[hold.node].name},
-                         {"wall_s", Seconds(hold.waited).count()}};
+    report["held_by"] = {{"node", hold.name}, {"wall_s", Seconds(hold.waited).count()}};
     client->answer({.text = report.dump()});
   }
 }

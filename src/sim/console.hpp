@@ -13,7 +13,7 @@ void answer_requests(link::Acceptor& acceptor, Simulation& simulation, const Job
 void publish(Progress& progress, Simulation& simulation, Nanos elapsed, const verify::Verdict& so_far);
 
 struct Hold {
-  NodeId node = 0;
+  std::string_view name;  // of a node, or the plant
   link::WallClock::duration waited{};
 };
 // In the middle of that node's turn: answers `status` alone, and asks no node.

@@ -14,6 +14,8 @@ class Link:
         self.said, self.heard = bytearray(), bytearray()
         self.alter = lambda data: data
         self.passes_ends = True
+        self.listening, self.holding = threading.Event(), False  # the bus, and what it has yet to hear
+        self.listening.set()
         for source in peer, bus:
             source.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             threading.Thread(target=self.pump, args=(source,), daemon=True).start()
@@ -23,6 +25,8 @@ class Link:
             while data := source.recv(1 << 16):
                 if source is self.peer:
                     self.said += data
+                    self.holding = not self.listening.is_set()
+                    self.listening.wait()
                     self.bus.sendall(data)
                 else:
                     self.heard += data

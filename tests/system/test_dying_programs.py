@@ -96,6 +96,11 @@ def test_a_test_that_never_waits_still_learns_that_its_vehicle_was_refused(envir
     assert done.returncode == 1 and "KestrelError" in done.stderr and "v.toml" in done.stderr
 
 
+@pytest.mark.parametrize("transport", TRANSPORTS)
+def test_a_program_that_closes_its_own_link_has_failed(play, heater, transport):
+    assert play(heater(AT_50_MS.format("os.closerange(3, 1000)")), "--transport", transport) != []
+
+
 @pytest.mark.parametrize("status", [75, 129, 130, 131, 137, 143])
 def test_no_exit_status_of_its_own_passes_for_a_signal(play, heater, status):
     assert play(heater(AT_50_MS.format(f"os._exit({status})"))) == ["exit"]

@@ -43,6 +43,31 @@ def test_a_node_whose_connection_fails_comes_back_unblamed(spread, heater, how, 
     assert summary_of(run.folder)["program_failures"] == []
 
 
+def test_an_old_word_that_a_program_lives_does_not_excuse_its_crash(spread, heater, tmp_path):
+    order = tmp_path / "die"
+    body = f"""
+        def on_start(self): self.on_timer()
+        def on_timer(self):
+            if os.path.exists("{order}"): os.remove("{order}"); os.abort()
+            self.node.set_timer(self.node.now_ns + kestrel.MS)
+        """
+    run, address = spread.bus(heater(body))
+    with Proxy(address) as proxy:
+        spread.start("node", run.folder, *NEAR)
+        spread.start("node", proxy.address, "heater")
+        run.wait_for_view(5)
+        launcher = proxy.links[0]
+        launcher.listening.clear()
+        eventually(lambda: launcher.holding, "an answer on its way")
+        order.touch()
+        run.wait_for_view(4)
+        launcher.listening.set()
+        run.run_on(0.2)
+        os.killpg(run.process.pid, signal.SIGINT)
+        run.wait(1)
+    assert [failure["cause"] for failure in summary_of(run.folder)["program_failures"]] == ["signal"]
+
+
 def test_a_frozen_machine_is_given_up_whole_and_comes_back_when_it_thaws(spread, six, tmp_path):
     run, address = spread.bus(six)
     spread.start("node", run.folder, "fc-a", "fc-b", "imu", "thruster")
@@ -91,6 +116,33 @@ def test_status_names_a_node_that_is_slow_to_restart(kestrel, spread, heater, tm
     assert eventually(lambda: run.status()["held_by"], "a hold")["node"] == "heater"
 
 
+def test_status_says_what_a_bus_is_waiting_for(kestrel, spread, six):
+    run, _ = spread.bus(six, "--wait", 3600)
+    spread.start("node", run.folder, "fc-a", "fc-b", "fc-c", "thruster", "camera")
+    eventually(
+        lambda: kestrel("status", run.folder, status=2, timeout=60).stderr.endswith("waiting for imu\n"),
+        "imu alone",
+    )
+
+
+def with_plant(vehicle, step):
+    program = vehicle.with_name("plant.py")
+    program.write_text(
+        f"import kestrel, os\nclass Mine(kestrel.Plant):\n    def on_step(self, span_ns): {step}\nkestrel.run(Mine())"
+    )
+    plant = f'[plant]\nprogram = ["{sys.executable}", "{program}"]\nstep_ms = 1\noutputs = ["heat"]\n'
+    vehicle.write_text(vehicle.read_text() + plant)
+    return vehicle
+
+
+def test_status_names_a_plant_that_holds_up_the_bus(spread, heater, tmp_path):
+    vehicle = with_plant(
+        heater("pass"), "self.n = getattr(self, 'n', 0) + 1; self.n > 50 and os.read(os.pipe()[0], 1)"
+    )
+    run = spread.start("run", vehicle, "--stall-limit", 3600, "--out", tmp_path / "run")
+    assert eventually(lambda: (run.status() or {}).get("held_by"), "a hold")["node"] == "plant"
+
+
 def test_a_bus_does_not_wait_for_a_retired_node(kestrel, spread, heater, environment, tmp_path):
     vehicle, out = heater("pass"), tmp_path / "run"
     whole = vehicle.read_text()
@@ -103,13 +155,7 @@ def test_a_bus_does_not_wait_for_a_retired_node(kestrel, spread, heater, environ
 
 
 def test_a_program_that_is_not_wired_to_the_plant_is_refused(spread, heater, tmp_path):
-    vehicle = heater("pass")
-    (tmp_path / "plant.py").write_text("import kestrel\nkestrel.run(kestrel.Plant())")
-    plant = (
-        f'[plant]\nprogram = ["{sys.executable}", "{tmp_path}/plant.py"]\nstep_ms = 1\noutputs = ["heat"]\n'
-    )
-    vehicle.write_text(vehicle.read_text() + plant)
-    run, _ = spread.bus(vehicle)
+    run, _ = spread.bus(with_plant(heater("pass"), "pass"))
     by_hand = spread.environment | {"KESTREL_BUS": str(run.folder), "KESTREL_NODE": "thermometer"}
     refused = subprocess.run(
         [tmp_path / "heater.py"], env=by_hand, capture_output=True, text=True, timeout=30
