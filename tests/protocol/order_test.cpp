@@ -141,8 +141,29 @@ TEST(Machine, OneComputerCannotMakeABeatPass) {
   EXPECT_EQ(log.machine.roster().next_count(), 0);
 }
 
+TEST(Machine, DataIsVoidWhileItsMembersAreFewerThanAMajority) {
+  Log log;
+  log.admit(kSensor);
+  EXPECT_FALSE(log.take(log.next_frame()).taken);
+  log.admit(0);
+  EXPECT_TRUE(log.take(log.next_frame()).taken);
+  log.take(frame_of(plan().id(Kind::member, 0), kGoodbyeSize));
+  EXPECT_FALSE(log.take(log.next_frame()).taken);
+}
+
+TEST(Machine, DataIsVoidFromACarryUntilItsRelease) {
+  Log log;
+  log.admit(0);
+  log.admit(kSensor);
+  log.take(kCarry.frame(plan().id(Kind::carry, 1), seat_bit(0) << kPlaceBits, 0));
+  EXPECT_FALSE(log.take(log.next_frame()).taken);
+  log.take(kRelease.frame(plan().id(Kind::carry, 1), 0, log.machine.term()));
+  EXPECT_TRUE(log.take(log.next_frame()).taken);
+}
+
 TEST(Machine, EachOfAStreamsLastFramesIsVoidInEitherForm) {
   Log log;
+  log.admit(0);
   log.admit(kSensor);
   std::vector<can::Frame> sent;
   for (int i = 0; i < 3 * kCounts; ++i) {

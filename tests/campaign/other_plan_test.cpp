@@ -1,0 +1,94 @@
+// Computers whose software was built for a vehicle with other nodes, so that even their beats have other
+// identifiers. The fault `wrong_plan` only adds a stream.
+#include <gmock/gmock.h>
+
+#include "deploy/deployment.hpp"
+#include "rehearsal.hpp"
+
+namespace kestrel::campaign {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::IsEmpty;
+
+class Mixed final : public deploy::Deployment {
+ public:
+  Mixed(const vehicle::Vehicle& usual, const vehicle::Vehicle& odd, NodeSet odd_nodes)
+      : usual_(deploy::deploy(usual, deploy::kDefaultProtocol)),
+        odd_(deploy::deploy(odd, deploy::kDefaultProtocol)),
+        odd_nodes_(odd_nodes) {}
+
+  [[nodiscard]] std::shared_ptr<protocol::Stack> make_stack(NodeId node,
+                                                            protocol::Ports ports) const override {
+    return (contains(odd_nodes_, node) ? odd_ : usual_)->make_stack(node, ports);
+  }
+  [[nodiscard]] deploy::FrameLabel label(const can::Frame& frame) const override {
+    return usual_->label(frame);
+  }
+  [[nodiscard]] bool joins_buses() const override { return true; }
+  [[nodiscard]] bool checks_plan() const override { return true; }
+  [[nodiscard]] int topic(const can::Frame& frame) const override { return usual_->topic(frame); }
+
+ private:
+  std::unique_ptr<Deployment> usual_;
+  std::unique_ptr<Deployment> odd_;
+  NodeSet odd_nodes_;
+};
+
+// The six nodes without guardians, and so many more.
+vehicle::Vehicle grown(int nodes, std::string_view role) {
+  std::string text = to_toml(vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/six-nodes.toml"));
+  for (int i = 0; i < nodes; ++i) text += fmt::format("[[node]]\nname = \"x{}\"\nrole = \"{}\"\n", i, role);
+  vehicle::Vehicle made = vehicle::parse_vehicle(text);
+  made.hardware.guardian = false;
+  return made;
+}
+
+struct Accepts : record::Observer {
+  void on_event(const record::Event& event) override {
+    if (event.kind == record::EventKind::accept) first.try_emplace({event.node, event.life}, event.at);
+  }
+  std::map<std::pair<NodeId, std::uint32_t>, Nanos> first;  // in each life
+};
+
+verify::Verdict play(const vehicle::Vehicle& usual, const vehicle::Vehicle& odd, NodeSet odd_nodes,
+                     const std::string& faults, Accepts& accepts) {
+  sim::Job job;
+  job.vehicle = usual;
+  job.scenario = vehicle::parse_scenario(fmt::format("duration_s = 0.7\nfault = [{}]", faults), usual);
+  const Mixed mixed(usual, odd, odd_nodes);
+  sim::Extras extras;
+  extras.observers = {&accepts};
+  extras.deployment = &mixed;
+  return sim::run_in_memory(job, extras);
+}
+
+TEST(OtherPlan, AMajorityOfTheOldComputersFoundsNoGroupBesideTheNewOne) {
+  vehicle::Vehicle five = grown(2, "computer");
+  five.bound.crashes = 2;
+  for (const NodeSet old : {0b011, 0b110}) {
+    std::string late;
+    for_each_node(old, [&](NodeId node) {
+      late += fmt::format(R"({}{{kind = "crash", node = "{}", at_power_on = true, restart_after_ms = 200}})",
+                          late.empty() ? "" : ",", five.nodes[node].name);
+    });
+    Accepts accepts;
+    EXPECT_FALSE(delivered_wrong_data(play(five, grown(0, ""), old, late, accepts)));
+    ASSERT_THAT(accepts.first, Not(IsEmpty()));
+    for (const auto& [who, at] : accepts.first) EXPECT_FALSE(contains(old, who.first)) << at.count();
+  }
+}
+
+TEST(OtherPlan, ARefusedComputersHellosEndNobodysSnapshot) {
+  constexpr NodeId kThruster = 4;
+  for (const auto& [usual, odd] : {std::pair{0, 1}, std::pair{2, 0}}) {
+    Accepts accepts;
+    play(grown(usual, "sensor"), grown(odd, "sensor"), 0b100,
+         R"({kind = "crash", node = "thruster", at_ms = 200, restart_after_ms = 50})", accepts);
+    ASSERT_TRUE(accepts.first.contains({kThruster, 2}));
+    EXPECT_LT(accepts.first.at({kThruster, 2}), 450ms);
+  }
+}
+
+}  // namespace
+}  // namespace kestrel::campaign

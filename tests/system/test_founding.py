@@ -1,0 +1,62 @@
+"""What must hold before an era is founded, and before its messages are taken."""
+
+import os
+import random
+import subprocess
+from pathlib import Path
+
+import pytest
+from sketches import fault, stream, write_scenario, write_vehicle
+
+COMPUTERS = ["fc-a", "fc-b", "fc-c"]
+
+
+@pytest.mark.parametrize("call", ["fdatasync", "pread"])
+def test_positions_rise_although_two_disks_failed_throughout_one_start(kestrel, history_of, tmp_path, call):
+    """Those two are the next start's majority, and must know of any era that was founded meanwhile."""
+    library, out = tmp_path / "bad.so", tmp_path / "run"
+    source = Path(__file__).with_name("two_bad_disks.cpp")
+    subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", source, "-o", library], check=True)
+    vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], stream("rate", "imu", 5))
+    kestrel("run", vehicle, write_scenario(tmp_path, 0.2), "--out", out)
+    failing = os.environ | {"LD_PRELOAD": str(library), "FAILING": call}
+    kestrel("run", vehicle, write_scenario(tmp_path, 0.2), "--out", out, "--resume", env=failing, status=None)
+    missing = write_scenario(tmp_path, 0.2, {"kind": "crash", "node": "fc-c", "at_power_on": True})
+    kestrel("run", vehicle, missing, "--out", out, "--resume", status=None)
+    positions = [view["pos"] for view in history_of(out, "--node", "imu", "--event", "view")]
+    assert len(positions) >= 2 and positions == sorted(positions)
+
+
+@pytest.mark.parametrize("away_ms", [9, 11, 13, 15, 17, 19])
+def test_no_group_starts_before_the_old_plans_members_are_hushed(kestrel, history_of, six, tmp_path, away_ms):
+    """The two beyond the cut acknowledge each other, and miss the founding."""
+    vehicle, out = tmp_path / "vehicle.toml", tmp_path / "run"
+    vehicle.write_text(six.read_text() + "\n[hardware]\nguardian = false\ndisk_sync_ms = 0.5\n")
+    faults = [fault("wrong_plan", 100, node=node) for node in COMPUTERS]
+    faults.append(fault("split", 100, bus="both", side=["imu", "camera"], for_ms=away_ms))
+    scenario = write_scenario(tmp_path, 0.2, *faults)
+    trace = kestrel("run", vehicle, scenario, "--trace", "--out", out, status=None).stdout
+    founded = next(view["t"] for view in history_of(out, "--event", "view") if view["life"] == 2)
+    rows = [line.split() for line in trace.splitlines() if " camera.image" in line or " imu." in line]
+    assert 100_000 + away_ms * 1000 < max(float(row[0]) for row in rows if row[2:3] == ["a"]) + 2000 < founded
+
+
+def cuts_around_a_carry(seed):
+    """The first two make one computer carry its log on, and the third is likely to strike that one."""
+    draw, computers = random.Random(seed), ["computer-1", "computer-2", "computer-3"]
+    at_ms = 30 + 10 * draw.random()
+    first, second = draw.sample(computers, 2)
+    for node, for_ms, gap_ms in (
+        (first, draw.uniform(0.5, 3), draw.uniform(1, 5)),
+        (second, draw.uniform(0.3, 2), draw.uniform(4, 16)),
+        (draw.choice([second, second, *computers]), draw.uniform(2, 10), 0),
+    ):
+        yield fault("link_down", round(at_ms, 3), node=node, bus="both", for_ms=round(for_ms, 3))
+        at_ms += for_ms + gap_ms
+
+
+@pytest.mark.parametrize("seed", [82, 266, 380, 526, 623, 678, 840, 852, 910, 1273, 1296, 1335, 1370, 4426])
+def test_heirs_that_are_no_members_confirm_no_message_that_nobody_delivers(simulate, root, tmp_path, seed):
+    scenario = write_scenario(tmp_path, 0.2, *cuts_around_a_carry(seed), seed=seed)
+    summary = simulate(root / "vehicles/nodes-3.toml", scenario, judged=False)
+    assert summary["marks"]["carry"] > 0 and summary["promises"]["durability"]["verdict"] == "held"

@@ -1,0 +1,40 @@
+"""A node that is asked to leave at an awkward moment takes neither the majority nor its outcomes with it."""
+
+import pytest
+from sketches import crash, fault, stream, write_scenario, write_vehicle
+
+
+@pytest.fixture
+def vehicle(tmp_path):
+    return write_vehicle(tmp_path, ["fc-a", "fc-b", "fc-c"], ["imu"], stream("rate", "imu", 5))
+
+
+def kinds_of_fault(history, node):
+    return [line["kind"] for line in history if line["ev"] == "fault" and line.get("node") == node]
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [crash("fc-c", 50), crash("fc-a", 200, restart_after_ms=20), fault("leave", 235, node="fc-b")],
+        [crash("fc-c", 50), crash("fc-b", 200, restart_after_ms=20), fault("leave", 221, node="fc-b")],
+        [crash("fc-c", 199), fault("leave", 200, node="fc-b"), crash("fc-a", 201, restart_after_ms=20)],
+    ],
+    ids=["excluded", "just started", "asked as a member"],
+)
+def test_a_computer_stays_while_the_majority_needs_it(simulate, history_of, vehicle, tmp_path, faults):
+    simulate(vehicle, write_scenario(tmp_path, 0.6, *faults), judged=False)
+    history = history_of(tmp_path / "run", "--event", "accept,fault")
+    assert "left" not in kinds_of_fault(history, "fc-b")
+    assert any(line["ev"] == "accept" and line["t"] > 550_000 for line in history)
+
+
+def test_a_leaver_learns_its_outcomes_from_the_next_era(simulate, history_of, kestrel, vehicle, tmp_path):
+    crashes = [crash(node, 520, restart_after_ms=150) for node in ("fc-b", "fc-c")]
+    simulate(vehicle, write_scenario(tmp_path, 1.5, *crashes, fault("leave", 550, node="imu")), judged=False)
+    history = history_of(tmp_path / "run", "--event", "submit,accept,unknown,fault")
+    sent = {line["n"]: line["data"] for line in history if line["ev"] == "submit"}
+    log = kestrel("log", tmp_path / "run").stdout
+    assert not [line for line in history if line["ev"] == "unknown" and sent[line["n"]] in log]
+    assert any(line["ev"] == "accept" and line["t"] > 670_000 for line in history)
+    assert "left" in kinds_of_fault(history, "imu")
