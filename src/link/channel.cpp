@@ -63,8 +63,9 @@ void Channel::send(Message message, std::span<const int> attached) {
   const Length length = message.size();
   const Message head = std::as_bytes(std::span(&length, 1));
   if (!tls_) return write(head, message, attached);
-  tls_->seal(head);
-  tls_->seal(message);
+  std::vector<std::byte> whole(head.begin(), head.end());  // since each record has a cost
+  whole.insert(whole.end(), message.begin(), message.end());
+  tls_->seal(whole);
   write(tls_->take_output(), {});
 }
 

@@ -57,18 +57,18 @@ def test_the_history_has_all_that_a_dying_program_was_told(
         reacts = False
         def on_deliver(self, message):
             print(message.position)
-            if message.position == 23:
+            if message.position == 22:
                 self.node.check(False, "too hot")
                 {end}
         """
     )
     vehicle.write_text(vehicle.read_text().replace("period_ms = 500\noffset", "period_ms = 3\noffset"))
-    vehicle.write_text(vehicle.read_text().replace("offset_ms = 100", "offset_ms = 1"))
+    vehicle.write_text(vehicle.read_text().replace("offset_ms = 100", "offset_ms = 1\nburst = 4"))
     assert play(vehicle, "--stall-limit", 1, *way.split()) == causes
     log = (tmp_path / "run/logs/heater.log").read_text().splitlines()
     told = [int(line.split()[-1]) for line in log if " out: " in line]
     *before, last = [line for line in history_of(tmp_path / "run") if line.get("node") == "heater"]
-    assert [line["pos"] for line in before if line["ev"] == "deliver"] == told and told[-1] == 23
+    assert [line["pos"] for line in before if line["ev"] == "deliver"] == told and told[-1] == 22
     assert last["kind"] == "crash" and 0 <= last["t"] - before[-1]["t"] <= 1
 
 

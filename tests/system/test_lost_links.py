@@ -128,7 +128,8 @@ def test_status_says_what_a_bus_is_waiting_for(kestrel, spread, six):
 def with_plant(vehicle, step):
     program = vehicle.with_name("plant.py")
     program.write_text(
-        f"import kestrel, os\nclass Mine(kestrel.Plant):\n    def on_step(self, span_ns): {step}\nkestrel.run(Mine())"
+        "import kestrel, os\nclass Mine(kestrel.Plant):\n"
+        f"    def on_step(self, span_ns): {step}\nkestrel.run(Mine())"
     )
     plant = f'[plant]\nprogram = ["{sys.executable}", "{program}"]\nstep_ms = 1\noutputs = ["heat"]\n'
     vehicle.write_text(vehicle.read_text() + plant)
@@ -165,7 +166,9 @@ def test_a_program_that_is_not_wired_to_the_plant_is_refused(spread, heater, tmp
 
 @pytest.mark.parametrize("second", [signal.SIGTERM, signal.SIGINT])
 def test_a_second_signal_ends_a_run_that_a_program_holds_up(spread, heater, tmp_path, second):
-    hangs = "def on_start(self): self.node.set_timer(50 * kestrel.MS)\ndef on_timer(self): os.read(os.pipe()[0], 1)"
+    hangs = (
+        "def on_start(self): self.node.set_timer(50_000_000)\ndef on_timer(self): os.read(os.pipe()[0], 1)"
+    )
     run = spread.start("run", heater(hangs), "--stall-limit", 3600, "--out", tmp_path / "run")
 
     def held_for():
