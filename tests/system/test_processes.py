@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import signal
 import subprocess
 import time
@@ -88,12 +87,18 @@ def test_a_slow_host_changes_nothing(kestrel, binary, six, tmp_path):
             os.kill(bus, signal.SIGCONT)
             eventually(run.status, "the first view, from which lag is counted")
         eventually(lambda: run.status()["time_s"] >= 2, "two seconds")
+        reached = run.status()
         run.interrupt()
-    summary = json.loads((tmp_path / "slow/summary.json").read_text())
-    duration = re.search(r"--duration (\S+)", summary["replay"])[1]
-    kestrel("run", six, "--duration", duration, "--in-process", "--out", tmp_path / "quick")
-    assert kestrel("history", tmp_path / "slow").stdout == kestrel("history", tmp_path / "quick").stdout
-    assert summary["counters"]["lag_max_us"] > 50_000
+    assert json.loads((tmp_path / "slow/summary.json").read_text())["counters"]["lag_max_us"] > 50_000
+    end_s = json.loads((tmp_path / "slow/summary.json").read_text())["simulated_s"]
+    kestrel("run", six, "--duration", end_s + 1, "--in-process", "--out", tmp_path / "quick")
+    slow, quick = (history(kestrel, tmp_path / name) for name in ("slow", "quick"))
+    before = reached["time_s"] * 1e6
+    assert [line for line in slow if line["t"] < before] == [line for line in quick if line["t"] < before]
+    # The interrupt gave that run another end, so a run that is left alone shows that pacing changes none.
+    for way in "--realtime", "--in-process":
+        kestrel("run", six, "--duration", 0.3, way, "--out", tmp_path / way.strip("-"))
+    assert history(kestrel, tmp_path / "realtime") == history(kestrel, tmp_path / "in-process")
 
 
 @pytest.mark.parametrize("transport", ["shared", "socket"])
