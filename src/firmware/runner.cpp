@@ -4,6 +4,11 @@
 #include <utility>
 
 namespace kestrel::firmware {
+namespace {
+
+constexpr Nanos kLongestWindDown = std::chrono::seconds(1);
+
+}  // namespace
 
 Runner::Runner(const Boot& boot, const vehicle::Vehicle& vehicle, node::Application& application,
                protocol::core::Arena& arena)
@@ -24,8 +29,10 @@ void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Pla
     // The stack may tell the application something as it acts, which may then submit.
     woken = follow_up() || woken || sleeper.ended(now_);
     for (; woken && !over_; woken = follow_up()) sleeper.begin(stack.act(now_, reacts));
+    if (!over_ && off_by_ && (now_ >= *off_by_ || stack.status().settled)) switch_off();
     if (over_) return;
-    Input input = board.wait(std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due()}));
+    Input input = board.wait(
+        std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due(), off_by_.value_or(kNever)}));
     woken = take(input, sleeper);
     // After a stall it works through all that is queued before it acts.
     const bool stalled = input.kind == Input::Kind::event && now_ > input.event.at + plan.timing.frame;
@@ -43,7 +50,7 @@ bool Runner::take(const Input& input, Sleeper& sleeper) {
       if (stack_->next_timer() <= now_) stack_->on_timer(now_);
       if (timer_due() > now_) break;
       follow_up();
-      fire_timer();
+      if (!over_ && timer_due() <= now_) fire_timer();  // a callback may have moved it
       return true;
     case Input::Kind::event:
       sleeper.on_event(now_, input.event);
@@ -55,17 +62,26 @@ bool Runner::take(const Input& input, Sleeper& sleeper) {
       stack_->on_synced(now_, input.kind == Input::Kind::synced);
       break;
     case Input::Kind::switch_off:
-      over_ = true;
-      stack_->stop(now_);
+      off_by_ = off_by_.value_or(now_ + kLongestWindDown);
+      stack_->wind_down(now_);
+      return true;
   }
   return false;
+}
+
+// The stack refuses what the last callbacks submit, and a fetch that they begin has no answer.
+void Runner::switch_off() {
+  stack_->stop(now_);
+  follow_up();
+  over_ = true;
 }
 
 // Carries out what the callbacks asked for, which can lead to more of them.
 bool Runner::follow_up() {
   bool any = false;
-  while (!over_ && carry_out_one()) any = true;
-  queue_first_ = queue_end_ = 0;
+  for (std::size_t calls = 0; !over_ && carry_out_one(); any = true) {
+    if (++calls > node::kMostCallsFromRefusals) __builtin_trap();
+  }
   return any;
 }
 
@@ -87,7 +103,10 @@ bool Runner::carry_out_one() {
 }
 
 bool Runner::pass_on_submit() {
-  if (queue_first_ == queue_end_) return false;
+  if (queue_first_ == queue_end_) {
+    queue_first_ = queue_end_ = 0;  // a leave has had its turn, since that comes first
+    return false;
+  }
   StreamId stream = 0;
   std::memcpy(&stream, &queue_[queue_first_], sizeof stream);
   const ByteSpan data = queue_.subspan(queue_first_ + sizeof stream, vehicle_.streams[stream].bytes);
@@ -141,11 +160,14 @@ std::optional<Nanos> Runner::clock_error() const {
 void Runner::set_timer(Nanos at) {
   floor_ = now();
   timer_ = std::clamp(at, Nanos{0}, kNever);
+  timer_set_at_ = now_;
 }
 
 // The two clocks run at almost the same rate, and a timer that comes early is asked for again.
 Nanos Runner::timer_due() const {
-  if (timer_ == kNever || stack_->vehicle_time(now_).now == kLongAgo) return kNever;
+  if (timer_ == kNever) return kNever;
+  if (stack_->vehicle_time(now_).now == kLongAgo)
+    return std::max(timer_set_at_ + timer_, boot_.now + node::kBitsToLearnTheTime * vehicle_.bit_time());
   return now_ + std::max(timer_ - vehicle_time(), Nanos{0});
 }
 

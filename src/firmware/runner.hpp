@@ -16,7 +16,7 @@ class Runner final : node::Host, public protocol::Listener {
   Runner(const Boot& boot, const vehicle::Vehicle& vehicle, node::Application& application,
          protocol::core::Arena& arena);
 
-  // Returns when the node has left, or is switched off.
+  // Returns when the node has left, or has been told to switch off and has its outcomes, within a second.
   void run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan);
 
  private:
@@ -35,6 +35,7 @@ class Runner final : node::Host, public protocol::Listener {
   [[nodiscard]] Nanos vehicle_time() const { return std::max(stack_->vehicle_time(now_).now, Nanos{0}); }
   [[nodiscard]] Nanos timer_due() const;
   void fire_timer();
+  void switch_off();
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return vehicle_; }
   [[nodiscard]] NodeId self() const override { return boot_.self; }
@@ -78,6 +79,8 @@ class Runner final : node::Host, public protocol::Listener {
   std::optional<node::Range> replay_;
   Nanos now_;  // on the board's clock
   Nanos timer_ = kNever;
+  Nanos timer_set_at_{};
+  std::optional<Nanos> off_by_;  // once it is winding down
   Nanos floor_{};
   bool firing_ = false;
   bool overflowed_ = false;

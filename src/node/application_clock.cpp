@@ -15,20 +15,22 @@ protocol::VehicleTime ApplicationClock::read(Nanos now) const {
 }
 
 Nanos ApplicationClock::shown(Nanos now) const {
-  if (now == fired_at_) return floor_;
   const Nanos time = read(now).now;
-  return std::max(now <= due_ ? std::min(time, timer_) : time, floor_);
+  if (now == fired_at_ && time - floor_ <= leeway_) return floor_;
+  return std::max(now <= due_ && time - timer_ <= leeway_ ? std::min(time, timer_) : time, floor_);
 }
 
 void ApplicationClock::set_timer(Nanos now, Nanos at) {
   floor_ = shown(now);
   timer_ = at;
+  set_at_ = now;
   due_ = aim(now);
 }
 
 // A timer that a pause or a leap of the clock made late does not hide that.
 void ApplicationClock::fire(Nanos now) {
-  floor_ = std::max(now == due_ ? timer_ : read(now).now, floor_);
+  const Nanos time = read(now).now;
+  floor_ = std::max(now == due_ && time != kLongAgo ? timer_ : time, floor_);
   fired_at_ = now;
   timer_ = due_ = kNever;
 }
@@ -43,7 +45,7 @@ Nanos ApplicationClock::aim(Nanos now) const {
   if (timer_ == kNever) return kNever;
   if (stack_ == nullptr) return zero_ == kNever ? kNever : zero_ + timer_;
   const Nanos time = read(now).now;
-  if (time == kLongAgo) return kNever;
+  if (time == kLongAgo) return std::max({set_at_ + timer_, patient_until_, now});
   if (time >= timer_) return time - timer_ <= leeway_ ? now : now - Nanos{1};
   const Nanos guess = now + (timer_ - time);
   return std::max(guess + (timer_ - read(guess).now), now);

@@ -12,15 +12,19 @@ class ApplicationClock {
   // `leeway`: a timer that a correction has left no further behind than this is still on time.
   ApplicationClock(const Clock& clock, Nanos leeway) : clock_(clock), leeway_(leeway) {}
 
-  // Until this is called, vehicle time is the bus time since `zero`.
-  void follow(const protocol::Stack& stack) { stack_ = &stack; }
+  // Until this is called, vehicle time is the bus time since `zero`. While the stack has no time, a timer
+  // counts from when it was set, but fires no sooner than `patient_until`.
+  void follow(const protocol::Stack& stack, Nanos patient_until = kNever) {
+    stack_ = &stack;
+    patient_until_ = patient_until;
+  }
   void set_zero(Nanos zero);
   // Ask after each call into the stack, and if so call on_correction.
   [[nodiscard]] bool corrected() const { return stack_ != nullptr && stack_->clock_changes() != changes_; }
   void on_correction(Nanos now);
 
   [[nodiscard]] protocol::VehicleTime read(Nanos now) const;
-  // What the application is told. It waits at a timer's time until that timer has fired.
+  // What the application is told. It waits at a timer's time until that has fired, unless a leap passes it.
   [[nodiscard]] Nanos shown(Nanos now) const;
 
   void set_timer(Nanos now, Nanos at);
@@ -37,6 +41,8 @@ class ApplicationClock {
   const protocol::Stack* stack_ = nullptr;
   Nanos zero_ = kNever;
   Nanos timer_ = kNever;  // vehicle time
+  Nanos set_at_{};
+  Nanos patient_until_ = kNever;
   Nanos due_ = kNever;
   Nanos floor_{};  // vehicle time
   Nanos fired_at_ = kNever;

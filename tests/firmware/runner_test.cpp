@@ -42,10 +42,15 @@ struct Rig final : Board, protocol::Stack, node::Application {
 
   void start(Nanos /*now*/) override {}
   void on_event(Nanos /*now*/, const can::Event& /*event*/) override {}
-  void on_timer(Nanos /*now*/) override {}
+  void on_timer(Nanos /*now*/) override {
+    next_timer_ = kNever;
+    on_stack_timer();
+  }
+  void wake_at(Nanos time) { next_timer_ = kAhead + time; }
   void on_synced(Nanos /*now*/, bool /*ok*/) override {}
   void submit(Nanos /*now*/, StreamId /*stream*/, node::Serial n, ByteSpan data) override {
     notes += "submit" + std::to_string(n) + "=" + std::to_string(data.back()) + " ";
+    on_submit();
   }
   protocol::Sleep act(Nanos now, bool /*callbacks*/) override {
     acted.push_back(now - kAhead);
@@ -53,9 +58,12 @@ struct Rig final : Board, protocol::Stack, node::Application {
   }
   void leave(Nanos /*now*/) override { notes += "leave "; }
   [[nodiscard]] bool may_leave() const override { return true; }
-  void stop(Nanos /*now*/) override {}
-  [[nodiscard]] protocol::Status status() const override { return {}; }
-  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override { return {local - kAhead}; }
+  void wind_down(Nanos /*now*/) override { notes += settled ? "" : "wind_down "; }
+  void stop(Nanos now) override { stopped_at = now - kAhead; }
+  [[nodiscard]] protocol::Status status() const override { return {.settled = settled}; }
+  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override {
+    return {has_time ? local - kAhead : kLongAgo};
+  }
 
   void on_start(node::Host& given) override {
     host = &given;
@@ -64,10 +72,17 @@ struct Rig final : Board, protocol::Stack, node::Application {
   void on_timer() override { fired.push_back(host->now()); }
   void on_refuse(StreamId /*stream*/, node::Serial n, node::Refusal /*reason*/) override {
     notes += "refuse" + std::to_string(n) + " ";
+    on_refusal();
   }
 
   node::Host* host = nullptr;
   std::function<void()> begin = [] {};
+  std::function<void()> on_stack_timer = [] {};
+  std::function<void()> on_submit = [] {};
+  std::function<void()> on_refusal = [] {};
+  bool settled = true;
+  bool has_time = true;
+  Nanos stopped_at{};
   Nanos lateness{};
   std::deque<Input> inputs;
   Nanos last{};
@@ -85,6 +100,61 @@ TEST(Runner, ATimerShowsItsOwnTimeUnlessItIsLate) {
     rig.fly();
     EXPECT_EQ(rig.fired, std::vector{shown});
   }
+}
+
+const std::vector<std::uint8_t> kTable(254);
+
+TEST(Runner, ATimerThatACallbackMovesAsItComesDueFiresAtItsNewTime) {
+  Rig rig;
+  rig.begin = [&] {
+    rig.host->set_timer(5ms);
+    rig.wake_at(5ms);
+  };
+  rig.on_stack_timer = [&] { rig.host->submit(0, kTable); };
+  rig.on_submit = [&] { rig.host->set_timer(500ms); };
+  rig.fly();
+  EXPECT_EQ(rig.fired, std::vector<Nanos>{500ms});
+}
+
+TEST(Runner, WithoutVehicleTimeATimerRunsOnTheBoardsClock) {
+  for (const auto& [asked, fired] : {std::pair<Nanos, Nanos>{5ms, 100ms}, {300ms, 300ms}}) {
+    Rig rig;
+    rig.has_time = false;
+    rig.begin = [&] { rig.host->set_timer(asked); };
+    rig.fly();
+    EXPECT_EQ(rig.fired, std::vector{0ns});
+    EXPECT_EQ(rig.acted.at(1), fired);
+  }
+}
+
+TEST(Runner, SwitchingOffWaitsForTheOutcomesForASecondAtMost) {
+  for (const auto& [outcome_at, stopped_at] : {std::pair<Nanos, Nanos>{9ms, 9ms}, {5s, 1003ms}}) {
+    Rig rig;
+    rig.settled = false;
+    rig.begin = [&] { rig.wake_at(outcome_at); };
+    rig.on_stack_timer = [&] { rig.settled = true; };
+    rig.inputs = {{.now = Rig::kAhead + 3ms, .kind = Input::Kind::switch_off}};
+    rig.fly();
+    EXPECT_EQ(rig.notes, "wind_down ");
+    EXPECT_EQ(rig.stopped_at, stopped_at);
+  }
+}
+
+TEST(Runner, ARetryFindsRoomOnceTheQueueHasDrained) {
+  Rig rig;
+  rig.begin = [&] {
+    for (int n = 0; n < 5; ++n) rig.host->submit(0, kTable);
+  };
+  rig.on_refusal = [&] { rig.host->submit(0, kTable); };
+  rig.fly();
+  EXPECT_EQ(rig.notes, "submit0=0 submit1=0 submit2=0 submit3=0 refuse4 submit5=0 ");
+}
+
+TEST(Runner, SubmittingWithoutEndTraps) {
+  Rig rig;
+  rig.begin = rig.on_submit = [&] { rig.host->submit(0, kTable); };
+  rig.on_refusal = rig.begin;
+  EXPECT_DEATH(rig.fly(), "");
 }
 
 Input frame(Nanos at, std::uint32_t id, Nanos stalled_until = {}) {

@@ -47,5 +47,16 @@ TEST(ApplicationClock, ATimerFollowsEveryCorrectionAndOnlyALeapShowsAsLateness) 
   EXPECT_EQ(application.shown(11ms), 61108us);
 }
 
+TEST(ApplicationClock, ALeapPastATimerShowsAtOnce) {
+  const Clock clock(1, 0, 1, 0);
+  ClockOnly stack;
+  stack.offset = -clock.local(0ns);
+  ApplicationClock application(clock, 10us);
+  application.follow(stack);
+  application.set_timer(0ms, 10ms);
+  stack.offset += 400us;  // and the stack delivers before its host has seen that
+  EXPECT_EQ(application.shown(9900us), 10300us);
+}
+
 }  // namespace
 }  // namespace kestrel::node
