@@ -36,8 +36,10 @@ void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Pla
     woken = take(input, sleeper);
     // After a stall it works through all that is queued before it acts.
     const bool stalled = input.kind == Input::Kind::event && now_ > input.event.at + plan.timing.frame;
-    while (stalled && !over_ && (input = board.wait(kLongAgo)).kind != Input::Kind::timer)
+    while (stalled && !over_ && (input = board.wait(kLongAgo)).kind != Input::Kind::timer) {
+      follow_up();
       take(input, sleeper);
+    }
     woken |= stalled;
   }
 }
@@ -64,6 +66,7 @@ bool Runner::take(const Input& input, Sleeper& sleeper) {
     case Input::Kind::switch_off:
       off_by_ = off_by_.value_or(now_ + kLongestWindDown);
       stack_->wind_down(now_);
+      if (stack_->status().settled) switch_off();
       return true;
   }
   return false;
