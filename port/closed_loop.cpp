@@ -1,5 +1,7 @@
 // The closed-loop example's computer on a bare Cortex-M4. Its board plays a tape, where a real one has
 // drivers.
+#include <csetjmp>
+
 #include "../examples/closed_loop/computer.hpp"
 #include "firmware/runner.hpp"
 #include "plan.hpp"
@@ -29,6 +31,8 @@ const Call& take_call() {
   return *call;
 }
 
+std::jmp_buf tape_ends;
+
 void write_note(std::span<const std::byte> bytes) { notes = std::ranges::copy(bytes, notes).out; }
 
 class TapeBoard final : public firmware::Board, Devices {
@@ -40,10 +44,10 @@ class TapeBoard final : public firmware::Board, Devices {
     off_tape_ = until <= now_ && !queued;
     if (off_tape_) return {now_};
     const Call& call = take_call();
+    if (call.kind == Call::Kind::power_on) std::longjmp(tape_ends, 1);  // as at a loss of power
     const Input kind = call.kind == Call::Kind::event         ? Input::event
                        : call.kind == Call::Kind::synced      ? Input::synced
                        : call.kind == Call::Kind::sync_failed ? Input::sync_failed
-                       : call.kind == Call::Kind::power_on    ? Input::switch_off
                                                               : Input::timer;
     // The simulator keeps its timers in true time, and rounds them.
     now_ = kind == Input::timer && until < call.now + kRounding ? std::max(until, call.now) : call.now;
@@ -80,7 +84,7 @@ extern "C" std::size_t play_tape(void* /*unused*/, Call* tape, std::byte* into, 
   next_call = tape;
   notes = into;
   node_id = self;
-  kestrel::run<Computer>();
+  if (setjmp(tape_ends) == 0) kestrel::run<Computer>();
   return notes - into;
 }
 

@@ -19,8 +19,12 @@ def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, heater, envir
     vehicle.write_text(vehicle.read_text().replace("period_ms = 500", "period_ms = 47"))
 
     def fly(out, *options):
-        kestrel("run", vehicle, "--duration", 0.7, "--out", out, *options, env=environment)
+        kestrel("run", vehicle, "--duration", 0.7, "--out", out, *options, env=environment, status=None)
         summary = json.loads((out / "summary.json").read_text())
+        # The wait counts towards the deadline of the answers, and nothing else may break.
+        breaches = [(name, one) for name, promise in summary["promises"].items() for one in promise["first"]]
+        assert all(name == "timeliness" and "heater.state #" in one["what"] for name, one in breaches)
+        assert summary["program_failures"] == [] and summary["accepted"] == summary["submitted"]
         assert summary["submitted"] >= 4 and summary["counters"]["held_commands"] > 0
         return kestrel("history", out).stdout, kestrel("log", out).stdout
 
