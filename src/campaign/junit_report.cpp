@@ -25,6 +25,11 @@ std::vector<junit::Suite> junit_suites(const shard::Json& summary,
                                  summary["failed_promises"][name]["count"].dump(), summary["runs"].dump());
     } else if (promise && !summary.at("judged_runs").contains(name)) {
       made = {name, junit::Case::Outcome::skipped, "not judged in any run"};
+    } else if (name == kProgram && !summary.at("programs_passed").get<bool>()) {
+      // A file that is only about the programs would otherwise pass on a build server.
+      made = {name, cases == Cases::all ? junit::Case::Outcome::skipped : junit::Case::Outcome::error,
+              summary.at("plan").at("program_sha256").empty() ? junit::kNoPrograms
+                                                              : "some runs did not try them"};
     }
     for (const auto& [check, group] : summary.at("failures").items()) {
       if (check.starts_with(name + "/")) made.details += describe(check);

@@ -313,13 +313,13 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
   const auto describe = [&](const std::string& check) {
     return describe_check(suite, check, failures[check], folder);
   };
-  if (!options.junit.empty()) {
-    std::vector<junit::Suite> suites = junit_suites(summary, describe, Cases::all);
+  for (const auto& [file, cases] :
+       {std::pair{options.junit, Cases::all}, {options.programs_junit, Cases::programs}}) {
+    if (file.empty()) continue;
+    std::vector<junit::Suite> suites = junit_suites(summary, describe, cases);
     options.gate.add_to(suites.front(), summary);
-    junit::write(options.junit, suites);
+    junit::write(file, suites);
   }
-  if (!options.programs_junit.empty())
-    junit::write(options.programs_junit, junit_suites(summary, describe, Cases::programs));
 
   fmt::print("Campaign: {}\n{} runs, {:.2f} vehicle-hours ({:.0f}% within the bound), {} messages\n",
              suite.description(), tally.runs, tally.hours(), 100 * share, tally.messages);

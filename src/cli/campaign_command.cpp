@@ -5,6 +5,7 @@
 #include "campaign/campaign.hpp"
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
+#include "cli/outputs.hpp"
 #include "junit/junit.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/shell.hpp"
@@ -58,6 +59,8 @@ class CampaignCommand : public Command {
     if (shard.count > 1 &&
         !(options_.junit.empty() && options_.programs_junit.empty() && !options_.gate.least_judged))
       throw InputError("for shards, give --junit and --min-judged to `kestrel merge`");
+    require_harmless("--junit", options_.junit, inputs_);
+    require_harmless("--junit-programs", options_.programs_junit, inputs_);
     const campaign::Suite suite(spec_);
     if (out_.empty()) {
       const std::string identity = shard::Json{spec_, shard.count, shard::this_program()}.dump();
@@ -105,14 +108,15 @@ class CampaignCommand : public Command {
     if (vehicle_.empty()) return;
     const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_);
     spec_.vehicle = to_toml(vehicle);
-    for (const record::Input& program : provenance::programs_of(vehicle))
-      spec_.program_sha256[program.file] = program.sha256;
-    spec_.vehicle_sha256 = provenance::input("vehicle", vehicle_).sha256;
+    inputs_ = provenance::programs_of(vehicle);
+    for (const record::Input& program : inputs_) spec_.program_sha256[program.file] = program.sha256;
+    spec_.vehicle_sha256 = inputs_.emplace_back(provenance::input("vehicle", vehicle_)).sha256;
   }
 
   campaign::Spec spec_;
   campaign::ReportOptions options_;
   std::filesystem::path vehicle_;
+  std::vector<record::Input> inputs_;
   std::optional<std::uint64_t> seeds_;
   std::optional<std::uint64_t> first_seed_;
   std::optional<double> duration_s_;

@@ -3,7 +3,10 @@
 #include <charconv>
 
 #include "cli/run_arguments.hpp"
-#include "fleet/fleet.hpp"
+#include "fleet/earlier_fleet.hpp"
+#include "provenance/provenance.hpp"
+#include "sim/admission.hpp"
+#include "sim/earlier_runs.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -43,10 +46,19 @@ class FleetCommand final : public Command {
       kind.job = kind.given.job();
       kind.options = kind.given.options(kind.job);  // so bad input is refused once, before anything starts
       deploy::deploy(kind.job.vehicle, kind.job.protocol);
+      kind.options.resume = false;  // until a vehicle is found to have a run
+      sim::admit(kind.job, kind.options);
       warn_if_infeasible(kind.job);
+      std::multiset<std::string> programs;  // not their paths, which vary by machine
+      for (const record::Input& program : provenance::programs_of(kind.job.vehicle))
+        programs.insert(program.sha256);
+      spec.has_programs |= !programs.empty();
       spec.identity.push_back({item, vehicle::to_toml(kind.job.vehicle),
-                               vehicle::to_toml(kind.job.scenario, kind.job.vehicle), kind.job.protocol});
+                               vehicle::to_toml(kind.job.scenario, kind.job.vehicle), kind.job.protocol,
+                               programs, given_.realtime, given_.stall_limit_s});
     }
+    if (given_.resume) carry_over_each(spec.shard);
+    spec.resume = given_.resume;
     spec.folder = given_.out;
     spec.junit = given_.junit;
     spec.gate = given_.gate;
@@ -77,11 +89,38 @@ class FleetCommand final : public Command {
     }
   }
 
+  // Each vehicle's file is matched to its own record. One that never started has none, and starts now.
+  void carry_over_each(const std::optional<shard::Shard>& shard) {
+    for (const std::uint64_t found : fleet::items_in(given_.out)) {
+      const int item = static_cast<int>(found);
+      if (std::cmp_greater_equal(found, vehicles_) || (shard && !shard->has(found)) ||
+          !sim::holds_run(folder_of(item)))
+        continue;
+      resumed_.insert(item);
+      if (record::Reader(folder_of(item)).info().vehicle == kind_of(item).job.vehicle) continue;
+      Kind kind{kind_of(item).given, {}};
+      kind.given.out = folder_of(item);
+      kind.job = kind.given.job();
+      kind.options = kind.given.options(kind.job);
+      deploy::deploy(kind.job.vehicle, kind.job.protocol);
+      kinds_.insert_or_assign(item, std::move(kind));
+    }
+  }
+
+  [[nodiscard]] std::filesystem::path folder_of(int item) const {
+    return given_.out / fleet::folder_name(item);
+  }
+  [[nodiscard]] const Kind& kind_of(int item) const {
+    return kinds_.at(kinds_.contains(item) ? item : kEveryOther);
+  }
+
   [[nodiscard]] fleet::Member member(int item) const {
-    const Kind& kind = kinds_.at(kinds_.contains(item) ? item : kEveryOther);
+    const Kind& kind = kind_of(item);
     sim::Job job = kind.job;
     job.scenario.seed = (job.scenario.seed + item) & INT64_MAX;
     sim::RunOptions options = kind.options;
+    options.folder = folder_of(item);
+    options.resume = resumed_.contains(item);
     options.began = link::WallClock::now();
     return {job, options};
   }
@@ -93,6 +132,7 @@ class FleetCommand final : public Command {
   std::vector<std::string> scenario_files_;
   std::optional<std::string> shard_;
   std::map<int, Kind> kinds_;  // by item
+  std::set<int> resumed_;
 };
 
 const bool kFleetListed = list<FleetCommand>(

@@ -6,6 +6,7 @@
 #include "disk/agreed_log.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
+#include "sim/disk_marks.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/vehicle_file.hpp"
 #include "verify/block_digests.hpp"
@@ -16,11 +17,14 @@ namespace kestrel::cli {
 namespace {
 
 constexpr std::size_t kPrintBytes = 1U << 16;
+// Under a retention limit the log may begin anywhere in these last ones.
+constexpr record::Position kPositionsRetainedInPart = record::Position{1} << 20;
 
-// Disks cannot show what is missing from all of them, but the record knows which positions were accepted.
+// Disks cannot show what is missing from all of them, but the record knows what was accepted.
 class Accepted final : public record::Observer {
  public:
-  explicit Accepted(const record::Reader& reader) {
+  explicit Accepted(const record::Reader& reader)
+      : spared_(reader.info().vehicle.hardware.disk_retention ? kPositionsRetainedInPart : 0) {
     try {
       reader.replay(*this, {.attempts = false});
     } catch (const vehicle::InputError& error) {
@@ -28,10 +32,21 @@ class Accepted final : public record::Observer {
     }
   }
   void on_event(const record::Event& event) override {
-    if (event.kind == record::EventKind::accept) positions.add(event.position, {});
+    if (event.kind == record::EventKind::excluded) return;
+    const std::tuple message(event.stream, event.life, event.n);
+    if (event.kind == record::EventKind::submit) {
+      open_[message] = {event.data, event.stream, event.size};
+    } else if (const auto ended = open_.extract(message); ended && event.kind == record::EventKind::accept) {
+      positions.fold_before(event.position, spared_);
+      positions.add(event.position, ended.mapped());
+    }
   }
 
   verify::BlockDigests positions;
+
+ private:
+  record::Position spared_;
+  std::map<std::tuple<StreamId, std::uint32_t, std::uint32_t>, record::HistoryEntry> open_;
 };
 
 class LogCommand final : public Command {
@@ -42,7 +57,7 @@ class LogCommand final : public Command {
   }
 
   int run() override {
-    if (!vehicle_file_.empty()) return recover(vehicle::load_vehicle(vehicle_file_), {});
+    if (!vehicle_file_.empty()) return recover(vehicle::load_vehicle(vehicle_file_), one_lineage(), {});
     // What is printed comes from the disks alone. The record gives the names of the nodes and streams.
     const record::Reader reader = open_record();
     if (!verify::keeps_log(reader.info().protocol)) {
@@ -50,7 +65,7 @@ class LogCommand final : public Command {
       return kExitOk;
     }
     // Before the disks, which in a live run can then only be further on.
-    return recover(reader.info().vehicle, Accepted(reader).positions);
+    return recover(reader.info().vehicle, reader.info().lineage, Accepted(reader).positions);
   }
 
  private:
@@ -64,18 +79,37 @@ class LogCommand final : public Command {
     }
   }
 
-  int recover(const vehicle::Vehicle& vehicle, verify::BlockDigests accepted) {
+  // Without a record, nothing says which of two runs is meant.
+  [[nodiscard]] record::Lineage one_lineage() const {
+    record::Lineage longest;
+    for (const std::filesystem::path& disk : sim::disks_in(directory_)) {
+      const sim::Kinship kinship = sim::kinship_of(disk, longest);
+      if (kinship == sim::Kinship::later) longest = sim::lineage_of(disk);
+      if (kinship != sim::Kinship::foreign) continue;
+      throw vehicle::InputError(fmt::format("{} is of another run than the disks before it", disk.string()));
+    }
+    return longest;
+  }
+
+  int recover(const vehicle::Vehicle& vehicle, const record::Lineage& lineage,
+              verify::BlockDigests accepted) {
     name_blank_disks(vehicle);
-    disk::AgreedLog log(disk::disks_of_run(directory_));
+    const auto disks = sim::own_disks(directory_, lineage);
+    disk::AgreedLog log(disks);
     const bool agreed = print(log, vehicle, accepted);
     const auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
     if (lost.count != 0) {
       fmt::print(stderr, "kestrel: the disks lack {} of the accepted messages, the first at position {}\n",
                  lost.count, lost.first);
     }
-    if (!log_has_entries_)
+    const auto changed = accepted.changed();
+    if (changed.count != 0) {
+      fmt::print(stderr, "kestrel: the disks hold something other than what was accepted {} position {}\n",
+                 changed.exact ? "at" : "in the block from", changed.first);
+    }
+    if (!log_has_entries_ && (lost.count == 0 || disks.size() == sim::disks_in(directory_).size()))
       throw vehicle::InputError(fmt::format("{}: no disk has a log that can be read", directory_.string()));
-    return agreed && lost.count == 0 ? kExitOk : kExitBroken;
+    return agreed && lost.count == 0 && changed.count == 0 ? kExitOk : kExitBroken;
   }
 
   void name_blank_disks(const vehicle::Vehicle& vehicle) const {
@@ -101,7 +135,7 @@ class LogCommand final : public Command {
       if (logged->conflict && std::exchange(agreed, false))
         fmt::print(stderr, "kestrel: the disks differ, first at position {}\n", logged->position);
       log_has_entries_ = true;
-      accepted.compare(logged->position, {});
+      accepted.compare(logged->position, verify::recorded(entry));
       if (entry.is_long()) format.bodies.add(entry.bytes());
       format.append_logged(text, logged->position, verify::recorded(entry));
       if (text.size() < kPrintBytes) continue;

@@ -7,6 +7,7 @@
 #include <cstdio>
 
 #include "cli/command.hpp"
+#include "junit/junit.hpp"
 #include "provenance/provenance.hpp"
 
 namespace kestrel::cli {
@@ -49,6 +50,17 @@ void declare(CLI::App& app, const Argument& argument, Value& target) {
   }
 }
 
+// Whatever stops the command from here on, a build server must not find the results of the one before.
+void withdraw_results(const CLI::App& app) {
+  for (const CLI::App* sub : app.get_subcommands()) {
+    for (const char* name : {"--junit", "--junit-programs"}) {
+      const CLI::Option* option = sub->get_option_no_throw(name);
+      if (option == nullptr) continue;
+      for (const std::string& file : option->results()) junit::withdraw(file);
+    }
+  }
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Fault-tolerant real-time broadcast on dual CAN buses, with a bit-level simulator.",
                "kestrel");
@@ -71,8 +83,11 @@ int dispatch(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? kExitOk : kExitBadInput;
+    if (app.exit(error) == 0) return kExitOk;
+    withdraw_results(app);
+    return kExitBadInput;
   }
+  withdraw_results(app);
   if (chosen) return chosen->run();
   fmt::print(stderr, "{}", app.help());
   return kExitBadInput;

@@ -2,6 +2,7 @@
 
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
+#include "cli/outputs.hpp"
 #include "fleet/fleet.hpp"
 #include "junit/junit.hpp"
 #include "vehicle/input_error.hpp"
@@ -36,16 +37,17 @@ class MergeCommand : public Command {
     const shard::Merged merged = shard::merge(folders);
     for (const std::string& line : merged.damaged)
       fmt::print(stderr, "kestrel: {}: skipped this line, which is damaged\n", line);
+    require_harmless("--junit", options_.junit);
+    require_harmless("--junit-programs", options_.programs_junit);
+    if (merged.job.kind == "fleet" && !options_.programs_junit.empty())
+      throw vehicle::InputError("--junit-programs is for campaigns");
     if (out_.empty()) {
       out_ = folders[0];
     } else {
       shard::claim_folder(out_);
     }
     if (!options_.junit.empty()) junit::prepare(options_.junit);
-    if (!options_.programs_junit.empty()) {
-      if (merged.job.kind == "fleet") throw vehicle::InputError("--junit-programs is for campaigns");
-      junit::prepare(options_.programs_junit);
-    }
+    if (!options_.programs_junit.empty()) junit::prepare(options_.programs_junit);
     const bool broken = merged.job.kind == "fleet"
                             ? fleet::report(merged, out_, options_.junit, options_.gate) != 0
                             : !campaign::report(campaign::Suite(spec_of(merged)), merged, out_, options_);

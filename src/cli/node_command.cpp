@@ -5,7 +5,7 @@
 #include "cli/bus_address.hpp"
 #include "link/acceptor.hpp"
 #include "link/launcher.hpp"
-#include "sim/run_folder.hpp"
+#include "sim/launcher_folder.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
@@ -16,7 +16,7 @@ class NodeCommand final : public Command {
   std::vector<Argument> arguments() override {
     return {bus_argument(address_),
             {"NAME", &names_, "The nodes to run here, each in a process of its own; without any, all"},
-            {"--dir", &dir_, "Over TCP, the folder for the disks of this machine's computers"},
+            {"--dir", &dir_, "Over TCP, the folder for the disks and logs of this machine's nodes"},
             {"--wait", &wait_s_, "Seconds to keep trying while the bus is not there or cannot be reached"}};
   }
 
@@ -27,14 +27,16 @@ class NodeCommand final : public Command {
     link::Attachment attachment{remote ? address_ : std::filesystem::absolute(address_).string(),
                                 bus_token()};
     if (!remote) attachment.dir = attachment.bus;
+    if (!dir_.empty()) attachment.dir = std::filesystem::absolute(dir_);
     for (;;) {
       auto [channel, welcome] = reach(attachment);
       const node::Setup& setup = welcome.setup.value();
-      link::Fd lock;
-      if (remote && has_computer(setup.vehicle)) {
-        attachment.dir = disks_folder();
-        lock = sim::claim_disks(dir_, welcome.text);
-      }
+      const record::Lineage lineage = sim::parse_lineage(welcome.text);
+      const NodeSet computers = computers_of(setup.vehicle);
+      if (computers != 0 && attachment.dir.empty())
+        throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
+      const link::Fd lock = dir_.empty() ? link::Fd() : sim::claim_disks(dir_, lineage);
+      sim::adopt_disks(attachment.dir, computers, lineage);
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
       if (link::Launcher(std::move(channel), attachment, setup, *deployment).serve()) return kExitOk;
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);
@@ -44,11 +46,14 @@ class NodeCommand final : public Command {
  private:
   [[nodiscard]] std::pair<link::Channel, link::Welcome> reach(const link::Attachment& attachment) const {
     const auto deadline = link::WallClock::now() + std::chrono::seconds(wait_s_);
+    const std::string stock = sim::stock_of(attachment.dir);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
       try {
-        return link::greet_bus(
-            attachment.bus,
-            {.role = link::Role::launcher, .token = attachment.token, .names = names_, .wants_setup = true});
+        return link::greet_bus(attachment.bus, {.role = link::Role::launcher,
+                                                .token = attachment.token,
+                                                .names = names_,
+                                                .text = stock,
+                                                .wants_setup = true});
       } catch (const link::LinkError& error) {
         const bool refused = typeid(error) == typeid(link::LinkError);
         if (refused || link::WallClock::now() >= deadline) {
@@ -58,15 +63,10 @@ class NodeCommand final : public Command {
     }
   }
 
-  [[nodiscard]] bool has_computer(const vehicle::Vehicle& vehicle) const {
-    return names_.empty() || std::ranges::any_of(names_, [&](const std::string& name) {
-             return vehicle.nodes[vehicle.find_node(name).value()].is_computer();
-           });
-  }
-
-  [[nodiscard]] std::filesystem::path disks_folder() const {
-    if (dir_.empty()) throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
-    return std::filesystem::absolute(dir_);
+  [[nodiscard]] NodeSet computers_of(const vehicle::Vehicle& vehicle) const {
+    NodeSet nodes = names_.empty() ? vehicle.all_nodes() : 0;
+    for (const std::string& name : names_) nodes |= only(vehicle.find_node(name).value());
+    return nodes & vehicle.computers();
   }
 
   std::string address_;

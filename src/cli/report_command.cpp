@@ -1,6 +1,10 @@
+#include <fstream>
 #include <iostream>
 
 #include "cli/command.hpp"
+#include "cli/outputs.hpp"
+#include "fleet/roll.hpp"
+#include "record/chunk_file.hpp"
 #include "report/report.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -17,12 +21,25 @@ class ReportCommand final : public Command {
 
   int run() override {
     if (out_.empty()) out_ = directory_ / "report.html";
-    vehicle::write_text(out_, report::page_for(directory_, why_));
+    const std::string page = report::page_for(directory_, why_, fleet::gaps_in(directory_));
+    require_harmless("--out", out_, inputs());
+    vehicle::write_text(out_, page);
     std::cout << out_.string() << '\n';
     return kExitOk;
   }
 
  private:
+  // Those that the page is about.
+  [[nodiscard]] std::vector<record::Input> inputs() const {
+    if (exists(directory_ / record::kRecordFile)) return record::Reader(directory_).info().provenance.inputs;
+    std::vector<record::Input> inputs;
+    const auto summary = shard::Json::parse(std::ifstream(directory_ / "summary.json"), nullptr, false);
+    if (!summary.contains("inputs")) return inputs;
+    for (const shard::Json& input : summary["inputs"])
+      inputs.push_back({input.at("role"), input.at("file"), {}});
+    return inputs;
+  }
+
   std::filesystem::path directory_;
   std::filesystem::path out_;
   std::vector<std::string> why_;

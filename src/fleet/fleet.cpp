@@ -7,6 +7,7 @@
 #include <charconv>
 #include <numeric>
 
+#include "fleet/earlier_fleet.hpp"
 #include "fleet/roll.hpp"
 #include "fleet/scheduler.hpp"
 #include "junit/junit.hpp"
@@ -32,19 +33,25 @@ class Fleet {
   explicit Fleet(const Spec& spec) : spec_(spec), items_(spec.vehicles) {
     merged_.job = {"fleet", items_.size(), spec.identity, spec.shard ? shard::this_program() : ""};
     std::iota(items_.begin(), items_.end(), 0);
+    if (spec.shard) std::erase_if(items_, [&](std::uint64_t item) { return !spec.shard->has(item); });
+    const sim::Sharing sharing = spec.shard ? sim::Sharing::shared : sim::Sharing::alone;
+    if (shard::is_claimed(spec.folder)) lock_ = sim::lock_folder(spec.folder, "shards", sharing);
+    admit_all(spec, items_);
+    shard::claim_folder(spec.folder);
+    if (!lock_) lock_ = sim::lock_folder(spec.folder, "shards", sharing);
+    if (!spec.junit.empty()) junit::prepare(spec.junit);
     if (spec.shard) {
-      ledger_.emplace(spec.folder, merged_.job, *spec.shard);
-      lock_ = sim::lock_folder(spec.folder, "shards", sim::Sharing::shared);
-      // Shards may share a folder, so each is reached through its own ledger.
-      desk_.emplace(ledger_->path());
+      ledger_.emplace(spec.folder, merged_.job, *spec.shard,
+                      spec.resume || spec.has_programs ? shard::Earlier::discard : shard::Earlier::resume);
       items_ = ledger_->pending();
       merged_.results = ledger_->results();
-    } else {
-      clear_earlier_fleet();
+      if (!merged_.results.empty())
+        fmt::print(stderr, "kestrel: {} vehicles finished before, and are not run again\n",
+                   merged_.results.size());
     }
-    if (!spec.junit.empty()) junit::prepare(spec.junit);
-    // A vehicle that is never started must not seem to have an earlier fleet's result.
-    for (const std::uint64_t item : items_) std::filesystem::remove(folder_of(item) / "summary.json");
+    // Shards may share a folder, so each is reached through its own ledger.
+    desk_.emplace(ledger_ ? ledger_->path() : spec.folder);
+    set_aside(spec, items_);
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
@@ -73,6 +80,8 @@ class Fleet {
       answer_requests(rest);
     }
     line_.clear();
+    for (std::size_t index = started_; index < items_.size(); ++index)
+      merged_.missing.push_back(folder_name(items_[index]));
     const bool whole = !spec_.shard || spec_.shard->count == 1;
     if (report(merged_, whole ? spec_.folder : "", spec_.junit, spec_.gate, wall_s()) > 0) return 1;
     if (sim::interrupted()) return sim::kExitInterrupted;
@@ -85,17 +94,6 @@ class Fleet {
     return spec_.folder / folder_name(item);
   }
 
-  // Otherwise a smaller fleet would seem to include the rest of a larger one.
-  void clear_earlier_fleet() {
-    shard::claim_folder(spec_.folder);
-    lock_ = sim::lock_folder(spec_.folder, "shards");
-    desk_.emplace(spec_.folder);
-    std::filesystem::remove(spec_.folder / "summary.json");
-    for (std::size_t item = items_.size(); std::filesystem::exists(folder_of(item)); ++item) {
-      sim::remove_run(folder_of(item));
-    }
-  }
-
   void start(std::size_t index) {
     const int item = static_cast<int>(items_[index]);
     const int core = scheduler_ ? scheduler_->add(progress_[index]) : 0;
@@ -103,7 +101,6 @@ class Fleet {
       sim::catch_interrupts();
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
       Member member = spec_.member(item);
-      member.options.folder = folder_of(item);
       member.options.progress = &progress_[index];
       if (scheduler_) {
         sim::keep_to_core(core);
@@ -126,15 +123,22 @@ class Fleet {
     ++finished_;
     const std::uint64_t item = items_[place - pids_.begin()];
     const int exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : -1;
-    if (exit_status != 0 && exit_status != 1 && exit_status != sim::kExitInterrupted) {
+    if ((exit_status != 0 && exit_status != 1 && exit_status != sim::kExitInterrupted) ||
+        !exists(folder_of(item) / "summary.json")) {
       merged_.missing.push_back(folder_name(item));
       announce(item, "ended with no result");
       return true;
     }
     const auto summary = shard::Json::parse(vehicle::read_text(folder_of(item) / "summary.json"));
     merged_.results[item] = summary;
-    if (const Line line = finished_line(item, summary); line.failed()) announce(item, line.verdict());
-    if (ledger_ && !summary.at("counters").contains("interrupted")) ledger_->record(item, summary);
+    const Line line = finished_line(item, summary);
+    if (line.failed()) announce(item, line.verdict());
+    if (line.state == State::finished) {
+      if (ledger_) ledger_->record(item, summary);
+      return true;
+    }
+    merged_.missing.push_back(folder_name(item));
+    if (!sim::interrupted()) announce(item, "was cut short");
     return true;
   }
 

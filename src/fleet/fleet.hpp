@@ -17,9 +17,11 @@ struct Spec {
   std::filesystem::path junit;  // to write, if any
   junit::Gate gate;
   int vehicles = 0;
-  std::function<Member(int item)> member;  // items count from 0
+  std::function<Member(int item)> member;  // items count from 0; each has its own folder
   std::optional<shard::Shard> shard;
   shard::Json identity;  // what decides the results, for telling shards of different fleets apart
+  bool resume = false;
+  bool has_programs = false;  // which can depend on more than `identity` has
   int at_once = 0;
   bool pinned = false;  // each vehicle keeps to one core
   bool paced = false;

@@ -41,10 +41,14 @@ std::string percent(const Json& share) {
 }
 
 Json summarize(const shard::Merged& merged) {
-  Json fleet{{"vehicles", merged.job.items}, {"finished", merged.results.size()},
-             {"missing", merged.missing},    {"program_failures", Json::array()},
-             {"promises", Json::object()},   {"version", ""},
-             {"inputs", Json::array()},      {"runs", Json::array()}};
+  Json fleet{{"vehicles", merged.job.items},
+             {"missing", merged.missing},
+             {"program_failures", Json::array()},
+             {"promises", Json::object()},
+             {"version", ""},
+             {"inputs", Json::array()},
+             {"runs", Json::array()}};
+  int finished = 0;
   for (const char* key : {"simulated_s", "longest_simulated_s", "wall_s"}) fleet[key] = 0;
   for (const char* key : kCounts) fleet[key] = 0;
   for (bool first = true; const auto& [item, run] : merged.results) {
@@ -67,6 +71,7 @@ Json summarize(const shard::Merged& merged) {
     for (const auto& [name, count] : run.at("counters").items()) {
       (name.ends_with("_us") ? raise : add)(fleet["counters"][name], count);
     }
+    finished += run.at("counters").contains("interrupted") ? 0 : 1;
     add_verdicts(fleet, run);
     row["program_failures"] = run.at("program_failures").size();
     for (Json failure : run.at("program_failures")) {
@@ -75,6 +80,7 @@ Json summarize(const shard::Merged& merged) {
     }
     fleet["runs"].push_back(row);
   }
+  fleet["finished"] = finished;
   fleet["share_judged"] = fleet["judged"].get<double>() / std::max(fleet["submitted"].get<double>(), 1.0);
   return fleet;
 }
@@ -105,7 +111,10 @@ void write_junit(const shard::Merged& merged, const Json& fleet, const junit::Ga
   for (const auto& [item, run] : merged.results)
     suites.emplace_back(junit::suite_of_run(folder_name(item), run)).class_name += '.' + folder_name(item);
   if (gate.least_judged) gate.add_to(suites.emplace_back(junit::empty_suite("fleet", fleet)), fleet);
-  for (const std::string& name : merged.missing) suites.push_back(junit::unfinished_suite(name));
+  for (const std::string& name : merged.missing) {
+    if (std::ranges::count(suites, name, &junit::Suite::name) == 0)
+      suites.push_back(junit::unfinished_suite(name));
+  }
   junit::write(file, suites);
 }
 
@@ -120,7 +129,7 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   if (!junit.empty()) write_junit(merged, fleet, gate, junit);
 
   print_rows(fleet["runs"]);
-  fmt::print("\n{} of {} vehicles, {} s of bus time each, in {:.3f} s.\n", merged.results.size(),
+  fmt::print("\n{} of {} vehicles, {} s of bus time each, in {:.3f} s.\n", fleet["finished"].get<int>(),
              merged.job.items, span_of_times(fleet), fleet["wall_s"].get<double>());
   if (const Json lag = fleet.value("/counters/lag_p99_us"_json_pointer, Json()); !lag.is_null()) {
     fmt::print("Lag behind the wall clock: {} us at the 99th percentile, in the worst vehicle.\n",

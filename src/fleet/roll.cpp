@@ -4,7 +4,9 @@
 
 #include <fstream>
 
+#include "fleet/earlier_fleet.hpp"
 #include "link/acceptor.hpp"
+#include "sim/earlier_runs.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::fleet {
@@ -31,6 +33,13 @@ Line line_from_folder(std::uint64_t item, const fs::path& folder) {
   }
 }
 
+// Nothing if there is no fleet's summary.
+std::optional<std::vector<std::string>> missing_in_summary(const fs::path& folder) {
+  const Json summary = Json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
+  if (!summary.contains("missing")) return std::nullopt;
+  return summary["missing"].get<std::vector<std::string>>();
+}
+
 }  // namespace
 
 std::string name_of(State state) { return Json(state); }
@@ -39,6 +48,7 @@ std::string Line::verdict() const {
   std::vector<std::string> parts;
   if (!broken.empty()) parts.push_back(fmt::format("BROKEN: {}", fmt::join(broken, ", ")));
   if (program_failed) parts.emplace_back("PROGRAM FAILED");
+  if (state == State::cut_short) parts.emplace_back("INCOMPLETE");
   return parts.empty() ? "ok" : fmt::to_string(fmt::join(parts, "; "));
 }
 
@@ -66,7 +76,7 @@ Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& 
 
 Line finished_line(std::uint64_t item, const Json& summary) {
   Line line{.item = item,
-            .state = State::finished,
+            .state = summary.at("counters").contains("interrupted") ? State::cut_short : State::finished,
             .time_s = summary.at("simulated_s"),
             .accepted = summary.at("accepted"),
             .violations = summary.at("violations"),
@@ -79,6 +89,31 @@ Line finished_line(std::uint64_t item, const Json& summary) {
 
 bool is_fleet(const fs::path& folder) { return shard::is_claimed(folder); }
 
+std::vector<std::string> gaps_in(const fs::path& folder) {
+  if (!is_fleet(folder) || items_in(folder).empty()) return {};
+  std::set<std::string> gaps;
+  for (const std::uint64_t item : items_in(folder)) {
+    const fs::path run = folder / folder_name(item);
+    if (sim::holds_run(run) && line_from_folder(item, run).state != State::finished)
+      gaps.insert(folder_name(item));
+  }
+  const auto add_absent = [&](std::uint64_t vehicles, const auto& has_result) {
+    for (std::uint64_t item = 0; item < vehicles; ++item) {
+      if (!has_result(item) || !sim::holds_run(folder / folder_name(item))) gaps.insert(folder_name(item));
+    }
+  };
+  if (!shard::ledgers_in(folder).empty()) {
+    const shard::Merged merged = shard::merge({&folder, 1});
+    add_absent(merged.job.items, [&](std::uint64_t item) { return merged.results.contains(item); });
+  } else if (const Json summary = Json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
+             summary.contains("vehicles")) {
+    add_absent(summary["vehicles"], [](std::uint64_t) { return true; });
+  } else {
+    gaps.insert("the fleet itself, which has not ended");
+  }
+  return {gaps.begin(), gaps.end()};
+}
+
 std::vector<Line> call_roll(const fs::path& folder) {
   std::map<std::uint64_t, Line> by_item;
   std::set<fs::path> desks = shard::ledgers_in(folder);
@@ -88,10 +123,12 @@ std::vector<Line> call_roll(const fs::path& folder) {
     for (const Line& line : roll.running) by_item[line.item] = line;
     for (const std::uint64_t item : roll.waiting) by_item[item] = {item, State::waiting};
   }
-  for (const fs::path& path : fs::directory_iterator(folder)) {
-    const std::optional<std::uint64_t> item = item_named(path.filename().string());
-    if (item && path.filename() == folder_name(*item) && !by_item.contains(*item))
-      by_item[*item] = line_from_folder(*item, path);
+  for (const std::uint64_t item : items_in(folder)) {
+    if (!by_item.contains(item)) by_item[item] = line_from_folder(item, folder / folder_name(item));
+  }
+  // One that never started has no folder.
+  for (const std::string& gap : missing_in_summary(folder).value_or(std::vector<std::string>{})) {
+    if (const auto item = item_named(gap)) by_item.try_emplace(*item, Line{*item, State::no_result});
   }
   if (by_item.empty())
     throw vehicle::InputError(fmt::format("{}: no run or fleet is using that folder", folder.string()));
@@ -105,7 +142,7 @@ std::string roll_text(std::span<const Line> lines) {
   std::string text;
   for (const Line& line : lines) {
     const std::string name = folder_name(line.item);
-    if (!line.under_way() && line.state != State::finished) {
+    if (!line.under_way() && line.state != State::finished && line.state != State::cut_short) {
       text += fmt::format("{}  {}\n", name, name_of(line.state));
       continue;
     }

@@ -5,12 +5,13 @@
 
 namespace kestrel::fleet {
 
-enum class State : std::uint8_t { waiting, starting, running, held, finished, no_result };
+enum class State : std::uint8_t { waiting, starting, running, held, finished, cut_short, no_result };
 NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
                                      {State::starting, "starting"},
                                      {State::running, "running"},
                                      {State::held, "held"},
                                      {State::finished, "finished"},
+                                     {State::cut_short, "cut_short"},
                                      {State::no_result, "no_result"}})
 
 std::string name_of(State state);
@@ -47,6 +48,8 @@ struct Roll {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Roll, running, waiting)
 
 bool is_fleet(const std::filesystem::path& folder);
+// What a fleet's folder has no whole result for, in words. Empty for any other folder.
+std::vector<std::string> gaps_in(const std::filesystem::path& folder);
 // Asks no vehicle, and works after the fleet's end too. Throws InputError if the folder has no vehicles.
 std::vector<Line> call_roll(const std::filesystem::path& folder);
 std::string roll_text(std::span<const Line> lines);

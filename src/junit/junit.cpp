@@ -44,8 +44,15 @@ Case case_of_promise(const std::string& name, const json& promise, const std::st
   return broken;
 }
 
-Case case_of_programs(const json& failures, const std::string& replay) {
-  if (failures.empty()) return {"program"};
+bool ran_programs(const json& summary) {
+  return std::ranges::any_of(summary.at("inputs"),
+                             [](const json& input) { return input.at("role") == "program"; });
+}
+
+Case case_of_programs(const json& summary, const std::string& replay) {
+  const json& failures = summary.at("program_failures");
+  if (failures.empty())
+    return ran_programs(summary) ? Case{"program"} : Case{"program", skipped, kNoPrograms};
   Case failed{"program", failure, failures.at(0).at("text")};
   for (const json& one : failures) failed.details += one.at("text").get<std::string>() + '\n';
   failed.details += replay;
@@ -92,6 +99,11 @@ std::string class_name_of(const json& summary) {
                      summary.at("seed").dump());
 }
 
+void empty_out(const std::filesystem::path& file, std::error_code& failed) {
+  if (!is_symlink(file)) remove(file, failed);
+  if (!failed && exists(file)) resize_file(file, 0, failed);  // through the link, which stays
+}
+
 }  // namespace
 
 Suite empty_suite(std::string name, const json& summary) {
@@ -113,7 +125,7 @@ Suite suite_of_run(std::string name, const json& summary) {
   const std::string replay = "Replay with: " + summary.at("replay").get<std::string>();
   for (const auto& [promise, finding] : summary.at("promises").items())
     suite.cases.push_back(case_of_promise(promise, finding, replay));
-  suite.cases.push_back(case_of_programs(summary.at("program_failures"), replay));
+  suite.cases.push_back(case_of_programs(summary, replay));
   if (summary.at("counters").contains("interrupted"))
     suite.cases.push_back({"finished", error, "it was interrupted"});
   return suite;
@@ -123,14 +135,21 @@ Suite unfinished_suite(std::string name) {
   return {std::move(name), {{"finished", error, "it left no result"}}};
 }
 
+void withdraw(const std::filesystem::path& file) {
+  std::error_code left_to_prepare;
+  pugi::xml_document document;
+  if (is_regular_file(file, left_to_prepare) && document.load_file(file.c_str()) &&
+      !document.child("testsuites").empty())
+    empty_out(file, left_to_prepare);
+}
+
 void prepare(const std::filesystem::path& file) {
   std::error_code failed;
-  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
-  if (exists(file, failed) && !is_regular_file(file))
-    throw vehicle::InputError(file.string() + ": --junit takes an ordinary file");
-  create_directories(folder, failed);
-  if (!failed && !is_symlink(file)) remove(file, failed);
-  if (!failed && exists(file)) resize_file(file, 0, failed);  // through the link, which stays
+  if (is_directory(file, failed))
+    throw vehicle::InputError(file.string() + ": --junit takes a file, not a folder");
+  if (is_other(file, failed)) return;  // a pipe or a device keeps nothing
+  create_directories(std::filesystem::absolute(file).parent_path(), failed);
+  if (!failed) empty_out(file, failed);
   if (failed) throw vehicle::InputError(fmt::format("{}: {}", file.string(), failed.message()));
 }
 

@@ -9,6 +9,8 @@
 
 namespace kestrel::junit {
 
+inline constexpr const char* kNoPrograms = "the vehicle has no programs";
+
 struct Case {
   enum class Outcome : std::uint8_t { passed, failure, error, skipped };
   std::string name;
@@ -33,7 +35,10 @@ Suite suite_of_run(std::string name, const nlohmann::json& summary);
 // For a run or a shard that left no result, so that its absence cannot pass for success.
 Suite unfinished_suite(std::string name);
 
-// Removes any earlier result. Throws vehicle::InputError if the file could not be written later.
+// Removes an earlier result, and no other file. For before the inputs are read, so that none outlasts a
+// mistake.
+void withdraw(const std::filesystem::path& file);
+// Removes whatever the file holds. Throws vehicle::InputError if the file could not be written later.
 void prepare(const std::filesystem::path& file);
 // The texts may hold any bytes. What XML cannot is replaced.
 void write(const std::filesystem::path& file, std::span<const Suite> suites);

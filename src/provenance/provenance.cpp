@@ -45,6 +45,13 @@ std::string sha256_of(const fs::path& file) {
 
 std::string version() { return KESTREL_VERSION; }
 
+bool can_run(const std::string& program) {
+  const std::string file = on_path(program);
+  // Without a PATH, execvp has folders of its own.
+  if (file.find('/') == std::string::npos && std::getenv("PATH") == nullptr) return true;
+  return is_file(file) && access(file.c_str(), X_OK) == 0;
+}
+
 record::Input input(std::string role, const fs::path& file) {
   return {std::move(role), file, is_file(file) ? sha256_of(file) : ""};
 }

@@ -9,6 +9,8 @@ namespace kestrel::provenance {
 
 std::string version();
 
+// Whether execvp would find it, and may run it.
+bool can_run(const std::string& program);
 // The hash is empty for what cannot be read again, such as a pipe.
 record::Input input(std::string role, const std::filesystem::path& file);
 // Every file that a `program` names.

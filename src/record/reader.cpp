@@ -57,15 +57,20 @@ Reader::Reader(const std::filesystem::path& directory) : file_(record_in(directo
   if (!header || header->kind != ChunkKind::info) throw_damaged("it does not begin with its vehicle");
   info_ = parse_run_info(text_of(chunks));
   const NodeSet first_nodes = info_.vehicle.all_nodes();
-  parts_.push_back({info_.provenance.version});
+  parts_.push_back({info_.provenance.version, {}, false, info_.program_failures});
   try {
     while (const auto later = chunks.next()) {
       if (later->kind == ChunkKind::info) {
-        info_ = parse_run_info(text_of(chunks));
-        parts_.push_back({info_.provenance.version, parts_.back().to});
+        RunInfo next = parse_run_info(text_of(chunks));
+        // Within a part, each has the failures of those before it.
+        if (next.lineage == info_.lineage) parts_.back().program_failures.clear();
+        if (next.lineage.empty()) next.lineage = info_.lineage;  // 0.4.0 has resumed it
+        info_ = std::move(next);
+        parts_.push_back({info_.provenance.version, parts_.back().to, false, info_.program_failures});
       } else if (later->kind != ChunkKind::attempts) {
         parts_.back().to = std::max(parts_.back().to, later->to);
         parts_.back().finished = later->kind == ChunkKind::end;
+        if (parts_.back().finished) parts_.back().program_failures.clear();
       }
     }
   } catch (const vehicle::InputError&) {

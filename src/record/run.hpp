@@ -34,24 +34,6 @@ struct Provenance {
   std::vector<Input> inputs;
 };
 
-struct RunInfo {
-  vehicle::Vehicle vehicle;  // the latest, which has every node and stream of the earlier ones in its place
-  std::string scenario;      // the scenario file's text, or empty
-  std::string protocol;
-  std::uint64_t seed = 0;
-  std::string replay_command;             // quoted for a shell
-  NodeSet first_nodes = ~NodeSet{0};      // the others were added when the run was resumed
-  std::vector<Identifier> identifiers{};  // the first releases recorded none
-  Provenance provenance{};
-};
-
-// What one start or resume of a run added to its record.
-struct Part {
-  std::string version;  // that wrote it; empty for the first releases
-  Nanos to{};
-  bool finished = false;  // or else the run was killed, or is still going
-};
-
 // A node's software failed by itself, or failed a check of its own.
 struct ProgramFailure {
   Nanos at{};
@@ -62,6 +44,31 @@ struct ProgramFailure {
 
   // One sentence, which names the node.
   [[nodiscard]] std::string text() const;
+};
+
+// A random word for each start or resume of a run. The first names its log.
+using Lineage = std::vector<std::string>;
+
+struct RunInfo {
+  vehicle::Vehicle vehicle;  // the latest, which has every node and stream of the earlier ones in its place
+  std::string scenario;      // the scenario file's text, or empty
+  std::string protocol;
+  std::uint64_t seed = 0;
+  std::string replay_command;             // quoted for a shell
+  NodeSet first_nodes = ~NodeSet{0};      // the others were added when the run was resumed
+  std::vector<Identifier> identifiers{};  // the first releases recorded none
+  Provenance provenance{};
+  Lineage lineage{};                               // empty up to 0.4.0
+  NodeSet remote_disks = 0;                        // the computers whose disks are on other machines
+  std::vector<ProgramFailure> program_failures{};  // of this part so far, in case it never gets to its end
+};
+
+// What one start or resume of a run added to its record.
+struct Part {
+  std::string version;  // that wrote it; empty for the first releases
+  Nanos to{};
+  bool finished = false;                           // or else the run was killed, or is still going
+  std::vector<ProgramFailure> program_failures{};  // those that no RunEnd has
 };
 
 // Written when a run ends in good order.

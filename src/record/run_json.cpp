@@ -17,6 +17,24 @@ std::string ProgramFailure::text() const {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Input, role, file, sha256)
 
+namespace {
+
+json rows_of(const std::vector<ProgramFailure>& failures) {
+  json rows = json::array();
+  for (const ProgramFailure& one : failures)
+    rows.push_back({one.at.count(), one.node, one.life, one.cause, one.error});
+  return rows;
+}
+
+std::vector<ProgramFailure> failures_in(const json& fields) {
+  std::vector<ProgramFailure> failures;
+  for (const json& one : fields.value("program_failures", json::array()))
+    failures.push_back({Nanos{one.at(0).get<std::int64_t>()}, one.at(1), one.at(2), one.at(3), one.at(4)});
+  return failures;
+}
+
+}  // namespace
+
 json fields_of(const Provenance& provenance) {
   return {{"version", provenance.version}, {"inputs", provenance.inputs}};
 }
@@ -32,17 +50,17 @@ std::string to_json(const RunInfo& info) {
               {"replay_command", info.replay_command},
               {"identifiers", identifiers},
               {"version", info.provenance.version},
-              {"inputs", info.provenance.inputs}}
+              {"inputs", info.provenance.inputs},
+              {"lineage", info.lineage},
+              {"remote_disks", info.remote_disks},
+              {"program_failures", rows_of(info.program_failures)}}
       .dump(-1, ' ', false, json::error_handler_t::replace);  // a path need not be UTF-8
 }
 
 std::string to_json(const RunEnd& end) {
-  json failures = json::array();
-  for (const ProgramFailure& one : end.program_failures)
-    failures.push_back({one.at.count(), one.node, one.life, one.cause, one.error});
   return json{{"at_ns", end.at.count()},  {"submits_end_ns", end.submits_end.count()},
               {"wall_s", end.wall_s},     {"marks", end.marks},
-              {"counters", end.counters}, {"program_failures", failures}}
+              {"counters", end.counters}, {"program_failures", rows_of(end.program_failures)}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
@@ -56,20 +74,20 @@ RunInfo parse_run_info(std::string_view text) {
     info.identifiers.push_back({one.at(0), one.at(1), stream, one.at(3), one.at(4)});
   }
   info.provenance = {fields.value("version", ""), fields.value("inputs", std::vector<Input>{})};
+  info.lineage = fields.value("lineage", Lineage{});
+  info.remote_disks = fields.value("remote_disks", NodeSet{0}) & info.vehicle.computers();
+  info.program_failures = failures_in(fields);
   return info;
 }
 
 RunEnd parse_run_end(std::string_view text) {
   const json fields = json::parse(text);
-  std::vector<ProgramFailure> failures;
-  for (const json& one : fields.value("program_failures", json::array()))
-    failures.push_back({Nanos{one.at(0).get<std::int64_t>()}, one.at(1), one.at(2), one.at(3), one.at(4)});
   return {Nanos{fields.at("at_ns").get<std::int64_t>()},
           Nanos{fields.at("submits_end_ns").get<std::int64_t>()},
           fields.at("wall_s"),
           fields.at("marks"),
           fields.at("counters"),
-          failures};
+          failures_in(fields)};
 }
 
 }  // namespace kestrel::record

@@ -19,6 +19,8 @@ namespace kestrel::record {
 class Sequencer {
  public:
   explicit Sequencer(std::vector<Observer*> observers);
+  // Before the first watermark.
+  void add_observer(Observer* observer) { observers_.insert(observers_.begin(), observer); }
 
   // Each node's events and batches must come in its own order. Nodes may interleave in any way.
   void add(const Event& event);

@@ -11,19 +11,20 @@ const bar = parts => element("div", { className: "bar" }, ...parts.map(([share, 
   element("div", { style: `flex:none;width:${100 * share}%;background:${colour}`, title })));
 
 // Green only if every promise was judged and held.
-function ruling(summaries) {
+function ruling(summaries, gaps) {
   const rulings = summaries.flatMap(summary => Object.values(summary.promises).map(promise => promise.verdict));
   const judged = Math.min(...summaries.map(summary => summary.share_judged));
   if (rulings.includes("broken")) return ["broken", "A promise was broken"];
   if (summaries.some(summary => summary.program_failures.length)) return ["broken", "A program failed"];
+  if (gaps.length) return ["", "Incomplete"];
   if (rulings.includes("not judged") || summaries.some(summary => summary.not_judged.length)) return ["", "Not all of it was judged"];
   if (!rulings.includes("held")) return ["", "It makes none of these promises"];
   if (rulings.includes("not claimed")) return ["held", "What it claims held"];
   return ["held", judged < 1 ? `All promises held, with ${share(judged)} of deadlines judged` : "All promises held"];
 }
 
-function showBadge(id, summaries) {
-  const [className, textContent] = ruling(summaries);
+function showBadge(id, summaries, gaps = []) {
+  const [className, textContent] = ruling(summaries, gaps);
   Object.assign(byId(id), { className: `badge ${className}`, textContent });
 }
 
@@ -131,10 +132,11 @@ function showFleet() {
   };
   rows.forEach((one, index) => one.addEventListener("click", () => choose(index)));
   byId("fleet").hidden = false;
-  byId("fleet-about").textContent = `${runs.length} vehicles. Choose one to see its run below.`;
+  const gaps = data.no_result ? ` No whole result for: ${data.no_result.join(", ")}.` : "";
+  byId("fleet-about").textContent = `${runs.length} vehicles.${gaps} Choose one to see its run below.`;
   byId("vehicles").replaceChildren(row("th", ["vehicle", "seed", "promises", "submitted", "refused", "late", "worst urgent delivery",
     "slowest removal", "within the bound", "judged"]), ...rows);
-  showBadge("fleet-verdict", runs.map(run => run.summary));
+  showBadge("fleet-verdict", runs.map(run => run.summary), data.no_result);
   choose(Math.max(0, runs.findIndex(run => run.summary.violations)));
 }
 
@@ -143,7 +145,7 @@ byId("zoom-out").onclick = () => frameChart.zoom(2);
 if (data.campaign) {
   showCampaign(data.campaign, data.designs[0]);
   showInputs(data.campaign, data.version);
-} else if (runs.length > 1) {
+} else if (runs.length > 1 || data.no_result) {
   showFleet();
 } else {
   showRun(runs[0]);

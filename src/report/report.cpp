@@ -103,10 +103,12 @@ std::optional<Json> data_of_campaign(const fs::path& directory) {
 
 }  // namespace
 
-std::string page_for(const fs::path& directory, std::span<const std::string> why) {
+std::string page_for(const fs::path& directory, std::span<const std::string> why,
+                     std::span<const std::string> gaps) {
   std::optional<Json> data = data_of_campaign(directory);
   if (data && !why.empty()) throw vehicle::InputError("--why needs the folder of a run, not of a campaign");
   if (!data) data = data_of_runs(directory, why);
+  if (!gaps.empty()) (*data)["no_result"] = gaps;
   (*data)["version"] = provenance::version();
   std::string page(kPage);
   return page.replace(page.find(kDataMark), kDataMark.size(), inert(*data));

@@ -8,7 +8,9 @@
 namespace kestrel::report {
 
 // `directory` holds a run's record, a folder for each vehicle of a fleet, or a campaign's summary. `why`
-// names messages of a run to explain. Throws vehicle::InputError.
-std::string page_for(const std::filesystem::path& directory, std::span<const std::string> why);
+// names messages of a run to explain. `gaps` names what a fleet has no whole result for. Throws
+// vehicle::InputError.
+std::string page_for(const std::filesystem::path& directory, std::span<const std::string> why,
+                     std::span<const std::string> gaps);
 
 }  // namespace kestrel::report

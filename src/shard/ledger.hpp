@@ -11,6 +11,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace kestrel::shard {
@@ -22,6 +23,7 @@ struct Shard {
   int index = 1;  // 1 to count
   int count = 1;
 
+  [[nodiscard]] bool has(std::uint64_t item) const { return std::cmp_equal(item % count + 1, index); }
   [[nodiscard]] std::string name() const { return std::to_string(index) + "/" + std::to_string(count); }
 };
 

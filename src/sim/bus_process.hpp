@@ -2,12 +2,12 @@
 #pragma once
 
 #include "link/acceptor.hpp"
-#include "sim/live_run.hpp"
+#include "sim/admission.hpp"
 
 namespace kestrel::sim {
 
 // Returns the exit status.
 int run_bus(const Job& job, const node::Setup& setup, const deploy::Deployment& deployment,
-            const RunOptions& options, link::Acceptor& acceptor);
+            const RunOptions& options, const Admission& admission, link::Acceptor& acceptor);
 
 }  // namespace kestrel::sim

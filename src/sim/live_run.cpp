@@ -8,30 +8,12 @@
 #include "link/launcher.hpp"
 #include "sim/affinity.hpp"
 #include "sim/bus_process.hpp"
+#include "sim/earlier_runs.hpp"
 #include "sim/interrupt.hpp"
 #include "sim/run_folder.hpp"
-#include "vehicle/input_error.hpp"
-#include "vehicle/revision.hpp"
 
 namespace kestrel::sim {
 namespace {
-
-void refuse_programs(const vehicle::Vehicle& vehicle) {
-  for (const vehicle::Node& node : vehicle.nodes) {
-    if (node.program.empty()) continue;
-    throw vehicle::InputError(
-        fmt::format("{} has a program, which needs a process of its own: leave out --in-process", node.name));
-  }
-}
-
-void require_carried_over(const Job& job, const std::filesystem::path& folder) {
-  const record::Reader reader(folder);
-  if (reader.info().protocol == job.protocol &&
-      vehicle::carry_over(reader.info().vehicle, job.vehicle) == job.vehicle)
-    return;
-  throw vehicle::InputError(
-      fmt::format("{}: it holds a run of another vehicle or protocol", folder.string()));
-}
 
 void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
                   const deploy::Deployment& deployment, NodeSet debugged) {
@@ -55,34 +37,54 @@ int exit_status_of(pid_t& bus, const std::filesystem::path& folder) {
   return 128 + WTERMSIG(status);
 }
 
+// Gives a new run's folder back to the earlier one, if the new one ends before it has recorded anything.
+class Tenancy {
+ public:
+  explicit Tenancy(const RunOptions& options)
+      : folder_(options.folder), shelf_(options.resume ? "" : set_aside(folder_, "run")) {}
+  Tenancy(const Tenancy&) = delete;
+  Tenancy& operator=(const Tenancy&) = delete;
+  ~Tenancy() {
+    try {
+      if (!shelf_.empty() && !holds_run(folder_)) bring_back(folder_, "run", shelf_);
+    } catch (const std::exception& error) {
+      std::fprintf(stderr, "kestrel: %s\n", error.what());
+    }
+  }
+
+ private:
+  std::filesystem::path folder_;
+  std::filesystem::path shelf_;
+};
+
 }  // namespace
 
 int run(const Job& job, const RunOptions& options) {
-  if (options.nodes == Nodes::in_process) refuse_programs(job.vehicle);
   const node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deploy::deploy(setup.vehicle, setup.protocol);
-  if (options.resume) {
-    require_carried_over(job, options.folder);
-    require_room(options.folder);
-  }
+  // A folder is not even claimed for a run that is refused, nor read while another run writes to it.
+  link::Fd lock = exists(mark_of(options.folder, "run")) ? lock_folder(options.folder, "run") : link::Fd();
+  const Admission admission = admit(job, options);
   claim_folder(options.folder, "run");
-  const link::Fd lock = lock_folder(options.folder, "run");
+  if (!lock) lock = lock_folder(options.folder, "run");
   std::optional<link::Acceptor> acceptor(options.folder);
-  if (!options.resume) clear_run(options.folder);
-  std::filesystem::remove(options.folder / "summary.json");
+  std::string token;
+  std::string address;
+  if (!options.listen.empty() || options.nodes == Nodes::tcp) {
+    token = token_for(options.folder, options.resume);
+    address = std::string(link::kTcpScheme) +
+              acceptor->open_tcp(options.listen.empty() ? "127.0.0.1:0" : options.listen, token);
+  }
 
+  const Tenancy tenancy(options);
+  if (!options.resume) write_id(options.folder, admission.lineage.front());
+  if (!token.empty()) keep_token(options.folder, token);
+  if (!options.listen.empty()) fmt::print(stderr, "kestrel: listening on {}\n", address);
   link::Attachment attachment{.bus = std::filesystem::absolute(options.folder),
                               .dir = std::filesystem::absolute(options.folder),
                               .shared_memory = options.nodes == Nodes::shared_memory};
-  if (!options.listen.empty() || options.nodes == Nodes::tcp) {
-    const std::string token = token_for(options.folder);
-    const std::string address =
-        std::string(link::kTcpScheme) +
-        acceptor->open_tcp(options.listen.empty() ? "127.0.0.1:0" : options.listen, token);
-    if (!options.listen.empty()) fmt::print(stderr, "kestrel: listening on {}\n", address);
-    if (options.nodes == Nodes::tcp) std::tie(attachment.bus, attachment.token) = std::tie(address, token);
-  }
-  const auto bus_body = [&] { return run_bus(job, setup, *deployment, options, *acceptor); };
+  if (options.nodes == Nodes::tcp) std::tie(attachment.bus, attachment.token) = std::tie(address, token);
+  const auto bus_body = [&] { return run_bus(job, setup, *deployment, options, admission, *acceptor); };
   if (options.nodes == Nodes::in_process) return bus_body();
   const link::Fd core = options.pin ? claim_core() : link::Fd();
   if (options.nodes == Nodes::by_hand) return bus_body();

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "vehicle/input_error.hpp"
+#include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::vehicle {
 namespace {
@@ -94,6 +95,8 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
     for (StreamId& id : chain.streams)
       id = std::ranges::find(merged.streams, next.streams[id].name, &Stream::name) - merged.streams.begin();
   }
+  // The record holds it as a file, so it must keep to every limit of one, counting what is retired.
+  parse_vehicle(to_toml(merged), "together with what is retired, the vehicle");
   return merged;
 }
 

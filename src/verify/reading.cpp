@@ -93,6 +93,7 @@ void Reading::on_part(const record::Part& part) {
   if (part.version.empty() || std::ranges::any_of(kTwoChannelReleases, is_it))
     context_.two_channels_until = part.to;
   if (!part.finished) context_.ran_until = part.to + kMostLostOfARecord;
+  std::ranges::copy(part.program_failures, std::back_inserter(context_.verdict.program_failures));
 }
 
 void Reading::on_life(NodeId node, std::uint32_t life) {

@@ -1,0 +1,60 @@
+#include "cli/outputs.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+
+#include "record/chunk_file.hpp"
+#include "sim/run_folder.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_our_folder(const fs::path& folder) {
+  std::error_code unreadable;
+  return std::ranges::any_of(std::array{"run", "node", "shards"}, [&](const char* kind) {
+    return exists(sim::mark_of(folder, kind), unreadable);
+  });
+}
+
+// What it is, if Kestrel keeps data in it or would.
+std::string_view stored_data_in(const fs::path& file) {
+  // A backup or a hard link may have any name.
+  std::array<char, 16> bytes{};
+  if (std::error_code absent; is_regular_file(file, absent))
+    std::ifstream(file).read(bytes.data(), bytes.size());
+  const std::string_view start(bytes.data(), bytes.size());
+  const std::string name = file.filename();
+  const fs::path folder = file.parent_path();
+  if (name == record::kRecordFile || start.starts_with("KESTREL-RUN\n")) return "a run's own record";
+  if (name.ends_with(".klog") || start.starts_with("KLOG")) return "part of a disk";
+  for (fs::path above = file; above.has_relative_path(); above = above.parent_path()) {
+    if (above.filename() == "disks" && is_our_folder(above.parent_path())) return "part of a disk";
+  }
+  if (name.starts_with("shard-") && name.ends_with(".jsonl")) return "a shard's ledger";
+  const bool kept = name == "id" || name == "token" || name == "summary.json" || name == "pids.json" ||
+                    name.starts_with(".kestrel-");
+  return kept && is_our_folder(folder) ? "one of a run's own files" : "";
+}
+
+}  // namespace
+
+void require_harmless(std::string_view option, const fs::path& file, std::span<const record::Input> inputs) {
+  std::error_code absent;
+  if (file.empty() || is_other(file, absent)) return;
+  for (const record::Input& input : inputs) {
+    if (!equivalent(file, input.file, absent)) continue;
+    throw vehicle::InputError(
+        fmt::format("{}: {} must not be the {} file", file.string(), option, input.role));
+  }
+  const std::string_view what = stored_data_in(weakly_canonical(absolute(file), absent));
+  if (!what.empty())
+    throw vehicle::InputError(fmt::format("{}: {} must not be {}", file.string(), option, what));
+}
+
+}  // namespace kestrel::cli

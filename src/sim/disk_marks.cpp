@@ -1,0 +1,136 @@
+#include "sim/disk_marks.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "disk/disk_log.hpp"
+#include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
+#include "verify/disk_log.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMarkFile = ".lineage";
+
+struct DiskMark {
+  record::Lineage lineage;
+  std::uintmax_t bytes = 0;  // of the log, when the last part was added
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskMark, lineage, bytes)
+
+std::uint64_t checksum_of(const nlohmann::json& mark) {
+  const std::string text = mark.dump();
+  return XXH3_64bits(text.data(), text.size());
+}
+
+DiskMark read_mark(const fs::path& disk) {
+  if (std::error_code unreadable; !is_regular_file(disk / kMarkFile, unreadable)) return {};
+  try {
+    const auto file = nlohmann::json::parse(std::ifstream(disk / kMarkFile));
+    return file.at("xxh3") == checksum_of(file.at("mark")) ? file.at("mark").get<DiskMark>() : DiskMark{};
+  } catch (const std::exception&) {
+    return {};  // damage must not disown a disk
+  }
+}
+
+std::uintmax_t log_bytes(const fs::path& disk) {
+  std::uintmax_t bytes = 0;
+  std::error_code unreadable;
+  for (const fs::directory_entry& file : fs::directory_iterator(disk, unreadable)) {
+    if (file.path().extension() != ".klog") continue;
+    const std::uintmax_t size = file.file_size(unreadable);
+    if (!unreadable) bytes += size;
+  }
+  return bytes;
+}
+
+}  // namespace
+
+void mark_disk(const fs::path& disk, const record::Lineage& lineage) {
+  if (read_mark(disk).lineage == lineage) return;
+  const nlohmann::json mark = DiskMark{lineage, log_bytes(disk)};
+  try {
+    fs::create_directories(disk);
+    // The log's first sync covers the mark's name too.
+    vehicle::write_text(disk / kMarkFile,
+                        nlohmann::json{{"mark", mark}, {"xxh3", checksum_of(mark)}}.dump() + '\n');
+  } catch (const std::runtime_error&) {
+    return;
+  }
+}
+
+record::Lineage lineage_of(const fs::path& disk) {
+  const std::uintmax_t bytes = log_bytes(disk);
+  if (bytes == 0) return {};
+  DiskMark mark = read_mark(disk);
+  // A launcher marks its disks for a resume that the bus may yet refuse, and then no record has that part.
+  if (bytes == mark.bytes && mark.lineage.size() > 1) mark.lineage.pop_back();
+  return mark.lineage;
+}
+
+Kinship kinship_of(const fs::path& disk, const record::Lineage& lineage) {
+  if (log_bytes(disk) == 0) return Kinship::blank;
+  const record::Lineage served = lineage_of(disk);
+  if (served.empty()) return Kinship::unmarked;
+  const auto [its, ours] = std::ranges::mismatch(served, lineage);
+  if (its == served.end()) return Kinship::own;
+  return ours == lineage.end() ? Kinship::later : Kinship::foreign;
+}
+
+std::optional<record::Position> require_kin(const fs::path& disk, const record::Lineage& lineage) {
+  const Kinship kinship = kinship_of(disk, lineage);
+  if (kinship == Kinship::foreign) {
+    throw vehicle::InputError(
+        fmt::format("{} is a disk of another run; move it away, and its computer is refilled from the others",
+                    disk.string()));
+  }
+  if (kinship == Kinship::later) {
+    throw vehicle::InputError(fmt::format(
+        "{} is a disk of another run, or the record is older than the disk's last resume", disk.string()));
+  }
+  const auto highest = disk::DiskLog(disk::file_medium(disk), {.read_only = true})
+                           .held_below(std::numeric_limits<record::Position>::max());
+  return highest ? std::optional(highest->end - 1) : std::nullopt;
+}
+
+std::vector<fs::path> disks_in(const fs::path& run) {
+  std::error_code missing;
+  std::vector<fs::path> disks(fs::directory_iterator(disk::disk_folder(run, 0).parent_path(), missing), {});
+  std::ranges::sort(disks);
+  return disks;
+}
+
+std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const record::Lineage& lineage) {
+  std::vector<std::shared_ptr<disk::Medium>> media;
+  for (const fs::path& disk : disks_in(run)) {
+    if (kinship_of(disk, lineage) == Kinship::foreign) {
+      fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", disk.string());
+    } else {
+      media.push_back(disk::file_medium(disk));
+    }
+  }
+  return media;
+}
+
+verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& info) {
+  NodeSet awaited = 0;
+  for_each_node(info.remote_disks, [&](NodeId node) {
+    const fs::path disk = disk::disk_folder(run, node);
+    const Kinship kinship = kinship_of(disk, info.lineage);
+    // A copy that was gathered before a resume is out of date.
+    if (!exists(disk) || (kinship == Kinship::own && read_mark(disk).lineage.size() < info.lineage.size()))
+      awaited |= only(node);
+  });
+  // Up to f may be gone for good, and the rest must then have everything.
+  if (awaited != 0 && (awaited == info.remote_disks || std::popcount(awaited) > info.vehicle.bound.crashes))
+    return {};
+  return verify::disk_log(own_disks(run, info.lineage));
+}
+
+}  // namespace kestrel::sim

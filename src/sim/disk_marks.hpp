@@ -1,0 +1,37 @@
+// Ties each disk to its log. Every run's positions start alike, so its entries alone do not.
+#pragma once
+
+#include <filesystem>
+
+#include "disk/medium.hpp"
+#include "record/run.hpp"
+#include "verify/recovered_log.hpp"
+
+namespace kestrel::sim {
+
+enum class Kinship : std::uint8_t {
+  blank,
+  unmarked,  // as those of 0.4.0 and earlier are, or its mark is damaged
+  own,
+  later,  // it has served a part of the run that the record does not have
+  foreign,
+};
+
+// Each `disk` is the folder of one. A failure to write the mark is left for its computer to meet.
+void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage);
+// The parts that it has served; empty if it is blank or unmarked.
+record::Lineage lineage_of(const std::filesystem::path& disk);
+Kinship kinship_of(const std::filesystem::path& disk, const record::Lineage& lineage);
+// Throws vehicle::InputError if it is later or foreign, and disk::VersionError. Gives its highest position.
+std::optional<record::Position> require_kin(const std::filesystem::path& disk,
+                                            const record::Lineage& lineage);
+
+// Those in a run's folder, rising.
+std::vector<std::filesystem::path> disks_in(const std::filesystem::path& run);
+// Leaves out those of other runs, and names them on standard error.
+std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& run,
+                                                     const record::Lineage& lineage);
+// The log on those. It has nothing to scan while the disks of other machines have yet to be gathered.
+verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info);
+
+}  // namespace kestrel::sim

@@ -1,0 +1,25 @@
+// A new run erases nothing: what its folder held moves to DIR/earlier/NNN, where it can be read or resumed.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+namespace kestrel::sim {
+
+// Whether it has a record or a disk.
+bool holds_run(const std::filesystem::path& folder);
+// Makes the next DIR/earlier/NNN, as a folder of that `kind` (run_folder.hpp).
+std::filesystem::path make_shelf(const std::filesystem::path& folder, std::string_view kind);
+// The newest first.
+std::vector<std::filesystem::path> shelves_of(const std::filesystem::path& folder);
+// Moves what a run wrote, and nothing that its user added.
+void move_run(const std::filesystem::path& from, const std::filesystem::path& to);
+
+// Leaves the folder free for a new run. Returns where the earlier one went, if there was one, and says so.
+std::filesystem::path set_aside(const std::filesystem::path& folder, std::string_view kind);
+// Undoes that, setting aside any run that has come since.
+void bring_back(const std::filesystem::path& folder, std::string_view kind,
+                const std::filesystem::path& shelf);
+
+}  // namespace kestrel::sim

@@ -1,0 +1,28 @@
+// The disks of a launcher that was started by hand, and what it and the bus tell each other about them.
+#pragma once
+
+#include <filesystem>
+
+#include "link/channel.hpp"
+#include "record/events.hpp"
+#include "record/run.hpp"
+
+namespace kestrel::sim {
+
+// For the launcher's greeting: how far each disk in the folder reaches, and in which log.
+std::string stock_of(const std::filesystem::path& folder);
+// The highest position that such a stock has of that log and computer.
+std::optional<record::Position> reach_in(const std::string& stock, const record::Lineage& lineage,
+                                         NodeId computer);
+
+// For the bus's welcome.
+std::string to_text(const record::Lineage& lineage);
+record::Lineage parse_lineage(const std::string& text);
+
+// On another machine than the bus: makes the folder this run's. A new run sets an earlier one's disks aside,
+// and a resumed run gets its own back. Returns a lock that keeps other runs out. Throws vehicle::InputError.
+[[nodiscard]] link::Fd claim_disks(const std::filesystem::path& folder, const record::Lineage& lineage);
+// Marks these computers' disks, unless one is refused.
+void adopt_disks(const std::filesystem::path& folder, NodeSet computers, const record::Lineage& lineage);
+
+}  // namespace kestrel::sim
