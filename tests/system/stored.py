@@ -1,0 +1,49 @@
+"""For tests of what commands do to a run's folder."""
+
+import contextlib
+import re
+import shutil
+
+from running import Running, eventually
+
+TOKEN = {"KESTREL_TOKEN": "for-stored-runs"}
+RIGS = {"rig-1": ["fc-a", "imu"], "rig-2": ["fc-b", "thruster"], "rig-3": ["fc-c", "camera"]}
+
+
+def files_in(folder):
+    return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def changed(vehicle, file, old, new):
+    """A copy of the vehicle file, with that replaced."""
+    text = vehicle.read_text()
+    assert old in text
+    file.write_text(text.replace(old, new))
+    return file
+
+
+def with_program(six, file, program):
+    return changed(six, file, 'role = "payload"', f'role = "payload"\nprogram = ["{program}"]')
+
+
+def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0):
+    """Runs the bus and a launcher for each rig, as docs/machines.md does. Gives all that they print."""
+    arguments = ["bus", six, "--duration", 0.1, "--listen", "127.0.0.1:0", "--out", home / out, *options]
+    with contextlib.ExitStack() as stack:
+        bus = stack.enter_context(Running(binary, arguments, home / out, home / "bus.log", TOKEN))
+        address = eventually(lambda: re.search(r"listening on (\S+)\n", bus.output()), "a port")[1]
+        launchers = []
+        for rig, names in rigs.items():
+            arguments = ["node", address, *names, "--dir", home / rig]
+            launchers.append(
+                stack.enter_context(Running(binary, arguments, home, home / f"{rig}.log", TOKEN))
+            )
+        bus.wait(status)
+        for launcher in launchers if status == 0 else []:
+            launcher.wait()
+        return "".join(process.output() for process in (bus, *launchers))
+
+
+def gather(home, out="run"):
+    for rig in RIGS:
+        shutil.copytree(home / rig / "disks", home / out / "disks", dirs_exist_ok=True)
