@@ -146,7 +146,7 @@ void withdraw(const std::filesystem::path& file) {
 void prepare(const std::filesystem::path& file) {
   std::error_code failed;
   if (is_directory(file, failed))
-    throw vehicle::InputError(file.string() + ": --junit takes a file, not a folder");
+    throw vehicle::InputError(file.string() + ": --junit takes an ordinary file or a pipe");
   if (is_other(file, failed)) return;  // a pipe or a device keeps nothing
   create_directories(std::filesystem::absolute(file).parent_path(), failed);
   if (!failed) empty_out(file, failed);

@@ -11,7 +11,7 @@ const bar = parts => element("div", { className: "bar" }, ...parts.map(([share, 
   element("div", { style: `flex:none;width:${100 * share}%;background:${colour}`, title })));
 
 // Green only if every promise was judged and held.
-function ruling(summaries, gaps) {
+function ruling(summaries, gaps = []) {
   const rulings = summaries.flatMap(summary => Object.values(summary.promises).map(promise => promise.verdict));
   const judged = Math.min(...summaries.map(summary => summary.share_judged));
   if (rulings.includes("broken")) return ["broken", "A promise was broken"];
@@ -23,7 +23,7 @@ function ruling(summaries, gaps) {
   return ["held", judged < 1 ? `All promises held, with ${share(judged)} of deadlines judged` : "All promises held"];
 }
 
-function showBadge(id, summaries, gaps = []) {
+function showBadge(id, summaries, gaps) {
   const [className, textContent] = ruling(summaries, gaps);
   Object.assign(byId(id), { className: `badge ${className}`, textContent });
 }

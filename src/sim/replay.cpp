@@ -22,8 +22,7 @@ std::string Replay::command(Nanos duration, std::span<const Intrusion> intrusion
   Job job = job_;
   job.scenario.duration = duration;
   job.injections.clear();
-  // Nodes did not know beforehand of an early end, as they would of a duration.
-  bool rough = rough_ || duration != job_.scenario.duration;
+  bool rough = rough_;
   for (const Intrusion& one : intrusions) {
     job.injections.push_back(one.fault);
     rough |= one.mishap_in_life.has_value();

@@ -112,7 +112,7 @@ def test_status_has_a_line_for_each_vehicle_and_waits_for_none(kestrel, binary, 
         await_states(kestrel, folder, "running", "running", "waiting", "waiting", "waiting")
         os.kill(pids_of(folder / "vehicle-001")["bus"], signal.SIGTERM)
         os.kill(pids_of(folder / "vehicle-002")["bus"], signal.SIGKILL)
-        await_states(kestrel, folder, "finished", "no_result", "running", "running", "waiting")
+        await_states(kestrel, folder, "cut_short", "no_result", "running", "running", "waiting")
         stopped = pids_of(folder / "vehicle-003")["bus"]
         os.kill(stopped, signal.SIGSTOP)
         eventually(lambda: roll(kestrel, folder)[4]["members"] == 6, "a whole view")
@@ -122,7 +122,7 @@ def test_status_has_a_line_for_each_vehicle_and_waits_for_none(kestrel, binary, 
         assert "view 6 of 6, leader fc-" in lines[3]
         assert "not running" in kestrel("inject", folder, "--vehicle", "3,5", "restart", status=2).stderr
         run.interrupt()
-    await_states(kestrel, folder, "finished", "no_result", "finished", "finished")
+    await_states(kestrel, folder, "cut_short", "no_result", "cut_short", "cut_short", "no_result")
     assert "vehicle-002: ended with no result" in run.output()
 
 

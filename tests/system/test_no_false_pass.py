@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -140,9 +141,15 @@ def test_a_failure_is_counted_once_in_a_run_that_ends(kestrel, checking, environ
     assert checked["program_failures"] == summary_of(tmp_path / "run")["program_failures"]
 
 
-def test_the_replay_of_an_interrupted_run_is_marked_inexact(binary, six, tmp_path):
+@pytest.mark.parametrize("seed", range(8))
+def test_the_replay_of_an_interrupted_run_gives_its_history(kestrel, binary, six, tmp_path, seed):
     out = tmp_path / "run"
-    with Running(binary, ["run", six, "--duration", 3600, "--out", out], out, tmp_path / "log") as run:
-        run.wait_for_view(6)
+    arguments = ["run", six, "--duration", 3600, "--seed", seed, "--realtime", "--in-process", "--out", out]
+    with Running(binary, arguments, out, tmp_path / "log") as run:
+        run.run_on(0.05)
         run.interrupt()
-    assert "# inexact" in summary_of(out)["replay"]
+    kestrel(*shlex.split(summary_of(out)["replay"])[1:], cwd=tmp_path)
+    assert (
+        kestrel("history", out).stdout.splitlines()
+        == kestrel("history", tmp_path / "replay").stdout.splitlines()
+    )
