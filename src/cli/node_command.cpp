@@ -38,7 +38,7 @@ class NodeCommand final : public Command {
       const link::Fd lock = dir_.empty() ? link::Fd() : sim::claim_disks(dir_, lineage);
       sim::adopt_disks(attachment.dir, computers, lineage);
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
-      if (link::Launcher(std::move(channel), attachment, setup, *deployment).serve()) return kExitOk;
+      if (link::Launcher(std::move(channel), attachment, setup, *deployment, names_).serve()) return kExitOk;
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);
     }
   }
@@ -49,11 +49,13 @@ class NodeCommand final : public Command {
     const std::string stock = sim::stock_of(attachment.dir);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
       try {
-        return link::greet_bus(attachment.bus, {.role = link::Role::launcher,
-                                                .token = attachment.token,
-                                                .names = names_,
-                                                .text = stock,
-                                                .wants_setup = true});
+        return link::greet_bus(attachment.bus,
+                               {.role = link::Role::launcher,
+                                .token = attachment.token,
+                                .names = names_,
+                                .text = stock,
+                                .wants_setup = true},
+                               link::kNetworkPatience);
       } catch (const link::LinkError& error) {
         const bool refused = typeid(error) == typeid(link::LinkError);
         if (refused || link::WallClock::now() >= deadline) {
