@@ -38,7 +38,7 @@ bool ProcessCrew::seat_launcher(Applicant& applicant) {
     throw LinkError(fmt::format("another launcher has {}, and starts it at a `kestrel inject BUS restart`",
                                 setup_.vehicle.nodes[std::countr_zero(taken)].name));
   }
-  options_.on_launcher(client, nodes);
+  options_.on_launcher(client, applicant.nodes);
   client.channel.send(encode(welcome(client.hello)));
   watch(client.channel, kNoNode);
   launchers_.push_back({std::move(client), applicant.nodes});
