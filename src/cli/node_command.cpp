@@ -31,12 +31,7 @@ class NodeCommand final : public Command {
     for (;;) {
       auto [channel, welcome] = reach(attachment);
       const node::Setup& setup = welcome.setup.value();
-      const record::Lineage lineage = sim::parse_lineage(welcome.text);
-      const NodeSet computers = computers_of(setup.vehicle);
-      if (computers != 0 && attachment.dir.empty())
-        throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
-      const link::Fd lock = dir_.empty() ? link::Fd() : sim::claim_disks(dir_, lineage);
-      sim::adopt_disks(attachment.dir, computers, lineage);
+      const link::Fd lock = take_disks(attachment.dir, computers_of(setup.vehicle), welcome);
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
       if (link::Launcher(std::move(channel), attachment, setup, *deployment, names_).serve()) return kExitOk;
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);
@@ -63,6 +58,17 @@ class NodeCommand final : public Command {
         }
       }
     }
+  }
+
+  [[nodiscard]] link::Fd take_disks(const std::filesystem::path& folder, NodeSet computers,
+                                    const link::Welcome& welcome) const {
+    if (computers == 0 && dir_.empty()) return {};
+    if (folder.empty())
+      throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
+    const record::Lineage lineage = sim::parse_lineage(welcome.text);
+    link::Fd lock = dir_.empty() ? link::Fd() : sim::claim_disks(dir_, lineage);
+    sim::adopt_disks(folder, computers, lineage);
+    return lock;
   }
 
   [[nodiscard]] NodeSet computers_of(const vehicle::Vehicle& vehicle) const {
