@@ -81,11 +81,10 @@ std::string stock_of(const fs::path& folder) {
   return stock.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-std::optional<record::Position> reach_in(const std::string& stock, const record::Lineage& lineage,
-                                         NodeId computer) {
+std::optional<record::Position> reach_in(const std::string& stock, const std::string& log, NodeId computer) {
   try {
     return nlohmann::json::parse(stock)
-        .at(lineage.front())
+        .at(log)
         .at(disk::disk_folder({}, computer).filename().string())
         .get<record::Position>();
   } catch (const nlohmann::json::exception&) {

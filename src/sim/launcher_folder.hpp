@@ -11,9 +11,9 @@ namespace kestrel::sim {
 
 // For the launcher's greeting: how far each disk in the folder reaches, and in which log.
 std::string stock_of(const std::filesystem::path& folder);
-// The highest position that such a stock has of that log and computer.
-std::optional<record::Position> reach_in(const std::string& stock, const record::Lineage& lineage,
-                                         NodeId computer);
+// The highest position that such a stock has of that log and computer. Disks with neither a mark nor an id
+// are of the log "".
+std::optional<record::Position> reach_in(const std::string& stock, const std::string& log, NodeId computer);
 
 // For the bus's welcome.
 std::string to_text(const record::Lineage& lineage);

@@ -128,3 +128,22 @@ def test_durability_is_judged_once_remote_disks_are_gathered(kestrel, binary, si
 def test_a_local_run_without_its_disks_has_still_lost_them(kestrel, ours):
     shutil.rmtree(ours / "disks")
     assert "Durability" in kestrel("check", ours, status=1).stdout
+
+
+@pytest.mark.parametrize("release, remote", [("0.3.0", False), ("0.4.0", False), ("0.4.0", True)])
+def test_a_released_run_resumes_under_a_launcher(kestrel, binary, root, tmp_path, release, remote):
+    """0.3.0 gave this run no id."""
+    released = root / "tests/released" / release
+    run = shutil.copytree(released / "run", tmp_path / "run")
+    if remote:
+        shutil.copytree(run / "disks", tmp_path / "rig/disks")
+        shutil.copy(run / "id", tmp_path / "rig")
+        spread(binary, released / "vehicle.toml", tmp_path, "--resume", rigs={"rig": []})
+        shutil.copytree(tmp_path / "rig/disks", run / "disks", dirs_exist_ok=True)
+    else:
+        arguments = ["bus", released / "vehicle.toml", *QUICK, "--resume", "--out", run]
+        with Running(binary, arguments, run, tmp_path / "bus.log") as bus:
+            kestrel("node", run)
+            bus.wait()
+    before, after = (released / "log.jsonl").read_text(), kestrel("log", run).stdout
+    assert after.startswith(before) and after != before
