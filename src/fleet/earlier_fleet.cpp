@@ -56,7 +56,8 @@ void set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
   for (const std::uint64_t item : items_in(spec.folder)) {
     const fs::path folder = spec.folder / folder_name(item);
     const bool surplus = spec.shard && spec.shard->has(item) && std::cmp_greater_equal(item, spec.vehicles);
-    if (!is_run_folder(folder) || (spec.shard && !surplus && !std::ranges::binary_search(items, item))) continue;
+    if (!is_run_folder(folder) || (spec.shard && !surplus && !std::ranges::binary_search(items, item)))
+      continue;
     const link::Fd lock = sim::lock_folder(folder, "run");
     if (spec.resume || !sim::holds_run(folder)) {
       fs::remove(folder / "summary.json");

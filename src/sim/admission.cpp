@@ -10,6 +10,7 @@
 #include "sim/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/revision.hpp"
+#include "verify/checker.hpp"
 #include "verify/disk_log.hpp"
 
 namespace kestrel::sim {

@@ -122,10 +122,9 @@ verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& in
   NodeSet awaited = 0;
   for_each_node(info.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(run, node);
-    const Kinship kinship = kinship_of(disk, info.lineage);
-    // A copy that was gathered before a resume is out of date.
-    if (!exists(disk) || (kinship == Kinship::own && read_mark(disk).lineage.size() < info.lineage.size()))
-      awaited |= only(node);
+    // A copy that was made before the last resume is out of date.
+    const bool stale = info.lineage.size() > std::max<std::size_t>(read_mark(disk).lineage.size(), 1);
+    if (!exists(disk) || (stale && kinship_of(disk, info.lineage) != Kinship::foreign)) awaited |= only(node);
   });
   // Up to f may be gone for good, and the rest must then have everything.
   if (awaited != 0 && (awaited == info.remote_disks || std::popcount(awaited) > info.vehicle.bound.crashes))
