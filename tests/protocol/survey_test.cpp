@@ -1,0 +1,230 @@
+// When a replay or fetch_latest is final.
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "disk/damage.hpp"
+#include "log_bench.hpp"
+
+namespace kestrel::protocol::core::bench {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+struct Replay : LogBench {
+  // The era's last entry reaches the disk of computer 0 at most, which is then cut off.
+  Position end_an_era(bool logged) {
+    const Position last = order(kMode, logged ? 0b001 : 0);
+    run(50ms);
+    set_view(0b110);
+    begin_era();
+    run(50ms);
+    return last;
+  }
+  void bring_back(NodeId id, std::shared_ptr<disk::Medium> medium) {
+    media.at(id) = std::move(medium);
+    seats |= seat_bit(id);
+    restart(id);
+  }
+  // With every entry but one.
+  void replace_disk(NodeId id, Position lacking) {
+    bring_back(id, disk::memory_medium());
+    for (const Range range : {Range{0, lacking}, {lacking + 1, end}}) copy(range, seat_bit(id));
+  }
+};
+
+TEST_F(Replay, IsProvisionalUntilAnAbsentDiskHasShownWhatItAloneHolds) {
+  const Position last = end_an_era(true);
+  const Answer without = replay();
+  EXPECT_EQ(without.provisional, last);
+  EXPECT_THAT(without.positions, ElementsAre(0, end - 1));
+  bring_back(0, media[0]);
+  copy({0, end}, kComputers);
+  const Answer with = replay();
+  EXPECT_EQ(with.provisional, std::nullopt);
+  EXPECT_THAT(with.positions, ElementsAre(0, last, end - 1));
+}
+
+TEST_F(Replay, IsFinalWithoutAnEntryThatEveryDiskLacks) {
+  const Position last = end_an_era(false);
+  EXPECT_EQ(replay().provisional, last);
+  bring_back(0, media[0]);
+  const Answer answer = replay();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(0, end - 1));
+}
+
+TEST_F(Replay, IsProvisionalWhileAnEntryIsOnOneDisk) {
+  const Position last = end_an_era(true);
+  bring_back(0, media[0]);
+  const Answer answer = replay();
+  EXPECT_EQ(answer.provisional, last);
+  EXPECT_THAT(answer.positions, Contains(last));
+}
+
+TEST_F(Replay, IsProvisionalWhileAComputerMayStillAddToTheOldEra) {
+  const Position last = end_an_era(false);
+  set_view(kComputers);
+  EXPECT_EQ(replay().provisional, last);
+}
+
+TEST_F(Replay, NeedsNoAbsentComputerWithinAnEraAndWaitsForTheSync) {
+  set_view(0b110);
+  run(50ms);
+  order(kMode);
+  EXPECT_EQ(replay().provisional, std::nullopt);
+  for (const NodeId id : {1, 2}) EXPECT_EQ(node(id).store->synced_below(end)->end, end);
+}
+
+TEST_F(Replay, OfPositionsThatAreYetToComeIsProvisionalFromThere) {
+  const Answer answer = fetch(Query::entries, {0, end + 1000});
+  EXPECT_EQ(answer.provisional, end);
+  EXPECT_THAT(answer.positions, ElementsAre(0));
+}
+
+TEST_F(Replay, ReadsTheUnionOfTheDisksAcrossMoreErasThanAnInventoryLists) {
+  for (int era = 0; era < 30; ++era) {
+    for (const SeatSet writers : {0b011, 0b110, 0b101}) order(kSample, writers);
+    begin_era();
+  }
+  const Answer answer = replay();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_TRUE(std::ranges::equal(answer.positions, log | std::views::keys));
+}
+
+TEST_F(Replay, StaysTheSameWhenAnOldDiskReturnsWithMore) {
+  const Position last = end_an_era(true);
+  const auto old = media[0];
+  replace_disk(0, last);
+  const Answer first = replay();
+  ASSERT_EQ(first.provisional, std::nullopt);
+  ASSERT_THAT(first.positions, Not(Contains(last)));
+  bring_back(0, old);
+  copy({0, end}, kComputers);  // even if it were copied
+  const Answer second = replay();
+  EXPECT_EQ(second.provisional, std::nullopt);
+  EXPECT_EQ(second.positions, first.positions);
+  EXPECT_THAT(fetch_latest().positions, Not(Contains(last)));
+}
+
+TEST_F(Replay, IsNotFinalUntilTheErasEndIsOnTheDisks) {
+  const Position last = end_an_era(false);
+  bring_back(0, media[0]);
+  run(50ms);
+  for (const NodeId id : {0, 1}) node(id).store->inject(disk::DiskFault::full);
+  EXPECT_EQ(replay().provisional, last);
+}
+
+TEST_F(Replay, TakesAnEntryThatTurnsUpBeforeEnoughDisksHaveClosedItsPlace) {
+  const Position last = end_an_era(true);
+  node(1).store->close({last, end - 1});
+  bring_back(0, media[0]);
+  copy({0, end}, 0b101);
+  const Answer answer = replay();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, Contains(last));
+}
+
+TEST_F(Replay, StaysFinalWhenAComputerDiesForGoodEvenAfterEveryDiskWasReplaced) {
+  const Position last = end_an_era(false);
+  bring_back(0, media[0]);
+  for (const NodeId id : {0, 1, 2}) {
+    ASSERT_EQ(replay().provisional, std::nullopt);
+    replace_disk(id, last);
+  }
+  ASSERT_EQ(replay().provisional, std::nullopt);
+  set_view(0b110);
+  for (const NodeId id : {1, 2}) restart(id);
+  EXPECT_EQ(replay().provisional, std::nullopt);
+}
+
+TEST_F(Replay, OfDroppedPositionsStaysProvisionalAfterEveryDiskWasReplaced) {
+  order(kMode);
+  begin_era();
+  const Position limit = order(kSample);
+  for (const NodeId id : {0, 1, 2}) node(id).store->retain_from(limit);
+  for (const NodeId id : {0, 1, 2}) {
+    bring_back(id, disk::memory_medium());
+    copy({limit, end}, seat_bit(id));
+    EXPECT_EQ(replay().provisional, 0);
+    run(50ms);
+  }
+  const Answer answer = replay();
+  EXPECT_EQ(answer.provisional, 0);
+  EXPECT_THAT(answer.positions, ElementsAre(limit));
+}
+
+struct Latest : LogBench {
+  Latest() {
+    for (Position* position : {&mode, &sample, &mode, &sample}) {
+      *position = order(position == &mode ? kMode : kSample);
+      run(50ms);  // so each has a block of its own
+    }
+  }
+  // Once the survey is over, and before the first page is written.
+  void meanwhile(const std::function<void(Seat)>& happen) {
+    before_answer = [happen, done = false](const Ask& ask) mutable {
+      if (ask.query == Query::latest && !std::exchange(done, true)) happen(ask.server);
+    };
+  }
+
+  Position mode = 0;
+  Position sample = 0;
+};
+
+TEST_F(Latest, DoesNotComeFromADiskThatIsBeingRefilled) {
+  media[0] = disk::memory_medium();
+  restart(0);
+  copy({sample, end}, 0b001);
+  const Answer answer = fetch_latest();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+}
+
+TEST_F(Latest, ComesFromAnotherDiskWhicheverByteIsFoundFlipped) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    meanwhile([&](Seat seat) { disk::flip_byte(*media.at(seat), seed); });
+    const Answer answer = fetch_latest();
+    EXPECT_EQ(answer.provisional, std::nullopt);
+    ASSERT_THAT(answer.positions, ElementsAre(mode, sample)) << seed;
+    media[0] = disk::memory_medium();
+    restart(0);
+    for (Position position = 0; position < end; ++position) {
+      copy({position, position + 1}, 0b001);
+      run(50ms);
+    }
+  }
+}
+
+TEST_F(Latest, IsProvisionalIfRetentionDropsAStreamMeanwhile) {
+  meanwhile([&](Seat /*seat*/) {
+    for (const NodeId id : {0, 1, 2}) node(id).store->retain_from(sample);
+  });
+  const Answer answer = fetch_latest();
+  EXPECT_EQ(answer.provisional, 0);
+  EXPECT_THAT(answer.positions, ElementsAre(sample));
+}
+
+TEST_F(Latest, IsNotTakenFromAPageThatWasWrittenBeforeTheCall) {
+  for (const NodeId asker : {NodeId{1}, kSensor}) {
+    const disk::Buffer old = page_of(0, asker, {Query::latest});
+    mode = order(kMode);
+    meanwhile([&](Seat seat) { broadcast(seat, old); });
+    const Answer answer = fetch_latest();
+    EXPECT_EQ(answer.provisional, std::nullopt);
+    EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+  }
+}
+
+TEST_F(Latest, IsFinalAcrossARestart) {
+  begin_era();
+  sample = order(kSample);
+  const Answer answer = fetch_latest();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, ElementsAre(mode, sample));
+}
+
+}  // namespace
+}  // namespace kestrel::protocol::core::bench

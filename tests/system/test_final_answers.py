@@ -1,0 +1,108 @@
+"""An answer that is not provisional stays true, whatever happens to the disks before or after."""
+
+import json
+import shutil
+import sys
+
+import pytest
+
+VEHICLE = """
+bound = {crashes = 1}
+hardware = {%s}
+classes = {control = 20}
+node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"},
+        {name = "sonar"}, {name = "panel", program = ["./panel.py"]}]
+stream = [{name = "ping", sender = "sonar", class = "control", bytes = %d, period_ms = %d},
+          {name = "limit", sender = "panel", class = "control", bytes = 100, period_ms = 1000, min_gap_ms = 10}]
+"""
+# In its first life it sets the limit twice. In each later one it fetches, 100 ms after it has joined.
+PANEL = """#!{python}
+import json, kestrel
+
+class Panel(kestrel.Application):
+    joined, left, answer = False, [b"1" * 100, b"2" * 100], {{"entries": [], "final": True}}
+
+    def on_view(self, view):
+        if not self.joined:
+            self.joined = True
+            self.node.set_timer(self.node.now_ns + (100 if self.node.life > 1 else 5) * kestrel.MS)
+    def on_timer(self):
+        if self.node.life > 1:
+            assert self.node.{call}
+        elif self.left:
+            self.node.submit("limit", self.left.pop(0))
+            self.node.set_timer(self.node.now_ns + 40 * kestrel.MS)
+    def on_fetched(self, entry):
+        self.answer["entries"].append([entry.position, getattr(entry, "data", b"").hex()])
+    def on_provisional(self, position):
+        self.answer["final"] = False
+    def on_fetch_done(self):
+        json.dump(self.answer, open("{answer}", "w"))
+
+kestrel.run(Panel())
+"""
+FIRST_ERA = "replay(0, 1 << 30)"
+
+
+def crash(node, at_ms, more=""):
+    return f'{{kind = "crash", node = "{node}", at_ms = {at_ms}{more}}}'
+
+
+@pytest.fixture
+def ask(kestrel, environment, tmp_path):
+    """ask(CALL, SECONDS, FAULTS...) runs, and gives the panel's last answer, if it had one."""
+
+    def run(call, seconds, *faults, options=(), vehicle=("", 8, 2)):
+        answer, program = tmp_path / "answer.json", tmp_path / "panel.py"
+        answer.unlink(missing_ok=True)
+        program.write_text(PANEL.format(python=sys.executable, call=call, answer=answer))
+        program.chmod(0o755)
+        (tmp_path / "vehicle.toml").write_text(VEHICLE % vehicle)
+        (tmp_path / "faults.toml").write_text(f"duration_s = {seconds}\nfault = [{', '.join(faults)}]")
+        kestrel("run", "vehicle.toml", "faults.toml", "--out", "run", *options, cwd=tmp_path, env=environment)
+        return json.loads(answer.read_text()) if answer.exists() else None
+
+    return run
+
+
+def test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more(ask, kestrel, tmp_path):
+    """The power goes at `a` last, so its disk alone has the last few entries. It is out for one start."""
+    ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
+    logged = len(kestrel("log", tmp_path / "run").stdout.splitlines())
+    disk = tmp_path / "run/disks/node-00"
+    disk.rename(tmp_path / "shelf")
+    without = ask(FIRST_ERA, 0.6, options=["--resume"])
+    assert without["final"] and 80 < len(without["entries"]) < logged
+    shutil.rmtree(disk)
+    (tmp_path / "shelf").rename(disk)
+    assert ask(FIRST_ERA, 0.6, options=["--resume"]) == without
+    assert ask(FIRST_ERA, 0.6, crash("b", 10), options=["--resume"]) == without
+
+
+@pytest.mark.parametrize("hardware", ["", "disk_sync_ms = 20"], ids=["quick disks", "slow disks"])
+def test_a_replay_across_a_restart_stays_final_when_a_computer_dies_for_good(ask, hardware):
+    faults = '{kind = "power_cycle", at_ms = 200, for_ms = 5}', crash("c", 700)
+    again = crash("panel", 750, ", restart_after_ms = 10")
+    answer = ask(FIRST_ERA, 1.2, *faults, again, vehicle=(hardware, 8, 5))
+    assert answer["final"] and len(answer["entries"]) > 30
+
+
+def test_fetch_latest_is_right_whichever_byte_of_a_disk_is_flipped(ask):
+    faults = '{kind = "disk_corrupt", node = "a", at_ms = 150}', crash(
+        "panel", 160, ", restart_after_ms = 10"
+    )
+    for seed in range(1, 13):
+        answer = ask("fetch_latest()", 0.4, *faults, options=["--seed", seed], vehicle=("", 8, 100))
+        assert answer["final"] and answer["entries"][-1][1] == (b"2" * 100).hex(), seed
+
+
+def test_dropped_positions_stay_provisional_after_every_disk_is_replaced(ask):
+    swaps = [
+        crash(node, 19_200 + 2000 * i, ', restart_after_ms = 50, disk = "empty"')
+        for i, node in enumerate("abc")
+    ]
+    faults = '{kind = "power_cycle", at_ms = 300, for_ms = 5}', crash(
+        "panel", 25_500, ", restart_after_ms = 10"
+    )
+    answer = ask("replay(0, 20)", 26, *faults, *swaps, vehicle=("disk_retention_s = 0.1", 250, 5))
+    assert answer == {"entries": [], "final": False}
