@@ -15,11 +15,18 @@ namespace {
 constexpr std::size_t kMostSilent = 256;
 constexpr std::chrono::seconds kGreetingPatience{10};
 
-// Takes the same time wherever the two differ.
-bool same_token(const std::string& given, const std::string& token) {
-  unsigned difference = given.size() == token.size() ? 0 : 1;
-  for (std::size_t i = 0; i < given.size(); ++i) difference |= given[i] ^ token[i % token.size()];
-  return difference == 0;
+bool read_greeting(Client& client, const std::string& token) {
+  // Its time runs from when the bus first attends to it, since the handshake needs an answer.
+  if (!std::exchange(client.heard, true)) client.came = WallClock::now();
+  if (!client.peer.same_user && !client.channel.secured()) {
+    const std::optional<Message> opening = client.channel.receive({});
+    if (!opening) return false;
+    decode_hello(*opening);
+    client.channel.secure(Side::bus, token);
+  }
+  const std::optional<Message> message = client.channel.receive({});
+  if (message) client.hello = decode_hello(*message);
+  return message.has_value();
 }
 
 }  // namespace
@@ -56,7 +63,7 @@ void Acceptor::attend(std::chrono::milliseconds patience) {
   for (auto next = silent_.begin(); next != silent_.end(); ++socket) {
     const auto client = next++;
     try {
-      if (socket->revents != 0 && read_greeting(*client)) {
+      if (socket->revents != 0 && read_greeting(*client, token_)) {
         greeted_.splice(greeted_.end(), silent_, client);
       } else if (WallClock::now() - client->came > kGreetingPatience) {
         throw LinkError("it stalled before the end of its greeting");
@@ -92,16 +99,11 @@ void Acceptor::accept_from(const Fd& listener) {
   }
 }
 
-bool Acceptor::read_greeting(Client& client) const {
-  const std::optional<Message> message = client.channel.receive({});
-  if (!message) return false;
-  client.hello = decode_hello(*message);
-  if (!client.peer.same_user && !same_token(client.hello.token, token_))
-    throw LinkError("its token is wrong");
-  return true;
-}
-
 std::optional<Client> Acceptor::next(Role one, Role other) {
+  // One who has given up was told that nothing came of it.
+  std::erase_if(greeted_, [](const Client& client) {
+    return client.hello.role != Role::status && client.channel.hung_up();
+  });
   const auto found = std::ranges::find_if(
       greeted_, [&](const Client& client) { return client.hello.role == one || client.hello.role == other; });
   if (found == greeted_.end()) return std::nullopt;
@@ -110,17 +112,35 @@ std::optional<Client> Acceptor::next(Role one, Role other) {
   return client;
 }
 
-std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello) {
+void Acceptor::put_off_status(const std::string& why) {
+  attend({});
+  std::erase_if(greeted_, [&](Client& client) {
+    if (client.hello.role != Role::status || WallClock::now() - client.came < kNetworkPatience) return false;
+    client.answer({.error = why});
+    return true;
+  });
+}
+
+std::pair<Channel, Welcome> greet_bus(const std::string& address, const Hello& hello,
+                                      std::chrono::milliseconds patience) {
+  constexpr const char* kSilent = "the bus does not answer";
   Channel channel(connect_to(address), kLongestWelcome);
+  if (address.starts_with(kTcpScheme)) {
+    channel.send(encode(Hello{}));
+    channel.secure(Side::peer, hello.token);
+    if (!channel.await_handshake(patience)) throw Unreachable(kSilent);
+  }
   channel.send(encode(hello));
-  Welcome welcome = decode_welcome(*channel.receive(Channel::kForever));
+  const std::optional<Message> answer = channel.receive(patience);
+  if (!answer) throw Unreachable(kSilent);
+  Welcome welcome = decode_welcome(*answer);
   if (!welcome.error.empty()) throw LinkError(welcome.error);
   return {std::move(channel), std::move(welcome)};
 }
 
 std::string ask(const std::string& address, const Hello& hello) {
   try {
-    return greet_bus(address, hello).second.text;
+    return greet_bus(address, hello, kAnswerPatience).second.text;
   } catch (const LinkError& error) {
     throw vehicle::InputError(fmt::format("{}: {}", address, error.what()));
   }
