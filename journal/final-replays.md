@@ -29,5 +29,5 @@ themselves come as early as before. A hole takes two questions of every computer
 A delivery can still be missing from the log, so a program goes back to a checkpoint when it rejoins. No seal could spare it that:
 the node that delivered the message may be a sensor that is cut off while the era is founded.
 
-**Not done.** A computer that dies for good after an era's end was once proved makes later replays across it provisional again.
-Recording the proof on the disks would mend that, at the price of a new block in the format.
+**Later.** The disks' union is not fixed with every computer present, since an old disk can return. So the proof is now
+[recorded on the disks](bugs/final-replays-differ-after-old-disk-returns.md).

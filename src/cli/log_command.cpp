@@ -81,9 +81,12 @@ class LogCommand final : public Command {
   void name_blank_disks(const vehicle::Vehicle& vehicle) const {
     for_each_node(vehicle.computers(), [&](NodeId node) {
       const std::filesystem::path folder = disk::disk_folder(directory_, node);
-      if (disk::DiskLog(disk::file_medium(folder), {.read_only = true}).held_from(0)) return;
+      const disk::DiskLog log(disk::file_medium(folder), {.read_only = true});
+      if (log.held_from(0) && !log.may_hold_more()) return;
       fmt::print(stderr, "kestrel: {}: the disk of {} {}\n", folder.string(), vehicle.nodes[node].name,
-                 is_directory(folder) ? "is empty or ruined" : "is missing");
+                 log.may_hold_more()    ? "cannot be read in full"
+                 : is_directory(folder) ? "is empty or ruined"
+                                        : "is missing");
     });
   }
 

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "../disk/bad_sectors.hpp"
 #include "disk/damage.hpp"
 #include "log_bench.hpp"
 
@@ -115,6 +116,22 @@ TEST_F(Replay, IsNotFinalUntilTheErasEndIsOnTheDisks) {
   run(50ms);
   for (const NodeId id : {0, 1}) node(id).store->inject(disk::DiskFault::full);
   EXPECT_EQ(replay().provisional, last);
+}
+
+TEST_F(Replay, IsProvisionalWhileADiskCannotBeReadInFull) {
+  const Position last = end_an_era(true);
+  const auto medium = std::make_shared<disk::BadSectors>();
+  medium->sound = media[0];
+  bring_back(0, medium);
+  medium->bad = {0, 1};
+  node(0).store->scrub();
+  EXPECT_EQ(replay().provisional, last);
+  medium->bad = {};
+  node(0).store->scrub();
+  copy({0, end}, kComputers);
+  const Answer answer = replay();
+  EXPECT_EQ(answer.provisional, std::nullopt);
+  EXPECT_THAT(answer.positions, Contains(last));
 }
 
 TEST_F(Replay, TakesAnEntryThatTurnsUpBeforeEnoughDisksHaveClosedItsPlace) {

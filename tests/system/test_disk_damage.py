@@ -42,8 +42,20 @@ def test_a_flipped_byte_in_the_newest_segment_is_refilled(play, tmp_path, hardwa
 
 @pytest.mark.parametrize(
     "disk, reads, goes_on",
-    [("node-", 1, True), ("node-00", 30, True), ("node-00", 10**9, True), ("node-", 10**9, False)],
-    ids=["once on every disk", "for a while on one", "for good on one", "for good on every disk"],
+    [
+        ("node-", 1, True),
+        ("node-", 40, True),
+        ("node-00", 200, True),
+        ("node-00", 10**9, True),
+        ("node-", 10**9, False),
+    ],
+    ids=[
+        "once on every disk",
+        "briefly on every disk",
+        "for a while on one",
+        "for good on one",
+        "for good on every disk",
+    ],
 )
 def test_a_disk_that_cannot_be_read_is_not_taken_for_a_blank_one(
     play, environment, tmp_path, disk, reads, goes_on
