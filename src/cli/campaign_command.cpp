@@ -6,6 +6,7 @@
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
 #include "cli/outputs.hpp"
+#include "deploy/deployment.hpp"
 #include "junit/junit.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/shell.hpp"
@@ -107,6 +108,7 @@ class CampaignCommand : public Command {
     spec_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
     if (vehicle_.empty()) return;
     const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_);
+    deploy::require_room(vehicle, spec_.protocol);
     spec_.vehicle = to_toml(vehicle);
     inputs_ = provenance::programs_of(vehicle);
     for (const record::Input& program : inputs_) spec_.program_sha256[program.file] = program.sha256;
