@@ -218,11 +218,24 @@ class Reader {
       remark(fresh.line, fmt::format("this {} replaces that of line {}", used->name, old.line));
   }
 
+  // An enumeration's default is a label, and any other value an index. Tools mix the two up, which matters
+  // only where the labels are numbers.
   std::string value_of(const Statement& statement) {
     const auto& labels = enumerations_[statement.words[1]];
-    const auto index = static_cast<std::size_t>(parse_integer(statement.words.back()).value_or(-1));
-    return Statement{statement.line, {index < labels.size() ? labels[index] : statement.words.back()}}.text(
-        0, "value");
+    std::string_view value = statement.words.back();
+    const auto index = static_cast<std::size_t>(parse_integer(value).value_or(-1));
+    if (index < labels.size() && labels[index] != value) {
+      const bool is_label = std::ranges::count(labels, value) != 0;
+      const bool is_default = statement.words[0] == "BA_DEF_DEF_";
+      const bool could_be_meant = is_label || parse_real(labels[index]);
+      if (!could_be_meant || !(statement.ends_in_quotes || (is_default && is_label))) {
+        value = labels[index];
+      } else if (!is_label || !statement.ends_in_quotes) {
+        remark(statement.line, fmt::format("{} is taken as {}, and not as the index of {}",
+                                           statement.words[1], value, shown(labels[index])));
+      }
+    }
+    return Statement{statement.line, {value}}.text(0, "value");
   }
 
   void fill_in_defaults() {

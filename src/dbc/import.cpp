@@ -26,6 +26,7 @@ class Importer {
   Import run() {
     vehicle_.name = options_.name;
     choose_bitrate();
+    choose_removal();
     check_long_node_names();
     add_computers();
     for (const Message& message : database_.messages) import_message(message);
@@ -77,6 +78,17 @@ class Importer {
                                                          : "is outside 125 kbit/s to 1 Mbit/s",
                                              used));
     }
+  }
+
+  // Life-signs go as often as the removal time demands, and at the default they would fill a slow bus.
+  void choose_removal() {
+    const auto longest =
+        std::chrono::floor<std::chrono::milliseconds>(vehicle::longest_removal(vehicle_.bitrate));
+    if (longest <= vehicle_.bound.removal) return;
+    vehicle_.bound.removal = longest;
+    remark(0, fmt::format(
+                  "removal_ms is {}, so that life-signs take no more of this bus than of one at 1 Mbit/s",
+                  longest.count()));
   }
 
   [[nodiscard]] std::string long_node_name(const std::string& name) const {

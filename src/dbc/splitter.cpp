@@ -23,9 +23,6 @@ constexpr auto kBreaks = " \t\f\r\n:,;\"|@()[]\x1A\0"sv;
 constexpr auto kNone = std::string_view::npos;
 
 bool is_line_keyword(std::string_view word) { return std::ranges::count(kLineKeywords, word) != 0; }
-bool is_keyword(std::string_view word) {
-  return is_line_keyword(word) || std::ranges::count(kOtherKeywords, word) != 0;
-}
 
 // Real files leave out semicolons and wrap long lists, so a statement also ends at a keyword that starts a
 // line.
@@ -91,18 +88,34 @@ class Splitter {
     if ((closed_ || line_ != last_line_ || is_line_keyword(keyword())) && is_keyword(word) && !listed) {
       statements_.push_back({line_, {}});
       closed_ = false;
+    } else if (keyword() == "BU_" && !closed_ && !continues_line() && may_start_nodes(word)) {
+      remarks_.push_back(
+          {line_, false,
+           fmt::format("{} starts a line that is read as more nodes of BU_; a comment starts with //",
+                       shown(word))});
     } else {
       require_open_statement(word);
     }
     add(word, at_ + word.size());
   }
 
+  [[nodiscard]] bool continues_line() const {
+    return line_ == last_line_ || after_comma_ ||
+           (keyword() == "BU_" && indented_ && line_ == last_line_ + 1);
+  }
+
+  // A sentence under a list that has begun is more likely a remark.
+  [[nodiscard]] bool may_start_nodes(std::string_view word) const {
+    const std::size_t next = skip_blanks(at_ + word.size());
+    const Statement& list = statements_.back();
+    return ends_line(next) || starts_comment(next) || list.words.size() == 1 || last_line_ != list.line;
+  }
+
   void require_open_statement(std::string_view word) const {
     if (statements_.empty())
       throw Mistake{line_,
                     fmt::format("not a DBC file: it starts with {}, not VERSION, BU_ or BO_", shown(word))};
-    const bool wrapped = after_comma_ || (keyword() == "BU_" && indented_ && line_ == last_line_ + 1);
-    if (!closed_ && (line_ == last_line_ || wrapped || !is_line_keyword(keyword()))) return;
+    if (!closed_ && (continues_line() || !is_line_keyword(keyword()))) return;
     throw Mistake{line_,
                   fmt::format("{} is no DBC keyword, and no part of the statement on line {}; a comment "
                               "starts with //",
@@ -117,8 +130,20 @@ class Splitter {
       return ends_line(at) || starts_comment(at) || is_keyword(word_at(at)) || text_[at] == ';';
     };
     const std::size_t next = skip_blanks(quote + 1);
-    if (rest(next).starts_with(';') && ends_statement(skip_blanks(next + 1))) return true;
+    if (rest(next).starts_with(';') && ends_statement(skip_blanks(next + 1)))
+      return !escaped || !is_closed_later(next);
     return !escaped && (keyword() != "CM_" || ends_line(next) || starts_comment(next));
+  }
+
+  // Whether a quote that is not escaped comes before the next line that begins as a statement does.
+  [[nodiscard]] bool is_closed_later(std::size_t semicolon) const {
+    for (std::size_t at = semicolon; at < text_.size(); ++at) {
+      if (text_[at] == '"' && text_[at - 1] != '\\') return rest(skip_blanks(at + 1)).starts_with(';');
+      if (at != semicolon && !ends_line(at)) continue;
+      const std::string_view word = word_at(skip_blanks(at + 1));
+      if (word.ends_with('_') && is_keyword(word)) return false;
+    }
+    return false;
   }
 
   // The first line before `end` that begins as a statement does.
@@ -142,6 +167,7 @@ class Splitter {
       throw Mistake{line_, fmt::format("this {} has no closing quote", comment ? "comment" : "string")};
     const int first_line = line_;
     add(content, end + 1);
+    statements_.back().ends_in_quotes = true;
     closed_ = comment;
     if (!hidden) return;
     remarks_.push_back({first_line, false,
@@ -151,6 +177,7 @@ class Splitter {
 
   void add(std::string_view word, std::size_t end) {
     statements_.back().words.push_back(word);
+    statements_.back().ends_in_quotes = false;
     advance_to(end);
     last_line_ = line_;
     after_comma_ = false;
@@ -169,6 +196,10 @@ class Splitter {
 };
 
 }  // namespace
+
+bool is_keyword(std::string_view word) {
+  return is_line_keyword(word) || std::ranges::count(kOtherKeywords, word) != 0;
+}
 
 std::vector<Statement> split_statements(std::string_view text, std::vector<Remark>& remarks) {
   return Splitter(text, remarks).split();

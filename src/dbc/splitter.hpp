@@ -8,6 +8,9 @@
 
 namespace kestrel::dbc {
 
+// Whether a statement can start with it.
+bool is_keyword(std::string_view word);
+
 // Skips //, # and /* */ comments. Throws Mistake for any other text that is no part of a statement.
 std::vector<Statement> split_statements(std::string_view text, std::vector<Remark>& remarks);
 

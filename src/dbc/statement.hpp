@@ -29,6 +29,7 @@ struct Statement {
   int line = 0;
   // Views into the file: the keyword, then words and strings (without their quotes). No punctuation.
   std::vector<std::string_view> words;
+  bool ends_in_quotes = false;
 
   // In UTF-8, whether the file is in that or in Windows-1252.
   [[nodiscard]] std::string text(std::size_t index, std::string_view what) const;

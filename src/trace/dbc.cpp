@@ -4,57 +4,26 @@
 #include <set>
 
 #include "dbc/database.hpp"
+#include "trace/dbc_names.hpp"
 #include "trace/delivered.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::trace {
 namespace {
 
+using dbc::kExtendedFlag;
+using dbc::kNobody;
 using vehicle::number_text;
 using vehicle::Signal;
 using vehicle::Stream;
 
-constexpr std::uint32_t kExtendedFlag = 0x80000000;
-constexpr std::size_t kLongestSymbol = 32;
-constexpr std::string_view kNobody = "Vector__XXX";
 constexpr int kStandardFd = 14;  // values of VFrameFormat. The extended form of each follows it.
 
-// Gives out C identifiers that differ.
-class Symbols {
- public:
-  struct Name {
-    std::string brief;  // of at most 32 characters
-    std::string whole;  // if that had to be cut
-  };
-
-  Name add(std::string name) {
-    std::ranges::replace_if(
-        name, [](unsigned char letter) { return std::isalnum(letter) == 0; }, '_');
-    if (name.empty() || std::isdigit(static_cast<unsigned char>(name[0])) != 0)
-      name.insert(name.begin(), 'n');
-    const std::string whole = fresh(name, std::string::npos);
-    return whole.size() <= kLongestSymbol ? Name{whole, ""} : Name{fresh(name, kLongestSymbol), whole};
-  }
-
- private:
-  std::string fresh(const std::string& name, std::size_t most) {
-    for (int copy = 1;; ++copy) {
-      const std::string suffix = copy == 1 ? "" : fmt::format("_{}", copy);
-      const auto [place, added] = taken_.insert(name.substr(0, most - suffix.size()) + suffix);
-      if (added) return *place;
-    }
-  }
-
-  std::set<std::string> taken_{std::string(kNobody)};
-};
-
-// Readers disagree on escapes, and some end a comment at a semicolon.
-std::string quotable(std::string text) {
-  std::ranges::replace_if(
-      text,
-      [](unsigned char letter) { return letter < ' ' || letter == '"' || letter == '\\' || letter == ';'; },
-      '_');
-  return text;
+std::vector<std::string> names_of(const auto& items) {
+  std::vector<std::string> names;
+  names.reserve(items.size());
+  for (const auto& item : items) names.push_back(item.name);
+  return names;
 }
 
 // A stream without signals of its own still shows its bytes.
@@ -90,10 +59,11 @@ std::vector<vehicle::RawRange> patterns_of(const Signal& signal, const Signal& m
 
 class Writer {
  public:
-  explicit Writer(const vehicle::Vehicle& vehicle) : vehicle_(vehicle) {
-    Symbols symbols;
+  explicit Writer(const vehicle::Vehicle& vehicle)
+      : vehicle_(vehicle), messages_named_(names_.symbols(names_of(vehicle.streams), "stream")) {
+    const Symbols symbols = names_.symbols(names_of(vehicle.nodes), "node");
     for (const vehicle::Node& node : vehicle.nodes) {
-      const auto [brief, whole] = symbols.add(node.name);
+      const auto& [brief, whole] = symbols.at(node.name);
       if (!whole.empty()) attribute(dbc::kNodeLongName, "BU_ " + brief, '"' + whole + '"');
       nodes_.push_back(brief);
     }
@@ -102,7 +72,7 @@ class Writer {
   void add(const Stream& stream, vehicle::CanId can_id) {
     const std::uint32_t id = can_id.value | (can_id.extended ? kExtendedFlag : 0);
     const std::string subject = fmt::format("BO_ {}", id);
-    const auto [brief, whole] = messages_named_.add(stream.name);
+    const auto& [brief, whole] = messages_named_.at(stream.name);
     const double period_ms = std::chrono::duration<double, std::milli>(stream.period).count();
     const std::size_t length = frame_length(stream.bytes);
     messages_ += fmt::format("{} {}: {} {}\n", subject, brief, length, nodes_[stream.sender]);
@@ -116,9 +86,11 @@ class Writer {
     attribute(dbc::kFrameFormat, subject,
               std::to_string((length > 8 ? kStandardFd : 0) + (can_id.extended ? 1 : 0)));
     has_fd_ |= length > 8;
-    add_signals(signals_of(stream), id);
+    add_signals(stream, id);
     messages_ += '\n';
   }
+
+  [[nodiscard]] std::vector<std::string> remarks() const { return names_.remarks(); }
 
   [[nodiscard]] std::string text() const {
     std::string formats = R"("StandardCAN","ExtendedCAN")";
@@ -170,14 +142,11 @@ BA_ "Baudrate" {12};
     attributes_ += fmt::format("BA_ \"{}\" {} {};\n", name, subject, value);
   }
 
-  void add_signals(const std::vector<Signal>& signals, std::uint32_t id) {
-    Symbols symbols;
-    std::map<std::string, Symbols::Name> names;
+  void add_signals(const Stream& stream, std::uint32_t id) {
+    const std::vector<Signal> signals = signals_of(stream);
+    Symbols names = names_.symbols(names_of(signals), fmt::format("in {:?}, signal", stream.name));
     std::set<std::string> multiplexers;
-    for (const Signal& signal : signals) {
-      names[signal.name] = symbols.add(signal.name);
-      multiplexers.insert(signal.multiplexer);
-    }
+    for (const Signal& signal : signals) multiplexers.insert(signal.multiplexer);
     const bool extended = has_extended_multiplexing(signals);
     for (const Signal& signal : signals) {
       const auto& [name, whole] = names[signal.name];
@@ -188,6 +157,13 @@ BA_ "Baudrate" {12};
         for (const auto [first, last] : patterns)
           ranges.push_back(number_text(first) + '-' + number_text(last));
         role = 'm' + number_text(patterns.at(0).first);
+        if (std::ranges::any_of(signal.when, [](vehicle::RawRange range) { return range.first < 0; })) {
+          fmt::print(
+              stderr,
+              "kestrel: in {:?}, {:?} is under negative values of {:?}, which DBC has only as bit patterns; "
+              "canmatrix leaves it out, unless the multiplexer is unsigned\n",
+              stream.name, signal.name, multiplexer->name);
+        }
         if (extended) {
           multiplexing_ += fmt::format("SG_MUL_VAL_ {} {} {} {};\n", id, name, names[multiplexer->name].brief,
                                        fmt::join(ranges, ", "));
@@ -195,6 +171,8 @@ BA_ "Baudrate" {12};
       }
       if (multiplexers.contains(signal.name)) role += 'M';
       add_signal(signal, id, name, role);
+      if ((whole.empty() ? name : whole) != signal.name)
+        comments_ += fmt::format("CM_ SG_ {} {} \"{}\";\n", id, name, quotable(signal.name));
       if (!whole.empty())
         attribute(dbc::kSignalLongName, fmt::format("SG_ {} {}", id, name), '"' + whole + '"');
     }
@@ -206,7 +184,7 @@ BA_ "Baudrate" {12};
         " SG_ {}{}{} : {}|{}@{}{} ({},{}) [{}|{}] \"{}\" {}\n", name, role.empty() ? "" : " ", role,
         signal.start_bit, signal.bits, signal.byte_order == vehicle::ByteOrder::big ? 0 : 1,
         signal.type == SignalType::unsigned_integer ? '+' : '-', signal.scale, number_text(signal.offset),
-        number_text(signal.minimum), number_text(signal.maximum), quotable(signal.unit), kNobody);
+        number_text(signal.minimum), number_text(signal.maximum), names_.text(signal.unit, "unit"), kNobody);
     if (signal.initial_raw != 0)
       attribute(dbc::kSignalStartValue, fmt::format("SG_ {} {}", id, name), number_text(signal.initial_raw));
     if (signal.type == SignalType::ieee_float)
@@ -214,12 +192,13 @@ BA_ "Baudrate" {12};
     if (signal.labels.empty()) return;
     labels_ += fmt::format("VAL_ {} {}", id, name);
     for (const auto& [raw, label] : signal.labels)
-      labels_ += fmt::format(" {} \"{}\"", number_text(raw), quotable(label));
+      labels_ += fmt::format(" {} \"{}\"", number_text(raw), names_.text(label, "label"));
     labels_ += " ;\n";
   }
 
   const vehicle::Vehicle& vehicle_;
   std::vector<std::string> nodes_;
+  DbcNames names_;
   Symbols messages_named_;
   bool has_fd_ = false;
   // The file's sections, in the order that strict readers want.
@@ -245,6 +224,7 @@ void write_dbc(const record::Reader& run, const Window& /*window*/, std::FILE* o
       fmt::print(stderr, "kestrel: {:?} fits no frame, and is left out\n", stream.name);
     }
   }
+  for (const std::string& remark : writer.remarks()) fmt::print(stderr, "kestrel: {}\n", remark);
   const std::string text = writer.text();
   const vehicle::Decoded usual = vehicle::convert(text, "UTF-8", "CP1252");
   if (!usual.is_whole)

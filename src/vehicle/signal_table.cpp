@@ -58,20 +58,22 @@ Signal read_signal(const TomlTable& table) {
     const auto whole = whole_number(*table.find(key));
     return whole ? *whole : *table.number(key, -kLargest, kLargest);
   };
-  return {.name = checked_name(table, "name", *table.text("name")),
-          .start_bit = *table.integer("start_bit", 0, 65535),
-          .bits = *table.integer("bits", 1, kMaxSignalBits),
-          .byte_order = static_cast<ByteOrder>(table.choice("byte_order", kByteOrderNames).value_or(0)),
-          .type = static_cast<SignalType>(table.choice("type", kTypeNames).value_or(0)),
-          .scale = static_cast<double>(real("scale", 1)),
-          .offset = real("offset", 0),
-          .minimum = real("min", 0),
-          .maximum = real("max", 0),
-          .unit = table.text("unit").value_or(""),
-          .initial_raw = real("initial_raw", 0),
-          .labels = read_labels(table.table("labels")),
-          .multiplexer = table.text("multiplexer").value_or(""),
-          .when = read_when(table)};
+  Signal signal{.name = checked_name(table, "name", *table.text("name")),
+                .start_bit = *table.integer("start_bit", 0, 65535),
+                .bits = *table.integer("bits", 1, kMaxSignalBits),
+                .byte_order = static_cast<ByteOrder>(table.choice("byte_order", kByteOrderNames).value_or(0)),
+                .type = static_cast<SignalType>(table.choice("type", kTypeNames).value_or(0)),
+                .scale = static_cast<double>(real("scale", 1)),
+                .offset = real("offset", 0),
+                .minimum = real("min", 0),
+                .maximum = real("max", 0),
+                .unit = table.text("unit").value_or(""),
+                .initial_raw = real("initial_raw", 0),
+                .labels = read_labels(table.table("labels")),
+                .multiplexer = table.text("multiplexer").value_or(""),
+                .when = read_when(table)};
+  signal.initial_raw = signal.signed_raw(signal.initial_raw);
+  return signal;
 }
 
 std::string toml_number(SignalValue number) {
