@@ -181,7 +181,8 @@ function loadLane(bus, { step, permille }) {
   } };
 }
 
-const OPEN_ENDED = ["pause", "link_down", "bus_off", "bus_down", "split", "babble", "surge", "noise"];
+const OPEN_ENDED = ["pause", "link_down", "bus_off", "bus_down", "split", "babble", "surge", "noise", "disk_full", "sync_fail", "wrong_plan"];
+const endOfFault = ([at, until, kind]) => until >= 0 ? until : OPEN_ENDED.includes(kind) ? Infinity : at;
 
 function faultLane(detail, name, faults, absences = []) {
   const height = 13;
@@ -191,9 +192,8 @@ function faultLane(detail, name, faults, absences = []) {
       chart.box(from, to, top + 1, height - 2, COLOUR.out, () => `${detail.nodes[node]} is not a member\nfrom ${instant(from)} for ${ms(to - from)}`);
     }
     for (const fault of faults) {
-      const [at, until, kind, node] = fault;
-      const resumed = () => faults.find(one => one[2] === "resume" && one[3] === node && one[0] >= at)?.[0];
-      const end = until >= 0 ? until : OPEN_ENDED.includes(kind) ? (kind === "pause" && resumed()) || chart.last : at;
+      const [at, , kind] = fault;
+      const end = Math.min(endOfFault(fault), chart.last);
       const colour = ["restart", "resume"].includes(kind) ? "#17794a" : kind === "omission" ? COLOUR.quiet : COLOUR.bad;
       const describe = () => describeFault(detail, fault);
       if (end > at) chart.box(at, end, top + height / 2 - 1.5, 3, kind === "noise" ? "#d92b4240" : colour, describe);

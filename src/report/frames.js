@@ -103,8 +103,11 @@ function explain(detail, moment, frames) {
   } else if (delivered > since) {
     lines.push(...[0, 1].map(bus => `On bus ${"ab"[bus]} meanwhile: ${whatFilled(frames, bus, since, delivered)}.`));
   }
-  const faults = detail.faults.filter(([at, until, kind]) => kind !== "omission" && at <= delivered && Math.max(at + 20000, until) >= message.submitted);
-  if (faults.length) lines.push(`Faults then: ${faults.slice(0, 6).map(fault => describeFault(detail, fault).replace("\n", " ")).join("; ")}.`);
+  const faults = detail.faults.filter(fault =>
+    fault[2] !== "omission" && fault[0] <= delivered && Math.max(fault[0] + 20000, endOfFault(fault)) >= message.submitted);
+  const named = faults.slice(0, 6).map(fault => describeFault(detail, fault).replace("\n", " "));
+  if (faults.length > named.length) named.push(`and ${faults.length - named.length} more`);
+  if (faults.length) lines.push(`Faults then: ${named.join("; ")}.`);
   return lines.map((line, index) => element("p", {}, index ? line : element("b", {}, line)));
 }
 

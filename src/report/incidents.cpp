@@ -1,8 +1,29 @@
 #include "report/incidents.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace kestrel::report {
+namespace {
+
+using vehicle::FaultKind;
+
+bool ends(const record::Fault& fault, const record::Fault& earlier) {
+  const bool of_software = earlier.kind == FaultKind::pause || earlier.kind == FaultKind::babble ||
+                           earlier.kind == FaultKind::wrong_plan;
+  switch (fault.kind) {
+    case FaultKind::resume:
+      return fault.node == kNoNode || (earlier.kind == FaultKind::pause && earlier.node == fault.node);
+    case FaultKind::crash:
+      return of_software && earlier.node == fault.node;
+    case FaultKind::power_cycle:
+      return of_software;
+    default:
+      return fault.repairs(earlier);
+  }
+}
+
+}  // namespace
 
 bool Incidents::has_room(std::size_t used) {
   shortened |= used >= most_;
@@ -36,16 +57,18 @@ void Incidents::on_delivery(const record::Delivery& delivery) {
 }
 
 void Incidents::on_fault(const record::Fault& fault) {
-  using vehicle::FaultKind;
   if (fault.kind == FaultKind::power_cycle) leave(present_, fault.at);
   if (fault.kind == FaultKind::crash && fault.node != kNoNode) leave(only(fault.node), fault.at);
-  if (fault.kind == FaultKind::repair) {
-    for (record::Fault& earlier : faults) earlier.until = fault.repairs(earlier) ? fault.at : earlier.until;
-    return;
-  }
+  std::erase_if(in_force_, [&](std::size_t index) {
+    record::Fault& earlier = faults[index];
+    if (ends(fault, earlier)) earlier.until = std::min(earlier.until, fault.at);
+    return earlier.until <= fault.at;
+  });
+  if (fault.kind == FaultKind::repair) return;
   // Omissions have their own allowance, so that a storm of them cannot crowd out the rest.
   const bool omission = fault.kind == FaultKind::omission;
   if (!has_room(omission ? omissions_ : faults.size() - omissions_)) return;
+  if (lasts(fault.kind)) in_force_.push_back(faults.size());
   faults.push_back(fault);
   omissions_ += omission ? 1 : 0;
 }

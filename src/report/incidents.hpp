@@ -34,6 +34,7 @@ class Incidents final : public record::Observer {
 
   std::size_t most_;
   std::size_t omissions_ = 0;
+  std::vector<std::size_t> in_force_;  // places in `faults`
   NodeSet present_ = 0;
   std::array<std::size_t, kMaxNodes> open_{};  // each node's open absence, plus one
 };

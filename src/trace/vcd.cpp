@@ -25,21 +25,29 @@ void add_span(TimeSorter& sorter, char code, Nanos from, Nanos to) {
 // A dead bus has no attempts, so it is drawn from the faults.
 class Outages final : public record::Observer {
  public:
-  Outages(const Window& window, TimeSorter& sorter) : window_(window), sorter_(sorter) {}
-
   void on_fault(const record::Fault& fault) override {
-    const Nanos from = std::max(fault.at, window_.from);
-    const Nanos to = std::min(fault.until, window_.to);
-    if (fault.kind != vehicle::FaultKind::bus_down || from >= to) return;
-    for_each_node(fault.buses & window_.buses, [&](BusId bus) {
-      add_span(sorter_, kErrorCodes.at(bus), from, to);
-      if (fault.dominant) add_span(sorter_, kLevelCodes.at(bus), from, to);
-    });
+    if (fault.kind == vehicle::FaultKind::bus_down) outages_.push_back(fault);
+    const bool run_resumed = fault.kind == vehicle::FaultKind::resume && fault.node == kNoNode;
+    if (!run_resumed && fault.kind != vehicle::FaultKind::repair) return;
+    for (record::Fault& outage : outages_) {
+      if (run_resumed || fault.repairs(outage)) outage.until = std::min(outage.until, fault.at);
+    }
+  }
+
+  void draw(const Window& window, TimeSorter& sorter) const {
+    for (const record::Fault& outage : outages_) {
+      const Nanos from = std::max(outage.at, window.from);
+      const Nanos to = std::min(outage.until, window.to);
+      if (from >= to) continue;
+      for_each_node(outage.buses & window.buses, [&](BusId bus) {
+        add_span(sorter, kErrorCodes.at(bus), from, to);
+        if (outage.dominant) add_span(sorter, kLevelCodes.at(bus), from, to);
+      });
+    }
   }
 
  private:
-  Window window_;
-  TimeSorter& sorter_;
+  std::vector<record::Fault> outages_;
 };
 
 class VcdWriter {
@@ -114,8 +122,9 @@ class VcdWriter {
 void write_vcd(const record::Reader& run, const Window& window, std::FILE* out) {
   VcdWriter writer(run.info().vehicle.bit_time(), window.buses, out);
   TimeSorter sorter;
-  Outages outages({window.from, std::min(window.to, run.extent().to), window.buses}, sorter);
+  Outages outages;
   run.replay(outages, {.attempts = false, .to = window.to});
+  outages.draw({window.from, std::min(window.to, run.extent().to), window.buses}, sorter);
   sorter.play(run, window, std::bind_front(&VcdWriter::describe, &writer),
               std::bind_front(&VcdWriter::write, &writer));
   writer.finish(window.from);

@@ -276,6 +276,25 @@ def test_the_vcd_shows_a_bus_that_died_before_the_window(kestrel, tmp_path):
     assert changes.split("$end")[-1].split() == ["#500000", "1f", "0b", "#505000", "0f", "1b", "#505220"]
 
 
+@pytest.mark.parametrize("end", ["repair", "resume"])
+def test_the_vcd_shows_a_bus_alive_once_its_fault_is_over(kestrel, six, tmp_path, end):
+    faults = '{kind = "bus_down", bus = "a", stuck = "dominant", at_ms = 20}'
+    faults += ', {kind = "repair", at_ms = 100}' if end == "repair" else ""
+    (tmp_path / "faults.toml").write_text(
+        f"duration_s = {0.3 if end == 'repair' else 0.05}\nfault = [{faults}]"
+    )
+    kestrel("run", six, tmp_path / "faults.toml", "--in-process", "--out", tmp_path / "run")
+    if end == "resume":
+        kestrel("run", six, "--resume", "--duration", 0.3, "--in-process", "--out", tmp_path / "run")
+
+    def changes(from_ms):
+        window = "--from-ms", from_ms, "--to-ms", from_ms + 10
+        return kestrel("export", tmp_path / "run", "--format", "vcd", *window).stdout.split()
+
+    assert changes(30).count("0a") == changes(30).count("1e") == 1
+    assert changes(250).count("0a") == changes(250).count("0b") > 100 and "1e" not in changes(250)
+
+
 def test_canmatrix_and_import_read_the_dbc(kestrel, run, tmp_path):
     kestrel("export", run, "--out", tmp_path / "run.dbc")
     matrix = canmatrix.formats.loadp_flat(str(tmp_path / "run.dbc"))

@@ -242,3 +242,18 @@ def test_a_chain_is_measured_as_the_history_shows_it_and_stays_under_its_bound(k
     row = table(show(tmp_path / "run")("classes"))[f"Chain {chain['name']}: {question} → {answer}"]
     assert row["proved for [proof]"] == f"{math.ceil(proved['worst_us']) / 1000:.3f} ms"
     assert row["worst seen in the bound"] == f"{chain['worst_within_bound_us'] / 1000:.3f} ms"
+
+
+def test_a_message_is_explained_by_the_faults_in_force_and_no_others(kestrel, six, tmp_path, show):
+    (tmp_path / "faults.toml").write_text(
+        """duration_s = 0.3
+        fault = [
+          {kind = "noise", frame_error_rate = 0.01, at_ms = 10},
+          {kind = "sync_fail", node = "fc-c", at_ms = 10},
+          {kind = "pause", node = "fc-c", at_ms = 20},
+          {kind = "crash", node = "fc-c", at_ms = 60},
+        ]"""
+    )
+    kestrel("run", six, tmp_path / "faults.toml", "--in-process", "--out", tmp_path / "run", status=None)
+    why = show(tmp_path / "run", "--why", "imu.rates#40")("why").text
+    assert "noise, both buses" in why and "sync fail, fc-c" in why and "pause" not in why
