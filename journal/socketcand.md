@@ -48,7 +48,7 @@ follows data with no empty read between.
 **Stale frames.** An age limit on every frame would drop the tail of a long burst, which a client may send on purpose.
 The first rule expired frames only once the bus had taken none for 0.1 s. It failed under noise that hits every frame:
 a flipped acknowledgement slot passes for success often enough to restart that wait, and in 21 of 32 runs frames went
-out 0.8 s late. Now frames age by a clock that runs whenever the bus is blocked, and one that no node accepted is
+out 0.8 s late. Now a bus counts as working only while most of its attempts succeed, and a frame that no node accepted is
 reported. Clients take turns, or one's burst would make another's single frame seconds late.
 
 **Timestamps** start at Unix time 10^9. `log2asc` takes a time below 1 s for "no frame yet", and no first line can

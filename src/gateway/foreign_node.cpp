@@ -1,5 +1,6 @@
 #include "gateway/foreign_node.hpp"
 
+#include <span>
 #include <utility>
 
 namespace kestrel::gateway {
@@ -9,8 +10,10 @@ namespace {
 constexpr int kOutrankingPeriodBits = 10'000;
 constexpr int kBackgroundPeriodBits = 1'000;
 // Twice the longest that the guardian holds a frame.
-constexpr int kLongWaitBits = 2 * kOutrankingPeriodBits;
+constexpr int kStretchBits = 2 * kOutrankingPeriodBits;
+// For a bus that does not work, and for one on which every arbitration is lost.
 constexpr int kPatienceBits = 100'000;
+constexpr int kBusyPatienceBits = 1'000'000;
 
 }  // namespace
 
@@ -33,30 +36,38 @@ std::optional<std::string_view> ForeignNode::objection(const can::Frame& frame) 
 
 void ForeignNode::queue(BusId bus, const can::Frame& frame, ClientId client) {
   Lane& lane = lanes_.at(lane_of(bus));
-  lane.queue.push({frame, client, lane.time_blocked});
+  lane.queue.push({frame, client, now_});
 }
 
 std::vector<Parcel> ForeignNode::feed(wire::Wire& wire, Nanos now) {
-  const Nanos elapsed = now - std::exchange(now_, now);
-  std::vector<Parcel> expired;
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    Lane& lane = lanes_[bus];
-    lane.blocked |= lane.loaded && now - lane.loaded_at > kLongWaitBits * bit_time_;
-    if (lane.blocked) lane.time_blocked += elapsed;
-    feed(wire, bus, expired);
+  now_ = now;
+  if (now - stretch_from_ >= kStretchBits * bit_time_) {
+    stretch_from_ = now;
+    for (BusId bus = 0; bus < kBusCount; ++bus) {
+      if (std::exchange(tallies_[bus], {}).works()) lanes_[lane_of(bus)].worked_at = now;
+    }
   }
+  std::vector<Parcel> expired;
+  for (BusId bus = 0; bus < kBusCount; ++bus) feed(wire, bus, expired);
   return expired;
 }
 
 void ForeignNode::feed(wire::Wire& wire, BusId bus, std::vector<Parcel>& expired) {
   Lane& lane = lanes_[bus];
-  const Nanos too_old = lane.time_blocked - kPatienceBits * bit_time_;
+  const Nanos failed_since = now_ - kPatienceBits * bit_time_;
+  const Nanos starved_since = now_ - kBusyPatienceBits * bit_time_;
+  const bool failing = lane.worked_at < failed_since;
+  const Nanos too_old = failing ? failed_since : lane.served_at < starved_since ? starved_since : kLongAgo;
+  const std::string_view cause = failing ? "the bus is not working" : "the bus is too busy";
+  const std::size_t earlier = expired.size();
   lane.queue.expire(too_old, expired);
+  for (Parcel& parcel : std::span(expired).subspan(earlier)) parcel.dropped_because = cause;
   // The mailbox empties before the receivers' error frames end, and only then is it known who has the frame.
   if (lane.loaded && !lane.witnessed && !lane.aborted) {
     if (lane.loaded->queued_at >= too_old) return;
     wire.abort(node_, bus, 0);
     lane.aborted = lane.lost = true;
+    lane.loaded->dropped_because = cause;
   }
   // An attempt that has begun may still succeed.
   if (lane.aborted && wire.sending(node_)) return;
@@ -67,7 +78,6 @@ void ForeignNode::feed(wire::Wire& wire, BusId bus, std::vector<Parcel>& expired
   // Only now, so that watching never changes a run.
   if (!contains(wire.powered(), node_)) switch_on(wire);
   wire.load(node_, bus, 0, lane.loaded->frame);
-  lane.loaded_at = now_;
 }
 
 void ForeignNode::switch_on(wire::Wire& wire) const {
@@ -80,10 +90,15 @@ void ForeignNode::switch_on(wire::Wire& wire) const {
 
 std::optional<ClientId> ForeignNode::witness(const record::Attempt& attempt) {
   Lane& lane = lanes_.at(lane_of(attempt.bus));
+  Tally& tally = tallies_.at(attempt.bus);
+  const bool through = attempt.sent && attempt.accepted;
+  ++(through ? tally.through : tally.failed);
   if (!lane.loaded || lane.loaded->frame != attempt.frame) return {};
-  lane.blocked = !attempt.sent || !attempt.accepted;
+  (through ? tally.own_through : tally.own_failed) = true;
+  if (through) lane.served_at = now_;
   lane.witnessed |= attempt.sent;
   if (attempt.sent) lane.lost = !attempt.accepted;  // noise can forge an acknowledgement
+  if (attempt.sent && lane.lost) lane.loaded->dropped_because = "no node received it";
   return lane.loaded->client;
 }
 

@@ -37,14 +37,22 @@ class ForeignNode {
   struct Lane {
     SendQueue queue;
     std::optional<Parcel> loaded;  // in the mailbox, or on the wire
-    Nanos loaded_at{};
     bool aborted = false;
     bool witnessed = false;  // the attempt that emptied the mailbox is over
     bool lost = false;       // it has left the mailbox, and no node has it
-    bool blocked = false;    // from a failed attempt or a long wait until a frame gets through
-    // The clock by which frames age. Waiting for a client's earlier frames does not count: it chose that
-    // rate.
-    Nanos time_blocked{};
+    // Waiting for a client's earlier frames ages no frame: it chose that rate.
+    Nanos worked_at{};  // the end of the last stretch in which a bus of this lane worked
+    Nanos served_at{};  // when one of its frames last got through
+  };
+  // A bus's attempts in the current stretch.
+  struct Tally {
+    int through = 0;
+    int failed = 0;
+    bool own_through = false;
+    bool own_failed = false;
+
+    // Noise lets the odd frame through, and a cut may leave only this node unheard.
+    [[nodiscard]] bool works() const { return through > failed && (own_through || !own_failed); }
   };
 
   [[nodiscard]] BusId lane_of(BusId bus) const { return deployment_.joins_buses() ? 0 : bus; }
@@ -55,6 +63,8 @@ class ForeignNode {
   NodeId node_;
   Nanos bit_time_;
   Nanos now_{};
+  Nanos stretch_from_{};
+  std::array<Tally, kBusCount> tallies_;
   std::array<Lane, kBusCount> lanes_;
 };
 

@@ -142,10 +142,10 @@ class Gateway {
   }
 
   void report_expiry(const Parcel& parcel) {
-    constexpr std::string_view kCause = "the bus is not working";
-    if (++expiries_ <= kMostShown) tell_user("dropped {}: {}", wire::format_frame(parcel.frame), kCause);
+    if (++expiries_ <= kMostShown)
+      tell_user("dropped {}: {}", wire::format_frame(parcel.frame), parcel.dropped_because);
     const auto client = std::ranges::find(clients_, parcel.client, &Client::id);
-    if (client != clients_.end()) post_failure(*client, kCause);
+    if (client != clients_.end()) post_failure(*client, parcel.dropped_because);
   }
 
   void report_reset(const Client& client) {

@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "can/frame.hpp"
@@ -17,7 +18,8 @@ using ClientId = std::uint64_t;
 struct Parcel {
   can::Frame frame;
   ClientId client = 0;
-  Nanos queued_at{};  // by any clock that does not go back
+  Nanos queued_at{};
+  std::string_view dropped_because{};
 };
 
 class SendQueue {

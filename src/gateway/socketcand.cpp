@@ -1,6 +1,7 @@
 #include "gateway/socketcand.hpp"
 
 #include <fmt/format.h>
+#include <linux/can.h>
 
 #include <charconv>
 #include <span>
@@ -24,11 +25,17 @@ std::vector<std::string_view> split(std::string_view text) {
   return words;
 }
 
-std::optional<std::uint32_t> hex(std::string_view word, std::uint32_t most) {
-  std::uint32_t value = 0;
-  const auto [end, error] = std::from_chars(word.begin(), word.end(), value, 16);
-  if (error != std::errc{} || end != word.end() || value > most) return {};
-  return value;
+// SavvyCAN prints signed numbers, so a value of `bits` with its top bit set may come negative or
+// sign-extended.
+std::optional<std::uint32_t> hex(std::string_view word, int bits) {
+  const bool negative = word.starts_with('-');
+  std::uint64_t digits = 0;
+  const auto [end, error] = std::from_chars(word.begin() + (negative ? 1 : 0), word.end(), digits, 16);
+  if (error != std::errc{} || end != word.end() || (negative && digits > UINT32_MAX)) return {};
+  const auto value = static_cast<std::int64_t>(negative ? -digits : digits);
+  const std::int64_t count = std::int64_t{1} << bits;
+  if (value < -count / 2 || value >= count) return {};
+  return static_cast<std::uint32_t>(value & (count - 1));
 }
 
 Request parse_open(std::string_view name) {
@@ -39,17 +46,19 @@ Request parse_open(std::string_view name) {
 
 Request parse_send(Words words, bool ends_with_empty_field) {
   if (words.size() < 2) return Malformed{"send needs an identifier and a length"};
-  const auto id = hex(words[0], 0x1FFFFFFF);
-  if (!id || words[0].size() > 8) return Malformed{"the identifier is not hex up to 1FFFFFFF"};
+  const auto id = hex(words[0], 32);
+  const bool flagged = id && (*id & CAN_EFF_FLAG) != 0;
+  if (!id || (*id & ~CAN_EFF_FLAG) > CAN_EFF_MASK || (words[0].size() > 8 && !flagged))
+    return Malformed{"the identifier is not hex up to 1FFFFFFF"};
   const auto length = hex(words[1], 8);
-  if (!length) return Malformed{"the length is not 0 to 8, and CAN FD is not supported"};
+  if (!length || *length > 8) return Malformed{"the length is not 0 to 8, and CAN FD is not supported"};
   if (words.size() - 2 != *length) {
     return Malformed{"the data does not match the length; socketcand cannot express a remote frame"};
   }
   // python-can before 4.2 does not pad, so a large identifier is extended at any width.
-  can::Frame frame{.id = *id, .extended = words[0].size() == 8 || *id > 0x7FF};
+  can::Frame frame{.id = *id & CAN_EFF_MASK, .extended = words[0].size() == 8 || *id > 0x7FF};
   for (const std::string_view word : words.subspan(2)) {
-    const auto byte = hex(word, 0xFF);
+    const auto byte = hex(word, 8);
     if (!byte) return Malformed{"a data byte is not hex up to FF"};
     frame.data[frame.dlc++] = static_cast<std::uint8_t>(*byte);
   }

@@ -22,6 +22,15 @@ TEST(Socketcand, ReadsTheHandshake) {
               ElementsAre(Open{1}, Bare::rawmode, Open{0}, Open{}, Bare::echo));
 }
 
+TEST(Socketcand, ReadsSignedNumbersAsSavvyCanPrintsThem) {
+  EXPECT_THAT(parse("< send 7e0 2 fffffffffffffff1 -80 >< send ffffffff9f7a10f1 1 -1 >< send -7fffffff 0 >"
+                    "< send 80000005 0 >"),
+              ElementsAre(send("7E0#F180"), send("1F7A10F1#FF"), send("00000001#"), send("00000005#")));
+  for (const char* text : {"< send 7e0 1 -81 >", "< send 7e0 1 ffffffffffffff7f >", "< send 7e0 1 --1 >",
+                           "< send -1 0 >", "< send 7e0 -1 >", "< send 19f7a10f1 0 >"})
+    EXPECT_THAT(parse(text), ElementsAre(testing::VariantWith<Malformed>(testing::_))) << text;
+}
+
 TEST(Socketcand, EightDigitsOrALargeValueMeanExtended) {
   EXPECT_THAT(
       parse("< send 123 1 1 >< send 00000123 1 1 >< send 5 2 1 f1 >< send 800 0 >< send 1AAAAAAA 0 >"),
@@ -37,8 +46,8 @@ TEST(Socketcand, AnEmptyDataFieldMayStandForARemoteFrame) {
 TEST(Socketcand, RefusesWhatItCannotSendAndCarriesOn) {
   for (const std::string& bad : std::vector<std::string>{
            "< send 123 4  >", "< send 123 C 0 1 2 3 4 5 6 7 8 9 a b >", "< send 123 1 100 >",
-           "< send 123 1 -1 >", "< send 20000000 0 >", "< send 000000123 0 >", "< send 123 0 1 >", "< send >",
-           "<>", "< send 123 ", "< isotpmode >", "< send 123 0" + std::string(1000, ' ') + ">"}) {
+           "< send 123 1 -81 >", "< send 20000000 0 >", "< send 000000123 0 >", "< send 123 0 1 >",
+           "< send >", "<>", "< send 123 ", "< isotpmode >", "< send 123 0" + std::string(1000, ' ') + ">"}) {
     EXPECT_THAT(parse(bad + "< send 7E0 0 >"),
                 ElementsAre(testing::VariantWith<Malformed>(testing::_), send("7E0#")))
         << bad;

@@ -218,6 +218,31 @@ def test_a_client_that_closes_at_once_loses_no_frame_unreported(start, count):
     assert len(sent) == count or f"closed while sending: {len(sent)} frames arrived" in run.log.read_text()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K56: the client's own TCP discards them")
+def test_a_client_that_closes_at_once_loses_no_frame(start):
+    run = start("nodes-3")
+    with run.bus() as watcher:
+        senders = [run.bus() for _ in range(5)]
+        receive_for(watcher, 0.3)  # while frames pile up unread at the senders
+        with stopped(run):
+            for sender in senders:
+                for number in range(100):
+                    sender.send(numbered(number))
+                sender.shutdown()
+        receive_for(watcher, 1.5)
+    assert run.finish().count("can0 7E0#") == 500
+
+
+def test_a_burst_on_a_nearly_full_bus_arrives_whole(start):
+    run = start("same-tick")
+    with run.bus() as watcher, run.connect(b"< open can0 >") as client:
+        client.sendall(b"".join(b"< send 7E0 2 %x %x >" % divmod(number, 256) for number in range(300)))
+        arrived = receive(watcher, 0x7E0, 300)
+    run.finish()
+    assert [int.from_bytes(frame.data, "big") for frame in arrived] == list(range(300))
+    assert "dropped" not in run.log.read_text()
+
+
 def test_a_client_that_waits_before_it_closes_gets_no_warning(start):
     run = start("nodes-3")
     with run.bus() as watcher:
