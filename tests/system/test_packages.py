@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import site
 import subprocess
 import sys
 import tarfile
@@ -125,12 +126,35 @@ def test_the_debian_package_runs_a_python_program(binary, tmp_path):
     usr = tmp_path / "root/usr"
     assert sorted(folder.name for folder in usr.iterdir()) == ["bin", "include", "lib", "share"]
     assert_the_manual_is_whole(usr)
-    environment = BARE | {"PYTHONPATH": str(usr / "lib/python3/dist-packages")}
+    environment = BARE | {"PYTHONPATH": ":".join(site.getsitepackages([usr]))}
     vehicle = usr / "share/kestrel/examples/python/vehicle.toml"
     succeed(
         usr / "bin/kestrel", "run", vehicle, "--duration", 0.2, "--out", tmp_path / "run", env=environment
     )
     assert '"stream":"heater.state"' in succeed(usr / "bin/kestrel", "log", tmp_path / "run")
+
+
+def test_debians_python_finds_the_package_after_an_install_for_the_system(binary, tmp_path):
+    succeed(
+        "cmake",
+        "--install",
+        binary.parent,
+        "--prefix",
+        "/usr/local",
+        env=os.environ | {"DESTDIR": str(tmp_path)},
+    )
+    searched = succeed("/usr/bin/python3", "-I", "-c", "import site; print(*site.getsitepackages())").split()
+    environment = BARE | {"PYTHONPATH": ":".join(f"{tmp_path}{folder}" for folder in searched)}
+    found = succeed(
+        "/usr/bin/python3", "-c", "import kestrel; print(kestrel.__file__)", env=environment, cwd="/"
+    )
+    assert found.startswith(f"{tmp_path}/usr/local/")
+
+
+def test_setup_installs_what_the_manuals_commands_run(root):
+    """`python3 -m venv` and CMake's default generator need these, and no other package depends on them."""
+    for_building = (root / "scripts/packages.txt").read_text().partition("\n[test]")[0]
+    assert {"make", "python3-venv"} <= set(for_building.splitlines())
 
 
 def test_a_new_user_goes_from_a_closed_loop_to_a_design_review(kestrel, root, binary, tmp_path):

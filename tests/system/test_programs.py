@@ -1,5 +1,6 @@
 """Users' own programs on nodes, in C++ and Python, and the Python package that drives vehicles."""
 
+import site
 import subprocess
 import sys
 import textwrap
@@ -134,7 +135,7 @@ def test_an_installed_kestrel_builds_and_runs_programs_repeatably(binary, tmp_pa
     succeed("cmake", "--build", build)
     installed = {
         "PATH": f"{prefix / 'bin'}:{build}:/usr/bin",
-        "PYTHONPATH": str(prefix / "lib/python3/dist-packages"),
+        "PYTHONPATH": ":".join(site.getsitepackages([prefix])),
     }
 
     histories = []
