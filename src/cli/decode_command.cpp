@@ -1,4 +1,5 @@
 #include "cli/command.hpp"
+#include "record/reader.hpp"
 #include "trace/decode.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -8,13 +9,16 @@ namespace {
 class DecodeCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"VEHICLE", &vehicle_, "The vehicle file", kRequired},
+    return {{"VEHICLE", &vehicle_,
+             "The vehicle file, or a run's folder for the vehicle as it was last resumed", kRequired},
             {"CAPTURE", &capture_, "A log of its buses, as `candump -L` writes it", kRequired},
             {"--interface", &interfaces_, "NAME,...: the one or two that are this vehicle's. Default: all"}};
   }
 
   int run() override {
-    trace::decode_capture(vehicle::load_vehicle(vehicle_), capture_, interfaces_, stdout);
+    trace::decode_capture(std::filesystem::is_directory(vehicle_) ? record::Reader(vehicle_).info().vehicle
+                                                                  : vehicle::load_vehicle(vehicle_),
+                          capture_, interfaces_, stdout);
     return kExitOk;
   }
 

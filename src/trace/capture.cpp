@@ -10,6 +10,7 @@
 #include <fstream>
 #include <optional>
 
+#include "trace/merger.hpp"
 #include "vehicle/input_error.hpp"
 #include "wire/notation.hpp"
 
@@ -19,9 +20,8 @@ namespace {
 using vehicle::InputError;
 
 constexpr std::size_t kLongestLine = 4096;
-// Two interfaces may report one frame this many lines apart, and a repeat may wait as long for the bus.
+// A repeat may wait for the bus for this many frames.
 constexpr std::size_t kWindow = 64;
-constexpr Nanos kLongestSkew = std::chrono::milliseconds(2);
 
 std::string_view take_word(std::string_view& text) {
   constexpr std::string_view kBlanks = " \t\r";
@@ -49,45 +49,6 @@ std::optional<Nanos> parse_timestamp(std::string_view word) {
   return std::chrono::seconds(*seconds) + Nanos(*nanos);
 }
 
-// Joins what the two interfaces show, as a node's gates do. One may report later than the other.
-class Merger {
- public:
-  explicit Merger(const std::function<void(const Captured&)>& visit) : visit_(visit) {}
-
-  void on_frame(BusId bus, Captured seen) {
-    const BusSet side = 1U << bus;
-    if (bus != 0) seen.at -= skew_;
-    const auto shown = [&](const Recent& one) { return (one.buses & side) != 0; };
-    const auto unseen = std::find_if(recent_.rbegin(), recent_.rend(), shown).base();
-    const auto distance = [&](const Recent& one) {
-      return one.seen.frame == seen.frame ? std::chrono::abs(one.seen.at - seen.at) : Nanos::max();
-    };
-    const auto copy = std::ranges::min_element(unseen, recent_.end(), {}, distance);
-    if (copy != recent_.end() && distance(*copy) <= kLongestSkew) {
-      copy->buses |= side;
-      skew_ += bus != 0 ? seen.at - copy->seen.at : copy->seen.at - seen.at;
-      return;
-    }
-    const auto later = [&](const Recent& one) { return one.seen.at > seen.at; };
-    recent_.insert(std::find_if(unseen, recent_.end(), later), {seen, side});
-    flush(kWindow);
-  }
-
-  void flush(std::size_t keep) {
-    for (; recent_.size() > keep; recent_.pop_front()) visit_(recent_.front().seen);
-  }
-
- private:
-  struct Recent {
-    Captured seen;  // by the first interface's clock
-    BusSet buses = 0;
-  };
-
-  const std::function<void(const Captured&)>& visit_;
-  std::deque<Recent> recent_;
-  Nanos skew_{};  // by which the second interface was later, with the last frame that both showed
-};
-
 // An interface without gates keeps a frame that others rejected in its last bits. The repeat shows that they
 // did, and no frame of lower priority can come before it.
 class Attempts {
@@ -110,7 +71,7 @@ class Attempts {
 
   void finish() {
     pass_on(0);
-    merger_.flush(0);
+    merger_.finish();
   }
 
  private:
@@ -147,6 +108,7 @@ class LineReader {
     if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
     const std::string_view stamp = take_word(text);
     if (stamp.empty() || stamp.starts_with('#')) return;
+    if (stamp == "DROPCOUNT:") return on_drop(text, line);
     const auto at = parse_timestamp(stamp);
     const std::string_view interface = take_word(text);
     const std::string_view frame = take_word(text);
@@ -161,7 +123,22 @@ class LineReader {
     attempts_.on_frame(*bus, {*at, wire::parse_frame(frame), line});
   }
 
+  void report_drops(const std::filesystem::path& file) const {
+    if (drops_ == 0) return;
+    fmt::print(stderr, "kestrel: {}:{}: candump says that it dropped frames here{}\n", file.string(),
+               first_drop_, drops_ == 1 ? "" : fmt::format(", and in {} more places", drops_ - 1));
+  }
+
  private:
+  // `candump -d` names the interface in quotes.
+  void on_drop(std::string_view notice, std::size_t line) {
+    const auto named = [&](const std::string& name) {
+      return notice.find('\'' + name + '\'') != std::string_view::npos;
+    };
+    if (chosen_ && std::ranges::none_of(interfaces_, named)) return;
+    if (drops_++ == 0) first_drop_ = line;
+  }
+
   std::optional<BusId> bus_of(std::string_view name) {
     const auto index = static_cast<std::size_t>(std::ranges::find(interfaces_, name) - interfaces_.begin());
     if (index < interfaces_.size()) return static_cast<BusId>(index);
@@ -175,6 +152,8 @@ class LineReader {
   bool chosen_;
   std::vector<std::string> interfaces_;
   Attempts& attempts_;
+  std::size_t drops_ = 0;
+  std::size_t first_drop_ = 0;
 };
 
 }  // namespace
@@ -203,6 +182,7 @@ void read_capture(const std::filesystem::path& file, const std::vector<std::stri
   }
   if (!in.is_open() || in.bad()) throw InputError(fmt::format("{}: {}", file.string(), std::strerror(errno)));
   attempts.finish();
+  reader.report_drops(file);
   if (!in.eof()) {
     throw InputError(fmt::format("{}:{}: no line feed within {} bytes, so this is no candump log",
                                  file.string(), line, kLongestLine));

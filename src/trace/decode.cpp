@@ -7,7 +7,9 @@
 #include "deploy/deployment.hpp"
 #include "record/json_lines.hpp"
 #include "trace/capture.hpp"
+#include "trace/late_flags.hpp"
 #include "trace/sighting.hpp"
+#include "trace/stamps.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::trace {
@@ -18,6 +20,11 @@ using protocol::Position;
 
 // No real clock has shown these times since 2004.
 constexpr std::chrono::seconds kExportedSpan{100'000'000};
+constexpr double kHostPpm = 500;  // the fastest that NTP slews a clock
+constexpr std::string_view kUntimedSnapshot = "a snapshot does not tell the time";
+constexpr std::size_t kMostSteps = 10;  // that get a remark each
+constexpr std::string_view kResumeHint =
+    "after --resume with a changed vehicle, give the run's folder as VEHICLE";
 
 class Unplugged final : public can::Controllers {
   void load(BusId /*bus*/, int /*mailbox*/, const can::Frame& /*frame*/) override {}
@@ -30,61 +37,147 @@ vehicle::Vehicle with_listener(vehicle::Vehicle vehicle) {
   return vehicle;
 }
 
-class Decoder final : protocol::Listener {
+class Decoder final : protocol::Listener, protocol::Pulse {
  public:
   Decoder(const vehicle::Vehicle& vehicle, std::string file, std::FILE* out)
       : file_(std::move(file)),
-        out_(out),
         self_(static_cast<NodeId>(vehicle.nodes.size())),
+        pulsed_(vehicle.hardware.time_source == vehicle::TimeSource::pulse),
+        drift_((3 * vehicle.hardware.clock_ppm + kHostPpm) / 1e6),
         format_(with_listener(vehicle)),
+        stamps_(vehicle.bit_time()),
+        flags_(vehicle.bit_time(), out),
         deployment_(deploy::deploy(vehicle, deploy::kDefaultProtocol)),
-        stack_(deployment_->make_tap({controllers_, *this, nullptr})) {}
+        stack_(deployment_->make_tap({controllers_, *this, nullptr, pulsed_ ? this : nullptr})) {}
 
+  // A timestamp is judged by the next one too.
   void on_frame(const Captured& seen) {
-    if (!first_) {
-      first_ = seen.at;
-      if (std::chrono::abs(seen.at - kEpoch) < kExportedSpan) epoch_ = kEpoch;
-      stack_->start(now_);
-    }
-    now_ = std::max(now_, seen.at - *first_);
-    line_ = seen.line;
-    has_length_codes_ |= seen.frame.dlc > 8;
-    if (stack_->next_timer() <= now_) stack_->on_timer(now_);
-    founding_ = deployment_->label(seen.frame).name == "founding";
-    foundings_ += founding_ ? 1 : 0;
-    stack_->on_event(now_, {.at = now_, .started = now_, .frame = seen.frame});
+    if (const auto before = std::exchange(waiting_, seen)) take(*before, seen.at);
+  }
+
+  void flush() {
+    if (const auto last = std::exchange(waiting_, std::nullopt)) take(*last, std::nullopt);
+    flags_.flush();
+    if (steps_ > kMostSteps) remark(fmt::format("the timestamps went back {} times in all", steps_));
+    if (flags_.unknown() == 0) return;
+    remark(fmt::format("`late` is null in {} deliveries, since {}", flags_.unknown(), flags_.cause()),
+           flags_.line());
   }
 
   void finish() {
-    const char* hint = has_length_codes_ ? ""
-                                         : " (no frame has a length code over 8: capture with "
-                                           "`ip link set can0 type can cc-len8-dlc on`)";
+    flush();
+    if (!first_) throw vehicle::InputError(fmt::format("{}: it has no frames", file_));
     if (!next_) {
       throw vehicle::InputError(fmt::format(
-          "{}: {}{}", file_,
-          !first_ ? "it has no frames"
-          : other_plan_
-              ? "it is from a vehicle with another plan"
-              : "it has no start of this vehicle's group and no snapshot to begin from; restart any "
-                "node while capturing",
-          first_ && !other_plan_ ? hint : ""));
+          "{}: {}", file_,
+          other_plan_ || (founded_ && has_length_codes_)
+              ? fmt::format("it is from a vehicle with another plan, or ends as its group starts ({})",
+                            kResumeHint)
+              : "it has no start of this vehicle's group and no snapshot to begin from; restart any node "
+                "while capturing" +
+                    hint()));
     }
-    if (lost_ && !restarted_) {
-      remark(fmt::format("gap from position {}, after line {}, and no snapshot follows{}", *next_,
-                         delivered_line_, hint));
+    if (lost_ && restarted_) {
+      remark(fmt::format("the group has restarted, and nothing follows; {}", old_era()));
+    } else if (lost_ || founded_) {
+      remark(fmt::format(
+          "gap from position {}, after line {}, and no snapshot follows{}", *next_, delivered_line_,
+          founded_ ? fmt::format(" (a group with another plan may have started; {})", kResumeHint) : hint()));
     }
   }
 
  private:
+  void take(const Captured& seen, std::optional<Nanos> next) {
+    const auto [at, flaw] = stamps_.mend(seen, next);
+    if (!first_) {
+      first_ = at;
+      exported_ = std::chrono::abs(at - kEpoch) < kExportedSpan;
+      stack_->start(now_);
+    }
+    now_ = at - *first_;
+    line_ = seen.line;
+    on_stamp(flaw);
+    has_length_codes_ |= seen.frame.dlc > 8;
+    if (stack_->next_timer() <= now_) stack_->on_timer(now_);
+    const deploy::FrameLabel label = deployment_->label(seen.frame);
+    founding_ = label.name == "founding";
+    skipped_ |= founding_ && heard_messages_;
+    founded_ |= founding_;
+    heard_messages_ |= label.stream.has_value();
+    stack_->on_event(now_, {.at = now_, .started = now_, .frame = seen.frame});
+    if (next_ && !lost_) watch_clock();
+  }
+
+  void on_stamp(Stamps::Flaw flaw) {
+    // An export shows both sides of a split under one interface.
+    if (flaw == Stamps::Flaw::crowded && !exported_)
+      flags_.doubt(now_, "frames have timestamps that are closer than the bus allows", line_);
+    if (flaw == Stamps::Flaw::stray || flaw == Stamps::Flaw::set_back) {
+      const std::string_view text = flaw == Stamps::Flaw::stray
+                                        ? "this timestamp contradicts its neighbours, and is not used"
+                                        : "the capture's clock was set back; `t` carries on without the step";
+      if (++steps_ <= kMostSteps) remark(std::string(text));
+      flags_.doubt(now_, "the timestamps go back", line_);
+      set_back_ |= flaw == Stamps::Flaw::set_back;
+    }
+    if (pulsed_ && (!exported_ || set_back_))
+      flags_.doubt(now_, "the vehicle's time comes from a pulse line, which the capture does not have",
+                   line_);
+  }
+
+  // The listener sets its clock by the bus, as members do. With true timestamps it needs no large correction,
+  // and lacks a bound only while they do.
+  void watch_clock() {
+    const protocol::VehicleTime time = stack_->vehicle_time(now_);
+    if (bounded_ && bounded_->era == time.era) {
+      const Nanos passed = now_ - bounded_at_;
+      if (std::chrono::abs(time.now - bounded_->now - passed) > 2 * bounded_->error + passed * drift_)
+        flags_.doubt_recent(now_, "the capture's clock has jumped against the vehicle's", line_);
+    }
+    if (time.error != kNever) {
+      bounded_ = time;
+      bounded_at_ = now_;
+    } else if (from_snapshot_ && !bounded_) {
+      flags_.doubt(now_, kUntimedSnapshot, line_);
+    } else if (!exported_) {
+      flags_.doubt(now_, "the capture's clock cannot be matched with the vehicle's", line_);
+    }
+  }
+
+  [[nodiscard]] std::string hint() const {
+    return has_length_codes_ ? ""
+                             : " (no frame has a length code over 8: capture with "
+                               "`ip link set can0 type can cc-len8-dlc on`)";
+  }
+
+  // A computer that was away may have had them confirmed, and no frame need show that.
+  [[nodiscard]] std::string old_era() const {
+    return fmt::format("positions from {} on may have been used before that, as `kestrel log` would show",
+                       *next_);
+  }
+
   void on_deliver(Position first, std::span<const Entry> entries) override {
-    if (!next_ && foundings_ == 0) remark(fmt::format("it begins at position {}, with a snapshot", first));
+    if (!next_ && !founded_) remark(fmt::format("it begins at position {}, with a snapshot", first));
+    if (!next_ && skipped_) {
+      remark(fmt::format(
+          "it begins at position {}, with a restart; earlier messages lack their group's start, or "
+          "have another plan",
+          first));
+    }
     if (next_ && restarted_) {
-      remark(fmt::format("the group has restarted, and positions jump from {} to {}", *next_ - 1, first));
+      remark(fmt::format("the group has restarted, and positions jump from {} to {}; {}", *next_ - 1, first,
+                         old_era()));
     } else if (next_ && lost_) {
       remark(fmt::format("gap after line {}; position {} is followed by {}", delivered_line_, *next_ - 1,
                          first));
     }
-    lost_ = restarted_ = false;
+    if (!next_ || lost_) {
+      from_snapshot_ = !founded_;
+      bounded_.reset();
+      if (from_snapshot_ && !pulsed_) flags_.doubt(now_, kUntimedSnapshot, line_);
+      watch_clock();
+    }
+    lost_ = restarted_ = founded_ = false;
     next_ = first + entries.size();
     delivered_line_ = line_;
     for (const Entry& entry : entries) {
@@ -111,28 +204,41 @@ class Decoder final : protocol::Listener {
   void on_fetched(Position /*position*/, const Entry& /*entry*/) override {}
   void on_fetch_done() override {}
 
-  [[nodiscard]] Nanos time() const { return *first_ - epoch_ + now_; }
-  void print() { fmt::print(out_, "{}", std::exchange(text_, {})); }
-  void remark(const std::string& text) const {
-    fmt::print(stderr, "kestrel: {}:{}: {}\n", file_, line_, text);
+  [[nodiscard]] Nanos vehicle_time(Nanos local) const override { return *first_ - kEpoch + local; }
+  [[nodiscard]] Nanos time() const { return exported_ ? vehicle_time(now_) : *first_ + now_; }
+  void print() { flags_.print(now_, std::exchange(text_, {})); }
+  void remark(const std::string& text, std::optional<std::size_t> line = {}) const {
+    fmt::print(stderr, "kestrel: {}:{}: {}\n", file_, line.value_or(line_), text);
   }
 
   std::string file_;
-  std::FILE* out_;
   NodeId self_;
+  bool pulsed_;
+  double drift_;  // between the capture's clock and the vehicle's, at the most
   record::LineFormat format_;
   std::string text_;
+  Stamps stamps_;
+  LateFlags flags_;
   Unplugged controllers_;
   std::unique_ptr<deploy::Deployment> deployment_;
   std::shared_ptr<protocol::Stack> stack_;
+  std::optional<Captured> waiting_;
   std::optional<Nanos> first_;  // timestamp, from which the stack's clock counts
-  Nanos epoch_{};
   Nanos now_{};
+  std::optional<protocol::VehicleTime>
+      bounded_;  // the last time with a bound, since it began to follow a log
+  Nanos bounded_at_{};
   std::optional<Position> next_;
   std::size_t line_ = 0;
   std::size_t delivered_line_ = 0;
-  int foundings_ = 0;
+  std::size_t steps_ = 0;
+  bool exported_ = false;  // its timestamps are vehicle time
+  bool set_back_ = false;
   bool founding_ = false;  // the frame at hand
+  bool founded_ = false;   // by some plan, since the last delivery
+  bool from_snapshot_ = false;
+  bool heard_messages_ = false;
+  bool skipped_ = false;  // messages came before a founding
   bool lost_ = false;
   bool restarted_ = false;  // only that has cost it its log
   bool other_plan_ = false;
@@ -144,7 +250,12 @@ class Decoder final : protocol::Listener {
 void decode_capture(const vehicle::Vehicle& vehicle, const std::filesystem::path& capture,
                     const std::vector<std::string>& interfaces, std::FILE* out) {
   Decoder decoder(vehicle, capture.string(), out);
-  read_capture(capture, interfaces, [&](const Captured& seen) { decoder.on_frame(seen); });
+  try {
+    read_capture(capture, interfaces, [&](const Captured& seen) { decoder.on_frame(seen); });
+  } catch (const vehicle::InputError&) {
+    decoder.flush();
+    throw;
+  }
   decoder.finish();
 }
 

@@ -1,0 +1,34 @@
+// Makes a time that never goes back out of a capture's timestamps, and finds those that cannot be right.
+#pragma once
+
+#include <optional>
+
+#include "trace/capture.hpp"
+
+namespace kestrel::trace {
+
+class Stamps {
+ public:
+  enum class Flaw : std::uint8_t {
+    none,
+    crowded,  // the frame cannot have passed since the one before it
+    stray,    // the frames on both sides contradict it
+    set_back,
+  };
+  struct Mended {
+    Nanos at{};
+    Flaw flaw = Flaw::none;
+  };
+
+  explicit Stamps(Nanos bit_time) : bit_time_(bit_time) {}
+
+  // `next`: the timestamp of the frame after it, if there is one.
+  Mended mend(const Captured& seen, std::optional<Nanos> next);
+
+ private:
+  Nanos bit_time_;
+  Nanos shift_{};  // by which the clock has been set back in all
+  std::optional<Nanos> last_;
+};
+
+}  // namespace kestrel::trace

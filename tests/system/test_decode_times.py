@@ -1,0 +1,189 @@
+"""`kestrel decode` on captures with a host's timestamps, and on runs that restart."""
+
+import random
+
+import pytest
+from runs import json_lines
+
+BENCH_US = 700_000_000 * 10**6  # from an export's timestamps to a bench's
+PULSE = '\n[hardware]\ntime_source = "pulse"\n'
+
+
+def essence(lines):
+    return [
+        [line.get(key) for key in ("pos", "stream", "data", "members")] for line in lines if "pos" in line
+    ]
+
+
+def flags(lines):
+    return [line["late"] for line in lines if line["ev"] == "deliver"]
+
+
+class Capture:
+    """A run, and its frames as (microseconds, interface, frame)."""
+
+    def __init__(self, kestrel, folder, vehicle, faults="", duration_s=0.6):
+        self.kestrel, self.vehicle, self.folder = kestrel, folder / "vehicle.toml", folder
+        self.vehicle.write_text(vehicle)
+        (folder / "faults.toml").write_text(f"duration_s = {duration_s}\nfault = [{faults}]")
+        kestrel(
+            "run", self.vehicle, folder / "faults.toml", "--in-process", "--out", folder / "run", status=None
+        )
+        self.history = json_lines(
+            kestrel("history", folder / "run", "--node", "fc-a", "--event", "deliver,view").stdout
+        )
+        words = map(str.split, kestrel("export", folder / "run").stdout.splitlines())
+        self.exported = [(int(at[1:-1].replace(".", "")), *rest) for at, *rest in words]
+        self.bench = [(at + BENCH_US, *rest) for at, *rest in self.exported]
+        self.one_bus = [frame for frame in self.bench if frame[1] == "can0"]
+
+    def decode(self, frames, *options):
+        lines = [
+            one if isinstance(one, str) else f"({one[0] // 10**6}.{one[0] % 10**6:06}) {one[1]} {one[2]}"
+            for one in frames
+        ]
+        (self.folder / "capture.log").write_text("\n".join(lines) + "\n")
+        result = self.kestrel("decode", self.vehicle, self.folder / "capture.log", *options)
+        return json_lines(result.stdout), result.stderr
+
+
+@pytest.fixture(scope="module")
+def calm(kestrel, six, tmp_path_factory):
+    return Capture(kestrel, tmp_path_factory.mktemp("calm"), six.read_text())
+
+
+def restamped(frames, stamp):
+    """Each interface keeps its order, and the file is in the order of the new timestamps."""
+    last, stamped = {}, []
+    for at, interface, frame in frames:
+        last[interface] = max(last.get(interface, 0) + 2, stamp(at, interface == "can1"))
+        stamped.append((last[interface], interface, frame))
+    return sorted(stamped, key=lambda one: one[0])
+
+
+@pytest.mark.parametrize("source", ["", PULSE], ids=["bus", "pulse"])
+def test_an_export_is_late_just_where_the_history_is(kestrel, six, tmp_path, source):
+    outage = '{kind = "bus_down", bus = "both", at_ms = 100, for_ms = 8}'
+    capture = Capture(kestrel, tmp_path, six.read_text() + source, outage, 0.3)
+    heard, remarks = capture.decode(capture.exported)
+    ours, theirs = flags(heard), flags(capture.history)
+    assert remarks == "" and 0 < sum(theirs) < len(theirs) / 10
+    assert ours[:500] == theirs[:500] and ours[-500:] == theirs[-500:]
+    assert sum(ours) == pytest.approx(sum(theirs), abs=3), "the listener has no reaction time"
+
+
+def test_a_bench_does_not_have_the_pulse_line(kestrel, six, tmp_path):
+    capture = Capture(kestrel, tmp_path, six.read_text() + PULSE, duration_s=0.1)
+    heard, remarks = capture.decode(capture.bench)
+    assert essence(heard) == essence(capture.history) and set(flags(heard)) == {None}
+    assert "`late` is null" in remarks and "pulse line" in remarks
+
+
+def test_a_bench_with_true_timestamps_has_every_flag(calm):
+    drifting = [(at + (at - calm.bench[0][0]) // 20_000, *rest) for at, *rest in calm.bench]
+    heard, remarks = calm.decode(drifting)
+    assert (flags(heard), remarks) == (flags(calm.history), "")
+
+
+@pytest.mark.parametrize(
+    "frames, step_us, cause",
+    [
+        (1, 6_000_000, "contradicts its neighbours"),
+        (1, -6_000_000, "contradicts its neighbours"),
+        (None, -1_000_000, "was set back"),
+        (None, -1_500, "closer than the bus allows"),
+        (None, 5_000, "`late` is null"),
+    ],
+)
+def test_a_wrong_timestamp_makes_no_message_late_and_time_goes_on(calm, frames, step_us, cause):
+    first = len(calm.one_bus) // 4
+    wrong = range(first, first + (frames or len(calm.one_bus)))
+    heard, remarks = calm.decode(
+        [(at + step_us * (index in wrong), *rest) for index, (at, *rest) in enumerate(calm.one_bus)]
+    )
+    assert essence(heard) == essence(calm.history) and cause in remarks
+    assert not any(flags(heard)) and flags(heard)[-100:] == [False] * 100
+    took = [lines[-1]["t"] - lines[0]["t"] for lines in (heard, calm.history)]
+    assert took[0] == pytest.approx(took[1], abs=6_000)
+
+
+def test_timestamps_in_whole_milliseconds_settle_no_flag(calm):
+    heard, remarks = calm.decode([(at // 1000 * 1000, *rest) for at, *rest in calm.one_bus])
+    assert essence(heard) == essence(calm.history) and set(flags(heard)) == {None}
+    assert "closer than the bus allows" in remarks
+
+
+def test_a_snapshot_makes_no_message_late(kestrel, six, tmp_path):
+    crash = '{kind = "crash", node = "imu", at_ms = 100, restart_after_ms = 50}'
+    capture = Capture(kestrel, tmp_path, six.read_text(), crash)
+    heard, remarks = capture.decode([one for one in capture.exported if one[0] > 10**15 + 120_000])
+    assert not any(flags(capture.history)) and not any(flags(heard)) and flags(heard)[-1] is False
+    assert "a snapshot does not tell the time" in remarks
+
+
+@pytest.mark.parametrize(
+    "stamp",
+    [
+        lambda at, second: (at + 200 * second) // 1000 * 1000 - 200 * second,
+        lambda at, second: at + random.Random(2 * at + second).randrange(1000),
+        lambda at, second: at + 2100 * second,
+        lambda at, second: at - 8000 * second,
+    ],
+    ids=["polled", "delayed", "later", "earlier"],
+)
+def test_two_adapters_give_the_whole_run(calm, stamp):
+    assert essence(calm.decode(restamped(calm.bench, stamp))[0]) == essence(calm.history)
+
+
+def test_adapters_with_unrelated_clocks_make_up_for_each_others_losses(calm):
+    frames = [
+        (at + 10**9 * (interface == "can1"), interface, frame)
+        for index, (at, interface, frame) in enumerate(calm.bench)
+        if index % 101 != 100
+    ]
+    heard, remarks = calm.decode(frames)
+    assert (essence(heard), flags(heard), remarks) == (essence(calm.history), flags(calm.history), "")
+
+
+def test_candumps_notice_of_a_drop_is_a_remark(calm):
+    notice = "DROPCOUNT: dropped 1 CAN frame on 'can1' socket (total drops 1)"
+    lost = next(index for index, one in enumerate(calm.bench) if index > 1000 and one[1] == "can1")
+    frames = [*calm.bench[:lost], notice, *calm.bench[lost + 1 :]]
+    heard, remarks = calm.decode(frames)
+    assert essence(heard) == essence(calm.history) and f":{lost + 1}: candump says that it dropped" in remarks
+    assert calm.decode(frames, "--interface", "can0")[1] == ""
+
+
+def test_a_restart_does_not_claim_that_the_old_era_ended_where_the_listener_stood(kestrel, six, tmp_path):
+    capture = Capture(
+        kestrel, tmp_path, six.read_text(), '{kind = "power_cycle", at_ms = 100, for_ms = 10}', 0.3
+    )
+    heard, remarks = capture.decode(capture.exported)
+    (out,) = [index for index, line in enumerate(heard) if line["ev"] == "excluded"]
+    doubt = f"positions from {heard[out - 1]['pos'] + 1} on may have been used"
+    assert doubt in remarks
+    before_its_view = [one for one in capture.exported if one[0] <= 10**15 + heard[out]["t"]]
+    assert doubt in capture.decode(before_its_view)[1]
+
+
+def test_a_changed_resume_is_decoded_by_its_folder(kestrel, six, history_of, tmp_path):
+    added = '[[stream]]\nname = "imu.heat"\nsender = "imu"\nclass = "bulk"\nbytes = 2\nperiod_ms = 50\n'
+    changed, run, log = tmp_path / "changed.toml", tmp_path / "run", tmp_path / "run.log"
+    changed.write_text(six.read_text().replace("[[stream]]\n", added + "[[stream]]\n", 1))
+    kestrel("run", six, "--duration", 0.1, "--in-process", "--out", run)
+    kestrel("run", changed, "--resume", "--duration", 0.3, "--in-process", "--out", run)
+    kestrel("export", run, "--out", log)
+    assert "the run's folder" in kestrel("decode", changed, log, status=2).stderr
+    assert "the run's folder" in kestrel("decode", six, log).stderr
+    result = kestrel("decode", run, log)
+    resumed = [line for line in history_of(run, "--node", "fc-a", "--event", "deliver") if line["life"] == 2]
+    heard = [line for line in json_lines(result.stdout) if line["ev"] == "deliver"]
+    assert essence(heard)[-len(resumed) :] == essence(resumed) and "imu.heat" in result.stdout
+    assert "earlier messages" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: an export mixes the sides of a cut")
+def test_a_cut_through_both_cables_leaves_no_gap(kestrel, six, tmp_path):
+    cut = '{kind = "split", bus = "both", side = ["fc-c", "imu"], at_ms = 100, for_ms = 60}'
+    capture = Capture(kestrel, tmp_path, six.read_text(), cut, 0.3)
+    assert essence(capture.decode(capture.exported)[0]) == essence(capture.history)
