@@ -15,6 +15,7 @@ verify::Verdict run_in_memory(const Job& job, Extras extras) {
   record::Sequencer sink(extras.observers);
   link::Media media(setup.vehicle.nodes.size());
   for_each_node(setup.vehicle.computers(), [&](NodeId node) { media[node] = disk::memory_medium(); });
+  extras.attendant.disk_of = [&](NodeId node) { return media[node]; };
   link::LocalCrew crew(setup, deployment, media, extras.make_application);
   sink.finish(Simulation(job, setup, deployment, crew, sink, extras.attendant).run());
   std::erase(media, nullptr);

@@ -1,0 +1,69 @@
+"""What the record says befell a disk has befallen it, even if its computer never starts again."""
+
+import pytest
+from runs import json_lines
+
+COMPUTERS = "fc-a", "fc-b", "fc-c"
+MODES = {"processes": [], "in-process": ["--in-process"]}
+
+
+def disk_of(run, computer):
+    return b"".join(file.read_bytes() for file in sorted(run.glob(f"disks/node-0{computer}/*.klog")))
+
+
+@pytest.fixture(params=MODES)
+def fly(request, kestrel, six, tmp_path):
+    """fly(NAME, FAULTS...) gives the folder of a run of 0.3 s."""
+
+    def run(name, *faults, status=0):
+        scenario = tmp_path / f"{name}.toml"
+        scenario.write_text(f"duration_s = 0.3\nfault = [{', '.join('{' + one + '}' for one in faults)}]")
+        kestrel("run", six, scenario, *MODES[request.param], "--out", tmp_path / name, status=status)
+        return tmp_path / name
+
+    return run
+
+
+DEAD = 'kind = "crash", node = "fc-a", at_ms = 150'
+LOSSES = {
+    "crash": [DEAD + ", disk = %r"],
+    "restart after the end": [DEAD + ", restart_after_ms = 5000, disk = %r"],
+    "power cycle": ['kind = "power_cycle", at_ms = 150, nodes = ["fc-a"], disk = %r'],
+    "power cycle of the dead": [DEAD, 'kind = "power_cycle", at_ms = 200, nodes = ["fc-a"], disk = %r'],
+}
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+def test_a_disk_is_lost_though_its_computer_stays_off(fly, loss):
+    *before, last = LOSSES[loss]
+    kept, old, empty = (disk_of(fly(fate, *before, last % fate), 0) for fate in ("kept", "old", "empty"))
+    assert empty == b"" and len(old) < len(kept) and kept.startswith(old)
+
+
+def test_a_byte_is_inverted_though_the_computer_stays_off(fly):
+    whole = disk_of(fly("whole", DEAD), 0)
+    corrupt = disk_of(fly("corrupt", DEAD, 'kind = "disk_corrupt", node = "fc-a", at_ms = 200'), 0)
+    assert sum(one != other for one, other in zip(whole, corrupt, strict=True)) == 1
+
+
+def test_a_byte_is_inverted_though_the_computer_dies_in_its_sync(fly):
+    for at_ms in range(140, 150, 3):
+        crash = f'kind = "crash", node = "fc-a", at_ms = {at_ms}.001'
+        flip = f'kind = "disk_corrupt", node = "fc-a", at_ms = {at_ms}'
+        assert disk_of(fly("whole", crash), 0) != disk_of(fly("corrupt", flip, crash), 0)
+
+
+def test_durability_is_judged_without_the_lost_disks(fly, kestrel):
+    run = fly("run", f'kind = "power_cycle", at_ms = 250, disk = "empty", nodes = {list(COMPUTERS)}', status=1)
+    assert "the disks lack the message that was accepted" in kestrel("check", run, status=1).stdout
+
+
+def test_a_resumed_run_refills_the_disk_that_the_last_part_lost(fly, kestrel, six):
+    run = fly("run", DEAD + ', disk = "empty"')
+    before = json_lines(kestrel("log", run).stdout)
+    assert disk_of(run, 0) == b""
+    kestrel("run", six, "--duration", 1, "--resume", "--out", run)
+    for other in 1, 2:
+        for file in run.glob(f"disks/node-0{other}/*.klog"):
+            file.unlink()
+    assert json_lines(kestrel("log", run, status=None).stdout)[: len(before)] == before
