@@ -18,8 +18,7 @@ bool has_programs(const vehicle::Vehicle& vehicle) {
 
 std::optional<sim::Job> earlier_run(const sim::Job& job) {
   constexpr int kBitTimes = 80'000;  // for a few syncs
-  if (has_programs(job.vehicle) || std::ranges::none_of(job.vehicle.nodes, &vehicle::Node::retired))
-    return std::nullopt;
+  if (std::ranges::none_of(job.vehicle.nodes, &vehicle::Node::retired)) return std::nullopt;
   sim::Job earlier{job.vehicle, vehicle::Scenario(), job.protocol};
   std::vector<vehicle::Stream>& streams = earlier.vehicle.streams;
   if (streams.size() > 1 && !streams.back().retired) streams.pop_back();
@@ -30,7 +29,7 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
   return earlier;
 }
 
-Json run_in_folder(const sim::Job& job, const fs::path& scratch,
+Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const fs::path& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest, record::Observer* observer) {
   // The replay shows what the programs print.
   link::checked(std::freopen("/dev/null", "w", stdout) != nullptr ? 0 : -1, "/dev/null");
@@ -44,7 +43,7 @@ Json run_in_folder(const sim::Job& job, const fs::path& scratch,
   const fs::path result = fs::path(folder) / "trial.json";
   sim::RunOptions options;
   options.folder = folder;
-  if (const auto earlier = earlier_run(job)) {
+  if (earlier) {
     options.nodes = sim::Nodes::in_process;
     sim::run(*earlier, options);  // the resumed run's verdict covers it
     options.resume = true;

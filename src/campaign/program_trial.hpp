@@ -11,14 +11,15 @@ namespace kestrel::campaign {
 
 bool has_programs(const vehicle::Vehicle& vehicle);
 
-// The run that this job resumes, if its traffic is generated and it has a retired node. That one has no
+// The run that a generated vehicle's job resumes, if it has a retired node. That one has no
 // faults, has everything that is now retired, and lacks the last stream.
 std::optional<sim::Job> earlier_run(const sim::Job& job);
 
-// For a child process: runs the job in a folder under `scratch`, which it then removes, and returns what
-// `digest` makes of the verdict. Throws if the run ends without one. The observer has seen the
-// record by then.
-Json run_in_folder(const sim::Job& job, const std::filesystem::path& scratch,
+// For a child process: runs the job, after any earlier one, in a folder under `scratch`, which it then
+// removes, and returns what `digest` makes of the verdict. Throws if the run ends without one. The observer
+// has seen the record by then.
+Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier,
+                   const std::filesystem::path& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest,
                    record::Observer* observer = nullptr);
 

@@ -120,7 +120,7 @@ Json write_example(const Suite& suite, const Failure& failure, const fs::path& f
                         fmt::format("# {} with protocol {}\n{}", failure.group(), part.protocol,
                                     to_toml(part.scenario, part.vehicle)));
   };
-  const auto earlier = earlier_run(job);
+  const auto earlier = suite.earlier_part(job);
   if (earlier) write("earlier-", *earlier);
   write("", job);
   return {{"folder", place.string()},

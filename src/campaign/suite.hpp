@@ -61,6 +61,8 @@ class Suite {
   [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::optional<Standing>& common,
                                 const std::filesystem::path& scratch) const;
   [[nodiscard]] Tally trial(const sim::Job& job, const std::filesystem::path& scratch) const;
+  // The run that the job resumes, if any.
+  [[nodiscard]] std::optional<sim::Job> earlier_part(const sim::Job& job) const;
   // Whether the trial's run kept to the scope.
   [[nodiscard]] bool in_scope(const Tally& trial) const;
 

@@ -33,20 +33,25 @@ std::filesystem::path record_in(const std::filesystem::path& directory) {
                                         directory.string(), vehicles.begin()->string()));
 }
 
-class LifeCounter final : public Observer {
+class ResumeFinder final : public Observer {
  public:
-  explicit LifeCounter(NodeSet first_nodes) {
-    for_each_node(first_nodes, [&](NodeId node) { lives[node] = 1; });
+  explicit ResumeFinder(NodeSet first_nodes) {
+    for_each_node(first_nodes, [&](NodeId node) { point.lives[node] = 1; });
   }
   void on_life(Nanos /*at*/, NodeId node, std::uint32_t life) override {
-    lives[node] = std::max(lives[node], life);
+    point.lives[node] = std::max(point.lives[node], life);
   }
   // A life can end before its first line.
   void on_fault(const Fault& fault) override {
-    if (fault.kind == FaultKind::restart && fault.node != kNoNode) ++lives[fault.node];
+    if (fault.kind == FaultKind::restart && fault.node != kNoNode) ++point.lives[fault.node];
+  }
+  void on_end(const RunEnd& end) override {
+    if (!end.clock) return;
+    point.last_end = end.at;
+    point.clock_at_last_end = *end.clock;
   }
 
-  std::array<std::uint32_t, kMaxNodes> lives{};
+  ResumePoint point;
 };
 
 }  // namespace
@@ -119,9 +124,10 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
 }
 
 ResumePoint Reader::resume_point() const {
-  LifeCounter counter(info_.first_nodes);
-  replay(counter, {.attempts = false});
-  return {std::max(extent().to, Nanos{0}), counter.lives};
+  ResumeFinder finder(info_.first_nodes);
+  replay(finder, {.attempts = false});
+  finder.point.at = std::max(extent().to, Nanos{0});
+  return finder.point;
 }
 
 }  // namespace kestrel::record

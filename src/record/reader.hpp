@@ -22,6 +22,9 @@ struct Selection {
 struct ResumePoint {
   Nanos at{};
   std::array<std::uint32_t, kMaxNodes> lives{};  // each node's latest
+  // The last end of a part at which the nodes' clocks were recorded, or else time 0.
+  Nanos last_end{};
+  Nanos clock_at_last_end{};
 };
 
 // How much of the file is whole, and how far in bus time that reaches.

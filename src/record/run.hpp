@@ -72,6 +72,7 @@ struct RunEnd {
   std::map<std::string, std::uint64_t> marks;      // how often each rare path of the protocol ran
   std::map<std::string, std::uint64_t> counters;   // the simulator's own, such as wake-ups and syncs
   std::vector<ProgramFailure> program_failures{};  // by time
+  std::optional<Nanos> clock{};                    // what the nodes' clocks showed at `at`
 };
 
 }  // namespace kestrel::record

@@ -40,9 +40,13 @@ std::string to_json(const RunEnd& end) {
   json failures = json::array();
   for (const ProgramFailure& one : end.program_failures)
     failures.push_back({one.at.count(), one.node, one.life, one.cause, one.error});
-  return json{{"at_ns", end.at.count()},  {"submits_end_ns", end.submits_end.count()},
-              {"wall_s", end.wall_s},     {"marks", end.marks},
-              {"counters", end.counters}, {"program_failures", failures}}
+  return json{{"at_ns", end.at.count()},
+              {"submits_end_ns", end.submits_end.count()},
+              {"wall_s", end.wall_s},
+              {"marks", end.marks},
+              {"counters", end.counters},
+              {"program_failures", failures},
+              {"clock_ns", end.clock ? json(end.clock->count()) : json()}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
@@ -64,12 +68,14 @@ RunEnd parse_run_end(std::string_view text) {
   std::vector<ProgramFailure> failures;
   for (const json& one : fields.value("program_failures", json::array()))
     failures.push_back({Nanos{one.at(0).get<std::int64_t>()}, one.at(1), one.at(2), one.at(3), one.at(4)});
+  const json clock = fields.value("clock_ns", json());
   return {Nanos{fields.at("at_ns").get<std::int64_t>()},
           Nanos{fields.at("submits_end_ns").get<std::int64_t>()},
           fields.at("wall_s"),
           fields.at("marks"),
           fields.at("counters"),
-          failures};
+          failures,
+          clock.is_null() ? std::nullopt : std::optional(Nanos{clock.get<std::int64_t>()})};
 }
 
 }  // namespace kestrel::record

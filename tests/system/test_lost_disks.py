@@ -54,7 +54,9 @@ def test_a_byte_is_inverted_though_the_computer_dies_in_its_sync(fly):
 
 
 def test_durability_is_judged_without_the_lost_disks(fly, kestrel):
-    run = fly("run", f'kind = "power_cycle", at_ms = 250, disk = "empty", nodes = {list(COMPUTERS)}', status=1)
+    run = fly(
+        "run", f'kind = "power_cycle", at_ms = 250, disk = "empty", nodes = {list(COMPUTERS)}', status=1
+    )
     assert "the disks lack the message that was accepted" in kestrel("check", run, status=1).stdout
 
 
