@@ -43,10 +43,16 @@ struct Log {
     take(machine.request_to_join(node, 7));
     beat();
   }
-  // The next frame of stream 0.
-  [[nodiscard]] can::Frame next_frame() const {
-    return short_frame(stream, {.count = machine.next(0).count});
+  // The next of stream 0, whose messages are all zeros.
+  [[nodiscard]] Part next_part() const {
+    std::vector<std::uint8_t> body(std::size_t{stream.parts} * stream.part_size);
+    BitWriter(std::span(body).subspan(stream.bytes))
+        .put(check_of(plan(), 0, std::span(body).first(stream.bytes)), 8 * stream.check_size);
+    const std::size_t from = std::size_t{machine.next(0).part} * stream.part_size;
+    return {.count = machine.next(0).count,
+            .word = can::first_word(std::span(body).subspan(from, stream.part_size))};
   }
+  [[nodiscard]] can::Frame next_frame() const { return short_frame(stream, next_part()); }
 
   const StreamPlan& stream = plan().streams[0];
   std::vector<std::byte> memory = std::vector<std::byte>(1 << 16);
@@ -169,7 +175,7 @@ TEST(Machine, EachOfAStreamsLastFramesIsVoidInEitherForm) {
   for (int i = 0; i < 3 * kCounts; ++i) {
     for (const can::Frame& old : sent | std::views::reverse | std::views::take(2 * kBabbleFrames))
       ASSERT_FALSE(log.take(old).taken);
-    sent.push_back(long_frame(log.stream, {.count = log.machine.next(0).count}));
+    sent.push_back(long_frame(log.stream, log.next_part()));
     sent.push_back(log.next_frame());
     ASSERT_TRUE(log.take(sent.back()).taken);
   }
