@@ -6,7 +6,7 @@
 
 **Cause.** `import` left `removal_ms` at 20, which is 2,500 bit times there.
 
-**Fix.** Below 1 Mbit/s it writes the whole milliseconds of 20,000 bit times, with a remark.
+**Fix.** Below 1 Mbit/s it writes the whole milliseconds of 20,000 bit times, with a remark. The warning about a full bus names `removal_ms` too.
 
 **Cost.** Such a vehicle removes a failed node later: 160 ms at 125 kbit/s.
 

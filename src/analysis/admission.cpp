@@ -8,7 +8,8 @@ std::optional<std::string> overload_text(double demand) {
   if (!overloads(demand)) return std::nullopt;
   return fmt::format(
       "this vehicle is too much for one bus: its messages, rounds and life-signs ask for {:.0f}% of it, so "
-      "it may miss deadlines even without faults. Lower its load, or release urgent streams together",
+      "it may miss deadlines even without faults. Lower its load, release urgent streams together or, "
+      "below 1 Mbit/s, raise removal_ms",
       100 * demand);
 }
 

@@ -73,8 +73,17 @@ def exported(kestrel, tmp_path):
             f"{{{one}, start_bit = {8 * index}, bits = 8}}" for index, one in enumerate(signals)
         )
         (tmp_path / "vehicle.toml").write_text(
-            'bound = {crashes = 0}\nclasses = {slow = 50}\nnode = [{name = "fc", role = "computer"}, {name = "b"}]\n'
-            f'[[stream]]\nname = "fc.power"\nsender = "fc"\nclass = "slow"\nbytes = 8\nperiod_ms = 50\nsignals = [{placed}]'
+            """bound = {crashes = 0}
+            classes = {slow = 50}
+            node = [{name = "fc", role = "computer"}, {name = "panel"}]
+            [[stream]]
+            name = "fc.power"
+            sender = "fc"
+            class = "slow"
+            bytes = 8
+            period_ms = 50
+            """
+            f"signals = [{placed}]"
         )
         kestrel(
             "run", tmp_path / "vehicle.toml", "--duration", 0.1, "--in-process", "--out", tmp_path / "run"
