@@ -58,9 +58,13 @@ std::string to_json(const RunInfo& info) {
 }
 
 std::string to_json(const RunEnd& end) {
-  return json{{"at_ns", end.at.count()},  {"submits_end_ns", end.submits_end.count()},
-              {"wall_s", end.wall_s},     {"marks", end.marks},
-              {"counters", end.counters}, {"program_failures", rows_of(end.program_failures)}}
+  return json{{"at_ns", end.at.count()},
+              {"submits_end_ns", end.submits_end.count()},
+              {"wall_s", end.wall_s},
+              {"marks", end.marks},
+              {"counters", end.counters},
+              {"program_failures", rows_of(end.program_failures)},
+              {"clock_ns", end.clock ? json(end.clock->count()) : json()}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
 
@@ -82,12 +86,14 @@ RunInfo parse_run_info(std::string_view text) {
 
 RunEnd parse_run_end(std::string_view text) {
   const json fields = json::parse(text);
+  const json clock = fields.value("clock_ns", json());
   return {Nanos{fields.at("at_ns").get<std::int64_t>()},
           Nanos{fields.at("submits_end_ns").get<std::int64_t>()},
           fields.at("wall_s"),
           fields.at("marks"),
           fields.at("counters"),
-          failures_in(fields)};
+          failures_in(fields),
+          clock.is_null() ? std::nullopt : std::optional(Nanos{clock.get<std::int64_t>()})};
 }
 
 }  // namespace kestrel::record
