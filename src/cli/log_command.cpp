@@ -97,7 +97,16 @@ class LogCommand final : public Command {
     const auto disks = sim::own_disks(directory_, lineage);
     disk::AgreedLog log(disks);
     const bool agreed = print(log, vehicle, accepted);
-    const auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
+    auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
+    if (lost.count != 0 && vehicle.hardware.disk_retention) {
+      const auto unprinted = std::exchange(lost, accepted.missing(disk::AgreedLog(disks).retained_from()));
+      if (unprinted.count > lost.count) {
+        fmt::print(stderr,
+                   "kestrel: disk_retention_s dropped {} of the accepted messages while the log was being "
+                   "printed, the first at position {}\n",
+                   unprinted.count - lost.count, unprinted.first);
+      }
+    }
     if (lost.count != 0) {
       fmt::print(stderr, "kestrel: the disks lack {} of the accepted messages, the first at position {}\n",
                  lost.count, lost.first);

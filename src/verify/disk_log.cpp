@@ -23,7 +23,7 @@ RecoveredLog disk_log(const std::vector<std::shared_ptr<disk::Medium>>& disks) {
       if (logged->conflict) visit(logged->position, recorded(*logged->conflict));
     }
   };
-  return {scan, (*opened)->retained_from()};
+  return {scan, (*opened)->retained_from(), {}, [disks] { return disk::AgreedLog(disks).retained_from(); }};
 }
 
 RecoveredLog disk_log(const std::filesystem::path& directory) {

@@ -58,7 +58,8 @@ void Durability::finish(const RecoveredLog& log) {
   if (!log.scan) return;
   BlockDigests::Discrepancy conflicts;
   BlockDigests::Discrepancy holes;
-  const record::Position promised_from = first_promised(log);
+  record::Position last_hole = 0;
+  record::Position promised_from = first_promised(log);
   std::optional<record::Position> previous;
   std::optional<record::Position> skipped;
   log.scan([&](record::Position position, const record::HistoryEntry& entry) {
@@ -70,12 +71,17 @@ void Durability::finish(const RecoveredLog& log) {
     }
     if (skipped && accepted_.holds(position)) {
       if (holes.count++ == 0) holes.first = *skipped;
+      last_hole = *skipped;
       skipped.reset();
     }
     previous = position;
     accepted_.compare(position, entry);
     delivered_.compare(position, entry);
   });
+  if (log.retained_earlier && log.retained_now && promised_from == log.retained_from) {
+    promised_from = log.retained_now();
+    if (last_hole < promised_from) holes = {};
+  }
   report(Promise::durability, "lost", accepted_.missing(promised_from),
          "the disks lack the message that was accepted");
   report(Promise::durability, "hole", holes, "the disks lack what was delivered before an accepted message");

@@ -15,6 +15,8 @@ struct RecoveredLog {
   record::Position retained_from = 0;  // under the user's retention limit
   // The same before the record was read. The disks of a run that is still going have moved on since.
   std::optional<record::Position> retained_earlier{};
+  // Reads it afresh, since they may also move on during a scan.
+  std::function<record::Position()> retained_now{};
 };
 
 }  // namespace kestrel::verify

@@ -82,6 +82,18 @@ TEST_F(Disks, MayBeHalfASecondAheadOfARecordThatIsCutShort) {
   EXPECT_THAT(breaches_from(95), IsEmpty());
 }
 
+TEST_F(Disks, OfARunThatIsStillGoingMayDropMoreWhileTheyAreRead) {
+  traffic(900ms);
+  vehicle().hardware.disk_retention = 700ms;
+  retained_earlier = 0;
+  log.erase(log.find(10), log.find(50));
+  EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
+  retained_later = 49;
+  EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
+  retained_later = 50;
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 using NeedlessRemoval = StoryTest;
 
 TEST_F(NeedlessRemoval, ExcusesNoRefusal) {

@@ -178,7 +178,8 @@ class Story {
         if (position == disks_differ_at) visit(position, HistoryEntry::view(1));
       }
     };
-    return checker.finish({scan, retained_from, retained_earlier});
+    return checker.finish(
+        {scan, retained_from, retained_earlier, [&] { return std::max(retained_from, retained_later); }});
   }
 
   // Each as "promise/check", with a leading '~' if the protocol does not make that promise.
@@ -205,6 +206,7 @@ class Story {
   std::optional<Position> disks_differ_at;
   Position retained_from = 0;
   std::optional<Position> retained_earlier;
+  Position retained_later = 0;
 
  private:
   record::RunInfo info_;
