@@ -106,6 +106,8 @@ none of three bugs in the carry and the rejoin in 200 runs. Two cuts placed arou
 | A disk announces nothing beyond a hole | nothing; withheld writes hide it |
 | A stamp is dropped before it wraps | one run in 200, too few to rely on |
 
+Each has since been given a test of the code: see [K73](bugs/K73.md), [K74](bugs/K74.md) and [K75](bugs/K75.md).
+
 ## Models
 
 With a stand in an unconfirmed term added, the carry has no breach among three computers: in 578,000 states with two
