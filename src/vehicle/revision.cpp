@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 #include <utility>
 
 #include "vehicle/input_error.hpp"
@@ -53,7 +55,9 @@ void carry_nodes(Vehicle& merged, const Vehicle& next) {
 
 void carry_streams(Vehicle& merged, const Vehicle& next) {
   for (Stream& stream : merged.streams) stream.retired = true;
-  for (Stream stream : next.streams) {
+  for (int place = 0; Stream stream : next.streams) {
+    stream.rank = stream.rank.value_or(place);
+    ++place;
     stream.sender = merged.find_node(next.nodes[stream.sender].name).value();
     stream.class_index = merged.find_class(next.classes[stream.class_index].name).value();
     Stream was = put(merged.streams, stream).value_or(stream);
@@ -65,6 +69,7 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
     keeps(was.signals == stream.signals, "layout of the signals");
     was.retired = stream.retired;
     was.can_id = stream.can_id;
+    was.rank = stream.rank;
     keeps(was == stream, "class or timing");
   }
   for (Stream& stream : merged.streams) {
@@ -75,6 +80,15 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
   }
   require(merged.streams.size() <= kMaxStreams, "it would have over {} streams, counting the retired",
           kMaxStreams);
+}
+
+// A stream keeps the priority that its file was proved with. That needs no rank if the places agree.
+void drop_needless_ranks(Vehicle& merged) {
+  auto live = merged.streams | std::views::filter([](const Stream& stream) { return !stream.retired; });
+  const bool in_order = std::ranges::is_sorted(live, {}, &Stream::rank);
+  for (Stream& stream : merged.streams) {
+    if (in_order || stream.retired) stream.rank.reset();
+  }
 }
 
 }  // namespace
@@ -90,6 +104,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   carry_classes(merged, earlier, next);
   carry_nodes(merged, next);
   carry_streams(merged, next);
+  drop_needless_ranks(merged);
   merged.chains = next.chains;
   for (Chain& chain : merged.chains) {
     for (StreamId& id : chain.streams)
@@ -110,6 +125,13 @@ Vehicle without_retired_load(Vehicle vehicle) {
     stream.burst = 1;
   }
   return vehicle;
+}
+
+std::vector<StreamId> by_rank(const Vehicle& vehicle) {
+  std::vector<StreamId> order(vehicle.streams.size());
+  std::iota(order.begin(), order.end(), StreamId{0});
+  std::ranges::stable_sort(order, {}, [&](StreamId id) { return vehicle.streams[id].rank.value_or(id); });
+  return order;
 }
 
 }  // namespace kestrel::vehicle

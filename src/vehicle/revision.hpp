@@ -12,5 +12,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next);
 
 // As it is laid out on the bus. A retired stream keeps its name and size, for the log, and next to no load.
 Vehicle without_retired_load(Vehicle vehicle);
+// The streams as the latest file lists them, which settles ties in priority.
+std::vector<StreamId> by_rank(const Vehicle& vehicle);
 
 }  // namespace kestrel::vehicle

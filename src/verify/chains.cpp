@@ -32,7 +32,8 @@ std::optional<Chains::Cause> Chains::answered(Step& step, const Slot& slot) {
     const Cause& cause = step.waiting.front();
     if (oldest || !contains(timeline.throughout(cause.arrived, slot.submitted).alive, sender)) continue;
     oldest = cause;
-    const Nanos from = cause.first.submitted;
+    // A stretch that begins at the first view itself would take in the time before it.
+    const Nanos from = std::max(cause.first.submitted, Nanos{1});
     oldest->judged &= contains(timeline.throughout(from, slot.submitted).bound_by_deadlines(), sender) &&
                       context_->timely(stream, from, slot.submitted);
   }
