@@ -63,6 +63,8 @@ Draft on_default_hardware(Draft draft) {
   };
   improve(hardware.reaction, stock.reaction, hardware.reaction > stock.reaction, "reaction_us",
           stock.reaction / 1us);
+  improve(hardware.reaction_spread, stock.reaction_spread, hardware.reaction_spread > hardware.reaction - 1us,
+          "reaction_spread_us", stock.reaction_spread / 1us);
   improve(hardware.jitter, stock.jitter, hardware.jitter > stock.jitter, "jitter_us", stock.jitter / 1us);
   improve(hardware.tx_mailboxes, stock.tx_mailboxes, hardware.tx_mailboxes < stock.tx_mailboxes,
           "tx_mailboxes", stock.tx_mailboxes);
@@ -108,7 +110,8 @@ Draft in_next_class(Draft draft, StreamId id) {
 void slow_down(Stream& stream, int percent) {
   stream.period = stream.period * 100 / percent;
   if (stream.min_gap) stream.min_gap = *stream.min_gap * 100 / percent;
-  if (stream.offset) stream.offset = *stream.offset * 100 / percent;
+  // Whoever follows the advice rounds such a period, and its releases then drift past the others.
+  if (100 % percent != 0 && stream.offset < stream.period) stream.offset.reset();
 }
 
 Draft halved(Draft draft, StreamId id) {
@@ -223,8 +226,23 @@ class Adviser {
 
   [[nodiscard]] bool has_beats() const { return analyzer_.protocol() == deploy::kDefaultProtocol; }
 
+  // The late flag's margin has one step of a claim, whose size depends on the period's last digits. So a
+  // slowed stream must have room for the largest.
+  [[nodiscard]] bool proved_however_rounded(const Draft& draft) {
+    std::optional<Analysis> analysis = analysis_of(draft.vehicle);
+    if (!analysis) return false;
+    for (StreamId id = 0; const Stream& stream : draft.vehicle.streams) {
+      Nanos& worst = analysis->streams[id++].worst;
+      if (has_beats() && !is_urgent(draft.vehicle, stream) && worst != kNever)
+        worst += draft.vehicle.deadline(stream) / deploy::kStepsInDeadline;
+    }
+    return suffices(draft.vehicle, *analysis);
+  }
+
   bool offer_slower(const Draft& draft) {
-    const auto enough = [&](int percent) { return proved(slowed(draft, percent, !has_beats())); };
+    const auto enough = [&](int percent) {
+      return proved_however_rounded(slowed(draft, percent, !has_beats()));
+    };
     if (!enough(kLeastPercent)) return offer(slowed(draft, 50)) || offer(slowed(draft, 25));
     const auto more = std::views::iota(kLeastPercent + 1, 100);
     const auto gained = std::ranges::partition_point(more, enough) - more.begin();

@@ -39,7 +39,9 @@ Nanos scheduled_waits(const vehicle::Vehicle& vehicle, const vehicle::Chain& cha
       const Stream& next = vehicle.streams[chain.streams[link]];
       const Nanos delivered = submitted + delivery_of(analysis.streams[chain.streams[link - 1]]);
       const Nanos ahead = (*next.offset - delivered - analysis.clock_error) % next.period;
-      const Nanos wait = (ahead + next.period) % next.period + analysis.clock_error + next.jitter;
+      const Nanos to_release =
+          std::max((ahead + next.period) % next.period, *next.offset - delivered - analysis.clock_error);
+      const Nanos wait = to_release + analysis.clock_error + next.jitter;
       submitted = delivered + wait;
       waits += wait;
     }
@@ -51,6 +53,7 @@ Nanos scheduled_waits(const vehicle::Vehicle& vehicle, const vehicle::Chain& cha
 }  // namespace
 
 StreamBound bound_of(const vehicle::Vehicle& vehicle, const vehicle::Chain& chain, const Analysis& analysis) {
+  const Nanos begins = vehicle.streams[chain.streams[0]].offset.value_or(Nanos{0});
   Nanos deliveries{0};
   Nanos waits{0};
   for (const StreamId id : chain.streams) {
@@ -60,7 +63,9 @@ StreamBound bound_of(const vehicle::Vehicle& vehicle, const vehicle::Chain& chai
     if (id == chain.streams[0]) continue;
     if (stream.min_gap && !chain.answer)
       return {kNever, {}, "a sporadic stream may answer at any time, unless the chain has an answer_ms"};
-    waits += chain.answer.value_or(stream.period + stream.jitter + analysis.clock_error);
+    // Before its first release there is none to catch.
+    const Nanos to_first = stream.offset.value_or(Nanos{0}) - begins;
+    waits += chain.answer.value_or(std::max(stream.period, to_first) + stream.jitter + analysis.clock_error);
   }
   if (const std::int64_t releases = releases_in_cycle(vehicle, chain); releases > 0 && !chain.answer)
     waits = std::min(waits, scheduled_waits(vehicle, chain, analysis, releases));

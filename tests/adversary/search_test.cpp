@@ -87,12 +87,13 @@ TEST(Adversary, ReportsTheBoundOfAStreamThatIsNotItsTarget) {
   const auto vehicle = load("six-nodes", 2, 1);
   const Budget budget{.faults = {2, 1, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
   const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
-  analysis::Analysis bounds = analysis::analyze(vehicle, deploy::kDefaultProtocol, {.proof = true});
+  const analysis::Analysis proof = analysis::analyze(vehicle, deploy::kDefaultProtocol, {.proof = true});
+  Bounds bounds{proof, proof};
   const auto beaten = [&] {
     return run_trial({vehicle, {.duration = 40ms, .faults = {}}}, *deployment, {0}, budget, &bounds).beaten;
   };
   EXPECT_EQ(beaten(), "");
-  bounds.streams.back().worst = bounds.streams.back().flag_margin + 1ms;
+  bounds.calm.streams.back().worst = proof.streams.back().flag_margin + 1ms;
   EXPECT_TRUE(beaten().starts_with(vehicle.streams.back().name));
 }
 

@@ -19,10 +19,17 @@ Analysis proof_of(const vehicle::Vehicle& vehicle) {
   return analyze(vehicle, deploy::kDefaultProtocol, {.proof = true});
 }
 
-TEST(Proof, Kestrel9IsProvedThroughTwoOmissionsAndTwoCrashes) {
+TEST(Proof, Kestrel9sAttitudeAndRemovalAreProvedThroughTwoOmissionsAndTwoCrashes) {
   const auto vehicle = shipped("kestrel-9");
   EXPECT_EQ(vehicle.proof, (vehicle::Proof{2, 2, FaultModel::crashes}));
-  EXPECT_TRUE(schedulable(vehicle, proof_of(vehicle)));
+  EXPECT_LE(worst_of_class(vehicle, proof_of(vehicle), 0), 2ms);
+  EXPECT_LE(proof_of(vehicle).removal.value().worst, 20ms);
+}
+
+TEST(Proof, AllOfKestrel9IsInTimeIfMembersFailSeldomOrNever) {
+  Analyzer analyzer(shipped("kestrel-9"), deploy::kDefaultProtocol);
+  EXPECT_TRUE(analyzer.proves(when_calm({2, 2, FaultModel::crashes})));
+  EXPECT_TRUE(analyzer.proves({2, 0, FaultModel::crashes}));
 }
 
 TEST(Proof, Kestrel9sAttitudeBearsFourOmissions) {
@@ -34,7 +41,8 @@ TEST(Proof, Kestrel9sAttitudeBearsFourOmissions) {
 
 TEST(Proof, TheTermsAddUpAndAreNeverBelowPlainCan) {
   const auto vehicle = shipped("kestrel-9");
-  const Analysis analysis = proof_of(vehicle);
+  const Analysis analysis =
+      Analyzer(vehicle, deploy::kDefaultProtocol).under(when_calm(faults_of(vehicle, {.proof = true})));
   for (const StreamBound& bound : analysis.streams) EXPECT_EQ(total(bound.terms), bound.worst);
   const Analysis plain = analyze(vehicle, "native", {.proof = true});
   for (int index = 0; index < std::ssize(vehicle.classes); ++index)
@@ -52,14 +60,10 @@ TEST(Proof, EachFaultCostsTime) {
   }
 }
 
-TEST(Proof, OnlyWhatNeedsItAssumesThatFewMembersFail) {
-  const auto assuming = [](const Analysis& analysis) {
-    const auto found = std::ranges::find_if(analysis.assumptions,
-                                            [](const std::string& line) { return line.starts_with("For "); });
-    return found == analysis.assumptions.end() ? "" : found->substr(0, found->find(':'));
-  };
-  EXPECT_EQ(assuming(proof_of(shipped("six-nodes"))), "");
-  EXPECT_EQ(assuming(proof_of(shipped("kestrel-9"))), "For control, telemetry, bulk");
+TEST(Proof, NoneAssumesThatFewMembersFail) {
+  EXPECT_TRUE(schedulable(shipped("six-nodes"), proof_of(shipped("six-nodes"))));
+  const auto vehicle = shipped("kestrel-9");
+  EXPECT_EQ(worst_of_class(vehicle, proof_of(vehicle), 3), kNever);
 }
 
 TEST(Proof, ABareControllerOrTooFewMailboxesHaveNone) {

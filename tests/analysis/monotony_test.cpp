@@ -13,8 +13,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(Proof, FewerFaultsNeverRaiseABound) {
-  Analyzer analyzer(vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/six-nodes.toml"),
+class Monotony : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Vehicles, Monotony, testing::Values("six-nodes", "kestrel-9"));
+
+TEST_P(Monotony, FewerFaultsNeverRaiseABound) {
+  Analyzer analyzer(vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/" + GetParam() + ".toml"),
                     deploy::kDefaultProtocol);
   const auto no_higher = [&](const Faults& fewer, const Faults& more) {
     SCOPED_TRACE(describe(analyzer.vehicle(), fewer));
@@ -31,6 +34,7 @@ TEST(Proof, FewerFaultsNeverRaiseABound) {
       no_higher(faults, {k, 1, FaultModel::crashes});
       no_higher(faults, {k, f, FaultModel::all});
       no_higher({k, f, FaultModel::crashes, true}, faults);
+      no_higher(when_calm(faults), faults);
     }
   }
 }

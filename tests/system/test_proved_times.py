@@ -1,0 +1,184 @@
+"""No run beats a time that `kestrel analyze` proves, and nothing else is shown as proved."""
+
+import json
+import math
+import re
+
+import pytest
+from runs import summary_of
+
+PROOF = '[bound]\nomissions = 1\ncrashes = 1\n[proof]\nfaults = "crashes"\n'
+
+
+def nodes(*others):
+    computers = "".join(f'[[node]]\nname = "fc-{x}"\nrole = "computer"\n' for x in "abc")
+    return computers + "".join(f'[[node]]\nname = "{name}"\n' for name in others)
+
+
+def stream(name, sender, of_class, period_ms, size=8, **more):
+    text = f'[[stream]]\nname = "{name}"\nsender = "{sender}"\nclass = "{of_class}"\n'
+    text += f"bytes = {size}\nperiod_ms = {period_ms}\n"
+    return text + "".join(f"{key} = {value}\n" for key, value in more.items())
+
+
+@pytest.fixture
+def analyze(kestrel, tmp_path):
+    def run(text, *options, status=0):
+        (tmp_path / "vehicle.toml").write_text(text)
+        return json.loads(kestrel("analyze", tmp_path / "vehicle.toml", "--json", *options, status=status).stdout)
+
+    return run
+
+
+@pytest.fixture
+def fly(kestrel, tmp_path):
+    """Runs the vehicle that was last analysed."""
+
+    def run(*options):
+        folder = tmp_path / "run"
+        kestrel("run", tmp_path / "vehicle.toml", *options, "--in-process", "--out", folder, status=None)
+        return summary_of(folder)
+
+    return run
+
+
+def worst_of(proof, of_class):
+    return max(one["worst_us"] for one in proof["streams"] if one["class"] == of_class)
+
+
+@pytest.mark.parametrize("size, burst", [(16, 1), (8, 2), (24, 1)])
+def test_a_computer_that_has_just_taken_back_its_vouch_sends_its_frames_in_time(analyze, fly, size, burst):
+    text = PROOF + "[classes]\ncontrol = 5\ntelemetry = 50\n" + nodes("io")
+    text += stream("command", "fc-b", "control", 5.003, size, burst=burst)
+    proof = analyze(text + stream("status", "io", "telemetry", 1.3), "--proof")
+    summary = fly("--duration", 20)
+    assert summary["max_latency_us"]["control"] <= worst_of(proof, "control") and summary["late"] == 0
+
+
+@pytest.mark.parametrize("mailboxes", [1, 2, 3, 4])
+def test_plain_can_counts_the_wait_for_a_mailbox(analyze, fly, mailboxes):
+    text = f"[bound]\nomissions = 0\ncrashes = 0\n[hardware]\ntx_mailboxes = {mailboxes}\n"
+    text += "[classes]\nalarm = 1\nslow = 10\n" + nodes("ecu", "pump")
+    text += stream("alarm", "ecu", "alarm", 10, offset_ms=1.01)
+    for n in range(4):
+        text += stream(f"status-{n}", "ecu" if n < 3 else "pump", "slow", 10, offset_ms=1)
+    proof = analyze(text, "--protocol", "native")
+    for name, took in fly("--protocol", "native", "--duration", 1)["max_latency_us"].items():
+        assert took <= worst_of(proof, name)
+
+
+@pytest.mark.parametrize("first", [{"offset_ms": 0}, {"offset_ms": 1}, {}], ids=["at-0", "at-1", "unknown"])
+def test_a_chain_waits_for_the_first_release_of_its_answer(analyze, fly, first):
+    text = PROOF + "[classes]\ncontrol = 10\n" + nodes("imu") + stream("rates", "imu", "control", 20, **first)
+    text += stream("thrust", "fc-a", "control", 20, offset_ms=71)
+    text += '[[chain]]\nname = "loop"\nstreams = ["rates", "thrust"]\ndeadline_ms = 100\n'
+    (bound,) = analyze(text, "--proof")["chains"]
+    (seen,) = fly("--duration", 0.3)["chains"]
+    assert 50_000 < seen["worst_us"] == seen["worst_within_bound_us"] <= bound["worst_us"]
+
+
+@pytest.mark.parametrize("hardware", ["monitor = false", "tx_mailboxes = 2"])
+def test_nothing_has_a_bound_on_hardware_that_the_analysis_does_not_cover(analyze, root, hardware):
+    text = (root / "vehicles/six-nodes.toml").read_text() + f"[hardware]\n{hardware}\n"
+    proof = analyze(text, "--proof", status=1)
+    assert not any(one["bounded"] for one in proof["streams"] + proof["chains"])
+    assert {one["why_none"] for one in proof["streams"]} == {proof["reason"]}
+    assert proof["removal_us"] > 20_000 and max(map(max, proof["max_omissions"])) < 0
+
+
+def test_advice_on_rates_holds_however_the_periods_are_rounded(analyze):
+    def vehicle(period_ms):
+        text = "bitrate = 250_000\n[bound]\nomissions = 5\nwindow_ms = 40\ncrashes = 3\nremoval_ms = 80\n"
+        text += '[hardware]\nreaction_us = 400\ntime_source = "pulse"\n[classes]\ncontrol = 32\n'
+        text += "".join(f'[[node]]\nname = "n{n}"\nrole = "{"computer" if n < 9 else "io"}"\n' for n in range(10))
+        return text + stream("reading", "n6", "control", period_ms, offset_ms=0)
+
+    advice = "\n".join(analyze(vehicle(3.275), "--faults", "crashes", status=1)["advice"])
+    (percent,) = re.findall(r"(?m)^send all streams.* at (\d+)% of their rates$", advice)
+    for scale in (1e6, 1e3, 1e2, 1e1):
+        analyze(vehicle(math.ceil(3.275 * 100 / int(percent) * scale) / scale), "--faults", "crashes")
+
+
+def test_advice_on_hardware_gives_a_file_that_is_accepted(analyze, root):
+    text = (root / "vehicles/six-nodes.toml").read_text() + "[hardware]\n"
+    advice = analyze(text + "reaction_us = 400\nreaction_spread_us = 100\n", "--proof", status=1)["advice"]
+    (line,) = [line for line in advice if line.startswith("use hardware")]
+    settings = {"reaction_spread_us": 100} | dict(re.findall(r"(\w+) = (\d+)", line))
+    analyze(text + "".join(f"{key} = {value}\n" for key, value in settings.items()), "--proof")
+
+
+@pytest.mark.parametrize("period_ms", [1, 20])
+def test_loose_clocks_refuse_nothing(analyze, fly, period_ms):
+    text = PROOF + "[hardware]\nclock_ppm = 10_000\n[classes]\ncontrol = 100\n" + nodes("imu", "gps")
+    analyze(text + "".join(stream(name, name, "control", period_ms) for name in ("imu", "gps")), "--proof")
+    assert [fly("--duration", 3, "--seed", seed)["refused"] for seed in range(1, 21)] == [0] * 20
+
+
+def test_slow_disks_refuse_nothing(analyze, fly):
+    text = PROOF + "[hardware]\ndisk_sync_ms = 600\n[classes]\ncontrol = 20\n" + nodes("imu")
+    analyze(text + stream("rates", "imu", "control", 20), "--proof")
+    assert fly("--duration", 6)["refused"] == 0
+
+
+def test_nodes_that_start_in_the_middle_of_a_frame_do_not_take_the_bus_for_idle(analyze, fly, tmp_path):
+    loopers = [f"spare-{n}" for n in range(20)]
+    text = '[bound]\nomissions = 0\ncrashes = 1\n[proof]\nfaults = "crashes"\ncrashes = 0\n'
+    text += "[classes]\ntelemetry = 74\n" + nodes(*(f"io-{n}" for n in range(4)), *loopers)
+    text += "".join(stream(f"s{n}", f"io-{n % 4}", "telemetry", 200, offset_ms=100) for n in range(400))
+    proof = analyze(text, "--proof")
+    faults = []
+    for n, node in enumerate(loopers):
+        life, start = 0.72 + 0.007 * n, 90 + 0.037 * n
+        loop = f"at_ms = {start + life:.3f}, every_ms = {life + 0.02:.3f}, restart_after_ms = 0.02"
+        for kind, times in (("crash", "at_power_on = true"), ("restart", f"at_ms = {start:.3f}"), ("crash", loop)):
+            faults.append(f'{{kind = "{kind}", node = "{node}", {times}}}')
+    (tmp_path / "loops.toml").write_text(f"duration_s = 0.19\nfault = [{', '.join(faults)}]\n")
+    summary = fly(tmp_path / "loops.toml")
+    assert 50_000 < summary["max_latency_us"]["telemetry"] <= worst_of(proof, "telemetry")
+
+
+def test_a_stream_that_is_added_on_a_resume_keeps_the_bound_of_its_file(analyze, fly, history_of, tmp_path):
+    def vehicle(first):
+        text = PROOF + "[classes]\ncontrol = 10\n" + nodes(*(f"n{n}" for n in range(20)))
+        return text + "".join(stream(f"s{n}", f"n{n % 20}", "control", 10, offset_ms=0) for n in range(first, 35))
+
+    analyze(vehicle(1), "--proof")
+    fly("--duration", 0.02)
+    bounds = {one["name"]: one["worst_us"] for one in analyze(vehicle(0), "--proof")["streams"]}
+    for _ in range(2):  # the second resume reads the ranks from the record
+        fly("--duration", 0.3, "--resume")
+    submitted, seen = {}, set()
+    for line in history_of(tmp_path / "run", "--from-ms", 200):
+        key = line.get("stream"), line.get("data")
+        if line["ev"] == "submit":
+            submitted[key] = line["t"]
+        elif line["ev"] == "deliver" and key in submitted:
+            assert line["t"] - submitted[key] <= bounds[line["stream"]], line
+            seen.add(line["stream"])
+    assert seen == set(bounds)
+
+
+def test_what_is_retired_takes_no_round_and_no_slot(analyze):
+    text = PROOF + "[classes]\nattitude = 2\n" + nodes("imu")
+    text += "".join(stream(f"s{n}", "imu", "attitude", 2.5, offset_ms=0) for n in range(5))
+    proof = analyze(text, "--proof")
+    text += "".join(f'[[node]]\nname = "gone-{n}"\nretired = true\n' for n in range(30))
+    retired = analyze(text + stream("old", "gone-0", "attitude", 2.5, offset_ms=0), "--proof")
+    assert [one["worst_us"] for one in retired["streams"][:5]] == [one["worst_us"] for one in proof["streams"]]
+
+
+def test_a_time_that_needs_members_to_fail_seldom_is_not_shown_as_proved(kestrel, root):
+    text = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=1).stdout
+    assert re.findall(r"(?m)^(\w+) .*  ok$", text) == ["attitude", "removal"]
+    assert re.search(r"are not proved: if members fail at most 2 times in any 500 ms.* control 9\.", text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: members that keep failing can fill the bus")
+def test_every_class_of_kestrel_9_is_proved_however_often_members_fail(kestrel, root):
+    assert kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=None).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K10: stuff bits are bounded by their statistics")
+def test_no_proof_rests_on_the_statistics_of_stuff_bits(analyze, root):
+    proof = analyze((root / "vehicles/six-nodes.toml").read_text(), "--proof", status=None)
+    assert not any("standard deviations" in line for line in proof["assumptions"])
