@@ -9,3 +9,8 @@ and assert that some run left a hole. They fail with the planted bugs `f-disks-a
 `FewerFaultsNeverRaiseABound` and `ErrorRate.*` are in `tests/analysis/monotony_test.cpp`.
 
 **Noticed.** The first of those does not hold on Kestrel-9, which it never covered: at k = 0 and f = 1 some telemetry bounds are above those for more faults.
+
+**The log's unit tests** are ported to today's classes, on `tests/protocol/log_bench.hpp`, where the test decides the order and who hears of it: `log_test.cpp` (accepts, an excluded
+sender's outcomes, ended eras), `survey_test.cpp` (replays and latest values) and `refill_test.cpp`. They were seen to fail when a disk announces beyond a hole (K73), f disks count as enough, an ended
+era accepts without f+1 synced copies, or a mender writes beyond a hole. The bench passes pages whole, so the old tests of the refill's pace, of parcels and of two buses are not among them; `test_refill.py` has the pace. Those of
+gaps, laps and runs of receipts went with their mechanism.

@@ -13,7 +13,7 @@ classes = {control = 20}
 node = [{name = "a", role = "computer"}, {name = "b", role = "computer"}, {name = "c", role = "computer"},
         {name = "sonar"}, {name = "panel", program = ["./panel.py"]}]
 stream = [{name = "ping", sender = "sonar", class = "control", bytes = %d, period_ms = %d},
-          {name = "limit", sender = "panel", class = "control", bytes = 100, period_ms = 1000, min_gap_ms = 10}]
+          {name = "limit", sender = "panel", class = "control", bytes = 100, period_ms = 90, min_gap_ms = 10}]
 """
 # In its first life it sets the limit twice. In each later one it fetches, 100 ms after it has joined.
 PANEL = """#!{python}
