@@ -38,3 +38,12 @@ def test_a_leaver_learns_its_outcomes_from_the_next_era(simulate, history_of, ke
     assert not [line for line in history if line["ev"] == "unknown" and sent[line["n"]] in log]
     assert any(line["ev"] == "accept" and line["t"] > 670_000 for line in history)
     assert "left" in kinds_of_fault(history, "imu")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="`excluded` follows its outcomes, which take a new era"
+)
+def test_a_leaver_is_not_left_with_an_old_view_while_the_group_restarts(simulate, vehicle, tmp_path):
+    faults = crash("fc-c", 100), fault("leave", 100.1, node="imu"), crash("fc-a", 100.2, restart_after_ms=30)
+    summary = simulate(vehicle, write_scenario(tmp_path, 0.4, *faults), judged=False)
+    assert summary["promises"]["membership"]["verdict"] == "held"

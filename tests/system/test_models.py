@@ -6,6 +6,7 @@ import pytest
 from models.carrying import carrying
 from models.counts import counts
 from models.eras import eras
+from models.upholding import upholding
 from models.vouching import vouching
 
 VOUCHING = ["majority of all", "wide hash", "append only", "join before voting", "join is vouched"]
@@ -21,6 +22,7 @@ ADMISSIONS = [
     "the carrier's stand is newer too",
     "a stand covers every vouch",
 ]
+READINGS = ["senders uphold what is carried", "no data before the carry", "data is void until the release"]
 LAPS = ["the lap outlasts the babbler's memory", "a sender stays within a lap of its confirmed log"]
 # A model, its size, and the rules that it needs at that size.
 SEARCHES: list[tuple] = [
@@ -28,6 +30,8 @@ SEARCHES: list[tuple] = [
     (vouching, (5, 2, 1), []),
     (carrying, (3, 1, 2, 0, 0), FORKS + TERMS),
     (carrying, (3, 0, 3, 0, 0), []),
+    (upholding, (3, 3), READINGS),
+    (upholding, (5, 2), READINGS),
     (eras, (3, 2, 2), ["founding names nonces", "blank is no quorum", "stated limit"]),
     (eras, (5, 1, 2), ["founding names nonces"]),
     (counts, (3, 2), [*LAPS, "rinse"]),
