@@ -1,9 +1,11 @@
 // The core's state machine and its vouches, frame by frame.
 #include "protocol/core/order/chain.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
+#include <unordered_map>
 
 #include "deploy/core_layout.hpp"
 #include "protocol/core/codec/control.hpp"
@@ -88,6 +90,26 @@ TEST(Chain, ANodeWithAnotherLogConfirmsNothingAndFindsOut) {
   for (const Seat seat : {0, 1}) odd.chain.on_vouch(seat, most.vouch(seat));
   EXPECT_FALSE(odd.chain.trusted());
   EXPECT_TRUE(odd.chain.hopeless());
+}
+
+// An expected failure, K13. The logs differ in the nonce of one request to join.
+TEST(Chain, StillConfirmsAnotherLogWhoseHashCollides) {
+  const auto ask = [](Log& log, std::uint32_t nonce) {
+    log.machine.begin(1, frame_of(1));
+    log.chain.begin(log.machine);
+    log.take(log.machine.request_to_join(kSensor, nonce));
+  };
+  Log most;
+  std::unordered_map<std::uint64_t, std::uint32_t> nonces;  // by vouch
+  std::uint32_t nonce = 0;
+  do {
+    ask(most, ++nonce);
+  } while (nonces.try_emplace(word_of(most.vouch(0)), nonce).second);
+  Log odd;
+  ask(odd, nonces.at(word_of(most.vouch(0))));
+  odd.chain.on_vouch(0, most.vouch(0));
+  odd.chain.on_vouch(1, odd.vouch(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(odd.chain.trusted()), "trusted");
 }
 
 TEST(Chain, NoVouchCountsAcrossACarry) {

@@ -1,0 +1,25 @@
+# K14
+
+**Found by** a review of the core's design (a model that did not write the code).
+
+**How it showed.** A member that was cut off during a change of plan sent vouches and life-signs under 11-bit identifiers, which another plan can take
+for data. `test_changes` had been relaxed to allow it (K63).
+
+**Cause.** A hushed node still needs those frames, and sent them as ever. And a new group could start in 14 ms, while a member is hushed only after
+20.
+
+**Fix.** A hushed node *veils* them with an extension that is data in no plan. A computer with an era on its disk takes no part in a call until
+`Timing::hush` after its start. Any majority has one that helped to confirm the old group's last frame, so every old member is hushed by the founding.
+On a slow bus the hush is cut to a stall's time, or the wait would use up Recovery's 200 ms.
+
+Holding back only the first view was rejected: nothing is confirmed meanwhile, so the log would stall.
+
+**Cost.** 20 bits a frame while hushed. After a power cycle the group is back in 33 ms, not 14. At 125 kbit/s the wait is 68 ms. It overlaps the 50 ms
+for a missing computer, and a first start has none.
+
+**The lead on `founded_by`.** It does trust 16 bits. One founding in 65,536 makes an old-plan node begin a log, but as no member. Its digest starts
+from all 64 bits of its own fingerprint, so no vouch confirms it and it cannot join. Until it gives that log up, it sends its 32 empty rinse frames
+unveiled, and a plan with an empty stream at such an identifier could take one. That is left open: a founding has one byte to spare, and its length is
+what tells it from a hello.
+
+**Tests.** `test_changes`' wrong plans require the extension of every frame again. `test_no_group_starts_before_the_old_plans_members_are_hushed`.

@@ -1,0 +1,14 @@
+# guardian-holds-a-second-rinse
+
+**Found by** a test of the core's order and membership (a model that did not write the code).
+
+**How it showed.** After a short babble had reordered one rinse, the node's next took 247 ms.
+
+**Cause.** A rinse is the same 32 frames each time, and passed only because each pushed a later one out of the guardian's memory. Once that chain
+broke, they went 8 ms apart.
+
+**Fix.** If a rinse frame has waited half a beat and the bus has been idle, the rest come from the next of the three sets. On a bus that is never idle
+it can still happen.
+
+**Test.** `Rinse.GoesOnWithOtherFramesWhenItsOwnAreHeld` holds the frames itself. The first input lost its aim when foundings began to wait, and 1,500
+shifted copies did not meet the bug again, so the fix has not been seen on that input.

@@ -1,0 +1,11 @@
+# urgent-stream-limit-undocumented
+
+**Found by** a test of the file readers (a model that did not write the code).
+
+**How it showed.** 256 streams with short deadlines were refused with only "too many urgent streams".
+
+**Fix.** The message gives the count, the deadline that makes a stream urgent, the limit and the first stream past it. The manual states the limit.
+
+**Still open.** It names no line. The limit is the default protocol's, and the plan is made after the file has been read.
+
+**Tests.** `test_the_limit_on_urgent_streams_is_explained`, and the expected failure after it.
