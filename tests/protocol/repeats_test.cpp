@@ -37,6 +37,7 @@ TEST_F(Repeats, OfAQuestionDoNotPutOffANewEra) {
   bench[2].crash();
   bench.run_for(30ms);
   bench.hides = [](const Passage& one, NodeId listener) { return one.kind == Kind::data && listener == 1; };
+  bench.holds = [](const Passage& one) { return one.is(Kind::carry, kCarry); };
   bench.sensor().submit(0);
   const Passage question = await([](const Passage& one) { return one.is(Kind::carry, kQuestion); });
   bench[question.from].crash();
