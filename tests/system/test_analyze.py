@@ -108,13 +108,14 @@ def test_vouches_announce_the_disks_of_kestrel_9(kestrel, root, tmp_path):
 
 
 @pytest.mark.parametrize("model", [[], ["--proof"]], ids=["whole", "proof"])
-def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_path, model):
+def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, simulate, root, tmp_path, model):
     vehicle, scenario = root / "vehicles/six-nodes.toml", tmp_path / "worst.toml"
     options = [*model, "--omissions", 1, "--crashes", 0, "--climbs", 2]
-    scenario.write_text(kestrel("adversary", vehicle, *options).stdout)
-    found_us = float(scenario.read_text().split()[2])
-    kestrel("run", vehicle, scenario, "--out", tmp_path / "run")
-    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    found = kestrel("adversary", vehicle, *options, status=None)
+    scenario.write_text(found.stdout)
+    found_us = float(found.stdout.split()[2])
+    summary = simulate(vehicle, scenario)
+    assert found.returncode == int(summary["violations"] > 0) and "beats a bound" not in found.stderr
     assert abs(summary["max_latency_us"]["attitude"] - found_us) <= 1
 
 

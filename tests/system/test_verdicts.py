@@ -176,3 +176,8 @@ def test_shards_of_another_release_are_refused_by_name(kestrel, six, tmp_path):
     ledger = tmp_path / "shard-1-of-1.jsonl"
     ledger.write_text(ledger.read_text().replace('"vehicle_sha256"', '"older"'))
     assert "from another release" in kestrel("merge", tmp_path, status=2).stderr
+
+
+def test_noise_from_time_zero_costs_no_deadline_before_it_passes_the_bound(simulate, inputs):
+    noise = '{kind = "noise", frame_error_rate = 0.35}'
+    simulate(*inputs("lander"), "--inject", noise, "--duration", 0.3)
