@@ -9,7 +9,7 @@ a refused message is delivered, two calls found one era, or a message is accepte
 
 | file | ports | what it does |
 | --- | --- | --- |
-| `search_test.cpp` | `test_kernel` | Every omission, and every pair that hides each frame from one computer, in the first 14 to 20 frames of a founding, of traffic and of a carry. Then 960 seeded storms on three to five computers. |
+| `search_test.cpp` | `test_kernel` | Every omission, and every pair that hides each frame from one computer, in the first 14 to 20 frames of a founding, of traffic and of a carry. Then 960 seeded storms on three to five computers, with crashes, hanging syncs, lost disks and repeated frames. 36,000 more found nothing. |
 | `founder_test.cpp` | itself, and the kernel's rules on eras | Majorities, blank, failing, old and slow disks, late computers, and that silence takes no vote. |
 | `plan_check_test.cpp` | itself | A node blames its plan only on hearing another, and then once. |
 

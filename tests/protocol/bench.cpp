@@ -30,11 +30,13 @@ Station::Station(Bench& bench, NodeId node) : bench_(bench), node_(node) {
 }
 
 void Station::replace_disk(bool commissioned) {
+  if (medium_) lost_disks_.push_back(medium_);
   medium_ = disk::memory_medium();
   if (commissioned) disk::commission(medium_);
 }
 
 void Station::start(const deploy::Deployment* deployment) {
+  attempted_.clear();
   if (medium_) disk_ = std::make_unique<disk::DiskLog>(medium_);
   const std::uint64_t entropy = vehicle::Random(bench_.seed_, node_, ++life_).next();
   if (deployment == nullptr) deployment = bench_.deployment_.get();
@@ -114,10 +116,13 @@ void Station::on_refuse(StreamId /*stream*/, Serial serial, Refusal /*reason*/) 
 }
 
 bool Station::has_synced(Position position) const {
-  if (!medium_) return false;
-  const auto range = disk_ ? disk_->synced_below(position + 1)
-                           : disk::DiskLog(medium_, {.read_only = true}).held_below(position + 1);
-  return range && range->end > position;
+  const auto reaches = [&](std::optional<Range> range) { return range && range->end > position; };
+  const auto holds = [&](const std::shared_ptr<disk::Medium>& medium) {
+    return medium && reaches(disk::DiskLog(medium, {.read_only = true}).held_below(position + 1));
+  };
+  // A sender may hear of a copy after it has been lost.
+  return (disk_ ? reaches(disk_->synced_below(position + 1)) : holds(medium_)) ||
+         std::ranges::any_of(lost_disks_, holds);
 }
 
 void Station::on_accept(StreamId /*stream*/, Serial serial, Position position, bool /*late*/) {
@@ -161,6 +166,16 @@ std::ptrdiff_t Bench::count(const std::function<bool(const Passage&)>& which, st
   return std::ranges::count_if(std::span(passed).subspan(from), which);
 }
 
+void Bench::repeat(NodeId node, std::size_t back) {
+  const auto& attempted = stations_[node]->attempted_;
+  if (back >= attempted.size()) return;
+  while (attempt_) step(kNever);
+  const auto& [passage, frame] = attempted[attempted.size() - 1 - back];
+  attempt_ = {passage, frame, 0, now_ + can::worst_bits(frame.size(), frame.extended) * plan().timing.bit};
+  attempt_->passage.at = now_;
+  while (attempt_) step(kNever);
+}
+
 void Bench::step(Nanos limit) {
   Nanos next = limit;
   for (const auto& station : stations_) {
@@ -200,6 +215,7 @@ void Bench::end_attempt() {
   }
   for (const auto& station : stations_) {
     const bool own = contains(attempt.senders, station->node_);
+    if (own) station->attempted_.emplace_back(attempt.passage, attempt.frame);
     if (station->running() && (own || !hides(attempt.passage, station->node_)))
       station->take(own ? can::EventKind::sent : can::EventKind::received, attempt.frame, attempt.passage.at);
   }

@@ -84,6 +84,8 @@ class Station final : can::Controllers, Listener {
   Bench& bench_;
   NodeId node_;
   std::uint64_t life_ = 0;
+  std::vector<std::pair<Passage, can::Frame>> attempted_;  // in this life
+  std::vector<std::shared_ptr<disk::Medium>> lost_disks_;
   std::shared_ptr<disk::Medium> medium_;
   std::unique_ptr<disk::DiskLog> disk_;
   std::shared_ptr<Stack> stack_;
@@ -105,6 +107,8 @@ class Bench {
   // False if that has not come about within the limit.
   [[nodiscard]] bool run_until(const std::function<bool()>& done,
                                Nanos limit = std::chrono::milliseconds(500));
+  // One of that node's last frames comes again, as from a babbler, to all who are not hidden from it.
+  void repeat(NodeId node, std::size_t back);
   // Every running node is a member.
   [[nodiscard]] bool gather();
   [[nodiscard]] const Plan& plan() const { return layout_.plan(); }

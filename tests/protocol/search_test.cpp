@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "bench.hpp"
+#include "protocol/core/codec/data.hpp"
 #include "vehicle/random.hpp"
 
 namespace kestrel::protocol::core {
@@ -76,6 +77,16 @@ TEST(Search, NoTwoOmissionsSpoilACarry) {
   search_omissions(20, fork, [](Bench& bench) { work(bench, 4); });
 }
 
+void babble_and_restart(Bench& bench, NodeId node, NodeSet may_lose_disk, vehicle::Random& random) {
+  bench[node].crash();
+  for (int left = random.between(0, 20); left > 0; --left) {
+    bench.repeat(node, random.below(kBabbleFrames));
+    bench.run_for(random.between(Nanos{0}, 300us));
+  }
+  if (contains(may_lose_disk, node) && random.chance(0.7)) bench[node].replace_disk(false);
+  bench[node].start();
+}
+
 // Every few milliseconds the weather changes: who is running, whose disk hangs, whose frames of which kinds
 // wait, and who misses whose. The parameters are the number of computers and a batch of seeds.
 class Storm : public testing::TestWithParam<std::tuple<int, int>> {};
@@ -91,6 +102,7 @@ TEST_P(Storm, BreaksNoRuleOfSafety) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     vehicle::Random random(seed);
     Bench bench(computers, seed);
+    const NodeSet fragile = random.pick_nodes(everyone >> 1, bench.plan().crashes);
     bench.start_all();
     for (int spell = 0; spell < 60; ++spell) {
       const auto some = [&](double chance) {
@@ -110,6 +122,7 @@ TEST_P(Storm, BreaksNoRuleOfSafety) {
           computer.running() ? computer.crash() : computer.start();
       }
       work(bench, 1);
+      if (random.chance(0.05)) babble_and_restart(bench, random.pick_node(everyone), fragile, random);
     }
     delivered += static_cast<int>(bench.sensor().messages.size());
     carries += static_cast<int>(bench.count([](const Passage& one) { return one.is(Kind::carry, kCarry); }));

@@ -1,7 +1,11 @@
 """What the record says befell a disk has befallen it, even if its computer never starts again."""
 
+import re
+
 import pytest
+from running import eventually
 from runs import json_lines
+from spread import Spread
 
 COMPUTERS = "fc-a", "fc-b", "fc-c"
 MODES = {"processes": [], "in-process": ["--in-process"]}
@@ -69,3 +73,20 @@ def test_a_resumed_run_refills_the_disk_that_the_last_part_lost(fly, kestrel, si
         for file in run.glob(f"disks/node-0{other}/*.klog"):
             file.unlink()
     assert json_lines(kestrel("log", run, status=None).stdout)[: len(before)] == before
+
+
+@pytest.mark.parametrize("dead_already", [False, True])
+def test_a_disk_on_another_machine_is_lost_or_else_said_not_to_be(
+    binary, environment, six, tmp_path, dead_already
+):
+    loss = '{kind = "power_cycle", at_ms = 200, nodes = ["fc-a"], disk = "empty"}'
+    (scenario := tmp_path / "scenario.toml").write_text(f"fault = [{f'{{{DEAD}}},' * dead_already}{loss}]")
+    with Spread(binary, tmp_path, environment) as spread:
+        bus = spread.start(
+            "bus", six, scenario, "--duration", 0.3, "--listen", "127.0.0.1:0", "--out", tmp_path / "run"
+        )
+        address = eventually(lambda: re.search(r"listening on (\S+)\n", bus.output()), "a port")[1]
+        spread.start("node", address, "--dir", tmp_path / "far")
+        bus.wait()
+    assert ("had no effect" in bus.output()) == (disk_of(tmp_path / "far", 0) != b"") == dead_already
+    assert disk_of(tmp_path / "far", 1) != b""
