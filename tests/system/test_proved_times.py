@@ -25,7 +25,9 @@ def stream(name, sender, of_class, period_ms, size=8, **more):
 def analyze(kestrel, tmp_path):
     def run(text, *options, status=0):
         (tmp_path / "vehicle.toml").write_text(text)
-        return json.loads(kestrel("analyze", tmp_path / "vehicle.toml", "--json", *options, status=status).stdout)
+        return json.loads(
+            kestrel("analyze", tmp_path / "vehicle.toml", "--json", *options, status=status).stdout
+        )
 
     return run
 
@@ -90,7 +92,9 @@ def test_advice_on_rates_holds_however_the_periods_are_rounded(analyze):
     def vehicle(period_ms):
         text = "bitrate = 250_000\n[bound]\nomissions = 5\nwindow_ms = 40\ncrashes = 3\nremoval_ms = 80\n"
         text += '[hardware]\nreaction_us = 400\ntime_source = "pulse"\n[classes]\ncontrol = 32\n'
-        text += "".join(f'[[node]]\nname = "n{n}"\nrole = "{"computer" if n < 9 else "io"}"\n' for n in range(10))
+        text += "".join(
+            f'[[node]]\nname = "n{n}"\nrole = "{"computer" if n < 9 else "io"}"\n' for n in range(10)
+        )
         return text + stream("reading", "n6", "control", period_ms, offset_ms=0)
 
     advice = "\n".join(analyze(vehicle(3.275), "--faults", "crashes", status=1)["advice"])
@@ -130,7 +134,11 @@ def test_nodes_that_start_in_the_middle_of_a_frame_do_not_take_the_bus_for_idle(
     for n, node in enumerate(loopers):
         life, start = 0.72 + 0.007 * n, 90 + 0.037 * n
         loop = f"at_ms = {start + life:.3f}, every_ms = {life + 0.02:.3f}, restart_after_ms = 0.02"
-        for kind, times in (("crash", "at_power_on = true"), ("restart", f"at_ms = {start:.3f}"), ("crash", loop)):
+        for kind, times in (
+            ("crash", "at_power_on = true"),
+            ("restart", f"at_ms = {start:.3f}"),
+            ("crash", loop),
+        ):
             faults.append(f'{{kind = "{kind}", node = "{node}", {times}}}')
     (tmp_path / "loops.toml").write_text(f"duration_s = 0.19\nfault = [{', '.join(faults)}]\n")
     summary = fly(tmp_path / "loops.toml")
@@ -140,7 +148,9 @@ def test_nodes_that_start_in_the_middle_of_a_frame_do_not_take_the_bus_for_idle(
 def test_a_stream_that_is_added_on_a_resume_keeps_the_bound_of_its_file(analyze, fly, history_of, tmp_path):
     def vehicle(first):
         text = PROOF + "[classes]\ncontrol = 10\n" + nodes(*(f"n{n}" for n in range(20)))
-        return text + "".join(stream(f"s{n}", f"n{n % 20}", "control", 10, offset_ms=0) for n in range(first, 35))
+        return text + "".join(
+            stream(f"s{n}", f"n{n % 20}", "control", 10, offset_ms=0) for n in range(first, 35)
+        )
 
     analyze(vehicle(1), "--proof")
     fly("--duration", 0.02)
@@ -164,7 +174,9 @@ def test_what_is_retired_takes_no_round_and_no_slot(analyze):
     proof = analyze(text, "--proof")
     text += "".join(f'[[node]]\nname = "gone-{n}"\nretired = true\n' for n in range(30))
     retired = analyze(text + stream("old", "gone-0", "attitude", 2.5, offset_ms=0), "--proof")
-    assert [one["worst_us"] for one in retired["streams"][:5]] == [one["worst_us"] for one in proof["streams"]]
+    assert [one["worst_us"] for one in retired["streams"][:5]] == [
+        one["worst_us"] for one in proof["streams"]
+    ]
 
 
 def test_a_time_that_needs_members_to_fail_seldom_is_not_shown_as_proved(kestrel, root):
@@ -173,12 +185,38 @@ def test_a_time_that_needs_members_to_fail_seldom_is_not_shown_as_proved(kestrel
     assert re.search(r"are not proved: if members fail at most 2 times in any 500 ms.* control 9\.", text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: members that keep failing can fill the bus")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K8: members that keep failing can fill the bus"
+)
 def test_every_class_of_kestrel_9_is_proved_however_often_members_fail(kestrel, root):
     assert kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=None).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K10: stuff bits are bounded by their statistics")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K10: stuff bits are bounded by their statistics"
+)
 def test_no_proof_rests_on_the_statistics_of_stuff_bits(analyze, root):
     proof = analyze((root / "vehicles/six-nodes.toml").read_text(), "--proof", status=None)
     assert not any("standard deviations" in line for line in proof["assumptions"])
+
+
+def loop_vehicle(size, faults, loops, period_ms, deadline_ms, phase):
+    computers = 2 * faults + 1
+    text = f"[bound]\nomissions = {faults}\ncrashes = {faults}\n[classes]\nloop = {deadline_ms}\nslow = 100\n"
+    for n in range(size):
+        text += f'[[node]]\nname = "n{n}"\nrole = "{"computer" if n < computers else "sensor"}"\n'
+    for n in range(loops):
+        text += stream(f"loop-{n}", f"n{(computers + n) % size}", "loop", period_ms, **phase)
+    return text + "".join(stream(f"slow-{n}", f"n{n}", "slow", 100) for n in range(size))
+
+
+def test_the_manuals_table_of_what_can_be_proved_is_exact(analyze, root):
+    rows = re.findall(r"(?m)^\|([\d. or]+), (\d+)\|(yes|no)\|(.*)\|$", (root / "docs/proving.md").read_text())
+    assert len(rows) == 6
+    for periods, deadline, offset, cells in rows:
+        phase = {"offset_ms": 0} if offset == "yes" else {}
+        for (size, faults), most in zip([(8, 1), (8, 2), (48, 1), (48, 2)], map(int, cells.split("|"))):
+            for period in periods.split(" or "):
+                for loops, status in ((most, 0), (most + 1, 1)):
+                    text = loop_vehicle(size, faults, loops, period, deadline, phase)
+                    analyze(text, "--faults", "crashes", status=status)

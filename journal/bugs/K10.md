@@ -1,0 +1,13 @@
+# K10: bounds rest on figures that are not worst cases (open)
+
+**Found by** a model that did not write the code, reading the printed assumptions at 59ef98c9.
+
+**How it shows.** No run is known to beat a bound this way. Stuff bits are bounded at five standard deviations. For `all`, the lost frames, a babbler's repeats and a carry's
+time come from searches.
+
+**Why it is open.** Payloads are masked, so worst-case stuffing needs bytes that are chosen against the mask. Counting it adds about a sixth to each frame, which is more than Kestrel-9 has
+to spare without any fault. The gates' losses and the carry have no derivation yet.
+
+**What was done.** `analyze` lists each of these figures among its assumptions.
+
+**Test.** `test_proved_times.py`: `test_no_proof_rests_on_the_statistics_of_stuff_bits`, an expected failure.
