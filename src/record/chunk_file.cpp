@@ -47,6 +47,8 @@ void throw_damaged(const char* cause) {
 ChunkWriter::ChunkWriter(std::filesystem::path file, std::uintmax_t keep)
     : file_(std::move(file)), context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
   if (keep != 0) std::filesystem::resize_file(file_, keep);
+  // A buffer that a full disk took only in part would be written again, whole, as the file is closed.
+  out_.rdbuf()->pubsetbuf(nullptr, 0);
   out_.open(file_, std::ios::binary | (keep != 0 ? std::ios::app : std::ios::trunc));
   if (keep == 0) {
     out_ << kMagic;
