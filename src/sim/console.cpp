@@ -34,8 +34,11 @@ Json describe_node(Simulation& simulation, const Job& job, NodeId node) {
 }
 
 // Each computer counts what its own disk holds, so the fullest knows best.
-Json describe_log(const Engine& engine) {
-  protocol::Shortfall most;
+// A count holds only while every computer of its view runs.
+Json describe_log(const Engine& engine, NodeSet computers) {
+  const NodeSet counted = engine.group_status().view & computers;
+  const bool known = counted != 0 && (counted & ~engine.running()) == 0;
+  protocol::Shortfall most = known ? protocol::Shortfall{} : protocol::at_least_one({});
   for_each_node(engine.running(), [&](NodeId node) {
     most.short_of_copies = std::max(most.short_of_copies, engine.status(node).shortfall.short_of_copies);
     most.to_refill = std::max(most.to_refill, engine.status(node).shortfall.to_refill);
@@ -54,7 +57,7 @@ Json status(Simulation& simulation, const Job& job) {
               {"held_by", Json()}};
   for (BusId bus = 0; bus < kBusCount; ++bus)
     report["bus_load"][kBusNames[bus]] = simulation.recent_load(bus);
-  report["log"] = describe_log(simulation.engine());
+  report["log"] = describe_log(simulation.engine(), job.vehicle.computers());
   for_each_node(job.vehicle.all_nodes(), [&](NodeId node) {
     if (contains(group.view, node)) report["view"].push_back(job.vehicle.nodes[node].name);
     report["nodes"].push_back(describe_node(simulation, job, node));

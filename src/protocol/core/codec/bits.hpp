@@ -35,16 +35,19 @@ class BitReader {
 
   std::uint64_t get(int bits) {
     std::uint64_t value = 0;
+    overran_ |= at_ + bits > 8 * bytes_.size();
     for (int done = 0, taken = 0; done < bits && at_ < 8 * bytes_.size(); done += taken, at_ += taken) {
       taken = std::min<int>(bits - done, 8 - at_ % 8);
       value |= std::uint64_t{bytes_[at_ / 8] >> at_ % 8 & ((1U << taken) - 1)} << done;
     }
     return value;
   }
+  [[nodiscard]] bool overran() const { return overran_; }
 
  private:
   std::span<const std::uint8_t> bytes_;
   std::size_t at_;
+  bool overran_ = false;
 };
 
 }  // namespace kestrel::protocol::core

@@ -1,0 +1,62 @@
+#include "protocol/core/log/tally.hpp"
+
+namespace kestrel::protocol::core {
+
+void Tally::begin(Position end) {
+  counted_ = {};
+  end_ = end;
+  const Position safe = std::max(frontier_.safe(), frontier_.first());
+  settled_ = safe_ == 0 ? safe : safe_;
+  safe_ = safe;
+  lacking_ = 0;
+  first_ = true;
+  awaits_sync_ = false;
+}
+
+// The newest entries are on their way to every disk, and were not accepted before f+1 had synced them.
+SeatSet Tally::add(const Stretch& stretch, SeatSet seats) {
+  const Range range = stretch.range;
+  const Position size = range.end - range.first;
+  const int f = context_.plan.crashes;
+  const bool exposed = range.first < safe_ && std::popcount(stretch.synced) <= f;
+  if (exposed || copies_of(stretch, stretch.holders) <= f) counted_.short_of_copies += size;
+
+  const SeatSet lacking = seats & ~stretch.holders;
+  const SeatSet unsynced = seats & stretch.holders & ~stretch.synced;
+  const bool overdue = (exposed || range.first < settled_) && (unsynced & ~stretch.failing) != 0;
+  if (lacking != 0 || overdue || (unsynced & stretch.failing) != 0) counted_.to_refill += size;
+  awaits_sync_ |= overdue;
+
+  lacking_ |= lacking;
+  const bool first = std::exchange(first_, false);
+  SeatSet lost = 0;
+  for_each_node(lacking, [&](Seat seat) {
+    if (first) kept_[seat] = end_;
+    if (range.first < kept_[seat]) lost |= seat_bit(seat);
+  });
+  return lost;
+}
+
+void Tally::finish(SeatSet seats) {
+  shown_ = counted_;
+  whole_ = seats & ~lacking_;
+}
+
+void Tally::on_copied(Position entries, bool rescued) {
+  const auto lower = [&](std::uint64_t& figure) {
+    figure -= figure == 0 ? 0 : std::min(entries, figure - 1);
+  };
+  lower(shown_.to_refill);
+  if (rescued) lower(shown_.short_of_copies);
+}
+
+// A computer that leaves has synced all but the entries of its last syncs and of the time to remove it.
+void Tally::on_view(SeatSet changed) {
+  const Timing& timing = context_.timing;
+  const auto unsure = static_cast<Position>((2 * timing.sync + timing.lonely / 2) / timing.plain_entry);
+  const Position kept = std::max(frontier_.safe(), frontier_.first() + unsure) - unsure;
+  for_each_node(whole_ & changed, [&](Seat seat) { kept_[seat] = kept; });
+  whole_ &= ~changed;
+}
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,48 @@
+// What a census shows of the disks: the figures for `status`, and which disks have lost what they held.
+#pragma once
+
+#include "protocol/core/log/frontier.hpp"
+#include "protocol/core/log/walk.hpp"
+
+namespace kestrel::protocol::core {
+
+// On disks that work. Those that have yet to sync it need no page.
+inline int copies_of(const Stretch& stretch, SeatSet holders) {
+  return std::popcount<SeatSet>(stretch.synced | (holders & ~stretch.failing));
+}
+
+class Tally {
+ public:
+  Tally(const Context& context, const Frontier& frontier) : context_(context), frontier_(frontier) {}
+
+  // `end`: of the entries that are counted.
+  void begin(Position end);
+  // In turn, each stretch that the disks should hold. Returns those of `seats` that have lost it: they lack
+  // it, and not just for having been away.
+  SeatSet add(const Stretch& stretch, SeatSet seats);
+  void finish(SeatSet seats);
+  void on_copied(Position entries, bool rescued);
+  // Those computers have come or gone.
+  void on_view(SeatSet changed);
+
+  // Copying lowers each figure, but only a census brings it to 0.
+  [[nodiscard]] Shortfall shortfall() const { return shown_; }
+  // By the last census, a disk that works has yet to sync what it has been sent.
+  [[nodiscard]] bool awaits_sync() const { return awaits_sync_; }
+
+ private:
+  const Context& context_;
+  const Frontier& frontier_;
+  Shortfall shown_;
+  Shortfall counted_;  // so far
+  Position end_ = 0;
+  Position safe_ = 0;     // as the census began
+  Position settled_ = 0;  // and as the one before did. Every disk has had time to sync that.
+  std::array<Position, kMaxComputers> kept_{};  // that disk has held all below
+  SeatSet lacking_ = 0;                         // anything, so far
+  SeatSet whole_ = 0;                           // by the last census, and in the view ever since
+  bool first_ = false;                          // no stretch has been added
+  bool awaits_sync_ = false;
+};
+
+}  // namespace kestrel::protocol::core
