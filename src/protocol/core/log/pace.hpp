@@ -2,7 +2,8 @@
 // time out of the channel's spare time.
 //
 // Spare time is measured on the line, and includes what snapshots, replays and lost pages take. While the
-// refill presses, the line cannot show what would have been spare, so the plan's figure stands in.
+// refill presses, the line cannot show what would have been spare, so the share that it showed before stands
+// in.
 #pragma once
 
 #include "protocol/core/bus/line.hpp"
@@ -15,59 +16,43 @@ class Pace {
   Pace(const Context& context, const Line& line) : timing_(context.timing), line_(line) {}
 
   // There has been something to copy since then.
-  void begin(Nanos since) {
-    debt_ = planned(at_ - since);
-    paid_ = {};
-  }
+  void begin(Nanos since);
   // An ask, or any part of any page.
-  void on_frame(Kind kind, bool head, Nanos at) {
-    const Nanos measured = line_.spare() - std::exchange(spare_, line_.spare());
-    debt_ += presses() ? planned(at - at_) : measured;
-    at_ = at;
-    if (kind != Kind::refill && kind != Kind::rescue) return;
-    if (kind == Kind::rescue) pressed_at_ = at;
-    under_way_ = head ? Nanos{} : under_way_ + kPartBits * timing_.bit;
-  }
-  void on_copied(Position entries) {
-    debt_ = std::max(debt_ - time_for(entries), -kMostCreditBits * timing_.bit);
-    paid_ += time_for(entries);
-    under_way_ = {};
-  }
+  void on_frame(Kind kind, bool head, Nanos at);
+  void on_copied(Position entries);
   // No pace copies more than there is.
   void on_left(Position entries) { debt_ = std::min(debt_, time_for(entries)); }
   // A lead in copying some entries is of no use to others.
   void drop_credit() { debt_ = std::max(debt_, Nanos{}); }
 
   // From when the debt is above that, if no more is copied.
-  [[nodiscard]] Nanos owes_from(Nanos allowed) const {
-    const Nanos left = allowed - debt_ + under_way_;
-    return left <= Nanos{} ? kLongAgo : presses() ? at_ + left * kWhole / timing_.spare_permille : kNever;
-  }
+  [[nodiscard]] Nanos owes_from(Nanos allowed) const;
+  // The debt that it could pay off in copying so many, if it took all the time of the slowest data.
+  [[nodiscard]] Nanos can_make_up(Position entries) const;
+  // How long that would take.
+  [[nodiscard]] Nanos sprint_for(Position entries) const;
   [[nodiscard]] Nanos time_for(Position entries) const {
     return timing_.plain_entry * static_cast<std::int64_t>(entries);
   }
   [[nodiscard]] Nanos paid() const { return paid_; }
-  [[nodiscard]] bool presses() const { return at_ < pressed_at_ + kLatelyBits * timing_.bit; }
+  [[nodiscard]] bool presses() const;
 
  private:
-  static constexpr int kWhole = 1000;
-  static constexpr int kPartBits = 135;  // of plain frames, that a part stands for until its page is read
-  static constexpr int kLatelyBits = 50'000;
-  static constexpr int kMostCreditBits = 100'000;
-  static constexpr int kLongestGuessBits = 300'000;
-
-  [[nodiscard]] Nanos planned(Nanos time) const {
-    return std::clamp(time, Nanos{}, kLongestGuessBits * timing_.bit) * timing_.spare_permille / kWhole;
-  }
+  [[nodiscard]] Nanos spare_in(Nanos time) const;
+  [[nodiscard]] Nanos work_in(Position entries) const;
+  [[nodiscard]] std::int64_t spare_permille() const;
 
   const Timing& timing_;
   const Line& line_;
   Nanos debt_{};
   Nanos paid_{};
-  Nanos under_way_{};
-  Nanos at_{};     // of the last frame
-  Nanos spare_{};  // by the line, then
+  Nanos under_way_{};  // of the page that has not been read yet
+  Nanos at_{};         // of the last frame
+  Nanos spare_{};      // by the line, then
+  Nanos began_at_{};
   Nanos pressed_at_ = kLongAgo;
+  Nanos watched_{};  // from its beginning until it first pressed, with the older time counting for less
+  Nanos seen_{};     // spare in that time
 };
 
 }  // namespace kestrel::protocol::core
