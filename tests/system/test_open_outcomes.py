@@ -1,0 +1,89 @@
+"""Every outcome comes, and one that is long in coming does not hold up its stream."""
+
+import pytest
+
+
+def vehicle_of(computers, crashes, streams, hardware=""):
+    text = f'name = "open"\n[bound]\ncrashes = {crashes}\n[hardware]\n{hardware}\n'
+    text += "[classes]\ncontrol = 10\nslow = 100\n"
+    text += "".join(f'[[node]]\nname = "fc-{x}"\nrole = "computer"\n' for x in computers)
+    for name, more in streams.items():
+        text += f'[[node]]\nname = "{name}"\n[[stream]]\nname = "{name}"\nsender = "{name}"\nbytes = 8\n{more}\n'
+    return text
+
+
+@pytest.fixture
+def outcomes(simulate, history_of, tmp_path):
+    """outcomes(VEHICLE, SCENARIO) gives those of the stream `imu`, from a run that keeps every promise."""
+
+    def run(vehicle, scenario, judged=True):
+        files = tmp_path / "vehicle.toml", tmp_path / "scenario.toml"
+        for file, text in zip(files, (vehicle, scenario)):
+            file.write_text(text)
+        simulate(*files, judged=judged)
+        return history_of(tmp_path / "run", "--stream", "imu", "--event", "accept,refuse,unknown")
+
+    return run
+
+
+IMU = {"imu": 'class = "control"\nperiod_ms = 5'}
+
+
+def test_a_computer_that_keeps_restarting_does_not_put_an_unknown_off_for_good(outcomes):
+    restarts = "".join(f'{{kind = "crash", node = "fc-{x}", at_ms = 200, restart_after_ms = 20}},' for x in "abcd")
+    told = outcomes(
+        vehicle_of("abcde", 2, IMU),
+        f"""duration_s = 3
+        fault = [
+          {{kind = "crash", node = "fc-e", at_ms = 50}}, {restarts}
+          {{kind = "crash", node = "fc-d", at_ms = 400, every_ms = 200, restart_after_ms = 80}},
+        ]""",
+    )
+    assert 0 < max(line["t"] for line in told if line["ev"] == "unknown") < 1_000_000
+    assert {line["ev"] for line in told if line["t"] > 1_000_000} == {"accept"}
+
+
+def test_a_message_that_some_disks_have_dropped_ends_unknown_at_once(outcomes):
+    """fc-c is away for long, and so is the last to seal the segment that holds it."""
+    streams = {
+        "imu": 'class = "control"\nperiod_ms = 10',
+        "camera": 'class = "slow"\nperiod_ms = 4\nburst = 8',
+    }
+    told = outcomes(
+        vehicle_of("abc", 1, streams, "disk_retention_s = 5"),
+        """duration_s = 44
+        fault = [
+          {kind = "link_down", node = "imu", at_ms = 1000, for_ms = 41000},
+          {kind = "crash", node = "fc-b", at_ms = 2000, restart_after_ms = 100},
+          {kind = "crash", node = "fc-c", at_ms = 2000, restart_after_ms = 30000},
+        ]""",
+    )
+    assert 42_000_000 < max(line["t"] for line in told if line["ev"] == "unknown") < 42_200_000
+    assert {line["ev"] for line in told if line["t"] > 42_200_000} == {"accept"}
+
+
+def test_outcomes_of_an_ended_era_do_not_wait_for_a_lull(simulate, root, tmp_path):
+    (tmp_path / "restart.toml").write_text(
+        """duration_s = 2.6
+        seed = 8
+        fault = [
+          {kind = "crash", node = "computer-4", at_ms = 822.5, restart_after_ms = 121},
+          {kind = "crash", node = "computer-2", at_ms = 821.6, restart_after_ms = 229},
+          {kind = "crash", node = "computer-1", at_ms = 821.7, restart_after_ms = 264},
+        ]"""
+    )
+    assert simulate(root / "vehicles/streams-1000.toml", tmp_path / "restart.toml")["group_restarts"] == 1
+
+
+def test_nor_on_a_slow_bus(simulate, root, tmp_path):
+    case = root / "tests/system/slow_restart"
+    assert simulate(case / "vehicle.toml", case / "scenario.toml")["group_restarts"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A message that has just missed a sync waits for two"
+)
+def test_disks_that_take_30_ms_to_sync_accept_in_time(simulate, six, tmp_path):
+    (tmp_path / "slow.toml").write_text(f"{six.read_text()}\n[hardware]\ndisk_sync_ms = 30\n")
+    summary = simulate(tmp_path / "slow.toml", "--duration", 0.5, judged=False)
+    assert summary["promises"]["timeliness"]["verdict"] == "held"

@@ -1,0 +1,163 @@
+"""Whatever else takes the channel's time, disks that are replaced as slowly as Durability asks lose nothing."""
+
+import json
+import sys
+
+import pytest
+from runs import json_lines, summary_of
+
+COMPUTERS = ["fc-a", "fc-b", "fc-c", "dh-a", "dh-b"]
+
+
+def swaps(*times_ms, away_ms=20):
+    return [
+        {"kind": "crash", "node": node, "at_ms": at_ms, "restart_after_ms": away_ms, "disk": "empty"}
+        for node, at_ms in zip(COMPUTERS, times_ms)
+    ]
+
+
+def write_scenario(file, duration_s, faults):
+    tables = ("[[fault]]\n" + "".join(f"{k} = {json.dumps(v)}\n" for k, v in one.items()) for one in faults)
+    file.write_text(f"duration_s = {duration_s}\nseed = 1\n" + "".join(tables))
+    return file
+
+
+@pytest.fixture
+def fly(simulate, tmp_path):
+    """fly(VEHICLE, FAULTS) gives the summary of a run that ends just after the last of them begins."""
+
+    def run(vehicle, faults):
+        duration_s = max(fault["at_ms"] for fault in faults) / 1000 + 0.2
+        return simulate(vehicle, write_scenario(tmp_path / "faults.toml", duration_s, faults), judged=False)
+
+    return run
+
+
+@pytest.fixture
+def nine(root):
+    return root / "vehicles/kestrel-9.toml"
+
+
+def losses(summary):
+    durability = summary["promises"]["durability"]
+    assert durability["verdict"] != "not judged"
+    return [breach["what"] for breach in durability["first"]]
+
+
+def flapping(node, every_ms):
+    return [{"kind": "link_down", "node": node, "at_ms": 570, "for_ms": 1, "every_ms": every_ms}]
+
+
+# Kestrel-9's spare capacity copies its first 520 ms of log by 2.72 s.
+MEANWHILE = {
+    "nothing": [],
+    "a computer flaps": flapping("dh-b", 100),
+    "a sensor flaps": flapping("sun-1", 50),
+    "a disk is full": [{"kind": "disk_full", "node": "dh-b", "at_ms": 700, "for_ms": 2050}],
+}
+
+
+@pytest.mark.parametrize("meanwhile", MEANWHILE)
+def test_disks_replaced_in_turn_at_the_limit_lose_nothing(fly, nine, meanwhile):
+    assert losses(fly(nine, swaps(500, 1060, 1620, 2190, 2750) + MEANWHILE[meanwhile])) == []
+
+
+def test_nor_if_four_go_at_the_last_moment_and_that_costs_no_deadline(fly, nine):
+    summary = fly(nine, swaps(500, 2620, 2620, 2750, 2750))
+    assert losses(summary) == []
+    assert summary["late"] == summary["refused_from_correct"] == 0
+
+
+@pytest.mark.parametrize("meanwhile", ["a computer flaps", "a sensor flaps", "a disk is full"])
+def test_nor_if_something_has_held_the_refill_up_until_then(fly, nine, meanwhile):
+    assert losses(fly(nine, swaps(500, 2620, 2620, 2750, 2750) + MEANWHILE[meanwhile])) == []
+
+
+def test_a_refill_that_is_behind_takes_only_from_the_slowest_class(fly, nine):
+    summary = fly(nine, swaps(500, 1060, 1620, 2190, 2750) + MEANWHILE["a sensor flaps"])
+    late = {name for name, times in summary["latency_us"].items() if times["max"] > times["deadline"]}
+    assert late <= {"bulk"} and losses(summary) == []
+
+
+@pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates", "same-tick"])
+def test_one_swap_costs_no_deadline(simulate, root, tmp_path, name):
+    swap = {"kind": "crash", "node": "leader", "at_ms": 200, "restart_after_ms": 20, "disk": "empty"}
+    summary = simulate(root / f"vehicles/{name}.toml", write_scenario(tmp_path / "swap.toml", 2.5, [swap]))
+    assert summary["marks"]["refill"] > 0
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Durability counts on all of the spare capacity, so the swaps' own frames are at the cost of bulk",
+)
+def test_disks_replaced_in_turn_at_the_limit_cost_no_deadline(fly, nine):
+    summary = fly(nine, swaps(1000, 2212, 3425, 4637, 5850, away_ms=100))
+    assert summary["late"] == summary["refused_from_correct"] == 0
+
+
+def test_last_copies_are_rescued_on_a_channel_with_nothing_to_spare(fly, six, tmp_path):
+    raw = 'name = "raw"\nsender = "camera"\nclass = "bulk"\nbytes = 8\nperiod_ms = 4.4\nburst = 10\n'
+    (tmp_path / "full.toml").write_text(f"{six.read_text()}\n[[stream]]\n{raw}")
+    summary = fly(tmp_path / "full.toml", swaps(200, 3000, 6000))
+    assert summary["bus_load"]["a"] > 0.99 and losses(summary) == []
+
+
+REPLAYER = """
+import kestrel
+
+class Replayer(kestrel.Application):
+    reacts = False
+    position = 0
+    def on_start(self):
+        self.node.set_timer(100 * kestrel.MS)
+    def on_deliver(self, message):
+        self.position = message.position
+    def on_timer(self):
+        self.on_fetch_done()
+    def on_fetch_done(self):
+        self.node.replay(FIRST, self.position)
+
+kestrel.run(Replayer())
+"""
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_replays_without_end_leave_the_refill_its_pace(kestrel, six, environment, tmp_path, nodes):
+    vehicle = six.read_text()
+    for node in range(nodes):
+        program = tmp_path / f"panel-{node}.py"
+        program.write_text(f"#!{sys.executable}\nFIRST = {7 * node}\n{REPLAYER}")
+        program.chmod(0o755)
+        vehicle += f'\n[[node]]\nname = "panel-{node}"\nprogram = ["{program}"]\n'
+    (tmp_path / "panels.toml").write_text(vehicle)
+    scenario = write_scenario(tmp_path / "swaps.toml", 2.1, swaps(500, 1800, 1900))
+    kestrel("run", tmp_path / "panels.toml", scenario, "--out", tmp_path / "run", env=environment, status=None)
+    summary = summary_of(tmp_path / "run")
+    assert summary["program_failures"] == [] and losses(summary) == []
+
+
+def test_the_start_of_a_page_outlives_its_sender(kestrel, fly, nine, tmp_path):
+    """The first page takes 160 ms. Its sender dies before that, and then all other disks that have it go."""
+    others = {"kind": "power_cycle", "at_ms": 690, "for_ms": 10, "disk": "empty", "nodes": COMPUTERS[1:]}
+    fly(nine, swaps(500) + [{"kind": "crash", "node": "fc-b", "at_ms": 660}, others])
+    log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
+    assert [line["pos"] for line in log[:50]] == list(range(50))
+
+
+def test_a_log_of_many_eras_is_not_counted_again_and_again(kestrel, simulate, root, tmp_path):
+    """Each census of 120 eras takes ten rounds of inventories."""
+    cycles = [{"kind": "power_cycle", "at_ms": 60 * turn, "for_ms": 1} for turn in range(1, 121)]
+    vehicle = root / "tests/released/0.3.0/vehicle.toml"
+    others = {"kind": "power_cycle", "at_ms": 7900, "for_ms": 10, "disk": "empty", "nodes": ["fc-b", "fc-c"]}
+    faults = [*cycles, *swaps(7300), others]
+    assert losses(simulate(vehicle, write_scenario(tmp_path / "eras.toml", 8, faults), judged=False)) == []
+
+
+@pytest.mark.parametrize("name, sync_ms", [("kestrel-9", 1), ("sporadic", 5)])
+def test_one_full_disk_costs_no_deadline(simulate, root, tmp_path, name, sync_ms):
+    vehicle = (root / f"vehicles/{name}.toml").read_text()
+    (tmp_path / "vehicle.toml").write_text(f"{vehicle}\n[hardware]\ndisk_sync_ms = {sync_ms}\n")
+    full = {"kind": "disk_full", "node": "leader", "at_ms": 100}
+    summary = simulate(tmp_path / "vehicle.toml", write_scenario(tmp_path / "full.toml", 2, [full]))
+    assert summary["load_by_purpose"]["a"]["disk"] < 0.04
