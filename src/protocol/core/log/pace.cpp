@@ -19,7 +19,7 @@ void Pace::begin(Nanos since) {
   began_at_ = at_;
   watched_ = kPlannedBits * timing_.bit;
   seen_ = watched_ * timing_.spare_permille / kPermille;
-  debt_ = spare_in(at_ - since);
+  debt_ = std::max(spare_ - since, Nanos{});
 }
 
 void Pace::on_frame(Kind kind, bool head, Nanos at) {

@@ -15,7 +15,7 @@ class Pace {
  public:
   Pace(const Context& context, const Line& line) : timing_(context.timing), line_(line) {}
 
-  // There has been something to copy since then.
+  // There has been something to copy since the line's spare time was that.
   void begin(Nanos since);
   // An ask, or any part of any page.
   void on_frame(Kind kind, bool head, Nanos at);

@@ -14,7 +14,7 @@ void Tally::begin(Position end) {
 }
 
 // The newest entries are on their way to every disk, and were not accepted before f+1 had synced them.
-SeatSet Tally::add(const Stretch& stretch, SeatSet seats) {
+bool Tally::add(const Stretch& stretch, SeatSet seats) {
   const Range range = stretch.range;
   const Position size = range.end - range.first;
   const int f = context_.plan.crashes;
@@ -29,10 +29,10 @@ SeatSet Tally::add(const Stretch& stretch, SeatSet seats) {
 
   lacking_ |= lacking;
   const bool first = std::exchange(first_, false);
-  SeatSet lost = 0;
+  bool lost = false;
   for_each_node(lacking, [&](Seat seat) {
     if (first) kept_[seat] = end_;
-    if (range.first < kept_[seat]) lost |= seat_bit(seat);
+    lost |= range.first < kept_[seat];
   });
   return lost;
 }

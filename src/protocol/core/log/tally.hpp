@@ -17,9 +17,9 @@ class Tally {
 
   // `end`: of the entries that are counted.
   void begin(Position end);
-  // In turn, each stretch that the disks should hold. Returns those of `seats` that have lost it: they lack
+  // In turn, each stretch that the disks should hold. Returns whether one of `seats` has lost it: it lacks
   // it, and not just for having been away.
-  SeatSet add(const Stretch& stretch, SeatSet seats);
+  bool add(const Stretch& stretch, SeatSet seats);
   void finish(SeatSet seats);
   void on_copied(Position entries, bool rescued);
   // Those computers have come or gone.
