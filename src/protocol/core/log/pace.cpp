@@ -7,6 +7,8 @@ constexpr int kPermille = 1000;
 constexpr int kPartBits = 135;
 // After it has pressed, the slowest data takes the spare time for about so long.
 constexpr int kPressedLatelyBits = 50'000;
+// It goes faster by one part in so many, for the error of its measurement.
+constexpr int kMargin = 100;
 constexpr int kMostCreditBits = 100'000;
 // A bus that has been silent for longer had no time to spare.
 constexpr int kLongestGuessBits = 300'000;
@@ -15,7 +17,7 @@ constexpr int kPlannedBits = 100'000;
 constexpr int kMostWatchedBits = 4'000'000;
 
 void Pace::begin(Nanos since) {
-  paid_ = {};
+  paid_ = most_debt_ = {};
   began_at_ = at_;
   watched_ = kPlannedBits * timing_.bit;
   seen_ = watched_ * timing_.spare_permille / kPermille;
@@ -24,7 +26,8 @@ void Pace::begin(Nanos since) {
 
 void Pace::on_frame(Kind kind, bool head, Nanos at) {
   const Nanos measured = line_.spare() - std::exchange(spare_, line_.spare());
-  debt_ += presses() ? spare_in(at - at_) : measured;
+  const Nanos due = presses() ? spare_in(at - at_) : measured;
+  debt_ += due + due / kMargin;
   if (pressed_at_ < began_at_) {
     watched_ += at - at_;
     seen_ += measured;
@@ -41,6 +44,7 @@ void Pace::on_frame(Kind kind, bool head, Nanos at) {
 
 void Pace::on_copied(Position entries) {
   debt_ = std::max(debt_ - time_for(entries), -kMostCreditBits * timing_.bit);
+  most_debt_ = std::max(most_debt_, debt_);
   paid_ += time_for(entries);
   under_way_ = {};
 }

@@ -35,6 +35,8 @@ class Pace {
     return timing_.plain_entry * static_cast<std::int64_t>(entries);
   }
   [[nodiscard]] Nanos paid() const { return paid_; }
+  // That any page has left.
+  [[nodiscard]] Nanos most_debt() const { return most_debt_; }
   [[nodiscard]] bool presses() const;
 
  private:
@@ -45,6 +47,7 @@ class Pace {
   const Timing& timing_;
   const Line& line_;
   Nanos debt_{};
+  Nanos most_debt_{};
   Nanos paid_{};
   Nanos under_way_{};  // of the page that has not been read yet
   Nanos at_{};         // of the last frame
