@@ -21,16 +21,16 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
   const bool exposed = range.first < safe_ && std::popcount(stretch.synced) <= f;
   if (exposed || copies_of(stretch, stretch.holders) <= f) counted_.short_of_copies += size;
 
-  const SeatSet lacking = seats & ~stretch.holders;
+  const SeatSet without = lacking(stretch, seats);
   const SeatSet unsynced = seats & stretch.holders & ~stretch.synced;
   const bool overdue = (exposed || range.first < settled_) && (unsynced & ~stretch.failing) != 0;
-  if (lacking != 0 || overdue || (unsynced & stretch.failing) != 0) counted_.to_refill += size;
+  if (without != 0 || overdue || (unsynced & stretch.failing) != 0) counted_.to_refill += size;
   awaits_sync_ |= overdue;
 
-  lacking_ |= lacking;
+  lacking_ |= without;
   const bool first = std::exchange(first_, false);
   bool lost = false;
-  for_each_node(lacking, [&](Seat seat) {
+  for_each_node(without, [&](Seat seat) {
     if (first) kept_[seat] = end_;
     lost |= range.first < kept_[seat];
   });

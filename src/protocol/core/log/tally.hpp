@@ -11,6 +11,10 @@ inline int copies_of(const Stretch& stretch, SeatSet holders) {
   return std::popcount<SeatSet>(stretch.synced | (holders & ~stretch.failing));
 }
 
+inline SeatSet lacking(const Stretch& stretch, SeatSet seats) {
+  return seats & ~stretch.holders & ~stretch.closers;
+}
+
 class Tally {
  public:
   Tally(const Context& context, const Frontier& frontier) : context_(context), frontier_(frontier) {}
