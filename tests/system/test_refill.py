@@ -9,10 +9,10 @@ from breaches import failures_in
 from judge import failed_by_summary
 from runs import json_lines
 
-FIRST_MS = 400
+FIRST_MS = 750
 AWAY_MS = 100
-ALLOWANCE = 1.1  # over the time that the entries would take as plain frames, back to back
-REJOIN_MS = 15  # of the channel's time, for a snapshot, the inventories and half a page that comes too late
+ALLOWANCE = 1.0  # over the time that the entries would take as plain frames, back to back
+REJOIN_MS = 0  # Durability gives no time for a swap's snapshot and inventories
 
 
 @pytest.fixture
@@ -149,7 +149,7 @@ def prompt_station(folder, load):
 @pytest.mark.parametrize("seed", [1, 4])
 def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
     """Its channel is idle for an eighth of the time, and no message can take a life-sign's place."""
-    swap_in_turn(prompt_station(tmp_path, 0.55), seed)
+    swap_in_turn(prompt_station(tmp_path, 0.645), seed)
 
 
 def test_a_vehicle_of_only_urgent_and_prompt_messages_fits_at_full_load(simulate, tmp_path):
