@@ -138,10 +138,13 @@ def test_status_shows_a_replaced_disk_being_refilled(kestrel, live):
     with live() as run:
         run.wait_for_view(6)
         run.run_on(1.5)
+        kestrel("inject", run.folder, "sync_fail", "node=fc-b")
         kestrel("inject", run.folder, "crash", "node=fc-b", "disk=empty", "restart_after_ms=50")
         eventually(lambda: run.status()["nodes"][1]["life"] == 2, "a restart")
         run.wait_for_view(6)
+        # However slow the host, the refill cannot be over while the new disk syncs nothing.
         eventually(lambda: run.status()["log"]["to_refill"] > 0, "a refill")
+        kestrel("inject", run.folder, "repair", "node=fc-b")
         eventually(lambda: run.status()["log"] == {"short_of_copies": 0, "to_refill": 0}, "its end")
         assert "0 entries short of f+1 copies, 0 still to refill" in kestrel("status", run.folder).stdout
         kestrel("inject", run.folder, "crash", "node=fc-a")

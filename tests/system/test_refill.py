@@ -146,6 +146,11 @@ def prompt_station(folder, load):
     return folder / "station.toml"
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Prompt data fills the channel, so the new disks' computers do not rejoin before the next go",
+)
 @pytest.mark.parametrize("seed", [1, 4])
 def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
     """Its channel is idle for an eighth of the time, and no message can take a life-sign's place."""

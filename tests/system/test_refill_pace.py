@@ -9,10 +9,10 @@ from runs import json_lines, summary_of
 COMPUTERS = ["fc-a", "fc-b", "fc-c", "dh-a", "dh-b"]
 
 
-def swaps(*times_ms, away_ms=20):
+def swaps(*times_ms, away_ms=20, order=COMPUTERS):
     return [
         {"kind": "crash", "node": node, "at_ms": at_ms, "restart_after_ms": away_ms, "disk": "empty"}
-        for node, at_ms in zip(COMPUTERS, times_ms)
+        for node, at_ms in zip(order, times_ms)
     ]
 
 
@@ -52,8 +52,8 @@ def spaced(last_ms):
     return swaps(*(500 + (last_ms - 500) * turn // 4 for turn in range(5)))
 
 
-def bunched(last_ms):
-    return swaps(500, last_ms - 170, last_ms - 170, last_ms, last_ms)
+def bunched(last_ms, order=COMPUTERS):
+    return swaps(500, last_ms - 170, last_ms - 170, last_ms, last_ms, order=order)
 
 
 # Kestrel-9's spare capacity copies its first 520 ms of log by 2.75 s, and by 3.1 s beside a node's rejoins.
@@ -64,7 +64,7 @@ PLANS = {
     "at the last moment, as a sensor flaps": bunched(3100) + flapping("sun-1", 50),
     "slowly, as a computer flaps": spaced(6500) + flapping("dh-b", 100),
     "at the last moment, as a computer flaps": bunched(3100) + flapping("dh-b", 100),
-    "at the last moment, as the first computer flaps": bunched(3100) + flapping("fc-a", 100),
+    "at the last moment, as the first computer flaps": bunched(3100, COMPUTERS[::-1]) + flapping("fc-a", 100),
     "slowly, while a disk is full": [
         *spaced(6500),
         {"kind": "disk_full", "node": "dh-b", "at_ms": 750, "for_ms": 5750},
