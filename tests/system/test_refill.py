@@ -51,11 +51,11 @@ def swap_in_turn(simulate, copy_ms, tmp_path):
     return run
 
 
-def run_script(kestrel, folder, vehicle, script, seed):
+def run_script(simulate, folder, vehicle, script, seed):
     files = folder / "vehicle.toml", folder / "scenario.toml"
     for file, document in zip(files, (vehicle, cases.make_scenario(vehicle, script, seed))):
         file.write_text(cases.to_toml(document))
-    kestrel("run", *files, "--in-process", "--out", folder / "run")
+    simulate(*files)
 
 
 @pytest.mark.parametrize("name", ["kestrel-9", "six-nodes", "long-messages", "hot-senders", "loop-rates"])
@@ -133,9 +133,9 @@ def test_a_crash_and_then_f_lost_disks_leave_no_member_without_its_outcome(kestr
     assert promises["no_silent_failure"]["verdict"] == "held"
 
 
-def test_last_copies_go_first_although_a_newcomer_has_others_to_send(kestrel, tmp_path):
+def test_last_copies_go_first_although_a_newcomer_has_others_to_send(simulate, tmp_path):
     """One disk is in mid-refill when a second goes back to an old copy, and the third is emptied next."""
-    run_script(kestrel, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
+    run_script(simulate, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
 
 
 def prompt_station(folder, load):
@@ -275,12 +275,7 @@ def test_a_loss_on_buses_with_nothing_to_spare_is_a_breach_and_names_the_limit(k
         assert "more than f disks were lost before the channel could have refilled them" in verdict.stdout
 
 
-def test_inventories_leave_a_slow_bus_time_for_the_refill(kestrel, root, tmp_path):
-    case, options = root / "tests/resumed/inventories-on-a-slow-bus", (
-        "--in-process",
-        "--out",
-        tmp_path / "run",
-    )
-    kestrel("run", case / "earlier-vehicle.toml", case / "earlier-scenario.toml", *options)
-    result = kestrel("run", case / "vehicle.toml", case / "scenario.toml", "--resume", *options)
-    assert "All promises held" in result.stdout
+def test_inventories_leave_a_slow_bus_time_for_the_refill(simulate, root):
+    case = root / "tests/resumed/inventories-on-a-slow-bus"
+    simulate(case / "earlier-vehicle.toml", case / "earlier-scenario.toml")
+    simulate(case / "vehicle.toml", case / "scenario.toml", "--resume")

@@ -3,6 +3,9 @@
 namespace kestrel::protocol::core {
 
 constexpr int kPermille = 1000;
+constexpr int kUsualStuffBits = 4;
+// Any less may be a frame's own stuff bits.
+constexpr int kLeastGapBits = 6;
 // Of plain frames, that a part stands for until its page is read.
 constexpr int kPartBits = 135;
 // After it has pressed, the slowest data takes the spare time for about so long.
@@ -16,16 +19,28 @@ constexpr int kLongestGuessBits = 300'000;
 constexpr int kPlannedBits = 100'000;
 constexpr int kMostWatchedBits = 4'000'000;
 
+void Pace::count_spare(Kind kind, const can::Frame& frame) {
+  Nanos time = line_.interval();
+  if (kind < Kind::snapshot || kind >= Kind::data) {
+    time -= (can::unstuffed_bits(frame.size(), frame.extended) + kUsualStuffBits) * timing_.bit;
+    if (time < kLeastGapBits * timing_.bit) return;
+  }
+  time = std::min(time, timing_.beat);
+  spare_ += time;
+  if (!fills_disks(kind)) unused_ += time;
+}
+
 void Pace::begin(Nanos since) {
   paid_ = most_debt_ = {};
   began_at_ = at_;
   watched_ = kPlannedBits * timing_.bit;
   seen_ = watched_ * timing_.spare_permille / kPermille;
-  debt_ = std::max(spare_ - since, Nanos{});
+  debt_ = unused_ - since;
+  spare_ = {};
 }
 
 void Pace::on_frame(Kind kind, bool head, Nanos at) {
-  const Nanos measured = line_.spare() - std::exchange(spare_, line_.spare());
+  const Nanos measured = std::exchange(spare_, {});
   const Nanos due = presses() ? spare_in(at - at_) : measured;
   debt_ += due + due / kMargin;
   if (pressed_at_ < began_at_) {

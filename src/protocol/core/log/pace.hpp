@@ -15,7 +15,9 @@ class Pace {
  public:
   Pace(const Context& context, const Line& line) : timing_(context.timing), line_(line) {}
 
-  // There has been something to copy since the line's spare time was that.
+  // Any frame at all.
+  void count_spare(Kind kind, const can::Frame& frame);
+  // There has been something to copy since unused() was that.
   void begin(Nanos since);
   // An ask, or any part of any page.
   void on_frame(Kind kind, bool head, Nanos at);
@@ -34,6 +36,8 @@ class Pace {
   [[nodiscard]] Nanos time_for(Position entries) const {
     return timing_.plain_entry * static_cast<std::int64_t>(entries);
   }
+  // All the spare time so far that has gone to no refill.
+  [[nodiscard]] Nanos unused() const { return unused_; }
   [[nodiscard]] Nanos paid() const { return paid_; }
   // That any page has left.
   [[nodiscard]] Nanos most_debt() const { return most_debt_; }
@@ -51,7 +55,8 @@ class Pace {
   Nanos paid_{};
   Nanos under_way_{};  // of the page that has not been read yet
   Nanos at_{};         // of the last frame
-  Nanos spare_{};      // by the line, then
+  Nanos spare_{};      // since then
+  Nanos unused_{};
   Nanos began_at_{};
   Nanos pressed_at_ = kLongAgo;
   Nanos watched_{};  // from its beginning until it first pressed, with the older time counting for less
