@@ -29,10 +29,11 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
 
   lacking_ |= without;
   const bool first = std::exchange(first_, false);
+  if (first) with_first_ = seats & ~without;
   bool lost = false;
   for_each_node(without, [&](Seat seat) {
-    if (first) kept_[seat] = end_;
-    lost |= range.first < kept_[seat];
+    if (first) kept_[seat] = std::max(kept_[seat], std::min(left_at_[seat], end_));
+    lost |= range.first + size / 2 < kept_[seat];
   });
   return lost;
 }
@@ -40,6 +41,10 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
 void Tally::finish(SeatSet seats) {
   shown_ = counted_;
   whole_ = seats & ~lacking_;
+  for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
+    if ((seats & seat_bit(seat)) == 0) left_at_[seat] = std::min(left_at_[seat], end_);
+    if ((with_first_ & seat_bit(seat)) != 0) left_at_[seat] = kNoPosition;
+  }
 }
 
 void Tally::on_copied(Position entries, bool rescued) {

@@ -17,12 +17,14 @@ inline SeatSet lacking(const Stretch& stretch, SeatSet seats) {
 
 class Tally {
  public:
-  Tally(const Context& context, const Frontier& frontier) : context_(context), frontier_(frontier) {}
+  Tally(const Context& context, const Frontier& frontier) : context_(context), frontier_(frontier) {
+    left_at_.fill(kNoPosition);
+  }
 
   // `end`: of the entries that are counted.
   void begin(Position end);
   // In turn, each stretch that the disks should hold. Returns whether one of `seats` has lost it: it lacks
-  // it, and not just for having been away.
+  // it, and most of it not just for having been away.
   bool add(const Stretch& stretch, SeatSet seats);
   void finish(SeatSet seats);
   void on_copied(Position entries, bool rescued);
@@ -43,9 +45,12 @@ class Tally {
   Position safe_ = 0;     // as the census began
   Position settled_ = 0;  // and as the one before did. Every disk has had time to sync that.
   std::array<Position, kMaxComputers> kept_{};  // that disk has held all below
-  SeatSet lacking_ = 0;                         // anything, so far
-  SeatSet whole_ = 0;                           // by the last census, and in the view ever since
-  bool first_ = false;                          // no stretch has been added
+  std::array<Position, kMaxComputers>
+      left_at_;  // or before, if it has been away since it held the first stretch
+  SeatSet with_first_ = 0;
+  SeatSet lacking_ = 0;  // anything, so far
+  SeatSet whole_ = 0;    // by the last census, and in the view ever since
+  bool first_ = false;   // no stretch has been added
   bool awaits_sync_ = false;
 };
 
