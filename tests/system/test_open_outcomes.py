@@ -8,7 +8,9 @@ def vehicle_of(computers, crashes, streams, hardware=""):
     text += "[classes]\ncontrol = 10\nslow = 100\n"
     text += "".join(f'[[node]]\nname = "fc-{x}"\nrole = "computer"\n' for x in computers)
     for name, more in streams.items():
-        text += f'[[node]]\nname = "{name}"\n[[stream]]\nname = "{name}"\nsender = "{name}"\nbytes = 8\n{more}\n'
+        text += (
+            f'[[node]]\nname = "{name}"\n[[stream]]\nname = "{name}"\nsender = "{name}"\nbytes = 8\n{more}\n'
+        )
     return text
 
 
@@ -30,7 +32,9 @@ IMU = {"imu": 'class = "control"\nperiod_ms = 5'}
 
 
 def test_a_computer_that_keeps_restarting_does_not_put_an_unknown_off_for_good(outcomes):
-    restarts = "".join(f'{{kind = "crash", node = "fc-{x}", at_ms = 200, restart_after_ms = 20}},' for x in "abcd")
+    restarts = "".join(
+        f'{{kind = "crash", node = "fc-{x}", at_ms = 200, restart_after_ms = 20}},' for x in "abcd"
+    )
     told = outcomes(
         vehicle_of("abcde", 2, IMU),
         f"""duration_s = 3

@@ -142,7 +142,9 @@ def test_replays_without_end_leave_the_refill_its_pace(kestrel, six, environment
         vehicle += f'\n[[node]]\nname = "panel-{node}"\nprogram = ["{program}"]\n'
     (tmp_path / "panels.toml").write_text(vehicle)
     scenario = write_scenario(tmp_path / "swaps.toml", 2.1, swaps(500, 1800, 1900))
-    kestrel("run", tmp_path / "panels.toml", scenario, "--out", tmp_path / "run", env=environment, status=None)
+    kestrel(
+        "run", tmp_path / "panels.toml", scenario, "--out", tmp_path / "run", env=environment, status=None
+    )
     summary = summary_of(tmp_path / "run")
     assert summary["program_failures"] == [] and losses(summary) == []
 

@@ -63,7 +63,10 @@ def test_f_disks_may_go_as_soon_as_nothing_is_short_of_copies(kestrel, watch, tm
         '{kind = "power_cycle", at_ms = 600, for_ms = 10, disk = "empty", nodes = ["fc-a"]}',
     ]
     safe_ms = max(next(ms for ms, short, _ in seen if ms > 600 and short == 0) for seen in watch(*faults))
-    watch(*faults, f'{{kind = "power_cycle", at_ms = {safe_ms + 1}, for_ms = 10, disk = "empty", nodes = ["fc-b"]}}')
+    watch(
+        *faults,
+        f'{{kind = "power_cycle", at_ms = {safe_ms + 1}, for_ms = 10, disk = "empty", nodes = ["fc-b"]}}',
+    )
     assert "lack" not in kestrel("log", tmp_path / "run").stderr
 
 
@@ -72,7 +75,9 @@ SWAP = '{kind = "crash", node = "fc-a", at_ms = 300, restart_after_ms = 50, disk
 
 def test_a_refill_ends_at_0_on_every_computer(watch):
     for seen in watch(SWAP):
-        assert max(to_refill for _, _, to_refill in seen) > 50 and seen[-1][1:] == (0, 0) and seen[-1][0] < 600
+        assert (
+            max(to_refill for _, _, to_refill in seen) > 50 and seen[-1][1:] == (0, 0) and seen[-1][0] < 600
+        )
 
 
 def test_what_a_new_disk_cannot_write_is_still_to_refill(watch):
