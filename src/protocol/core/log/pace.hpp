@@ -1,0 +1,66 @@
+// How far the refill is behind the pace that Durability counts on, at which each entry takes a plain frame's
+// time out of the channel's spare time.
+//
+// Spare time is measured on the line, and includes what snapshots, replays and lost pages take. While the
+// refill presses, the line cannot show what would have been spare, so the share that it showed before stands
+// in.
+#pragma once
+
+#include "protocol/core/bus/line.hpp"
+
+namespace kestrel::protocol::core {
+
+// A *debt* is in the channel's time.
+class Pace {
+ public:
+  Pace(const Context& context, const Line& line) : timing_(context.timing), line_(line) {}
+
+  // Any frame at all.
+  void count_spare(Kind kind, const can::Frame& frame);
+  // There has been something to copy since unused() was that.
+  void begin(Nanos since);
+  // An ask, or any part of any page.
+  void on_frame(Kind kind, bool head, Nanos at);
+  void on_copied(Position entries);
+  // No pace copies more than there is.
+  void on_left(Position entries) { debt_ = std::min(debt_, time_for(entries)); }
+  // A lead in copying some entries is of no use to others.
+  void drop_credit() { debt_ = std::max(debt_, Nanos{}); }
+
+  // From when the debt is above that, if no more is copied.
+  [[nodiscard]] Nanos owes_from(Nanos allowed) const;
+  // The debt that it could pay off in copying so many, if it took all the time of the slowest data.
+  [[nodiscard]] Nanos can_make_up(Position entries) const;
+  // How long that would take.
+  [[nodiscard]] Nanos sprint_for(Position entries) const;
+  [[nodiscard]] Nanos time_for(Position entries) const {
+    return timing_.plain_entry * static_cast<std::int64_t>(entries);
+  }
+  // All the spare time so far that has gone to no refill.
+  [[nodiscard]] Nanos unused() const { return unused_; }
+  [[nodiscard]] Nanos paid() const { return paid_; }
+  // That any page has left.
+  [[nodiscard]] Nanos most_debt() const { return most_debt_; }
+  [[nodiscard]] bool presses() const;
+
+ private:
+  [[nodiscard]] Nanos spare_in(Nanos time) const;
+  [[nodiscard]] Nanos work_in(Position entries) const;
+  [[nodiscard]] std::int64_t spare_permille() const;
+
+  const Timing& timing_;
+  const Line& line_;
+  Nanos debt_{};
+  Nanos most_debt_{};
+  Nanos paid_{};
+  Nanos under_way_{};  // of the page that has not been read yet
+  Nanos at_{};         // of the last frame
+  Nanos spare_{};      // since then
+  Nanos unused_{};
+  Nanos began_at_{};
+  Nanos pressed_at_ = kLongAgo;
+  Nanos watched_{};  // from its beginning until it first pressed, with the older time counting for less
+  Nanos seen_{};     // spare in that time
+};
+
+}  // namespace kestrel::protocol::core
