@@ -1,10 +1,12 @@
 // The gates' status register, at every node: which media work.
 //
 // A medium's bit drops when a frame is kept that the controller did not hear over it, since it is dead, cut
-// on the way, or shut out. It rises once the node has heard every frame over it, unspoilt, for a period in
-// which every member sends. A change interrupts the driver.
+// on the way, or shut out, or when it has spoilt several frames of one sender in a row. It rises once the
+// node has heard every frame over it, unspoilt, for a period in which every member sends. A change interrupts
+// the driver.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "can/units.hpp"
@@ -21,13 +23,16 @@ class Health {
   }
 
   // `keepers` have kept a frame, which was wrong on the media `spoilt`. Returns those whose register changed.
-  NodeSet on_frame(NodeSet keepers, const ByMedium& missed, BusSet spoilt, BitTime now, BitTime removal) {
+  NodeSet on_frame(NodeId sender, NodeSet keepers, const ByMedium& missed, BusSet spoilt, BitTime now,
+                   BitTime removal) {
     NodeSet changed = 0;
     for (BusId bus = 0; bus < kBusCount; ++bus) {
       Medium& medium = media_[bus];
       const NodeSet before = medium.down;
       const NodeSet wrong = contains(spoilt, bus) ? keepers : missed[bus];
-      medium.down |= missed[bus];
+      int& in_a_row = medium.spoilt_in_a_row[sender];
+      in_a_row = contains(spoilt, bus) ? std::min(in_a_row + 1, kMostSpoilt) : 0;
+      medium.down |= in_a_row == kMostSpoilt ? keepers : missed[bus];
       medium.on_trial &= ~wrong;
       for_each_node(before & keepers & ~wrong, [&](NodeId node) {
         Trial& trial = medium.trials[node];
@@ -47,6 +52,8 @@ class Health {
   }
 
  private:
+  static constexpr int kMostSpoilt = 4;  // which rare noise does not reach
+
   struct Trial {
     BitTime began_at = 0;
     BitTime heard_at = 0;
@@ -55,6 +62,7 @@ class Health {
     NodeSet down = 0;
     NodeSet on_trial = 0;  // the last frame that they kept came over it
     std::array<Trial, kMaxNodes> trials{};
+    std::array<int, kMaxNodes> spoilt_in_a_row{};  // by sender
   };
 
   std::array<Medium, kBusCount> media_{};

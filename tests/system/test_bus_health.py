@@ -85,6 +85,12 @@ def test_a_time_of_being_cut_off_repairs_no_bus(told, heater, fault):
     assert [(ms >= 400, working) for ms, bus, working in reports if bus == failed] == [(0, 0), (1, 1)]
 
 
+def test_a_node_that_restarts_is_told_of_a_bad_transmitter_again(told, heater):
+    restart = 'kind = "crash", node = "heater", at_ms = 260, restart_after_ms = 10'
+    reports = told(heater(PYTHON), FAULTS["a computer's transmitter"][0], restart)
+    assert [(bus, working) for ms, bus, working in reports if ms >= 270] == [("a", False), ("a", True)]
+
+
 def test_so_is_a_cpp_program(told, heater, root, binary, tmp_path):
     vehicle = heater(PYTHON)
     vehicle.write_text(vehicle.read_text().replace("./heater.py", "./heater"))

@@ -102,7 +102,7 @@ def sent_by(nodes, after_us, trace):
 
 
 def expect_greetings(frames):
-    """Each frame has an extension that is data in no plan: a greeting's, or one of the 2,048 veils after those."""
+    """Each frame's extension is data in no plan: a greeting's, or one of the 2,048 veils after those."""
     identifiers = {frame.partition("#")[0] for frame, _ in frames}
     places = {int(one, 16) % 2**18 - 0x3F554 if len(one) == 8 else -1 for one in identifiers}
     assert places & {0, 1, 2}

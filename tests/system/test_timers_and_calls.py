@@ -61,6 +61,26 @@ def test_a_program_that_retries_from_on_refuse_is_told_so(printed, heater, tmp_p
     assert "keeps submitting from on_refuse" in failure["error"]
 
 
+@pytest.mark.parametrize("kind", ["pause", "link_down"])
+def test_a_leaver_that_answers_its_last_accept_is_refused_before_it_is_excluded(printed, heater, kind):
+    """It is away as that message is accepted, and learns of it when it is back."""
+    program = """
+        def on_view(self, view):
+            self.on_accept(None, -1, 0, False)
+        def on_accept(self, stream, n, position, late):
+            self.node.submit("heater.state", bytes([(n + 1) % 256]))
+        def on_refuse(self, stream, n, reason):
+            print("refused")
+        def on_excluded(self):
+            print("excluded")
+        """
+    vehicle = heater(program)
+    vehicle.write_text(vehicle.read_text().replace("period_ms = 500\nmin_gap_ms = 1", "period_ms = 2"))
+    leave = '{kind = "leave", node = "heater", at_ms = 50}'
+    away = f'{{kind = "{kind}", node = "heater", at_ms = 50.01, for_ms = 30}}'
+    assert printed(vehicle, f"{leave}, {away}", "--duration", 0.2) == [["refused"], ["excluded"]]
+
+
 @pytest.mark.parametrize("protocol", ["kestrel", "native", "edcan"])
 def test_a_held_submit_is_made(printed, heater, tmp_path, protocol):
     program = """
