@@ -200,6 +200,26 @@ def test_no_proof_rests_on_the_statistics_of_stuff_bits(analyze, root):
     assert not any("standard deviations" in line for line in proof["assumptions"])
 
 
+def test_a_carry_takes_no_longer_than_the_analysis_counts(analyze, fly, history_of, tmp_path):
+    text = "[bound]\nomissions = 0\ncrashes = 1\n[classes]\ncontrol = 14\nbulk = 2000\n"
+    text += nodes(*(f"n{n}" for n in range(30)))
+    text += "".join(stream(f"c{n}", f"n{n}", "control", 20) for n in range(30))
+    text += "".join(stream(f"b{n}", f"n{n}", "bulk", 1000, 16) for n in range(30))
+    counted = analyze(text, status=None)["streams"][0]["terms_us"]["a carry, if the computers' logs fork"]
+    standstills = []
+    for n in range(20):
+        cut = 'kind = "link_down", bus = "both", for_ms = 0.4'
+        cuts = [
+            f'{{{cut}, node = "fc-{x}", at_ms = {40 + 0.37 * n + late:.2f}}}'
+            for x, late in (("a", 0), ("b", 0.45))
+        ]
+        (tmp_path / "cuts.toml").write_text(f"duration_s = 0.12\nfault = [{', '.join(cuts)}]\n")
+        if fly(tmp_path / "cuts.toml")["group_restarts"] == 0:
+            times = sorted(line["t"] for line in history_of(tmp_path / "run") if line["ev"] == "deliver")
+            standstills.append(max(later - at for at, later in zip(times, times[1:])))
+    assert 10_000 < max(standstills) <= counted
+
+
 def loop_vehicle(size, faults, loops, period_ms, deadline_ms, phase):
     computers = 2 * faults + 1
     text = f"[bound]\nomissions = {faults}\ncrashes = {faults}\n[classes]\nloop = {deadline_ms}\nslow = 100\n"
