@@ -6,8 +6,9 @@ from .search import put, search
 def upholding(n, frames, off=None):
     """One carry, by computer 0. Can bytes that a minority has misread be confirmed?
 
-    A log is a string: a is a frame as it was sent, x a misreading, each with its number; C is the carry and R its release. Any computer
-    may miss any frame. The first heirs take a snapshot of the carrier's log at any moment after the carry.
+    A log is a string: a is a frame as it was sent and x a misreading, each with its number; C is the carry
+    and R its release. Any computer may miss any frame. The heirs take a snapshot of the carrier's log at any
+    moment after the carry.
     `upheld` is how much of that log the senders had answered for when the carry was offered, or None.
     """
     need = n // 2 + 1
