@@ -1,6 +1,10 @@
 """Every outcome comes, and one that is long in coming does not hold up its stream."""
 
+import os
+import subprocess
+
 import pytest
+from runs import summary_of
 
 
 def vehicle_of(computers, crashes, streams, hardware=""):
@@ -91,3 +95,38 @@ def test_disks_that_take_30_ms_to_sync_accept_in_time(simulate, six, tmp_path):
     (tmp_path / "slow.toml").write_text(f"{six.read_text()}\n[hardware]\ndisk_sync_ms = 30\n")
     summary = simulate(tmp_path / "slow.toml", "--duration", 0.5, judged=False)
     assert summary["promises"]["timeliness"]["verdict"] == "held"
+
+
+FAILING_SYNCS = """
+#include <cerrno>
+#include <filesystem>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+// On all but the third disk, the 12th sync and the 19 after it.
+extern "C" int fdatasync(int fd) {
+  static int count = 0;
+  const std::string file = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd));
+  const bool aimed = file.find("/node-0") != file.npos && file.find("/node-02/") == file.npos;
+  if (!aimed || ++count < 12 || count > 31) return static_cast<int>(syscall(SYS_fdatasync, fd));
+  errno = EIO;
+  return -1;
+}
+"""
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="A disk counts as failing only from the first real sync, which is put off",
+)
+def test_real_syncs_that_begin_to_fail_excuse_the_accepts_that_wait(kestrel, tmp_path):
+    source, library = tmp_path / "failing.cpp", tmp_path / "failing.so"
+    source.write_text(FAILING_SYNCS)
+    subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", source, "-o", library], check=True)
+    (tmp_path / "vehicle.toml").write_text(vehicle_of("abc", 1, {"imu": 'class = "control"\nperiod_ms = 2'}))
+    options = "--duration", 1, "--seed", 1, "--out", tmp_path / "run"
+    kestrel(
+        "run", tmp_path / "vehicle.toml", *options, env=os.environ | {"LD_PRELOAD": str(library)}, status=None
+    )
+    assert summary_of(tmp_path / "run")["promises"]["timeliness"]["verdict"] == "held"
