@@ -6,7 +6,7 @@
 
 **Cause.** Two refill parts in a row passed for an idle bus, so each rejoin got its snapshot at once, ahead of the refill.
 
-**Fix.** During a refill snapshots keep their fixed gap, unless the group has no computer to spare. Their time is made up as in
+**Fix.** During the refill of a lost disk snapshots keep their fixed gap, unless the group has no computer to spare. Their time is made up as in
 [K1](k1-disks-replaced-in-time-lose-accepted.md).
 
 **Cost.** A node that drops out again during a refill waits up to 145 ms for its snapshot.

@@ -1,4 +1,4 @@
-"""Whatever else takes the channel's time, disks that are replaced as slowly as Durability asks lose nothing."""
+"""Whatever else takes the spare time, disks that are replaced as slowly as Durability asks lose nothing."""
 
 import json
 import sys
