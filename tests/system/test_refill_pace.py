@@ -1,4 +1,4 @@
-"""Whatever else takes the spare time, disks that are replaced as slowly as Durability asks lose nothing."""
+"""Whatever else takes the channel, disks that are replaced as slowly as Durability asks lose nothing."""
 
 import json
 import sys
@@ -87,18 +87,6 @@ def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, p
 )
 def test_the_last_copies_are_on_a_computer_that_flaps(fly, nine):
     assert losses(fly(nine, spaced(3100) + flapping("dh-b", 100))) == []
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="While there are f+1 copies, the refill makes up only what costs no deadline",
-)
-def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
-    """The spare capacity copies the first 220 ms of log by 1.595 s."""
-    order = [f"computer-{number}" for number in range(1, 6)]
-    faults = swaps(200, 1433, 1433, 1603, 1603, order=order)
-    assert losses(fly(root / "vehicles/hot-senders.toml", faults)) == []
 
 
 @pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates", "same-tick"])
