@@ -17,7 +17,7 @@ that knows of a loss presses the census, since a first computer that flapped nev
 **Cost.** When all five go within one refill, about 250 bulk messages are refused and bulk takes 250 ms. That is so even at 6.25
 s, where nothing was lost before, since the refill cannot know when the next disk goes. Bulk can lend about 16 ms without a missed
 deadline: it takes 18% of the bus, and its backlog drains at 15%. One swap alone refuses nothing, but beside a node that flaps it
-does. Of 2,000 campaign seeds from 102000000, 9 newly miss a bulk deadline. The two ranks halve the refill's identifiers, and with
+does. Of 2,000 campaign seeds from 102000000, 15 newly miss a slow deadline. The two ranks halve the refill's identifiers, and with
 the checksums that slows it by 2%.
 
 **Tried.**
