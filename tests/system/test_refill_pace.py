@@ -89,6 +89,18 @@ def test_the_last_copies_are_on_a_computer_that_flaps(fly, nine):
     assert losses(fly(nine, spaced(3100) + flapping("dh-b", 100))) == []
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="While there are f+1 copies, the refill makes up only what costs no deadline",
+)
+def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
+    """The spare capacity copies the first 220 ms of log by 1.595 s."""
+    order = [f"computer-{number}" for number in range(1, 6)]
+    faults = swaps(200, 1433, 1433, 1603, 1603, order=order)
+    assert losses(fly(root / "vehicles/hot-senders.toml", faults)) == []
+
+
 @pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates", "same-tick"])
 def test_one_swap_costs_no_deadline(simulate, root, tmp_path, name):
     swap = {"kind": "crash", "node": "leader", "at_ms": 200, "restart_after_ms": 20, "disk": "empty"}
