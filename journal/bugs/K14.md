@@ -17,6 +17,9 @@ Holding back only the first view was rejected: nothing is confirmed meanwhile, s
 **Cost.** 20 bits a frame while hushed. After a power cycle the group is back in 33 ms, not 14. At 125 kbit/s the wait is 68 ms. It overlaps the 50 ms
 for a missing computer, and a first start has none.
 
+At 125 kbit/s a restart that meets a further fault can now miss Recovery's 200 ms where it did not: 3 of 600 relentless seeds. The expected failure
+`test_a_slow_bus_is_back_in_time_when_a_computer_fails_just_after_power_on` shows it.
+
 **The lead on `founded_by`.** It does trust 16 bits. One founding in 65,536 makes an old-plan node begin a log, but as no member. Its digest starts
 from all 64 bits of its own fingerprint, so no vouch confirms it and it cannot join. Until it gives that log up, it sends its 32 empty rinse frames
 unveiled, and a plan with an empty stream at such an identifier could take one. That is left open: a founding has one byte to spare, and its length is

@@ -33,4 +33,6 @@ are about 22, from 36. Those that were traced are K36: another cut falls just af
 
 **Cost.** The frames of a carry have changed, six-nodes' median standstill is 8.0 ms and not 7.8, and a sensor needs 320 bytes more.
 
+If a dead sender's frame was read by fewer than a majority, the era now ends, where the carrier's word was taken before.
+
 **Tests.** `Misread.OneComputersBytesAreNotCarriedOn`, `Machine.DataIsVoidFromACarryUntilItsRelease`, and the model `upholding.py`.

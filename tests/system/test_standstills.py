@@ -123,6 +123,23 @@ def test_a_slow_stream_on_its_schedule_is_not_refused_for_an_old_surge(simulate,
     assert refusals and max(refusals) < 4_300_000
 
 
+@pytest.mark.parametrize("period_ms, jitter_ms, burst", [(500, 450, 16), (500, 150, 16), (10, 500, 1)])
+def test_a_surge_gets_no_more_than_its_jitter_allows(
+    simulate, history_of, tmp_path, period_ms, jitter_ms, burst
+):
+    events = stream("event", "imu", period_ms, jitter_ms=jitter_ms, burst=burst)
+    surge = fault("surge", 300, factor=50, for_ms=300) | {"class": "control"}
+    simulate(
+        write_vehicle(tmp_path, COMPUTERS, ["imu"], events),
+        write_scenario(tmp_path, 0.6, surge),
+        judged=False,
+    )
+    history = history_of(tmp_path / "run", "--event", "submit,refuse")
+    refused = {line["n"] for line in history if line.get("reason") == "over_rate"}
+    admitted = sum(line["ev"] == "submit" and line["n"] not in refused for line in history)
+    assert refused and admitted <= burst * (1 + (600 + jitter_ms + 1) / period_ms) / 0.99
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K39: it cannot tell a cut from dead buses")
 def test_a_computer_that_returns_in_a_jam_soon_reports_its_removal(simulate, history_of, six, tmp_path):
     faults = fault("link_down", 100, node="fc-c", for_ms=40), fault("burst", 138, frames=400)
@@ -140,6 +157,18 @@ def test_a_computer_rejoins_a_full_slow_bus_in_time(simulate, root, tmp_path):
         ]
         late += [breach for breach in recovery["first"] if breach["check"] == "rejoin-time"]
     assert not late
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for an old plan's members (K14)")
+def test_a_slow_bus_is_back_in_time_when_a_computer_fails_just_after_power_on(simulate, tmp_path):
+    computers = [f"c{n}" for n in range(7)]
+    vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000", bound="removal_ms = 160")
+    verdicts = set()
+    for at_ms in (225, 255):
+        faults = fault("power_cycle", 179, for_ms=6), crash("c0", at_ms, restart_after_ms=74)
+        summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *faults), judged=False)
+        verdicts.add(summary["promises"]["recovery"]["verdict"])
+    assert verdicts == {"held"}
 
 
 @pytest.fixture
