@@ -220,6 +220,15 @@ def test_a_carry_takes_no_longer_than_the_analysis_counts(analyze, fly, history_
     assert 10_000 < max(standstills) <= counted
 
 
+@pytest.mark.parametrize("away_ms", [0.4, 10, 27])
+def test_a_computer_that_crashes_before_its_first_sync_has_lost_no_disk(kestrel, root, tmp_path, away_ms):
+    crash = f'{{kind = "crash", node = "leader", at_ms = 1, restart_after_ms = {away_ms}}}'
+    (tmp_path / "crash.toml").write_text(f"duration_s = 0.5\nfault = [{crash}]\n")
+    files = root / "vehicles/kestrel-9.toml", tmp_path / "crash.toml"
+    trace = kestrel("run", *files, "--in-process", "--trace", "--out", tmp_path / "run").stdout
+    assert (trace.count(" refill ") > 0, trace.count(" rescue ")) == (True, 0)
+
+
 def loop_vehicle(size, faults, loops, period_ms, deadline_ms, phase):
     computers = 2 * faults + 1
     text = f"[bound]\nomissions = {faults}\ncrashes = {faults}\n[classes]\nloop = {deadline_ms}\nslow = 100\n"

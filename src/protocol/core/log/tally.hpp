@@ -37,6 +37,8 @@ class Tally {
   [[nodiscard]] bool awaits_sync() const { return awaits_sync_; }
 
  private:
+  [[nodiscard]] Position surely_synced(Position left_at, Position least) const;
+
   const Context& context_;
   const Frontier& frontier_;
   Shortfall shown_;
