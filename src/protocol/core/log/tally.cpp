@@ -32,7 +32,9 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
   if (first) with_first_ = seats & ~without;
   bool lost = false;
   for_each_node(without, [&](Seat seat) {
-    if (first) kept_[seat] = std::max(kept_[seat], surely_synced(std::min(left_at_[seat], end_), 0));
+    // One that left before its first sync never held the first stretch.
+    if (const Position left_at = std::min(left_at_[seat], end_); first && left_at > unsure())
+      kept_[seat] = std::max(kept_[seat], left_at);
     lost |= range.first + size / 2 < kept_[seat];
   });
   return lost;
@@ -56,14 +58,13 @@ void Tally::on_copied(Position entries, bool rescued) {
 }
 
 // A computer that leaves has synced all but the entries of its last syncs and of the time to remove it.
-Position Tally::surely_synced(Position left_at, Position least) const {
+Position Tally::unsure() const {
   const Timing& timing = context_.timing;
-  const auto unsure = static_cast<Position>((2 * timing.sync + timing.lonely / 2) / timing.plain_entry);
-  return std::max(left_at, least + unsure) - unsure;
+  return static_cast<Position>((2 * timing.sync + timing.lonely / 2) / timing.plain_entry);
 }
 
 void Tally::on_view(SeatSet changed) {
-  const Position kept = surely_synced(frontier_.safe(), frontier_.first());
+  const Position kept = std::max(frontier_.safe(), frontier_.first() + unsure()) - unsure();
   for_each_node(whole_ & changed, [&](Seat seat) { kept_[seat] = kept; });
   whole_ &= ~changed;
 }

@@ -37,7 +37,7 @@ class Tally {
   [[nodiscard]] bool awaits_sync() const { return awaits_sync_; }
 
  private:
-  [[nodiscard]] Position surely_synced(Position left_at, Position least) const;
+  [[nodiscard]] Position unsure() const;
 
   const Context& context_;
   const Frontier& frontier_;
