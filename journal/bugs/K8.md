@@ -17,7 +17,7 @@ the calm load is 97.5% already. Without the removal's own round, joins take 4% a
 node's slot does not help, since two computers and a goodbye have none.
 
 **Found on the way,** by searches of the new bounds: a computer that crashed before its first sync was taken to have lost its disk, so its refill pressed, and bulk took up to 1.5 times its bound.
-A disk now counts as lost only for entries that it had time to sync (`test_a_computer_that_crashes_before_its_first_sync_has_lost_no_disk`).
+A disk that had no time to sync no longer counts as lost (`test_a_computer_that_crashes_before_its_first_sync_has_lost_no_disk`).
 
 **Still left out.** The refill of a lost disk has no limit on what it takes from the most patient data. `analyze` names it among the faults that it does not cover.
 
