@@ -187,3 +187,11 @@ def test_a_cut_through_both_cables_leaves_no_gap(kestrel, six, tmp_path):
     cut = '{kind = "split", bus = "both", side = ["fc-c", "imu"], at_ms = 100, for_ms = 60}'
     capture = Capture(kestrel, tmp_path, six.read_text(), cut, 0.3)
     assert essence(capture.decode(capture.exported)[0]) == essence(capture.history)
+
+
+def test_a_stamp_that_has_come_round_is_flagged_as_at_the_members(kestrel, six, tmp_path):
+    """The buses die in imu's frame for a whole wrap, and it babbles until after they are back."""
+    outage = '{kind = "bus_down", bus = "both", at_ms = 50.07, for_ms = 64}'
+    babble = '{kind = "babble", node = "imu", own_frames = true, at_ms = 50.5, for_ms = 74}'
+    capture = Capture(kestrel, tmp_path, six.read_text() + PULSE, f"{outage}, {babble}", 0.3)
+    assert flags(capture.decode(capture.exported)[0]) == flags(capture.history)

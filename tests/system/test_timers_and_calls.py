@@ -92,3 +92,18 @@ def test_a_held_submit_is_made(printed, heater, tmp_path, protocol):
     printed(heater(program), "", "--duration", 1.2, "--protocol", protocol, status=None)
     summary = summary_of(tmp_path / "run")
     assert summary["submitted"] == summary["accepted"] + summary["refused"] == 6
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a node that hears nobody cannot know when time 0 is"
+)
+def test_a_timer_is_not_early_at_a_node_that_is_cut_off_through_a_slow_start(printed, heater):
+    program = """
+        def on_start(self):
+            self.node.set_timer(200 * kestrel.MS)
+        def on_timer(self):
+            print(self.node.now_ns // kestrel.MS)
+        """
+    slow = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 300}'
+    cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 380}'
+    assert printed(heater(program), f"{slow}, {cut}", "--duration", 0.4) == [["200"]]
