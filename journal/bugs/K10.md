@@ -9,7 +9,7 @@ time come from searches.
 to spare without any fault. The gates' losses and the carry have no derivation yet.
 
 **What was done.** `analyze` lists each of these figures among its assumptions. A carry was 10,000 bit times on any vehicle, but forced ones stop Kestrel-9's deliveries for up to 26 ms,
-and those of a thousand streams for 43. It is now a stall, with its testimonies, snapshots and release, all from the plan. A bus that dies and returns needed nothing more: in 150 runs of `six-nodes`
+and those of a thousand streams for 43. It is now a stall, with its testimonies, snapshots and release, all from the plan. So long messages, which enlarge a snapshot, raise every bound for `all`, and one of 256 bytes is no longer proved there within 100 ms. A bus that dies and returns needed nothing more: in 150 runs of `six-nodes`
 no time passed 52% of its bound for `all` at k = 0.
 
 **Test.** `test_proved_times.py`: `test_a_carry_takes_no_longer_than_the_analysis_counts`, and `test_no_proof_rests_on_the_statistics_of_stuff_bits`, an expected failure.

@@ -8,7 +8,7 @@
 
 **Fix.** A bound is always for the whole model. The other figure is printed apart, as not proved. The analysis now also counts a starved refill's census and share. The table in `docs/proving.md` had three cells that no stated vehicle gave; its vehicles are now stated, and a test checks each cell.
 
-**Cost.** At k = f = 2, only Kestrel-9's attitude and removal are proved. Control has 11.4 ms, telemetry 68, and bulk no bound. At f = 0 all is proved. Of 200 generated vehicles 133 are proved, where 143 were.
+**Cost.** At k = f = 2, only Kestrel-9's attitude and removal are proved. Control has 11.4 ms, telemetry 68, and bulk no bound. At f = 0 all is proved. Of 200 generated vehicles 130 are proved, where 143 were.
 
 **Test.** `test_proved_times.py`: `test_a_time_that_needs_members_to_fail_seldom_is_not_shown_as_proved` and `test_the_manuals_table_of_what_can_be_proved_is_exact`, with `monotony_test.cpp`. `test_every_class_of_kestrel_9_is_proved_however_often_members_fail` is an expected failure.
 
