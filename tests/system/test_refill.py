@@ -146,15 +146,17 @@ def prompt_station(folder, load):
     return folder / "station.toml"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Prompt data fills the channel, so the new disks' computers do not rejoin before the next go",
-)
 @pytest.mark.parametrize("seed", [1, 4])
 def test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time(swap_in_turn, tmp_path, seed):
     """Its channel is idle for an eighth of the time, and no message can take a life-sign's place."""
     swap_in_turn(prompt_station(tmp_path, 0.645), seed)
+
+
+@pytest.mark.parametrize("load", [0.55, 0.6])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_a_vehicle_with_less_of_such_messages_refills_in_time(swap_in_turn, tmp_path, load, seed):
+    """At 0.6 a snapshot takes 60 ms, and the joiner must keep every frame of that time."""
+    swap_in_turn(prompt_station(tmp_path, load), seed)
 
 
 def test_a_vehicle_of_only_urgent_and_prompt_messages_fits_at_full_load(simulate, tmp_path):

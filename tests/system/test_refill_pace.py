@@ -101,6 +101,17 @@ def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
     assert losses(fly(root / "vehicles/hot-senders.toml", faults)) == []
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Removals, rejoins and counts take most of the time between two swaps, and bulk has little to give",
+)
+@pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
+def test_swaps_follow_each_other_quickly_on_a_slow_bus(simulate, root, name):
+    folder = root / "tests/system/quick_swaps"
+    assert losses(simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", judged=False)) == []
+
+
 @pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates", "same-tick"])
 def test_one_swap_costs_no_deadline(simulate, root, tmp_path, name):
     swap = {"kind": "crash", "node": "leader", "at_ms": 200, "restart_after_ms": 20, "disk": "empty"}
