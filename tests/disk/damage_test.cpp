@@ -217,5 +217,19 @@ TEST_F(ReadErrors, RetentionKeepsASegmentThatItCannotRead) {
   EXPECT_EQ(count_reopened(medium->sound), 1400 - log.retained_from());
 }
 
+TEST(Scrub, ADiskThatGivesNothingBackFailsItsSyncs) {
+  const auto medium = std::make_shared<BadSectors>();
+  DiskLog log(medium);
+  grow(log, 0, 100);
+  medium->bad = {0, 1U << 20};
+  log.scrub();
+  log.write(100, std::vector(20, Entry::message(1, Buffer(8, 7))));
+  EXPECT_FALSE(sync_now(log));
+  EXPECT_FALSE(log.synced_below(120));
+  medium->bad = {};
+  EXPECT_TRUE(sync_now(log));
+  EXPECT_EQ(count_reopened(medium), 120);
+}
+
 }  // namespace
 }  // namespace kestrel::disk

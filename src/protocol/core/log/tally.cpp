@@ -5,6 +5,8 @@ namespace kestrel::protocol::core {
 void Tally::begin(Position end) {
   counted_ = {};
   end_ = end;
+  hole_ = {};
+  held_end_ = kNoPosition;
   const Position safe = std::max(frontier_.safe(), frontier_.first());
   settled_ = safe_ == 0 ? safe : safe_;
   safe_ = safe;
@@ -20,6 +22,12 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
   const int f = context_.plan.crashes;
   const bool exposed = range.first < safe_ && std::popcount(stretch.synced) <= f;
   if (exposed || copies_of(stretch, stretch.holders) <= f) counted_.short_of_copies += size;
+
+  // An era has no gaps, so there were entries between any two of its own.
+  const Range hole = std::exchange(hole_, {});
+  if (hole.end == range.first && era_at(hole.first) == era_at(range.first))
+    counted_.short_of_copies += hole.end - hole.first;
+  held_end_ = range.end;
 
   const SeatSet without = lacking(stretch, seats);
   const SeatSet unsynced = seats & stretch.holders & ~stretch.synced;
@@ -38,6 +46,17 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
     lost |= range.first + size / 2 < kept_[seat];
   });
   return lost;
+}
+
+// A computer that cannot be heard may have the only copy.
+void Tally::skip(const Stretch& stretch, SeatSet seats) {
+  if (stretch.closed || stretch.forgotten || std::popcount(seats) == context_.plan.seats()) return;
+  const Range range = stretch.range;
+  const Position first = std::max(range.first, frontier_.first());
+  counted_.short_of_copies += std::max(std::min(range.end, safe_), first) - first;
+  if (range.end > frontier_.first()) return;
+  if (range.first == held_end_) hole_ = range;
+  if (range.first == hole_.end && hole_.first < hole_.end) hole_.end = range.end;
 }
 
 void Tally::finish(SeatSet seats) {

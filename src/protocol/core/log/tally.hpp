@@ -26,6 +26,8 @@ class Tally {
   // In turn, each stretch that the disks should hold. Returns whether one of `seats` has lost it: it lacks
   // it, and most of it not just for having been away.
   bool add(const Stretch& stretch, SeatSet seats);
+  // And each of the others.
+  void skip(const Stretch& stretch, SeatSet seats);
   void finish(SeatSet seats);
   void on_copied(Position entries, bool rescued);
   // Those computers have come or gone.
@@ -44,8 +46,10 @@ class Tally {
   Shortfall shown_;
   Shortfall counted_;  // so far
   Position end_ = 0;
-  Position safe_ = 0;     // as the census began
-  Position settled_ = 0;  // and as the one before did. Every disk has had time to sync that.
+  Range hole_{};                     // in an earlier era, since the last stretch that was held
+  Position held_end_ = kNoPosition;  // of that stretch
+  Position safe_ = 0;                // as the census began
+  Position settled_ = 0;             // and as the one before did. Every disk has had time to sync that.
   std::array<Position, kMaxComputers> kept_{};  // that disk has held all below
   std::array<Position, kMaxComputers>
       left_at_;  // or before, if it has been away since it held the first stretch
