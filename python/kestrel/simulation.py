@@ -21,6 +21,7 @@ Line = dict[str, Any]
 Value = str | int | float | bool | Sequence[str]
 
 INTERRUPTED = 130  # the status of a run that was wound up early, with no promise broken
+WIND_UP = signal.SIGUSR1  # asks for that, however often it is sent
 
 
 class KestrelError(Exception):
@@ -144,9 +145,10 @@ class Simulation:
                 with contextlib.suppress(KestrelError):
                     self.status()
         finally:
-            self._process.terminate()
+            # After a Ctrl-C, which the run has had too, SIGTERM would end it without a verdict.
+            self._process.send_signal(WIND_UP)
         try:
-            if self._process.wait() not in (0, INTERRUPTED, -signal.SIGTERM) and must_look:
+            if self._process.wait() not in (0, INTERRUPTED, -WIND_UP) and must_look:
                 self.wait()
         finally:
             self._scratch.cleanup()

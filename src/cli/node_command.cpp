@@ -28,8 +28,8 @@ class NodeCommand final : public Command {
                                 bus_token()};
     if (!remote) attachment.dir = attachment.bus;
     if (!dir_.empty()) attachment.dir = std::filesystem::absolute(dir_);
-    for (;;) {
-      auto [channel, welcome] = reach(attachment);
+    for (bool returning = false;; returning = true) {
+      auto [channel, welcome] = reach(attachment, returning);
       const node::Setup& setup = welcome.setup.value();
       const link::Fd lock = take_disks(attachment.dir, computers_of(setup.vehicle), welcome);
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
@@ -39,7 +39,8 @@ class NodeCommand final : public Command {
   }
 
  private:
-  [[nodiscard]] std::pair<link::Channel, link::Welcome> reach(const link::Attachment& attachment) const {
+  [[nodiscard]] std::pair<link::Channel, link::Welcome> reach(const link::Attachment& attachment,
+                                                              bool returning) const {
     const auto deadline = link::WallClock::now() + std::chrono::seconds(wait_s_);
     const std::string stock = sim::stock_of(attachment.dir);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
@@ -49,10 +50,13 @@ class NodeCommand final : public Command {
                                 .token = attachment.token,
                                 .names = names_,
                                 .text = stock,
-                                .wants_setup = true},
+                                .wants_setup = true,
+                                .returning = returning},
                                link::kNetworkPatience);
       } catch (const link::LinkError& error) {
-        const bool refused = typeid(error) == typeid(link::LinkError);
+        // A token that has worked before is hardly what spoilt the handshake.
+        const bool refused =
+            typeid(error) == typeid(link::LinkError) || (link::is<link::BadHandshake>(error) && !returning);
         if (refused || link::WallClock::now() >= deadline) {
           throw vehicle::InputError(fmt::format("{}: {}", address_, error.what()));
         }

@@ -38,6 +38,10 @@ struct Abandoned : LinkError {
 struct Unreachable : LinkError {
   using LinkError::LinkError;
 };
+// The token is wrong, or the handshake was altered on the way. Nothing tells the two apart.
+struct BadHandshake : LinkError {
+  BadHandshake() : LinkError("the token is wrong, or the other end is not this version of Kestrel") {}
+};
 
 template <class Kind>
 bool is(const LinkError& error) {

@@ -76,8 +76,11 @@ bool ExitClassifier::on_ended(const Notice& notice) {
 }
 
 void ExitClassifier::judge(const Notice& notice, Process& process, State state) {
-  if (notice.phase == Phase::lingering && state == State::dismissed &&
-      !vehicle_.nodes[notice.node].program.empty()) {
+  // One that vanished between turns may only be waiting on a connection that has failed.
+  const bool overstayed =
+      (notice.phase == Phase::lingering && state == State::dismissed) ||
+      (notice.phase == Phase::stuck && (state == State::dismissed || state == State::vanished));
+  if (overstayed && !vehicle_.nodes[notice.node].program.empty()) {
     return blame(notice.node, process, "hang",
                  fmt::format("it had not exited {} s after the run ended", kTimeToFinish.count()));
   }

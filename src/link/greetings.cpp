@@ -42,7 +42,8 @@ std::string encode(const Hello& hello) {
                {"text", hello.text},
                {"pid", hello.pid},
                {"wants_setup", hello.wants_setup},
-               {"wants_shared_memory", hello.wants_shared_memory}});
+               {"wants_shared_memory", hello.wants_shared_memory},
+               {"returning", hello.returning}});
 }
 
 Hello decode_hello(Message message) {
@@ -56,7 +57,8 @@ Hello decode_hello(Message message) {
         .text = hello.value("text", ""),
         .pid = hello.contains("pid") && hello["pid"].is_number_integer() ? hello["pid"].get<int>() : 0,
         .wants_setup = hello.value("wants_setup", false),
-        .wants_shared_memory = hello.value("wants_shared_memory", false)};
+        .wants_shared_memory = hello.value("wants_shared_memory", false),
+        .returning = hello.value("returning", false)};
   });
 }
 

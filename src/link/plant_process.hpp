@@ -38,6 +38,7 @@ class PlantProcess final : public node::PlantModel {
 
   Options options_;
   ProgramLog log_;
+  WallClock::duration held_{};  // by the reader of its output
   std::optional<Channel> channel_;
   pid_t pid_ = 0;
   Fd ended_;  // a pidfd

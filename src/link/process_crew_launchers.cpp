@@ -28,21 +28,28 @@ void ProcessCrew::seat_applicants() {
 // False while a rival has yet to show whether it is still there.
 bool ProcessCrew::seat_launcher(Applicant& applicant) {
   Client& client = applicant.client;
+  NodeSet nodes = applicant.nodes;
+  bool stands_by = false;
   for (const Launcher& rival : launchers_) {
     // It may bring back a node that has died, unless that would part a computer from its disk.
     const bool same_disks = !rival.remote() && client.peer.pid != 0;
-    const NodeSet free = dropped_ & ~starting_ & (same_disks ? ~NodeSet{0} : ~setup_.vehicle.computers());
-    const NodeSet taken = applicant.nodes & rival.nodes & ~free;
+    const NodeSet movable = same_disks ? ~NodeSet{0} : ~setup_.vehicle.computers();
+    const NodeSet taken = applicant.nodes & rival.nodes & ~(dropped_ & ~starting_ & movable);
     if (taken == 0) continue;
     if (rival.remote() && rival.answered <= applicant.since) return false;
+    // One that comes back after a cut keeps the rest of its nodes, and stands behind the rival.
+    nodes &= ~taken | movable;
+    stands_by = true;
+    if (client.hello.returning && nodes != 0) continue;
     throw LinkError(fmt::format("another launcher has {}, and starts it at a `kestrel inject BUS restart`",
                                 setup_.vehicle.nodes[std::countr_zero(taken)].name));
   }
-  options_.on_launcher(client, applicant.nodes);
+  options_.on_launcher(client, nodes);
   client.channel.send(encode(welcome(client.hello)));
   watch(client.channel, kNoNode);
-  launchers_.push_back({std::move(client), applicant.nodes});
-  news_.arrived |= applicant.nodes;
+  // Starting a launcher is a request for its nodes. Its coming back by itself is not.
+  news_.arrived |= client.hello.returning ? nodes & ~switched_off_ : nodes;
+  launchers_.insert(stands_by ? launchers_.begin() : launchers_.end(), {std::move(client), nodes});
   return true;
 }
 
@@ -70,6 +77,11 @@ NodeSet ProcessCrew::ask_launchers(NodeSet nodes) {
   return asked;
 }
 
+bool ProcessCrew::has_parent(NodeId node) const {
+  return std::ranges::any_of(launchers_,
+                             [&](const Launcher& launcher) { return contains(launcher.children, node); });
+}
+
 void ProcessCrew::disown(NodeId node) {
   for (Launcher& launcher : launchers_) launcher.children &= ~only(node);
 }
@@ -88,7 +100,7 @@ void ProcessCrew::call_roll() {
   ++round_;
   hear_launchers();
   for (Launcher& launcher : launchers_) {
-    const NodeSet unseen = launcher.children & (launcher.remote() ? ~NodeSet{0} : starting_);
+    const NodeSet unseen = launcher.children & (launcher.remote() ? ~NodeSet{0} : starting_ | dropped_);
     if (launcher.pinged || (unseen == 0 && !launcher.remote())) continue;
     for_each_node(unseen, [&](NodeId node) {
       launcher.tell({Notice::Kind::probe, node, launches_[node].serial, launches_[node].pid});
@@ -105,7 +117,7 @@ void ProcessCrew::hear_launchers() {
         hear(launcher, decode_notice(*message));
       // Until it is ready, it has its disks to see to and the protocol to lay out.
       const Round patience = launcher.ready ? kPatientRounds : kAnswerPatience / kRoundPeriod;
-      if (launcher.remote() && round_ - launcher.pinged.value_or(round_) >= patience)
+      if (launcher.remote() && round_ - std::max(launcher.pinged.value_or(round_), launcher.held) >= patience)
         throw Unreachable("it fell silent");
       return false;
     } catch (const LinkError& error) {
@@ -120,12 +132,22 @@ void ProcessCrew::hear_launchers() {
 
 void ProcessCrew::hear(Launcher& launcher, const Notice& notice) {
   launcher.ready = true;
+  if (notice.kind == Notice::Kind::held) return take_hold(launcher, notice.waited);
   if (notice.kind == Notice::Kind::ping) launcher.answered = std::exchange(launcher.pinged, {}).value_or(0);
   if (!contains(launcher.nodes, notice.node)) return;
   const bool latest =
       contains(launcher.children, notice.node) && notice.serial == launches_[notice.node].serial;
   if (notice.kind == Notice::Kind::probe && latest) take_probe(notice, launcher.pinged.value_or(0));
   if (notice.kind != Notice::Kind::ended) return;
+  if (latest && contains(starting_, notice.node) && notice.phase == Phase::lost) {
+    // The bus stands still meanwhile, so a network that lets no node through must not hold it for good.
+    constexpr int kMostRetries = 3;
+    if (const int retries = launches_[notice.node].retries; retries < kMostRetries) {
+      ask_launchers(only(notice.node));
+      launches_[notice.node].retries = retries + 1;
+      return;
+    }
+  }
   if (latest) starting_ &= ~only(notice.node);
   if (latest && contains(seated_, notice.node)) {
     seats_[notice.node].ending = notice;
@@ -140,17 +162,37 @@ void ProcessCrew::take_probe(const Notice& notice, Round asked) {
   if (notice.pid == 0 || notice.state.activity == ProcessState::Activity::gone) return;
   const bool stopped = notice.state.activity == ProcessState::Activity::stopped;
   const bool at_work = notice.phase == Phase::in_turn && !stopped;
-  if (exits_.vanished(node) && asked > launches_[node].dropped && !at_work) {
-    // It has outlived its connection, so only that has failed.
-    exits_.on_drop(node, Unreachable("the network failed"));
-    news_.arrived |= only(node);
-  }
+  if (exits_.vanished(node) && asked > launches_[node].dropped) watch_vanished(notice, at_work);
   Seat& seat = seats_[node];
   if (!seat.channel || seat.local_pid != 0) return;
   seat.stopped_since = stopped ? std::optional(seat.stopped_since.value_or(round_)) : std::nullopt;
   if (!at_work) return;
   seat.last_sign = round_;
   seat.spent.add(notice.state, kRoundPeriod);
+}
+
+// The process has outlived its connection. Only that has failed, unless it never ends its turn.
+void ProcessCrew::watch_vanished(const Notice& notice, bool at_work) {
+  const NodeId node = notice.node;
+  if (!at_work) {
+    exits_.on_drop(node, Unreachable("the network failed"));
+    news_.arrived |= only(node);
+    return;
+  }
+  launches_[node].spent.add(notice.state, kRoundPeriod);
+  if (launches_[node].spent.total() <= options_.stall_limit || contains(options_.debugged, node)) return;
+  exits_.on_drop(node, Stalled());
+  have_killed(node);
+}
+
+void ProcessCrew::take_hold(Launcher& launcher, std::chrono::milliseconds wait) {
+  launcher.held = round_;
+  launchers_held_ += wait;
+  for_each_node(launcher.children, [&](NodeId node) {
+    launches_[node].spent.excuse(wait);
+    seats_[node].spent.excuse(wait);
+    seats_[node].last_sign = round_;
+  });
 }
 
 void ProcessCrew::take_ending(const Notice& notice) {

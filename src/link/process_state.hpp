@@ -24,12 +24,16 @@ struct ProcessState {
 class TimeSpent {
  public:
   void add(const ProcessState& state, std::chrono::milliseconds since_last_look);
-  [[nodiscard]] std::chrono::milliseconds total() const { return used_ + slept_; }
+  [[nodiscard]] std::chrono::milliseconds total() const { return used_ + slept_ - excused_; }
+  // For a wait that was not of its own making.
+  void excuse(std::chrono::milliseconds wait) { excused_ += wait; }
+  [[nodiscard]] std::chrono::milliseconds excused() const { return excused_; }
 
  private:
   std::optional<std::chrono::milliseconds> first_;
   std::chrono::milliseconds used_{};
   std::chrono::milliseconds slept_{};
+  std::chrono::milliseconds excused_{};
 };
 
 ProcessState state_of(pid_t pid);

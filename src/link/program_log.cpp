@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <climits>
 
 namespace kestrel::link {
 namespace {
@@ -88,8 +89,7 @@ bool ProgramLog::take_from(Output& output) {
   if (count == 0) output.outlet = Fd();
   if (count <= 0) return false;
 
-  std::fwrite(bytes.data(), 1, count, output.echo);
-  std::fflush(output.echo);
+  echo({bytes.data(), static_cast<std::size_t>(count)}, output.echo);
   if (at != output.written_at) log(output, false);
   output.written_at = at;
   output.unlogged.append(bytes.data(), count);
@@ -97,6 +97,23 @@ bool ProgramLog::take_from(Output& output) {
   // What comes before the program has started waits, since its life is not yet known.
   if (at || !has_room) log(output, has_room);
   return true;
+}
+
+void ProgramLog::echo(std::string_view bytes, std::FILE* to) const {
+  constexpr int kLongestWaitMs = 50;
+  while (!bytes.empty()) {
+    pollfd room{::fileno(to), POLLOUT, 0};
+    if (::poll(&room, 1, 0) == 0) {
+      const WallClock::time_point began = WallClock::now();
+      ::poll(&room, 1, kLongestWaitMs);
+      on_held(WallClock::now() - began);
+      continue;
+    }
+    const std::string_view part = bytes.substr(0, PIPE_BUF);  // a pipe with any room takes this much
+    std::fwrite(part.data(), 1, part.size(), to);
+    std::fflush(to);
+    bytes.remove_prefix(part.size());
+  }
 }
 
 void ProgramLog::log(Output& output, bool whole_lines_only) {

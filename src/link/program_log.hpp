@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <optional>
 
 #include "link/stamp.hpp"
@@ -16,6 +17,9 @@ class ProgramLog {
  public:
   // Appends to the file. With an empty path it only passes the output on.
   explicit ProgramLog(const std::filesystem::path& file);
+
+  // Called again and again while the output cannot be passed on, each time with the wait since the last.
+  std::function<void(WallClock::duration)> on_held = [](WallClock::duration) {};
 
   // In the child, before it becomes the program.
   void connect() const;
@@ -45,6 +49,7 @@ class ProgramLog {
   };
 
   bool take_from(Output& output);
+  void echo(std::string_view bytes, std::FILE* to) const;
   void log(Output& output, bool whole_lines_only);
 
   Fd page_;

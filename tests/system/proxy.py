@@ -9,10 +9,10 @@ import threading
 class Link:
     """One connection. `alter` may change what the bus says."""
 
-    def __init__(self, peer, bus):
+    def __init__(self, peer, bus, alter=None):
         self.peer, self.bus = peer, bus
         self.said, self.heard = bytearray(), bytearray()
-        self.alter = lambda data: data
+        self.alter = alter or (lambda data: data)
         self.passes_ends = True
         self.listening, self.holding = threading.Event(), False  # the bus, and what it has yet to hear
         self.listening.set()
@@ -59,12 +59,19 @@ class Proxy:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"tcp://127.0.0.1:{self.listener.getsockname()[1]}"
         self.links = []
+        self.alterations = []  # one for each of the next connections
         threading.Thread(target=self.serve, daemon=True).start()
 
     def serve(self):
         with contextlib.suppress(OSError):
             while True:
-                self.links.append(Link(self.listener.accept()[0], socket.create_connection(self.target)))
+                peer = self.listener.accept()[0]
+                alter = self.alterations.pop(0) if self.alterations else None
+                self.links.append(Link(peer, socket.create_connection(self.target), alter))
+
+    def cut(self):
+        for link in list(self.links):
+            link.end(link.peer, link.bus)
 
     def __enter__(self):
         return self
@@ -72,5 +79,4 @@ class Proxy:
     def __exit__(self, *_):
         self.listener.shutdown(socket.SHUT_RDWR)
         self.listener.close()
-        for link in self.links:
-            link.end(link.peer, link.bus)
+        self.cut()

@@ -1,0 +1,43 @@
+"""A run waits for the reader of its output, and for a program to write its results."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from running import Running, eventually
+from runs import summary_of
+
+
+@pytest.mark.parametrize("nodes", [[], ["--transport", "tcp"]], ids=["local", "tcp"])
+def test_a_reader_that_pauses_gets_no_program_blamed(binary, heater, environment, tmp_path, nodes):
+    size = 1 << 20  # more than the pipes hold
+    vehicle = heater(f"def on_start(self): open(f'{{__file__}}.prints', 'w'); print('~' * {size})")
+    out = tmp_path / "run"
+    command = [binary, "run", vehicle, *nodes, "--duration", "0.2", "--stall-limit", "2", "--out", out]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as run:
+        eventually((tmp_path / "heater.py.prints").exists, "the print")
+        time.sleep(7)  # past the stall limit, and the patience with a silent launcher
+        assert run.stdout.read().count(b"~") == size
+    assert run.returncode == 0 and summary_of(out)["program_failures"] == []
+
+
+def test_one_ctrl_c_of_a_driver_leaves_a_verdict(binary, heater, environment, tmp_path):
+    results, out = tmp_path / "results", tmp_path / "run"
+    vehicle = heater("pass", "import time", f"time.sleep(2); open('{results}', 'w')")
+    script = (
+        "import kestrel, signal\nsignal.signal(signal.SIGINT, signal.default_int_handler)\n"
+        f"with kestrel.Simulation('{vehicle}', out='{out}', duration_s=3600, realtime=True) as run:\n"
+        "    run.status(); print('under way', flush=True); run.wait()"
+    )
+    with Running(
+        sys.executable, ["-c", script], out, tmp_path / "log", environment | {"KESTREL": str(binary)}
+    ) as driver:
+        driver.binary = binary
+        eventually(lambda: "under way" in driver.output(), "the start")
+        driver.wait_for_view(5)
+        os.killpg(driver.process.pid, signal.SIGINT)
+        driver.wait(-signal.SIGINT)
+    assert results.exists() and summary_of(out)["program_failures"] == []
