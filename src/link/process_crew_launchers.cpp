@@ -132,7 +132,8 @@ void ProcessCrew::hear_launchers() {
 
 void ProcessCrew::hear(Launcher& launcher, const Notice& notice) {
   launcher.ready = true;
-  if (notice.kind == Notice::Kind::held) return take_hold(launcher, notice.waited);
+  if (notice.kind == Notice::Kind::held)
+    return take_hold(launcher, std::chrono::floor<std::chrono::milliseconds>(notice.at));
   if (notice.kind == Notice::Kind::ping) launcher.answered = std::exchange(launcher.pinged, {}).value_or(0);
   if (!contains(launcher.nodes, notice.node)) return;
   const bool latest =
