@@ -27,3 +27,6 @@ of the 201 that were proved for one omission and one crash no longer are. Six-no
 
 **Tests.** `Misread.AMajoritysBytesAreVoidWhereThePlanHasRoomForACheck`. What is left is the expected failure
 `Misread.AMajoritysBytesAreStillDelivered...`. `Misread.ASender...` no longer requires a wrong delivery, and checks the reason `corrupted` again.
+
+**A wrong first rule.** Room was judged by the average load alone. Three light vehicles of `test_load`, whose streams are all released at once, then missed deadlines without a fault
+(65 ms of 50). Room is now also judged within each deadline.
