@@ -5,6 +5,7 @@
 #include "cli/run_arguments.hpp"
 #include "fleet/earlier_fleet.hpp"
 #include "provenance/provenance.hpp"
+#include "record/chunk_file.hpp"
 #include "sim/admission.hpp"
 #include "sim/earlier_runs.hpp"
 #include "vehicle/scenario_file.hpp"
@@ -97,6 +98,12 @@ class FleetCommand final : public Command {
           !sim::holds_run(folder_of(item)))
         continue;
       resumed_.insert(item);
+      if (const auto file = folder_of(item) / record::kRecordFile;
+          !exists(file) || std::filesystem::is_empty(file)) {
+        sim::refuse_resume(folder_of(item),
+                           "it has disks but no record; restore that, or move the folder away "
+                           "to start this vehicle afresh");
+      }
       if (record::Reader(folder_of(item)).info().vehicle == kind_of(item).job.vehicle) continue;
       Kind kind{kind_of(item).given, {}};
       kind.given.out = folder_of(item);

@@ -3,7 +3,7 @@
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
 #include "cli/outputs.hpp"
-#include "fleet/fleet.hpp"
+#include "fleet/earlier_fleet.hpp"
 #include "junit/junit.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -16,6 +16,28 @@ campaign::Spec spec_of(const shard::Merged& merged) {
   } catch (const shard::Json::exception&) {
     throw vehicle::InputError("these shards are damaged, or from another release; run them again");
   }
+}
+
+std::vector<record::Input> inputs_of(const shard::Merged& merged) {
+  std::vector<record::Input> inputs;
+  if (merged.job.kind == "fleet") {
+    for (const auto& [item, summary] : merged.results)
+      std::ranges::move(inputs_in(summary), std::back_inserter(inputs));
+    return inputs;
+  }
+  const campaign::Spec spec = spec_of(merged);
+  inputs.push_back({"vehicle", "", spec.vehicle_sha256});
+  for (const auto& [file, sha256] : spec.program_sha256) inputs.push_back({"program", file, sha256});
+  return inputs;
+}
+
+// A folder's verdict must stay that of the runs in it.
+void require_no_other_job(const std::filesystem::path& out, const shard::Job& job) {
+  if (!shard::is_claimed(out)) return;
+  if (shard::ledgers_in(out).empty() ? fleet::items_in(out).empty() : shard::merge({&out, 1}).job == job)
+    return;
+  throw vehicle::InputError(
+      fmt::format("{} holds another fleet or campaign; choose another --out", out.string()));
 }
 
 class MergeCommand : public Command {
@@ -37,13 +59,15 @@ class MergeCommand : public Command {
     const shard::Merged merged = shard::merge(folders);
     for (const std::string& line : merged.damaged)
       fmt::print(stderr, "kestrel: {}: skipped this line, which is damaged\n", line);
-    require_harmless("--junit", options_.junit);
-    require_harmless("--junit-programs", options_.programs_junit);
+    const std::vector<record::Input> inputs = inputs_of(merged);
+    require_harmless_later("--junit", options_.junit, inputs);
+    require_harmless_later("--junit-programs", options_.programs_junit, inputs);
     if (merged.job.kind == "fleet" && !options_.programs_junit.empty())
       throw vehicle::InputError("--junit-programs is for campaigns");
     if (out_.empty()) {
       out_ = folders[0];
     } else {
+      require_no_other_job(out_, merged.job);
       shard::claim_folder(out_);
     }
     if (!options_.junit.empty()) junit::prepare(options_.junit);

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
+#include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
 #include "sim/run_folder.hpp"
 #include "vehicle/input_error.hpp"
@@ -55,6 +57,30 @@ void require_harmless(std::string_view option, const fs::path& file, std::span<c
   const std::string_view what = stored_data_in(weakly_canonical(absolute(file), absent));
   if (!what.empty())
     throw vehicle::InputError(fmt::format("{}: {} must not be {}", file.string(), option, what));
+}
+
+void require_harmless_later(std::string_view option, const fs::path& file,
+                            std::span<const record::Input> inputs) {
+  require_harmless(option, file, inputs);
+  std::error_code absent;
+  if (!is_regular_file(file, absent) || fs::is_empty(file, absent)) return;
+  const std::string sha256 = provenance::input("", file).sha256;
+  const auto same = std::ranges::find(inputs, sha256, &record::Input::sha256);
+  if (!sha256.empty() && same != inputs.end())
+    throw vehicle::InputError(
+        fmt::format("{}: {} must not be the {} file", file.string(), option, same->role));
+  // It may have been edited since.
+  if (weakly_canonical(file, absent).extension() == ".toml")
+    throw vehicle::InputError(
+        fmt::format("{}: {} must not be a vehicle or scenario file", file.string(), option));
+}
+
+std::vector<record::Input> inputs_in(const nlohmann::json& summary) {
+  std::vector<record::Input> inputs;
+  if (!summary.contains("inputs")) return inputs;
+  for (const nlohmann::json& input : summary["inputs"])
+    inputs.push_back({input.at("role"), input.at("file"), input.value("sha256", "")});
+  return inputs;
 }
 
 }  // namespace kestrel::cli

@@ -22,7 +22,7 @@ class ReportCommand final : public Command {
   int run() override {
     if (out_.empty()) out_ = directory_ / "report.html";
     const std::string page = report::page_for(directory_, why_, fleet::gaps_in(directory_));
-    require_harmless("--out", out_, inputs());
+    require_harmless_later("--out", out_, inputs());
     vehicle::write_text(out_, page);
     std::cout << out_.string() << '\n';
     return kExitOk;
@@ -32,12 +32,7 @@ class ReportCommand final : public Command {
   // Those that the page is about.
   [[nodiscard]] std::vector<record::Input> inputs() const {
     if (exists(directory_ / record::kRecordFile)) return record::Reader(directory_).info().provenance.inputs;
-    std::vector<record::Input> inputs;
-    const auto summary = shard::Json::parse(std::ifstream(directory_ / "summary.json"), nullptr, false);
-    if (!summary.contains("inputs")) return inputs;
-    for (const shard::Json& input : summary["inputs"])
-      inputs.push_back({input.at("role"), input.at("file"), {}});
-    return inputs;
+    return inputs_in(shard::Json::parse(std::ifstream(directory_ / "summary.json"), nullptr, false));
   }
 
   std::filesystem::path directory_;

@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+
+#include "record/chunk_file.hpp"
 #include "sim/admission.hpp"
 #include "sim/earlier_runs.hpp"
 #include "sim/run_folder.hpp"
+#include "vehicle/text_file.hpp"
 
 namespace kestrel::fleet {
 namespace {
@@ -12,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 bool is_run_folder(const fs::path& folder) { return exists(sim::mark_of(folder, "run")); }
+
+std::uintmax_t size_of(const fs::path& record) { return exists(record) ? file_size(record) : 0; }
 
 }  // namespace
 
@@ -47,7 +53,7 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
   }
 }
 
-void set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
+fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
   fs::path shelf;
   const auto on_shelf = [&](const fs::path& path) {
     if (shelf.empty()) shelf = sim::make_shelf(spec.folder, "shards");
@@ -75,9 +81,48 @@ void set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
     if (!shelf.empty()) fs::rename(verdict, on_shelf(verdict), taken_by_another_shard);
     fs::remove(verdict);
   }
-  if (shelf.empty()) return;
+  if (shelf.empty()) return {};
   fmt::print(stderr, "kestrel: the earlier {} in {} are set aside in {}\n", spec.resume ? "ledgers" : "runs",
              spec.folder.string(), shelf.string());
+  return shelf;
+}
+
+void EarlierVerdicts::Verdicts::keep(const fs::path& file) {
+  if (std::ifstream text(file); text) files[file] = {std::istreambuf_iterator(text), {}};
+}
+
+void EarlierVerdicts::Verdicts::judge(const fs::path& run) {
+  records[run / record::kRecordFile] = size_of(run / record::kRecordFile);
+}
+
+bool EarlierVerdicts::Verdicts::put_back() const {
+  if (std::ranges::any_of(records, [](const auto& one) { return size_of(one.first) != one.second; }))
+    return false;
+  for (const auto& [file, text] : files) vehicle::write_text(file, text);
+  return true;
+}
+
+EarlierVerdicts::EarlierVerdicts(const Spec& spec, std::span<const std::uint64_t> items) {
+  for (const std::uint64_t item : items) {
+    vehicles_.keep(spec.folder / folder_name(item) / "summary.json");
+    vehicles_.judge(spec.folder / folder_name(item));
+  }
+  for (const fs::path& ledger : shard::ledgers_in(spec.folder)) {
+    if (!spec.shard || ledger == shard::ledger_of(spec.folder, *spec.shard)) vehicles_.keep(ledger);
+  }
+  for (const char* name : {"summary.json", "report.html"}) fleet_.keep(spec.folder / name);
+  for (const std::uint64_t item : items_in(spec.folder)) fleet_.judge(spec.folder / folder_name(item));
+}
+
+bool EarlierVerdicts::put_back(const fs::path& shelf) const {
+  if (!vehicles_.put_back()) return false;
+  if (fleet_.put_back() && !shelf.empty()) {
+    fs::remove_all(shelf);  // a resume shelves nothing but these
+    std::error_code holds_others;
+    fs::remove(shelf.parent_path(), holds_others);
+  }
+  fmt::print(stderr, "kestrel: no vehicle was resumed, so the earlier results are back in place\n");
+  return true;
 }
 
 }  // namespace kestrel::fleet

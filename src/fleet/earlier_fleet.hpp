@@ -12,6 +12,28 @@ std::set<std::uint64_t> items_in(const std::filesystem::path& folder);
 void admit_all(const Spec& spec, std::span<const std::uint64_t> items);
 
 // Moves to DIR/earlier/NNN whatever could pass for a result of the fleet that is to run these vehicles.
-void set_aside(const Spec& spec, std::span<const std::uint64_t> items);
+// Returns that folder, if one was needed.
+std::filesystem::path set_aside(const Spec& spec, std::span<const std::uint64_t> items);
+
+// What a resume withdraws before its vehicles start, any of which may yet be refused.
+class EarlierVerdicts {
+ public:
+  EarlierVerdicts(const Spec& spec, std::span<const std::uint64_t> items);
+  // Does so only if none of those vehicles has begun a part, and says whether. `shelf` is set_aside()'s.
+  [[nodiscard]] bool put_back(const std::filesystem::path& shelf) const;
+
+ private:
+  struct Verdicts {
+    std::map<std::filesystem::path, std::string> files;
+    std::map<std::filesystem::path, std::uintmax_t> records;  // the sizes of those that they judge
+
+    void keep(const std::filesystem::path& file);
+    void judge(const std::filesystem::path& run);
+    [[nodiscard]] bool put_back() const;
+  };
+
+  Verdicts vehicles_;
+  Verdicts fleet_;  // which other shards may have outdated
+};
 
 }  // namespace kestrel::fleet

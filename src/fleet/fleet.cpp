@@ -40,6 +40,7 @@ class Fleet {
     shard::claim_folder(spec.folder);
     if (!lock_) lock_ = sim::lock_folder(spec.folder, "shards", sharing);
     if (!spec.junit.empty()) junit::prepare(spec.junit);
+    if (spec.resume && !items_.empty()) earlier_.emplace(spec, items_);
     if (spec.shard) {
       ledger_.emplace(spec.folder, merged_.job, *spec.shard,
                       spec.resume || spec.has_programs ? shard::Earlier::discard : shard::Earlier::resume);
@@ -51,7 +52,7 @@ class Fleet {
     }
     // Shards may share a folder, so each is reached through its own ledger.
     desk_.emplace(ledger_ ? ledger_->path() : spec.folder);
-    set_aside(spec, items_);
+    shelf_ = set_aside(spec, items_);
     pids_.resize(items_.size());
     progress_ = shared_progress(items_.size());
     const std::vector<int> cores = sim::allowed_cores();
@@ -83,7 +84,9 @@ class Fleet {
     for (std::size_t index = started_; index < items_.size(); ++index)
       merged_.missing.push_back(folder_name(items_[index]));
     const bool whole = !spec_.shard || spec_.shard->count == 1;
-    if (report(merged_, whole ? spec_.folder : "", spec_.junit, spec_.gate, wall_s()) > 0) return 1;
+    const bool refused = earlier_ && earlier_->put_back(shelf_);
+    if (report(merged_, whole && !refused ? spec_.folder : "", spec_.junit, spec_.gate, wall_s()) > 0)
+      return 1;
     if (sim::interrupted()) return sim::kExitInterrupted;
     return merged_.missing.empty() ? 0 : 2;
   }
@@ -209,6 +212,8 @@ class Fleet {
   std::vector<pid_t> pids_;           // by index in items_; 0 unless it is running
   std::span<sim::Progress> progress_;
   std::optional<shard::Ledger> ledger_;
+  std::optional<EarlierVerdicts> earlier_;
+  std::filesystem::path shelf_;
   link::Fd lock_;
   std::optional<link::Acceptor> desk_;
   std::optional<Scheduler> scheduler_;

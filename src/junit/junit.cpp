@@ -1,6 +1,7 @@
 #include "junit/junit.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -99,6 +100,13 @@ std::string class_name_of(const json& summary) {
                      summary.at("seed").dump());
 }
 
+bool holds_result(const std::filesystem::path& file) {
+  std::error_code absent;
+  pugi::xml_document document;
+  return is_regular_file(file, absent) && document.load_file(file.c_str()) &&
+         !document.child("testsuites").empty();
+}
+
 void empty_out(const std::filesystem::path& file, std::error_code& failed) {
   if (!is_symlink(file)) remove(file, failed);
   if (!failed && exists(file)) resize_file(file, 0, failed);  // through the link, which stays
@@ -137,10 +145,7 @@ Suite unfinished_suite(std::string name) {
 
 void withdraw(const std::filesystem::path& file) {
   std::error_code left_to_prepare;
-  pugi::xml_document document;
-  if (is_regular_file(file, left_to_prepare) && document.load_file(file.c_str()) &&
-      !document.child("testsuites").empty())
-    empty_out(file, left_to_prepare);
+  if (holds_result(file)) empty_out(file, left_to_prepare);
 }
 
 void prepare(const std::filesystem::path& file) {
@@ -148,8 +153,11 @@ void prepare(const std::filesystem::path& file) {
   if (is_directory(file, failed))
     throw vehicle::InputError(file.string() + ": --junit takes an ordinary file or a pipe");
   if (is_other(file, failed)) return;  // a pipe or a device keeps nothing
-  create_directories(std::filesystem::absolute(file).parent_path(), failed);
-  if (!failed) empty_out(file, failed);
+  const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
+  create_directories(folder, failed);
+  if (!failed && holds_result(file)) empty_out(file, failed);
+  if (!failed && exists(file) && ::access((is_symlink(file) ? file : folder).c_str(), W_OK) != 0)
+    failed.assign(errno, std::generic_category());
   if (failed) throw vehicle::InputError(fmt::format("{}: {}", file.string(), failed.message()));
 }
 

@@ -38,7 +38,7 @@ Suite unfinished_suite(std::string name);
 // Removes an earlier result, and no other file. For before the inputs are read, so that none outlasts a
 // mistake.
 void withdraw(const std::filesystem::path& file);
-// Removes whatever the file holds. Throws vehicle::InputError if the file could not be written later.
+// Likewise, and makes its folder. Throws vehicle::InputError if the file could not be written later.
 void prepare(const std::filesystem::path& file);
 // The texts may hold any bytes. What XML cannot is replaced.
 void write(const std::filesystem::path& file, std::span<const Suite> suites);

@@ -125,12 +125,20 @@ std::set<fs::path> ledgers_in(const fs::path& folder) {
   return found;
 }
 
+fs::path ledger_of(const fs::path& folder, Shard shard) {
+  return folder / fmt::format("shard-{}-of-{}.jsonl", shard.index, shard.count);
+}
+
 Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earlier)
-    : path_(folder / fmt::format("shard-{}-of-{}.jsonl", shard.index, shard.count)) {
+    : path_(ledger_of(folder, shard)) {
   claim_folder(folder);
   for (const fs::path& other : ledgers_in(folder)) {
     if (earlier == Earlier::discard && other == path_) continue;
-    if (const auto header = read_ledger(other, true).header) expect_same(*header, {job, shard}, other);
+    const std::optional<Header> header = read_ledger(other, true).header;
+    // The other shards have yet to start again, and one has to go first. merge() refuses a mix.
+    const bool next_in_turn = header && earlier == Earlier::discard && header->job.kind == job.kind &&
+                              header->shard.count == shard.count;
+    if (header && !next_in_turn) expect_same(*header, {job, shard}, other);
   }
   file_.reset(std::fopen(path_.c_str(), "ae"));
   if (!file_) throw InputError(fmt::format("{}: {}", path_.string(), std::strerror(errno)));

@@ -78,6 +78,7 @@ Merged merge(std::span<const std::filesystem::path> folders);
 // Throws InputError unless the folder is new, empty, or was claimed before.
 void claim_folder(const std::filesystem::path& folder);
 bool is_claimed(const std::filesystem::path& folder);
+std::filesystem::path ledger_of(const std::filesystem::path& folder, Shard shard);
 // Throws InputError if there is no such folder.
 std::set<std::filesystem::path> ledgers_in(const std::filesystem::path& folder);
 

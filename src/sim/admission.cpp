@@ -3,15 +3,14 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include "disk/agreed_log.hpp"
 #include "link/launcher.hpp"
 #include "provenance/provenance.hpp"
 #include "sim/disk_marks.hpp"
 #include "sim/run_folder.hpp"
+#include "sim/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/revision.hpp"
 #include "verify/checker.hpp"
-#include "verify/disk_log.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -39,49 +38,9 @@ void require_programs(const vehicle::Vehicle& vehicle, Nodes nodes) {
   if (vehicle.plant) require_program(vehicle::kPlantName, vehicle.plant->program);
 }
 
-// A disk without a mark can only be held against what the record says was delivered.
-class UnmarkedDisk {
- public:
-  UnmarkedDisk(const fs::path& disk, const vehicle::Vehicle& vehicle)
-      : disk_(disk), vehicle_(&vehicle), log_({disk::file_medium(disk)}) {
-    advance();
-  }
-
-  void compare(record::Position position, const record::HistoryEntry& delivered) {
-    while (position_ && *position_ < position) advance();
-    if (position_ != position) return;
-    if (!entry_.same_content(delivered)) refuse("is not what the record has there");
-    advance();
-  }
-  void read_rest() {
-    while (position_) advance();
-  }
-
- private:
-  void advance() {
-    const std::optional<disk::LoggedEntry> logged = log_.next();
-    position_ = logged ? std::optional(logged->position) : std::nullopt;
-    if (!logged) return;
-    entry_ = verify::recorded(logged->entry);
-    if (entry_.is_view() ? (entry_.members() & ~vehicle_->all_nodes()) != 0
-                         : entry_.stream >= vehicle_->streams.size())
-      refuse("names a stream or node that the record does not have");
-  }
-  [[noreturn]] void refuse(std::string_view what) const {
-    throw InputError(fmt::format(
-        "{} is a disk of another run, or the record is older than it: its entry at position {} {}",
-        disk_.string(), position_.value_or(0), what));
-  }
-
-  fs::path disk_;
-  const vehicle::Vehicle* vehicle_;
-  disk::AgreedLog log_;
-  std::optional<record::Position> position_;
-  record::HistoryEntry entry_;
-};
-
 class EarlierParts final : public record::Observer {
  public:
+  void on_part(const record::Part& part) override { eras.on_part(part); }
   void on_fault(const record::Fault& fault) override {
     new_part_ |= fault.kind == record::FaultKind::resume && fault.node == kNoNode;
   }
@@ -89,12 +48,14 @@ class EarlierParts final : public record::Observer {
     if (event.kind == record::EventKind::accept && std::exchange(new_part_, false)) accepted = event.position;
   }
   void on_delivery(const record::Delivery& delivery) override {
+    eras.on_delivery(delivery);
     for (UnmarkedDisk& disk : unmarked) {
       for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries)
         disk.compare(position++, entry);
     }
   }
 
+  KnownEras eras;
   std::vector<UnmarkedDisk> unmarked;
   std::optional<record::Position> accepted;  // first, in the last part that accepted anything
 
@@ -117,13 +78,18 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     highest[node] = require_kin(disk, info.lineage);
     if (kinship_of(disk, info.lineage) == Kinship::unmarked) parts.unmarked.emplace_back(disk, info.vehicle);
   });
+  // Copies that were gathered show a record's age even if their machines come late.
+  for_each_node(admission.remote_disks, [&](NodeId node) {
+    const fs::path disk = disk::disk_folder(options.folder, node);
+    if (kinship_of(disk, info.lineage) == Kinship::later) require_kin(disk, info.lineage);
+  });
   reader.replay(parts);  // the attempts too, which finds any damage
-  for (UnmarkedDisk& disk : parts.unmarked) disk.read_rest();
+  for (UnmarkedDisk& disk : parts.unmarked) disk.finish(parts.eras);
 
   if (parts.accepted && verify::keeps_log(info.protocol))
     admission.roll = {info.vehicle.computers(), *parts.accepted};
   for (const auto& [node, position] : highest) {
-    if (by_hand || admission.roll.hear(node, position)) continue;
+    if (by_hand || admission.roll.hear(node, position.has_value(), position)) continue;
     throw InputError(
         "no disk here has the messages that its last part accepted; if they are on other machines, gather "
         "them first");
@@ -139,11 +105,24 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
 
 }  // namespace
 
-bool DiskRoll::hear(NodeId computer, std::optional<record::Position> highest) {
-  if (highest >= needed_) needed_.reset();
-  if (needed_ && (unheard_ & ~only(computer)) == 0) return false;
-  unheard_ &= ~only(computer);
+bool DiskRoll::hear(NodeId computer, bool written, std::optional<record::Position> highest) {
+  DiskRoll next = *this;
+  if (highest >= needed_) next.needed_.reset();
+  next.heard_ |= only(computer);
+  next.written_ = written ? written_ | only(computer) : written_ & ~only(computer);
+  if ((closed_ || (computers_ & ~next.heard_) == 0) && next.could_go_astray()) return false;
+  *this = next;
   return true;
+}
+
+bool DiskRoll::close() {
+  closed_ = true;
+  return !could_go_astray();
+}
+
+// As group/founder counts a quorum.
+bool DiskRoll::could_go_astray() const {
+  return needed_ && ((computers_ & ~heard_) == 0 || 2 * std::popcount(written_) > std::popcount(computers_));
 }
 
 Admission admit(const Job& job, const RunOptions& options) {

@@ -9,13 +9,21 @@ namespace kestrel::sim {
 class DiskRoll {
  public:
   DiskRoll() = default;
-  DiskRoll(NodeSet computers, record::Position needed) : unheard_(computers), needed_(needed) {}
+  DiskRoll(NodeSet computers, record::Position needed) : computers_(computers), needed_(needed) {}
 
-  // Notes the highest position on that computer's disk. False once all are heard, and none has enough.
-  [[nodiscard]] bool hear(NodeId computer, std::optional<record::Position> highest);
+  // Notes the highest position on that computer's disk. False, with nothing noted, if it would let a group
+  // form in which no disk has enough. Until the roll is closed, that is left to the last computer.
+  [[nodiscard]] bool hear(NodeId computer, bool written, std::optional<record::Position> highest);
+  // The run starts without the rest. False if those heard could form such a group.
+  [[nodiscard]] bool close();
 
  private:
-  NodeSet unheard_ = 0;
+  [[nodiscard]] bool could_go_astray() const;
+
+  NodeSet computers_ = 0;
+  NodeSet heard_ = 0;
+  NodeSet written_ = 0;  // heard, and not blank
+  bool closed_ = false;
   std::optional<record::Position> needed_;  // until some disk has it
 };
 

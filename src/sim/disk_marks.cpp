@@ -20,9 +20,9 @@ constexpr std::string_view kMarkFile = ".lineage";
 
 struct DiskMark {
   record::Lineage lineage;
-  std::uintmax_t bytes = 0;  // of the log, when the last part was added
+  record::Position end = 0;  // of its entries, when the last part was added
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskMark, lineage, bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskMark, lineage, end)
 
 std::uint64_t checksum_of(const nlohmann::json& mark) {
   const std::string text = mark.dump();
@@ -50,12 +50,30 @@ std::uintmax_t log_bytes(const fs::path& disk) {
   return bytes;
 }
 
+record::Position end_of(const fs::path& disk) {
+  if (is_blank(disk)) return 0;
+  const auto highest = disk::DiskLog(disk::file_medium(disk), {.read_only = true})
+                           .held_below(std::numeric_limits<record::Position>::max());
+  return highest ? highest->end : 0;
+}
+
+// By its entries: a segment's size grows only in steps, and damage changes its bytes.
+bool served_last_part(const fs::path& disk, const DiskMark& mark) {
+  try {
+    return end_of(disk) > mark.end;
+  } catch (const std::runtime_error&) {
+    return true;  // whoever reads it meets the same error
+  }
+}
+
 }  // namespace
+
+bool is_blank(const fs::path& disk) { return log_bytes(disk) == 0; }
 
 void mark_disk(const fs::path& disk, const record::Lineage& lineage) {
   if (read_mark(disk).lineage == lineage) return;
-  const nlohmann::json mark = DiskMark{lineage, log_bytes(disk)};
   try {
+    const nlohmann::json mark = DiskMark{lineage, end_of(disk)};
     fs::create_directories(disk);
     // The log's first sync covers the mark's name too.
     vehicle::write_text(disk / kMarkFile,
@@ -66,16 +84,15 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage) {
 }
 
 record::Lineage lineage_of(const fs::path& disk) {
-  const std::uintmax_t bytes = log_bytes(disk);
-  if (bytes == 0) return {};
+  if (is_blank(disk)) return {};
   DiskMark mark = read_mark(disk);
   // A launcher marks its disks for a resume that the bus may yet refuse, and then no record has that part.
-  if (bytes == mark.bytes && mark.lineage.size() > 1) mark.lineage.pop_back();
+  if (mark.lineage.size() > 1 && !served_last_part(disk, mark)) mark.lineage.pop_back();
   return mark.lineage;
 }
 
 Kinship kinship_of(const fs::path& disk, const record::Lineage& lineage) {
-  if (log_bytes(disk) == 0) return Kinship::blank;
+  if (is_blank(disk)) return Kinship::blank;
   const record::Lineage served = lineage_of(disk);
   if (served.empty()) return Kinship::unmarked;
   const auto [its, ours] = std::ranges::mismatch(served, lineage);
@@ -94,9 +111,8 @@ std::optional<record::Position> require_kin(const fs::path& disk, const record::
     throw vehicle::InputError(fmt::format(
         "{} is a disk of another run, or the record is older than the disk's last resume", disk.string()));
   }
-  const auto highest = disk::DiskLog(disk::file_medium(disk), {.read_only = true})
-                           .held_below(std::numeric_limits<record::Position>::max());
-  return highest ? std::optional(highest->end - 1) : std::nullopt;
+  const record::Position end = end_of(disk);
+  return end > 0 ? std::optional(end - 1) : std::nullopt;
 }
 
 std::vector<fs::path> disks_in(const fs::path& run) {

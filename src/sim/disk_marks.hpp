@@ -17,7 +17,9 @@ enum class Kinship : std::uint8_t {
   foreign,
 };
 
-// Each `disk` is the folder of one. A failure to write the mark is left for its computer to meet.
+// Each `disk` is the folder of one.
+bool is_blank(const std::filesystem::path& disk);
+// A failure to write the mark is left for its computer to meet.
 void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage);
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);

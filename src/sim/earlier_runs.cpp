@@ -17,7 +17,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kShelves = "earlier";
 // The verdict goes first, so that a move that is cut short leaves none beside half a run.
-constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr", "disks", "logs", "id", "token"};
+constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr", "disks",
+                               kSpareDisks,    "logs",        "id",        "token"};
 
 std::map<std::uint64_t, fs::path, std::greater<>> numbered_shelves(const fs::path& folder) {
   std::map<std::uint64_t, fs::path, std::greater<>> shelves;
@@ -30,12 +31,33 @@ std::map<std::uint64_t, fs::path, std::greater<>> numbered_shelves(const fs::pat
   return shelves;
 }
 
+// The relative links at or under `path` that lead out of it, each with where to.
+std::map<fs::path, fs::path> links_out_of(const fs::path& path) {
+  std::map<fs::path, fs::path> links;
+  const auto note = [&](const fs::path& link) {
+    if (!is_symlink(link) || read_symlink(link).is_absolute()) return;
+    const fs::path target = (link.parent_path() / read_symlink(link)).lexically_normal();
+    if (link == path || *target.lexically_relative(path).begin() == "..") links[link] = target;
+  };
+  note(path);
+  if (is_directory(symlink_status(path))) {
+    for (const fs::path& inside :
+         fs::recursive_directory_iterator(path, fs::directory_options::skip_permission_denied))
+      note(inside);
+  }
+  return links;
+}
+
+// A run's logs alone are those of one that was refused. A launcher's may be all that it has.
+bool worth_keeping(const fs::path& folder, std::string_view kind) {
+  return holds_run(folder) || exists(folder / kSpareDisks) || (kind == "node" && exists(folder / "logs"));
+}
+
 }  // namespace
 
 bool holds_run(const fs::path& folder) {
-  return exists(folder / record::kRecordFile) ||
-         std::ranges::any_of(disks_in(folder),
-                             [](const fs::path& disk) { return kinship_of(disk, {}) != Kinship::blank; });
+  const fs::path record = folder / record::kRecordFile;
+  return (exists(record) && !fs::is_empty(record)) || !std::ranges::all_of(disks_in(folder), is_blank);
 }
 
 fs::path make_shelf(const fs::path& folder, std::string_view kind) {
@@ -56,9 +78,23 @@ std::vector<fs::path> shelves_of(const fs::path& folder) {
   return shelves;
 }
 
+void move_with_links(const fs::path& from, const fs::path& to) {
+  fs::create_directories(to.parent_path());
+  const fs::path source = canonical(from.parent_path()) / from.filename();
+  const fs::path destination = canonical(to.parent_path()) / to.filename();
+  const std::map<fs::path, fs::path> links = links_out_of(source);
+  fs::rename(source, destination);
+  for (const auto& [was, target] : links) {
+    const fs::path link = was == source ? destination : destination / was.lexically_relative(source);
+    const fs::path fresh = link.string() + ".new";
+    fs::create_symlink(target.lexically_relative(link.parent_path()), fresh);
+    fs::rename(fresh, link);
+  }
+}
+
 void move_run(const fs::path& from, const fs::path& to) {
   for (const char* name : kRunFiles) {
-    if (exists(symlink_status(from / name))) fs::rename(from / name, to / name);
+    if (exists(symlink_status(from / name))) move_with_links(from / name, to / name);
   }
   remove_pids(from);
   vehicle::sync_to_disk(to);
@@ -66,7 +102,7 @@ void move_run(const fs::path& from, const fs::path& to) {
 }
 
 fs::path set_aside(const fs::path& folder, std::string_view kind) {
-  if (!holds_run(folder)) {
+  if (!worth_keeping(folder, kind)) {
     for (const char* name : kRunFiles) fs::remove_all(folder / name);
     remove_pids(folder);
     return {};

@@ -7,12 +7,17 @@
 
 namespace kestrel::sim {
 
-// Whether it has a record or a disk.
+// In a launcher's folder.
+inline constexpr const char* kSpareDisks = "spare";
+
+// Whether it has a record or a disk, other than empty ones.
 bool holds_run(const std::filesystem::path& folder);
 // Makes the next DIR/earlier/NNN, as a folder of that `kind` (run_folder.hpp).
 std::filesystem::path make_shelf(const std::filesystem::path& folder, std::string_view kind);
 // The newest first.
 std::vector<std::filesystem::path> shelves_of(const std::filesystem::path& folder);
+// Renames a file or folder. If it is a relative link, or has some in it, they lead where they did.
+void move_with_links(const std::filesystem::path& from, const std::filesystem::path& to);
 // Moves what a run wrote, and nothing that its user added.
 void move_run(const std::filesystem::path& from, const std::filesystem::path& to);
 

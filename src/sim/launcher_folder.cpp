@@ -13,6 +13,9 @@
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::sim {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part)
+
 namespace {
 
 namespace fs = std::filesystem;
@@ -26,14 +29,20 @@ std::vector<fs::path> shelves_offered(const fs::path& folder) {
   return shelves;
 }
 
+std::vector<fs::path> disks_and_spares_in(const fs::path& folder) {
+  std::vector<fs::path> disks = disks_in(folder);
+  std::ranges::move(disks_in(folder / kSpareDisks), std::back_inserter(disks));
+  return disks;
+}
+
 std::string log_of(const fs::path& folder, const fs::path& disk) {
   const record::Lineage served = lineage_of(disk);
   return served.empty() ? read_id(folder) : served.front();
 }
 
 bool has_disk_of(const fs::path& folder, const std::string& log) {
-  return std::ranges::any_of(disks_in(folder), [&](const fs::path& disk) {
-    return kinship_of(disk, {}) != Kinship::blank && log_of(folder, disk) == log;
+  return std::ranges::any_of(disks_and_spares_in(folder), [&](const fs::path& disk) {
+    return !is_blank(disk) && log_of(folder, disk) == log;
   });
 }
 
@@ -41,7 +50,9 @@ void take_over(const fs::path& folder, const record::Lineage& lineage) {
   const std::string& log = lineage.front();
   if (!has_disk_of(folder, log)) {
     const std::vector<fs::path> shelves = shelves_offered(folder);
-    const auto shelf = std::ranges::find_if(shelves, [&](const auto& one) { return has_disk_of(one, log); });
+    auto shelf = std::ranges::find_if(shelves, [&](const auto& one) { return has_disk_of(one, log); });
+    // A launcher without a computer has only logs.
+    if (shelf == shelves.end() && !holds_run(folder)) shelf = std::ranges::find(shelves, log, read_id);
     if (shelf != shelves.end()) {
       bring_back(folder, "node", *shelf);
     } else if (lineage.size() > 1 && holds_run(folder)) {
@@ -61,6 +72,44 @@ void take_over(const fs::path& folder, const record::Lineage& lineage) {
   write_id(folder, log);
 }
 
+// Launchers that share a folder take turns to move its disks.
+link::Fd await_turn(const fs::path& folder) {
+  mark_folder(folder, "disks");
+  const auto deadline = link::WallClock::now() + link::kAnswerPatience;
+  for (; link::WallClock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+    if (link::Fd turn = try_lock(folder, "disks", Sharing::alone)) return turn;
+  }
+  refuse_busy(folder);
+}
+
+void put_in_spare(const fs::path& folder, const fs::path& disk) {
+  const fs::path spare = folder / kSpareDisks / disk.parent_path().filename() / disk.filename();
+  fs::create_directories(spare.parent_path());
+  fs::path older = spare;
+  for (int number = 1; exists(symlink_status(older)); ++number)
+    older.replace_extension(std::to_string(number));
+  if (older != spare) fs::rename(spare, older);
+  move_with_links(disk, spare);
+  fmt::print(stderr, "kestrel: {} is of a computer that does not run here, and is set aside in {}\n",
+             disk.string(), spare.string());
+}
+
+// The folder remembers the computers that have run in it, whose launchers may be yet to come.
+void sort_disks(const fs::path& folder, NodeSet computers) {
+  const link::Fd turn = await_turn(folder);
+  for_each_node(~NodeSet{0}, [&](NodeId node) {
+    const fs::path disk = disk::disk_folder(folder, node);
+    const std::string name = disk.filename();
+    if (contains(computers, node)) {
+      mark_folder(folder, name);
+      const fs::path spare = disk::disk_folder(folder / kSpareDisks, node);
+      if (!exists(disk) && exists(spare)) move_with_links(spare, disk);
+    } else if (!is_blank(disk) && !exists(mark_of(folder, name))) {
+      put_in_spare(folder, disk);
+    }
+  });
+}
+
 }  // namespace
 
 std::string stock_of(const fs::path& folder) {
@@ -69,24 +118,39 @@ std::string stock_of(const fs::path& folder) {
   std::vector<fs::path> places = shelves_offered(folder);
   places.insert(places.begin(), folder);
   for (const fs::path& place : places) {
-    for (const fs::path& disk : disks_in(place)) {
-      try {
-        if (const auto highest = require_kin(disk, lineage_of(disk)))
-          stock[log_of(place, disk)].emplace(disk.filename().string(), *highest);
-      } catch (const std::runtime_error&) {
-        continue;  // adopt_disks() says why, if it is this run's
+    // Another launcher may be moving one to the spares, so those are listed after the others are read.
+    for (const fs::path& home : {place, place / kSpareDisks}) {
+      for (const fs::path& disk : disks_in(home)) {
+        try {
+          const record::Lineage served = lineage_of(disk);
+          const std::optional<record::Position> highest = require_kin(disk, served);
+          const std::string log = log_of(place, disk);
+          if (is_blank(disk)) continue;
+          stock[log].emplace(disk.filename().string(), StockedDisk{highest ? *highest + 1 : 0, served.size(),
+                                                                   served.empty() ? "" : served.back()});
+        } catch (const std::runtime_error&) {
+          continue;  // adopt_disks() says why, if it is this run's
+        }
       }
     }
   }
   return stock.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
-std::optional<record::Position> reach_in(const std::string& stock, const std::string& log, NodeId computer) {
+std::optional<record::Position> StockedDisk::highest() const {
+  return end > 0 ? std::optional(end - 1) : std::nullopt;
+}
+
+bool StockedDisk::is_of(const record::Lineage& lineage) const {
+  return parts == 0 || (parts <= lineage.size() && lineage[parts - 1] == last_part);
+}
+
+std::optional<StockedDisk> find_in_stock(const std::string& stock, const std::string& log, NodeId computer) {
   try {
     return nlohmann::json::parse(stock)
         .at(log)
         .at(disk::disk_folder({}, computer).filename().string())
-        .get<record::Position>();
+        .get<StockedDisk>();
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }
@@ -122,7 +186,12 @@ link::Fd claim_disks(const fs::path& folder, const record::Lineage& lineage) {
 }
 
 void adopt_disks(const fs::path& folder, NodeSet computers, const record::Lineage& lineage) {
-  for_each_node(computers, [&](NodeId node) { require_kin(disk::disk_folder(folder, node), lineage); });
+  for_each_node(computers, [&](NodeId node) {
+    const fs::path disk = disk::disk_folder(folder, node);
+    require_kin(disk, lineage);
+    if (!exists(disk)) require_kin(disk::disk_folder(folder / kSpareDisks, node), lineage);
+  });
+  if (exists(mark_of(folder, "node"))) sort_disks(folder, computers);
   for_each_node(computers, [&](NodeId node) { mark_disk(disk::disk_folder(folder, node), lineage); });
 }
 

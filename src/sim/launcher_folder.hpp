@@ -11,9 +11,17 @@ namespace kestrel::sim {
 
 // For the launcher's greeting: how far each disk in the folder reaches, and in which log.
 std::string stock_of(const std::filesystem::path& folder);
-// The highest position that such a stock has of that log and computer. Disks with neither a mark nor an id
+struct StockedDisk {
+  record::Position end = 0;  // of its entries
+  std::size_t parts = 0;     // of its lineage
+  std::string last_part;
+
+  [[nodiscard]] std::optional<record::Position> highest() const;
+  [[nodiscard]] bool is_of(const record::Lineage& lineage) const;
+};
+// What such a stock has of that log and computer; nothing if it is blank. Disks with neither a mark nor an id
 // are of the log "".
-std::optional<record::Position> reach_in(const std::string& stock, const std::string& log, NodeId computer);
+std::optional<StockedDisk> find_in_stock(const std::string& stock, const std::string& log, NodeId computer);
 
 // For the bus's welcome.
 std::string to_text(const record::Lineage& lineage);
@@ -22,7 +30,8 @@ record::Lineage parse_lineage(const std::string& text);
 // On another machine than the bus: makes the folder this run's. A new run sets an earlier one's disks aside,
 // and a resumed run gets its own back. Returns a lock that keeps other runs out. Throws vehicle::InputError.
 [[nodiscard]] link::Fd claim_disks(const std::filesystem::path& folder, const record::Lineage& lineage);
-// Marks these computers' disks, unless one is refused.
+// Marks these computers' disks, unless one is refused. Copies of other computers' disks go to DIR/spare, or
+// gathering would put them over the real ones. They come back if their computer does.
 void adopt_disks(const std::filesystem::path& folder, NodeSet computers, const record::Lineage& lineage);
 
 }  // namespace kestrel::sim

@@ -61,10 +61,8 @@ def test_junit_of_a_fleet_has_a_suite_for_each_vehicle(kestrel, six, tmp_path):
     file, out = tmp_path / "junit.xml", tmp_path / "fleet"
     kestrel("fleet", six, "--vehicles", 3, "--shard", "1/2", "--duration", 0.1, "--out", out, "--junit", file)
     assert {suite for suite, _ in outcomes(file)} == {"vehicle-001", "vehicle-003"}
-    assert {case for (_, case), results in outcomes(file).items() if results} == {
-        "recovery",
-        "program",
-    }  # skipped
+    skipped = {(f"vehicle-00{number}", case) for number in (1, 3) for case in ("recovery", "program")}
+    assert {name for name, results in outcomes(file).items() if results} == kinds(file, Skipped) == skipped
     kestrel("merge", out, "--junit", file, status=2)
     assert kinds(file, Error) == {("2/2", "finished")}
 

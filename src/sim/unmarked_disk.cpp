@@ -1,0 +1,84 @@
+#include "sim/unmarked_disk.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/core/plan.hpp"
+#include "vehicle/input_error.hpp"
+#include "verify/disk_log.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+using protocol::core::era_at;
+
+// Several seconds of a full bus. A record loses at most half a second.
+constexpr record::Position kWidestHole = 1 << 16;
+
+}  // namespace
+
+void KnownEras::on_part(const record::Part& part) {
+  if (!part.finished) cuts_.push_back(part.to);
+}
+
+void KnownEras::on_delivery(const record::Delivery& delivery) {
+  for (; !cuts_.empty() && cuts_.front() < delivery.at; cuts_.pop_front()) cut_in_.insert(latest_);
+  const std::uint32_t era = era_at(delivery.first);
+  latest_ = std::max(latest_, era);
+  Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
+  known.first = std::min(known.first, delivery.first);
+  known.last = std::max<record::Position>(known.last, delivery.first + delivery.entries.size() - 1);
+}
+
+bool KnownEras::may_have(const Stretch& stretch) const {
+  const std::uint32_t era = era_at(stretch.first);
+  const auto next = delivered_.lower_bound(era);
+  if (next != delivered_.end() && next->first == era)
+    return stretch.first <= next->second.last + kWidestHole &&
+           next->second.first <= stretch.last + kWidestHole;
+  // An era may end before time 0, or begin in a tail that was lost.
+  const std::uint32_t before = next == delivered_.begin() ? 0 : std::prev(next)->first;
+  return !stretch.has_messages || cut_in_.contains(before) || (before == latest_ && !cuts_.empty());
+}
+
+UnmarkedDisk::UnmarkedDisk(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle)
+    : disk_(disk), vehicle_(&vehicle), log_({disk::file_medium(disk)}) {
+  advance();
+}
+
+void UnmarkedDisk::compare(record::Position position, const record::HistoryEntry& delivered) {
+  while (position_ && *position_ < position) advance();
+  if (position_ != position) return;
+  if (!entry_.same_content(delivered)) refuse(position, "is not what the record has there");
+  advance();
+}
+
+void UnmarkedDisk::finish(const KnownEras& eras) {
+  while (position_) advance();
+  for (const Stretch& stretch : stretches_) {
+    if (!eras.may_have(stretch)) refuse(stretch.first, "lies where this run's log has never been");
+  }
+}
+
+void UnmarkedDisk::advance() {
+  const std::optional<disk::LoggedEntry> logged = log_.next();
+  position_ = logged ? std::optional(logged->position) : std::nullopt;
+  if (!logged) return;
+  const record::Position position = logged->position;
+  entry_ = verify::recorded(logged->entry);
+  if (entry_.is_view() ? (entry_.members() & ~vehicle_->all_nodes()) != 0
+                       : entry_.stream >= vehicle_->streams.size())
+    refuse(position, "names a stream or node that the record does not have");
+  if (stretches_.empty() || position > stretches_.back().last + kWidestHole ||
+      era_at(position) != era_at(stretches_.back().last))
+    stretches_.push_back({position});
+  stretches_.back().last = position;
+  stretches_.back().has_messages |= !entry_.is_view();
+}
+
+void UnmarkedDisk::refuse(record::Position position, std::string_view what) const {
+  throw vehicle::InputError(
+      fmt::format("{} is a disk of another run, or the record is older than it: its entry at position {} {}",
+                  disk_.string(), position, what));
+}
+
+}  // namespace kestrel::sim

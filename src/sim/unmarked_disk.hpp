@@ -1,0 +1,56 @@
+// A disk without a mark can only be held against what the record says was delivered.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "disk/agreed_log.hpp"
+#include "record/observer.hpp"
+
+namespace kestrel::sim {
+
+// Entries of one era, with no wide hole among them.
+struct Stretch {
+  record::Position first = 0;
+  record::Position last = 0;
+  bool has_messages = false;
+};
+
+// Where a run's log lies. Later eras start at random positions, so two copies of a run that were resumed
+// separately differ in that, and never meet at a position.
+class KnownEras {
+ public:
+  void on_part(const record::Part& part);
+  void on_delivery(const record::Delivery& delivery);
+  // Once the whole record has been read.
+  [[nodiscard]] bool may_have(const Stretch& stretch) const;
+
+ private:
+  std::map<std::uint32_t, Stretch> delivered_;  // by era
+  std::uint32_t latest_ = 0;
+  std::deque<Nanos> cuts_;          // still to come: where a part's record may have lost its tail
+  std::set<std::uint32_t> cut_in_;  // the latest era at each of those before
+};
+
+// Its calls throw vehicle::InputError if the disk is not of the record's log.
+class UnmarkedDisk {
+ public:
+  UnmarkedDisk(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle);
+
+  void compare(record::Position position, const record::HistoryEntry& delivered);
+  void finish(const KnownEras& eras);
+
+ private:
+  void advance();
+  [[noreturn]] void refuse(record::Position position, std::string_view what) const;
+
+  std::filesystem::path disk_;
+  const vehicle::Vehicle* vehicle_;
+  disk::AgreedLog log_;
+  std::optional<record::Position> position_;
+  record::HistoryEntry entry_;
+  std::vector<Stretch> stretches_;
+};
+
+}  // namespace kestrel::sim
