@@ -94,7 +94,7 @@ class LogCommand final : public Command {
   int recover(const vehicle::Vehicle& vehicle, const record::Lineage& lineage,
               verify::BlockDigests accepted) {
     name_blank_disks(vehicle);
-    const auto disks = sim::own_disks(directory_, lineage);
+    const auto disks = sim::own_disks(directory_, lineage, vehicle_file_.empty());
     disk::AgreedLog log(disks);
     const bool agreed = print(log, vehicle, accepted);
     auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);

@@ -7,6 +7,8 @@
 #include <nlohmann/json.hpp>
 
 #include "disk/disk_log.hpp"
+#include "record/reader.hpp"
+#include "sim/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 #include "verify/disk_log.hpp"
@@ -66,6 +68,17 @@ bool served_last_part(const fs::path& disk, const DiskMark& mark) {
   }
 }
 
+// Nothing if the record is missing or damaged, since the disks can be read without it.
+std::optional<KnownEras> eras_in_record(const fs::path& run) {
+  try {
+    KnownEras eras;
+    record::Reader(run).replay(eras, {.attempts = false});
+    return eras;
+  } catch (const vehicle::InputError&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 bool is_blank(const fs::path& disk) { return log_bytes(disk) == 0; }
@@ -122,10 +135,16 @@ std::vector<fs::path> disks_in(const fs::path& run) {
   return disks;
 }
 
-std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const record::Lineage& lineage) {
+std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const record::Lineage& lineage,
+                                                     bool by_record) {
   std::vector<std::shared_ptr<disk::Medium>> media;
+  std::optional<KnownEras> eras;
+  const auto is_stray = [&](const Stretch& one) { return !eras->may_have(one) && !eras->is_beyond(one); };
   for (const fs::path& disk : disks_in(run)) {
-    if (kinship_of(disk, lineage) == Kinship::foreign) {
+    const Kinship kinship = kinship_of(disk, lineage);
+    if (kinship == Kinship::unmarked && by_record && !eras) eras = eras_in_record(run);
+    if (kinship == Kinship::foreign ||
+        (kinship == Kinship::unmarked && eras && std::ranges::any_of(stretches_on(disk), is_stray))) {
       fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", disk.string());
     } else {
       media.push_back(disk::file_medium(disk));

@@ -30,9 +30,10 @@ std::optional<record::Position> require_kin(const std::filesystem::path& disk,
 
 // Those in a run's folder, rising.
 std::vector<std::filesystem::path> disks_in(const std::filesystem::path& run);
-// Leaves out those of other runs, and names them on standard error.
+// Leaves out those of other runs, and names them on standard error. Unmarked ones can be told only
+// `by_record`.
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& run,
-                                                     const record::Lineage& lineage);
+                                                     const record::Lineage& lineage, bool by_record = true);
 // The log on those. It has nothing to scan while the disks of other machines have yet to be gathered.
 verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info);
 

@@ -16,6 +16,20 @@ constexpr record::Position kWidestHole = 1 << 16;
 
 }  // namespace
 
+std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
+  std::vector<Stretch> stretches;
+  disk::AgreedLog log({disk::file_medium(disk)});
+  while (const std::optional<disk::LoggedEntry> logged = log.next()) {
+    const record::Position position = logged->position;
+    if (stretches.empty() || position > stretches.back().last + kWidestHole ||
+        era_at(position) != era_at(stretches.back().last))
+      stretches.push_back({position});
+    stretches.back().last = position;
+    stretches.back().has_messages |= !verify::recorded(logged->entry).is_view();
+  }
+  return stretches;
+}
+
 void KnownEras::on_part(const record::Part& part) {
   if (!part.finished) cuts_.push_back(part.to);
 }
@@ -40,6 +54,11 @@ bool KnownEras::may_have(const Stretch& stretch) const {
   return !stretch.has_messages || cut_in_.contains(before) || (before == latest_ && !cuts_.empty());
 }
 
+bool KnownEras::is_beyond(const Stretch& stretch) const {
+  const std::uint32_t era = era_at(stretch.first);
+  return era > latest_ || (era == latest_ && !cuts_.empty() && stretch.first > delivered_.at(era).last);
+}
+
 UnmarkedDisk::UnmarkedDisk(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle)
     : disk_(disk), vehicle_(&vehicle), log_({disk::file_medium(disk)}) {
   advance();
@@ -54,7 +73,7 @@ void UnmarkedDisk::compare(record::Position position, const record::HistoryEntry
 
 void UnmarkedDisk::finish(const KnownEras& eras) {
   while (position_) advance();
-  for (const Stretch& stretch : stretches_) {
+  for (const Stretch& stretch : stretches_on(disk_)) {
     if (!eras.may_have(stretch)) refuse(stretch.first, "lies where this run's log has never been");
   }
 }
@@ -68,11 +87,6 @@ void UnmarkedDisk::advance() {
   if (entry_.is_view() ? (entry_.members() & ~vehicle_->all_nodes()) != 0
                        : entry_.stream >= vehicle_->streams.size())
     refuse(position, "names a stream or node that the record does not have");
-  if (stretches_.empty() || position > stretches_.back().last + kWidestHole ||
-      era_at(position) != era_at(stretches_.back().last))
-    stretches_.push_back({position});
-  stretches_.back().last = position;
-  stretches_.back().has_messages |= !entry_.is_view();
 }
 
 void UnmarkedDisk::refuse(record::Position position, std::string_view what) const {

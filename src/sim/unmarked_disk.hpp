@@ -17,14 +17,18 @@ struct Stretch {
   bool has_messages = false;
 };
 
+std::vector<Stretch> stretches_on(const std::filesystem::path& disk);
+
 // Where a run's log lies. Later eras start at random positions, so two copies of a run that were resumed
 // separately differ in that, and never meet at a position.
-class KnownEras {
+class KnownEras final : public record::Observer {
  public:
-  void on_part(const record::Part& part);
-  void on_delivery(const record::Delivery& delivery);
+  void on_part(const record::Part& part) override;
+  void on_delivery(const record::Delivery& delivery) override;
   // Once the whole record has been read.
   [[nodiscard]] bool may_have(const Stretch& stretch) const;
+  // It may have come after the record was copied.
+  [[nodiscard]] bool is_beyond(const Stretch& stretch) const;
 
  private:
   std::map<std::uint32_t, Stretch> delivered_;  // by era
@@ -50,7 +54,6 @@ class UnmarkedDisk {
   disk::AgreedLog log_;
   std::optional<record::Position> position_;
   record::HistoryEntry entry_;
-  std::vector<Stretch> stretches_;
 };
 
 }  // namespace kestrel::sim

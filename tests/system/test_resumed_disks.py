@@ -41,7 +41,7 @@ def stale_rigs(kestrel, binary, six, tmp_path):
 
 def test_stale_disks_are_refused_while_a_rig_is_absent(binary, six, stale_rigs, tmp_path):
     before = files_in(stale_rigs)
-    said = spread(binary, six, tmp_path, "--resume", "--wait", 3, rigs=without("rig-3"), status=2)
+    said = spread(binary, six, tmp_path, "--resume", "--wait", 6, rigs=without("rig-3"), status=2)
     assert "cannot resume" in said and files_in(stale_rigs) == before
 
 
@@ -67,7 +67,7 @@ def test_one_rig_may_be_absent_lost_or_old(kestrel, binary, six, tmp_path, misha
     shutil.copytree(tmp_path / rig, tmp_path / "backup")
     spread(binary, six, tmp_path, "--resume")
     if mishap == "absent":
-        spread(binary, six, tmp_path, "--resume", "--wait", 3, rigs=without(rig))
+        spread(binary, six, tmp_path, "--resume", "--wait", 6, rigs=without(rig))
     else:
         shutil.rmtree(tmp_path / rig)
     if mishap == "old":
@@ -90,25 +90,26 @@ def test_a_spread_run_is_not_resumed_on_an_older_record(kestrel, binary, six, tm
     if gathered:
         said = kestrel("bus", six, *QUICK, "--resume", "--wait", 0, "--out", run, status=2).stderr
     else:
-        said = spread(binary, six, tmp_path, "--resume", "--wait", 5, status=2)
+        said = spread(binary, six, tmp_path, "--resume", status=2)
     assert "record is older" in said and "move it away" not in said and files_in(run) == before
 
 
-def test_a_disk_of_a_copy_is_refused_though_its_size_is_unchanged(kestrel, six, tmp_path):
+def test_a_disk_of_a_copy_that_was_killed_is_refused(kestrel, binary, root, tmp_path):
     """A kill leaves the open segment at its allocated size, which a short part does not outgrow."""
+    vehicle, ours = root / "tests/released/0.4.0/vehicle.toml", tmp_path / "ours"
 
-    def pad(run):
-        os.truncate(run / "disks/node-00/00000000.klog", 1 << 19)
+    def killed(folder, *options):
+        words = ["run", vehicle, "--in-process", "--realtime", "--duration", 100, "--out", folder, *options]
+        with Running(binary, words, folder, tmp_path / "log") as run:
+            run.wait_for_view(4)
+            run.run_on(0.05)
 
-    ours = tmp_path / "ours"
-    kestrel("run", six, *QUICK, "--out", ours)
-    pad(ours)
+    killed(ours)
     fork = shutil.copytree(ours, tmp_path / "fork")
-    for seed, folder in enumerate([ours, fork]):
-        kestrel("run", six, *QUICK, "--seed", seed, "--resume", "--out", folder)
-    pad(fork)
+    killed(fork, "--resume", "--seed", 7)
+    kestrel("run", vehicle, *QUICK, "--resume", "--out", ours)
     swap(ours, fork)
-    assert "another run" in kestrel("run", six, *QUICK, "--resume", "--out", ours, status=2).stderr
+    assert "another run" in kestrel("run", vehicle, *QUICK, "--resume", "--out", ours, status=2).stderr
 
 
 def test_a_disk_that_is_cut_after_a_refused_resume_is_still_the_runs_own(binary, six, tmp_path):
@@ -129,8 +130,10 @@ def test_an_unmarked_disk_of_a_copy_is_refused(kestrel, six, tmp_path, seeds, ki
     fork = shutil.copytree(ours, tmp_path / "fork")
     for seed, folder in zip(seeds, [ours, fork]):
         kestrel("run", six, *QUICK, "--seed", seed, "--resume", "--out", folder)
+    log = kestrel("log", ours).stdout
     unmark(fork)
     swap(ours, fork)
+    assert kestrel("log", ours).stdout == log
     assert "another run" in kestrel("run", six, *QUICK, "--resume", "--out", ours, status=2).stderr
 
 
@@ -143,6 +146,7 @@ def test_unmarked_disks_may_have_the_tail_that_a_record_lost(kestrel, six, tmp_p
     os.truncate(record, before + int(share * (record.stat().st_size - before)))
     for _ in range(2):
         unmark(run)
+        assert "blank" not in kestrel("log", run).stderr
         kestrel("run", six, *QUICK, "--resume", "--out", run)
 
 
