@@ -17,7 +17,9 @@ enum class Kinship : std::uint8_t {
   foreign,
 };
 
-// Each `disk` is the folder of one. A failure to write the mark is left for its computer to meet.
+// Each `disk` is the folder of one.
+bool is_blank(const std::filesystem::path& disk);
+// A failure to write the mark is left for its computer to meet.
 void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage);
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);
@@ -28,9 +30,10 @@ std::optional<record::Position> require_kin(const std::filesystem::path& disk,
 
 // Those in a run's folder, rising.
 std::vector<std::filesystem::path> disks_in(const std::filesystem::path& run);
-// Leaves out those of other runs, and names them on standard error.
+// Leaves out those of other runs, and names them on standard error. Unmarked ones can be told only
+// `by_record`.
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& run,
-                                                     const record::Lineage& lineage);
+                                                     const record::Lineage& lineage, bool by_record = true);
 // The log on those. It has nothing to scan while the disks of other machines have yet to be gathered.
 verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info);
 
