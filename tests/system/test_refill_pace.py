@@ -104,12 +104,24 @@ def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="Removals, rejoins and counts take most of the time between two swaps, and bulk has little to give",
+    reason="Removals, rejoins and counts take most of the time between swaps, and bulk has little to give",
 )
 @pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
 def test_swaps_follow_each_other_quickly_on_a_slow_bus(simulate, root, name):
     folder = root / "tests/system/quick_swaps"
     assert losses(simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", judged=False)) == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="The counts that each rejoin begins take the time of a refill that does not press",
+)
+@pytest.mark.parametrize("every_ms", [100, 150])
+def test_a_disk_goes_back_to_an_old_copy_as_the_first_computer_flaps(fly, nine, every_ms):
+    old = {"kind": "crash", "node": "dh-b", "at_ms": 600, "restart_after_ms": 20, "disk": "old"}
+    others = swaps(6800, 7000, 7200, 7400, order=["dh-a", "fc-c", "fc-b", "fc-a"])
+    assert losses(fly(nine, [*flapping("fc-a", every_ms), old, *others])) == []
 
 
 @pytest.mark.parametrize("name", ["kestrel-9", "hot-senders", "loop-rates", "same-tick"])
