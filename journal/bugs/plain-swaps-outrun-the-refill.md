@@ -7,7 +7,7 @@
 **Cause, on that one:** a snapshot took over 60 ms, and the frames of that time overflowed the joiner's room. It asked again for up to 2 s, and the snapshots took over half of the refill's time.
 The first guess, the gap between snapshots during a refill, was wrong: the trace showed them back to back.
 
-**Fix:** a computer has four times the room. It now rejoins in time there, and also at 64.5% load (K60).
+**Fix:** a computer has four times the room. It now rejoins in time there. At 64.5% load (K60) nothing is lost any more, but a rejoin can still take 354 ms.
 
 **Cost:** 33 bytes of a computer's memory for each byte of a snapshot, and 8,448 more. Other nodes are unchanged.
 

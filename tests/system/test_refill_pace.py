@@ -112,11 +112,6 @@ def test_swaps_follow_each_other_quickly_on_a_slow_bus(simulate, root, name):
     assert losses(simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", judged=False)) == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="The counts that each rejoin begins take the time of a refill that does not press",
-)
 @pytest.mark.parametrize("every_ms", [100, 150])
 def test_a_disk_goes_back_to_an_old_copy_as_the_first_computer_flaps(fly, nine, every_ms):
     old = {"kind": "crash", "node": "dh-b", "at_ms": 600, "restart_after_ms": 20, "disk": "old"}

@@ -10,7 +10,7 @@ void Tally::begin(Position end) {
   const Position safe = std::max(frontier_.safe(), frontier_.first());
   settled_ = safe_ == 0 ? safe : safe_;
   safe_ = safe;
-  lacking_ = 0;
+  lacking_ = losing_ = 0;
   first_ = true;
   awaits_sync_ = false;
 }
@@ -38,14 +38,17 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
   lacking_ |= without;
   const bool first = std::exchange(first_, false);
   if (first) with_first_ = seats & ~without;
-  bool lost = false;
+  const SeatSet lost_before = std::exchange(losing_, 0);
   for_each_node(without, [&](Seat seat) {
     // One that left before its first sync never held the first stretch.
     if (const Position left_at = std::min(left_at_[seat], end_); first && left_at > unsure())
       kept_[seat] = std::max(kept_[seat], left_at);
-    lost |= range.first + size / 2 < kept_[seat];
+    if (range.first + size / 2 >= kept_[seat] && (lost_before & seat_bit(seat)) == 0) return;
+    // Durability counts the disk as lost until it has all that it came back without.
+    losing_ |= seat_bit(seat);
+    kept_[seat] = std::max(kept_[seat], range.end);
   });
-  return lost;
+  return losing_ != 0;
 }
 
 // A computer that cannot be heard may have the only copy.

@@ -55,6 +55,7 @@ class Tally {
       left_at_;  // or before, if it has been away since it held the first stretch
   SeatSet with_first_ = 0;
   SeatSet lacking_ = 0;  // anything, so far
+  SeatSet losing_ = 0;   // have lost the last stretch
   SeatSet whole_ = 0;    // by the last census, and in the view ever since
   bool first_ = false;   // no stretch has been added
   bool awaits_sync_ = false;
