@@ -115,6 +115,7 @@ def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, simulate, roo
     scenario.write_text(found.stdout)
     found_us = float(found.stdout.split()[2])
     summary = simulate(vehicle, scenario)
+    assert not (model and found.returncode), "it broke a promise inside the proof"
     assert found.returncode == int(summary["violations"] > 0) and "beats a bound" not in found.stderr
     assert abs(summary["max_latency_us"]["attitude"] - found_us) <= 1
 

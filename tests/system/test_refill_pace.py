@@ -104,7 +104,7 @@ def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="Removals, rejoins and counts take most of the time between swaps, and bulk has little to give",
+    reason="Removals, rejoins and counts take most time between swaps, and bulk has little to give",
 )
 @pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
 def test_swaps_follow_each_other_quickly_on_a_slow_bus(simulate, root, name):
