@@ -32,6 +32,14 @@ def test_a_bus_with_two_wrong_bits_in_every_frame_at_one_node_costs_nothing(fly,
     fly(root / "vehicles/kestrel-9.toml", [flip | {"bit": 32}, flip | {"bit": 38}], seed=9)
 
 
+def test_two_chatters_on_one_bus_cost_nothing(simulate, root, tmp_path):
+    link = {"kind": "link_down", "node": "thruster-5", "at_ms": 20.9265, "every_ms": 0.1289, "for_ms": 0.01}
+    bus = {"kind": "bus_down", "at_ms": 20.8118, "every_ms": 0.1222, "for_ms": 0.001}
+    faults = [fault | {"bus": "b"} for fault in (link, bus)]
+    (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 1, "fault": faults}))
+    simulate(root / "vehicles/kestrel-9.toml", tmp_path / "faults.toml")
+
+
 @pytest.mark.parametrize("reaction_us", [30, 50, 100])
 def test_short_cuts_keep_the_overload_frames_of_a_slow_driver(fly, kestrel, six, tmp_path, reaction_us):
     vehicle = tmp_path / "slow.toml"
