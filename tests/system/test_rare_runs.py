@@ -1,0 +1,36 @@
+"""Drawn vehicles and faults that met a narrow window in the protocol. Each has an entry in journal/bugs."""
+
+from pathlib import Path
+
+import pytest
+
+INPUTS = Path(__file__).parent / "rare_runs"
+
+
+@pytest.fixture
+def play(simulate):
+    return lambda name: simulate(INPUTS / f"{name}.toml", INPUTS / f"{name}.scenario.toml", judged=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cut-off-computer-delivers-in-a-dead-era")
+def test_a_computer_that_returns_during_a_refill_joins_the_new_era(play, history_of, tmp_path):
+    assert play("dead-era")["promises"]["agreement"]["breaches"] == 0
+    delivered = history_of(tmp_path / "run", "--event", "deliver")
+    assert any(line["node"] == "c1" and 5_006_000 < line["t"] < 5_406_000 for line in delivered)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-leavers-end-the-group-for-good")
+def test_the_group_outlives_two_computers_that_leave_at_once(play, history_of, tmp_path):
+    play("two-leavers")
+    assert any(line["t"] > 850_000 for line in history_of(tmp_path / "run", "--event", "deliver"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stale-beat-excludes-nodes-without-a-fault")
+@pytest.mark.parametrize("name", ["stale-beat-1", "stale-beat-2"])
+def test_a_beat_that_is_loaded_again_excludes_nobody(play, name):
+    assert play(name)["exclusions"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lone-computer-removes-its-peer-late")
+def test_a_lone_computer_removes_its_busy_peer_in_time(play):
+    assert play("lone-computer")["promises"]["membership"]["verdict"] == "held"
