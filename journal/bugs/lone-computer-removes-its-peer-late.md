@@ -8,4 +8,5 @@ all made up. 0.4.0 fails too.
 
 Test: `test_a_lone_computer_removes_its_busy_peer_in_time` in tests/system/test_rare_runs.py.
 
-Open: the test is an expected failure.
+Fix: a computer that is alone makes up as many missed beats as a removal takes. Every member has given it up by then, so it costs none
+its place.

@@ -7,4 +7,7 @@ runs of `campaign --proof`. 0.4.0 passes both inputs.
 
 Test: `test_a_beat_that_is_loaded_again_excludes_nobody` in tests/system/test_rare_runs.py.
 
-Open: the test is an expected failure.
+Cause: a frame was loaded again while its first copy was on the wire. `Transmitter::on_sent` took the mailbox for empty, and the guardian
+held the second copy until it had forgotten the first.
+
+Fix: for any kind of frame, `on_sent` aborts a mailbox that was loaded while a replaced frame could be on the wire. It costs that abort.

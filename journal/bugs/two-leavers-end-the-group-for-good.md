@@ -7,4 +7,6 @@ go, since the majority needed it, and neither asked to join, since it was leavin
 
 Test: `test_the_group_outlives_two_computers_that_leave_at_once` in tests/system/test_rare_runs.py.
 
-Open: the test is an expected failure.
+Open: the test is an expected failure. Letting a needed leaver join again cured this input, but broke `membership/leave-rejoin` in 5 of
+1,000 campaign seeds, since it had reported `excluded`. Counting voters of lower seats in `Computer::is_spared` did not cure it; why was
+not traced.

@@ -13,8 +13,13 @@ def play(simulate):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="cut-off-computer-delivers-in-a-dead-era")
-def test_a_computer_that_returns_during_a_refill_joins_the_new_era(play, history_of, tmp_path):
+def test_an_old_vouch_confirms_nothing_in_an_ended_era(play):
     assert play("dead-era")["promises"]["agreement"]["breaches"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cut-off-computer-delivers-in-a-dead-era")
+def test_a_computer_that_returns_during_a_refill_joins_the_new_era(play, history_of, tmp_path):
+    play("dead-era")
     delivered = history_of(tmp_path / "run", "--event", "deliver")
     assert any(line["node"] == "c1" and 5_006_000 < line["t"] < 5_406_000 for line in delivered)
 
@@ -25,12 +30,10 @@ def test_the_group_outlives_two_computers_that_leave_at_once(play, history_of, t
     assert any(line["t"] > 850_000 for line in history_of(tmp_path / "run", "--event", "deliver"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stale-beat-excludes-nodes-without-a-fault")
 @pytest.mark.parametrize("name", ["stale-beat-1", "stale-beat-2"])
 def test_a_beat_that_is_loaded_again_excludes_nobody(play, name):
     assert play(name)["exclusions"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lone-computer-removes-its-peer-late")
 def test_a_lone_computer_removes_its_busy_peer_in_time(play):
     assert play("lone-computer")["promises"]["membership"]["verdict"] == "held"
