@@ -8,9 +8,9 @@ no other node has. It showed in 1 of 4,158 drawn runs. 0.4.0 passes this input.
 
 Test: `test_a_computer_that_returns_during_a_refill_joins_the_new_era` in tests/system/test_rare_runs.py.
 
-The wrong delivery is open, and `test_an_old_vouch_confirms_nothing_in_an_ended_era` is an expected failure. Vouches never age. Having a
-computer that has heard none for a stall forget those it had cured it. But `CrcEscape.NoFrameOfAnyKindCanBeMisreadToDoHarm` then met a
-refill's part, 0FF958E8#4A14BD7F83EED73B, that two flips turn into a data frame. That was not traced, so the change is left out.
+The wrong delivery is fixed, and `test_an_old_vouch_confirms_nothing_in_an_ended_era` shows it. Vouches never aged. A computer that has heard none
+for a stall now forgets those that it had. 28 of 1,000 campaign seeds fail with that, as without. It moved the frames of another test onto a weakness
+of its own: see refill-part-is-fragile.
 
 The deafness is open, and the first test is an expected failure. A refill that presses leaves no gap, which an error-passive controller
 needs. Waiting for a lull after every 48 parts cured it, but slowed refills so much that the refill tests lost accepted messages.

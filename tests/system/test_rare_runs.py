@@ -12,7 +12,6 @@ def play(simulate):
     return lambda name: simulate(INPUTS / f"{name}.toml", INPUTS / f"{name}.scenario.toml", judged=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cut-off-computer-delivers-in-a-dead-era")
 def test_an_old_vouch_confirms_nothing_in_an_ended_era(play):
     assert play("dead-era")["promises"]["agreement"]["breaches"] == 0
 
