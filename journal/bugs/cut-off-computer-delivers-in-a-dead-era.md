@@ -12,5 +12,11 @@ The wrong delivery is fixed, and `test_an_old_vouch_confirms_nothing_in_an_ended
 for a stall now forgets those that it had. 28 of 1,000 campaign seeds fail with that, as without. It moved the frames of another test onto a weakness
 of its own: see refill-part-is-fragile.
 
-The deafness is open, and the first test is an expected failure. A refill that presses leaves no gap, which an error-passive controller
-needs. Waiting for a lull after every 48 parts cured it, but slowed refills so much that the refill tests lost accepted messages.
+The deafness was first put down to the refill. Waiting for a lull after every 48 parts cured it, but slowed refills so much that the refill tests
+lost accepted messages. Shrunk campaign runs (seeds 202003482 and 202001836) then showed it with no refill, on any bus that is never idle.
+A computer that is cut off goes error-passive for want of acknowledgements. If its link returns in mid-frame, its passive flag ends in the next
+end of frame, the next start of frame falls in its delimiter, and so on for ever. That is how CAN is.
+
+The driver now restarts a passive controller at an error in its delimiter, since joining takes only the 11 bits between two frames.
+It costs the controller its error counts. Of 3,000 campaign seeds 72 fail, against 74, and none is new.
+Test: `test_a_computer_whose_link_returns_hears_a_bus_that_is_never_idle`. Both tests failed without it.

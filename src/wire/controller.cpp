@@ -196,6 +196,7 @@ Outcome Controller::detect(Error error, int penalty) {
   Outcome outcome = Outcome::receive_error;
   if (transmitter_) outcome = in_frame ? Outcome::send_failed : Outcome::signalling_error;
   last_error_ = error;
+  failed_in_delimiter_ = phase_ == Phase::delimiter;
   flag_run_ = {};
   ack_penalty_ = false;
   // Rule 9: the error that makes a node passive still gets an active flag.

@@ -62,6 +62,8 @@ class Controller {
   [[nodiscard]] bool at_start_of(Phase phase) const { return phase_ == phase && count_ == 0; }
   [[nodiscard]] bool transmitter() const { return transmitter_; }
   [[nodiscard]] bool sidelined() const { return phase_ == Phase::joining || phase_ == Phase::bus_off; }
+  // It has just found a dominant bit in the delimiter of its passive flag, which nobody else has seen.
+  [[nodiscard]] bool out_of_step() const { return at_start_of(Phase::passive_flag) && failed_in_delimiter_; }
   [[nodiscard]] const can::Frame& received() const { return decoder_.frame(); }
   [[nodiscard]] Error last_error() const { return last_error_; }
   [[nodiscard]] int transmit_errors() const { return transmit_errors_; }
@@ -119,7 +121,8 @@ class Controller {
   can::BitRun flag_run_;        // equal bits read in a passive flag
   bool transmitter_ = false;    // until it loses arbitration or the bus is idle
   bool flagged_error_ = false;  // the last flag was for an error, not an overload
-  bool ack_penalty_ = false;    // rule 3 applies after all if a dominant bit shows in this passive flag
+  bool failed_in_delimiter_ = false;
+  bool ack_penalty_ = false;  // rule 3 applies after all if a dominant bit shows in this passive flag
 };
 
 }  // namespace kestrel::wire

@@ -16,11 +16,14 @@ def test_an_old_vouch_confirms_nothing_in_an_ended_era(play):
     assert play("dead-era")["promises"]["agreement"]["breaches"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cut-off-computer-delivers-in-a-dead-era")
 def test_a_computer_that_returns_during_a_refill_joins_the_new_era(play, history_of, tmp_path):
     play("dead-era")
     delivered = history_of(tmp_path / "run", "--event", "deliver")
     assert any(line["node"] == "c1" and 5_006_000 < line["t"] < 5_406_000 for line in delivered)
+
+
+def test_a_computer_whose_link_returns_hears_a_bus_that_is_never_idle(play):
+    assert play("never-idle")["promises"]["recovery"]["verdict"] == "held"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-leavers-end-the-group-for-good")
