@@ -65,7 +65,7 @@ TEST_P(Data, TheTimeLeftIsNeverMoreThanTheTruthNorMuchLess) {
       const Nanos read_at = submitted + age + random.between(-kError, kError);
       const Nanos left = time_left(stream, claim.stamp(stream), {read_at, kError});
       ASSERT_LE(left, stream.deadline - age);
-      ASSERT_GE(left, stream.deadline - age - stream.stale - stream.drift - 2 * kError);
+      ASSERT_GE(left, stream.deadline - age - stream.stale - stream.drift() - 2 * kError);
     }
   }
 }

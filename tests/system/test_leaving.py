@@ -40,10 +40,24 @@ def test_a_leaver_learns_its_outcomes_from_the_next_era(simulate, history_of, ke
     assert "left" in kinds_of_fault(history, "imu")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="`excluded` follows its outcomes, which take a new era"
-)
 def test_a_leaver_is_not_left_with_an_old_view_while_the_group_restarts(simulate, vehicle, tmp_path):
     faults = crash("fc-c", 100), fault("leave", 100.1, node="imu"), crash("fc-a", 100.2, restart_after_ms=30)
     summary = simulate(vehicle, write_scenario(tmp_path, 0.4, *faults), judged=False)
     assert summary["promises"]["membership"]["verdict"] == "held"
+
+
+@pytest.mark.parametrize(
+    "mishap",
+    [fault("bus_off", 130, node="fc-b", for_ms=25), crash("fc-a", 130, restart_after_ms=30)],
+    ids=["the other is removed", "the group restarts"],
+)
+def test_a_needed_leaver_that_loses_its_membership_keeps_the_group_going(
+    simulate, history_of, tmp_path, mishap
+):
+    vehicle = write_vehicle(tmp_path, ["fc-a", "fc-b", "fc-c"], [], stream("rate", "fc-a", 5))
+    leaves = fault("leave", 100, node="fc-c"), fault("leave", 100.01, node="fc-b")
+    summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *leaves, mishap), judged=False)
+    history = history_of(tmp_path / "run", "--event", "accept,fault")
+    assert any(line["ev"] == "accept" and line["t"] > 550_000 for line in history)
+    assert sum(line.get("kind") == "left" for line in history) == 1
+    assert summary["violations"] == 0

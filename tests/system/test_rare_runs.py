@@ -23,7 +23,6 @@ def test_a_computer_that_returns_during_a_refill_joins_the_new_era(play, history
     assert any(line["node"] == "c1" and 5_006_000 < line["t"] < 5_406_000 for line in delivered)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-leavers-end-the-group-for-good")
 def test_the_group_outlives_two_computers_that_leave_at_once(play, history_of, tmp_path):
     play("two-leavers")
     assert any(line["t"] > 850_000 for line in history_of(tmp_path / "run", "--event", "deliver"))

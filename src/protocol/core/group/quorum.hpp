@@ -18,6 +18,8 @@ class Quorum {
         use.kind != Kind::hello)
       return;
     if (const Nanos jam = line_.last_jam(at); std::exchange(jam_, jam) != jam) since_jam_ = 0;
+    if (use.kind == Kind::hello) on_hello(use.owner, at);
+    since_hello_ |= seat_bit(use.owner);
     since_jam_ |= seat_bit(use.owner);
     round_ |= seat_bit(use.owner);
     if (std::popcount<SeatSet>(round_ | self_) < context_.plan.majority()) return;
@@ -26,6 +28,13 @@ class Quorum {
     last_ = at;
   }
 
+  void on_progress() { founders_ = 0; }
+
+  // A majority has given the era up, and one of those computers is not heard.
+  [[nodiscard]] bool founds_without(SeatSet seats) const {
+    return std::popcount(founders_) >= context_.plan.majority() && (seats & ~since_hello_) != 0 &&
+           context_.now >= std::max(since_, first_hello_) + 2 * context_.timing.hello;
+  }
   // A guardian lets a vouch be repeated every second beat.
   [[nodiscard]] bool lost(Nanos now) const { return now > heard_until() + 2 * context_.timing.beat; }
   [[nodiscard]] Nanos since() const { return since_; }
@@ -38,11 +47,20 @@ class Quorum {
   }
 
  private:
+  void on_hello(Seat seat, Nanos at) {
+    if (std::exchange(founders_, founders_ | seat_bit(seat)) != 0) return;
+    first_hello_ = at;
+    since_hello_ = 0;
+  }
+
   const Context& context_;
   const Line& line_;
   SeatSet self_;
   SeatSet round_ = 0;  // since the last majority
   SeatSet since_jam_ = 0;
+  SeatSet founders_ = 0;  // that have said hello since the log last moved
+  SeatSet since_hello_ = 0;
+  Nanos first_hello_ = kLongAgo;
   Nanos jam_ = kLongAgo;
   Nanos since_ = kLongAgo;
   Nanos last_ = kLongAgo;

@@ -22,7 +22,7 @@ constexpr Nanos stamp_lasts(const StreamPlan& stream) {
 
 // By how much a receiver may overestimate a message's age.
 constexpr Nanos flag_margin(const StreamPlan& stream, const Timing& timing) {
-  return stream.stale + stream.drift + 2 * timing.clock_error;
+  return stream.stale + stream.drift() + 2 * timing.clock_error;
 }
 
 struct Claim {
@@ -51,7 +51,7 @@ constexpr Nanos time_left(const StreamPlan& stream, std::uint16_t stamp, const V
   if (stamp == kUndated || time.error == kNever) return -stream.deadline;
   const Nanos latest = time.now + time.error;
   const Nanos claimed = latest_with(step_at(stream, latest), stamp, stamp_bits(stream)) * stream.step;
-  return claimed + stream.deadline - stream.drift - latest;
+  return claimed + stream.deadline - stream.drift() - latest;
 }
 
 }  // namespace kestrel::protocol::core

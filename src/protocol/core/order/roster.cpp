@@ -12,6 +12,7 @@ static_assert(kLapseBeats < 1 << kSilenceBits);
 bool Roster::on_join(NodeId node) {
   if (contains(view_ | joining_, node)) return false;
   joining_ |= only(node);
+  leaving_ &= ~only(node);
   return true;
 }
 
@@ -21,16 +22,24 @@ bool Roster::on_goodbye(NodeId node) {
   return true;
 }
 
+bool Roster::on_steward(NodeId node) {
+  if (contains(view_ | joining_ | leaving_, node)) return false;
+  leaving_ |= only(node);
+  return true;
+}
+
 bool Roster::on_beat(const Plan& plan, Seat seat, int count) {
   if (count != count_ || (beaters_ & seat_bit(seat)) != 0) return false;
   const NodeId computer = plan.computers[seat];
   const int members = std::popcount(plan.seats_in(view_));
-  if (!on_life(computer) && !lapsed(computer) && members > 0 && members < plan.majority()) on_heir(computer);
+  const bool needed = (members > 0 && members < plan.majority()) || contains(leaving_, computer);
+  if (!on_life(computer) && !lapsed(computer) && needed) on_heir(computer);
   beaters_ |= seat_bit(seat);
   if (std::popcount(beaters_) < plan.majority()) return true;
   beaters_ = 0;
   count_ = (count_ + 1) % kBeatCounts;
   slot_ = static_cast<std::uint8_t>((slot_ + 1) % plan.quiet_beats);
+  const NodeSet serving = stewards();
   view_ = staying();
   NodeSet aging = view_;
   for (const NodeId node : plan.computers) aging |= only(node);
@@ -44,7 +53,8 @@ bool Roster::on_beat(const Plan& plan, Seat seat, int count) {
   called_ |= plan.slots[slot_] | silent_for(plan.quiet_beats);
   view_ &= ~silent_for(plan.quiet_beats + 1);
   called_ &= view_;
-  joining_ = leaving_ = 0;
+  joining_ = 0;
+  leaving_ = serving & ~silent_for(kLapseBeats);
   return true;
 }
 

@@ -4,6 +4,8 @@
 // *called* in its slot, if it has one, and whenever it has been silent for `quiet_beats`. It must then send a
 // life-sign. One more silent beat removes it. Beats rank below life-signs, so none can pass a living member
 // that is waiting for the bus. Joins and goodbyes take effect at the next beat, so that many make one view.
+//
+// A *steward* is a computer that is leaving and may not join again, but whose vote and disk are still needed.
 #pragma once
 
 #include "protocol/core/codec/bits.hpp"
@@ -16,8 +18,8 @@ inline constexpr int kLapseBeats = kMostQuietBeats + 4;
 class Roster {
  public:
   // Each returns false if the frame is void.
-  // The beats of a computer that is out of the view keep its vote from lapsing only while those in it are a
-  // minority.
+  // The beats of a computer that is out of the view keep its vote from lapsing only if it is a steward, or
+  // those in the view are a minority.
   bool on_life(NodeId node) {
     if (!contains(view_, node)) return false;
     on_heir(node);
@@ -25,6 +27,7 @@ class Roster {
   }
   bool on_join(NodeId node);
   bool on_goodbye(NodeId node);
+  bool on_steward(NodeId node);
   bool on_beat(const Plan& plan, Seat seat, int count);
   // It counts as heard, whether or not it is in the view.
   void on_heir(NodeId node) {
@@ -40,11 +43,12 @@ class Roster {
   [[nodiscard]] NodeSet joining() const { return joining_; }
   // In the view or about to be, with no goodbye yet.
   [[nodiscard]] NodeSet staying() const { return (view_ | joining_) & ~leaving_; }
+  [[nodiscard]] NodeSet stewards() const { return leaving_ & ~(view_ | joining_); }
   // It has been out of the view for so long that it has no vote, until it is admitted again.
   [[nodiscard]] bool lapsed(NodeId node) const { return contains(silent_for(kLapseBeats), node); }
   // The next beat may change the view.
   [[nodiscard]] bool changing(const Plan& plan) const {
-    return ((called_ & silent_for(plan.quiet_beats)) | joining_ | leaving_) != 0;
+    return ((called_ & silent_for(plan.quiet_beats)) | joining_ | (leaving_ & view_)) != 0;
   }
   // Beats since its last frame.
   [[nodiscard]] int silent(NodeId node) const {
@@ -63,7 +67,7 @@ class Roster {
 
   NodeSet view_ = 0;
   NodeSet joining_ = 0;
-  NodeSet leaving_ = 0;
+  NodeSet leaving_ = 0;  // and the stewards
   NodeSet called_ = 0;
   SeatSet beaters_ = 0;
   std::uint8_t count_ = 0;
