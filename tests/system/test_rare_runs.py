@@ -26,7 +26,6 @@ def test_a_computer_whose_link_returns_hears_a_bus_that_is_never_idle(play):
     assert play("never-idle")["promises"]["recovery"]["verdict"] == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-leavers-end-the-group-for-good")
 def test_the_group_outlives_two_computers_that_leave_at_once(play, history_of, tmp_path):
     play("two-leavers")
     assert any(line["t"] > 850_000 for line in history_of(tmp_path / "run", "--event", "deliver"))
