@@ -80,20 +80,10 @@ def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, p
     assert {name for name, us in times.items() if us > summary["latency_us"][name]["deadline"]} <= {"bulk"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A computer sends pages only as a member, which one that flaps is for a third of the time",
-)
 def test_the_last_copies_are_on_a_computer_that_flaps(fly, nine):
     assert losses(fly(nine, spaced(3100) + flapping("dh-b", 100))) == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="While there are f+1 copies, the refill makes up only what costs no deadline",
-)
 def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
     """The spare capacity copies the first 220 ms of log by 1.595 s."""
     order = [f"computer-{number}" for number in range(1, 6)]
@@ -101,11 +91,6 @@ def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
     assert losses(fly(root / "vehicles/hot-senders.toml", faults)) == []
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Removals, rejoins and counts take most time between swaps, and bulk has little to give",
-)
 @pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
 def test_swaps_follow_each_other_quickly_on_a_slow_bus(simulate, root, name):
     folder = root / "tests/system/quick_swaps"

@@ -6,10 +6,9 @@ constexpr int kPermille = 1000;
 constexpr int kUsualStuffBits = 4;
 // Any less may be a frame's own stuff bits.
 constexpr int kLeastGapBits = 6;
-// Of plain frames, that a part stands for until its page is read.
 constexpr int kPartBits = 135;
-// After it has pressed, the slowest data takes the spare time for about so long.
-constexpr int kPressedLatelyBits = 50'000;
+// A page's ask and head.
+constexpr int kPageBits = 250;
 // It goes faster by one part in so many, for the error of its measurement.
 constexpr int kMargin = 100;
 constexpr int kMostCreditBits = 100'000;
@@ -20,30 +19,33 @@ constexpr int kPlannedBits = 100'000;
 constexpr int kMostWatchedBits = 4'000'000;
 
 void Pace::count_spare(Kind kind, const can::Frame& frame) {
-  Nanos time = line_.interval();
-  if (kind < Kind::snapshot || kind >= Kind::data) {
-    time -= (can::unstuffed_bits(frame.size(), frame.extended) + kUsualStuffBits) * timing_.bit;
-    if (time < kLeastGapBits * timing_.bit) return;
-  }
-  time = std::min(time, timing_.beat);
+  const Nanos gap =
+      line_.interval() - (can::unstuffed_bits(frame.size(), frame.extended) + kUsualStuffBits) * timing_.bit;
+  if (gap > timing_.frame / 2) silence_ += gap;
+  const bool transfers = kind >= Kind::snapshot && kind < Kind::data && kind != Kind::rinse;
+  if (!transfers && gap < kLeastGapBits * timing_.bit) return;
+  const Nanos time = std::min(transfers ? line_.interval() : gap, timing_.beat);
   spare_ += time;
   if (!fills_disks(kind)) unused_ += time;
 }
 
-void Pace::begin(Nanos since) {
+void Pace::begin(Nanos since, Position missed) {
   paid_ = most_debt_ = {};
-  began_at_ = at_;
   watched_ = kPlannedBits * timing_.bit;
   seen_ = watched_ * timing_.spare_permille / kPermille;
-  debt_ = unused_ - since;
+  // A lead in the last refill counts for as long as Durability would still be waiting for that.
+  debt_ = std::min(unused_ - since, debt_ + spare_ < Nanos{} ? debt_ + spare_ : kNever) + time_for(missed) +
+          under_way_;
   spare_ = {};
 }
 
 void Pace::on_frame(Kind kind, bool head, Nanos at) {
   const Nanos measured = std::exchange(spare_, {});
   const Nanos due = presses() ? spare_in(at - at_) : measured;
-  debt_ += due + due / kMargin;
-  if (pressed_at_ < began_at_) {
+  // A page that began before this computer did will pay the others.
+  has_read_head_ |= head && fills_disks(kind);
+  if (has_read_head_ || !fills_disks(kind)) debt_ += due + due / kMargin;
+  if (!presses()) {
     watched_ += at - at_;
     seen_ += measured;
   }
@@ -52,20 +54,26 @@ void Pace::on_frame(Kind kind, bool head, Nanos at) {
     seen_ /= 2;
   }
   at_ = at;
+  silence_ = {};
   if (!fills_disks(kind)) return;
   if (kind == Kind::rescue) pressed_at_ = at;
-  under_way_ = head ? Nanos{} : under_way_ + kPartBits * timing_.bit;
+  if (has_read_head_) under_way_ = head ? kPageBits * timing_.bit : under_way_ + kPartBits * timing_.bit;
 }
 
 void Pace::on_copied(Position entries) {
   debt_ = std::max(debt_ - time_for(entries), -kMostCreditBits * timing_.bit);
   most_debt_ = std::max(most_debt_, debt_);
   paid_ += time_for(entries);
+  // The start of a page that was cut short says nothing of its density.
+  if (time_for(entries) > under_way_ * 9 / 10 && under_way_ > Nanos{}) {
+    sent_ = sent_ * 3 / 4 + under_way_;
+    worth_ = worth_ * 3 / 4 + time_for(entries);
+  }
   under_way_ = {};
 }
 
 Nanos Pace::owes_from(Nanos allowed) const {
-  const Nanos left = allowed - debt_ + under_way_;
+  const Nanos left = allowed - debt_ + worth_under_way();
   if (left <= Nanos{}) return kLongAgo;
   return presses() ? at_ + left * kPermille / spare_permille() : kNever;
 }
@@ -78,13 +86,27 @@ Nanos Pace::sprint_for(Position entries) const {
   return work_in(entries) * kPermille / (spare_permille() + timing_.slowest_permille);
 }
 
-bool Pace::presses() const { return at_ < pressed_at_ + kPressedLatelyBits * timing_.bit; }
+Nanos Pace::gain_in(Position entries) const {
+  const Nanos work = work_in(entries);
+  return std::max(work - work * kPermille / density_permille() - 2 * work / kMargin, Nanos{});
+}
+
+// Until the data that it has held up has caught up.
+bool Pace::presses() const { return pressed_at_ > line_.last_idle() || guessed_at_ > at_; }
+
+std::int64_t Pace::density_permille() const {
+  return sent_ > Nanos{} ? std::max<std::int64_t>(worth_ * kPermille / sent_, kPermille) : kPermille;
+}
+
+Nanos Pace::worth_under_way() const { return under_way_ * density_permille() / kPermille; }
 
 Nanos Pace::spare_in(Nanos time) const {
   return std::clamp(time, Nanos{}, kLongestGuessBits * timing_.bit) * spare_permille() / kPermille;
 }
 
-Nanos Pace::work_in(Position entries) const { return std::max(time_for(entries) - under_way_, Nanos{}); }
+Nanos Pace::work_in(Position entries) const {
+  return std::max(time_for(entries) - worth_under_way(), Nanos{});
+}
 
 std::int64_t Pace::spare_permille() const {
   return watched_ > Nanos{} ? seen_ * kPermille / watched_ + 1 : timing_.spare_permille;

@@ -17,14 +17,16 @@ class Pace {
 
   // Any frame at all.
   void count_spare(Kind kind, const can::Frame& frame);
-  // There has been something to copy since unused() was that.
-  void begin(Nanos since);
+  // This computer is no member, and so cannot measure.
+  void guess_spare(Nanos at) { guessed_at_ = at; }
+  // There has been something to copy since unused() was that. Durability takes so many entries for copied.
+  void begin(Nanos since, Position missed);
   // An ask, or any part of any page.
   void on_frame(Kind kind, bool head, Nanos at);
+  // A page has been read, and so many of its entries were needed.
   void on_copied(Position entries);
   // No pace copies more than there is.
   void on_left(Position entries) { debt_ = std::min(debt_, time_for(entries)); }
-  // A lead in copying some entries is of no use to others.
   void drop_credit() { debt_ = std::max(debt_, Nanos{}); }
 
   // From when the debt is above that, if no more is copied.
@@ -38,6 +40,11 @@ class Pace {
   }
   // All the spare time so far that has gone to no refill.
   [[nodiscard]] Nanos unused() const { return unused_; }
+  // For so long the bus has been idle, in all, since the last ask or part.
+  [[nodiscard]] Nanos silence(Nanos now) const { return silence_ + std::max(now - line_.idle_at(), Nanos{}); }
+  void end_silence() { silence_ = {}; }
+  // What copying so many pays off by itself, since pages are denser than plain frames.
+  [[nodiscard]] Nanos gain_in(Position entries) const;
   [[nodiscard]] Nanos paid() const { return paid_; }
   // That any page has left.
   [[nodiscard]] Nanos most_debt() const { return most_debt_; }
@@ -45,6 +52,8 @@ class Pace {
 
  private:
   [[nodiscard]] Nanos spare_in(Nanos time) const;
+  [[nodiscard]] std::int64_t density_permille() const;
+  [[nodiscard]] Nanos worth_under_way() const;
   [[nodiscard]] Nanos work_in(Position entries) const;
   [[nodiscard]] std::int64_t spare_permille() const;
 
@@ -57,10 +66,14 @@ class Pace {
   Nanos at_{};         // of the last frame
   Nanos spare_{};      // since then
   Nanos unused_{};
-  Nanos began_at_{};
+  Nanos silence_{};
+  Nanos guessed_at_ = kLongAgo;
+  Nanos sent_{};   // the time of the last pages
+  Nanos worth_{};  // and of their entries as plain frames
   Nanos pressed_at_ = kLongAgo;
   Nanos watched_{};  // from its beginning until it first pressed, with the older time counting for less
   Nanos seen_{};     // spare in that time
+  bool has_read_head_ = false;
 };
 
 }  // namespace kestrel::protocol::core

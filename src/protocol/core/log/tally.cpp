@@ -43,7 +43,8 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
     // One that left before its first sync never held the first stretch.
     if (const Position left_at = std::min(left_at_[seat], end_); first && left_at > unsure())
       kept_[seat] = std::max(kept_[seat], left_at);
-    if (range.first + size / 2 >= kept_[seat] && (lost_before & seat_bit(seat)) == 0) return;
+    if (range.first + size / 2 >= kept_[seat] && ((lost_before | stretch.replaced) & seat_bit(seat)) == 0)
+      return;
     // Durability counts the disk as lost until it has all that it came back without.
     losing_ |= seat_bit(seat);
     kept_[seat] = std::max(kept_[seat], range.end);

@@ -29,6 +29,11 @@ class Tally {
   // And each of the others.
   void skip(const Stretch& stretch, SeatSet seats);
   void finish(SeatSet seats);
+  // A blank disk has come, and lacks so many.
+  void expect(Position entries, bool short_of_copies) {
+    shown_.to_refill += entries;
+    shown_.short_of_copies += short_of_copies ? entries : 0;
+  }
   void on_copied(Position entries, bool rescued);
   // Those computers have come or gone.
   void on_view(SeatSet changed);

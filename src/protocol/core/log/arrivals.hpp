@@ -1,0 +1,97 @@
+// The computers that have come since a census last counted them.
+//
+// Durability counts from when a new disk was switched on, and as if it had every entry from then on. A plea
+// is the first that the others hear of that.
+#pragma once
+
+#include "protocol/core/context.hpp"
+
+namespace kestrel::protocol::core {
+
+class Arrivals {
+ public:
+  struct Moment {
+    Nanos unused = kNever;  // see Pace
+    Position end = kNoPosition;
+  };
+
+  explicit Arrivals(const Context& context) : context_(context) {}
+
+  void start_over() {
+    arrivals_ = {};
+    coming_ = 0;
+  }
+  void on_coming(SeatSet seats, Moment moment) {
+    coming_ |= seats;
+    for_each_node(seats, [&](Seat seat) {
+      Arrival& arrival = arrivals_[seat];
+      // One that has been silent for so long has been switched off again.
+      if (context_.now > arrival.heard_at + context_.timing.lonely) arrival.moment = moment;
+      arrival.heard_at = context_.now;
+    });
+  }
+  void on_view(SeatSet joiners, SeatSet leavers, Moment moment) {
+    on_coming(joiners, moment);
+    coming_ &= ~joiners;
+    forget(leavers & ~coming_);
+    for_each_node(leavers,
+                  [&](Seat seat) { dropouts_[seat] = std::min(dropouts_[seat] + 1, kManyDropouts); });
+  }
+  void on_blank(Seat seat, Position end) {
+    blanks_ |= seat_bit(seat);
+    blank_end_ = end;
+  }
+  void on_counted(SeatSet seats) {
+    forget(seats);
+    blanks_ &= ~seats;
+  }
+  void forget_dropouts() { dropouts_ = {}; }
+
+  // Whether that computer's notice of a blank disk is news, and no babbler's repeat.
+  [[nodiscard]] bool is_news(Seat seat, Position end, SeatSet view) const {
+    const bool counted = (view & seat_bit(seat)) != 0 && arrivals_[seat].heard_at == kLongAgo;
+    return !counted && ((blanks_ & seat_bit(seat)) == 0 || end != blank_end_);
+  }
+  // When the first of them came.
+  [[nodiscard]] Moment first_of(SeatSet seats) const {
+    Moment first;
+    for_each_node(seats, [&](Seat seat) {
+      const Moment own = arrivals_[seat].moment;
+      first = {std::min(first.unused, own.unused), std::min(first.end, own.end)};
+    });
+    return first;
+  }
+  [[nodiscard]] Nanos last_heard(SeatSet seats) const {
+    Nanos last = kLongAgo;
+    for_each_node(seats, [&](Seat seat) { last = std::max(last, arrivals_[seat].heard_at); });
+    return last;
+  }
+  // They are on their way into the view.
+  [[nodiscard]] SeatSet coming() const { return coming_; }
+  [[nodiscard]] SeatSet blanks() const { return blanks_; }
+  // The last of those lacks all that came before.
+  [[nodiscard]] Position blank_end() const { return blank_end_; }
+  // Some computer keeps dropping out.
+  [[nodiscard]] bool flapping() const { return std::ranges::max(dropouts_) == kManyDropouts; }
+
+ private:
+  static constexpr int kManyDropouts = 3;
+
+  struct Arrival {
+    Moment moment;
+    Nanos heard_at = kLongAgo;
+  };
+
+  void forget(SeatSet seats) {
+    for_each_node(seats, [&](Seat seat) { arrivals_[seat] = {}; });
+  }
+
+  const Context& context_;
+  std::array<Arrival, kMaxComputers> arrivals_{};
+  std::array<int, kMaxComputers> dropouts_{};
+  Position blank_end_ = 0;
+  SeatSet coming_ = 0;
+  SeatSet blanks_ = 0;
+};
+
+}  // namespace kestrel::protocol::core

@@ -1,0 +1,37 @@
+#include "protocol/core/log/needs.hpp"
+
+namespace kestrel::protocol::core {
+
+void Needs::add(const Need& need) {
+  Need* place = std::ranges::find_if(needs_, [&](const Need& other) { return other.copies > need.copies; });
+  overflows_ |= needs_.full();
+  if (needs_.full() && place == needs_.end()) return;
+  if (needs_.full()) needs_.erase(needs_.end() - 1);
+  needs_.insert(place, need);
+}
+
+// Their disks may be gone.
+void Needs::on_left(SeatSet left, SeatSet seats) {
+  for (Need& need : needs_) {
+    const int gone = std::popcount<SeatSet>(need.holders & ~need.uncounted & left);
+    need.uncounted |= need.holders & left;
+    need.copies = static_cast<std::uint8_t>(std::max(need.copies - gone, 0));
+    need.rescues |= gone > 0 && need.copies <= plan_.crashes && std::popcount(seats) > plan_.crashes;
+  }
+}
+
+void Needs::on_blank(SeatSet blanks, SeatSet seats) {
+  on_left(blanks, seats | blanks);
+  needs_.erase_if([&](Need& need) {
+    need.holders &= ~blanks;
+    need.lost = true;
+    return need.holders == 0;
+  });
+}
+
+std::span<const Need> Needs::scarcest() const {
+  return {needs_.begin(),
+          std::ranges::find_if(needs_, [&](const Need& need) { return need.holders != first().holders; })};
+}
+
+}  // namespace kestrel::protocol::core
