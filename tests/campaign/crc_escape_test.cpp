@@ -1,7 +1,6 @@
 // No two flipped bits make a node deliver what nobody sent, or lose what was accepted.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -61,14 +60,11 @@ class Exhaustion {
 
 TEST(CrcEscape, NoFrameOfAnyKindCanBeMisreadToDoHarm) {
   Exhaustion exhaustion;
-  const auto add = [&](const char* name) {
+  for (const char* name : {"six-nodes", "kestrel-9"}) {
     sim::Job job = job_of(name, "campaign/every_frame.toml");
     job.vehicle.hardware.time_source = vehicle::TimeSource::bus;
     exhaustion.add(job, job.vehicle.all_nodes());
-  };
-  // An expected failure, of just one frame: nothing keeps a part of a refill from being fragile.
-  EXPECT_NONFATAL_FAILURE(add("six-nodes"), "refill 0FF958E8#4A14BD7F83EED73B");
-  add("kestrel-9");
+  }
   for (std::size_t kind = 0; kind <= protocol::core::kControlKinds; ++kind)
     EXPECT_TRUE(exhaustion.kinds.contains(static_cast<Kind>(kind))) << "no frame of kind " << kind;
   EXPECT_GT(exhaustion.played, 0);
