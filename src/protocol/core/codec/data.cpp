@@ -6,7 +6,7 @@ namespace kestrel::protocol::core {
 namespace {
 
 // The extension holds the share, then the count with its variant, then the stamp.
-constexpr int kVariants = 3;  // two salts, and undated
+constexpr int kVariants = 3;  // two salts, and undated, which has that salt in place of a stamp
 constexpr int kVariantBits = can::kExtensionBits - kStampBits;
 static_assert(kCounts * kVariants <= (kFirstGreeting >> kStampBits) &&
               kCounts * kVariants <= low_bits(kFirstGreeting >> (kStampBits - kShareBits), kVariantBits));
@@ -60,13 +60,12 @@ can::Frame long_frame(const StreamPlan& stream, const Part& part) {
   const bool dated = part.stamp != kUndated;
   const std::uint32_t variant = part.count * kVariants + (dated ? part.salt % 2 : kVariants - 1);
   const std::uint32_t extension = (stream.share << kVariantBits | variant) << stamp_bits(stream) |
-                                  low_bits(part.stamp, stamp_bits(stream));
+                                  low_bits(dated ? part.stamp : part.salt % 2, stamp_bits(stream));
   const int tail = part.salt / 2;
   return with_tail({.id = turn_id(stream, part.count, part.other) << can::kExtensionBits | extension,
                     .extended = true,
                     .dlc = stream.part_size,
-                    .data = std::bit_cast<can::Bytes>(
-                        masked(stream, part.count, dated ? part.salt : 2 * tail, part.word))},
+                    .data = std::bit_cast<can::Bytes>(masked(stream, part.count, part.salt, part.word))},
                    tail != 0, tail);
 }
 
@@ -90,8 +89,9 @@ bool read_part(const StreamPlan& stream, const can::Frame& frame, Part& part) {
     const int size = std::min(stream.part_size + (tail != 0 ? 1 : 0), 8);
     if (place != 0 || frame.size() != size || tail < 0 || 2 * tail >= kSalts || variant >= kVariants)
       return false;
-    part.salt = static_cast<std::uint8_t>(2 * tail + variant % 2);
-    part.stamp = variant == kVariants - 1 ? kUndated : low_bits(frame.id, stamp_bits(stream));
+    const bool dated = variant != kVariants - 1;
+    part.salt = static_cast<std::uint8_t>(2 * tail + (dated ? variant : frame.id) % 2);
+    part.stamp = dated ? low_bits(frame.id, stamp_bits(stream)) : kUndated;
   } else {
     if (place >= stream.ids_a_turn || frame.size() != short_size(stream) || (part.other && !stream.rides))
       return false;
