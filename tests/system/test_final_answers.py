@@ -65,13 +65,15 @@ def ask(kestrel, environment, tmp_path):
     return run
 
 
-def test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more(ask, kestrel, tmp_path):
+@pytest.mark.parametrize("failing", [None, "disk_full", "sync_fail"])
+def test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more(ask, kestrel, tmp_path, failing):
     """The power goes at `a` last, so its disk alone has the last few entries. It is out for one start."""
     ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
     logged = len(kestrel("log", tmp_path / "run").stdout.splitlines())
     disk = tmp_path / "run/disks/node-00"
     disk.rename(tmp_path / "shelf")
-    without = ask(FIRST_ERA, 0.6, options=["--resume"])
+    faults = [f'{{kind = "{failing}", node = "c"}}'] if failing else []
+    without = ask(FIRST_ERA, 0.6, *faults, options=["--resume"])
     assert without["final"] and 80 < len(without["entries"]) < logged
     shutil.rmtree(disk)
     (tmp_path / "shelf").rename(disk)

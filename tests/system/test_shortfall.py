@@ -105,3 +105,13 @@ def test_status_without_a_group_does_not_say_0(binary, six, tmp_path, faults):
     with Running(binary, arguments, tmp_path / "run", tmp_path / "log") as run:
         run.run_on(0.6)
         assert min(eventually(run.status, "an answer")["log"].values()) > 0
+
+
+def test_nothing_is_safe_while_the_end_of_an_earlier_era_may_be_on_an_absent_computer(watch):
+    """Only fc-b has what fc-c missed, and it crashes before it has copied that."""
+    a, _, c = watch(
+        '{kind = "crash", node = "fc-c", at_ms = 50, restart_after_ms = 700}',
+        '{kind = "crash", node = "fc-a", at_ms = 700, restart_after_ms = 50, disk = "empty"}',
+        '{kind = "crash", node = "fc-b", at_ms = 800}',
+    )
+    assert all(min(seen[-1][1:]) > 0 for seen in (a, c))

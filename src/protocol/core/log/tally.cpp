@@ -12,7 +12,7 @@ void Tally::begin(Position end) {
   safe_ = safe;
   lacking_ = losing_ = 0;
   first_ = true;
-  awaits_sync_ = false;
+  awaits_sync_ = may_lack_ = false;
 }
 
 // The newest entries are on their way to every disk, and were not accepted before f+1 had synced them.
@@ -57,13 +57,15 @@ void Tally::skip(const Stretch& stretch, SeatSet seats) {
   const Range range = stretch.range;
   const Position first = std::max(range.first, frontier_.first());
   counted_.short_of_copies += std::max(std::min(range.end, safe_), first) - first;
+  // Nobody can tell where an earlier era ended until its hole is closed.
+  may_lack_ |= range.first < std::max(frontier_.first(), safe_);
   if (range.end > frontier_.first()) return;
   if (range.first == held_end_) hole_ = range;
   if (range.first == hole_.end && hole_.first < hole_.end) hole_.end = range.end;
 }
 
 void Tally::finish(SeatSet seats) {
-  shown_ = counted_;
+  shown_ = may_lack_ ? at_least_one(counted_) : counted_;
   whole_ = seats & ~lacking_;
   for (Seat seat = 0; seat < context_.plan.seats(); ++seat) {
     if ((seats & seat_bit(seat)) == 0) left_at_[seat] = std::min(left_at_[seat], end_);

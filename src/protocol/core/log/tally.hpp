@@ -59,6 +59,7 @@ class Tally {
   SeatSet whole_ = 0;    // by the last census, and in the view ever since
   bool first_ = false;   // no stretch has been added
   bool awaits_sync_ = false;
+  bool may_lack_ = false;  // entries that only an absent computer holds
 };
 
 }  // namespace kestrel::protocol::core
