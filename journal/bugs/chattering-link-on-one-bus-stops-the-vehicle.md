@@ -20,9 +20,8 @@ The patch came with the find. Its options, on 160 chattering runs of which 39 fa
 
 **Cost.** A counter of three bits. K49's worst case rose from 37 to 46 frames a window.
 
-**Still open: K49.** If each medium lacks some bits of every frame, both are named. A blind trial with change-over was worse (6 of 40 runs failed, against 4),
-and showing the controller only bus a after such an error cost 62 frames a window under other noise.
+**Left.** If each medium lacked some bits of every frame, both were still named: [K49](K49.md).
 
-**Test.** `test_one_bad_bus.py`: `test_a_bus_that_chatters_costs_no_deadline`, and for K49, as a known failure, `test_a_bus_with_two_wrong_bits_in_every_frame_at_one_node_costs_nothing`.
+**Test.** `test_a_bus_that_chatters_costs_no_deadline`.
 
 **Moved.** `two-cable-cuts` (K38) fails on other seeds now: 9 is new and 1 is worse, while 3 passes. Of seeds 1 to 200, 31 failed before and 20 after.

@@ -1,9 +1,9 @@
-# two-chatters-on-one-bus-miss-attitude (open)
+# two-chatters-on-one-bus-miss-attitude
 
 **Found by** a tester of this round's fixes (a model).
 
-**How it shows.** On bus b one link opens for 10 µs in every 129, and the whole bus drops out for 1 µs in every 122. Bus a is faultless, and attitude takes up to 2.3 ms. About 730 other chatters passed.
+**How it showed.** On bus b one link opened for 10 µs in every 129, and the whole bus dropped out for 1 µs in every 122. Bus a was faultless, and attitude took up to 2.3 ms.
 
-**Cause.** Not traced, and no fix was tried. The frames that are lost each time that the gates reopen bus b are the first thing to look at.
+**Cause and fix.** Those of [K49](K49.md), whose rules cured it: on eight seeds attitude takes at most 1.30 ms. It was not traced by itself.
 
-**Test.** `test_two_chatters_on_one_bus_cost_nothing`, a known failure.
+**Test.** `test_two_chatters_on_one_bus_cost_nothing`.

@@ -32,12 +32,32 @@ def test_a_bus_with_two_wrong_bits_in_every_frame_at_one_node_costs_nothing(fly,
     fly(root / "vehicles/kestrel-9.toml", [flip | {"bit": 32}, flip | {"bit": 38}], seed=9)
 
 
-def test_two_chatters_on_one_bus_cost_nothing(simulate, root, tmp_path):
+WRONG_BITS = {
+    "one is missing and one too many": {37: "thruster-1", -6: "thruster-1"},
+    "another node misses one": {-5: "sun-2", -7: "power-3", 19: "sun-4"},
+    "another node misses one before a dispute": {28: "power-1", -2: "thruster-9", -1: "power-2"},
+    "one too many comes last": {1: "thruster-7", 10: "thruster-7", -4: "thruster-7", -2: "thruster-7"},
+    "they call the roll for a bus that is shut": {-7: "gnss-2", -12: "gnss-2", -1: "gnss-2"},
+}
+
+
+@pytest.mark.parametrize("bus", "ab")
+@pytest.mark.parametrize("bits", WRONG_BITS)
+def test_a_bus_with_several_wrong_bits_in_every_frame_is_found_out(fly, root, bits, bus):
+    flip = {"kind": "flip", "bus": bus, "at_ms": 4.5, "every_ms": 0.13}
+    flips = [flip | {"bit": bit, "seen_by": [node]} for bit, node in WRONG_BITS[bits].items()]
+    summary = fly(root / "vehicles/kestrel-9.toml", flips)
+    assert summary["share_within_bound"] == 1 and summary["exclusions"] == 0
+    assert summary["max_latency_us"]["attitude"] < 2000
+
+
+@pytest.mark.parametrize("options", [(), ("--seed", 1), ("--seed", 8)])
+def test_two_chatters_on_one_bus_cost_nothing(simulate, root, tmp_path, options):
     link = {"kind": "link_down", "node": "thruster-5", "at_ms": 20.9265, "every_ms": 0.1289, "for_ms": 0.01}
     bus = {"kind": "bus_down", "at_ms": 20.8118, "every_ms": 0.1222, "for_ms": 0.001}
     faults = [fault | {"bus": "b"} for fault in (link, bus)]
     (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 1, "fault": faults}))
-    simulate(root / "vehicles/kestrel-9.toml", tmp_path / "faults.toml")
+    simulate(root / "vehicles/kestrel-9.toml", tmp_path / "faults.toml", *options)
 
 
 @pytest.mark.parametrize("reaction_us", [30, 50, 100])

@@ -146,7 +146,7 @@ TEST(OneBadMedium, WithSeveralWrongBitsInEveryFrame) {
     for (int left = wire.faults_waiting() == 0 ? random.between(2, 5) : 0; left > 0; --left)
       wire.inject(bad, Flip{random.between(-12, 60), some_nodes(random)});
   };
-  expect_agreement("several flips", {.fault = flips, .every = 100}, {50, 50}, false);
+  expect_agreement("several flips", {.fault = flips, .every = 100}, kOneWay, false);
 }
 
 TEST(OneBadMedium, ThatDiesAndSticksByTurns) {
