@@ -33,7 +33,12 @@ class NodeCommand final : public Command {
       const node::Setup& setup = welcome.setup.value();
       const link::Fd lock = take_disks(attachment.dir, computers_of(setup.vehicle), welcome);
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
-      if (link::Launcher(std::move(channel), attachment, setup, *deployment, names_).serve()) return kExitOk;
+      if (link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
+          launcher.serve()) {
+        if (!dir_.empty())
+          sim::spare_left_disks(dir_, launcher.elsewhere(), sim::parse_lineage(welcome.text));
+        return kExitOk;
+      }
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);
     }
   }

@@ -202,7 +202,12 @@ void ProcessCrew::take_ending(const Notice& notice) {
 
 void ProcessCrew::dismiss_launchers() {
   if (std::exchange(dismissed_, true)) return;
-  for (Launcher& launcher : launchers_) launcher.tell({.kind = Notice::Kind::finished});
+  for (Launcher& launcher : launchers_) {
+    for_each_node(ever_seated_ & setup_.vehicle.computers() & ~launcher.nodes, [&](NodeId node) {
+      launcher.tell({Notice::Kind::elsewhere, node});
+    });
+    launcher.tell({.kind = Notice::Kind::finished});
+  }
 }
 
 }  // namespace kestrel::link

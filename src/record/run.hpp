@@ -69,6 +69,7 @@ struct Part {
   Nanos to{};
   bool finished = false;                           // or else the run was killed, or is still going
   std::vector<ProgramFailure> program_failures{};  // those that no RunEnd has
+  std::size_t words = 0;                           // of its lineage
 };
 
 // Written when a run ends in good order.

@@ -7,7 +7,6 @@
 #include "provenance/provenance.hpp"
 #include "sim/disk_marks.hpp"
 #include "sim/run_folder.hpp"
-#include "sim/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/revision.hpp"
 #include "verify/checker.hpp"
@@ -43,9 +42,12 @@ class EarlierParts final : public record::Observer {
   void on_part(const record::Part& part) override { eras.on_part(part); }
   void on_fault(const record::Fault& fault) override {
     new_part_ |= fault.kind == record::FaultKind::resume && fault.node == kNoNode;
+    if (fault.disk != vehicle::DiskFate::kept || fault.kind == record::FaultKind::disk_corrupt) kept.reset();
   }
   void on_event(const record::Event& event) override {
-    if (event.kind == record::EventKind::accept && std::exchange(new_part_, false)) accepted = event.position;
+    if (event.kind != record::EventKind::accept) return;
+    if (std::exchange(new_part_, false)) accepted = event.position;
+    kept = std::max(kept.value_or(0), event.position);
   }
   void on_delivery(const record::Delivery& delivery) override {
     eras.on_delivery(delivery);
@@ -58,6 +60,7 @@ class EarlierParts final : public record::Observer {
   KnownEras eras;
   std::vector<UnmarkedDisk> unmarked;
   std::optional<record::Position> accepted;  // first, in the last part that accepted anything
+  std::optional<record::Position> kept;      // the last accepted, unless a disk has been harmed since
 
  private:
   bool new_part_ = true;
@@ -86,8 +89,11 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   reader.replay(parts);  // the attempts too, which finds any damage
   for (UnmarkedDisk& disk : parts.unmarked) disk.finish(parts.eras);
 
-  if (parts.accepted && verify::keeps_log(info.protocol))
-    admission.roll = {info.vehicle.computers(), *parts.accepted};
+  // Disks that come from other machines may have been copied while the last part still ran.
+  const auto needed =
+      by_hand || info.remote_disks != 0 ? std::max(parts.accepted, parts.kept) : parts.accepted;
+  if (needed && verify::keeps_log(info.protocol)) admission.roll = {info.vehicle.computers(), *needed};
+  admission.eras = parts.eras;
   for (const auto& [node, position] : highest) {
     if (by_hand || admission.roll.hear(node, position.has_value(), position)) continue;
     throw InputError(

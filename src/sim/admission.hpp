@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sim/live_run.hpp"
+#include "sim/unmarked_disk.hpp"
 
 namespace kestrel::sim {
 
@@ -30,7 +31,8 @@ class DiskRoll {
 struct Admission {
   record::Lineage lineage;  // with this part
   NodeSet remote_disks = 0;
-  DiskRoll roll{};  // still to be heard, if launchers are started by hand
+  DiskRoll roll{};   // still to be heard, if launchers are started by hand
+  KnownEras eras{};  // for their unmarked disks
 };
 
 // Changes nothing. Throws vehicle::InputError or disk::VersionError.

@@ -69,14 +69,47 @@ bool served_last_part(const fs::path& disk, const DiskMark& mark) {
 }
 
 // Nothing if the record is missing or damaged, since the disks can be read without it.
-std::optional<KnownEras> eras_in_record(const fs::path& run) {
+template <class Observer>
+std::optional<Observer> from_record(const fs::path& run) {
   try {
-    KnownEras eras;
-    record::Reader(run).replay(eras, {.attempts = false});
-    return eras;
+    Observer observer;
+    record::Reader(run).replay(observer, {.attempts = false});
+    return observer;
   } catch (const vehicle::InputError&) {
     return std::nullopt;
   }
+}
+
+class LastDelivery final : public record::Observer {
+ public:
+  void on_part(const record::Part& part) override { words_until_.emplace(part.to, part.words); }
+  void on_delivery(const record::Delivery& delivery) override { at_ = delivery.at; }
+  // Of its part's lineage.
+  [[nodiscard]] std::size_t words() const {
+    const auto part = words_until_.lower_bound(at_);
+    return part == words_until_.end() ? SIZE_MAX : std::max<std::size_t>(part->second, 1);
+  }
+
+ private:
+  std::map<Nanos, std::size_t> words_until_;
+  Nanos at_ = kLongAgo;
+};
+
+// Less its last parts, if they added nothing to the log. A bus that ran without its computers has not seen
+// their disks, and so must not disown them.
+record::Lineage lineage_of_log(const fs::path& run, record::Lineage lineage) {
+  std::size_t words = 0;
+  bool in_doubt = false;
+  for (const fs::path& disk : disks_in(run)) {
+    const Kinship kinship = kinship_of(disk, lineage);
+    if (kinship == Kinship::own || kinship == Kinship::later)
+      words = std::max(words, lineage_of(disk).size());
+    in_doubt |= kinship != Kinship::blank;
+  }
+  if (!in_doubt || words >= lineage.size()) return lineage;
+  if (const auto last = from_record<LastDelivery>(run))
+    lineage.resize(std::min(lineage.size(), std::max(words, last->words())));
+  return lineage;
 }
 
 }  // namespace
@@ -84,7 +117,7 @@ std::optional<KnownEras> eras_in_record(const fs::path& run) {
 bool is_blank(const fs::path& disk) { return log_bytes(disk) == 0; }
 
 void mark_disk(const fs::path& disk, const record::Lineage& lineage) {
-  if (read_mark(disk).lineage == lineage) return;
+  if (is_marked(disk, lineage)) return;
   try {
     const nlohmann::json mark = DiskMark{lineage, end_of(disk)};
     fs::create_directories(disk);
@@ -94,6 +127,10 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage) {
   } catch (const std::runtime_error&) {
     return;
   }
+}
+
+bool is_marked(const fs::path& disk, const record::Lineage& lineage) {
+  return read_mark(disk).lineage == lineage;
 }
 
 record::Lineage lineage_of(const fs::path& disk) {
@@ -115,12 +152,12 @@ Kinship kinship_of(const fs::path& disk, const record::Lineage& lineage) {
 
 std::optional<record::Position> require_kin(const fs::path& disk, const record::Lineage& lineage) {
   const Kinship kinship = kinship_of(disk, lineage);
-  if (kinship == Kinship::foreign) {
+  if (kinship == Kinship::foreign && lineage_of(disk).front() != lineage.front()) {
     throw vehicle::InputError(
         fmt::format("{} is a disk of another run; move it away, and its computer is refilled from the others",
                     disk.string()));
   }
-  if (kinship == Kinship::later) {
+  if (kinship == Kinship::later || kinship == Kinship::foreign) {
     throw vehicle::InputError(fmt::format(
         "{} is a disk of another run, or the record is older than the disk's last resume", disk.string()));
   }
@@ -138,11 +175,13 @@ std::vector<fs::path> disks_in(const fs::path& run) {
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const record::Lineage& lineage,
                                                      bool by_record) {
   std::vector<std::shared_ptr<disk::Medium>> media;
+  record::Lineage longest = by_record ? lineage_of_log(run, lineage) : lineage;
   std::optional<KnownEras> eras;
   const auto is_stray = [&](const Stretch& one) { return !eras->may_have(one) && !eras->is_beyond(one); };
   for (const fs::path& disk : disks_in(run)) {
-    const Kinship kinship = kinship_of(disk, lineage);
-    if (kinship == Kinship::unmarked && by_record && !eras) eras = eras_in_record(run);
+    const Kinship kinship = kinship_of(disk, longest);
+    if (kinship == Kinship::later) longest = lineage_of(disk);  // two copies may each have gone on
+    if (kinship == Kinship::unmarked && by_record && !eras) eras = from_record<KnownEras>(run);
     if (kinship == Kinship::foreign ||
         (kinship == Kinship::unmarked && eras && std::ranges::any_of(stretches_on(disk), is_stray))) {
       fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", disk.string());
@@ -153,18 +192,19 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
   return media;
 }
 
-verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& info) {
-  NodeSet awaited = 0;
+verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& info, NodeSet ungathered) {
+  const record::Lineage lineage = info.remote_disks != 0 ? lineage_of_log(run, info.lineage) : info.lineage;
+  NodeSet awaited = ungathered;
   for_each_node(info.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(run, node);
     // A copy that was made before the last resume is out of date.
-    const bool stale = info.lineage.size() > std::max<std::size_t>(read_mark(disk).lineage.size(), 1);
-    if (!exists(disk) || (stale && kinship_of(disk, info.lineage) != Kinship::foreign)) awaited |= only(node);
+    const bool stale = lineage.size() > std::max<std::size_t>(read_mark(disk).lineage.size(), 1);
+    if (!exists(disk) || (stale && kinship_of(disk, lineage) != Kinship::foreign)) awaited |= only(node);
   });
   // Up to f may be gone for good, and the rest must then have everything.
   if (awaited != 0 && (awaited == info.remote_disks || std::popcount(awaited) > info.vehicle.bound.crashes))
     return {};
-  return verify::disk_log(own_disks(run, info.lineage));
+  return verify::disk_log(own_disks(run, lineage));
 }
 
 }  // namespace kestrel::sim

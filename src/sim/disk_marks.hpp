@@ -21,6 +21,7 @@ enum class Kinship : std::uint8_t {
 bool is_blank(const std::filesystem::path& disk);
 // A failure to write the mark is left for its computer to meet.
 void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage);
+bool is_marked(const std::filesystem::path& disk, const record::Lineage& lineage);
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);
 Kinship kinship_of(const std::filesystem::path& disk, const record::Lineage& lineage);
@@ -35,6 +36,7 @@ std::vector<std::filesystem::path> disks_in(const std::filesystem::path& run);
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& run,
                                                      const record::Lineage& lineage, bool by_record = true);
 // The log on those. It has nothing to scan while the disks of other machines have yet to be gathered.
-verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info);
+verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info,
+                                  NodeSet ungathered = 0);
 
 }  // namespace kestrel::sim

@@ -14,7 +14,8 @@
 
 namespace kestrel::sim {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, first, last, has_messages, sample_at, sample)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part, ends)
 
 namespace {
 
@@ -44,6 +45,13 @@ bool has_disk_of(const fs::path& folder, const std::string& log) {
   return std::ranges::any_of(disks_and_spares_in(folder), [&](const fs::path& disk) {
     return !is_blank(disk) && log_of(folder, disk) == log;
   });
+}
+
+std::vector<Stretch> ends_of(const fs::path& disk) {
+  std::vector<Stretch> stretches = stretches_on(disk);
+  std::erase_if(stretches, [](const Stretch& one) { return !one.has_messages; });
+  if (stretches.size() > 2) stretches.erase(stretches.begin() + 1, stretches.end() - 1);
+  return stretches;
 }
 
 void take_over(const fs::path& folder, const record::Lineage& lineage) {
@@ -126,8 +134,10 @@ std::string stock_of(const fs::path& folder) {
           const std::optional<record::Position> highest = require_kin(disk, served);
           const std::string log = log_of(place, disk);
           if (is_blank(disk)) continue;
-          stock[log].emplace(disk.filename().string(), StockedDisk{highest ? *highest + 1 : 0, served.size(),
-                                                                   served.empty() ? "" : served.back()});
+          stock[log].emplace(
+              disk.filename().string(),
+              StockedDisk{highest ? *highest + 1 : 0, served.size(), served.empty() ? "" : served.back(),
+                          served.empty() ? ends_of(disk) : std::vector<Stretch>()});
         } catch (const std::runtime_error&) {
           continue;  // adopt_disks() says why, if it is this run's
         }
@@ -141,8 +151,12 @@ std::optional<record::Position> StockedDisk::highest() const {
   return end > 0 ? std::optional(end - 1) : std::nullopt;
 }
 
-bool StockedDisk::is_of(const record::Lineage& lineage) const {
-  return parts == 0 || (parts <= lineage.size() && lineage[parts - 1] == last_part);
+bool StockedDisk::is_of(const record::Lineage& lineage, KnownEras& eras) const {
+  if (parts > 0) return parts <= lineage.size() && lineage[parts - 1] == last_part;
+  const auto fits = [&](const Stretch& one) { return eras.may_have(one) && eras.shares_sample(one); };
+  if (!std::ranges::all_of(ends, fits)) return false;
+  for (const Stretch& stretch : ends) eras.learn(stretch);
+  return true;
 }
 
 std::optional<StockedDisk> find_in_stock(const std::string& stock, const std::string& log, NodeId computer) {
@@ -193,6 +207,16 @@ void adopt_disks(const fs::path& folder, NodeSet computers, const record::Lineag
   });
   if (exists(mark_of(folder, "node"))) sort_disks(folder, computers);
   for_each_node(computers, [&](NodeId node) { mark_disk(disk::disk_folder(folder, node), lineage); });
+}
+
+void spare_left_disks(const fs::path& folder, NodeSet nodes, const record::Lineage& lineage) {
+  if (!exists(mark_of(folder, "node"))) return;
+  const link::Fd turn = await_turn(folder);
+  for_each_node(nodes, [&](NodeId node) {
+    // Any launcher that shares this folder has marked its own.
+    const fs::path disk = disk::disk_folder(folder, node);
+    if (!is_blank(disk) && !is_marked(disk, lineage)) put_in_spare(folder, disk);
+  });
 }
 
 }  // namespace kestrel::sim

@@ -6,6 +6,7 @@
 #include "link/channel.hpp"
 #include "record/events.hpp"
 #include "record/run.hpp"
+#include "sim/unmarked_disk.hpp"
 
 namespace kestrel::sim {
 
@@ -15,9 +16,11 @@ struct StockedDisk {
   record::Position end = 0;  // of its entries
   std::size_t parts = 0;     // of its lineage
   std::string last_part;
+  std::vector<Stretch> ends;  // if it is unmarked: the first and the last that have messages
 
   [[nodiscard]] std::optional<record::Position> highest() const;
-  [[nodiscard]] bool is_of(const record::Lineage& lineage) const;
+  // The `eras` learn from it.
+  [[nodiscard]] bool is_of(const record::Lineage& lineage, KnownEras& eras) const;
 };
 // What such a stock has of that log and computer; nothing if it is blank. Disks with neither a mark nor an id
 // are of the log "".
@@ -33,5 +36,7 @@ record::Lineage parse_lineage(const std::string& text);
 // Marks these computers' disks, unless one is refused. Copies of other computers' disks go to DIR/spare, or
 // gathering would put them over the real ones. They come back if their computer does.
 void adopt_disks(const std::filesystem::path& folder, NodeSet computers, const record::Lineage& lineage);
+// At the end of a part in which these nodes ran: the disks that they had left behind here go there too.
+void spare_left_disks(const std::filesystem::path& folder, NodeSet nodes, const record::Lineage& lineage);
 
 }  // namespace kestrel::sim

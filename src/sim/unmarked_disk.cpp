@@ -13,6 +13,15 @@ using protocol::core::era_at;
 
 // Several seconds of a full bus. A record loses at most half a second.
 constexpr record::Position kWidestHole = 1 << 16;
+constexpr std::size_t kSamplesAnEra = 64;
+
+std::uint64_t sample_of(const record::HistoryEntry& entry) {
+  return std::bit_cast<std::uint64_t>(entry.data);
+}
+
+bool meet(const Stretch& a, const Stretch& b) {
+  return a.first <= b.last + kWidestHole && b.first <= a.last + kWidestHole;
+}
 
 }  // namespace
 
@@ -24,8 +33,11 @@ std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
     if (stretches.empty() || position > stretches.back().last + kWidestHole ||
         era_at(position) != era_at(stretches.back().last))
       stretches.push_back({position});
-    stretches.back().last = position;
-    stretches.back().has_messages |= !verify::recorded(logged->entry).is_view();
+    Stretch& stretch = stretches.back();
+    stretch.last = position;
+    if (logged->entry.is_view() || std::exchange(stretch.has_messages, true)) continue;
+    stretch.sample_at = position;
+    stretch.sample = sample_of(verify::recorded(logged->entry));
   }
   return stretches;
 }
@@ -41,17 +53,31 @@ void KnownEras::on_delivery(const record::Delivery& delivery) {
   Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
   known.first = std::min(known.first, delivery.first);
   known.last = std::max<record::Position>(known.last, delivery.first + delivery.entries.size() - 1);
+  auto& samples = samples_[era];
+  for (std::size_t i = 0; i < delivery.entries.size() && samples.size() < kSamplesAnEra; ++i) {
+    if (!delivery.entries[i].is_view()) samples.emplace(delivery.first + i, sample_of(delivery.entries[i]));
+  }
 }
 
 bool KnownEras::may_have(const Stretch& stretch) const {
   const std::uint32_t era = era_at(stretch.first);
   const auto next = delivered_.lower_bound(era);
-  if (next != delivered_.end() && next->first == era)
-    return stretch.first <= next->second.last + kWidestHole &&
-           next->second.first <= stretch.last + kWidestHole;
+  if (next != delivered_.end() && next->first == era) return meet(stretch, next->second);
+  if (stretch.has_messages && learnt_.contains(era)) return meet(stretch, learnt_.at(era));
   // An era may end before time 0, or begin in a tail that was lost.
   const std::uint32_t before = next == delivered_.begin() ? 0 : std::prev(next)->first;
   return !stretch.has_messages || cut_in_.contains(before) || (before == latest_ && !cuts_.empty());
+}
+
+bool KnownEras::shares_sample(const Stretch& stretch) const {
+  const auto era = samples_.find(era_at(stretch.first));
+  if (!stretch.has_messages || era == samples_.end()) return true;
+  const auto known = era->second.find(stretch.sample_at);
+  return known == era->second.end() || known->second == stretch.sample;
+}
+
+void KnownEras::learn(const Stretch& stretch) {
+  if (stretch.has_messages) learnt_.emplace(era_at(stretch.first), stretch);
 }
 
 bool KnownEras::is_beyond(const Stretch& stretch) const {
@@ -71,10 +97,11 @@ void UnmarkedDisk::compare(record::Position position, const record::HistoryEntry
   advance();
 }
 
-void UnmarkedDisk::finish(const KnownEras& eras) {
+void UnmarkedDisk::finish(KnownEras& eras) {
   while (position_) advance();
   for (const Stretch& stretch : stretches_on(disk_)) {
     if (!eras.may_have(stretch)) refuse(stretch.first, "lies where this run's log has never been");
+    eras.learn(stretch);
   }
 }
 

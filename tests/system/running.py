@@ -58,6 +58,14 @@ class Running:
         assert self.process.poll() is None, self.output()
         return json.loads(result.stdout) if result.returncode == 0 else None
 
+    def awaited(self):
+        """The nodes without which the run has not begun."""
+        result = subprocess.run(
+            [self.binary, "status", self.folder], capture_output=True, text=True, timeout=60
+        )
+        assert self.process.poll() is None, self.output()
+        return set(result.stderr.partition("is waiting for ")[2].strip().split(", "))
+
     def wait_for_view(self, size):
         def reached():
             status = self.status()

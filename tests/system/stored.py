@@ -4,6 +4,7 @@ import contextlib
 import re
 import shutil
 
+from preload import preload
 from running import Running, eventually
 
 TOKEN = {"KESTREL_TOKEN": "for-stored-runs"}
@@ -12,6 +13,17 @@ RIGS = {"rig-1": ["fc-a", "imu"], "rig-2": ["fc-b", "thruster"], "rig-3": ["fc-c
 
 def files_in(folder):
     return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def swap(ours, theirs, disk="disks/node-00"):
+    shutil.rmtree(ours / disk)
+    shutil.copytree(theirs / disk, ours / disk)
+
+
+def unmark(run):
+    """As 0.4.0 left its disks."""
+    for mark in run.glob("disks/*/.lineage"):
+        mark.unlink()
 
 
 def changed(vehicle, file, old, new):
@@ -26,11 +38,19 @@ def with_program(six, file, program):
     return changed(six, file, 'role = "payload"', f'role = "payload"\nprogram = ["{program}"]')
 
 
-def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0):
-    """Runs the bus and a launcher for each rig, as docs/machines.md does. Gives all that they print."""
+def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0, absent=()):
+    """Runs the bus and a launcher for each rig, as docs/machines.md does. Gives all that they print.
+
+    The bus's `--wait` runs out once it lacks only the nodes that are `absent`.
+    """
     arguments = ["bus", six, "--duration", 0.1, "--listen", "127.0.0.1:0", "--out", home / out, *options]
+    leap, environment = home / "leap", TOKEN
+    if absent:
+        leap.unlink(missing_ok=True)
+        arguments += ["--wait", 3600]
+        environment = TOKEN | preload("leaping_clock", home) | {"LEAP_FILE": str(leap)}
     with contextlib.ExitStack() as stack:
-        bus = stack.enter_context(Running(binary, arguments, home / out, home / "bus.log", TOKEN))
+        bus = stack.enter_context(Running(binary, arguments, home / out, home / "bus.log", environment))
         address = eventually(lambda: re.search(r"listening on (\S+)\n", bus.output()), "a port")[1]
         launchers = []
         for rig, names in rigs.items():
@@ -38,6 +58,9 @@ def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0):
             launchers.append(
                 stack.enter_context(Running(binary, arguments, home, home / f"{rig}.log", TOKEN))
             )
+        if absent:
+            eventually(lambda: bus.awaited() == set(absent), "the other rigs")
+            leap.touch()
         bus.wait(status)
         for launcher in launchers if status == 0 else []:
             launcher.wait()

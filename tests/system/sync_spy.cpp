@@ -1,5 +1,6 @@
 // Preloaded by test_real_syncs.py. It notes every write, cut and sync of a disk log in the file SPY_LOG, and
-// fails FAIL_FDATASYNC and FAIL_FSYNC per cent of those syncs, as SPY_SEED decides.
+// fails FAIL_FDATASYNC and FAIL_FSYNC per cent of those syncs, as SPY_SEED decides. With SPY_ALL_SYNCS it
+// notes the syncs of other files too.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -18,7 +19,7 @@ std::string path_of(int fd) {
 }
 
 void note(char what, const std::string& path, const std::string& more = "") {
-  if (!path.ends_with(".klog")) return;
+  if (!path.ends_with(".klog") && (what != 'S' || std::getenv("SPY_ALL_SYNCS") == nullptr)) return;
   const std::string line = std::string(1, what) + ' ' + path + ' ' + more + '\n';
   const int log = open(std::getenv("SPY_LOG"), O_WRONLY | O_APPEND | O_CREAT, 0644);
   if (write(log, line.data(), line.size()) != std::ssize(line)) std::abort();

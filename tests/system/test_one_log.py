@@ -6,20 +6,9 @@ import shutil
 
 import pytest
 from running import Running, eventually
-from stored import TOKEN, changed, files_in, gather, spread
+from stored import TOKEN, changed, files_in, gather, spread, swap, unmark
 
 QUICK = ["--duration", 0.1]
-
-
-def swap(ours, theirs, disk="disks/node-00"):
-    shutil.rmtree(ours / disk)
-    shutil.copytree(theirs / disk, ours / disk)
-
-
-def unmark(run):
-    """As 0.4.0 left its disks."""
-    for mark in run.glob("disks/*/.lineage"):
-        mark.unlink()
 
 
 @pytest.fixture

@@ -7,23 +7,13 @@ import shutil
 
 import pytest
 from running import Running, eventually
-from stored import RIGS, TOKEN, files_in, gather, spread, with_program
+from stored import RIGS, TOKEN, files_in, gather, spread, swap, unmark, with_program
 
 QUICK = ["--duration", 0.1]
 
 
-def swap(ours, theirs, disk="disks/node-00"):
-    shutil.rmtree(ours / disk)
-    shutil.copytree(theirs / disk, ours / disk)
-
-
-def unmark(run):
-    for mark in run.glob("disks/*/.lineage"):
-        mark.unlink()
-
-
-def without(*absent):
-    return {rig: names for rig, names in RIGS.items() if rig not in absent}
+def without(absent):
+    return {"rigs": {rig: names for rig, names in RIGS.items() if rig != absent}, "absent": RIGS[absent]}
 
 
 def durability(kestrel, run):
@@ -41,7 +31,7 @@ def stale_rigs(kestrel, binary, six, tmp_path):
 
 def test_stale_disks_are_refused_while_a_rig_is_absent(binary, six, stale_rigs, tmp_path):
     before = files_in(stale_rigs)
-    said = spread(binary, six, tmp_path, "--resume", "--wait", 6, rigs=without("rig-3"), status=2)
+    said = spread(binary, six, tmp_path, "--resume", **without("rig-3"), status=2)
     assert "cannot resume" in said and files_in(stale_rigs) == before
 
 
@@ -67,7 +57,7 @@ def test_one_rig_may_be_absent_lost_or_old(kestrel, binary, six, tmp_path, misha
     shutil.copytree(tmp_path / rig, tmp_path / "backup")
     spread(binary, six, tmp_path, "--resume")
     if mishap == "absent":
-        spread(binary, six, tmp_path, "--resume", "--wait", 6, rigs=without(rig))
+        spread(binary, six, tmp_path, "--resume", **without(rig))
     else:
         shutil.rmtree(tmp_path / rig)
     if mishap == "old":

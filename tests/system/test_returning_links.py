@@ -2,11 +2,10 @@
 
 import os
 import signal
-import time
 
 import pytest
 from proxy import Proxy
-from running import eventually
+from running import eventually, process_state
 from runs import summary_of
 from spread import Spread, await_life
 
@@ -143,8 +142,10 @@ def test_a_stray_byte_between_turns_is_the_networks_fault(kestrel, spread, heate
     assert causes(run) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="cut-link-loses-history-lines")
-def test_the_history_has_what_a_program_was_told_behind_a_dead_link(spread, heater, history_of, tmp_path):
+@pytest.mark.parametrize("cut_at", [40, 41, 42, 43])
+def test_the_history_has_what_a_program_was_told_behind_a_dead_link(
+    spread, heater, history_of, tmp_path, cut_at
+):
     body = """
         reacts = False
         def on_start(self): self.on_timer()
@@ -154,29 +155,19 @@ def test_the_history_has_what_a_program_was_told_behind_a_dead_link(spread, heat
         def on_deliver(self, message):
             if self.node.life > 1: return
             with open(f"{__file__}.told", "a") as told: print(message.position, file=told)
-            while message.position >= 40 and not os.path.exists(f"{__file__}.{message.position}"):
-                time.sleep(0.01)
+            while message.position == CUT_AT and not os.path.exists(f"{__file__}.cut"): time.sleep(0.01)
         """
-    vehicle, told = heater(body, "import time"), tmp_path / "heater.py.told"
+    vehicle, told = heater(body, f"import time\nCUT_AT = {cut_at}"), tmp_path / "heater.py.told"
     vehicle.write_text(
         vehicle.read_text().replace("period_ms = 500\noffset_ms = 100", "period_ms = 3\nburst = 4")
     )
-    run, proxy = behind_proxy(spread, vehicle, ["heater"])
-
-    def was_told(position):
-        return told.exists() and str(position) in told.read_text().split()
-
-    for position in range(40, 100):  # until two deliveries share a turn
-        eventually(lambda: was_told(position), "a delivery")
-        link = proxy.links[-1]
-        link.listening.clear()
-        (tmp_path / f"heater.py.{position}").touch()
-        time.sleep(0.5)
-        if was_told(position + 1):
-            break
-        link.listening.set()
-    for later in range(position, position + 100):
-        (tmp_path / f"heater.py.{later}").touch()
+    run, proxy = behind_proxy(spread, vehicle, ["heater"], "--stall-limit", 3600)
+    eventually(lambda: told.exists() and str(cut_at) in told.read_text().split(), "a delivery")
+    link = proxy.links[-1]
+    link.listening.clear()
+    (tmp_path / "heater.py.cut").touch()
+    eventually(lambda: link.holding, "its next word")
+    eventually(lambda: process_state(run.pids()["heater"]) == "S", "its wait for the bus")
     link.end(link.peer, link.bus)
     await_life(run, "heater", 2)
     os.killpg(run.process.pid, signal.SIGINT)
