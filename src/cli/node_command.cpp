@@ -5,6 +5,7 @@
 #include "cli/bus_address.hpp"
 #include "link/acceptor.hpp"
 #include "link/launcher.hpp"
+#include "sim/disk_guard.hpp"
 #include "sim/launcher_folder.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -33,10 +34,14 @@ class NodeCommand final : public Command {
       const node::Setup& setup = welcome.setup.value();
       const link::Fd lock = take_disks(attachment.dir, computers_of(setup.vehicle), welcome);
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
-      if (link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
-          launcher.serve()) {
-        if (!dir_.empty())
-          sim::spare_left_disks(dir_, launcher.elsewhere(), sim::parse_lineage(welcome.text));
+      const record::Lineage lineage = sim::parse_lineage(welcome.text);
+      sim::DiskGuard guard(attachment.dir, lineage);
+      link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
+      launcher.may_start = std::bind_front(&sim::DiskGuard::admits, &guard);
+      launcher.on_ended = std::bind_front(&sim::DiskGuard::vouch_for, &guard);
+      for_each_node(computers_of(setup.vehicle), launcher.on_ended);
+      if (launcher.serve()) {
+        if (!dir_.empty()) sim::spare_left_disks(dir_, launcher.elsewhere(), lineage);
         return kExitOk;
       }
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);

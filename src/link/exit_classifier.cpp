@@ -71,7 +71,7 @@ bool ExitClassifier::on_ended(const Notice& notice) {
   Process& process = earlier ? earlier.mapped() : latest_[notice.node];
   const State state = std::exchange(process.state, State::closed);
   if (notice.phase == Phase::lost) return !earlier && state == State::vanished;
-  if (state != State::closed) judge(notice, process, state);
+  if (state != State::closed && notice.phase != Phase::barred) judge(notice, process, state);
   return false;
 }
 

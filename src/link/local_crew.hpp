@@ -26,6 +26,7 @@ class LocalCrew final : public Crew {
 
   std::span<wire::Report> event_ring() override { return ring_; }
   NodeSet launch(NodeSet nodes) override {
+    nodes = allowed_of(nodes);
     for_each_node(nodes, [&](NodeId node) {
       std::unique_ptr<node::Application>& application = applications_[node];
       application = make_application_ ? make_application_(node) : nullptr;

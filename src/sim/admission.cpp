@@ -37,10 +37,10 @@ void require_programs(const vehicle::Vehicle& vehicle, Nodes nodes) {
   if (vehicle.plant) require_program(vehicle::kPlantName, vehicle.plant->program);
 }
 
-class EarlierParts final : public record::Observer {
+class EarlierParts final : public UnmarkedDisks {
  public:
-  void on_part(const record::Part& part) override { eras.on_part(part); }
   void on_fault(const record::Fault& fault) override {
+    UnmarkedDisks::on_fault(fault);
     new_part_ |= fault.kind == record::FaultKind::resume && fault.node == kNoNode;
     if (fault.disk != vehicle::DiskFate::kept || fault.kind == record::FaultKind::disk_corrupt) kept.reset();
   }
@@ -49,16 +49,7 @@ class EarlierParts final : public record::Observer {
     if (std::exchange(new_part_, false)) accepted = event.position;
     kept = std::max(kept.value_or(0), event.position);
   }
-  void on_delivery(const record::Delivery& delivery) override {
-    eras.on_delivery(delivery);
-    for (UnmarkedDisk& disk : unmarked) {
-      for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries)
-        disk.compare(position++, entry);
-    }
-  }
 
-  KnownEras eras;
-  std::vector<UnmarkedDisk> unmarked;
   std::optional<record::Position> accepted;  // first, in the last part that accepted anything
   std::optional<record::Position> kept;      // the last accepted, unless a disk has been harmed since
 
@@ -76,10 +67,13 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   Admission admission{info.lineage, by_hand ? info.remote_disks : 0};
   EarlierParts parts;
   std::map<NodeId, std::optional<record::Position>> highest;
+  std::vector<fs::path> marked;
   for_each_node(info.vehicle.computers() & ~admission.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(options.folder, node);
     highest[node] = require_kin(disk, info.lineage);
-    if (kinship_of(disk, info.lineage) == Kinship::unmarked) parts.unmarked.emplace_back(disk, info.vehicle);
+    const Kinship kinship = kinship_of(disk, info.lineage);
+    if (kinship == Kinship::unmarked) parts.add(disk, info.vehicle);
+    if (kinship == Kinship::own) marked.push_back(disk);
   });
   // Copies that were gathered show a record's age even if their machines come late.
   for_each_node(admission.remote_disks, [&](NodeId node) {
@@ -87,13 +81,21 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     if (kinship_of(disk, info.lineage) == Kinship::later) require_kin(disk, info.lineage);
   });
   reader.replay(parts);  // the attempts too, which finds any damage
-  for (UnmarkedDisk& disk : parts.unmarked) disk.finish(parts.eras);
+  parts.finish();
+  for (const fs::path& disk : marked) {
+    if (!parts.eras.rules_out(reach_of(disk), info.vehicle.streams.size())) continue;
+    throw InputError(fmt::format(
+        "the record is older than some entries on {}; if a backup was unpacked over this folder, unpack it "
+        "into an empty one",
+        disk.string()));
+  }
 
   // Disks that come from other machines may have been copied while the last part still ran.
   const auto needed =
       by_hand || info.remote_disks != 0 ? std::max(parts.accepted, parts.kept) : parts.accepted;
   if (needed && verify::keeps_log(info.protocol)) admission.roll = {info.vehicle.computers(), *needed};
   admission.eras = parts.eras;
+  admission.streams = info.vehicle.streams.size();
   for (const auto& [node, position] : highest) {
     if (by_hand || admission.roll.hear(node, position.has_value(), position)) continue;
     throw InputError(

@@ -31,8 +31,9 @@ class DiskRoll {
 struct Admission {
   record::Lineage lineage;  // with this part
   NodeSet remote_disks = 0;
-  DiskRoll roll{};   // still to be heard, if launchers are started by hand
-  KnownEras eras{};  // for their unmarked disks
+  DiskRoll roll{};          // still to be heard, if launchers are started by hand
+  KnownEras eras{};         // to hold their disks against
+  std::size_t streams = 0;  // likewise: how many the earlier parts had
 };
 
 // Changes nothing. Throws vehicle::InputError or disk::VersionError.

@@ -98,15 +98,16 @@ class LastDelivery final : public record::Observer {
 // Less its last parts, if they added nothing to the log. A bus that ran without its computers has not seen
 // their disks, and so must not disown them.
 record::Lineage lineage_of_log(const fs::path& run, record::Lineage lineage) {
+  const std::vector<fs::path> disks = disks_in(run);
+  const auto is_current = [&](const fs::path& disk) { return is_marked(disk, lineage) || is_blank(disk); };
+  if (lineage.size() <= 1 || std::ranges::all_of(disks, is_current)) return lineage;
   std::size_t words = 0;
-  bool in_doubt = false;
-  for (const fs::path& disk : disks_in(run)) {
+  for (const fs::path& disk : disks) {
     const Kinship kinship = kinship_of(disk, lineage);
     if (kinship == Kinship::own || kinship == Kinship::later)
       words = std::max(words, lineage_of(disk).size());
-    in_doubt |= kinship != Kinship::blank;
   }
-  if (!in_doubt || words >= lineage.size()) return lineage;
+  if (words >= lineage.size()) return lineage;
   if (const auto last = from_record<LastDelivery>(run))
     lineage.resize(std::min(lineage.size(), std::max(words, last->words())));
   return lineage;

@@ -15,7 +15,8 @@
 namespace kestrel::sim {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, first, last, has_messages, sample_at, sample)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part, ends)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reach, streams, last)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part, reach, ends)
 
 namespace {
 
@@ -137,7 +138,7 @@ std::string stock_of(const fs::path& folder) {
           stock[log].emplace(
               disk.filename().string(),
               StockedDisk{highest ? *highest + 1 : 0, served.size(), served.empty() ? "" : served.back(),
-                          served.empty() ? ends_of(disk) : std::vector<Stretch>()});
+                          reach_of(disk), served.empty() ? ends_of(disk) : std::vector<Stretch>()});
         } catch (const std::runtime_error&) {
           continue;  // adopt_disks() says why, if it is this run's
         }
@@ -151,8 +152,9 @@ std::optional<record::Position> StockedDisk::highest() const {
   return end > 0 ? std::optional(end - 1) : std::nullopt;
 }
 
-bool StockedDisk::is_of(const record::Lineage& lineage, KnownEras& eras) const {
-  if (parts > 0) return parts <= lineage.size() && lineage[parts - 1] == last_part;
+bool StockedDisk::is_of(const record::Lineage& lineage, KnownEras& eras, std::size_t streams) const {
+  if (parts > lineage.size() || (parts > 0 && lineage[parts - 1] != last_part)) return false;
+  if (parts > 0) return parts == lineage.size() || !eras.rules_out(reach, streams);
   const auto fits = [&](const Stretch& one) { return eras.may_have(one) && eras.shares_sample(one); };
   if (!std::ranges::all_of(ends, fits)) return false;
   for (const Stretch& stretch : ends) eras.learn(stretch);

@@ -16,11 +16,12 @@ struct StockedDisk {
   record::Position end = 0;  // of its entries
   std::size_t parts = 0;     // of its lineage
   std::string last_part;
+  Reach reach;
   std::vector<Stretch> ends;  // if it is unmarked: the first and the last that have messages
 
   [[nodiscard]] std::optional<record::Position> highest() const;
-  // The `eras` learn from it.
-  [[nodiscard]] bool is_of(const record::Lineage& lineage, KnownEras& eras) const;
+  // The `eras` learn from it. The earlier parts had that many `streams`.
+  [[nodiscard]] bool is_of(const record::Lineage& lineage, KnownEras& eras, std::size_t streams) const;
 };
 // What such a stock has of that log and computer; nothing if it is blank. Disks with neither a mark nor an id
 // are of the log "".

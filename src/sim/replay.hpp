@@ -11,6 +11,8 @@ class Replay {
 
   // The run carries on from that record, with this vehicle.
   void follow(const record::Reader& earlier, const vehicle::Vehicle& vehicle);
+  // Something has happened that no command can repeat.
+  void roughen() { rough_ = true; }
   // It ends in a comment if no command can give the very same history.
   [[nodiscard]] std::string command(Nanos duration, std::span<const Intrusion> intrusions) const;
 

@@ -42,12 +42,29 @@ std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
   return stretches;
 }
 
+Reach reach_of(const std::filesystem::path& disk) {
+  const disk::DiskLog log(disk::file_medium(disk), {.read_only = true});
+  Reach reach;
+  for (StreamId stream = 0; stream < kMaxStreams; ++stream) {
+    if (const auto latest = log.latest(stream)) reach = {stream + 1U, std::max(reach.last, *latest)};
+  }
+  return reach;
+}
+
 void KnownEras::on_part(const record::Part& part) {
-  if (!part.finished) cuts_.push_back(part.to);
+  unfinished_ = !part.finished;
+  if (unfinished_) open_ends_.insert(part.to);
+}
+
+void KnownEras::on_fault(const record::Fault& fault) {
+  if (fault.kind == record::FaultKind::power_cycle && open_ends_.contains(fault.at)) cut_in_.insert(latest_);
+}
+
+bool KnownEras::lost_tail_after(std::uint32_t era) const {
+  return cut_in_.contains(era) || (era == latest_ && unfinished_);
 }
 
 void KnownEras::on_delivery(const record::Delivery& delivery) {
-  for (; !cuts_.empty() && cuts_.front() < delivery.at; cuts_.pop_front()) cut_in_.insert(latest_);
   const std::uint32_t era = era_at(delivery.first);
   latest_ = std::max(latest_, era);
   Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
@@ -66,7 +83,7 @@ bool KnownEras::may_have(const Stretch& stretch) const {
   if (stretch.has_messages && learnt_.contains(era)) return meet(stretch, learnt_.at(era));
   // An era may end before time 0, or begin in a tail that was lost.
   const std::uint32_t before = next == delivered_.begin() ? 0 : std::prev(next)->first;
-  return !stretch.has_messages || cut_in_.contains(before) || (before == latest_ && !cuts_.empty());
+  return !stretch.has_messages || lost_tail_after(before);
 }
 
 bool KnownEras::shares_sample(const Stretch& stretch) const {
@@ -82,7 +99,12 @@ void KnownEras::learn(const Stretch& stretch) {
 
 bool KnownEras::is_beyond(const Stretch& stretch) const {
   const std::uint32_t era = era_at(stretch.first);
-  return era > latest_ || (era == latest_ && !cuts_.empty() && stretch.first > delivered_.at(era).last);
+  return era > latest_ || (era == latest_ && lost_tail_after(era) && stretch.first > delivered_.at(era).last);
+}
+
+bool KnownEras::rules_out(const Reach& reach, std::size_t streams) const {
+  if (reach.streams == 0) return false;
+  return reach.streams > streams || (era_at(reach.last) > latest_ && !lost_tail_after(latest_));
 }
 
 UnmarkedDisk::UnmarkedDisk(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle)
@@ -120,6 +142,18 @@ void UnmarkedDisk::refuse(record::Position position, std::string_view what) cons
   throw vehicle::InputError(
       fmt::format("{} is a disk of another run, or the record is older than it: its entry at position {} {}",
                   disk_.string(), position, what));
+}
+
+void UnmarkedDisks::on_delivery(const record::Delivery& delivery) {
+  eras.on_delivery(delivery);
+  for (UnmarkedDisk& disk : disks_) {
+    for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries)
+      disk.compare(position++, entry);
+  }
+}
+
+void UnmarkedDisks::finish() {
+  for (UnmarkedDisk& disk : disks_) disk.finish(eras);
 }
 
 }  // namespace kestrel::sim

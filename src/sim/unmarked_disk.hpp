@@ -1,7 +1,6 @@
 // A disk without a mark can only be held against what the record says was delivered.
 #pragma once
 
-#include <deque>
 #include <map>
 #include <set>
 
@@ -22,11 +21,20 @@ struct Stretch {
 
 std::vector<Stretch> stretches_on(const std::filesystem::path& disk);
 
+// How far a disk's messages go. Unlike its stretches, that is known without reading it all.
+struct Reach {
+  std::size_t streams = 0;  // one more than the highest
+  record::Position last = 0;
+};
+
+Reach reach_of(const std::filesystem::path& disk);
+
 // Where a run's log lies. Later eras start at random positions, so two copies of a run that were resumed
 // separately differ in that, and never meet at a position.
 class KnownEras final : public record::Observer {
  public:
   void on_part(const record::Part& part) override;
+  void on_fault(const record::Fault& fault) override;
   void on_delivery(const record::Delivery& delivery) override;
   // Once the whole record has been read.
   [[nodiscard]] bool may_have(const Stretch& stretch) const;
@@ -36,14 +44,20 @@ class KnownEras final : public record::Observer {
   void learn(const Stretch& stretch);
   // It may have come after the record was copied.
   [[nodiscard]] bool is_beyond(const Stretch& stretch) const;
+  // Whether a disk with a mark of this run holds what the record rules out. A backup that is unpacked over a
+  // disk brings its mark back, and leaves the newer segments.
+  [[nodiscard]] bool rules_out(const Reach& reach, std::size_t streams) const;
 
  private:
+  [[nodiscard]] bool lost_tail_after(std::uint32_t era) const;
+
   std::map<std::uint32_t, Stretch> delivered_;  // by era
   std::map<std::uint32_t, Stretch> learnt_;
   std::map<std::uint32_t, std::map<record::Position, std::uint64_t>> samples_;  // each era's first messages
   std::uint32_t latest_ = 0;
-  std::deque<Nanos> cuts_;          // still to come: where a part's record may have lost its tail
-  std::set<std::uint32_t> cut_in_;  // the latest era at each of those before
+  std::set<Nanos> open_ends_;       // of parts that were killed, and where a part's info was amended
+  std::set<std::uint32_t> cut_in_;  // the latest era wherever a resume followed a kill
+  bool unfinished_ = false;         // the last part
 };
 
 // Its calls throw vehicle::InputError if the disk is not of the record's log.
@@ -63,6 +77,23 @@ class UnmarkedDisk {
   disk::AgreedLog log_;
   std::optional<record::Position> position_;
   record::HistoryEntry entry_;
+};
+
+// Holds some against a record as it is replayed. Its calls throw likewise.
+class UnmarkedDisks : public record::Observer {
+ public:
+  void add(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle) {
+    disks_.emplace_back(disk, vehicle);
+  }
+  void on_part(const record::Part& part) override { eras.on_part(part); }
+  void on_fault(const record::Fault& fault) override { eras.on_fault(fault); }
+  void on_delivery(const record::Delivery& delivery) override;
+  void finish();
+
+  KnownEras eras;
+
+ private:
+  std::vector<UnmarkedDisk> disks_;
 };
 
 }  // namespace kestrel::sim

@@ -1,6 +1,7 @@
 """For tests of what commands do to a run's folder."""
 
 import contextlib
+import json
 import re
 import shutil
 
@@ -13,6 +14,10 @@ RIGS = {"rig-1": ["fc-a", "imu"], "rig-2": ["fc-b", "thruster"], "rig-3": ["fc-c
 
 def files_in(folder):
     return {path.relative_to(folder): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def durability(kestrel, run):
+    return json.loads(kestrel("check", run, "--json").stdout)["promises"]["durability"]["verdict"]
 
 
 def swap(ours, theirs, disk="disks/node-00"):

@@ -1,6 +1,5 @@
 """Which log is read and resumed when parts ran without disks, rigs have unmarked ones, or computers move."""
 
-import json
 import os
 import re
 import shutil
@@ -8,13 +7,9 @@ import shutil
 import pytest
 from running import Running, eventually
 from runs import summary_of
-from stored import RIGS, TOKEN, files_in, gather, spread, swap, unmark
+from stored import RIGS, TOKEN, durability, files_in, gather, spread, swap, unmark
 
 QUICK = ["--duration", 0.1]
-
-
-def durability(kestrel, run):
-    return json.loads(kestrel("check", run, "--json").stdout)["promises"]["durability"]["verdict"]
 
 
 def resume_alone(kestrel, six, run):

@@ -1,23 +1,18 @@
 """Which disks a resume runs on, when rigs are absent, records are restored and runs are copied or killed."""
 
-import json
 import os
 import re
 import shutil
 
 import pytest
 from running import Running, eventually
-from stored import RIGS, TOKEN, files_in, gather, spread, swap, unmark, with_program
+from stored import RIGS, TOKEN, durability, files_in, gather, spread, swap, unmark, with_program
 
 QUICK = ["--duration", 0.1]
 
 
 def without(absent):
     return {"rigs": {rig: names for rig, names in RIGS.items() if rig != absent}, "absent": RIGS[absent]}
-
-
-def durability(kestrel, run):
-    return json.loads(kestrel("check", run, "--json").stdout)["promises"]["durability"]["verdict"]
 
 
 @pytest.fixture

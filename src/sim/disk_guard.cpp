@@ -1,0 +1,53 @@
+#include "sim/disk_guard.hpp"
+
+#include <fmt/format.h>
+
+#include "record/chunk_file.hpp"
+#include "record/reader.hpp"
+#include "sim/disk_marks.hpp"
+#include "sim/unmarked_disk.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::sim {
+
+bool DiskGuard::admits(NodeId computer) const {
+  const std::filesystem::path disk = disk::disk_folder(folder_, computer);
+  if (is_marked(disk, lineage_)) return true;
+  try {
+    if (kinship_of(disk, lineage_) != Kinship::unmarked) {
+      require_kin(disk, lineage_);
+    } else if (!contains(unmarkable_, computer)) {
+      require_own(disk);
+    }
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "kestrel: a computer stays off: {}\n", error.what());
+    return false;
+  }
+  mark_disk(disk, lineage_);
+  return true;
+}
+
+void DiskGuard::vouch_for(NodeId computer) try {
+  const std::filesystem::path disk = disk::disk_folder(folder_, computer);
+  unmarkable_ &= ~only(computer);
+  if (is_marked(disk, lineage_) || !lineage_of(disk).empty()) return;
+  mark_disk(disk, lineage_);
+  if (!is_marked(disk, lineage_)) unmarkable_ |= only(computer);
+} catch (const std::runtime_error&) {
+  return;  // admits() meets the same error, and says so
+}
+
+void DiskGuard::require_own(const std::filesystem::path& disk) const {
+  if (!exists(folder_ / record::kRecordFile)) {
+    throw vehicle::InputError(fmt::format(
+        "{} has no mark; empty it, or run `kestrel node` again, so that the bus holds it against the record",
+        disk.string()));
+  }
+  const record::Reader reader(folder_);
+  UnmarkedDisks unmarked;
+  unmarked.add(disk, reader.info().vehicle);
+  reader.replay(unmarked, {.attempts = false});
+  unmarked.finish();
+}
+
+}  // namespace kestrel::sim

@@ -1,0 +1,28 @@
+// A disk may be swapped whenever its computer is down, so it is looked at before each start.
+#pragma once
+
+#include <filesystem>
+
+#include "record/run.hpp"
+
+namespace kestrel::sim {
+
+class DiskGuard {
+ public:
+  DiskGuard(std::filesystem::path folder, record::Lineage lineage)
+      : folder_(std::move(folder)), lineage_(std::move(lineage)) {}
+
+  // Marks the disk. False, with the reason on standard error, if it is not of this log.
+  [[nodiscard]] bool admits(NodeId computer) const;
+  // What a computer has just been writing is its own, even if the mark went with a deleted folder.
+  void vouch_for(NodeId computer);
+
+ private:
+  void require_own(const std::filesystem::path& disk) const;
+
+  std::filesystem::path folder_;
+  record::Lineage lineage_;
+  NodeSet unmarkable_ = 0;  // vouched for, and full or failing
+};
+
+}  // namespace kestrel::sim

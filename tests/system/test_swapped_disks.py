@@ -1,0 +1,145 @@
+"""Disks that an operator replaces during a run, or unpacks a backup over."""
+
+import contextlib
+import os
+import shutil
+
+import pytest
+from running import eventually
+from spread import Spread, await_life
+from stored import RIGS, durability, files_in, spread, swap, unmark
+
+QUICK = ["--duration", 0.1]
+STREAM = '\n[[stream]]\nname = "valve"\nsender = "imu"\nclass = "bulk"\nbytes = 4\nperiod_ms = 20\n'
+
+
+class Live(Spread):
+    def begin(self, vehicle, where, *options):
+        """Gives a paced run, and the folder that has its disks."""
+        if where == "rig":
+            run, self.address = self.bus(vehicle, *options)
+            self.start_rig()
+        else:
+            words = "--realtime", "--duration", 3600, *options, *["--in-process"] * (where == "in-process")
+            run = self.start("run", vehicle, *words, "--out", self.folder / "run")
+        run.wait_for_view(6)
+        return run, self.folder / ("rig" if where == "rig" else "run")
+
+    def start_rig(self):
+        self.rig = self.start("node", self.address, "--dir", self.folder / "rig")
+
+
+@pytest.fixture
+def live(binary, environment, tmp_path):
+    with Live(binary, tmp_path, environment) as made:
+        yield made
+
+
+@contextlib.contextmanager
+def switched_off(kestrel, run, node):
+    kestrel("inject", run.folder, "crash", f"node={node}")
+    run.wait_for_view(5)
+    run.run_on(0.3)  # by when its launcher has seen it go, and the record has some history
+    yield
+    kestrel("inject", run.folder, "restart", f"node={node}", status=None)
+
+
+@pytest.mark.parametrize("marked", [True, False])
+@pytest.mark.parametrize("where", ["processes", "in-process", "rig"])
+def test_a_computer_stays_off_while_it_has_another_runs_disk(kestrel, six, live, tmp_path, where, marked):
+    other = tmp_path / "other"
+    kestrel("run", six, *QUICK, "--seed", 7, "--out", other)
+    if not marked:
+        unmark(other)
+    run, home = live.begin(six, where)
+    with switched_off(kestrel, run, "fc-a"):
+        swap(home, other)
+    run.run_on(0.3)
+    assert "fc-a" not in run.status()["view"]
+    assert "stays off" in (live.rig if where == "rig" else run).output()
+    assert files_in(home / "disks/node-00") == files_in(other / "disks/node-00")
+    shutil.rmtree(home / "disks/node-00")
+    kestrel("inject", run.folder, "restart", "node=fc-a")
+    await_life(run, "fc-a", 2)
+    run.interrupt()
+
+
+@pytest.mark.parametrize("where, marked", [("processes", True), ("processes", False), ("rig", True)])
+def test_a_backup_of_the_same_run_may_be_put_in(kestrel, six, live, tmp_path, where, marked):
+    kestrel("run", six, *QUICK, "--out", tmp_path / "run")
+    for copy in "rig", "backup":
+        shutil.copytree(tmp_path / "run/disks", tmp_path / copy / "disks")
+    if not marked:
+        unmark(tmp_path / "backup")
+    run, home = live.begin(six, where, "--resume")
+    with switched_off(kestrel, run, "fc-a"):
+        swap(home, tmp_path / "backup")
+    await_life(run, "fc-a", 3)
+    run.interrupt()
+
+
+def test_disks_that_were_replaced_by_hand_on_a_rig_are_judged(kestrel, six, live, tmp_path):
+    kestrel("run", six, *QUICK, "--out", tmp_path / "run")
+    shutil.copytree(tmp_path / "run/disks", tmp_path / "rig/disks")
+    run, home = live.begin(six, "rig", "--resume")
+    for place, node in enumerate(["fc-a", "fc-b"]):
+        with switched_off(kestrel, run, node):
+            shutil.rmtree(home / f"disks/node-0{place}")
+        await_life(run, node, 3)
+    run.interrupt()
+    live.rig.wait()
+    swap(run.folder, home, "disks")
+    assert durability(kestrel, run.folder) == "held"
+
+
+@pytest.mark.parametrize("who", ["computer", "launcher"])
+def test_a_rigs_disk_that_lost_its_mark_while_in_use_is_still_its_own(kestrel, six, live, tmp_path, who):
+    kestrel("run", six, *QUICK, "--out", tmp_path / "run")
+    shutil.copytree(tmp_path / "run/disks", tmp_path / "rig/disks")
+    run, home = live.begin(six, "rig", "--resume")
+    run.run_on(0.3)
+    unmark(home)
+    if who == "computer":
+        kestrel("inject", run.folder, "crash", "node=fc-a", "restart_after_ms=50")
+    else:
+        live.rig.__exit__()
+        eventually(lambda: "fc-a" not in run.pids(), "the loss")
+        live.start_rig()
+    await_life(run, "fc-a", 3)
+    run.interrupt()
+
+
+def leave_newer_segments(backup, folder):
+    """As unpacking the backup over the folder does, once its disks have begun their second segments."""
+    for segment in folder.glob("disks/*/00000000.klog"):
+        segment.rename(segment.with_name("00000001.klog"))
+    shutil.copytree(backup, folder, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("how", ["finished", "interrupted", "killed"])
+def test_a_backup_that_is_unpacked_over_the_folder_is_not_resumed(kestrel, six, live, tmp_path, how):
+    run, changed = tmp_path / "run", tmp_path / "changed.toml"
+    if how == "interrupted":
+        live.begin(six, "in-process")[0].interrupt()
+    else:
+        kestrel("run", six, *QUICK, "--out", run)
+    if how == "killed":
+        os.truncate(run / "record.kr", (run / "record.kr").stat().st_size - 1)
+    backup = shutil.copytree(run, tmp_path / "backup")
+    # Only a stream that the record lacks tells a later part from the lost tail of a killed one.
+    changed.write_text(six.read_text() + STREAM * (how == "killed"))
+    kestrel("run", changed, *QUICK, "--resume", "--out", run)
+    leave_newer_segments(backup, run)
+    before = files_in(run)
+    assert "record is older" in kestrel("run", changed, *QUICK, "--resume", "--out", run, status=2).stderr
+    assert files_in(run) == before
+
+
+def test_backups_that_are_unpacked_over_the_rigs_are_not_resumed(binary, six, tmp_path):
+    spread(binary, six, tmp_path)
+    for folder in "run", *RIGS:
+        shutil.copytree(tmp_path / folder, tmp_path / "backup" / folder)
+    spread(binary, six, tmp_path, "--resume")
+    for folder in "run", *RIGS:
+        leave_newer_segments(tmp_path / "backup" / folder, tmp_path / folder)
+    assert "record is older" in spread(binary, six, tmp_path, "--resume", status=2)
