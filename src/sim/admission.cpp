@@ -57,10 +57,29 @@ class EarlierParts final : public UnmarkedDisks {
   bool new_part_ = true;
 };
 
+// The whole run is judged by its latest vehicle.
+void require_same_verdict(const record::Reader& reader, Nanos removal) {
+  const auto breaches_under = [&](Nanos allowed) {
+    record::RunInfo info = reader.info();
+    info.vehicle.bound.removal = allowed;
+    verify::Checker checker(info);
+    reader.replay(checker);
+    return checker.finish({}).violations();
+  };
+  const Nanos earlier = reader.info().vehicle.bound.removal;
+  if (removal != earlier && breaches_under(removal) < breaches_under(earlier))
+    throw InputError(
+        "a longer removal_ms would excuse a breach in its record; resume it with the one it had");
+}
+
 Admission admit_resume(const record::Reader& reader, const Job& job, const RunOptions& options) {
   const record::RunInfo& info = reader.info();
   if (info.protocol != job.protocol || vehicle::carry_over(info.vehicle, job.vehicle) != job.vehicle)
     throw InputError("it holds a run of another vehicle or protocol");
+  // What an earlier release ran may go on as it is.
+  if (job.vehicle.all_nodes() != info.vehicle.all_nodes() || job.vehicle.bound != info.vehicle.bound)
+    deploy::require_room(job.vehicle, job.protocol);
+  require_same_verdict(reader, job.vehicle.bound.removal);
   require_room(options.folder);
 
   const bool by_hand = options.nodes == Nodes::by_hand;

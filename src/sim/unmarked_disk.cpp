@@ -13,6 +13,8 @@ using protocol::core::era_at;
 
 // Several seconds of a full bus. A record loses at most half a second.
 constexpr record::Position kWidestHole = 1 << 16;
+// Entries that a disk has, and that nobody lived to deliver.
+constexpr record::Position kMostUndelivered = 1 << 12;
 constexpr std::size_t kSamplesAnEra = 64;
 
 std::uint64_t sample_of(const record::HistoryEntry& entry) {
@@ -23,22 +25,24 @@ bool meet(const Stretch& a, const Stretch& b) {
   return a.first <= b.last + kWidestHole && b.first <= a.last + kWidestHole;
 }
 
+void extend(std::vector<Stretch>& stretches, const disk::LoggedEntry& logged) {
+  const record::Position position = logged.position;
+  if (stretches.empty() || position > stretches.back().last + kWidestHole ||
+      era_at(position) != era_at(stretches.back().last))
+    stretches.push_back({position});
+  Stretch& stretch = stretches.back();
+  stretch.last = position;
+  if (logged.entry.is_view() || std::exchange(stretch.has_messages, true)) return;
+  stretch.sample_at = position;
+  stretch.sample = sample_of(verify::recorded(logged.entry));
+}
+
 }  // namespace
 
 std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
   std::vector<Stretch> stretches;
   disk::AgreedLog log({disk::file_medium(disk)});
-  while (const std::optional<disk::LoggedEntry> logged = log.next()) {
-    const record::Position position = logged->position;
-    if (stretches.empty() || position > stretches.back().last + kWidestHole ||
-        era_at(position) != era_at(stretches.back().last))
-      stretches.push_back({position});
-    Stretch& stretch = stretches.back();
-    stretch.last = position;
-    if (logged->entry.is_view() || std::exchange(stretch.has_messages, true)) continue;
-    stretch.sample_at = position;
-    stretch.sample = sample_of(verify::recorded(logged->entry));
-  }
+  while (const std::optional<disk::LoggedEntry> logged = log.next()) extend(stretches, *logged);
   return stretches;
 }
 
@@ -79,7 +83,9 @@ void KnownEras::on_delivery(const record::Delivery& delivery) {
 bool KnownEras::may_have(const Stretch& stretch) const {
   const std::uint32_t era = era_at(stretch.first);
   const auto next = delivered_.lower_bound(era);
-  if (next != delivered_.end() && next->first == era) return meet(stretch, next->second);
+  if (next != delivered_.end() && next->first == era) {
+    return meet(stretch, next->second) && (lost_tail_after(era) || stretch.last <= next->second.last + kMostUndelivered);
+  }
   if (stretch.has_messages && learnt_.contains(era)) return meet(stretch, learnt_.at(era));
   // An era may end before time 0, or begin in a tail that was lost.
   const std::uint32_t before = next == delivered_.begin() ? 0 : std::prev(next)->first;
@@ -121,7 +127,11 @@ void UnmarkedDisk::compare(record::Position position, const record::HistoryEntry
 
 void UnmarkedDisk::finish(KnownEras& eras) {
   while (position_) advance();
-  for (const Stretch& stretch : stretches_on(disk_)) {
+  // The other computers would take its limit over, and drop the whole log.
+  const bool outlasts_lost_tail = vehicle_->hardware.disk_retention.value_or(kNever) >= std::chrono::seconds(1);
+  if (outlasts_lost_tail && log_.retained_from() > eras.end())
+    refuse(log_.retained_from(), "is the oldest that it keeps, and past the record's end");
+  for (const Stretch& stretch : stretches_) {
     if (!eras.may_have(stretch)) refuse(stretch.first, "lies where this run's log has never been");
     eras.learn(stretch);
   }
@@ -131,6 +141,7 @@ void UnmarkedDisk::advance() {
   const std::optional<disk::LoggedEntry> logged = log_.next();
   position_ = logged ? std::optional(logged->position) : std::nullopt;
   if (!logged) return;
+  extend(stretches_, *logged);
   const record::Position position = logged->position;
   entry_ = verify::recorded(logged->entry);
   if (entry_.is_view() ? (entry_.members() & ~vehicle_->all_nodes()) != 0

@@ -37,6 +37,7 @@ class KnownEras final : public record::Observer {
   void on_fault(const record::Fault& fault) override;
   void on_delivery(const record::Delivery& delivery) override;
   // Once the whole record has been read.
+  [[nodiscard]] record::Position end() const { return delivered_.empty() ? 0 : delivered_.at(latest_).last + 1; }
   [[nodiscard]] bool may_have(const Stretch& stretch) const;
   // False if the record has other bytes in its first message.
   [[nodiscard]] bool shares_sample(const Stretch& stretch) const;
@@ -77,6 +78,7 @@ class UnmarkedDisk {
   disk::AgreedLog log_;
   std::optional<record::Position> position_;
   record::HistoryEntry entry_;
+  std::vector<Stretch> stretches_;  // so far
 };
 
 // Holds some against a record as it is replayed. Its calls throw likewise.

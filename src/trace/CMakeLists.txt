@@ -1,1 +1,1 @@
-kestrel_folder(trace kestrel_dbc kestrel_deploy kestrel_disk kestrel_record kestrel_wire)
+kestrel_folder(trace kestrel_dbc kestrel_deploy kestrel_disk kestrel_record kestrel_verify kestrel_wire)

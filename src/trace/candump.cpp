@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <linux/can.h>
 
+#include "trace/cuts.hpp"
 #include "trace/sighting.hpp"
 #include "trace/time_sorter.hpp"
 #include "wire/notation.hpp"
@@ -10,8 +11,10 @@ namespace {
 
 void write_log(const record::Reader& run, const Window& window, std::uint8_t highest_code, std::FILE* out) {
   const Nanos bit_time = run.info().vehicle.bit_time();
+  const Cuts cuts(run);
   const auto describe = [&](const record::Attempt& attempt, TimeSorter& sorter) {
-    const std::string_view interface = kInterfaceNames.at(attempt.bus);
+    const std::string_view interface =
+        (cuts.hide(attempt) ? kCutInterfaceNames : kInterfaceNames).at(attempt.bus);
     if (auto seen = frame_of(attempt, bit_time)) {
       seen->frame.dlc = std::min(seen->frame.dlc, highest_code);
       sorter.add(seen->at, fmt::format("{} {}", interface, wire::format_frame(seen->frame)));

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "trace/merger.hpp"
+#include "trace/sighting.hpp"
 #include "vehicle/input_error.hpp"
 #include "wire/notation.hpp"
 
@@ -142,7 +143,7 @@ class LineReader {
   std::optional<BusId> bus_of(std::string_view name) {
     const auto index = static_cast<std::size_t>(std::ranges::find(interfaces_, name) - interfaces_.begin());
     if (index < interfaces_.size()) return static_cast<BusId>(index);
-    if (chosen_) return std::nullopt;
+    if (chosen_ || std::ranges::count(kCutInterfaceNames, name) != 0) return std::nullopt;
     if (index == kBusCount)
       throw InputError(fmt::format("{:?} is a third interface; name the vehicle's with --interface", name));
     interfaces_.emplace_back(name);

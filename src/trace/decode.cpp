@@ -71,7 +71,8 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       throw vehicle::InputError(fmt::format(
           "{}: {}", file_,
           other_plan_ || (founded_ && has_length_codes_)
-              ? fmt::format("it is from a vehicle with another plan, or ends as its group starts ({})",
+              ? fmt::format("it is from a vehicle with another plan, as under any other release, or ends as "
+                            "its group starts ({})",
                             kResumeHint)
               : "it has no start of this vehicle's group and no snapshot to begin from; restart any node "
                 "while capturing" +

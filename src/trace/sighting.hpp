@@ -10,6 +10,8 @@
 namespace kestrel::trace {
 
 inline constexpr std::array<std::string_view, kBusCount> kInterfaceNames{"can0", "can1"};
+// In a candump log, for what passes behind a cut through both cables.
+inline constexpr std::array<std::string_view, kBusCount> kCutInterfaceNames{"behind0", "behind1"};
 
 // The Unix time that stands for vehicle time 0. Tools take a time below 1 s for one that is not set, and with
 // this round number the vehicle time can still be read off.

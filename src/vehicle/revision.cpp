@@ -96,9 +96,12 @@ void drop_needless_ranks(Vehicle& merged) {
 Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   require(next.name == earlier.name, "it holds a run of another vehicle, {:?}", earlier.name);
   require(next.bitrate == earlier.bitrate, "the bitrate has changed");
-  require(next.bound == earlier.bound, "[bound] has changed");
+  Bound bound = earlier.bound;
+  bound.removal = std::max(bound.removal, next.bound.removal);
+  require(next.bound == bound, "[bound] has changed, other than by a longer removal_ms");
   require(next.hardware == earlier.hardware, "[hardware] has changed");
   Vehicle merged = earlier;
+  merged.bound = bound;
   merged.proof = next.proof;
   merged.plant = next.plant;
   carry_classes(merged, earlier, next);

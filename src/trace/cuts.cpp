@@ -1,0 +1,61 @@
+#include "trace/cuts.hpp"
+
+#include "can/bits.hpp"
+#include "verify/faults_in_force.hpp"
+
+namespace kestrel::trace {
+namespace {
+
+class Follower final : public record::Observer {
+ public:
+  Follower(const vehicle::Vehicle& vehicle, std::map<Nanos, NodeSet>& behind)
+      : faults_(vehicle, kBothBuses), all_(vehicle.all_nodes()), behind_(behind) {}
+
+  void on_fault(const record::Fault& fault) override {
+    using Kind = record::FaultKind;
+    // Only the cables count, since a dead computer does not move the adapter.
+    const bool cables = fault.kind == Kind::split || fault.kind == Kind::bus_down ||
+                        fault.kind == Kind::link_down || fault.kind == Kind::repair ||
+                        fault.kind == Kind::resume;
+    if (!cables) return;
+    advance(fault.at);
+    faults_.add(fault);
+    look(fault.at);
+  }
+
+  void advance(Nanos to) {
+    while (next_change_ < to) look(next_change_);
+  }
+
+ private:
+  void look(Nanos at) {
+    const verify::Health health = faults_.health_at(at);
+    next_change_ = health.next_change;
+    behind_[at] = health.cut_off == all_ ? 0 : health.cut_off;
+  }
+
+  verify::FaultsInForce faults_;
+  NodeSet all_;
+  std::map<Nanos, NodeSet>& behind_;
+  Nanos next_change_ = kNever;
+};
+
+}  // namespace
+
+Cuts::Cuts(const record::Reader& run) : behind_{{kLongAgo, 0}}, bit_time_(run.info().vehicle.bit_time()) {
+  Follower follower(run.info().vehicle, behind_);
+  run.replay(follower, {.attempts = false});
+  follower.advance(kNever);
+}
+
+bool Cuts::hide(const record::Attempt& attempt) const {
+  // A receiver needs a frame up to the end of its CRC.
+  const Nanos read = attempt.start + (can::wire_length(attempt.frame) - can::kTailBits) * bit_time_;
+  NodeSet behind = 0;
+  for (auto span = std::prev(behind_.upper_bound(attempt.start)); span != behind_.end() && span->first < read;
+       ++span)
+    behind |= span->second;
+  return attempt.senders != 0 && (attempt.senders & ~behind) == 0;
+}
+
+}  // namespace kestrel::trace

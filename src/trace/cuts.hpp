@@ -1,0 +1,23 @@
+// An adapter sits at one place on each cable. Behind a cut through both, there is traffic that it does not
+// see.
+#pragma once
+
+#include <map>
+
+#include "record/reader.hpp"
+
+namespace kestrel::trace {
+
+// The adapter stays with the majority of the computers.
+class Cuts {
+ public:
+  explicit Cuts(const record::Reader& run);
+
+  [[nodiscard]] bool hide(const record::Attempt& attempt) const;
+
+ private:
+  std::map<Nanos, NodeSet> behind_;  // from each time on
+  Nanos bit_time_;
+};
+
+}  // namespace kestrel::trace
