@@ -114,3 +114,23 @@ With a stand in an unconfirmed term added, the carry has no breach among three c
 carries, 739,000 with a lapse too, and 1,955,000 with a rejoin. The searches of five computers, and of a rejoin with
 longer logs, were stopped at 100 s. The model's hashes are ideal and its frames are all true, so it cannot see that a
 carry may keep bytes which one computer misread. `Misread.AMinority…` does.
+
+## The tests that this release changed
+
+A model that wrote none of these changes compared each with 59ef98c9, commit by commit.
+
+| test | change | ruling |
+| --- | --- | --- |
+| `test_a_submit_from_on_accept…` | It required that no command was held, and then only that answers took under 500 µs. | **Gentler:** a short hold passes. The count is back as `test_no_command_waits_for_a_wake…`, beside the time. It failed, since a sleeping node aborted a mailbox. |
+| `Misread.AMajoritysBytesAreVoid…` | A deadline of 4 ms in place of 2. | **Gentler.** Five sizes are back at 2 ms, and pass. Messages of 21 bytes do deliver wrong bytes there, which is now an expected failure. |
+| `test_changes`, wrong plans | Any frame with a veil passed, in every run. | **Gentler** in the runs that allowed only greetings, and stricter in the rest. Both rules now apply, and pass. |
+| `test_waking` | Three answers may be late, where the run had to pass. | **Gentler,** though the first passed only because a held submit was dated wrongly. The run must pass again in `test_its_submits_keep_their_deadline`, an expected failure. |
+| `test_runs_within_the_bound_never_leave_it` | Pinned at one run of 40. | As strict: the limit is still none, and any other count fails. |
+| `test_long_messages`, two bounds | Pinned. | As strict: the limits are the same, and each test gained an assertion. |
+| Kestrel-9's proof | `kestrel_test` asserts it at f = 0, and for a calm vehicle. | The original asserted a false proof. Its claim stands as an expected failure in `test_proved_times`, and runs are held to the same figures as before. |
+| `test_a_slow_host…` | It lasts until four stops are seen, and is then interrupted. | As strict: 2 s of history must be equal, each stop is confirmed, and a second run compares the end. |
+| `test_packages`, `test_programs` | `PYTHONPATH` is what Python searches under the prefix. | The original was wrong: its fixed path hid that Python did not find the package. |
+
+Every RESTORE of the review of 59ef98c9 is in force: the refill's times, pace, log and load; the reason `corrupted`; the wrong plans; the bursts; the bound without faults;
+the unit tests of the log, founder, survey and plan check, with the search of the code; the disks and eras; the analysis's monotony and error rates; and the pins.
+`hole_below_a_run` alone has no port, since receipts are no longer folded into runs.

@@ -101,12 +101,14 @@ def sent_by(nodes, after_us, trace):
     }
 
 
-def expect_greetings(frames):
-    """Each frame's extension is data in no plan: a greeting's, or one of the 2,048 veils after those."""
-    identifiers = {frame.partition("#")[0] for frame, _ in frames}
-    places = {int(one, 16) % 2**18 - 0x3F554 if len(one) == 8 else -1 for one in identifiers}
-    assert places & {0, 1, 2}
-    assert all(0 <= place < 3 + 2048 for place in places), frames
+def expect_greetings(frames, missed_founding=False):
+    """A node that missed the founding goes on with its own group's frames, under one of the 2,048 veils."""
+    greetings = {frame for frame in frames if re.match(r"[0-9A-F]{3}[37BF]F55[46]#", frame[0])}
+    assert greetings
+    for frame, kind in frames - greetings:
+        identifier = frame.partition("#")[0]
+        assert missed_founding and kind in {"vouch", "beat", "life_sign", "stand"}, frames
+        assert len(identifier) == 8 and 0 <= int(identifier, 16) % 2**18 - 0x3F557 < 2048, frames
 
 
 @pytest.mark.parametrize("node", ["imu-a", "fc-a"])
@@ -143,7 +145,7 @@ def test_nodes_that_stay_on_while_the_computers_get_a_new_plan_only_greet(fly, r
     founded = views(history, reflashed[0], 2)[0]["t"]
     left_on = {node["name"] for node in nodes} - set(reflashed)
     # Beyond a cut, the new group does not hear them.
-    expect_greetings(sent_by(left_on, 249_000 if absence else founded, result.stdout))
+    expect_greetings(sent_by(left_on, 249_000 if absence else founded, result.stdout), bool(absence))
     assert set(summary["plans_refused"]) == left_on
 
 
@@ -167,7 +169,7 @@ def test_a_member_that_misses_the_greetings_of_a_new_plan_only_greets_it(
     founded = views(history, "fc-a", 2)[0]["t"]
     # One plea serves all who hear it, so the absent need not be the ones who greet.
     frames = sent_by(["fc-c", "imu", "thruster", "camera"], founded, result.stdout)
-    expect_greetings(frames)
+    expect_greetings(frames, missed_founding="fc-c" in absent and away_ms == 70)
 
 
 def test_members_send_no_message_once_all_the_computers_have_founded_a_group_with_a_new_plan(

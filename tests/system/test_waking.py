@@ -12,12 +12,21 @@ REACTS_AFTER_ALL = """
     """
 
 
-@pytest.mark.parametrize("way", ["", "--transport tcp", "--realtime"])
-def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, heater, environment, tmp_path, way):
+@pytest.fixture
+def vehicle(heater):
     vehicle = heater(REACTS_AFTER_ALL)
     # Out of step with the beats, so that not every reading comes with the one that wakes the heater.
     vehicle.write_text(vehicle.read_text().replace("period_ms = 500", "period_ms = 47"))
+    return vehicle
 
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for a wake can outlast a deadline")
+def test_its_submits_keep_their_deadline(kestrel, vehicle, environment, tmp_path):
+    kestrel("run", vehicle, "--duration", 0.7, "--out", tmp_path / "run", env=environment)
+
+
+@pytest.mark.parametrize("way", ["", "--transport tcp", "--realtime"])
+def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, vehicle, environment, tmp_path, way):
     def fly(out, *options):
         kestrel("run", vehicle, "--duration", 0.7, "--out", out, *options, env=environment, status=None)
         summary = json.loads((out / "summary.json").read_text())
