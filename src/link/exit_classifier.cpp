@@ -93,7 +93,8 @@ void ExitClassifier::judge(const Notice& notice, Process& process, State state) 
   if (WIFSIGNALED(notice.status))
     return blame(notice.node, process, "signal", ::strsignal(WTERMSIG(notice.status)) + said);
   const int status = WEXITSTATUS(notice.status);
-  if (vehicle_.nodes[notice.node].program.empty() || (state == State::dismissed && status == 0)) return;
+  const bool built_in = vehicle_.nodes[notice.node].program.empty();
+  if (status == 0 ? built_in || state == State::dismissed : built_in && state == State::starting) return;
   // Then the vehicle file names what is no node's program at all.
   const bool never_ran = status == 0 || status == kCannotRun || words.empty();
   if (state == State::starting && process.life == 1 && never_ran) return;

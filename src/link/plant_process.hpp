@@ -31,7 +31,8 @@ class PlantProcess final : public node::PlantModel {
  private:
   Message await_message(std::chrono::milliseconds stall_limit);
   void wait_for(int fd, std::chrono::milliseconds patience);
-  void take_reply(Message message);
+  // False if another follows.
+  bool take_reply(Message message);
   // Gives it that long to end by itself, and returns its status.
   int reap(std::chrono::milliseconds patience = {});
   void blame_exit(int status, std::string_view when);

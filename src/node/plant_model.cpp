@@ -59,7 +59,9 @@ void LocalPlant::write(std::string_view output, double value) {
 }
 
 void LocalPlant::check(bool condition, std::string_view what) {
-  if (!condition && failures().empty()) fail(now_, "assertion", std::string(what.substr(0, kLongestCheck)));
+  if (condition || !failures().empty()) return;
+  fail(now_, "assertion", std::string(what.substr(0, kLongestCheck)));
+  if (on_failed_check) on_failed_check();
 }
 
 }  // namespace kestrel::node

@@ -47,6 +47,8 @@ class LocalPlant final : public PlantModel, public PlantHost {
 
   // If set, it is told the vehicle time before each of the plant's callbacks.
   std::function<void(Nanos)> before_callback;
+  // If set, it is called at the first failed check, which the plant may well not survive.
+  std::function<void()> on_failed_check;
 
  private:
   void step_to(Nanos time);

@@ -284,7 +284,7 @@ void AgreedOrder::keep_what_is_needed(Nanos now) {
 void AgreedOrder::sweep() {
   const Nanos now = context_->situation.now();
   matching_.sweep(now - kRemembered / 2);
-  unknowns_.sweep(now);
+  unknowns_.sweep();
   timeliness_.settle_refusals(now);
   judge_early_accepts(now - kEarlyAcceptWait);
   settle(now);
@@ -312,7 +312,7 @@ void AgreedOrder::judge_final_position(NodeId node) {
 void AgreedOrder::finish(const RecoveredLog& log) {
   membership_->on_progress(false);
   matching_.sweep(kNever);
-  unknowns_.sweep(kNever);
+  unknowns_.sweep();
   timeliness_.settle_refusals(kNever);
   judge_early_accepts(kNever);
   settle(kNever);

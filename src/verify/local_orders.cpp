@@ -1,5 +1,6 @@
 #include "verify/local_orders.hpp"
 
+#include <algorithm>
 #include <ranges>
 
 namespace kestrel::verify {
@@ -16,10 +17,12 @@ constexpr int kLookBack = 4;
 
 }  // namespace
 
-LocalOrders::LocalOrders(CheckContext& context, Submits& submits, Membership& membership)
-    : context_(context), submits_(submits), membership_(membership) {}
+LocalOrders::LocalOrders(CheckContext& context, Submits& submits, Membership& membership, bool repeats)
+    : context_(context), submits_(submits), membership_(membership), repeats_(repeats) {}
 
 void LocalOrders::on_delivery(const record::Delivery& delivery) {
+  if (delivery.at != instant_) end_instant();
+  instant_ = delivery.at;
   Situation& situation = context_.situation;
   if (const NodeSet joining = delivery.nodes & ~joined_; joining != 0) {
     joined_ |= joining;
@@ -35,7 +38,7 @@ void LocalOrders::on_delivery(const record::Delivery& delivery) {
       }
       membership_.update();
     } else {
-      for_each_node(delivery.nodes, [&](NodeId node) { on_message(delivery.at, node, position, entry); });
+      for_each_node(delivery.nodes, [&](NodeId node) { arrivals_.push_back({node, position, entry}); });
     }
     ++position;
   }
@@ -46,30 +49,69 @@ LocalOrders::Spread* LocalOrders::spread_of(const Message& message) {
                                                                 : nullptr;
 }
 
-// The oldest message with this data that the node still lacks; failing that, one that it has had already.
-Message* LocalOrders::match(NodeId node, const record::HistoryEntry& entry) {
-  const auto owed = [&](const Message& message) {
-    const Situation& situation = context_.situation;
-    return contains(situation.timeline().throughout(message.submitted, situation.now()).members(), node);
-  };
-  Message* lacking = nullptr;
-  int had = 0;
-  for (Message& message : std::views::reverse(submits_.of_stream(entry.stream))) {
-    const Spread* spread = spread_of(message);
-    const bool has = message.delivered() && (spread == nullptr || contains(spread->delivered, node));
-    const bool same = message.carries(entry);
-    if (has && same) return lacking != nullptr ? lacking : &message;
-    if (lacking != nullptr &&
-        ((has && ++had == kLookBack) || message.life != lacking->life || !owed(message)))
-      break;
-    if (!has && same && !message.refused()) lacking = &message;
-  }
-  return lacking;
+// Its sender had yet to get it through, and so to begin on the next. One that is paused says so only later.
+bool LocalOrders::is_sent_again(const Message& message, NodeId node) {
+  const NodeId sender = context_.vehicle.streams[message.stream].sender;
+  const Conditions since = context_.situation.timeline().throughout(message.first_delivered, instant_);
+  const Spread* spread = spread_of(message);
+  return repeats_ && node != sender && spread != nullptr && spread->sent_at >= instant_ &&
+         contains(since.alive & since.unpaused, sender);
 }
 
-void LocalOrders::on_message(Nanos at, NodeId node, record::Position position,
-                             const record::HistoryEntry& entry) {
-  Message* message = match(node, entry);
+LocalOrders::Candidates LocalOrders::candidates(const Arrival& arrival) {
+  const Timeline& timeline = context_.situation.timeline();
+  Candidates found;
+  const Message* oldest = nullptr;
+  int had = 0;
+  for (Message& message : std::views::reverse(submits_.of_stream(arrival.entry.stream))) {
+    if (message.submitted > instant_) continue;
+    const Spread* spread = spread_of(message);
+    const bool has = message.delivered() && (spread == nullptr || contains(spread->delivered, arrival.node));
+    const bool same = message.carries(arrival.entry);
+    if (has && same) {
+      if (found.had == nullptr) found.had = &message;
+      // With none left, it may have had a missed one after all, in place of that.
+      if (oldest != nullptr || ++had >= kLookBack) break;
+      continue;
+    }
+    const Message* newer = oldest != nullptr ? oldest : found.had;
+    if (newer != nullptr && ((has && ++had >= kLookBack) || message.life != newer->life)) break;
+    if (has || !same || message.refused()) continue;
+    const bool away = message.first_delivered < instant_ &&
+                      !contains(timeline.throughout(message.submitted, instant_).members(), arrival.node);
+    if (found.had != nullptr && !away) break;
+    oldest = (away ? found.missed : found.next) = &message;
+  }
+  return found;
+}
+
+// With equal payloads, a node that was away has either skipped what came meanwhile, or gets it by itself.
+Message* LocalOrders::match(const Arrival& arrival) {
+  const auto [had, missed, next] = candidates(arrival);
+  if (next == nullptr) return missed != nullptr ? missed : had;
+  if (had != nullptr && is_sent_again(*had, arrival.node)) return had;
+  if (next->delivered()) return next;
+  const bool from_its_queue =
+      !contains(context_.situation.timeline().at(instant_ - Nanos{1}).unpaused, arrival.node);
+  return missed != nullptr ? missed : from_its_queue && had != nullptr ? had : next;
+}
+
+// Those that have missed nothing go first, and so show which messages this instant has brought.
+void LocalOrders::end_instant() {
+  NodeSet were_away = 0;
+  for (const Arrival& one : arrivals_) were_away |= candidates(one).missed != nullptr ? only(one.node) : 0;
+  std::ranges::stable_partition(arrivals_,
+                                [&](const Arrival& one) { return !contains(were_away, one.node); });
+  for (const Arrival& one : arrivals_) on_message(one);
+  arrivals_.clear();
+}
+
+void LocalOrders::on_message(const Arrival& arrival) {
+  const Nanos at = instant_;
+  const NodeId node = arrival.node;
+  const record::Position position = arrival.position;
+  const record::HistoryEntry& entry = arrival.entry;
+  Message* message = match(arrival);
   if (message == nullptr) {
     context_.breach(Promise::agreement, "not-submitted", at, [&]() -> Description {
       return {"no message of this stream with this data was waiting to be delivered",
@@ -94,6 +136,7 @@ void LocalOrders::on_message(Nanos at, NodeId node, record::Position position,
     return;
   }
   spread->delivered |= only(node);
+  if (node == context_.vehicle.streams[entry.stream].sender) spread->sent_at = at;
   context_.latencies(entry.stream).raise_worst_anywhere(at - message->submitted);
   if (contains(context_.situation.timeline().throughout(message->submitted, at).members(), node))
     spread->last_at = at;
@@ -161,6 +204,7 @@ void LocalOrders::judge(const Spread& spread) {
 }
 
 void LocalOrders::settle(Nanos before) {
+  end_instant();
   for (; !spreads_.empty() && spreads_.front().message.first_delivered < before;
        spreads_.pop_front(), ++first_rank_) {
     judge(spreads_.front());

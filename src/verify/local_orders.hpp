@@ -10,7 +10,8 @@ namespace kestrel::verify {
 
 class LocalOrders final : public Deliveries {
  public:
-  LocalOrders(CheckContext& context, Submits& submits, Membership& membership);
+  // `repeats`: the protocol delivers each attempt that a node accepts, and its sender only the last.
+  LocalOrders(CheckContext& context, Submits& submits, Membership& membership, bool repeats);
 
   void on_delivery(const record::Delivery& delivery) override;
   void on_left(NodeId node) override { joined_ &= ~only(node); }
@@ -24,6 +25,7 @@ class LocalOrders final : public Deliveries {
   struct Spread {
     Message message;
     Nanos last_at = kLongAgo;
+    Nanos sent_at = kNever;  // when its sender delivered it
     NodeSet delivered = 0;
     NodeSet inverted = 0;   // these delivered it after a message of higher rank
     Rank overtaken_by = 0;  // one such message
@@ -32,8 +34,23 @@ class LocalOrders final : public Deliveries {
     record::Position repeated_position = 0;
   };
 
-  void on_message(Nanos at, NodeId node, record::Position position, const record::HistoryEntry& entry);
-  Message* match(NodeId node, const record::HistoryEntry& entry);
+  struct Arrival {
+    NodeId node = 0;
+    record::Position position = 0;
+    record::HistoryEntry entry;
+  };
+  // The messages that have an arrival's data.
+  struct Candidates {
+    Message* had = nullptr;     // the last that the node has delivered
+    Message* missed = nullptr;  // after that, the oldest that it was not owed, and others have had
+    Message* next = nullptr;    // and the oldest of the rest
+  };
+
+  void end_instant();
+  void on_message(const Arrival& arrival);
+  Candidates candidates(const Arrival& arrival);
+  Message* match(const Arrival& arrival);
+  bool is_sent_again(const Message& message, NodeId node);
   Spread* spread_of(const Message& message);
   void settle(Nanos before);
   void judge(const Spread& spread);
@@ -41,6 +58,9 @@ class LocalOrders final : public Deliveries {
   CheckContext& context_;
   Submits& submits_;
   Membership& membership_;
+  bool repeats_;
+  Nanos instant_ = kLongAgo;
+  std::vector<Arrival> arrivals_;  // of that instant
   std::deque<Spread> spreads_;
   Rank first_rank_ = 0;
   NodeSet joined_ = 0;

@@ -30,17 +30,35 @@ void Matching::add(record::Position position, Slot& slot, bool may_wait) {
 void Matching::on_delivery(Nanos at, NodeSet nodes, record::Position position,
                            const record::HistoryEntry& entry, Slot& slot) {
   if (slot.matched) {
-    timeliness_->on_delivery(at, nodes, position, entry, slot);
+    if (!may_end_graces_.empty() && position > *may_end_graces_.begin()) [[unlikely]] {
+      put_off_[position].push_back({at, nodes, entry});
+    } else {
+      timeliness_->on_delivery(at, nodes, position, entry, slot);
+    }
+    const Situation& situation = context_->situation;
+    if ((nodes & situation.awaiting_deliveries()) != 0 || at < situation.now()) [[unlikely]]
+      timeliness_->on_caught_up(at, nodes, entry.stream, slot.submitted);
   } else if (slot.undecided) {
     std::deque<Doubt>& doubts = doubts_.at(entry.stream);
     std::ranges::find(std::views::reverse(doubts), position, &Doubt::position)
         ->sightings.push_back({at, nodes, entry});
-    // A grace, or being behind, cannot wait for the outcomes. It ends now if it would whichever submit this
-    // is.
+    // A grace, or being behind, ends at once if it would whichever submit this is.
     if ((nodes & context_->situation.awaiting_deliveries()) == 0) return;
     find_candidates(doubts.front().position, slot_of(doubts.front()));
     if (const Message* oldest = candidates_.empty() ? nullptr : oldest_at(position, *candidates_[0], doubts))
       timeliness_->on_caught_up(at, nodes, entry.stream, oldest->submitted);
+    if ((nodes & ~context_->situation.timeline().now().steady) != 0 &&
+        timeliness_->ends_a_grace(at, entry.stream, at))
+      may_end_graces_.insert(position);
+  }
+}
+
+void Matching::time_what_was_put_off() {
+  for (; !put_off_.empty() && (may_end_graces_.empty() || put_off_.begin()->first < *may_end_graces_.begin());
+       put_off_.erase(put_off_.begin())) {
+    const auto& [position, sightings] = *put_off_.begin();
+    for (const auto& [at, nodes, entry] : sightings)
+      timeliness_->on_delivery(at, nodes, position, entry, *slots_->find(position));
   }
 }
 
@@ -65,6 +83,7 @@ void Matching::decide(StreamId stream, Nanos stale) {
     attach(doubt.position, slot, candidates_.empty() ? explain(doubt.position, slot) : likeliest(doubt));
     for (const auto& [at, nodes, entry] : doubt.sightings)
       on_delivery(at, nodes, doubt.position, entry, slot);
+    if (may_end_graces_.erase(doubt.position) != 0) time_what_was_put_off();
   }
   doubts_.erase(found);
 }

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "verify/timeliness.hpp"
 
@@ -36,6 +37,7 @@ class Matching {
 
   [[nodiscard]] Slot& slot_of(const Doubt& doubt) const { return *slots_->find(doubt.position); }
   void decide(StreamId stream, Nanos stale);
+  void time_what_was_put_off();
   // Fills candidates_, oldest first.
   void find_candidates(record::Position position, const Slot& slot);
   [[nodiscard]] const Message* oldest_at(record::Position position, const Message& taken,
@@ -50,6 +52,10 @@ class Matching {
   Link<Slots> slots_;
   std::map<StreamId, std::deque<Doubt>> doubts_;
   std::vector<Message*> candidates_;
+  // Positions in doubt that would end a node's grace if they are new. Until that is known, the deliveries of
+  // later positions cannot be timed.
+  std::set<record::Position> may_end_graces_;
+  std::map<record::Position, std::vector<Sighting>> put_off_;
 };
 
 }  // namespace kestrel::verify

@@ -25,6 +25,7 @@ void Membership::on_fault(const record::Fault& fault) {
 
 void Membership::update() {
   const Situation& situation = context_->situation;
+  time_overdue_removals();
   for_each_node(situation.health().failed & ~failed_, [&](NodeId node) {
     // One fault that ends at the instant when another begins, as at a restart with the wrong plan, is no
     // break.
@@ -54,8 +55,17 @@ void Membership::update() {
   late_back_ &= waiting;
 
   next_due_ = kNever;
-  for_each_node(failed_, [&](NodeId node) { judge_removal(node); });
+  overdue_ = 0;
+  for_each_node(failed_, [&](NodeId node) {
+    judge_removal(node);
+    if (failures_[node].reported && (owing_views() & counted_by_[node]) != 0) overdue_ |= only(node);
+  });
   for_each_node(waiting_ & ~late_back_, [&](NodeId node) { judge_return(node); });
+}
+
+// No view may ever end the wait: the node can come back first, or the member that counts it can leave.
+void Membership::time_overdue_removals() {
+  for_each_node(overdue_, [&](NodeId node) { note_removal(failures_[node].onset, false); });
 }
 
 bool Membership::expired(const Onset& onset, const PausingClock& clock, Nanos allowed) {

@@ -13,6 +13,9 @@ class Membership {
   void update();
   [[nodiscard]] Nanos next_due() const { return next_due_; }
 
+  // Takes the time so far of removals that are late into the verdict. Call at the end too.
+  void time_overdue_removals();
+
   void on_fault(const record::Fault& fault);
   // It has started again, or reported `excluded`.
   void on_left(NodeId node);
@@ -60,6 +63,7 @@ class Membership {
 
   Link<CheckContext> context_;
   NodeSet failed_ = 0;
+  NodeSet overdue_ = 0;  // failed, and past their time in the view of some member
   NodeSet waiting_ = 0;  // healthy, but not members
   NodeSet been_members_ = 0;
   NodeSet late_back_ = 0;

@@ -22,14 +22,20 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   const Nanos share = gap / stream.burst;
   const Nanos drift{
       static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_->hardware.clock_ppm * 1e-6)};
-  const Nanos filled = std::max(meter.drained_at, at) + share - drift;
   const bool surging = (situation.health().surging >> stream.class_index & 1) != 0;
+  // What followed an excess may have used up the room for jitter, which hardly drains by itself.
+  if (meter.spoilt && !surging && at > meter.lapses.back().to) {
+    meter.drained_at = kLongAgo;
+    meter.spoilt = false;
+  }
+  const Nanos filled = std::max(meter.drained_at, at) + share - drift;
   const Nanos brim =
       at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_->bit_time());
   // An excess starts the count afresh. A bucket left full would overflow at the stream's next jitter.
   meter.drained_at = filled <= brim ? filled : at + gap;
   if (filled <= brim) return;
 
+  meter.spoilt = true;
   if (meter.lapses.empty() || meter.lapses.back().to < at) meter.lapses.push_back({at});
   meter.lapses.back().to = at + kDeadlineRecovery;
   while (meter.lapses.front().to < situation.remembered_from()) meter.lapses.pop_front();

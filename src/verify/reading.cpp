@@ -43,7 +43,7 @@ Reading::Reading(const vehicle::Vehicle& vehicle, std::string protocol)
     deliveries_ = std::make_unique<AgreedOrder>(context_, submits_, membership_);
     return;
   }
-  deliveries_ = std::make_unique<LocalOrders>(context_, submits_, membership_);
+  deliveries_ = std::make_unique<LocalOrders>(context_, submits_, membership_, !claims->agreement);
   for (Finding& finding : context_.verdict.findings) finding.claimed = false;
   context_.verdict[Promise::agreement].claimed = claims->agreement;
   context_.verdict[Promise::order].claimed = claims->order;
@@ -97,11 +97,13 @@ void Reading::on_part(const record::Part& part) {
 }
 
 void Reading::on_life(NodeId node, std::uint32_t life) {
+  // A life is named with its first line, which may fall in the instant of its crash, and so follow that.
+  const bool over = context_.situation.has_just_crashed(node);
   context_.lives[node] = life;
-  submits_.on_life(node);
+  if (!over) submits_.on_life(node);
   deliveries_->on_left(node);
   membership_.on_left(node);
-  context_.situation.on_start(node);
+  if (!over) context_.situation.on_start(node);
   membership_.update();
 }
 
@@ -165,6 +167,7 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   Verdict& verdict = context_.verdict;
   Situation& situation = context_.situation;
   if (!verdict.finished) verdict.end.at = verdict.end.submits_end = end;
+  membership_.time_overdue_removals();
   situation.end();
   if (verdict.finished) submits_.finish();
   deliveries_->finish(log);

@@ -138,6 +138,12 @@ void Situation::on_delivery(NodeSet nodes, Nanos submitted, bool timely) {
   next_change_ = now_;  // a view may now be overdue at one of them
 }
 
+void Situation::on_past_delivery(Nanos at, NodeSet nodes, Nanos submitted) {
+  const NodeSet new_to = timeline_.at(submitted).correct & timeline_.throughout(submitted + 1ns, at).correct;
+  for_each_node(nodes & new_to & ~timeline_.at(at).steady,
+                [&](NodeId node) { timeline_.end_grace(node, at); });
+}
+
 std::string_view Situation::excess_other_than_omissions() const {
   const int most = vehicle_->bound.crashes;
   if (health_.joining == 0) return "no bus joins all correct nodes";

@@ -49,6 +49,8 @@ class Situation {
   }
   // `timely`: on time, and of the most urgent class.
   void on_delivery(NodeSet nodes, Nanos submitted, bool timely);
+  // Only now is it known that what they delivered then was timely, which may have ended their graces.
+  void on_past_delivery(Nanos at, NodeSet nodes, Nanos submitted);
   void on_newest_position() { progress_ = now_; }
   // A message that was submitted then has yet to be judged.
   void remember_from(Nanos at) { needed_from_ = at; }
@@ -61,6 +63,9 @@ class Situation {
   // When the node delivered its joining view, unless it has since crashed or reported `excluded`.
   [[nodiscard]] std::optional<Nanos> member_since(NodeId node) const {
     return contains(joined_, node) ? std::optional(joined_at_[node]) : std::nullopt;
+  }
+  [[nodiscard]] bool has_just_crashed(NodeId node) const {
+    return contains(timeline_.at(now_ - Nanos{1}).alive & ~timeline_.now().alive, node);
   }
   // Those to which a delivery could make a difference.
   [[nodiscard]] NodeSet awaiting_deliveries() const { return grace_.catching_up() | behind_.nodes(); }

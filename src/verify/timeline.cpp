@@ -10,6 +10,14 @@ void Timeline::set(Nanos at, const Conditions& conditions) {
   steps_.push_back({at, last.conditions.within_bound ? last.last_beyond : at, conditions});
 }
 
+void Timeline::end_grace(NodeId node, Nanos at) {
+  const auto before = step_at(at);
+  const Step split{at, last_beyond(at), before->conditions};
+  for (auto step = steps_.insert(before + 1, split);
+       step != steps_.end() && !contains(step->conditions.steady, node); ++step)
+    step->conditions.steady |= only(node);
+}
+
 // Changes at the very instant `from` count too: the history does not say which came first.
 Conditions Timeline::combine(Nanos from, Nanos to) const {
   auto step = std::ranges::lower_bound(steps_.begin() + 1, steps_.end(), from, {}, &Step::since) - 1;

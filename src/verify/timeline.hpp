@@ -39,7 +39,10 @@ class Timeline {
   Timeline() : steps_{{kLongAgo, kLongAgo, {}}} {}
 
   void set(Nanos at, const Conditions& conditions);
+  // It turns out that the node had its deadlines back from then.
+  void end_grace(NodeId node, Nanos at);
   [[nodiscard]] const Conditions& now() const { return steps_.back().conditions; }
+  [[nodiscard]] const Conditions& at(Nanos time) const { return step_at(time)->conditions; }
   [[nodiscard]] Conditions throughout(Nanos from, Nanos to) const {
     return steps_.back().since < from ? now() : combine(from, to);
   }

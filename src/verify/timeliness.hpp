@@ -23,6 +23,8 @@ class Timeliness {
                    Slot& slot);
   // A new message ends these nodes' being behind and, if on time and of the most urgent class, their grace.
   void on_caught_up(Nanos at, NodeSet nodes, StreamId stream, Nanos submitted);
+  // Whether it would, if it is new to a node.
+  [[nodiscard]] bool ends_a_grace(Nanos at, StreamId stream, Nanos submitted) const;
   void on_outcome(const record::Event& event, Message& message);
   // Call once the deadline and the time to accept have both passed, or the run has ended.
   void settle(record::Position position, const Slot& slot);

@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace kestrel::verify {
-namespace {
-
-// A leaver does not wait for the end of a restart that has begun.
-constexpr Nanos kRestartEnds = std::chrono::seconds(1);
-
-}  // namespace
 
 bool Unknowns::restarted(Nanos after, Nanos until) const {
   return std::ranges::any_of(restarts_,
@@ -24,7 +18,7 @@ void Unknowns::report(const Unknown& unknown, const char* although) {
                    });
 }
 
-bool Unknowns::judge(const Unknown& unknown, Nanos now) {
+bool Unknowns::judge(const Unknown& unknown) {
   const Timeline& timeline = context_->situation.timeline();
   const NodeId sender = unknown.event.node;
   const Nanos told = unknown.event.at;
@@ -35,8 +29,7 @@ bool Unknowns::judge(const Unknown& unknown, Nanos now) {
   // A leaver must give its outcomes before it reports `excluded`, and that alone is no loss of membership.
   if (unknown.of_leaver && contains(timeline.throughout(from, told - Nanos{1}).entitled, sender) &&
       (stayed || contains(timeline.throughout(told, told).established, sender))) {
-    if (!timeline.throughout(told, told).group_stands || restarted(from, told + kRestartEnds)) return true;
-    if (now < told + kRestartEnds) return false;
+    if (!timeline.throughout(told, told).group_stands || restarted(from, told)) return true;
     report(unknown, "left of its own accord, and most disks could be written");
     return true;
   }
@@ -57,8 +50,8 @@ bool Unknowns::judge(const Unknown& unknown, Nanos now) {
   return true;
 }
 
-void Unknowns::sweep(Nanos now) {
-  std::erase_if(open_, [&](const Unknown& unknown) { return judge(unknown, now); });
+void Unknowns::sweep() {
+  std::erase_if(open_, [&](const Unknown& unknown) { return judge(unknown); });
 }
 
 }  // namespace kestrel::verify

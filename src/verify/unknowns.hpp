@@ -21,7 +21,7 @@ class Unknowns {
   void on_restart(record::Position to, Nanos at) { restarts_[to] = at; }
   void on_gap_closed(record::Position to) { restarts_.erase(to); }
   // Judges all but those whose senders are still outside.
-  void sweep(Nanos now);
+  void sweep();
   // When the oldest of the rest was submitted, or kNever.
   [[nodiscard]] Nanos oldest_open() const {
     return open_.empty() ? kNever : std::ranges::min(open_, {}, &Unknown::submitted).submitted;
@@ -37,7 +37,7 @@ class Unknowns {
   };
 
   // False if it is too early to say.
-  bool judge(const Unknown& unknown, Nanos now);
+  bool judge(const Unknown& unknown);
   [[nodiscard]] bool restarted(Nanos after, Nanos until) const;
   void report(const Unknown& unknown, const char* although);
 

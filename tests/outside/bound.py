@@ -195,11 +195,16 @@ class Bound:
         step_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
         due: dict[tuple[int, int], float] = defaultdict(float)
         pairs = []
+        forgiven = NEVER
         for message in self.history.by_stream[stream["name"]]:
+            # Once the last excess is over, what followed it counts no more.
+            if message.t > forgiven and message.t not in surges:
+                due.clear()
+                forgiven = NEVER
             lane = message.life, message.n % stream.get("burst", 1)
             early = round(due[lane] - message.t, 3)
             if early > jitter_us + (1 if message.t in surges else step_us):
                 pairs.append((message.t, message.t + 1))
-                due[lane] = message.t
+                due[lane], forgiven = message.t, message.t + RECOVERY_US
             due[lane] = max(due[lane], message.t) + gap_us
         return Spans(pairs)

@@ -2,10 +2,8 @@
 
 from health import Health
 from history import Entry, History, Line, Message, Stint
-from spans import MS, NEVER
+from spans import NEVER
 from standing import Standing
-
-RESTART_ENDS_US = 1000 * MS
 
 
 def check_stints(history: History) -> None:
@@ -47,8 +45,8 @@ def check_outcomes(history: History, standing: Standing) -> None:
         # A leaver must give its outcomes before `excluded`, which alone is no loss of membership.
         if message.told in health.leaving[message.node] and not outside.touches(message.t, message.told - 1):
             if not (lost and standing.removable(message.node, message.told)):
-                ends = message.told + RESTART_ENDS_US
-                return message.told in standing.quorum_lost or any(message.t < t <= ends for t in restarts)
+                restarted = any(message.t < t <= message.told for t in restarts)
+                return restarted or message.told in standing.quorum_lost
         if not lost:
             return False
         back = outside.first_outside(message.told)

@@ -1,6 +1,4 @@
 // The checker forgets as it goes, and a record may be cut short. Neither may change a verdict.
-#include <gtest/gtest-spi.h>
-
 #include "story.hpp"
 
 namespace kestrel::verify {
@@ -107,30 +105,6 @@ TEST_F(NeedlessRemoval, ExcusesNoRefusal) {
   wait(10ms);
   EXPECT_THAT(breaches(), testing::Contains("timeliness/refused"));
   EXPECT_EQ(judge().tally.refused_from_correct, 1);
-}
-
-using KnownIssue = StoryTest;
-
-// Until the stuck message is refused, the checker cannot tell that the next one ended its sender's grace.
-TEST_F(KnownIssue, EqualPayloadsHideALateMessageInAGrace) {
-  const auto play = [](bool equal) {
-    Story story;
-    story.traffic(100ms);
-    story.vehicle().streams[kRate].burst = 3;
-    const record::Event stuck = story.submit(kRate);
-    story.fault(FaultKind::pause, kImu, 0, 3ms);
-    story.wait(4ms);
-    record::Event second = story.submit(kRate);
-    if (equal) story.events.back().data = second.data = stuck.data;
-    story.outcome(second, EventKind::accept, story.order(second), 15ms);
-    story.wait(2ms);
-    story.send(kRate, 3ms, true);
-    story.outcome(stuck, EventKind::refuse);
-    story.wait(100ms);
-    return story.breaches();
-  };
-  EXPECT_THAT(play(false), ElementsAre("timeliness/deadline"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(play(true), ElementsAre("timeliness/deadline")), "");
 }
 
 using EarlierRelease = StoryTest;

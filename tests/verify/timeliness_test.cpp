@@ -239,9 +239,9 @@ TEST_F(Grace, ARecoveredSendersMessagesHaveNoDeadlineForTwentyMilliseconds) {
   fault(FaultKind::link_down, kImu, kBothBuses, 1ms);
   wait(21ms);
   send(kRate, 5ms, true);
-  EXPECT_THAT(breaches(), IsEmpty());
-  faults.back().until -= 1ns;
   EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+  faults.back().until += 1ns;
+  EXPECT_THAT(breaches(), IsEmpty());
 }
 
 TEST_F(Grace, EndsWithTheFirstNewUrgentMessageOnTime) {

@@ -1,0 +1,12 @@
+# checker-excuses-outlast-their-cause
+
+**Found by** a model that was fixing the core, and did not write the checkers.
+
+**How it showed.** Both checkers passed a leaver's `unknown` if the group restarted up to a second later. And after an excess of its rate, a stream
+could lose its Timeliness again, long after, by its declared jitter. So neither saw slow-stream-refused-long-after-a-surge.
+
+**Cause.** The first excuse was for a core whose leavers did not wait. In the second, what followed the excess had used up the bucket's room for jitter, which drains only by the clocks' drift.
+
+**Fix.** The first is gone. The bucket is emptied at the first submit after the 500 ms, outside a surge. Every other excuse in `src/verify` was read against the promises, and has its clause.
+
+**Tests.** `Excuse.*`.
