@@ -9,4 +9,4 @@ counted as a crash from outside, and the run passed.
 
 **Fix.** The plant sends its first failed check at once, as a node's program already did. Any node that has attached and exits with an error has failed, unless it lost the bus.
 
-**Tests.** `test_last_checks.py` and `ExitClassifier.*`.
+**Tests.** `test_a_failed_check_is_listed_although_the_plant_dies…`, `test_last_checks.py` and `ExitClassifier.*`.

@@ -2,7 +2,6 @@
 
 import pytest
 from runs import summary_of
-from test_plant import failures, tank  # noqa: F401
 
 SEGFAULT = "import ctypes; ctypes.string_at(0)"
 
@@ -15,9 +14,3 @@ def test_a_node_that_then_segfaults(kestrel, heater, environment, tmp_path, call
     kestrel("run", vehicle, *options, env=environment, status=1)
     causes = sorted(one["cause"] for one in summary_of(tmp_path / "run")["program_failures"])
     assert causes == ["assertion", "signal"]
-
-
-@pytest.mark.parametrize("end, cause", [(SEGFAULT, "signal"), ("os._exit(3)", "exit")])
-def test_a_plant_that_then_dies(tank, tmp_path, end, cause):  # noqa: F811
-    tank(plant=f"def on_step(self, span_ns): self.host.check(False, 'it leaks'); {end}", status=1)
-    assert failures(tmp_path / "run") == [("plant", "assertion"), ("plant", cause)]

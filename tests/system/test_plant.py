@@ -148,6 +148,14 @@ def test_a_plant_that_fails_fails_the_run(tank, tmp_path, action, cause, words):
     assert failures(tmp_path / "run") == [("plant", cause)] and words in result.stdout
 
 
+@pytest.mark.parametrize(
+    "end, cause", [("import ctypes; ctypes.string_at(0)", "signal"), ("os._exit(3)", "exit")]
+)
+def test_a_failed_check_is_listed_although_the_plant_dies_in_that_step(tank, tmp_path, end, cause):
+    tank(plant=f"def on_step(self, span_ns): self.host.check(False, 'it leaks'); {end}", status=1)
+    assert failures(tmp_path / "run") == [("plant", "assertion"), ("plant", cause)]
+
+
 def test_a_plant_that_cannot_start_is_named(kestrel, tank, environment, tmp_path):
     assert "No module named 'nothing'" in tank(before="import nothing", status=1).stdout
     assert "tank.py did not attach" in tank(before="exit()", status=2).stderr
