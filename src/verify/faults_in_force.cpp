@@ -90,18 +90,21 @@ BusSet FaultsInForce::noisy_buses() const {
   return noisy;
 }
 
-NodeSet FaultsInForce::unplugged(BusId bus) const {
+NodeSet FaultsInForce::under(FaultKind kind, BusId bus) const {
   NodeSet nodes = 0;
   for (const Fault& fault : lasting_) {
-    const bool unplugs = fault.kind == FaultKind::link_down || fault.kind == FaultKind::bus_off;
-    if (unplugs && (fault.buses & bus_bit(bus)) != 0) nodes |= node_of(fault);
+    if (fault.kind == kind && (fault.buses & bus_bit(bus)) != 0) nodes |= node_of(fault);
   }
   return nodes;
 }
 
-std::vector<NodeSet> FaultsInForce::segments(BusId bus) const {
+NodeSet FaultsInForce::unplugged(BusId bus) const {
+  return under(FaultKind::link_down, bus) | under(FaultKind::bus_off, bus);
+}
+
+std::vector<NodeSet> FaultsInForce::segments(BusId bus, NodeSet without) const {
   if ((buses_in_use_ >> bus & 1) == 0) return {};
-  std::vector<NodeSet> parts{all_ & ~unplugged(bus)};
+  std::vector<NodeSet> parts{all_ & ~without};
   for (const Fault& fault : lasting_) {
     if ((fault.buses >> bus & 1) == 0) continue;
     if (fault.kind == FaultKind::bus_down) return {};
@@ -137,15 +140,32 @@ void FaultsInForce::add_lasting(Health& health) const {
   health.only_dead_buses = dead == kBothBuses && !others;
 }
 
+// The running nodes of the segment that holds a majority of the computers, if there is one.
+NodeSet FaultsInForce::quorate_in(const std::vector<NodeSet>& segments, const Health& health) const {
+  const auto found = std::ranges::find_if(
+      segments, [&](NodeSet segment) { return majority(segment & health.answering, computers_); });
+  return found != segments.end() ? *found & ~health.crashed : 0;
+}
+
+// A node that cannot send on a bus still hears it. So such faults on opposite buses part nobody, as long as
+// all hear both.
+Cuts FaultsInForce::find_cuts(const Health& health) const {
+  const auto only_hearing = [&](BusId bus) {
+    return under(FaultKind::bus_off, bus) & ~under(FaultKind::link_down, bus) & ~unplugged(1 - bus) &
+           ~health.crashed;
+  };
+  if (only_hearing(0) != 0 && only_hearing(1) != 0) {
+    Cuts heard{segments(0, unplugged(0) & ~only_hearing(0)), segments(1, unplugged(1) & ~only_hearing(1))};
+    const NodeSet together = quorate_in(heard[0], health);
+    if (together != 0 && together == quorate_in(heard[1], health)) return heard;
+  }
+  return {segments(0, unplugged(0)), segments(1, unplugged(1))};
+}
+
 void FaultsInForce::find_correct(Nanos now, Health& health) {
   const NodeSet running = all_ & ~health.crashed;
-  const Cuts cuts{segments(0), segments(1)};
-  std::array<NodeSet, kBusCount> quorate{};
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    for (const NodeSet segment : cuts[bus]) {
-      if (majority(segment & health.answering, computers_)) quorate[bus] = segment & running;
-    }
-  }
+  const Cuts cuts = find_cuts(health);
+  const std::array quorate{quorate_in(cuts[0], health), quorate_in(cuts[1], health)};
   const bool crosswise = (quorate[0] & ~quorate[1]) != 0 && (quorate[1] & ~quorate[0]) != 0;
   health.next_change = std::min(health.next_change, crosswise_.follow(now, crosswise, cuts));
 

@@ -55,7 +55,10 @@ class FaultsInForce {
   [[nodiscard]] const Crosswise& crosswise() const { return crosswise_; }
 
  private:
-  [[nodiscard]] std::vector<NodeSet> segments(BusId bus) const;
+  [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet without) const;
+  [[nodiscard]] NodeSet quorate_in(const std::vector<NodeSet>& segments, const Health& health) const;
+  [[nodiscard]] Cuts find_cuts(const Health& health) const;
+  [[nodiscard]] NodeSet under(vehicle::FaultKind kind, BusId bus) const;
   void add_lasting(Health& health) const;
   void find_correct(Nanos now, Health& health);
   [[nodiscard]] NodeSet unplugged(BusId bus) const;

@@ -62,14 +62,13 @@ class Stretch:
         self.start, self.end, self.faults = start, end, faults
         self.dead = self.under("crash", "wrong_plan")
         self.stopped = self.dead | self.under("pause", "babble")
-        self.segments = {bus: self._segments(vehicle.nodes, bus) for bus in BUSES}
-        answering = vehicle.computers - self.stopped
-        # Of each bus, the segment that holds a majority of the computers, or none.
-        self.quorate = {
-            bus: next((part for part in parts if len(part & answering) >= vehicle.majority), Nodes())
-            for bus, parts in self.segments.items()
-        }
-        a, b = (part - self.dead for part in self.quorate.values())
+        off = {bus: self.under("link_down", "bus_off", bus=bus) for bus in BUSES}
+        lost = self.dead | off["a"] & off["b"]
+        hearing = {bus: off[bus] - self.under("link_down", bus=bus) - lost for bus in BUSES}
+        # A node that cannot send on a bus still hears it, so such faults on opposite buses may part nobody.
+        a, b = self._lay_out(vehicle, {bus: off[bus] - hearing[bus] for bus in BUSES})
+        if not (all(hearing.values()) and a and a == b):
+            a, b = self._lay_out(vehicle, off)
         self.crosswise = bool(a - b and b - a)
         others = (f for f in faults if f["kind"] not in ("bus_down", "noise", "misled"))
         self.only_dead_buses = not any(self.segments.values()) and all(f["t"] < 0 for f in others)
@@ -77,8 +76,19 @@ class Stretch:
     def under(self, *kinds: str, bus: str | None = None) -> Nodes:
         return Nodes(f["node"] for f in self.faults if f["kind"] in kinds and (bus is None or on(f, bus)))
 
+    def _lay_out(self, vehicle: Vehicle, off: dict[str, Nodes]) -> list[Nodes]:
+        """Gives the running nodes of each bus's quorate segment."""
+        self.segments = {bus: self._segments(vehicle.nodes - off[bus], bus) for bus in BUSES}
+        answering = vehicle.computers - self.stopped
+        # Of each bus, the segment that holds a majority of the computers, or none.
+        self.quorate = {
+            bus: next((part for part in parts if len(part & answering) >= vehicle.majority), Nodes())
+            for bus, parts in self.segments.items()
+        }
+        return [part - self.dead for part in self.quorate.values()]
+
     def _segments(self, nodes: Nodes, bus: str) -> set[Nodes]:
-        segments = {nodes - self.under("link_down", "bus_off", bus=bus)}
+        segments = {nodes}
         for fault in (fault for fault in self.faults if on(fault, bus)):
             if fault["kind"] == "bus_down":
                 return set()

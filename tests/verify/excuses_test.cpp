@@ -101,6 +101,23 @@ TEST_F(Removal, ThatNeverComesHasItsTimeInTheVerdict) {
   EXPECT_EQ(judge().max_removal, 70ms);
 }
 
+TEST_F(Removal, IsNotOwedOfNodesThatCannotSendOnOppositeBuses) {
+  fault(FaultKind::bus_off, kFcA, 1);
+  fault(FaultKind::bus_off, kSun, 2);
+  traffic(100ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+  faults.back().kind = FaultKind::link_down;  // now it cannot hear fc-a
+  EXPECT_THAT(breaches(), ElementsAre("membership/removal-time"));
+}
+
+TEST_F(Excuse, OfCrosswiseBusesIsNotForNodesThatCannotSendOnOppositeOnes) {
+  fault(FaultKind::bus_off, kFcA, 1);
+  fault(FaultKind::bus_off, kSun, 2);
+  wait(5ms);
+  restart_group(kAll);
+  EXPECT_THAT(breaches(), testing::Contains("order/needless-restart"));
+}
+
 using Life = StoryTest;
 
 TEST_F(Life, ThatCrashesInTheInstantOfItsFirstLinesIsOver) {
