@@ -10,6 +10,7 @@ namespace kestrel::node {
 Claim& Software::claim(Claim::Kind kind, std::string_view text) {
   if (claims_.size() >= kManyLines) pass_lines();
   Claim& made = claims_.emplace_back(Claim{.at = now(), .life = life_, .node = node_, .kind = kind});
+  made.lines_before = static_cast<std::uint32_t>(events_.size() + deliveries_.size());
   text.copy(made.text.data(), made.text.size());
   return made;
 }

@@ -48,11 +48,15 @@ void Sequencer::add(const Event& event) {
   pending_.events.push_back(event);
 }
 
+// Faults go before the nodes' lines of their instant, but a node may answer one of its own lines by leaving.
 void Sequencer::add(const Fault& fault) {
-  pending_.items.push_back({.turn = {fault.at, fault_count_++},
-                            .at = fault.at,
-                            .index = append(pending_.faults, {&fault, 1}),
-                            .kind = Kind::fault});
+  const bool answers = fault.kind == vehicle::FaultKind::leave && turns_.at(fault.node).at == fault.at;
+  pending_.items.push_back(
+      {.turn = answers ? next_turn(fault.node, lives_[fault.node], fault.at) : Turn{fault.at, fault_count_++},
+       .at = fault.at,
+       .nodes = answers ? only(fault.node) : 0,
+       .index = append(pending_.faults, {&fault, 1}),
+       .kind = Kind::fault});
 }
 
 void Sequencer::add(const Batch& batch, std::span<const HistoryEntry> entries) {
@@ -121,7 +125,7 @@ void Sequencer::release(Nanos before) {
   // No two items share this key, so the order does not depend on who reported first.
   const auto tie_break = [this](std::uint32_t index) {
     const Item& item = pending_.items[index];
-    return std::tuple(item.kind != Kind::fault, item.turn.rank, item.nodes);
+    return std::tuple(item.nodes != 0, item.turn.rank, item.nodes);
   };
   std::ranges::sort(order_, [&](const auto& left, const auto& right) {
     if (left.first != right.first) return left.first < right.first;

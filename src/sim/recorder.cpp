@@ -54,17 +54,22 @@ Nanos Recorder::vehicle_time(Nanos bus_time) const {
 void Recorder::add(const node::Reply& reply) {
   std::size_t events = 0;
   const record::HistoryEntry* entries = reply.entries.data();
+  std::size_t lines = 0;
+  auto claim = reply.claims.begin();
+  const auto add_line = [&](const auto&... line) {
+    for (; claim != reply.claims.end() && claim->lines_before <= lines; ++claim) add(*claim);
+    sink_.add(line...);
+    ++lines;
+  };
   for (const node::Delivered& delivered : reply.deliveries) {
-    for (; events < delivered.events_before; ++events) sink_.add(reply.events[events]);
-    sink_.add(delivered.batch, {entries, delivered.entries});
+    for (; events < delivered.events_before; ++events) add_line(reply.events[events]);
+    add_line(delivered.batch, std::span(entries, delivered.entries));
     entries += delivered.entries;
   }
-  for (; events < reply.events.size(); ++events) sink_.add(reply.events[events]);
+  for (; events < reply.events.size(); ++events) add_line(reply.events[events]);
   for (ByteSpan rest = reply.bodies; const auto body = record::unpack_body(rest);) sink_.add_body(*body);
   for (const node::Look& look : reply.looks) clocks_.add(look);
-  for (const node::Claim& claim : reply.claims) {
-    add(claim);
-  }
+  for (; claim != reply.claims.end(); ++claim) add(*claim);
 }
 
 void Recorder::add(const node::Claim& claim) {

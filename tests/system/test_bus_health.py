@@ -91,6 +91,12 @@ def test_a_node_that_restarts_is_told_of_a_bad_transmitter_again(told, heater):
     assert [(bus, working) for ms, bus, working in reports if ms >= 270] == [("a", False), ("a", True)]
 
 
+@pytest.mark.parametrize("fault", ["both dead", "both stuck", "both links"])
+def test_a_node_that_starts_in_silence_is_told_that_neither_bus_works(told, heater, fault):
+    restart = 'kind = "crash", node = "heater", at_ms = 190, restart_after_ms = 20'
+    expect_failure_and_repair(told(heater(PYTHON), FAULTS[fault][0], restart), "ab")
+
+
 def test_so_is_a_cpp_program(told, heater, root, binary, tmp_path):
     vehicle = heater(PYTHON)
     vehicle.write_text(vehicle.read_text().replace("./heater.py", "./heater"))

@@ -206,3 +206,23 @@ def test_a_program_may_send_its_output_to_a_file_that_others_write(play, heater)
         """
     )
     assert play(vehicle, "--stall-limit", 2) == []
+
+
+def test_a_kill_just_after_a_nodes_turn_follows_that_turns_lines(
+    kestrel, environment, heater, history_of, tmp_path
+):
+    out = tmp_path / "run"
+    program = f"""
+        def on_view(self, view):
+            if self.node.life == 2 and len(view.members) > 4:
+                self.node.set_timer(self.node.now_ns + 20 * kestrel.US)
+        def on_timer(self):
+            victim = os.pidfd_open(json.load(open("{out}/pids.json"))["thermometer"])
+            signal.pidfd_send_signal(victim, signal.SIGKILL)
+            select.select([victim], [], [])
+        """
+    vehicle = heater(program, before="import json, select, signal")
+    for options in [], ["--resume"]:
+        kestrel("run", vehicle, "--duration", 0.3, "--out", out, *options, env=environment)
+    lines = [line.get("kind", line["ev"]) for line in history_of(out) if line.get("node") == "thermometer"]
+    assert lines[-2:] == ["view", "crash"]

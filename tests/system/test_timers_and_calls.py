@@ -107,3 +107,33 @@ def test_a_timer_is_not_early_at_a_node_that_is_cut_off_through_a_slow_start(pri
     slow = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 300}'
     cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 380}'
     assert printed(heater(program), f"{slow}, {cut}", "--duration", 0.4) == [["200"]]
+
+
+def test_a_node_that_restarts_before_a_very_late_first_view_keeps_time(printed, heater):
+    program = """
+        def on_view(self, view):
+            self.node.set_timer(self.node.now_ns + 10 * kestrel.MS)
+        def on_timer(self):
+            print(self.node.clock_error_ns is not None)
+        """
+    dead = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 1800}'
+    restart = '{kind = "crash", node = "heater", at_ms = 100, restart_after_ms = 10}'
+    assert printed(heater(program), f"{dead}, {restart}", "--duration", 1.4) == [["True"]]
+
+
+def test_a_leave_from_on_excluded_follows_it_in_the_history(printed, heater, history_of, tmp_path):
+    program = """
+        def on_start(self):
+            self.node.set_timer(101 * kestrel.MS)
+        def on_timer(self):
+            self.node.submit("heater.state", b"1")
+        def on_excluded(self):
+            self.node.leave()
+        """
+    printed(
+        heater(program), '{kind = "link_down", node = "heater", at_ms = 100, for_ms = 50}', "--duration", 0.4
+    )
+    told = [
+        line.get("kind", line["ev"]) for line in history_of(tmp_path / "run") if line.get("node") == "heater"
+    ]
+    assert told[told.index("excluded") + 1] == "leave"
