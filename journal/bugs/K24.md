@@ -1,14 +1,14 @@
-# K24: a decoded capture has gaps (open)
+# K24: a decoded capture has gaps
 
 **Found by** its author, and listed as a limit of 0.4.0.
 
-**How it showed.** An `excluded` line and a remark, with positions missing until the next snapshot.
+**How K24 showed.** An `excluded` line and a remark, with positions missing until the next snapshot.
 
-**Cause.** A frame that no interface has cannot be made up, and a listener cannot ask for a snapshot. At a cut through both cables, an
-export has the frames of both segments under one interface, and the listener follows neither.
+**Cause.** At a cut through both cables, an export had the frames of both segments under one interface, as no adapter would, and the listener followed neither.
 
-**Tried.** Pairing the interfaces by order cured the gaps that came from timestamps
-([decode-loses-run-on-two-adapters](decode-loses-run-on-two-adapters.md)), and none of these. The export of a cut would need an interface for each
-segment, which changes what every other tool reads. That was not tried.
+**Fix.** The frames behind such a cut go under `behind0` and `behind1`, which `decode` leaves out. Of 300 runs of `six-nodes` with one or two random cuts, 138 had
+a gap, and 3 still do. Pairing the interfaces by order had cured none ([decode-loses-run-on-two-adapters](decode-loses-run-on-two-adapters.md)).
 
-**Test.** `test_decode_times.py`: `test_a_cut_through_both_cables_leaves_no_gap`, an expected failure.
+**Cost.** A candump export also reads the history, and has two more interfaces after such a cut. A frame that no interface has still cannot be made up.
+
+**Test.** `test_decode_times.py`: `test_a_cut_through_both_cables_leaves_no_gap`.

@@ -1,11 +1,17 @@
-# cut-link-loses-history-lines: open
+# cut-link-loses-history-lines
 
 **Found by** a test of the link's fixes (a model that did not write the code), at 7a4481fc.
 
-**How it showed.** A remote program's link stopped carrying its bytes in mid-turn and was then closed. The program had been told of two deliveries that the history lacks. No verdict was wrong.
+**How cut-link-loses-history-lines showed.** A remote program's link stopped carrying its bytes in mid-turn and was then closed. The program had been told of two deliveries that the history lacks.
 
-**Cause.** A line is written to the socket before its callback runs, and nothing acknowledges it.
+**Cause.** A line was written to the socket before its callback ran, and nothing acknowledged it.
 
-**Not fixed.** Two ways were weighed, and neither was built. An acknowledgement before each callback costs a round trip, and if it is lost the history has a line that the program was never told. The launcher could keep the turn's lines and hand them in, but when it is cut off too they come after the record has moved on.
+**Fix.** Over TCP a node waits for the bus to acknowledge each piece of its reply. If that acknowledgement is lost, the history has one line whose
+callback never began, as after a kill at that instant. No exchange can rule out both, and the interface forbids only the lost line. Having the launcher
+hand the lines in was weighed, and fails when it is cut off too.
 
-**Test.** `test_returning_links.py`: `test_the_history_has_what_a_program_was_told_behind_a_dead_link`, an expected failure. It looks for two deliveries in one turn. The first check assumed that position 40 has one behind it, and passes now only because frames moved; aimed at 41 it fails.
+**Cost.** A round trip before each callback of a remote program that has a new line.
+`closed_loop` for 2 s over loopback went from about 1.95 s to 2.2 s (two runs each, on a busy machine).
+
+**Test.** `test_the_history_has_what_a_program_was_told_behind_a_dead_link`. It used to search for a turn in which the program ran ahead of the bus, which can no
+longer happen. It now cuts at each of four positions, and all four failed before the fix.

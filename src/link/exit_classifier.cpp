@@ -97,7 +97,7 @@ void ExitClassifier::judge(const Notice& notice, Process& process, State state) 
   if (status == 0 ? built_in || state == State::dismissed : built_in && state == State::starting) return;
   // Then the vehicle file names what is no node's program at all.
   const bool never_ran = status == 0 || status == kCannotRun || words.empty();
-  if (state == State::starting && process.life == 1 && never_ran) return;
+  if (state == State::starting && process.life == 1 && never_ran && !begun) return;
   blame(notice.node, process, "exit",
         fmt::format("it exited with status {} {} the run ended{}", status,
                     state == State::dismissed ? "after" : "before", said));

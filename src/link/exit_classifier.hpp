@@ -32,6 +32,9 @@ class ExitClassifier {
   [[nodiscard]] bool has_failed(NodeId node) const;
   [[nodiscard]] const std::vector<record::ProgramFailure>& failures() const { return failures_; }
 
+  // From then on, a program that never attaches has failed. Until then, the run is refused.
+  bool begun = false;
+
  private:
   enum class State : std::uint8_t {
     starting,

@@ -145,7 +145,7 @@ def test_a_tool_that_drops_the_length_codes_is_named(flight):
 def test_a_capture_of_another_vehicle_is_refused(kestrel, flight, root):
     flight.decode(flight.lines)
     result = kestrel("decode", root / "vehicles/nodes-3.toml", flight.file, status=2)
-    assert result.stdout == "" and "another plan" in result.stderr
+    assert result.stdout == "" and "another plan, as under any other release" in result.stderr
 
 
 @pytest.mark.parametrize(

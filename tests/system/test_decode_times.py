@@ -182,11 +182,11 @@ def test_a_changed_resume_is_decoded_by_its_folder(kestrel, six, history_of, tmp
     assert "earlier messages" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: an export mixes the sides of a cut")
 def test_a_cut_through_both_cables_leaves_no_gap(kestrel, six, tmp_path):
     cut = '{kind = "split", bus = "both", side = ["fc-c", "imu"], at_ms = 100, for_ms = 60}'
     capture = Capture(kestrel, tmp_path, six.read_text(), cut, 0.3)
     assert essence(capture.decode(capture.exported)[0]) == essence(capture.history)
+    assert {interface for _, interface, _ in capture.exported} == {"can0", "can1", "behind0", "behind1"}
 
 
 def test_a_stamp_that_has_come_round_is_flagged_as_at_the_members(kestrel, six, tmp_path):

@@ -78,6 +78,21 @@ def test_unmarked_disks_must_agree_on_an_era_that_the_record_lost(kestrel, six, 
     assert "another run" in kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
 
 
+@pytest.mark.parametrize("killed", [False, True])
+def test_an_unmarked_disk_that_begins_past_the_records_end_is_refused(kestrel, six, tmp_path, killed):
+    vehicle, run, other = tmp_path / "vehicle.toml", tmp_path / "run", tmp_path / "other"
+    vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 1\n")
+    kestrel("run", vehicle, "--duration", 4, "--seed", 7, "--in-process", "--out", other)
+    kestrel("run", vehicle, *QUICK, "--out", run)
+    if killed:
+        os.truncate(run / "record.kr", (run / "record.kr").stat().st_size - 1)
+    log = kestrel("log", run).stdout
+    swap(run, other)
+    unmark(run)
+    assert "another run" in kestrel("run", vehicle, *QUICK, "--resume", "--out", run, status=2).stderr
+    assert killed or kestrel("log", run).stdout == log
+
+
 def test_disks_that_were_gathered_too_early_are_not_resumed(kestrel, binary, six, tmp_path):
     run = tmp_path / "run"
     words = ["bus", six, "--realtime", "--duration", 3600, "--listen", "127.0.0.1:0", "--out", run]
