@@ -72,7 +72,7 @@ def test_a_first_computer_that_keeps_resetting_holds_up_no_founding(
 
 
 def test_calls_that_nobody_can_back_use_up_no_eras(simulate, history_of, tmp_path):
-    """Beside a blank disk each call skips 768 of the 2^23."""
+    """Beside a blank disk a call skips some of the 2^23."""
     replaced = fault("power_cycle", 200, for_ms=10, disk="empty", nodes=["fc-c"])
     mute = fault("bus_off", 205, node="fc-a", for_ms=3000)
     simulate(write_vehicle(tmp_path, COMPUTERS, ["imu"]), write_scenario(tmp_path, 3.5, replaced, mute))
