@@ -14,7 +14,8 @@ def carrying(n, depth, carries, rejoins, lapses, off=None):
     computer is (marked; its log, or None without a vote; how much of it it knows to be confirmed; its nonces;
     its stand, or None; every stand that it has ever told; every prefix that its vouches count for). A stand
     is (a confirmed prefix or the start of its term, its last vouch). Whoever stands may follow a carry from
-    any log at all that has it, which covers heirs, holders and snapshots of forks.
+    any log at all that has it, which covers heirs, holders and snapshots of forks. To abstain is to follow a
+    carry and stand at once.
     """
     need = n // 2 + 1
 

@@ -62,3 +62,11 @@ def test_three_cuts_in_a_row(play):
 @pytest.mark.parametrize("cuts", [moving_cuts, brief_cuts])
 def test_drawn_cuts(play, cuts, first):
     play(cuts.__name__.removesuffix("_cuts"), {seed: cuts(seed) for seed in range(first, first + 25)})
+
+
+def test_a_cut_just_after_a_carry_restarts_nothing(simulate, root, tmp_path):
+    """The computer that the carry left out must say that it has vouched for neither side of the next fork."""
+    for seed in 82, 91, 204, 224, 304:
+        (tmp_path / "cuts.toml").write_text(f"duration_s = 0.2\nseed = {seed}\n{brief_cuts(seed)}")
+        summary = simulate(root / "vehicles/nodes-3.toml", tmp_path / "cuts.toml", judged=False)
+        assert summary["group_restarts"] == 0, seed

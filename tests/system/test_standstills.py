@@ -140,7 +140,6 @@ def test_a_surge_gets_no_more_than_its_jitter_allows(
     assert refused and admitted <= burst * (1 + (600 + jitter_ms + 1) / period_ms) / 0.99
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K39: it cannot tell a cut from dead buses")
 def test_a_computer_that_returns_in_a_jam_soon_reports_its_removal(simulate, history_of, six, tmp_path):
     faults = fault("link_down", 100, node="fc-c", for_ms=40), fault("burst", 138, frames=400)
     simulate(six, write_scenario(tmp_path, 0.5, *faults), judged=False)

@@ -28,6 +28,13 @@ class Quorum {
     last_ = at;
   }
 
+  // Any frame or error. After an error the senders may be resting.
+  void on_event(const can::Event& event) {
+    const Timing& timing = context_.timing;
+    const bool unheard = event.kind == can::EventKind::send_failed && event.unacknowledged;
+    if (event.at > next_by_ || (unheard && line_.last_cut_off() == event.at)) apart_at_ = event.at;
+    next_by_ = line_.last_error() == event.at ? kNever : event.at + timing.beat + timing.lead + timing.lull;
+  }
   void on_progress() { founders_ = 0; }
 
   // A majority has given the era up, and one of those computers is not heard.
@@ -37,6 +44,8 @@ class Quorum {
   }
   // A guardian lets a vouch be repeated every second beat.
   [[nodiscard]] bool lost(Nanos now) const { return now > heard_until() + 2 * context_.timing.beat; }
+  // Nobody acknowledged it, or it heard nothing although a beat was due.
+  [[nodiscard]] Nanos last_apart() const { return apart_at_; }
   [[nodiscard]] Nanos since() const { return since_; }
   [[nodiscard]] Nanos heard_until() const { return last_ + context_.timing.hello; }
   // From when the last jam no longer explains why one of those computers is silent.
@@ -61,6 +70,8 @@ class Quorum {
   SeatSet founders_ = 0;  // that have said hello since the log last moved
   SeatSet since_hello_ = 0;
   Nanos first_hello_ = kLongAgo;
+  Nanos next_by_ = kNever;
+  Nanos apart_at_ = kLongAgo;
   Nanos jam_ = kLongAgo;
   Nanos since_ = kLongAgo;
   Nanos last_ = kLongAgo;

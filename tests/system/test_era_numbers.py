@@ -1,0 +1,44 @@
+"""Beside a blank disk a new era skips numbers: enough to pass any hidden era, and not so many that they run out."""
+
+import pytest
+from sketches import crash, fault, stream, write_scenario, write_vehicle
+
+FIVE = [f"c{n}" for n in range(5)]
+
+
+@pytest.mark.parametrize(
+    "flapping",
+    [
+        fault("link_down", 111, node="c2", every_ms=22, for_ms=17.6),
+        crash("c0", 111, every_ms=25, restart_after_ms=2.5),
+    ],
+    ids=["a link", "a reset loop"],
+)
+def test_a_computer_that_flaps_beside_a_blank_disk_uses_up_few_eras(simulate, history_of, tmp_path, flapping):
+    vehicle = write_vehicle(tmp_path, FIVE[:3], ["imu"], stream("rate", "imu", 10))
+    replaced = fault("power_cycle", 100, for_ms=10, disk="empty", nodes=["c1"])
+    simulate(vehicle, write_scenario(tmp_path, 2, replaced, flapping), judged=False)
+    simulate(vehicle, write_scenario(tmp_path, 0.3), "--resume", judged=False)
+    assert 0 < history_of(tmp_path / "run", "--event", "accept")[-1]["pos"] >> 30 < 1000
+
+
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_an_era_that_skipped_is_not_hidden_by_an_old_a_blank_and_a_late_disk(
+    simulate, history_of, tmp_path, seed
+):
+    """Two full disks learn nothing of that era. The seed says how old the old disk is."""
+    disks = {"c0": "old", "c2": "empty"}
+    faults = [
+        *(fault("disk_full", 1900, node=node, for_ms=1150) for node in ("c3", "c4")),
+        *(crash(node, 2000, restart_after_ms=10, disk="empty" if node == "c2" else "kept") for node in FIVE),
+        *(crash(node, 2500, restart_after_ms=10) for node in FIVE[:3]),
+        *(
+            crash(node, 3000, restart_after_ms=500 if node == "c1" else 60, disk=disks.get(node, "kept"))
+            for node in FIVE
+        ),
+    ]
+    vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 10))
+    simulate(vehicle, write_scenario(tmp_path, 3.4, *faults, seed=seed), judged=False)
+    views = history_of(tmp_path / "run", "--node", "imu", "--event", "view")
+    assert views[-1]["t"] > 3_000_000
+    assert [view["pos"] for view in views] == sorted(view["pos"] for view in views)
