@@ -191,3 +191,12 @@ def test_a_crowd_that_fetches_at_once_on_a_busy_channel_is_answered(kestrel, env
     kestrel("run", "vehicle.toml", "--duration", 1, "--out", "run", cwd=tmp_path, env=environment)
     waits_ms = [int(line) for line in (tmp_path / "answers").read_text().split()]
     assert len(waits_ms) == 40 and max(waits_ms) < 300  # and not only once the traffic has stopped
+
+
+@pytest.mark.parametrize("node", ["a", "c"])
+@pytest.mark.parametrize("every_ms", [20, 25])
+def test_fetch_latest_ends_while_one_computer_keeps_restarting(fetch, node, every_ms):
+    flaps = [crash(node, at_ms, 1) for at_ms in range(100, 1000, every_ms)]
+    answer, log = fetch("fetch_latest()", 1, crash("panel", 200, 10), *flaps)
+    assert answer["entries"][-1][1] == b"2".hex() and answer["provisional"] is None
+    assert answer["entries"][0][0] < log[len(log) * 3 // 4][0]
