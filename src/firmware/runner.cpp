@@ -17,7 +17,8 @@ Runner::Runner(const Boot& boot, const vehicle::Vehicle& vehicle, node::Applicat
       application_(application),
       counts_(arena.take<Counts>(vehicle.streams.size())),
       queue_(arena.take<std::uint8_t>(kQueueBytes)),
-      now_(boot.now) {}
+      now_(boot.now),
+      patient_until_(boot.now + node::kBitsToLearnTheTime * vehicle.bit_time()) {}
 
 void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan) {
   stack_ = &stack;
@@ -169,14 +170,14 @@ void Runner::set_timer(Nanos at) {
 // The two clocks run at almost the same rate, and a timer that comes early is asked for again.
 Nanos Runner::timer_due() const {
   if (timer_ == kNever) return kNever;
-  if (stack_->vehicle_time(now_).now == kLongAgo)
-    return std::max(timer_set_at_ + timer_, boot_.now + node::kBitsToLearnTheTime * vehicle_.bit_time());
+  if (stack_->vehicle_time(now_).now == kLongAgo) return std::max(timer_set_at_ + timer_, patient_until_);
   return now_ + std::max(timer_ - vehicle_time(), Nanos{0});
 }
 
 void Runner::fire_timer() {
   floor_ = now();
   timer_ = kNever;
+  patient_until_ = std::max(patient_until_, now_ + node::kBitsBetweenOwnTimers * vehicle_.bit_time());
   firing_ = true;
   application_.on_timer();
   firing_ = false;

@@ -77,7 +77,8 @@ class Runner final : node::Host, public protocol::Listener {
   std::size_t queue_end_ = 0;
   std::optional<std::size_t> leave_after_;  // this much of the queue
   std::optional<node::Range> replay_;
-  Nanos now_;  // on the board's clock
+  Nanos now_;            // on the board's clock
+  Nanos patient_until_;  // without vehicle time, no timer fires sooner
   Nanos timer_ = kNever;
   Nanos timer_set_at_{};
   std::optional<Nanos> off_by_;  // once it is winding down

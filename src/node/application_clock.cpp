@@ -32,6 +32,7 @@ void ApplicationClock::fire(Nanos now) {
   const Nanos time = read(now).now;
   floor_ = std::max(now == due_ && time != kLongAgo ? timer_ : time, floor_);
   fired_at_ = now;
+  patient_until_ = std::max(patient_until_, now + least_gap_);
   timer_ = due_ = kNever;
 }
 

@@ -13,10 +13,11 @@ class ApplicationClock {
   ApplicationClock(const Clock& clock, Nanos leeway) : clock_(clock), leeway_(leeway) {}
 
   // Until this is called, vehicle time is the bus time since `zero`. While the stack has no time, a timer
-  // counts from when it was set, but fires no sooner than `patient_until`.
-  void follow(const protocol::Stack& stack, Nanos patient_until = kNever) {
+  // counts from when it was set, but fires no sooner than `patient_until`, or `least_gap` after the last.
+  void follow(const protocol::Stack& stack, Nanos patient_until = kNever, Nanos least_gap = {}) {
     stack_ = &stack;
     patient_until_ = patient_until;
+    least_gap_ = least_gap;
   }
   void set_zero(Nanos zero);
   // Ask after each call into the stack, and if so call on_correction.
@@ -43,6 +44,7 @@ class ApplicationClock {
   Nanos timer_ = kNever;  // vehicle time
   Nanos set_at_{};
   Nanos patient_until_ = kNever;
+  Nanos least_gap_{};
   Nanos due_ = kNever;
   Nanos floor_{};  // vehicle time
   Nanos fired_at_ = kNever;

@@ -69,7 +69,10 @@ struct Rig final : Board, protocol::Stack, node::Application {
     host = &given;
     begin();
   }
-  void on_timer() override { fired.push_back(host->now()); }
+  void on_timer() override {
+    fired.push_back(host->now());
+    on_fired();
+  }
   void on_refuse(StreamId /*stream*/, node::Serial n, node::Refusal /*reason*/) override {
     notes += "refuse" + std::to_string(n) + " ";
     on_refusal();
@@ -78,6 +81,7 @@ struct Rig final : Board, protocol::Stack, node::Application {
   node::Host* host = nullptr;
   std::function<void()> begin = [] {};
   std::function<void()> on_stack_timer = [] {};
+  std::function<void()> on_fired = [] {};
   std::function<void()> on_submit = [] {};
   std::function<void()> on_refusal = [] {};
   bool settled = true;
@@ -125,6 +129,17 @@ TEST(Runner, WithoutVehicleTimeATimerRunsOnTheBoardsClock) {
     EXPECT_EQ(rig.fired, std::vector{0ns});
     EXPECT_EQ(rig.acted.at(1), fired);
   }
+}
+
+TEST(Runner, WithoutVehicleTimeATimerForTimeZeroCanBeSetAgain) {
+  Rig rig;
+  rig.has_time = false;
+  rig.begin = rig.on_fired = [&] {
+    if (rig.fired.size() < 3) rig.host->set_timer(0ms);
+  };
+  rig.fly();
+  rig.acted.resize(4);
+  EXPECT_EQ(rig.acted, (std::vector<Nanos>{0ms, 100ms, 100'100us, 100'200us}));
 }
 
 TEST(Runner, SwitchingOffWaitsForTheOutcomesForASecondAtMost) {

@@ -49,6 +49,20 @@ def test_a_node_that_never_learns_the_time_still_gets_its_timer(printed, heater,
     assert printed(heater(program), cut, "--duration", 0.09) == []
 
 
+@pytest.mark.parametrize("at_ns", [0, 5_000_000])
+def test_a_timer_can_be_set_again_until_the_node_knows_the_time(printed, heater, at_ns):
+    program = f"""
+        def on_start(self):
+            self.node.set_timer({at_ns})
+        def on_timer(self):
+            if self.node.now_ns == 0 and self.node.clock_error_ns is None:
+                return self.on_start()
+            print(self.node.now_ns > 140 * kestrel.MS)
+        """
+    cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 150}'
+    assert printed(heater(program), cut, "--duration", 0.3) == [["True"]]
+
+
 def test_a_program_that_retries_from_on_refuse_is_told_so(printed, heater, tmp_path):
     program = """
         def on_start(self):
