@@ -49,6 +49,20 @@ def test_a_node_that_never_learns_the_time_still_gets_its_timer(printed, heater,
     assert printed(heater(program), cut, "--duration", 0.09) == []
 
 
+@pytest.mark.parametrize("at_ns", [0, 5_000_000])
+def test_a_timer_can_be_set_again_until_the_node_knows_the_time(printed, heater, at_ns):
+    program = f"""
+        def on_start(self):
+            self.node.set_timer({at_ns})
+        def on_timer(self):
+            if self.node.now_ns == 0 and self.node.clock_error_ns is None:
+                return self.on_start()
+            print(self.node.now_ns > 140 * kestrel.MS)
+        """
+    cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 150}'
+    assert printed(heater(program), cut, "--duration", 0.3) == [["True"]]
+
+
 def test_a_program_that_retries_from_on_refuse_is_told_so(printed, heater, tmp_path):
     program = """
         def on_start(self):
@@ -107,3 +121,33 @@ def test_a_timer_is_not_early_at_a_node_that_is_cut_off_through_a_slow_start(pri
     slow = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 300}'
     cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 380}'
     assert printed(heater(program), f"{slow}, {cut}", "--duration", 0.4) == [["200"]]
+
+
+def test_a_node_that_restarts_before_a_very_late_first_view_keeps_time(printed, heater):
+    program = """
+        def on_view(self, view):
+            self.node.set_timer(self.node.now_ns + 10 * kestrel.MS)
+        def on_timer(self):
+            print(self.node.clock_error_ns is not None)
+        """
+    dead = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 1800}'
+    restart = '{kind = "crash", node = "heater", at_ms = 100, restart_after_ms = 10}'
+    assert printed(heater(program), f"{dead}, {restart}", "--duration", 1.4) == [["True"]]
+
+
+def test_a_leave_from_on_excluded_follows_it_in_the_history(printed, heater, history_of, tmp_path):
+    program = """
+        def on_start(self):
+            self.node.set_timer(101 * kestrel.MS)
+        def on_timer(self):
+            self.node.submit("heater.state", b"1")
+        def on_excluded(self):
+            self.node.leave()
+        """
+    printed(
+        heater(program), '{kind = "link_down", node = "heater", at_ms = 100, for_ms = 50}', "--duration", 0.4
+    )
+    told = [
+        line.get("kind", line["ev"]) for line in history_of(tmp_path / "run") if line.get("node") == "heater"
+    ]
+    assert told[told.index("excluded") + 1] == "leave"
