@@ -32,14 +32,16 @@ class NodeCommand final : public Command {
     for (bool returning = false;; returning = true) {
       auto [channel, welcome] = reach(attachment, returning);
       const node::Setup& setup = welcome.setup.value();
-      const link::Fd lock = take_disks(attachment.dir, computers_of(setup.vehicle), welcome);
+      const NodeSet computers = computers_of(setup.vehicle);
+      const bool keeps_files = computers != 0 || !dir_.empty();
+      const record::Lineage lineage = keeps_files ? sim::parse_lineage(welcome.text) : record::Lineage();
+      const link::Fd lock = keeps_files ? take_disks(attachment.dir, computers, lineage) : link::Fd();
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
-      const record::Lineage lineage = sim::parse_lineage(welcome.text);
       sim::DiskGuard guard(attachment.dir, lineage);
       link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
       launcher.may_start = std::bind_front(&sim::DiskGuard::admits, &guard);
       launcher.on_ended = std::bind_front(&sim::DiskGuard::vouch_for, &guard);
-      for_each_node(computers_of(setup.vehicle), launcher.on_ended);
+      for_each_node(computers, launcher.on_ended);
       if (launcher.serve()) {
         if (!dir_.empty()) sim::spare_left_disks(dir_, launcher.elsewhere(), lineage);
         return kExitOk;
@@ -75,11 +77,9 @@ class NodeCommand final : public Command {
   }
 
   [[nodiscard]] link::Fd take_disks(const std::filesystem::path& folder, NodeSet computers,
-                                    const link::Welcome& welcome) const {
-    if (computers == 0 && dir_.empty()) return {};
+                                    const record::Lineage& lineage) const {
     if (folder.empty())
       throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
-    const record::Lineage lineage = sim::parse_lineage(welcome.text);
     link::Fd lock = dir_.empty() ? link::Fd() : sim::claim_disks(dir_, lineage);
     sim::adopt_disks(folder, computers, lineage);
     return lock;

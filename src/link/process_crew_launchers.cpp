@@ -86,9 +86,10 @@ void ProcessCrew::disown(NodeId node) {
   for (Launcher& launcher : launchers_) launcher.children &= ~only(node);
 }
 
-void ProcessCrew::have_killed(NodeId node) {
+void ProcessCrew::tell_parent(NodeId node, Notice::Kind kind) {
   for (Launcher& launcher : launchers_) {
-    if (contains(launcher.children, node)) launcher.tell({Notice::Kind::kill, node, launches_[node].serial});
+    if (contains(launcher.children, node))
+      launcher.tell({kind, node, launches_[node].serial, launches_[node].pid});
   }
 }
 
@@ -166,7 +167,10 @@ void ProcessCrew::take_probe(const Notice& notice, Round asked) {
   if (exits_.vanished(node) && asked > launches_[node].dropped) watch_vanished(notice, at_work);
   Seat& seat = seats_[node];
   if (!seat.channel || seat.local_pid != 0) return;
-  seat.stopped_since = stopped ? std::optional(seat.stopped_since.value_or(round_)) : std::nullopt;
+  if (!seat.stepped && asked > seat.released) {
+    seat.seen_stopped = stopped;
+    if (!stopped) news_.continued |= only(node) & std::exchange(stopped_, stopped_ & ~only(node));
+  }
   if (!at_work) return;
   seat.last_sign = round_;
   seat.spent.add(notice.state, kRoundPeriod);

@@ -22,12 +22,15 @@ constexpr std::chrono::milliseconds kProofOfRunning = 10ms;
 enum class Found : std::uint8_t { running, halted, gone };
 
 // If the thread has halted, sends it on with `request`, and with the signal that it was about to take.
-Found send_on(pid_t thread, decltype(PTRACE_CONT) request) {
-  int status = 0;
-  const pid_t changed = ::waitpid(thread, &status, WNOHANG | __WALL);
-  if (changed == 0) return Found::running;
-  if (changed < 0 || !WIFSTOPPED(status)) return Found::gone;
-  const long signal = status >> 16 == PTRACE_EVENT_STOP ? 0 : WSTOPSIG(status);
+Found send_on(pid_t thread, decltype(PTRACE_CONT) request, pid_t child) {
+  siginfo_t change{};
+  if (::waitid(P_PID, thread, &change, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0) return Found::gone;
+  if (change.si_pid == 0) return Found::running;
+  if (change.si_code != CLD_TRAPPED) {
+    if (thread != child) ::waitpid(thread, nullptr, WNOHANG | __WALL);
+    return Found::gone;
+  }
+  const long signal = change.si_status >> 8 == PTRACE_EVENT_STOP ? 0 : change.si_status & 0xFF;
   // That fails if it has just been killed, and its parent is not told until its tracer has been.
   return ::ptrace(request, thread, nullptr, signal) == 0 ? Found::halted : Found::running;
 }
@@ -42,13 +45,19 @@ bool Stepper::keep_running() {
       threads_.push_back(thread);
   }
   const bool traced = !threads_.empty();
-  std::erase_if(threads_, [](pid_t thread) { return send_on(thread, PTRACE_CONT) == Found::gone; });
+  std::erase_if(threads_,
+                [this](pid_t thread) { return send_on(thread, PTRACE_CONT, child_) == Found::gone; });
   return traced;
 }
 
 void Stepper::continue_by_signal() {
   signalled_ = true;
   ::kill(pid_, SIGCONT);
+}
+
+void Stepper::keep_running_after(std::chrono::nanoseconds waited) {
+  if (!keep_running() && waited >= 1s && state_of(pid_).activity == ProcessState::Activity::stopped)
+    continue_by_signal();
 }
 
 bool Stepper::end() {
@@ -67,7 +76,8 @@ void Stepper::release_threads() {
   for (const pid_t thread : threads_) ::ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
   while (!threads_.empty()) {
     std::this_thread::sleep_for(kPollPeriod);
-    std::erase_if(threads_, [](pid_t thread) { return send_on(thread, PTRACE_DETACH) != Found::running; });
+    std::erase_if(threads_,
+                  [this](pid_t thread) { return send_on(thread, PTRACE_DETACH, child_) != Found::running; });
   }
 }
 

@@ -1,12 +1,13 @@
 // Lets a stopped process run for a moment without ending its stop.
 //
 // SIGCONT and a second SIGSTOP cannot do that: the second stop would undo a SIGCONT that the user sent just
-// before it. So the bus steps the process on as a debugger does. The stop stays in force meanwhile, and the
-// kernel puts the process back into it unless a SIGCONT has come.
+// before it. So the bus, or on another machine its launcher, steps the process on as a debugger does. The
+// stop stays in force meanwhile, and the kernel puts the process back into it unless a SIGCONT has come.
 #pragma once
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <vector>
 
 namespace kestrel::link {
@@ -16,7 +17,8 @@ void allow_stepping_by(pid_t bus);
 
 class Stepper {
  public:
-  explicit Stepper(pid_t pid) : pid_(pid) {}
+  // If it is this process's `child`, its end is left for the caller to wait for.
+  explicit Stepper(pid_t pid, pid_t child = 0) : pid_(pid), child_(child) {}
   Stepper(const Stepper&) = delete;
   Stepper& operator=(const Stepper&) = delete;
   ~Stepper() { release_threads(); }
@@ -26,6 +28,9 @@ class Stepper {
   bool keep_running();
   // For when it does not: SIGCONT now, and SIGSTOP at the end.
   void continue_by_signal();
+  // The one or the other. Signals can lose a SIGCONT that comes meanwhile, so a short stop is just waited
+  // for.
+  void keep_running_after(std::chrono::nanoseconds waited);
   // Returns whether the process is stopped again.
   bool end();
 
@@ -33,6 +38,7 @@ class Stepper {
   void release_threads();
 
   pid_t pid_;
+  pid_t child_;
   bool signalled_ = false;
   std::vector<pid_t> threads_;  // those being traced
 };
