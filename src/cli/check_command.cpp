@@ -56,7 +56,9 @@ class CheckCommand final : public Command {
       std::ifstream lines(history_);
       if (!lines || is_directory(history_))
         throw vehicle::InputError(history_.string() + ": cannot read the file");
-      record::parse_history(lines, history_.string(), info.vehicle, checker);
+      const bool killed = reader && !reader->extent().finished;
+      if (killed) checker.on_part({.version = info.provenance.version, .to = reader->extent().to});
+      record::parse_history(lines, history_.string(), info.vehicle, checker, !killed);
     }
     verify::RecoveredLog log = reader ? sim::gathered_log(directory_, info) : verify::RecoveredLog{};
     log.retained_earlier = retained_earlier;

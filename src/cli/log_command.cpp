@@ -82,7 +82,7 @@ class LogCommand final : public Command {
   // Without a record, nothing says which of two runs is meant.
   [[nodiscard]] record::Lineage one_lineage() const {
     record::Lineage longest;
-    for (const std::filesystem::path& disk : sim::disks_in(directory_)) {
+    for (const std::filesystem::path& disk : sim::disks_in_use(directory_)) {
       const sim::Kinship kinship = sim::kinship_of(disk, longest);
       if (kinship == sim::Kinship::later) longest = sim::lineage_of(disk);
       if (kinship != sim::Kinship::foreign) continue;
@@ -116,7 +116,7 @@ class LogCommand final : public Command {
       fmt::print(stderr, "kestrel: the disks hold something other than what was accepted {} position {}\n",
                  changed.exact ? "at" : "in the block from", changed.first);
     }
-    if (!log_has_entries_ && (lost.count == 0 || disks.size() == sim::disks_in(directory_).size()))
+    if (!log_has_entries_ && (lost.count == 0 || disks.size() == sim::disks_in_use(directory_).size()))
       throw vehicle::InputError(fmt::format("{}: no disk has a log that can be read", directory_.string()));
     return agreed && lost.count == 0 && changed.count == 0 ? kExitOk : kExitBroken;
   }

@@ -131,6 +131,12 @@ std::vector<Line> call_roll(const fs::path& folder) {
   for (const std::string& gap : missing_in_summary(folder).value_or(std::vector<std::string>{})) {
     if (const auto item = item_named(gap)) by_item.try_emplace(*item, Line{*item, State::no_result});
   }
+  // Nor has one that was deleted since.
+  if (const Json summary = Json::parse(std::ifstream(folder / "summary.json"), nullptr, false);
+      summary.contains("vehicles") && !by_item.empty() && shard::ledgers_in(folder).empty()) {
+    for (std::uint64_t item = 0; item < summary["vehicles"]; ++item)
+      by_item.try_emplace(item, Line{item, State::no_result});
+  }
   if (by_item.empty())
     throw vehicle::InputError(fmt::format("{}: no run or fleet is using that folder", folder.string()));
   std::vector<Line> lines;

@@ -127,7 +127,8 @@ class Parser {
     }
   }
 
-  void finish() {
+  void finish(bool ended) {
+    if (!ended) return sink_.cut_short(end_.at);
     end_.submits_end = end_.at;
     sink_.finish(end_);
   }
@@ -210,7 +211,7 @@ class Parser {
 }  // namespace
 
 void parse_history(std::istream& lines, std::string_view source, const vehicle::Vehicle& vehicle,
-                   Observer& observer) {
+                   Observer& observer, bool ended) {
   Parser parser(vehicle, observer);
   std::size_t number = 0;
   for (std::string line; std::getline(lines, line);) {
@@ -226,7 +227,7 @@ void parse_history(std::istream& lines, std::string_view source, const vehicle::
     }
   }
   if (number == 0) throw InputError(fmt::format("{}: the history is empty", source));
-  parser.finish();
+  parser.finish(ended);
 }
 
 }  // namespace kestrel::record

@@ -9,8 +9,9 @@
 namespace kestrel::record {
 
 // Nodes may be interleaved in any way, so the whole history is held in memory before the observer gets it,
-// as a run that ended at its last line. Throws vehicle::InputError as "SOURCE:LINE: cause".
+// as a run that ended at its last line, or else was killed there. Throws vehicle::InputError as "SOURCE:LINE:
+// cause".
 void parse_history(std::istream& lines, std::string_view source, const vehicle::Vehicle& vehicle,
-                   Observer& observer);
+                   Observer& observer, bool ended = true);
 
 }  // namespace kestrel::record

@@ -106,6 +106,11 @@ void Sequencer::watermark(Nanos at) {
   for (Observer* observer : observers_) observer->on_progress(at);
 }
 
+void Sequencer::cut_short(Nanos at) {
+  release(kNever);
+  for (Observer* observer : observers_) observer->on_progress(at);
+}
+
 void Sequencer::finish(const RunEnd& end) {
   release(kNever);
   for (Observer* observer : observers_) observer->on_end(end);

@@ -35,6 +35,8 @@ class Sequencer {
   // Every event, batch and fault before `at` has been added. Call every 10 to 100 ms of bus time.
   void watermark(Nanos at);
   void finish(const RunEnd& end);
+  // In its place, for a run that was killed.
+  void cut_short(Nanos at);
 
  private:
   enum class Kind : std::uint8_t { fault, life, event, delivery };

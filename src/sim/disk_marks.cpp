@@ -98,7 +98,7 @@ class LastDelivery final : public record::Observer {
 // Less its last parts, if they added nothing to the log. A bus that ran without its computers has not seen
 // their disks, and so must not disown them.
 record::Lineage lineage_of_log(const fs::path& run, record::Lineage lineage) {
-  const std::vector<fs::path> disks = disks_in(run);
+  const std::vector<fs::path> disks = disks_in_use(run);
   const auto is_current = [&](const fs::path& disk) { return is_marked(disk, lineage) || is_blank(disk); };
   if (lineage.size() <= 1 || std::ranges::all_of(disks, is_current)) return lineage;
   std::size_t words = 0;
@@ -111,6 +111,14 @@ record::Lineage lineage_of_log(const fs::path& run, record::Lineage lineage) {
   if (const auto last = from_record<LastDelivery>(run))
     lineage.resize(std::min(lineage.size(), std::max(words, last->words())));
   return lineage;
+}
+
+// Up to 0.4.0 a record does not say so, but such a run's summary does not judge its disks.
+NodeSet remote_disks_of(const fs::path& run, const record::RunInfo& info) {
+  if (!info.lineage.empty()) return info.remote_disks;
+  const auto summary = nlohmann::json::parse(std::ifstream(run / "summary.json"), nullptr, false);
+  const auto verdict = "/promises/durability/verdict"_json_pointer;
+  return summary.contains(verdict) && summary[verdict] == "not judged" ? info.vehicle.computers() : 0;
 }
 
 }  // namespace
@@ -151,6 +159,11 @@ Kinship kinship_of(const fs::path& disk, const record::Lineage& lineage) {
   return ours == lineage.end() ? Kinship::later : Kinship::foreign;
 }
 
+std::optional<record::Position> highest_on(const fs::path& disk) {
+  const record::Position end = end_of(disk);
+  return end > 0 ? std::optional(end - 1) : std::nullopt;
+}
+
 std::optional<record::Position> require_kin(const fs::path& disk, const record::Lineage& lineage) {
   const Kinship kinship = kinship_of(disk, lineage);
   if (kinship == Kinship::foreign && lineage_of(disk).front() != lineage.front()) {
@@ -162,8 +175,7 @@ std::optional<record::Position> require_kin(const fs::path& disk, const record::
     throw vehicle::InputError(fmt::format(
         "{} is a disk of another run, or the record is older than the disk's last resume", disk.string()));
   }
-  const record::Position end = end_of(disk);
-  return end > 0 ? std::optional(end - 1) : std::nullopt;
+  return highest_on(disk);
 }
 
 std::vector<fs::path> disks_in(const fs::path& run) {
@@ -173,13 +185,23 @@ std::vector<fs::path> disks_in(const fs::path& run) {
   return disks;
 }
 
+std::vector<fs::path> disks_in_use(const fs::path& run) {
+  std::vector<fs::path> disks;
+  for_each_node(~NodeSet{0}, [&](NodeId node) {
+    fs::path disk = disk::disk_folder(run, node);
+    if (std::error_code unreadable; exists(symlink_status(disk, unreadable)))
+      disks.push_back(std::move(disk));
+  });
+  return disks;
+}
+
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const record::Lineage& lineage,
                                                      bool by_record) {
   std::vector<std::shared_ptr<disk::Medium>> media;
   record::Lineage longest = by_record ? lineage_of_log(run, lineage) : lineage;
   std::optional<KnownEras> eras;
   const auto is_stray = [&](const Stretch& one) { return !eras->may_have(one) && !eras->is_beyond(one); };
-  for (const fs::path& disk : disks_in(run)) {
+  for (const fs::path& disk : disks_in_use(run)) {
     const Kinship kinship = kinship_of(disk, longest);
     if (kinship == Kinship::later) longest = lineage_of(disk);  // two copies may each have gone on
     if (kinship == Kinship::unmarked && by_record && !eras) eras = from_record<KnownEras>(run);
@@ -194,17 +216,17 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
 }
 
 verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& info, NodeSet ungathered) {
-  const record::Lineage lineage = info.remote_disks != 0 ? lineage_of_log(run, info.lineage) : info.lineage;
+  const NodeSet remote = remote_disks_of(run, info);
+  const record::Lineage lineage = remote != 0 ? lineage_of_log(run, info.lineage) : info.lineage;
   NodeSet awaited = ungathered;
-  for_each_node(info.remote_disks, [&](NodeId node) {
+  for_each_node(remote, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(run, node);
     // A copy that was made before the last resume is out of date.
     const bool stale = lineage.size() > std::max<std::size_t>(read_mark(disk).lineage.size(), 1);
     if (!exists(disk) || (stale && kinship_of(disk, lineage) != Kinship::foreign)) awaited |= only(node);
   });
   // Up to f may be gone for good, and the rest must then have everything.
-  if (awaited != 0 && (awaited == info.remote_disks || std::popcount(awaited) > info.vehicle.bound.crashes))
-    return {};
+  if (awaited != 0 && (awaited == remote || std::popcount(awaited) > info.vehicle.bound.crashes)) return {};
   return verify::disk_log(own_disks(run, lineage));
 }
 

@@ -25,12 +25,16 @@ bool is_marked(const std::filesystem::path& disk, const record::Lineage& lineage
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);
 Kinship kinship_of(const std::filesystem::path& disk, const record::Lineage& lineage);
+// Throws disk::VersionError.
+std::optional<record::Position> highest_on(const std::filesystem::path& disk);
 // Throws vehicle::InputError if it is later or foreign, and disk::VersionError. Gives its highest position.
 std::optional<record::Position> require_kin(const std::filesystem::path& disk,
                                             const record::Lineage& lineage);
 
 // Those in a run's folder, rising.
 std::vector<std::filesystem::path> disks_in(const std::filesystem::path& run);
+// Less those that are no computer's, such as a backup beside one.
+std::vector<std::filesystem::path> disks_in_use(const std::filesystem::path& run);
 // Leaves out those of other runs, and names them on standard error. Unmarked ones can be told only
 // `by_record`.
 std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path& run,
