@@ -1,0 +1,21 @@
+"""Rejoins and bursts on vehicles that have little to spare."""
+
+import pytest
+from sketches import crash, fault, stream, write_scenario, write_vehicle
+
+
+def test_a_snapshot_that_is_only_held_up_is_not_sent_twice(simulate, root, tmp_path):
+    for at_ms in range(1000, 1200, 20):
+        scenario = write_scenario(tmp_path, 1.6, crash("c6", at_ms, restart_after_ms=8))
+        summary = simulate(root / "tests/system/full_slow_bus.toml", scenario, judged=False)
+        assert summary["marks"]["snapshot"] == 1, at_ms
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bursts-exclude-a-lone-computers-members")
+def test_repeated_bursts_exclude_no_member_of_a_lone_computer(simulate, tmp_path):
+    sensors = [f"n{n}" for n in range(4)]
+    streams = [stream(f"{name}.state", name, 50) for name in ["fc", *sensors]]
+    vehicle = write_vehicle(tmp_path, ["fc"], sensors, *streams)
+    for seed in range(1, 9):
+        scenario = write_scenario(tmp_path, 5, fault("burst", 100, frames=50, every_ms=33.3), seed=seed)
+        assert simulate(vehicle, scenario, judged=False)["exclusions"] == 0
