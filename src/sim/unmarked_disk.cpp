@@ -13,50 +13,104 @@ using protocol::core::era_at;
 
 // Several seconds of a full bus. A record loses at most half a second.
 constexpr record::Position kWidestHole = 1 << 16;
+// Entries that a disk has, and that nobody lived to deliver.
+constexpr record::Position kMostUndelivered = 1 << 12;
+constexpr std::size_t kSamplesAnEra = 64;
+
+std::uint64_t sample_of(const record::HistoryEntry& entry) {
+  return std::bit_cast<std::uint64_t>(entry.data);
+}
+
+bool meet(const Stretch& a, const Stretch& b) {
+  return a.first <= b.last + kWidestHole && b.first <= a.last + kWidestHole;
+}
+
+void extend(std::vector<Stretch>& stretches, const disk::LoggedEntry& logged) {
+  const record::Position position = logged.position;
+  if (stretches.empty() || position > stretches.back().last + kWidestHole ||
+      era_at(position) != era_at(stretches.back().last))
+    stretches.push_back({position});
+  Stretch& stretch = stretches.back();
+  stretch.last = position;
+  if (logged.entry.is_view() || std::exchange(stretch.has_messages, true)) return;
+  stretch.sample_at = position;
+  stretch.sample = sample_of(verify::recorded(logged.entry));
+}
 
 }  // namespace
 
 std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
   std::vector<Stretch> stretches;
   disk::AgreedLog log({disk::file_medium(disk)});
-  while (const std::optional<disk::LoggedEntry> logged = log.next()) {
-    const record::Position position = logged->position;
-    if (stretches.empty() || position > stretches.back().last + kWidestHole ||
-        era_at(position) != era_at(stretches.back().last))
-      stretches.push_back({position});
-    stretches.back().last = position;
-    stretches.back().has_messages |= !verify::recorded(logged->entry).is_view();
-  }
+  while (const std::optional<disk::LoggedEntry> logged = log.next()) extend(stretches, *logged);
   return stretches;
 }
 
+Reach reach_of(const std::filesystem::path& disk) {
+  const disk::DiskLog log(disk::file_medium(disk), {.read_only = true});
+  Reach reach;
+  for (StreamId stream = 0; stream < kMaxStreams; ++stream) {
+    if (const auto latest = log.latest(stream)) reach = {stream + 1U, std::max(reach.last, *latest)};
+  }
+  return reach;
+}
+
 void KnownEras::on_part(const record::Part& part) {
-  if (!part.finished) cuts_.push_back(part.to);
+  unfinished_ = !part.finished;
+  if (unfinished_) open_ends_.insert(part.to);
+}
+
+void KnownEras::on_fault(const record::Fault& fault) {
+  if (fault.kind == record::FaultKind::power_cycle && open_ends_.contains(fault.at)) cut_in_.insert(latest_);
+}
+
+bool KnownEras::lost_tail_after(std::uint32_t era) const {
+  return cut_in_.contains(era) || (era == latest_ && unfinished_);
 }
 
 void KnownEras::on_delivery(const record::Delivery& delivery) {
-  for (; !cuts_.empty() && cuts_.front() < delivery.at; cuts_.pop_front()) cut_in_.insert(latest_);
   const std::uint32_t era = era_at(delivery.first);
   latest_ = std::max(latest_, era);
   Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
   known.first = std::min(known.first, delivery.first);
   known.last = std::max<record::Position>(known.last, delivery.first + delivery.entries.size() - 1);
+  auto& samples = samples_[era];
+  for (std::size_t i = 0; i < delivery.entries.size() && samples.size() < kSamplesAnEra; ++i) {
+    if (!delivery.entries[i].is_view()) samples.emplace(delivery.first + i, sample_of(delivery.entries[i]));
+  }
 }
 
 bool KnownEras::may_have(const Stretch& stretch) const {
   const std::uint32_t era = era_at(stretch.first);
   const auto next = delivered_.lower_bound(era);
-  if (next != delivered_.end() && next->first == era)
-    return stretch.first <= next->second.last + kWidestHole &&
-           next->second.first <= stretch.last + kWidestHole;
+  if (next != delivered_.end() && next->first == era) {
+    return meet(stretch, next->second) && (lost_tail_after(era) || stretch.last <= next->second.last + kMostUndelivered);
+  }
+  if (stretch.has_messages && learnt_.contains(era)) return meet(stretch, learnt_.at(era));
   // An era may end before time 0, or begin in a tail that was lost.
   const std::uint32_t before = next == delivered_.begin() ? 0 : std::prev(next)->first;
-  return !stretch.has_messages || cut_in_.contains(before) || (before == latest_ && !cuts_.empty());
+  return !stretch.has_messages || lost_tail_after(before);
+}
+
+bool KnownEras::shares_sample(const Stretch& stretch) const {
+  const auto era = samples_.find(era_at(stretch.first));
+  if (!stretch.has_messages || era == samples_.end()) return true;
+  const auto known = era->second.find(stretch.sample_at);
+  return known == era->second.end() || known->second == stretch.sample;
+}
+
+void KnownEras::learn(const Stretch& stretch) {
+  if (stretch.has_messages) learnt_.emplace(era_at(stretch.first), stretch);
 }
 
 bool KnownEras::is_beyond(const Stretch& stretch) const {
   const std::uint32_t era = era_at(stretch.first);
-  return era > latest_ || (era == latest_ && !cuts_.empty() && stretch.first > delivered_.at(era).last);
+  return era > latest_ || (era == latest_ && lost_tail_after(era) && stretch.first > delivered_.at(era).last);
+}
+
+bool KnownEras::rules_out(const Reach& reach, std::size_t streams) const {
+  if (reach.streams == 0) return false;
+  return reach.streams > streams || (era_at(reach.last) > latest_ && !lost_tail_after(latest_));
 }
 
 UnmarkedDisk::UnmarkedDisk(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle)
@@ -71,10 +125,15 @@ void UnmarkedDisk::compare(record::Position position, const record::HistoryEntry
   advance();
 }
 
-void UnmarkedDisk::finish(const KnownEras& eras) {
+void UnmarkedDisk::finish(KnownEras& eras) {
   while (position_) advance();
-  for (const Stretch& stretch : stretches_on(disk_)) {
+  // The other computers would take its limit over, and drop the whole log.
+  const bool outlasts_lost_tail = vehicle_->hardware.disk_retention.value_or(kNever) >= std::chrono::seconds(1);
+  if (outlasts_lost_tail && log_.retained_from() > eras.end())
+    refuse(log_.retained_from(), "is the oldest that it keeps, and past the record's end");
+  for (const Stretch& stretch : stretches_) {
     if (!eras.may_have(stretch)) refuse(stretch.first, "lies where this run's log has never been");
+    eras.learn(stretch);
   }
 }
 
@@ -82,6 +141,7 @@ void UnmarkedDisk::advance() {
   const std::optional<disk::LoggedEntry> logged = log_.next();
   position_ = logged ? std::optional(logged->position) : std::nullopt;
   if (!logged) return;
+  extend(stretches_, *logged);
   const record::Position position = logged->position;
   entry_ = verify::recorded(logged->entry);
   if (entry_.is_view() ? (entry_.members() & ~vehicle_->all_nodes()) != 0
@@ -93,6 +153,18 @@ void UnmarkedDisk::refuse(record::Position position, std::string_view what) cons
   throw vehicle::InputError(
       fmt::format("{} is a disk of another run, or the record is older than it: its entry at position {} {}",
                   disk_.string(), position, what));
+}
+
+void UnmarkedDisks::on_delivery(const record::Delivery& delivery) {
+  eras.on_delivery(delivery);
+  for (UnmarkedDisk& disk : disks_) {
+    for (record::Position position = delivery.first; const record::HistoryEntry& entry : delivery.entries)
+      disk.compare(position++, entry);
+  }
+}
+
+void UnmarkedDisks::finish() {
+  for (UnmarkedDisk& disk : disks_) disk.finish(eras);
 }
 
 }  // namespace kestrel::sim
