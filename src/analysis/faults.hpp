@@ -17,8 +17,8 @@ struct Faults {
   int crashes = 0;    // failed nodes in the view at once
   FaultModel model = FaultModel::all;
   bool one_bus_out = false;  // from power-on; or else it fails at the worst moment, as the model allows
-  // Members fail at most f times in kCalmBits, and no refill is starved. The models set no such limit, so
-  // what holds only then is not proved for them.
+  // Members fail at most f times in kCalmBits, no disk is lost, and no refill is starved. The models set no
+  // such limit, so what holds only then is not proved for them.
   bool calm = false;
 
   [[nodiscard]] bool crashes_only() const { return model == FaultModel::crashes; }

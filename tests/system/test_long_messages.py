@@ -232,9 +232,18 @@ def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_
         vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
         return json.loads(kestrel("analyze", vehicle, "--json", *narrowing).stdout)["streams"][0]["worst_us"]
 
-    assert bound_us(8) >= bound_us(8, "--omissions", 0)
+    def calm_us(size, *narrowing):
+        """A lost disk's refill may hold up so patient a stream for any time."""
+        vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
+        (stream,) = json.loads(kestrel("analyze", vehicle, "--json", *narrowing, status=None).stdout)[
+            "streams"
+        ]
+        assert stream["if_calm_us"] <= stream["deadline_us"]
+        return stream["if_calm_us"]
+
+    assert calm_us(8) >= calm_us(8, "--omissions", 0)
     # A message of one frame may wait for its sender's slot, so two frames are the base.
-    assert bound_us(16, "--omissions", 0) + 30 * 111 < bound_us(256, "--omissions", 0)
+    assert calm_us(16, "--omissions", 0) + 30 * 111 < calm_us(256, "--omissions", 0)
     # The run below has no crash, so it must keep to this tighter bound.
     assert bound_us(16, "--crashes", 0) + 30 * 111 < (bound := bound_us(256, "--crashes", 0))
     faults = [{"kind": "bus_down", "bus": "b"}]

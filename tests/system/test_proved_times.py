@@ -249,3 +249,18 @@ def test_the_manuals_table_of_what_can_be_proved_is_exact(analyze, root):
                 for loops, status in ((most, 0), (most + 1, 1)):
                     text = loop_vehicle(size, faults, loops, period, deadline, phase)
                     analyze(text, "--faults", "crashes", status=status)
+
+
+def test_data_that_a_lost_disks_refill_may_hold_up_has_no_bound(kestrel, analyze, fly, tmp_path):
+    """Its bound was 146 ms, and it took 268."""
+    text = kestrel("generate", "--shape", "random", "--seed", 105).stdout
+    bulk = [one for one in analyze(text, status=1)["streams"] if one["class"] == "bulk"]
+    swap = (
+        '{{kind = "crash", node = "computer-{}", at_ms = {}, restart_after_ms = 50, disk = "empty"}}'.format
+    )
+    (tmp_path / "swaps.toml").write_text(f"duration_s = 2\nfault = [{swap(1, 1000)}, {swap(2, 1250)}]")
+    summary = fly(tmp_path / "swaps.toml")
+    assert summary["share_within_bound"] == 1
+    assert summary["max_latency_us"]["bulk"] <= max(one["worst_us"] for one in bulk)
+    assert all(not one["bounded"] and "lost disk" in one["why_none"] for one in bulk)
+    assert all(one["bounded"] for one in analyze(text, "--crashes", 0, status=None)["streams"])
