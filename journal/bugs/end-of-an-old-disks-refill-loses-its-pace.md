@@ -13,4 +13,6 @@ pressing. The flapping computer's censuses then took most of the spare time.
 
 **Test:** `test_a_disk_goes_back_to_an_old_copy_as_the_first_computer_flaps`.
 
-**Left:** with a flap every 70 ms no census ends, so the old disk is not refilled at all. That run is past Durability's limit by the checker's count. Pages are also often sent twice beside a first computer that flaps.
+**With a flap every 70 ms** no census ended, so the old disk was never refilled: the first computer called a new one each time that it came back. Now one that has lately dropped
+out twice neither asks for the others nor starts their census over. Pressing a census that had been cut short for 1,000,000 bit times did not help, since its first round ended
+now and then. Test: `test_an_old_disk_is_refilled_although_the_first_computer_never_stays_for_a_census`.

@@ -27,12 +27,7 @@ the checksums that slows it by 2%.
 - The plan's figure for the spare share was up to 4 points too high, so the share is measured.
 - Counting a standstill as spare time, and a long absence as a lost disk, failed 41 more of the 2,000 seeds, with two faults of the ledger.
 
-**Open.** The first three have expected failures in that file.
-
-- Bulk's deadlines at the limit.
-- Last copies on a computer that flaps: it serves pages only as a member.
-- With f+1 copies left the refill may be behind by 24,000 bit times and a sixteenth of its work, so four disks that go at the last moment can lose a few entries (84 on `hot-senders`, at its limit).
-- The checker counts the time of refused messages as spare, so its limit moves forward as the refill presses.
+**Open.** Bulk's deadlines at the limit, which have an expected failure in that file. See plain-swaps-outrun-the-refill for the rest.
 
 **Test.** `test_refill_pace.py`: `test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class` and
 `test_the_start_of_a_page_outlives_its_sender`. `test_refill.py` and `disk-refill-48` have their first pace again.

@@ -13,6 +13,34 @@ The first guess, the gap between snapshots during a refill, was wrong: the trace
 
 **Tests:** `test_a_vehicle_with_less_of_such_messages_refills_in_time`, `test_a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time`.
 
-**Still open:** the three vehicles at 125 and 500 kbit/s (`test_swaps_follow_each_other_quickly_on_a_slow_bus`). Their traces show two losses of time in each swap. The bus is up to 65% idle
-from the crash of the computer that serves until its removal or restart. Then the snapshot, the rinse, and the pages and inventories that a newcomer asks for take nearly all spare time, for up to 120 ms at 125 kbit/s.
-No fix was tried. Next: let another computer take over a silent refill before the removal, and keep copying during a census.
+## The other vehicles, and their kind
+
+A script drew 362 vehicles (125 kbit/s to 1 Mbit/s, 3 to 9 computers, some with a node that flaps, noise or a dead bus) and emptied every disk, the last as soon as the spare
+time of the same run with its disks kept could have copied the log. 88 of those runs lost 40,395 messages.
+
+| cause | fix |
+| --- | --- |
+| Copying began only after the newcomer's admission and a census, often two. | A blank disk gives notice, and the others copy what they hold. A pressing census replaces a waiting one. |
+| The bus was idle from a server's crash until its removal. | A holder takes over after 500 idle bit times for each holder before it. A census goes on without a silent computer. |
+| Each swap cost two more censuses. | They wait for 64 times their length of copying, and for the end of a short refill. |
+| Waiting for lulls lost up to a twentieth of the spare time. | A lost disk's pages take every gap. |
+| The debt left out the entries between a start and its snapshot, and was understated while the slowest data caught up. | Both are counted. |
+| A last holder that flapped waited 145 ms for each snapshot, and a census without it forgot its copies. | It gets one at once, and is awaited. Beside such a computer the refill runs 80,000 bit times ahead. |
+| A new disk whose computer flapped got no long page whole. | It is sent pages of 64 entries. |
+
+It also pressed without need. It took no account of dense pages still to come, dropped its lead at each census, and counted rinses as spare time and a newcomer's later absences as losses.
+
+**Result.** 48 of the 362 lose 16,343. With a quarter more time, 11 of 184 others lose. If each disk waits for the whole refill of the last f, none of 235 do (2 before).
+Of 3,000 campaign seeds from 201000000, 30 miss a deadline (37 before, 18 on 0.4.0).
+
+**Cost.** Beside a computer that flaps, the most patient data is refused sooner and for longer.
+
+**Tried.** A lead of 8,000 bit times, in place of 16,000, spares three of those seeds, but four more drawn runs lose. A code for streams by their rate would save 1.3 bits of about 65, and was not built.
+Salvaging a page each time that it was asked for again struck off entries that a later newcomer lacked.
+
+**Open.** Nearly all that still lose have a short log or no patient data. A swap's snapshot, notice and broken page take 5,000 to 25,000 bit times, which Durability counts as spare, and pages
+of 8-byte messages win back only 3%. The rest could come only from prompt data. A third rank above that was not built: under the model `all` no stream below it would have a bound.
+
+**Tests**, in test_refill_pace.py: `test_swaps_follow_each_other_quickly_on_a_slow_bus`, `test_the_last_copies_are_on_a_computer_that_flaps`, `test_four_disks_go_at_the_last_moment_of_a_short_refill`,
+`test_one_of_three_computers_flaps_while_the_other_disks_go`, `test_five_disks_go_within_two_seconds_beside_long_snapshots`. The expected failure is
+`test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data`.

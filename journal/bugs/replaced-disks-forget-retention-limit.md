@@ -14,5 +14,6 @@ refill.
 **Test.** `Replay.OfDroppedPositionsStaysProvisionalAfterEveryDiskWasReplaced`;
 `test_dropped_positions_stay_provisional_after_every_disk_is_replaced`.
 
-**Also.** The first input replaces three disks in 4 s, while a refill needs over 6. So it is past the limit of f lost disks, and loses
-entries that are above the retention limit too.
+**Also.** The first input replaces three disks in 4 s, and lost entries above the limit too. The limit rose only when a segment was sealed, so the refill began with 3 s
+of entries that the user had not asked to keep, and never reached the newest. The others now raise it when a blank disk comes (`Store::trim`). The cost is that they then keep
+no more than the span. Test: `test_a_new_disk_gets_only_what_the_retention_limit_keeps`.

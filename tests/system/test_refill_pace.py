@@ -91,10 +91,55 @@ def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
     assert losses(fly(root / "vehicles/hot-senders.toml", faults)) == []
 
 
-@pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
-def test_swaps_follow_each_other_quickly_on_a_slow_bus(simulate, root, name):
+@pytest.fixture
+def drawn_losses(simulate, root):
+    """drawn_losses(NAME): of a vehicle and swaps that were drawn just inside Durability's limit."""
     folder = root / "tests/system/quick_swaps"
-    assert losses(simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", judged=False)) == []
+    return lambda name: losses(simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", judged=False))
+
+
+@pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
+def test_swaps_follow_each_other_quickly_on_a_slow_bus(drawn_losses, name):
+    assert drawn_losses(name) == []
+
+
+@pytest.mark.parametrize("name", ["old-disk-flaps", "last-holder-flaps"])
+def test_one_of_three_computers_flaps_while_the_other_disks_go(drawn_losses, name):
+    assert drawn_losses(name) == []
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Durability counts the swaps' snapshots as spare time, and only patient data can make up for them",
+)
+@pytest.mark.parametrize("name", ["short-log", "no-patient-data", "new-disk-flaps"])
+def test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data(drawn_losses, name):
+    assert drawn_losses(name) == []
+
+
+def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):
+    order = [f"computer-{number}" for number in range(1, 6)]
+    faults = swaps(200, 625, 1050, 1475, 1900, order=order)
+    assert losses(fly(root / "vehicles/streams-1000.toml", faults)) == []
+
+
+def test_an_old_disk_is_refilled_although_the_first_computer_never_stays_for_a_census(
+    kestrel, fly, nine, tmp_path
+):
+    old = {"kind": "crash", "node": "dh-b", "at_ms": 600, "restart_after_ms": 20, "disk": "old"}
+    others = {"kind": "power_cycle", "at_ms": 3000, "for_ms": 10, "disk": "empty", "nodes": COMPUTERS[:4]}
+    fly(nine, [*flapping("fc-a", 70), old, others])
+    log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
+    assert [line["pos"] for line in log[:5000]] == list(range(5000))
+
+
+def test_a_new_disk_gets_only_what_the_retention_limit_keeps(fly, root, tmp_path):
+    """The disks still hold all three seconds, which would take longer to copy than the swaps leave."""
+    vehicle = (root / "vehicles/nodes-3.toml").read_text()
+    (tmp_path / "brief.toml").write_text(f"{vehicle}\n[hardware]\ndisk_retention_s = 0.2\n")
+    order = [f"computer-{number}" for number in (1, 2, 3)]
+    assert losses(fly(tmp_path / "brief.toml", swaps(3000, 3800, 4600, order=order))) == []
 
 
 @pytest.mark.parametrize("every_ms", [100, 150])

@@ -34,6 +34,7 @@ class Arrivals {
     on_coming(joiners, moment);
     coming_ &= ~joiners;
     forget(leavers & ~coming_);
+    for_each_node(leavers, [&](Seat seat) { left_at_[seat] = {context_.now, left_at_[seat].last}; });
     for_each_node(leavers,
                   [&](Seat seat) { dropouts_[seat] = std::min(dropouts_[seat] + 1, kManyDropouts); });
   }
@@ -71,12 +72,25 @@ class Arrivals {
   [[nodiscard]] SeatSet blanks() const { return blanks_; }
   // The last of those lacks all that came before.
   [[nodiscard]] Position blank_end() const { return blank_end_; }
+  // They have lately dropped out twice.
+  [[nodiscard]] SeatSet unsteady() const {
+    const Nanos lately = context_.now - kUnsteadyBits * context_.timing.bit;
+    SeatSet found = 0;
+    for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
+      found |= left_at_[seat].before > lately ? seat_bit(seat) : 0;
+    return found;
+  }
   // Some computer keeps dropping out.
   [[nodiscard]] bool flapping() const { return std::ranges::max(dropouts_) == kManyDropouts; }
 
  private:
   static constexpr int kManyDropouts = 3;
+  static constexpr int kUnsteadyBits = 500'000;
 
+  struct Departures {
+    Nanos last = kLongAgo;
+    Nanos before = kLongAgo;
+  };
   struct Arrival {
     Moment moment;
     Nanos heard_at = kLongAgo;
@@ -89,6 +103,7 @@ class Arrivals {
   const Context& context_;
   std::array<Arrival, kMaxComputers> arrivals_{};
   std::array<int, kMaxComputers> dropouts_{};
+  std::array<Departures, kMaxComputers> left_at_{};
   Position blank_end_ = 0;
   SeatSet coming_ = 0;
   SeatSet blanks_ = 0;

@@ -53,8 +53,7 @@ Nanos Pressure::presses_from(Position short_of_copies, bool flapping) const {
   if (risk_ == Risk::at_risk) {
     const bool few = std::max(short_of_copies, scarcest_) <= kFewEntries;
     const Nanos starved_at = few ? kLongAgo : line_.last_idle() + bits(kStarvedBits);
-    return std::min(pace_.owes_from(allowed - bits(kSwapBits) * std::max(2 * copies_ - 1, 1) / 2),
-                    std::max(starved_at, owed_at_));
+    return std::min(pace_.owes_from(allowed - bits(kSwapBits) * 3 / 2), std::max(starved_at, owed_at_));
   }
   // What a plain swap leaves it behind by must cost no deadline while there are f+1 copies.
   const Nanos harmless = context_.timing.slowest_deadline / kDeadlineToSprint;
