@@ -200,3 +200,14 @@ def test_fetch_latest_ends_while_one_computer_keeps_restarting(fetch, node, ever
     answer, log = fetch("fetch_latest()", 1, crash("panel", 200, 10), *flaps)
     assert answer["entries"][-1][1] == b"2".hex() and answer["provisional"] is None
     assert answer["entries"][0][0] < log[len(log) * 3 // 4][0]
+
+
+@pytest.mark.parametrize("ask_ms", range(0, 6))
+def test_fetch_latest_ends_although_a_steward_is_switched_off(fetch, ask_ms):
+    leaves = (
+        '{kind = "leave", node = "c", at_ms = 100, restart_after_ms = 200}',
+        '{kind = "leave", node = "a", at_ms = 100.01}',
+    )
+    cut = '{kind = "link_down", node = "a", at_ms = 170, for_ms = 25}'
+    answer, _ = fetch("fetch_latest()", 0.7, *leaves, cut, crash("panel", 250, 20), ask_ms=30 + 5 * ask_ms)
+    assert answer["entries"][-1][1] == b"2".hex()

@@ -61,3 +61,15 @@ def test_a_needed_leaver_that_loses_its_membership_keeps_the_group_going(
     assert any(line["ev"] == "accept" and line["t"] > 550_000 for line in history)
     assert sum(line.get("kind") == "left" for line in history) == 1
     assert summary["violations"] == 0
+
+
+@pytest.mark.parametrize("node", ["imu", "fc-a"])
+def test_a_node_that_leaves_just_before_its_view_stays_out(simulate, history_of, vehicle, tmp_path, node):
+    def lines_after_the_cut(*more):
+        simulate(vehicle, write_scenario(tmp_path, 0.3, fault("link_down", 100, node=node, for_ms=50), *more))
+        history = history_of(tmp_path / "run", "--event", "view,fault")
+        return [line for line in history if line.get("node") == node and line["t"] > 150_000]
+
+    back_ms = lines_after_the_cut()[0]["t"] / 1000
+    lines = lines_after_the_cut(fault("leave", round(back_ms - 0.3, 3), node=node))
+    assert [line.get("kind", line["ev"]) for line in lines] == ["leave", "left", "crash"]

@@ -38,3 +38,12 @@ def test_a_beat_that_is_loaded_again_excludes_nobody(play, name):
 
 def test_a_lone_computer_removes_its_busy_peer_in_time(play):
     assert play("lone-computer")["promises"]["membership"]["verdict"] == "held"
+
+
+def test_the_beats_that_a_carry_held_up_are_made_up(play):
+    assert play("carry-after-a-short-pause")["promises"]["membership"]["verdict"] == "held"
+
+
+def test_a_leaver_leaves_the_carry_to_a_member(play):
+    summary = play("leaver-would-carry")
+    assert summary["group_restarts"] == 0 and summary["promises"]["membership"]["verdict"] == "held"

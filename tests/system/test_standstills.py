@@ -184,3 +184,16 @@ def test_the_limit_on_urgent_streams_is_explained(too_many_urgent):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan is made after the file has been read")
 def test_the_limit_on_urgent_streams_names_the_line(too_many_urgent):
     assert re.search(r"vehicle.toml:\d+: ", too_many_urgent)
+
+
+def test_a_lone_computers_equal_messages_are_not_held_by_its_guardian(simulate, tmp_path):
+    """Nothing gets through once its peer is gone, so the guardian forgets none of the frames from before."""
+    vehicle = write_vehicle(tmp_path, ["fc"], ["imu"], stream("tick", "fc", 10, bytes=0, offset_ms=5))
+    for deadline_ms in 2, 10:
+        text = vehicle.read_text().replace("control = 10", f"control = {deadline_ms}")
+        (tmp_path / "lone.toml").write_text(text)
+        summary = simulate(
+            tmp_path / "lone.toml", write_scenario(tmp_path, 1.3, crash("imu", 400)), judged=False
+        )
+        late = summary["promises"]["timeliness"]["first"]
+        assert summary["refused"] == 0 and not late
