@@ -10,7 +10,7 @@
   gap, so for those beats they hold a byte that differs.
 - A computer that was no member carried the log, and then had to let it go, since it had delivered none of it. The era ended. It now leaves the carry to others.
 
-**Cost.** Every quiet node sends a life-sign just after a carry. 7,000 campaign seeds show no more missed deadlines.
+**Cost.** Every quiet node sends a life-sign just after a carry. Of 7,000 campaign seeds, 113 miss a deadline where 111 did, and 38 a removal where 47 did.
 
 **What failed.** Counting a vouch as in vain from when the beat was due cured none of the rest.
 

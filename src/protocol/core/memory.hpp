@@ -19,10 +19,9 @@ class Arena {
   template <class T>
   std::span<T> take(std::size_t count) {
     static_assert(alignof(T) <= 8);
-    const std::size_t offset = used_;
-    used_ += (count * sizeof(T) + 7) / 8 * 8;  // NOLINT(bugprone-sizeof-expression): T may be a pointer
-    if (!fits() || count == 0) return {};
-    T* first = static_cast<T*>(static_cast<void*>(block_.data() + offset));
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): T may be a pointer
+    T* first = static_cast<T*>(reserve(count * sizeof(T)));
+    if (first == nullptr) return {};
     std::uninitialized_value_construct_n(first, count);
     return {first, count};
   }
@@ -37,6 +36,12 @@ class Arena {
   [[nodiscard]] bool fits() const { return used_ <= block_.size(); }
 
  private:
+  // Once for all types, to save flash.
+  [[gnu::noinline]] void* reserve(std::size_t bytes) {
+    const std::size_t offset = std::exchange(used_, used_ + (bytes + 7) / 8 * 8);
+    return fits() && bytes != 0 ? block_.data() + offset : nullptr;
+  }
+
   std::span<std::byte> block_;
   std::size_t used_ = 0;
 };
