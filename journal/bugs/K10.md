@@ -6,7 +6,8 @@
 time come from searches.
 
 **Why it is open.** Payloads are masked, so worst-case stuffing needs bytes that are chosen against the mask. Counting it adds about a sixth to each frame, which is more than Kestrel-9 has
-to spare without any fault. The gates' losses and the carry have no derivation yet.
+to spare without any fault. That was tried: 59 of 200 generated vehicles stay proved, where 131 are, and of Kestrel-9 only attitude, even at f = 0. `six-nodes` would stay proved,
+but to give such bounds only where they suffice would let fewer faults raise a bound. The gates' losses and the carry have no derivation yet.
 
 **What was done.** `analyze` lists each of these figures among its assumptions. A carry was 10,000 bit times on any vehicle, but forced ones stop Kestrel-9's deliveries for up to 26 ms,
 and those of a thousand streams for 43. It is now a stall, with its testimonies, snapshots and release, all from the plan. So long messages, which enlarge a snapshot, raise every bound for `all`, and one of 256 bytes is no longer proved there within 100 ms. A bus that dies and returns needed nothing more: in 150 runs of `six-nodes`
