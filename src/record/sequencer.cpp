@@ -24,6 +24,7 @@ std::uint32_t append(std::vector<Value>& pool, std::span<const Value> values) {
 Sequencer::Sequencer(std::vector<Observer*> observers)
     : observers_(std::move(observers)), chains_(kLeastChains) {
   lives_.fill(1);
+  answered_at_.fill(kNever);
 }
 
 // A node's own order wins over its timestamps, should they ever step back.
@@ -48,15 +49,29 @@ void Sequencer::add(const Event& event) {
   pending_.events.push_back(event);
 }
 
-// Faults go before the nodes' lines of their instant, but a node may answer one of its own lines by leaving.
+bool Sequencer::follows_lines(const Fault& fault) const {
+  using enum vehicle::FaultKind;
+  if (fault.kind == leave) return turns_.at(fault.node).at == fault.at;
+  const bool of_its_life =
+      fault.kind == left || fault.kind == crash || fault.kind == restart || fault.kind == wrong_plan;
+  return of_its_life && fault.node != kNoNode && answered_at_.at(fault.node) == fault.at;
+}
+
 void Sequencer::add(const Fault& fault) {
-  const bool answers = fault.kind == vehicle::FaultKind::leave && turns_.at(fault.node).at == fault.at;
-  pending_.items.push_back(
-      {.turn = answers ? next_turn(fault.node, lives_[fault.node], fault.at) : Turn{fault.at, fault_count_++},
-       .at = fault.at,
-       .nodes = answers ? only(fault.node) : 0,
-       .index = append(pending_.faults, {&fault, 1}),
-       .kind = Kind::fault});
+  if (!follows_lines(fault)) return add_ahead(fault);
+  answered_at_[fault.node] = fault.at;
+  pending_.items.push_back({.turn = next_turn(fault.node, lives_[fault.node], fault.at),
+                            .at = fault.at,
+                            .nodes = only(fault.node),
+                            .index = append(pending_.faults, {&fault, 1}),
+                            .kind = Kind::fault});
+}
+
+void Sequencer::add_ahead(const Fault& fault) {
+  pending_.items.push_back({.turn = {fault.at, fault_count_++},
+                            .at = fault.at,
+                            .index = append(pending_.faults, {&fault, 1}),
+                            .kind = Kind::fault});
 }
 
 void Sequencer::add(const Batch& batch, std::span<const HistoryEntry> entries) {

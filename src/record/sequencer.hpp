@@ -27,7 +27,12 @@ class Sequencer {
   void add(const Batch& batch, std::span<const HistoryEntry> entries);
   // Of a long message among those, before the next watermark.
   void add_body(ByteSpan body) { pending_.bodies.add(body); }
+  // Faults go before the nodes' lines of their instant. But a node may answer one of its own lines by
+  // leaving, and then that and the end of its life follow them.
   void add(const Fault& fault);
+  [[nodiscard]] bool follows_lines(const Fault& fault) const;
+  // For one that came before the lines that have been added since.
+  void add_ahead(const Fault& fault);
   void add(const Attempt& attempt) { attempts_.push_back(attempt); }
   void add_boot(std::span<const Attempt> attempts) {
     for (Observer* observer : observers_) observer->on_boot(attempts);
@@ -81,6 +86,7 @@ class Sequencer {
   std::vector<std::pair<Nanos, std::uint32_t>> order_;
   std::array<Turn, kMaxNodes> turns_{};
   std::array<std::uint32_t, kMaxNodes> lives_{};
+  std::array<Nanos, kMaxNodes> answered_at_{};  // by leaving
   std::uint32_t fault_count_ = 0;
   Nanos released_until_ = kLongAgo;
   std::vector<Attempt> attempts_;

@@ -43,7 +43,8 @@ void Recorder::set_zero(Nanos zero) {
   if (!boot_attempts_.empty()) sink_.add_boot(std::exchange(boot_attempts_, {}));
   for (const record::Fault& fault : boot_faults_) {
     // The window that holds time 0 also holds these omissions.
-    if (fault.kind != vehicle::FaultKind::omission || fault.at > zero - vehicle_.bound.window) add(fault);
+    if (fault.kind != vehicle::FaultKind::omission || fault.at > zero - vehicle_.bound.window)
+      sink_.add_ahead(dated(fault));
   }
 }
 
@@ -127,17 +128,23 @@ void Recorder::add(const wire::Attempt& attempt) {
 }
 
 void Recorder::add(record::Fault fault) {
-  if (zero_ == kNever) {
+  // All of the boot is at time 0, and the nodes' lines do not wait for that to be known.
+  if (zero_ == kNever && !sink_.follows_lines({.kind = fault.kind, .node = fault.node})) {
     boot_faults_.push_back(fault);
-    return;
+  } else {
+    sink_.add(dated(fault));
   }
+}
+
+// In vehicle time. This also traces it.
+record::Fault Recorder::dated(record::Fault fault) const {
   if (trace_ != nullptr) {
     fmt::print(trace_, "{:12.1f} FAULT {} {} buses={}\n", trace_us(fault.at), name_of(fault.kind),
                fault.node == kNoNode ? "-" : names(only(fault.node)), fault.buses);
   }
   fault.at = vehicle_time(fault.at);
   fault.until = vehicle_time(fault.until);
-  sink_.add(fault);
+  return fault;
 }
 
 void Recorder::watermark(Nanos bus_time) {

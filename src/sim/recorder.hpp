@@ -36,6 +36,7 @@ class Recorder {
 
  private:
   void add(const node::Claim& claim);
+  [[nodiscard]] record::Fault dated(record::Fault fault) const;
   void print(const wire::Attempt& attempt, const deploy::FrameLabel& label) const;
   [[nodiscard]] double trace_us(Nanos bus_time) const;
   [[nodiscard]] std::string names(NodeSet nodes) const;

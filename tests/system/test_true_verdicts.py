@@ -98,3 +98,29 @@ def test_a_disk_that_the_scenario_empties_is_recorded_so_only_once(simulate, his
     lines = history_of(tmp_path / "run", "--event", "fault")
     assert [line["disk"] for line in lines if line["kind"] == "restart"] == ["empty", "kept"]
     assert "# inexact" not in summary["replay"]
+
+
+@pytest.mark.parametrize("calls", ["self.node.leave(); {}", "{}; self.node.leave()"], ids=["first", "last"])
+@pytest.mark.parametrize("callback", ["on_start(self)", "on_view(self, view)"])
+@pytest.mark.parametrize("life", [1, 2])
+def test_a_program_may_leave_from_its_first_callbacks(
+    kestrel, heater, environment, tmp_path, life, callback, calls
+):
+    """Its lines keep their order, so its next life is taken for no leaver."""
+    submit = "self.node.submit('heater.state', b'x')"
+    vehicle = heater(
+        f"""
+        def {callback}:
+            if self.node.life == {life} and not hasattr(self, "asked"):
+                self.asked = True
+                {calls.format(submit)}
+            elif self.node.life > {life}:
+                self.node.set_timer(self.node.now_ns + 50 * kestrel.MS)
+        def on_timer(self): {submit}
+        """
+    )
+    faults = ['{kind = "crash", node = "heater", at_ms = 20, restart_after_ms = 30}'] * (life - 1)
+    faults.append('{kind = "restart", at_ms = 200}')
+    (tmp_path / "faults.toml").write_text(f"duration_s = 0.4\nfault = [{', '.join(faults)}]")
+    kestrel("run", vehicle, tmp_path / "faults.toml", "--out", tmp_path / "run", env=environment)
+    assert summary_of(tmp_path / "run")["accepted"] > 0
