@@ -86,6 +86,7 @@ bool Runner::follow_up() {
   for (std::size_t calls = 0; !over_ && carry_out_one(); any = true) {
     if (++calls > node::kMostCallsFromRefusals) __builtin_trap();
   }
+  over_ |= left_;
   return any;
 }
 
@@ -100,6 +101,9 @@ bool Runner::carry_out_one() {
     if (!stack_->replay(now_, *range)) on_fetch_done();
   } else if (std::exchange(wants_latest_, false)) {
     if (!stack_->fetch_latest(now_)) on_fetch_done();
+  } else if (std::exchange(owes_left_, false)) {  // after the answers to what it asked for as it was excluded
+    application_.on_left();
+    left_ = true;
   } else {
     return false;
   }
@@ -214,11 +218,6 @@ void Runner::on_deliver(node::Position first, std::span<const protocol::Entry> e
 void Runner::on_fetch_done() {
   fetching_ = false;
   application_.on_fetch_done();
-}
-
-void Runner::on_left() {
-  over_ = true;
-  application_.on_left();
 }
 
 }  // namespace kestrel::firmware

@@ -64,7 +64,7 @@ class Runner final : node::Host, public protocol::Listener {
   }
   void on_provisional(node::Position from) override { application_.on_provisional(from); }
   void on_fetch_done() override;
-  void on_left() override;
+  void on_left() override { owes_left_ = true; }
   void on_wrong_plan() override { application_.on_wrong_plan(); }
 
   const Boot& boot_;
@@ -88,6 +88,8 @@ class Runner final : node::Host, public protocol::Listener {
   bool wants_latest_ = false;
   bool fetching_ = false;
   bool leaving_ = false;
+  bool owes_left_ = false;
+  bool left_ = false;
   bool over_ = false;
 };
 

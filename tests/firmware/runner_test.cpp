@@ -25,7 +25,10 @@ struct Rig final : Board, protocol::Stack, node::Application {
     protocol::core::Plan plan;
     plan.ids = ids;
     plan.timing.frame = 160us;
-    Runner(boot, vehicle, *this, arena).run(*this, *this, plan);
+    Runner runner(boot, vehicle, *this, arena);
+    listener = &runner;
+    runner.run(*this, *this, plan);
+    listener = nullptr;
   }
 
   can::Controllers& controllers() override { std::abort(); }
@@ -78,7 +81,11 @@ struct Rig final : Board, protocol::Stack, node::Application {
     on_refusal();
   }
 
+  void on_excluded() override { host->submit(0, std::vector<std::uint8_t>(254)); }
+  void on_left() override { notes += "left "; }
+
   node::Host* host = nullptr;
+  protocol::Listener* listener = nullptr;
   std::function<void()> begin = [] {};
   std::function<void()> on_stack_timer = [] {};
   std::function<void()> on_fired = [] {};
@@ -153,6 +160,17 @@ TEST(Runner, SwitchingOffWaitsForTheOutcomesForASecondAtMost) {
     EXPECT_EQ(rig.notes, "wind_down ");
     EXPECT_EQ(rig.stopped_at, stopped_at);
   }
+}
+
+TEST(Runner, WhatALeaverSubmitsAsItIsExcludedIsAnsweredBeforeItHasLeft) {
+  Rig rig;
+  rig.begin = [&] { rig.wake_at(5ms); };
+  rig.on_stack_timer = [&] {
+    rig.listener->on_excluded();
+    rig.listener->on_left();
+  };
+  rig.fly();
+  EXPECT_EQ(rig.notes, "submit0=0 left ");
 }
 
 TEST(Runner, ARetryFindsRoomOnceTheQueueHasDrained) {
