@@ -6,6 +6,6 @@
 
 **Fix.** The message gives the count, the deadline that makes a stream urgent, the limit and the first stream past it. The manual states the limit.
 
-**Still open.** It names no line. The limit is the default protocol's, and the plan is made after the file has been read.
+The plan is made after the file has been read, so each stream now keeps its file and line for the message. So does the baselines' refusal of a long message.
 
-**Tests.** `test_the_limit_on_urgent_streams_is_explained`, and the expected failure after it.
+**Tests.** `test_the_limit_on_urgent_streams_is_explained` and `test_the_limit_on_urgent_streams_names_the_line`.

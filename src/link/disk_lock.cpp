@@ -17,7 +17,7 @@ Fd lock_disk(const std::filesystem::path& folder, int node) {
   constexpr std::chrono::seconds kTimeToDie{3};
   std::error_code shown_by_open;
   std::filesystem::create_directories(folder, shown_by_open);
-  Fd file(::open((folder / ".kestrel-lives").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  Fd file(::open((folder / kLivesFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
   const WallClock::time_point deadline = WallClock::now() + kTimeToDie;
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
     ByteLock byte{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = node, .l_len = 1, .l_pid = 0};

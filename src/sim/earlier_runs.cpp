@@ -5,6 +5,7 @@
 #include <charconv>
 #include <map>
 
+#include "link/disk_lock.hpp"
 #include "record/chunk_file.hpp"
 #include "sim/disk_marks.hpp"
 #include "sim/run_folder.hpp"
@@ -17,8 +18,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kShelves = "earlier";
 // The verdict goes first, so that a move that is cut short leaves none beside half a run.
-constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr", "disks",
-                               kSpareDisks,    "logs",        "id",        "token"};
+constexpr std::array kRunFiles{"summary.json", "report.html", "record.kr", "disks",         kSpareDisks,
+                               "logs",         "id",          "token",     link::kLivesFile};
 
 std::map<std::uint64_t, fs::path, std::greater<>> numbered_shelves(const fs::path& folder) {
   std::map<std::uint64_t, fs::path, std::greater<>> shelves;

@@ -47,6 +47,10 @@ void refuse_deep_keys(std::string_view text, std::string_view source) {
   }
 }
 
+std::string prefix_of(const toml::source_region& where) {
+  return fmt::format("{}:{}: ", where.path ? *where.path : "input", std::max(where.begin.line, 1U));
+}
+
 }  // namespace
 
 toml::table parse_toml(std::string_view text, std::string_view source) {
@@ -59,9 +63,10 @@ toml::table parse_toml(std::string_view text, std::string_view source) {
 }
 
 void fail_at(const toml::source_region& where, std::string_view cause) {
-  throw InputError(
-      fmt::format("{}:{}: {}", where.path ? *where.path : "input", std::max(where.begin.line, 1U), cause));
+  throw InputError(prefix_of(where).append(cause));
 }
+
+Origin TomlTable::origin() const { return {prefix_of(table_->source())}; }
 
 void TomlTable::fail(std::string_view key, std::string_view cause) const {
   const toml::node* value = find(key);

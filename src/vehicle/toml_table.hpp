@@ -27,6 +27,7 @@ class TomlTable {
   void require(const std::vector<std::string_view>& keys) const;
   // At the key's line, or the table's if the key is absent.
   [[noreturn]] void fail(std::string_view key, std::string_view cause) const;
+  [[nodiscard]] Origin origin() const;
 
   [[nodiscard]] const toml::node* find(std::string_view key) const { return table_->get(key); }
   [[nodiscard]] std::vector<std::string> keys_in_file_order() const;

@@ -181,6 +181,5 @@ def test_the_limit_on_urgent_streams_is_explained(too_many_urgent):
     assert re.search(r"256 streams .* under 20 ms.* at most 255 .* s255", too_many_urgent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan is made after the file has been read")
 def test_the_limit_on_urgent_streams_names_the_line(too_many_urgent):
     assert re.search(r"vehicle.toml:\d+: ", too_many_urgent)
