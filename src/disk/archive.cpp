@@ -167,6 +167,7 @@ Views Archive::views() {
 void Archive::scrub() {
   const auto next = scrubbed_ >= tail_.id ? sealed_.begin() : sealed_.upper_bound(scrubbed_);
   scrubbed_ = next == sealed_.end() ? tail_.id : next->first;
+  medium_->uncache(scrubbed_);
   recheck(scrubbed_);
 }
 

@@ -2,8 +2,17 @@
 
 import itertools
 import os
+import shutil
 
 from preload import preload
+
+
+def test_the_scrub_finds_damage_that_the_page_cache_hides(kestrel, six, tmp_path):
+    run = tmp_path / "run"
+    kestrel("run", six, "--duration", 6, "--out", run, env=os.environ | preload("cached_damage", tmp_path))
+    for other in "node-01", "node-02":
+        shutil.rmtree(run / "disks" / other)
+    kestrel("log", run)
 
 
 def test_the_id_and_the_token_are_synced_before_any_entry(kestrel, six, tmp_path):
