@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "protocol/core/plan.hpp"
 #include "vehicle/input_error.hpp"
 #include "verify/disk_log.hpp"
@@ -84,7 +86,8 @@ bool KnownEras::may_have(const Stretch& stretch) const {
   const std::uint32_t era = era_at(stretch.first);
   const auto next = delivered_.lower_bound(era);
   if (next != delivered_.end() && next->first == era) {
-    return meet(stretch, next->second) && (lost_tail_after(era) || stretch.last <= next->second.last + kMostUndelivered);
+    return meet(stretch, next->second) &&
+           (lost_tail_after(era) || stretch.last <= next->second.last + kMostUndelivered);
   }
   if (stretch.has_messages && learnt_.contains(era)) return meet(stretch, learnt_.at(era));
   // An era may end before time 0, or begin in a tail that was lost.
@@ -128,7 +131,8 @@ void UnmarkedDisk::compare(record::Position position, const record::HistoryEntry
 void UnmarkedDisk::finish(KnownEras& eras) {
   while (position_) advance();
   // The other computers would take its limit over, and drop the whole log.
-  const bool outlasts_lost_tail = vehicle_->hardware.disk_retention.value_or(kNever) >= std::chrono::seconds(1);
+  const bool outlasts_lost_tail =
+      vehicle_->hardware.disk_retention.value_or(kNever) >= std::chrono::seconds(1);
   if (outlasts_lost_tail && log_.retained_from() > eras.end())
     refuse(log_.retained_from(), "is the oldest that it keeps, and past the record's end");
   for (const Stretch& stretch : stretches_) {

@@ -37,7 +37,9 @@ class KnownEras final : public record::Observer {
   void on_fault(const record::Fault& fault) override;
   void on_delivery(const record::Delivery& delivery) override;
   // Once the whole record has been read.
-  [[nodiscard]] record::Position end() const { return delivered_.empty() ? 0 : delivered_.at(latest_).last + 1; }
+  [[nodiscard]] record::Position end() const {
+    return delivered_.empty() ? 0 : delivered_.at(latest_).last + 1;
+  }
   [[nodiscard]] bool may_have(const Stretch& stretch) const;
   // False if the record has other bytes in its first message.
   [[nodiscard]] bool shares_sample(const Stretch& stretch) const;
