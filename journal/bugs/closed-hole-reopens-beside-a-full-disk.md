@@ -1,19 +1,22 @@
-# closed-hole-reopens-beside-a-full-disk
+# closed-hole-reopens-beside-a-full-disk, and closed-hole-reopens-when-its-closer-crashes
 
-**Found by** a tester of the core (a model), at 48a7129e.
+**Found by** a tester of the core (a model) at 48a7129e, and the second by a tester of the first fix.
 
 **How it showed.** One disk was out for a start, while another was full. A replay was final with 101 entries, and final with 104 once the disk was back.
 
-**Cause.** A hole was final with all but f closings, and an entry won against fewer. So when f of those disks were exchanged for old ones, the hole opened again.
+**Cause.** A hole was final with all but f closings. When f of those disks were exchanged for old ones, the hole opened again.
 
-**Fix.** Beside even one closing, an entry that is on at most f disks is not copied, and the others close the stretch too. A disk closes only what
-all lacked, so no accepted message is there.
+**First fix, which failed.** One surviving closing won over an entry on at most f disks. I argued that its computer could be away only past a stated limit.
+The tester crashed it 1 ms after the first view, and got 101, 104 and 101. The two disks that are left then look just like those of an accepted message, so no rule of theirs can help.
 
-**Not taken.** To call a hole final only when every disk has closed it would undo K31: a computer that dies for good would leave replays provisional.
-What is left is that every surviving closer is out of the view from the moment when the old disk joins until its entries are copied. At a restart of the
-group that is past the limit on missing computers and old disks.
+**Fix.** A hole is final only once every disk has closed it. Each disk records that too, so it stays final when a computer dies (K31). A flag in memory
+did not do: a restart lost it. And no entry is copied beside a closing, since the disks that closed with it may return.
 
-**Cost.** None in time. Unaccepted entries that turn up between the first closing and the last no longer win.
+**Cost.** One more census after each restart of the group. A hole is provisional while a disk that has not closed it fails. If an old disk brings entries
+to a stretch that too few have closed, replays across it stay provisional.
 
-**Test.** `test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more`, with a failing disk. `Refill.EndsWhereOneDiskHasClosedWhatTheOthersHold`
-required the copy that was this bug. It now requires that there is none, and that every disk closes the stretch.
+**What is left.** Such entries become final if every closer is away while they are copied. They later vanish from final replays only if the exchanged
+disk is put back once more, or if all their copies are lost. That takes five faults in turn, one of them within 3 ms of the first view, and no accepted message is among them.
+
+**Tests.** `test_final_replays_agree_although_one_disk_could_not_close_the_hole`. `Refill.EndsWhereOneDiskHasClosedWhatTheOthersHold`
+required the copy, and now requires that there is none. A second reader agreed.

@@ -202,7 +202,10 @@ void Archive::start_next_tail() {
 void Archive::remove_segments_below(Position position) {
   std::erase_if(sealed_, [&](const auto& one) {
     const auto& [id, segment] = one;
-    if (segment.held.from(position) || segment.closed.from(position)) return false;
+    const auto closed = segment.closed.from(position);
+    if (segment.held.from(position) || (closed && closed->first < protocol::kClosedByAll) ||
+        segment.closed.from(protocol::kClosedByAll + position))
+      return false;
     // What cannot be read now may be needed, unless the summary says otherwise.
     if (segment.unread) {
       const auto claimed = read_summary(*medium_, id);

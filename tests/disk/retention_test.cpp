@@ -55,5 +55,14 @@ TEST(Closing, CountsOnceSyncedAndOutlastsSealingAndRestarts) {
   EXPECT_GT(medium->segments().size(), 10);
 }
 
+TEST(Closing, ByAllIsDroppedWithItsPositions) {
+  const auto medium = memory_medium();
+  DiskLog log(medium, {.retain_entries = 100, .segment_bytes = 500});
+  for (const Position base : {Position{0}, protocol::kClosedByAll}) log.close({base, base + 1000});
+  for (Position first = 1000; first < 2000; first += 20)
+    write_and_sync(log, first, std::vector(20, kMessage));
+  EXPECT_FALSE(log.closed_from(0));
+}
+
 }  // namespace
 }  // namespace kestrel::disk

@@ -65,20 +65,40 @@ def ask(kestrel, environment, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("failing", [None, "disk_full", "sync_fail"])
-def test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more(ask, kestrel, tmp_path, failing):
+def test_a_final_replay_stays_the_same_when_an_old_disk_returns_with_more(ask, kestrel, tmp_path):
     """The power goes at `a` last, so its disk alone has the last few entries. It is out for one start."""
     ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
     logged = len(kestrel("log", tmp_path / "run").stdout.splitlines())
     disk = tmp_path / "run/disks/node-00"
     disk.rename(tmp_path / "shelf")
-    faults = [f'{{kind = "{failing}", node = "c"}}'] if failing else []
-    without = ask(FIRST_ERA, 0.6, *faults, options=["--resume"])
+    without = ask(FIRST_ERA, 0.6, options=["--resume"])
     assert without["final"] and 80 < len(without["entries"]) < logged
     shutil.rmtree(disk)
     (tmp_path / "shelf").rename(disk)
     assert ask(FIRST_ERA, 0.6, options=["--resume"]) == without
     assert ask(FIRST_ERA, 0.6, crash("b", 10), options=["--resume"]) == without
+
+
+@pytest.mark.parametrize(
+    "closer_fails", [[], [crash("b", 0, ", restart_after_ms = 100")]], ids=["", "closer away"]
+)
+@pytest.mark.parametrize(
+    "trouble",
+    [['{kind = "disk_full", node = "c"}'], ['{kind = "sync_fail", node = "c"}', crash("c", 60)]],
+    ids=["full", "failing and then gone"],
+)
+def test_final_replays_agree_although_one_disk_could_not_close_the_hole(ask, tmp_path, trouble, closer_fails):
+    ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
+    disk = tmp_path / "run/disks/node-00"
+    disk.rename(tmp_path / "shelf")
+    answers = [ask(FIRST_ERA, 0.8, *trouble, options=["--resume"])]
+    shutil.rmtree(disk)
+    (tmp_path / "shelf").rename(disk)
+    answers.append(ask(FIRST_ERA, 0.8, *closer_fails, options=["--resume"]))
+    shutil.rmtree(disk)
+    answers.append(ask(FIRST_ERA, 0.8, options=["--resume"]))
+    assert all(len(answer["entries"]) > 80 for answer in answers)
+    assert len({len(answer["entries"]) for answer in answers if answer["final"]}) <= 1
 
 
 @pytest.mark.parametrize("hardware", ["", "disk_sync_ms = 20"], ids=["quick disks", "slow disks"])

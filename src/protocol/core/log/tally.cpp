@@ -54,6 +54,8 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
 
 // A computer that cannot be heard may have the only copy.
 void Tally::skip(const Stretch& stretch, SeatSet seats) {
+  // Only a further census can show that all have closed it.
+  awaits_sync_ |= stretch.gone && !stretch.forgotten && (seats & ~stretch.closers & ~stretch.failing) != 0;
   if (stretch.closed || stretch.forgotten || std::popcount(seats) == context_.plan.seats()) return;
   const Range range = stretch.range;
   const Position first = std::max(range.first, frontier_.first());
