@@ -7,6 +7,7 @@ namespace kestrel::firmware {
 namespace {
 
 constexpr Nanos kLongestWindDown = std::chrono::seconds(1);
+constexpr Nanos kTimeToAccept = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -30,10 +31,10 @@ void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Pla
     // The stack may tell the application something as it acts, which may then submit.
     woken = follow_up() || woken || sleeper.ended(now_);
     for (; woken && !over_; woken = follow_up()) sleeper.begin(stack.act(now_, reacts));
-    if (!over_ && off_by_ && (now_ >= *off_by_ || stack.status().settled)) switch_off();
+    if (!over_ && off_by_ && (now_ >= *off_by_ || may_switch_off())) switch_off();
     if (over_) return;
-    Input input = board.wait(
-        std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due(), off_by_.value_or(kNever)}));
+    Input input = board.wait(std::min({stack.next_timer(), sleeper.next_timer(now_), timer_due(),
+                                       now_ < needed_until_ ? needed_until_ : off_by_.value_or(kNever)}));
     woken = take(input, sleeper);
     // After a stall it works through all that is queued before it acts.
     const bool stalled = input.kind == Input::Kind::event && now_ > input.event.at + plan.timing.frame;
@@ -65,12 +66,19 @@ bool Runner::take(const Input& input, Sleeper& sleeper) {
       stack_->on_synced(now_, input.kind == Input::Kind::synced);
       break;
     case Input::Kind::switch_off:
-      off_by_ = off_by_.value_or(now_ + kLongestWindDown);
-      stack_->wind_down(now_);
-      if (stack_->status().settled) switch_off();
+      if (!off_by_) wind_down();
+      if (may_switch_off()) switch_off();
       return true;
   }
   return false;
+}
+
+// The whole vehicle may be switching off, and the others' last messages still need this vote and this disk.
+void Runner::wind_down() {
+  off_by_ = now_ + kLongestWindDown;
+  if (boot_.store != nullptr && !vehicle_.classes.empty())
+    needed_until_ = std::min(now_ + vehicle_.classes.back().deadline + kTimeToAccept, *off_by_);
+  stack_->wind_down(now_);
 }
 
 // The stack refuses what the last callbacks submit, and a fetch that they begin has no answer.

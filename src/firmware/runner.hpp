@@ -17,6 +17,7 @@ class Runner final : node::Host, public protocol::Listener {
          protocol::core::Arena& arena);
 
   // Returns when the node has left, or has been told to switch off and has its outcomes, within a second.
+  // A computer also waits for as long as the others' may take.
   void run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan);
 
  private:
@@ -35,6 +36,8 @@ class Runner final : node::Host, public protocol::Listener {
   [[nodiscard]] Nanos vehicle_time() const { return std::max(stack_->vehicle_time(now_).now, Nanos{0}); }
   [[nodiscard]] Nanos timer_due() const;
   void fire_timer();
+  void wind_down();
+  [[nodiscard]] bool may_switch_off() const { return now_ >= needed_until_ && stack_->status().settled; }
   void switch_off();
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return vehicle_; }
@@ -82,6 +85,7 @@ class Runner final : node::Host, public protocol::Listener {
   Nanos timer_ = kNever;
   Nanos timer_set_at_{};
   std::optional<Nanos> off_by_;  // once it is winding down
+  Nanos needed_until_ = kLongAgo;
   Nanos floor_{};
   bool firing_ = false;
   bool overflowed_ = false;
