@@ -20,3 +20,4 @@ disk is put back once more, or if all their copies are lost. That takes five fau
 
 **Tests.** `test_final_replays_agree_although_one_disk_could_not_close_the_hole`. `Refill.EndsWhereOneDiskHasClosedWhatTheOthersHold`
 required the copy, and now requires that there is none. A second reader agreed.
+`test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth` shows what is left, and is expected to fail.

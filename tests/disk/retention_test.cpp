@@ -61,7 +61,7 @@ TEST(Closing, ByAllIsDroppedWithItsPositions) {
   for (const Position base : {Position{0}, protocol::kClosedByAll}) log.close({base, base + 1000});
   for (Position first = 1000; first < 2000; first += 20)
     write_and_sync(log, first, std::vector(20, kMessage));
-  EXPECT_FALSE(log.closed_from(0));
+  EXPECT_FALSE(DiskLog(medium).closed_from(0));
 }
 
 }  // namespace

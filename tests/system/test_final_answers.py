@@ -128,3 +128,19 @@ def test_dropped_positions_stay_provisional_after_every_disk_is_replaced(ask):
     )
     answer = ask("replay(0, 20)", 26, *faults, *swaps, vehicle=("disk_retention_s = 0.1", 250, 5))
     assert answer == {"entries": [], "final": False}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="closed-hole-reopens-when-its-closer-crashes")
+def test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth(ask, tmp_path):
+    for at_ms in range(5):
+        ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
+        disk = tmp_path / "run/disks/node-00"
+        disk.rename(tmp_path / "own")
+        ask(FIRST_ERA, 0.8, '{kind = "disk_full", node = "c"}', options=["--resume"])
+        disk.rename(tmp_path / "stand-in")
+        (tmp_path / "own").rename(disk)
+        answers = [ask(FIRST_ERA, 0.8, crash("b", at_ms, ", restart_after_ms = 300"), options=["--resume"])]
+        shutil.rmtree(disk)
+        (tmp_path / "stand-in").rename(disk)
+        answers.append(ask(FIRST_ERA, 0.8, options=["--resume"]))
+        assert len({len(answer["entries"]) for answer in answers if answer["final"]}) <= 1
