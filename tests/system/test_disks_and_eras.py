@@ -8,7 +8,7 @@ from judge import failed_by_summary
 from runs import TIMED, json_lines
 
 VEHICLE = Path(__file__).with_name("five_computers.toml")
-ERA = 2**40
+ERA = 2**30
 
 
 def each(kind, computers, at_ms, **fields):

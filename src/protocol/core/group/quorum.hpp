@@ -18,7 +18,6 @@ class Quorum {
         use.kind != Kind::hello)
       return;
     if (const Nanos jam = line_.last_jam(at); std::exchange(jam_, jam) != jam) since_jam_ = 0;
-    if (use.kind == Kind::hello) on_hello(use.owner, at);
     since_hello_ |= seat_bit(use.owner);
     since_jam_ |= seat_bit(use.owner);
     round_ |= seat_bit(use.owner);
@@ -35,11 +34,19 @@ class Quorum {
     if (event.at > next_by_ || (unheard && line_.last_cut_off() == event.at)) apart_at_ = event.at;
     next_by_ = line_.last_error() == event.at ? kNever : event.at + timing.beat + timing.lead + timing.lull;
   }
+  // Before on_frame.
+  void on_hello(Seat seat, bool young, Nanos at) {
+    young_ = young ? young_ | seat_bit(seat) : young_ & ~seat_bit(seat);
+    if (std::exchange(founders_, founders_ | seat_bit(seat)) != 0) return;
+    first_hello_ = at;
+    since_hello_ = 0;
+  }
   void on_progress() { founders_ = 0; }
 
-  // A majority has given the era up, and one of those computers is not heard.
-  [[nodiscard]] bool founds_without(SeatSet seats) const {
-    return std::popcount(founders_) >= context_.plan.majority() && (seats & ~since_hello_) != 0 &&
+  // A majority has given the era up, and waits for one of those computers, which is not heard.
+  [[nodiscard]] bool waits_for_one_of(SeatSet seats) const {
+    const int majority = context_.plan.majority();
+    return std::popcount(founders_) >= majority && std::popcount<SeatSet>(founders_ & ~young_) < majority && (seats & ~since_hello_) != 0 &&
            context_.now >= std::max(since_, first_hello_) + 2 * context_.timing.hello;
   }
   // A guardian lets a vouch be repeated every second beat.
@@ -56,18 +63,13 @@ class Quorum {
   }
 
  private:
-  void on_hello(Seat seat, Nanos at) {
-    if (std::exchange(founders_, founders_ | seat_bit(seat)) != 0) return;
-    first_hello_ = at;
-    since_hello_ = 0;
-  }
-
   const Context& context_;
   const Line& line_;
   SeatSet self_;
   SeatSet round_ = 0;  // since the last majority
   SeatSet since_jam_ = 0;
   SeatSet founders_ = 0;  // that have said hello since the log last moved
+  SeatSet young_ = 0;
   SeatSet since_hello_ = 0;
   Nanos first_hello_ = kLongAgo;
   Nanos next_by_ = kNever;
