@@ -21,8 +21,9 @@ At 125 kbit/s a restart that meets a further fault can now miss Recovery's 200 m
 `test_a_slow_bus_is_back_in_time_when_a_computer_fails_just_after_power_on` shows it.
 
 **The lead on `founded_by`.** It does trust 16 bits. One founding in 65,536 makes an old-plan node begin a log, but as no member. Its digest starts
-from all 64 bits of its own fingerprint, so no vouch confirms it and it cannot join. Until it gives that log up, it sends its 32 empty rinse frames
-unveiled, and a plan with an empty stream at such an identifier could take one. That is left open: a founding has one byte to spare, and its length is
-what tells it from a hello.
+from all 64 bits of its own fingerprint, so no vouch confirms it and it cannot join. It did send its 32 empty rinse frames
+unveiled, which a plan with an empty stream could take for data. Now it rinses only if a hello of its own plan led up to the founding (35 bits in all), or once its
+log is confirmed. An anchor has 16 bits too, and counts only until one has not fitted. So that chance is left once in a node's life, if its first anchor fits.
+`Founding.ThatNoHelloLedUpToStartsNoRinse` shows the fix.
 
 **Tests.** `test_changes`' wrong plans require the extension of every frame again. `test_no_group_starts_before_the_old_plans_members_are_hushed`.

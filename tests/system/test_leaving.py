@@ -73,3 +73,14 @@ def test_a_node_that_leaves_just_before_its_view_stays_out(simulate, history_of,
     back_ms = lines_after_the_cut()[0]["t"] / 1000
     lines = lines_after_the_cut(fault("leave", round(back_ms - 0.3, 3), node=node))
     assert [line.get("kind", line["ev"]) for line in lines] == ["leave", "left", "crash"]
+
+
+def test_a_leaver_waits_for_an_era_that_waits_for_nobody(simulate, history_of, tmp_path):
+    streams = stream("rate", "c1", 1), stream("state", "c3", 5)
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2", "c3"], [], *streams)
+    vehicle.write_text(vehicle.read_text().replace("crashes = 2", "crashes = 1"))
+    cuts = fault("link_down", 66.4, node="c2", for_ms=20), fault("link_down", 68.9, node="c1", for_ms=90)
+    summary = simulate(
+        vehicle, write_scenario(tmp_path, 0.5, fault("leave", 66, node="c3"), *cuts), judged=False
+    )
+    assert summary["group_restarts"] > 0 and summary["violations"] == 0

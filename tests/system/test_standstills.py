@@ -196,3 +196,10 @@ def test_a_lone_computers_equal_messages_are_not_held_by_its_guardian(simulate, 
         )
         late = summary["promises"]["timeliness"]["first"]
         assert summary["refused"] == 0 and not late
+
+
+def test_a_slow_bus_with_short_beats_starts_without_a_stall(simulate, tmp_path):
+    """Its joins take longer than a stall, and no beat confirms them meanwhile."""
+    vehicle = write_vehicle(tmp_path, COMPUTERS, [f"s{n}" for n in range(9)], head="bitrate = 125_000")
+    scenario = write_scenario(tmp_path, 0.5, fault("power_cycle", 100, for_ms=10))
+    assert simulate(vehicle, scenario, judged=False)["promises"]["recovery"]["verdict"] == "held"

@@ -43,10 +43,12 @@ class Quorum {
   }
   void on_progress() { founders_ = 0; }
 
+  [[nodiscard]] bool has_founders() const { return founders_ != 0; }
   // A majority has given the era up, and waits for one of those computers, which is not heard.
   [[nodiscard]] bool waits_for_one_of(SeatSet seats) const {
     const int majority = context_.plan.majority();
-    return std::popcount(founders_) >= majority && std::popcount<SeatSet>(founders_ & ~young_) < majority && (seats & ~since_hello_) != 0 &&
+    return std::popcount(founders_) >= majority && std::popcount<SeatSet>(founders_ & ~young_) < majority &&
+           (seats & ~since_hello_) != 0 &&
            context_.now >= std::max(since_, first_hello_) + 2 * context_.timing.hello;
   }
   // A guardian lets a vouch be repeated every second beat.
