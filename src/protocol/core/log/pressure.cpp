@@ -44,7 +44,6 @@ void Pressure::on_part(Kind kind, Nanos at) {
 // A debt is paid as late as it safely can be, since the slowest data can wait out a short sprint at the end,
 // and not a backlog that lasts. Each copy but the last may yet go in a swap, which also stops a sprint.
 Nanos Pressure::presses_from(Position short_of_copies, bool flapping) const {
-  if (risk_ == Risk::none) return kNever;
   if (risk_ == Risk::away)
     return std::max(std::max(line_.last_idle(), spared_at_) + bits(kLongestBusyBits), owed_at_);
   const Nanos allowed = flapping

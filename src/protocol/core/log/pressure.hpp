@@ -25,7 +25,7 @@ class Pressure {
   void weigh(const Needs& needs, Position era_first);
   void on_part(Kind kind, Nanos at);
 
-  // `short_of_copies`: entries in all. `flapping`: some computer keeps dropping out.
+  // If it ever does. `short_of_copies`: entries in all. `flapping`: some computer keeps dropping out.
   [[nodiscard]] Nanos presses_from(Position short_of_copies, bool flapping) const;
   [[nodiscard]] bool ever_presses() const { return risk_ != Risk::none; }
   // It is copying what a disk has lost, or what an ended era has left short of copies.
