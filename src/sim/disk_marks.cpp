@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "disk/disk_log.hpp"
+#include "link/pinned_disk.hpp"
 #include "record/reader.hpp"
 #include "sim/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
@@ -18,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMarkFile = ".lineage";
+using link::kMarkFile;
 
 struct DiskMark {
   record::Lineage lineage;

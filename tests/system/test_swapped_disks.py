@@ -1,6 +1,7 @@
 """Disks that an operator replaces during a run, or unpacks a backup over."""
 
 import contextlib
+import ctypes
 import os
 import shutil
 
@@ -35,6 +36,12 @@ def live(binary, environment, tmp_path):
         yield made
 
 
+def exchange(one, other):
+    """In one step, so that no write can come between."""
+    here, swaps = -100, 2  # AT_FDCWD, RENAME_EXCHANGE
+    assert ctypes.CDLL(None).renameat2(here, bytes(one), here, bytes(other), swaps) == 0
+
+
 @contextlib.contextmanager
 def switched_off(kestrel, run, node):
     kestrel("inject", run.folder, "crash", f"node={node}")
@@ -61,6 +68,34 @@ def test_a_computer_stays_off_while_it_has_another_runs_disk(kestrel, six, live,
     shutil.rmtree(home / "disks/node-00")
     kestrel("inject", run.folder, "restart", "node=fc-a")
     await_life(run, "fc-a", 2)
+    run.interrupt()
+
+
+@pytest.mark.parametrize("how", ["moved in", "moved in without a mark", "copied over"])
+@pytest.mark.parametrize("where", ["processes", "in-process", "rig"])
+def test_a_running_computer_does_not_use_a_disk_that_is_put_in_its_place(
+    kestrel, six, live, tmp_path, where, how
+):
+    other = tmp_path / "other"
+    kestrel("run", six, *QUICK, "--seed", 7, "--out", other)
+    if "without" in how:
+        unmark(other)
+    theirs = files_in(other / "disks/node-00")
+    run, home = live.begin(six, where)
+    disk = home / "disks/node-00"
+    if how == "copied over":
+        shutil.copy(other / "disks/node-00/.lineage", disk)
+    else:
+        exchange(disk, other / "disks/node-00")
+    eventually(
+        lambda: "replaced while it was in use" in (live.rig if where == "rig" else run).output(), "a word"
+    )
+    eventually(lambda: run.status()["log"]["to_refill"] > 0, "the lack of its copies")
+    assert how == "copied over" or files_in(disk) == theirs
+    with switched_off(kestrel, run, "fc-a"):
+        shutil.rmtree(disk)
+    await_life(run, "fc-a", 2)
+    eventually(lambda: run.status()["log"]["to_refill"] == 0, "a refill")
     run.interrupt()
 
 

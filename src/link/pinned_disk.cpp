@@ -1,0 +1,68 @@
+#include "link/pinned_disk.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <fstream>
+
+namespace kestrel::link {
+namespace {
+
+namespace fs = std::filesystem;
+
+Fd open_folder(const fs::path& folder) { return Fd(::open(folder.c_str(), O_PATH | O_CLOEXEC)); }
+
+// Not if nothing is there.
+bool is_another(const fs::path& folder, const Fd& known) {
+  struct stat named {};
+  struct stat open {};
+  if (::stat(folder.c_str(), &named) != 0) return false;
+  return ::fstat(known.get(), &open) != 0 || open.st_dev != named.st_dev || open.st_ino != named.st_ino;
+}
+
+std::string first_line(const fs::path& file) {
+  std::string line;
+  std::getline(std::ifstream(file), line);
+  return line;
+}
+
+bool is_used(disk::Medium& medium) try { return !medium.segments().empty(); } catch (const disk::ReadError&) {
+  return true;
+}
+
+}  // namespace
+
+bool PinnedDisk::write(disk::SegmentId segment, std::size_t offset, std::span<const std::uint8_t> bytes) {
+  if (!is_in_place()) return false;
+  // The write would make the folder, which must be pinned while it is still empty.
+  if (std::error_code shown_by_write; fs::create_directories(folder_, shown_by_write) && !is_in_place())
+    return false;
+  return files_->write(segment, offset, bytes);
+}
+
+bool PinnedDisk::is_in_place() {
+  const fs::path mark = folder_ / kMarkFile;
+  std::error_code unmarked;
+  const fs::file_time_type marked_at = fs::last_write_time(mark, unmarked);
+  if (!pin_) pin_ = {open_folder(folder_), first_line(mark), marked_at};
+  if (pin_->broken) return false;
+  // Files that were copied into the same folder show by their mark alone.
+  if (!unmarked && marked_at != pin_->marked_at) {
+    const std::string line = first_line(mark);
+    if (!line.empty()) pin_->marked_at = marked_at;
+    pin_->broken = !line.empty() && line != pin_->mark;
+  }
+  if (is_another(folder_, pin_->folder)) {
+    pin_->folder = open_folder(folder_);
+    pin_->broken |= is_used(*files_);
+  }
+  if (pin_->broken) {
+    fmt::print(stderr,
+               "kestrel: {} was replaced while it was in use, and fails until its computer restarts\n",
+               folder_.string());
+  }
+  return !pin_->broken;
+}
+
+}  // namespace kestrel::link

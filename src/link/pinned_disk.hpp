@@ -1,0 +1,63 @@
+// A computer's disk, as it found it at its start. If another is put in its place while it runs, every read
+// and write fails, so that it neither serves that one's entries nor changes them. An empty one it may fill.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "disk/medium.hpp"
+#include "link/channel.hpp"
+
+namespace kestrel::link {
+
+// In a disk's folder. It says whose disk it is.
+inline constexpr const char* kMarkFile = ".lineage";
+
+class PinnedDisk final : public disk::Medium {
+ public:
+  explicit PinnedDisk(const std::filesystem::path& folder)
+      : folder_(absolute(folder)), files_(disk::file_medium(folder)) {}
+
+  // For another life: whichever disk is there at the next call is the right one.
+  void unpin() { pin_.reset(); }
+
+  std::vector<disk::SegmentId> segments() override { return if_in_place(files_->segments()); }
+  std::size_t size(disk::SegmentId segment) override { return if_in_place(files_->size(segment)); }
+  disk::Buffer read(disk::SegmentId segment, std::size_t offset, std::size_t size) override {
+    return if_in_place(files_->read(segment, offset, size));
+  }
+  std::size_t hole_at(disk::SegmentId segment, std::size_t offset) override {
+    return files_->hole_at(segment, offset);
+  }
+  void uncache(disk::SegmentId segment) override { files_->uncache(segment); }
+  bool write(disk::SegmentId segment, std::size_t offset, std::span<const std::uint8_t> bytes) override;
+  void truncate(disk::SegmentId segment, std::size_t size) override {
+    if (is_in_place()) files_->truncate(segment, size);
+  }
+  void remove(disk::SegmentId segment) override {
+    if (is_in_place()) files_->remove(segment);
+  }
+  void begin_sync() override { files_->begin_sync(); }
+  bool finish_sync() override { return files_->finish_sync() && !(pin_ && pin_->broken); }
+
+ private:
+  struct Pin {
+    Fd folder;  // kept open, so that no other can get its inode
+    std::string mark;
+    std::filesystem::file_time_type marked_at;
+    bool broken = false;
+  };
+
+  bool is_in_place();
+  template <class Result>
+  Result if_in_place(Result result) {
+    if (!is_in_place()) throw disk::ReadError(folder_.string() + " was replaced while it was in use");
+    return result;
+  }
+
+  std::filesystem::path folder_;
+  std::shared_ptr<disk::Medium> files_;
+  std::optional<Pin> pin_;
+};
+
+}  // namespace kestrel::link
