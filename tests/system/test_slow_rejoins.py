@@ -1,6 +1,9 @@
 """Rejoins and bursts on vehicles that have little to spare."""
 
+import tomllib
+
 import pytest
+from judge import failed_by_summary
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
@@ -9,6 +12,16 @@ def test_a_snapshot_that_is_only_held_up_is_not_sent_twice(simulate, root, tmp_p
         scenario = write_scenario(tmp_path, 1.6, crash("c6", at_ms, restart_after_ms=8))
         summary = simulate(root / "tests/system/full_slow_bus.toml", scenario, judged=False)
         assert summary["marks"]["snapshot"] == 1, at_ms
+
+
+def test_a_joiner_turns_to_the_snapshot_that_has_replaced_its_own(simulate, root, tmp_path):
+    inputs = root / "tests/system/rare_runs"
+    faults = tomllib.loads((inputs / "two-anchors.scenario.toml").read_text())["fault"]
+    for shift_ms in range(20):
+        moved = [one | {"at_ms": one["at_ms"] + shift_ms} for one in faults]
+        scenario = write_scenario(tmp_path, 0.6, *moved, seed=211466723)
+        summary = simulate(inputs / "two-anchors.toml", scenario, judged=False)
+        assert "recovery/rejoin-time" not in failed_by_summary(summary), shift_ms
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bursts-exclude-a-lone-computers-members")
