@@ -15,3 +15,15 @@ def play(simulate):
 def test_a_frame_from_before_a_long_jam_can_be_sent_again(play):
     summary = play("undated-frame")
     assert summary["exclusions"] == 0 and summary["promises"]["membership"]["breaches"] == 0
+
+
+@pytest.mark.parametrize("seed", [16, 19, 30, 42])
+def test_outsiders_do_not_upset_the_choice_between_two_cut_cables(simulate, root, seed):
+    cuts = root / "tests/cases/two-cable-cuts/scenario.toml"
+    summary = simulate(root / "vehicles/kestrel-9.toml", cuts, "--seed", seed, "--duration", 0.4)
+    assert summary["max_latency_us"]["attitude"] < 2000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K38")
+def test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one(play):
+    assert play("mute-needs-a")["promises"]["membership"]["breaches"] == 0

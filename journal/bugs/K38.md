@@ -1,0 +1,25 @@
+# K38
+
+**Found by** campaigns, and sorted by a model that did not write the code.
+
+**How it shows.** A correct node is excluded or removed under faults of both buses: 25 of 20,000 campaign runs, and 13 of 5,000 with wire faults only. All were shrunk.
+
+| kind | outcome |
+| --- | --- |
+| A node is cut off briefly as an unguarded babbler jams the bus, and learns of its loss only after the jam. These are 22 of the 25, and `stale-verdict`. | Not the gates': [K39](k39-exclusion-reported-late-under-a-jam.md). |
+| A frame from before a long jam cannot be sent again. | [Fixed](undated-frame-has-no-second-form.md). |
+| `two-cable-cuts`: the gates forget their choice between crosswise cables. | Fixed, below. |
+| A node that cannot send has lost link b, and a correct one loses link a. | Open, below. |
+
+**The forgotten choice.** It is renewed by a roll call every 5 ms. Outsiders call the roll too, which puts the other cable's slots out of step, and a node then did not dare
+say that it needed its own. The others listened to both cables again, and the outsiders' flags split them. A node that is already alone on a cable now says so
+regardless. It also stays alone while it overhears anybody on the other. Of 100 seeds of `two-cable-cuts`, 12 failed, with attitude at up to 16 ms. None does now, and attitude takes 1.06.
+
+After an error the choice is also renewed sooner, since the kept cable may have lost its majority. Of 3,000 campaign runs with only cuts, 58 fail, where 64 did.
+Renewing after any idle stretch gave 56, for a counter and four times the roll calls, and was left out.
+
+**Still open.** Cable a is kept for a node that needs it, although that node is bus-off or has another plan. Until it tries to send, nothing tells it from a healthy one, so no
+choice is right for faults that begin together. Later the gates could prefer b. A node cannot simply stop asking for its cable, since it would then never be heard again, so that takes
+further slots in the roll call and a count of its own failures. It was designed and not built.
+
+**Tests.** `test_outsiders_do_not_upset_the_choice_between_two_cut_cables`, and the expected failure `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`.
