@@ -17,6 +17,7 @@ class Runner final : node::Host, public protocol::Listener {
          protocol::core::Arena& arena);
 
   // Returns when the node has left, or has been told to switch off and has its outcomes, within a second.
+  // A computer also waits for as long as the others' may take.
   void run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan);
 
  private:
@@ -35,6 +36,8 @@ class Runner final : node::Host, public protocol::Listener {
   [[nodiscard]] Nanos vehicle_time() const { return std::max(stack_->vehicle_time(now_).now, Nanos{0}); }
   [[nodiscard]] Nanos timer_due() const;
   void fire_timer();
+  void wind_down();
+  [[nodiscard]] bool may_switch_off() const { return now_ >= needed_until_ && stack_->status().settled; }
   void switch_off();
 
   [[nodiscard]] const vehicle::Vehicle& vehicle() const override { return vehicle_; }
@@ -64,7 +67,7 @@ class Runner final : node::Host, public protocol::Listener {
   }
   void on_provisional(node::Position from) override { application_.on_provisional(from); }
   void on_fetch_done() override;
-  void on_left() override;
+  void on_left() override { owes_left_ = true; }
   void on_wrong_plan() override { application_.on_wrong_plan(); }
 
   const Boot& boot_;
@@ -82,12 +85,15 @@ class Runner final : node::Host, public protocol::Listener {
   Nanos timer_ = kNever;
   Nanos timer_set_at_{};
   std::optional<Nanos> off_by_;  // once it is winding down
+  Nanos needed_until_ = kLongAgo;
   Nanos floor_{};
   bool firing_ = false;
   bool overflowed_ = false;
   bool wants_latest_ = false;
   bool fetching_ = false;
   bool leaving_ = false;
+  bool owes_left_ = false;
+  bool left_ = false;
   bool over_ = false;
 };
 

@@ -181,6 +181,25 @@ def test_the_limit_on_urgent_streams_is_explained(too_many_urgent):
     assert re.search(r"256 streams .* under 20 ms.* at most 255 .* s255", too_many_urgent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan is made after the file has been read")
 def test_the_limit_on_urgent_streams_names_the_line(too_many_urgent):
     assert re.search(r"vehicle.toml:\d+: ", too_many_urgent)
+
+
+def test_a_lone_computers_equal_messages_are_not_held_by_its_guardian(simulate, tmp_path):
+    """Nothing gets through once its peer is gone, so the guardian forgets none of the frames from before."""
+    vehicle = write_vehicle(tmp_path, ["fc"], ["imu"], stream("tick", "fc", 10, bytes=0, offset_ms=5))
+    for deadline_ms in 2, 10:
+        text = vehicle.read_text().replace("control = 10", f"control = {deadline_ms}")
+        (tmp_path / "lone.toml").write_text(text)
+        summary = simulate(
+            tmp_path / "lone.toml", write_scenario(tmp_path, 1.3, crash("imu", 400)), judged=False
+        )
+        late = summary["promises"]["timeliness"]["first"]
+        assert summary["refused"] == 0 and not late
+
+
+def test_a_slow_bus_with_short_beats_starts_without_a_stall(simulate, tmp_path):
+    """Its joins take longer than a stall, and no beat confirms them meanwhile."""
+    vehicle = write_vehicle(tmp_path, COMPUTERS, [f"s{n}" for n in range(9)], head="bitrate = 125_000")
+    scenario = write_scenario(tmp_path, 0.5, fault("power_cycle", 100, for_ms=10))
+    assert simulate(vehicle, scenario, judged=False)["promises"]["recovery"]["verdict"] == "held"

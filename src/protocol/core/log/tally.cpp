@@ -43,7 +43,8 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
     // One that left before its first sync never held the first stretch.
     if (const Position left_at = std::min(left_at_[seat], end_); first && left_at > unsure())
       kept_[seat] = std::max(kept_[seat], left_at);
-    if (range.first + size / 2 >= kept_[seat] && (lost_before & seat_bit(seat)) == 0) return;
+    if (range.first + size / 2 >= kept_[seat] && ((lost_before | stretch.replaced) & seat_bit(seat)) == 0)
+      return;
     // Durability counts the disk as lost until it has all that it came back without.
     losing_ |= seat_bit(seat);
     kept_[seat] = std::max(kept_[seat], range.end);
@@ -53,6 +54,8 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
 
 // A computer that cannot be heard may have the only copy.
 void Tally::skip(const Stretch& stretch, SeatSet seats) {
+  // Only a further census can show that all have closed it.
+  awaits_sync_ |= stretch.gone && !stretch.forgotten && (seats & ~stretch.closers & ~stretch.failing) != 0;
   if (stretch.closed || stretch.forgotten || std::popcount(seats) == context_.plan.seats()) return;
   const Range range = stretch.range;
   const Position first = std::max(range.first, frontier_.first());
