@@ -118,6 +118,13 @@ def test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data(dra
     assert drawn_losses(name) == []
 
 
+def test_what_two_computers_miss_during_a_refill_goes_first(fly, nine):
+    """Those entries have three copies, one on the new disk, and all older ones have four."""
+    away = [{"kind": "pause", "node": node, "at_ms": 1100, "for_ms": 50} for node in ("dh-a", "fc-b")]
+    faults = swaps(1000, 1800, 1800, 2200, order=["fc-a", "dh-b", "fc-c", "fc-a"])
+    assert losses(fly(nine, faults + away)) == []
+
+
 def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):
     order = [f"computer-{number}" for number in range(1, 6)]
     faults = swaps(200, 625, 1050, 1475, 1900, order=order)

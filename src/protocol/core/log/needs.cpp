@@ -29,6 +29,12 @@ void Needs::on_blank(SeatSet blanks, SeatSet seats) {
   });
 }
 
+int Needs::fewest_among(SeatSet seats) const {
+  int fewest = std::popcount(seats);
+  for (const Need& need : needs_) fewest = std::min(fewest, std::popcount<SeatSet>(need.holders & seats));
+  return fewest;
+}
+
 std::span<const Need> Needs::scarcest() const {
   return {needs_.begin(),
           std::ranges::find_if(needs_, [&](const Need& need) { return need.holders != first().holders; })};

@@ -44,6 +44,8 @@ class Needs {
   [[nodiscard]] const Need& first() const { return *needs_.begin(); }
   // The first, and those after it that the same disks hold.
   [[nodiscard]] std::span<const Need> scarcest() const;
+  // The fewest of `seats` that hold any of them.
+  [[nodiscard]] int fewest_among(SeatSet seats) const;
   // Some had no room.
   [[nodiscard]] bool overflows() const { return overflows_; }
 
