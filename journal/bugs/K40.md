@@ -15,6 +15,6 @@
 **What failed.** Counting a vouch as in vain from when the beat was due cured none of the rest.
 
 **Left.** A node fails, and over 13 ms later the quorum is lost and returns without votes. The members then need 5 ms to give the era up, which they no longer
-have. And a node that fails between its request and an era's first view is counted from that view.
+have. At 125 kbit/s those 5,500 bit times are 44 ms, so with the default `removal_ms` any such failure is late: `test_short_beats.py` has the expected failure. And a node that fails between its request and an era's first view is counted from that view.
 
 **Tests.** `test_the_beats_that_a_carry_held_up_are_made_up` and `test_a_leaver_leaves_the_carry_to_a_member`.

@@ -3,13 +3,20 @@
 **Found by** drawn vehicles, while following the lead that 64 nodes at 250 kbit/s or `removal_ms = 8` exclude healthy nodes. That lead is closed: such vehicles are
 refused if their life-signs fill the bus, and none of 2,400 drawn ones excluded a correct node.
 
-**How it showed.** Twelve nodes at 125 kbit/s, with the default `removal_ms`, took 230 ms to their first view.
+**How it showed.** Twelve nodes at 125 kbit/s, with the default `removal_ms`, took 230 ms to their first view. It was also the cause of
+`forgetful-voter` and `accept-beyond-a-stretch-on-one-disk` (K42).
 
-**Cause.** A stall counts two beats, which are short there, and joins wait for a beat and more to be vouched for. Before the first view there are no beats, so the
-computers stood and carried their log again and again.
+**Cause.** A stall and a hush count beats, which are short there, and no beat passes before an era's first view. The rinses took longer than either. So the joiners
+were hushed, and the computers stood and carried their log, again and again. Also, every computer answered at once a plea that it had heard before the founding.
 
-**Fix.** Where beats are that short, a join before the first view is vouched for in time for the stall. It costs a round of vouches.
+**Fix.** Where beats are that short, the computers confirm what is waiting before a stall is due, or else add a frame that changes nothing. Their turns to answer a
+plea count from their votes. Of 1,200 drawn restarts at 125 to 500 kbit/s, 133 rejoined late before, 42 with the first change, and 38 with both.
 
-**Left.** 31 of those vehicles rejoin late. In those that were read, beats and life-signs take 80% of the bus or more.
+**Cost.** A round of vouches every 19 ms until the first view, at 125 kbit/s.
 
-**Test.** `test_a_slow_bus_with_short_beats_starts_without_a_stall`.
+**What failed.** Hurrying only the vouches for joins cured first starts, and not restarts.
+
+**Left.** Three sets of rinses go one after another, and the last may miss the first view and then meet a bus that is 90% full. Two sets would do while a computer
+is known to be listening; that was not tried.
+
+**Tests.** `test_a_slow_bus_with_short_beats_starts_without_a_stall`, and `test_short_beats.py`.

@@ -1,0 +1,34 @@
+"""A slow bus with the default removal time, where a new era's rinses take many beats."""
+
+import pytest
+from sketches import crash, stream, write_scenario, write_vehicle
+
+
+@pytest.fixture
+def recovery(simulate, tmp_path):
+    def run(computers, sensors, periods_ms, *crashes):
+        nodes = [f"c{n}" for n in range(computers)] + [f"s{n}" for n in range(sensors)]
+        streams = [stream(f"{node}x", node, period, "slow") for node, period in zip(nodes, periods_ms)]
+        vehicle = write_vehicle(
+            tmp_path, nodes[:computers], nodes[computers:], *streams, head="bitrate = 125_000"
+        )
+        faults = [crash(node, at_ms, restart_after_ms=away_ms) for node, at_ms, away_ms in crashes]
+        return simulate(vehicle, write_scenario(tmp_path, 0.8, *faults, seed=2), judged=False)["promises"]
+
+    return run
+
+
+def test_the_log_keeps_moving_until_an_eras_first_view(recovery):
+    promises = recovery(3, 1, [50, 20, 50, 50], ("c2", 152.108, 82), ("c0", 127.86, 93))
+    assert promises["recovery"]["verdict"] == "held"
+
+
+def test_one_computer_answers_a_plea_from_before_the_founding(recovery):
+    promises = recovery(3, 6, [50, 50, 20, 20, 20, 50, 20, 20, 50], ("c0", 134.68, 75), ("c2", 141.377, 64))
+    assert promises["recovery"]["verdict"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K40: giving an era up takes 5,500 bit times")
+def test_a_failed_computer_is_out_in_time_although_the_quorum_returns_without_votes(recovery):
+    promises = recovery(3, 1, [50] * 4, ("c0", 100, 400), ("c1", 101, 30))
+    assert promises["membership"]["verdict"] == "held"
