@@ -7,6 +7,8 @@ could lose its Timeliness again, long after, by its declared jitter. So neither 
 
 **Cause.** The first excuse was for a core whose leavers did not wait. In the second, what followed the excess had used up the bucket's room for jitter, which drains only by the clocks' drift.
 
-**Fix.** The first is gone. The bucket is emptied at the first submit after the 500 ms, outside a surge. Every other excuse in `src/verify` was read against the promises, and has its clause.
+**Fix.** The first is gone. The bucket is emptied at the first submit after the 500 ms, outside a surge, that keeps its distance from the last. Every other excuse in `src/verify` was read against the promises, and has its clause.
 
-**Tests.** `Excuse.*`.
+**Wrong turn.** Without that distance, a stream of 1 s was owed a message that came 862 ms after the surge's last.
+
+**Tests.** `Excuse.*`. `test_a_leaver_may_give_up…` had asserted the first excuse, and now asserts the breach.

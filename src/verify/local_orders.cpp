@@ -59,7 +59,6 @@ bool LocalOrders::is_sent_again(const Message& message, NodeId node) {
 }
 
 LocalOrders::Candidates LocalOrders::candidates(const Arrival& arrival) {
-  const Timeline& timeline = context_.situation.timeline();
   Candidates found;
   const Message* oldest = nullptr;
   int had = 0;
@@ -69,28 +68,28 @@ LocalOrders::Candidates LocalOrders::candidates(const Arrival& arrival) {
     const bool has = message.delivered() && (spread == nullptr || contains(spread->delivered, arrival.node));
     const bool same = message.carries(arrival.entry);
     if (has && same) {
-      if (found.had == nullptr) found.had = &message;
-      // With none left, it may have had a missed one after all, in place of that.
-      if (oldest != nullptr || ++had >= kLookBack) break;
-      continue;
+      found.had = &message;
+      break;
     }
-    const Message* newer = oldest != nullptr ? oldest : found.had;
-    if (newer != nullptr && ((has && ++had >= kLookBack) || message.life != newer->life)) break;
+    if (oldest != nullptr && ((has && ++had == kLookBack) || message.life != oldest->life)) break;
     if (has || !same || message.refused()) continue;
-    const bool away = message.first_delivered < instant_ &&
-                      !contains(timeline.throughout(message.submitted, instant_).members(), arrival.node);
-    if (found.had != nullptr && !away) break;
-    oldest = (away ? found.missed : found.next) = &message;
+    oldest = (message.first_delivered < instant_ ? found.missed : found.next) = &message;
+    found.just_come += message.first_delivered == instant_ ? 1 : 0;
   }
   return found;
 }
 
-// With equal payloads, a node that was away has either skipped what came meanwhile, or gets it by itself.
+// With equal payloads, a node has either skipped what the others had earlier, or gets it now by itself.
 Message* LocalOrders::match(const Arrival& arrival) {
-  const auto [had, missed, next] = candidates(arrival);
+  const auto [had, missed, next, just_come] = candidates(arrival);
   if (next == nullptr) return missed != nullptr ? missed : had;
   if (had != nullptr && is_sent_again(*had, arrival.node)) return had;
-  if (next->delivered()) return next;
+  const auto is_like = [&](const Arrival& other) {
+    return other.node == arrival.node && other.entry.same_content(arrival.entry);
+  };
+  const auto rest = std::span(arrivals_).subspan(static_cast<std::size_t>(&arrival - arrivals_.data()));
+  if (next->delivered() && (missed == nullptr || std::ranges::count_if(rest, is_like) <= just_come))
+    return next;
   const bool from_its_queue =
       !contains(context_.situation.timeline().at(instant_ - Nanos{1}).unpaused, arrival.node);
   return missed != nullptr ? missed : from_its_queue && had != nullptr ? had : next;
@@ -98,10 +97,9 @@ Message* LocalOrders::match(const Arrival& arrival) {
 
 // Those that have missed nothing go first, and so show which messages this instant has brought.
 void LocalOrders::end_instant() {
-  NodeSet were_away = 0;
-  for (const Arrival& one : arrivals_) were_away |= candidates(one).missed != nullptr ? only(one.node) : 0;
-  std::ranges::stable_partition(arrivals_,
-                                [&](const Arrival& one) { return !contains(were_away, one.node); });
+  NodeSet lagging = 0;
+  for (const Arrival& one : arrivals_) lagging |= candidates(one).missed != nullptr ? only(one.node) : 0;
+  std::ranges::stable_partition(arrivals_, [&](const Arrival& one) { return !contains(lagging, one.node); });
   for (const Arrival& one : arrivals_) on_message(one);
   arrivals_.clear();
 }

@@ -42,8 +42,9 @@ class LocalOrders final : public Deliveries {
   // The messages that have an arrival's data.
   struct Candidates {
     Message* had = nullptr;     // the last that the node has delivered
-    Message* missed = nullptr;  // after that, the oldest that it was not owed, and others have had
+    Message* missed = nullptr;  // after that, the oldest that others had at an earlier instant
     Message* next = nullptr;    // and the oldest of the rest
+    int just_come = 0;          // of those, to others in this instant
   };
 
   void end_instant();

@@ -1,6 +1,7 @@
 #include "verify/rates.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::verify {
 namespace {
@@ -23,8 +24,10 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   const Nanos drift{
       static_cast<std::int64_t>(static_cast<double>(share.count()) * vehicle_->hardware.clock_ppm * 1e-6)};
   const bool surging = (situation.health().surging >> stream.class_index & 1) != 0;
-  // What followed an excess may have used up the room for jitter, which hardly drains by itself.
-  if (meter.spoilt && !surging && at > meter.lapses.back().to) {
+  // What followed an excess may have used up the room for jitter, which hardly drains by itself. So the count
+  // starts afresh with a submit that keeps its distance from the last.
+  const Nanos last = std::exchange(meter.last, at);
+  if (meter.spoilt && !surging && at > meter.lapses.back().to && at >= last + gap - stream.jitter) {
     meter.drained_at = kLongAgo;
     meter.spoilt = false;
   }

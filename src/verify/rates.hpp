@@ -23,6 +23,7 @@ class Rates {
   };
   struct Meter {
     Nanos drained_at = kLongAgo;  // when the bucket will be empty
+    Nanos last = kLongAgo;        // submit
     bool spoilt = false;          // it has not been emptied since the last excess
     std::deque<Lapse> lapses;
   };

@@ -195,12 +195,14 @@ class Bound:
         step_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
         due: dict[tuple[int, int], float] = defaultdict(float)
         pairs = []
-        forgiven = NEVER
+        forgiven, last = NEVER, -NEVER
+        least_us = stream.get("min_gap_ms", stream["period_ms"]) * MS - jitter_us
         for message in self.history.by_stream[stream["name"]]:
             # Once the last excess is over, what followed it counts no more.
-            if message.t > forgiven and message.t not in surges:
+            if message.t > forgiven and message.t not in surges and message.t >= last + least_us:
                 due.clear()
                 forgiven = NEVER
+            last = message.t
             lane = message.life, message.n % stream.get("burst", 1)
             early = round(due[lane] - message.t, 3)
             if early > jitter_us + (1 if message.t in surges else step_us):

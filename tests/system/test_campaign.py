@@ -103,7 +103,7 @@ def test_a_failure_is_shrunk_and_its_command_replays_it(kestrel, tmp_path):
     report = kestrel(
         "campaign", "--protocol", "totcan", "--seeds", 60, "--examples", 1, "--out", out, status=1
     )
-    assert summary_of(out)["failures"]["order/total-order"]["examples"][0]["faults"] <= 3
+    assert summary_of(out)["failures"]["agreement/twice"]["examples"][0]["faults"] <= 3
     replays = [line for line in report.stdout.splitlines() if line.strip().startswith("kestrel run")]
     assert len(replays) == len(summary_of(out)["failures"])
     for replay in replays:
@@ -117,12 +117,17 @@ def test_failures_are_counted_by_check_and_listed_without_shrinking(kestrel, tmp
 
     assert "shrinking" not in campaign("all", 11, 190).stderr
     found = summary_of(tmp_path / "all")
-    broken = found["failures"]["order/total-order"]
+    broken = found["failures"]["agreement/twice"]
     assert broken["proved"] == {"count": 0, "runs": ""}
     seeds = seeds_of(broken["unproved"]["runs"])
-    assert len(seeds) == broken["count"] <= found["failed_promises"]["order"]["count"] <= found["failed_runs"]
+    assert (
+        len(seeds)
+        == broken["count"]
+        <= found["failed_promises"]["agreement"]["count"]
+        <= found["failed_runs"]
+    )
     campaign("last", seeds[-1], 1)
-    (example,) = summary_of(tmp_path / "last")["failures"]["order/total-order"]["examples"]
+    (example,) = summary_of(tmp_path / "last")["failures"]["agreement/twice"]["examples"]
     assert example["faults"] == sum(summary_of(tmp_path / "last")["faults"].values())
 
 

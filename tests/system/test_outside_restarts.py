@@ -129,7 +129,7 @@ def test_a_leaver_may_give_up_on_an_outcome_only_as_the_group_restarts(story, ch
         story.absence("u", 110)
     story.write().never_deliver("urgent", 100, "unknown", told)
     story.lines.sort(key=lambda line: line["ev"] == "excluded")
-    assert checks(story) == (set() if restarts else {"needless-unknown"})
+    assert checks(story) == (set() if restarts and told == 110 else {"needless-unknown"})
 
 
 @pytest.mark.parametrize("excuse", ["crosswise", "no monitor", None])

@@ -35,6 +35,7 @@ BASELINE_FAULTS = {
     "lost": 'kind = "last_bit", bus = "a", crash_sender = true, restart_after_ms = 20',
     "paused": 'kind = "pause", node = "any", for_ms = 3',
     "cut": 'kind = "link_down", node = "any", bus = "a", for_ms = 2',
+    "split": 'kind = "split", side = ["fc-c", "camera"], bus = "a", for_ms = 14',
 }
 
 

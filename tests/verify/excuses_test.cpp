@@ -71,6 +71,16 @@ TEST_F(Excuse, OfAnExcessDoesNotReturnWithDeclaredJitter) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
+TEST_F(Excuse, OfAnExcessReturnsIfTheNextSubmitIsTooCloseHoweverLongThatIs) {
+  vehicle().streams[kAngle].period = 1s;
+  send(kAngle);
+  send(kAngle);
+  wait(900ms);
+  send(kAngle, 60ms, true);
+  wait(100ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(Excuse, OfARestartDoesNotCoverALeaversEarlierUnknown) {
   const record::Event open = submit(kRate);
   wait(100us);
