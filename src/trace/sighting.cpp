@@ -87,7 +87,10 @@ std::string format_timestamp(Nanos time) {
 }
 
 std::optional<FrameSighting> frame_of(const record::Attempt& attempt, Nanos bit_time) {
-  if (!attempt.accepted) return {};
+  // A cut can take a frame's receivers away after they have acknowledged it, and they then keep it.
+  const bool undisturbed =
+      attempt.sent && attempt.error == record::WireError::none && attempt.waveform.empty();
+  if (!attempt.accepted && !undisturbed) return {};
   return FrameSighting{attempt.start + can::wire_length(attempt.frame) * bit_time, attempt.frame};
 }
 

@@ -189,6 +189,17 @@ def test_a_cut_through_both_cables_leaves_no_gap(kestrel, six, tmp_path):
     assert {interface for _, interface, _ in capture.exported} == {"can0", "can1", "behind0", "behind1"}
 
 
+def test_a_frame_whose_sender_is_cut_off_in_its_last_bits_leaves_no_gap(kestrel, six, calm, tmp_path):
+    """Most of the frames are the camera's."""
+    ends_us = [at % 10**6 for at, interface, _ in calm.exported if interface == "can0"]
+    for end_us in [at for at in ends_us if 100_000 < at < 200_000][:40:5]:
+        cut = (
+            f'{{kind = "split", bus = "both", side = ["camera"], at_ms = {(end_us - 4) / 1000}, for_ms = 2}}'
+        )
+        capture = Capture(kestrel, tmp_path, six.read_text(), cut, 0.15)
+        assert essence(capture.decode(capture.exported)[0]) == essence(capture.history), cut
+
+
 def test_a_stamp_that_has_come_round_is_flagged_as_at_the_members(kestrel, six, tmp_path):
     """The buses die in imu's frame for a whole wrap, and it babbles until after they are back."""
     outage = '{kind = "bus_down", bus = "both", at_ms = 50.07, for_ms = 64}'
