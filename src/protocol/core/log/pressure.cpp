@@ -44,7 +44,6 @@ void Pressure::on_part(Kind kind, Nanos at) {
 // A debt is paid as late as it safely can be, since the slowest data can wait out a short sprint at the end,
 // and not a backlog that lasts. Each copy but the last may yet go in a swap, which also stops a sprint.
 Nanos Pressure::presses_from(Position short_of_copies, bool flapping) const {
-  if (risk_ == Risk::none) return kNever;
   if (risk_ == Risk::away)
     return std::max(std::max(line_.last_idle(), spared_at_) + bits(kLongestBusyBits), owed_at_);
   const Nanos allowed = flapping
@@ -53,8 +52,7 @@ Nanos Pressure::presses_from(Position short_of_copies, bool flapping) const {
   if (risk_ == Risk::at_risk) {
     const bool few = std::max(short_of_copies, scarcest_) <= kFewEntries;
     const Nanos starved_at = few ? kLongAgo : line_.last_idle() + bits(kStarvedBits);
-    return std::min(pace_.owes_from(allowed - bits(kSwapBits) * std::max(2 * copies_ - 1, 1) / 2),
-                    std::max(starved_at, owed_at_));
+    return std::min(pace_.owes_from(allowed - bits(kSwapBits) * 3 / 2), std::max(starved_at, owed_at_));
   }
   // What a plain swap leaves it behind by must cost no deadline while there are f+1 copies.
   const Nanos harmless = context_.timing.slowest_deadline / kDeadlineToSprint;
