@@ -113,7 +113,7 @@ def test_one_of_three_computers_flaps_while_the_other_disks_go(drawn_losses, nam
     raises=AssertionError,
     reason="Durability counts the swaps' snapshots as spare time, and only patient data can make up for them",
 )
-@pytest.mark.parametrize("name", ["short-log", "no-patient-data", "new-disk-flaps"])
+@pytest.mark.parametrize("name", ["short-log", "no-patient-data", "new-disk-flaps", "power-cycle"])
 def test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data(drawn_losses, name):
     assert drawn_losses(name) == []
 
@@ -123,6 +123,11 @@ def test_what_two_computers_miss_during_a_refill_goes_first(fly, nine):
     away = [{"kind": "pause", "node": node, "at_ms": 1100, "for_ms": 50} for node in ("dh-a", "fc-b")]
     faults = swaps(1000, 1800, 1800, 2200, order=["fc-a", "dh-b", "fc-c", "fc-a"])
     assert losses(fly(nine, faults + away)) == []
+
+
+def test_a_holder_takes_over_on_a_bus_that_is_never_idle(simulate, root):
+    scenario = root / "tests/system/quick_swaps/silent-asker.swaps.toml"
+    assert losses(simulate(root / "vehicles/sporadic.toml", scenario, judged=False)) == []
 
 
 def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):
