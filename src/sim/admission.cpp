@@ -102,7 +102,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   reader.replay(parts);  // the attempts too, which finds any damage
   parts.finish();
   for (const fs::path& disk : marked) {
-    if (!parts.eras.rules_out(reach_of(disk), info.vehicle.streams.size())) continue;
+    if (!parts.eras.rules_out(reach_of(disk), info.vehicle)) continue;
     throw InputError(fmt::format(
         "the record is older than some entries on {}; if a backup was unpacked over this folder, unpack it "
         "into an empty one",
@@ -114,7 +114,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
       by_hand || info.remote_disks != 0 ? std::max(parts.accepted, parts.kept) : parts.accepted;
   if (needed && verify::keeps_log(info.protocol)) admission.roll = {info.vehicle.computers(), *needed};
   admission.eras = parts.eras;
-  admission.streams = info.vehicle.streams.size();
+  admission.earlier = info.vehicle;
   for (const auto& [node, position] : highest) {
     if (by_hand || admission.roll.hear(node, position.has_value(), position)) continue;
     throw InputError(

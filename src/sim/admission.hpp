@@ -31,9 +31,9 @@ class DiskRoll {
 struct Admission {
   record::Lineage lineage;  // with this part
   NodeSet remote_disks = 0;
-  DiskRoll roll{};          // still to be heard, if launchers are started by hand
-  KnownEras eras{};         // to hold their disks against
-  std::size_t streams = 0;  // likewise: how many the earlier parts had
+  DiskRoll roll{};             // still to be heard, if launchers are started by hand
+  KnownEras eras{};            // to hold their disks against
+  vehicle::Vehicle earlier{};  // likewise
 };
 
 // Changes nothing. Throws vehicle::InputError or disk::VersionError.

@@ -24,8 +24,9 @@ using link::kMarkFile;
 struct DiskMark {
   record::Lineage lineage;
   record::Position end = 0;  // of its entries, when the last part was added
+  bool adopted = false;      // it had no mark until then
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskMark, lineage, end)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskMark, lineage, end, adopted)
 
 std::uint64_t checksum_of(const nlohmann::json& mark) {
   const std::string text = mark.dump();
@@ -129,7 +130,7 @@ bool is_blank(const fs::path& disk) { return log_bytes(disk) == 0; }
 void mark_disk(const fs::path& disk, const record::Lineage& lineage) {
   if (is_marked(disk, lineage)) return;
   try {
-    const nlohmann::json mark = DiskMark{lineage, end_of(disk)};
+    const nlohmann::json mark = DiskMark{lineage, end_of(disk), !is_blank(disk) && lineage_of(disk).empty()};
     fs::create_directories(disk);
     // The log's first sync covers the mark's name too.
     vehicle::write_text(disk / kMarkFile,
@@ -147,7 +148,8 @@ record::Lineage lineage_of(const fs::path& disk) {
   if (is_blank(disk)) return {};
   DiskMark mark = read_mark(disk);
   // A launcher marks its disks for a resume that the bus may yet refuse, and then no record has that part.
-  if (mark.lineage.size() > 1 && !served_last_part(disk, mark)) mark.lineage.pop_back();
+  if (mark.lineage.size() > 1 && !served_last_part(disk, mark))
+    mark.lineage.resize(mark.adopted ? 0 : mark.lineage.size() - 1);
   return mark.lineage;
 }
 

@@ -15,7 +15,7 @@
 namespace kestrel::sim {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, first, last, has_messages, sample_at, sample)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reach, streams, last)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reach, streams, last, retained_from)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part, reach, ends)
 
 namespace {
@@ -152,11 +152,12 @@ std::optional<record::Position> StockedDisk::highest() const {
   return end > 0 ? std::optional(end - 1) : std::nullopt;
 }
 
-bool StockedDisk::is_of(const record::Lineage& lineage, KnownEras& eras, std::size_t streams) const {
+bool StockedDisk::is_of(const record::Lineage& lineage, KnownEras& eras,
+                        const vehicle::Vehicle& earlier) const {
   if (parts > lineage.size() || (parts > 0 && lineage[parts - 1] != last_part)) return false;
-  if (parts > 0) return parts == lineage.size() || !eras.rules_out(reach, streams);
+  if (parts > 0) return parts == lineage.size() || !eras.rules_out(reach, earlier);
   const auto fits = [&](const Stretch& one) { return eras.may_have(one) && eras.shares_sample(one); };
-  if (!std::ranges::all_of(ends, fits)) return false;
+  if (eras.is_all_dropped(reach.retained_from, earlier) || !std::ranges::all_of(ends, fits)) return false;
   for (const Stretch& stretch : ends) eras.learn(stretch);
   return true;
 }

@@ -20,8 +20,9 @@ struct StockedDisk {
   std::vector<Stretch> ends;  // if it is unmarked: the first and the last that have messages
 
   [[nodiscard]] std::optional<record::Position> highest() const;
-  // The `eras` learn from it. The earlier parts had that many `streams`.
-  [[nodiscard]] bool is_of(const record::Lineage& lineage, KnownEras& eras, std::size_t streams) const;
+  // The `eras` learn from it.
+  [[nodiscard]] bool is_of(const record::Lineage& lineage, KnownEras& eras,
+                           const vehicle::Vehicle& earlier) const;
 };
 // What such a stock has of that log and computer; nothing if it is blank. Disks with neither a mark nor an id
 // are of the log "".

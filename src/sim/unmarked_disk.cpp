@@ -17,6 +17,7 @@ using protocol::core::era_at;
 constexpr record::Position kWidestHole = 1 << 16;
 // Entries that a disk has, and that nobody lived to deliver.
 constexpr record::Position kMostUndelivered = 1 << 12;
+constexpr Nanos kLongestLostTail = std::chrono::milliseconds(500);
 constexpr std::size_t kSamplesAnEra = 64;
 
 std::uint64_t sample_of(const record::HistoryEntry& entry) {
@@ -50,9 +51,12 @@ std::vector<Stretch> stretches_on(const std::filesystem::path& disk) {
 
 Reach reach_of(const std::filesystem::path& disk) {
   const disk::DiskLog log(disk::file_medium(disk), {.read_only = true});
-  Reach reach;
+  Reach reach{.retained_from = log.retained_from()};
   for (StreamId stream = 0; stream < kMaxStreams; ++stream) {
-    if (const auto latest = log.latest(stream)) reach = {stream + 1U, std::max(reach.last, *latest)};
+    const std::optional<record::Position> latest = log.latest(stream);
+    if (!latest) continue;
+    reach.streams = stream + 1U;
+    reach.last = std::max(reach.last, *latest);
   }
   return reach;
 }
@@ -60,6 +64,7 @@ Reach reach_of(const std::filesystem::path& disk) {
 void KnownEras::on_part(const record::Part& part) {
   unfinished_ = !part.finished;
   if (unfinished_) open_ends_.insert(part.to);
+  killed_at_[part.words] = unfinished_ ? part.to : kLongAgo;
 }
 
 void KnownEras::on_fault(const record::Fault& fault) {
@@ -73,6 +78,7 @@ bool KnownEras::lost_tail_after(std::uint32_t era) const {
 void KnownEras::on_delivery(const record::Delivery& delivery) {
   const std::uint32_t era = era_at(delivery.first);
   latest_ = std::max(latest_, era);
+  last_delivery_ = delivery.at;
   Stretch& known = delivered_.try_emplace(era, Stretch{delivery.first}).first->second;
   known.first = std::min(known.first, delivery.first);
   known.last = std::max<record::Position>(known.last, delivery.first + delivery.entries.size() - 1);
@@ -111,9 +117,17 @@ bool KnownEras::is_beyond(const Stretch& stretch) const {
   return era > latest_ || (era == latest_ && lost_tail_after(era) && stretch.first > delivered_.at(era).last);
 }
 
-bool KnownEras::rules_out(const Reach& reach, std::size_t streams) const {
-  if (reach.streams == 0) return false;
-  return reach.streams > streams || (era_at(reach.last) > latest_ && !lost_tail_after(latest_));
+bool KnownEras::rules_out(const Reach& reach, const vehicle::Vehicle& vehicle) const {
+  if (is_all_dropped(reach.retained_from, vehicle) || reach.streams > vehicle.streams.size()) return true;
+  return reach.streams > 0 && era_at(reach.last) > latest_ && !lost_tail_after(latest_);
+}
+
+bool KnownEras::is_all_dropped(record::Position retained_from, const vehicle::Vehicle& vehicle) const {
+  const auto tails = std::ranges::count_if(killed_at_, [this](const auto& part) {
+    return part.second != kLongAgo && part.second >= last_delivery_;
+  });
+  const record::Position end = delivered_.empty() ? 0 : delivered_.at(latest_).last + 1;
+  return retained_from > end && vehicle.hardware.disk_retention.value_or(kNever) > tails * kLongestLostTail;
 }
 
 UnmarkedDisk::UnmarkedDisk(const std::filesystem::path& disk, const vehicle::Vehicle& vehicle)
@@ -130,10 +144,7 @@ void UnmarkedDisk::compare(record::Position position, const record::HistoryEntry
 
 void UnmarkedDisk::finish(KnownEras& eras) {
   while (position_) advance();
-  // The other computers would take its limit over, and drop the whole log.
-  const bool outlasts_lost_tail =
-      vehicle_->hardware.disk_retention.value_or(kNever) >= std::chrono::seconds(1);
-  if (outlasts_lost_tail && log_.retained_from() > eras.end())
+  if (eras.is_all_dropped(log_.retained_from(), *vehicle_))
     refuse(log_.retained_from(), "is the oldest that it keeps, and past the record's end");
   for (const Stretch& stretch : stretches_) {
     if (!eras.may_have(stretch)) refuse(stretch.first, "lies where this run's log has never been");

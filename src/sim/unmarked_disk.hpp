@@ -25,6 +25,7 @@ std::vector<Stretch> stretches_on(const std::filesystem::path& disk);
 struct Reach {
   std::size_t streams = 0;  // one more than the highest
   record::Position last = 0;
+  record::Position retained_from = 0;
 };
 
 Reach reach_of(const std::filesystem::path& disk);
@@ -37,9 +38,6 @@ class KnownEras final : public record::Observer {
   void on_fault(const record::Fault& fault) override;
   void on_delivery(const record::Delivery& delivery) override;
   // Once the whole record has been read.
-  [[nodiscard]] record::Position end() const {
-    return delivered_.empty() ? 0 : delivered_.at(latest_).last + 1;
-  }
   [[nodiscard]] bool may_have(const Stretch& stretch) const;
   // False if the record has other bytes in its first message.
   [[nodiscard]] bool shares_sample(const Stretch& stretch) const;
@@ -49,7 +47,10 @@ class KnownEras final : public record::Observer {
   [[nodiscard]] bool is_beyond(const Stretch& stretch) const;
   // Whether a disk with a mark of this run holds what the record rules out. A backup that is unpacked over a
   // disk brings its mark back, and leaves the newer segments.
-  [[nodiscard]] bool rules_out(const Reach& reach, std::size_t streams) const;
+  [[nodiscard]] bool rules_out(const Reach& reach, const vehicle::Vehicle& vehicle) const;
+  // Whether a disk has dropped all that the record has, which no lost tail explains. The other computers
+  // would take its limit over, and drop the whole log.
+  [[nodiscard]] bool is_all_dropped(record::Position retained_from, const vehicle::Vehicle& vehicle) const;
 
  private:
   [[nodiscard]] bool lost_tail_after(std::uint32_t era) const;
@@ -58,9 +59,11 @@ class KnownEras final : public record::Observer {
   std::map<std::uint32_t, Stretch> learnt_;
   std::map<std::uint32_t, std::map<record::Position, std::uint64_t>> samples_;  // each era's first messages
   std::uint32_t latest_ = 0;
-  std::set<Nanos> open_ends_;       // of parts that were killed, and where a part's info was amended
-  std::set<std::uint32_t> cut_in_;  // the latest era wherever a resume followed a kill
-  bool unfinished_ = false;         // the last part
+  std::set<Nanos> open_ends_;               // of parts that were killed, and where a part's info was amended
+  std::set<std::uint32_t> cut_in_;          // the latest era wherever a resume followed a kill
+  std::map<std::size_t, Nanos> killed_at_;  // by the length of the part's lineage
+  Nanos last_delivery_ = kLongAgo;
+  bool unfinished_ = false;  // the last part
 };
 
 // Its calls throw vehicle::InputError if the disk is not of the record's log.

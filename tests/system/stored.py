@@ -43,12 +43,22 @@ def with_program(six, file, program):
     return changed(six, file, 'role = "payload"', f'role = "payload"\nprogram = ["{program}"]')
 
 
-def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0, absent=()):
+def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0, absent=(), duration_s=0.1):
     """Runs the bus and a launcher for each rig, as docs/machines.md does. Gives all that they print.
 
     The bus's `--wait` runs out once it lacks only the nodes that are `absent`.
     """
-    arguments = ["bus", six, "--duration", 0.1, "--listen", "127.0.0.1:0", "--out", home / out, *options]
+    arguments = [
+        "bus",
+        six,
+        "--duration",
+        duration_s,
+        "--listen",
+        "127.0.0.1:0",
+        "--out",
+        home / out,
+        *options,
+    ]
     leap, environment = home / "leap", TOKEN
     if absent:
         leap.unlink(missing_ok=True)

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import os
 import shutil
+import tomllib
 
 import pytest
 from running import eventually
@@ -168,6 +169,52 @@ def test_a_backup_that_is_unpacked_over_the_folder_is_not_resumed(kestrel, six, 
     before = files_in(run)
     assert "record is older" in kestrel("run", changed, *QUICK, "--resume", "--out", run, status=2).stderr
     assert files_in(run) == before
+
+
+@pytest.mark.parametrize("on_rigs", [False, True])
+def test_newer_segments_do_not_erase_the_backup_of_a_killed_run(kestrel, binary, six, tmp_path, on_rigs):
+    run, vehicle = tmp_path / "run", tmp_path / "vehicle.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 0.6\n")
+    folders = ["run", *RIGS] if on_rigs else ["run"]
+
+    def play(*options, status=0, duration_s=0.1):
+        if on_rigs:
+            return spread(binary, vehicle, tmp_path, *options, status=status, duration_s=duration_s)
+        return kestrel("run", vehicle, "--duration", duration_s, *options, "--out", run, status=status).stderr
+
+    play()
+    os.truncate(run / "record.kr", (run / "record.kr").stat().st_size - 1)
+    for folder in folders:
+        shutil.copytree(tmp_path / folder, tmp_path / "backup" / folder)
+    play("--resume", duration_s=1.5)
+    for folder in folders:
+        leave_newer_segments(tmp_path / "backup" / folder, tmp_path / folder)
+    assert "record is older" in play("--resume", status=2)
+
+
+def test_a_run_that_is_killed_early_again_and_again_still_resumes(kestrel, six, tmp_path):
+    run, vehicle = tmp_path / "run", tmp_path / "vehicle.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 0.6\n")
+    kestrel("run", vehicle, *QUICK, "--out", run)
+    for _ in range(6):
+        record = (run / "record.kr").read_bytes()
+        kestrel("run", vehicle, "--duration", 0.24, "--resume", "--out", run, status=None)
+        whole = (run / "record.kr").read_bytes()
+        assert len(whole) > len(record)
+        info_size = int.from_bytes(whole[len(record) + 4 :][:4], "little")
+        (run / "record.kr").write_bytes(whole[: len(record) + 80 + info_size])
+
+
+def test_a_first_resume_that_never_began_leaves_an_older_releases_disks_its_own(
+    kestrel, live, root, tmp_path
+):
+    stored = root / "tests/released/0.4.0"
+    run, vehicle = shutil.copytree(stored / "run", tmp_path / "run"), stored / "vehicle.toml"
+    bus, _ = live.bus(vehicle, "--resume", "--wait", 3600)
+    computer = tomllib.loads(vehicle.read_text())["node"][0]["name"]
+    with bus, live.start("node", run, computer):
+        eventually((run / "disks/node-00/.lineage").exists, "its mark")
+    kestrel("run", vehicle, *QUICK, "--resume", "--out", run)
 
 
 def test_backups_that_are_unpacked_over_the_rigs_are_not_resumed(binary, six, tmp_path):
