@@ -40,8 +40,8 @@ class NodeCommand final : public Command {
       sim::DiskGuard guard(attachment.dir, lineage);
       link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
       launcher.may_start = std::bind_front(&sim::DiskGuard::admits, &guard);
-      launcher.on_ended = std::bind_front(&sim::DiskGuard::vouch_for, &guard);
-      for_each_node(computers, launcher.on_ended);
+      launcher.on_ended = [&](NodeId computer) { guard.vouch_for(computer, true); };
+      for_each_node(computers, [&](NodeId computer) { guard.vouch_for(computer, false); });
       if (launcher.serve()) {
         if (!dir_.empty()) sim::spare_left_disks(dir_, launcher.elsewhere(), lineage);
         return kExitOk;

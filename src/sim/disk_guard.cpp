@@ -27,11 +27,11 @@ bool DiskGuard::admits(NodeId computer) const {
   return true;
 }
 
-void DiskGuard::vouch_for(NodeId computer) try {
+void DiskGuard::vouch_for(NodeId computer, bool has_served) try {
   const std::filesystem::path disk = disk::disk_folder(folder_, computer);
   unmarkable_ &= ~only(computer);
   if (is_marked(disk, lineage_) || !lineage_of(disk).empty()) return;
-  mark_disk(disk, lineage_);
+  mark_disk(disk, lineage_, has_served);
   if (!is_marked(disk, lineage_)) unmarkable_ |= only(computer);
 } catch (const std::runtime_error&) {
   return;  // admits() meets the same error, and says so

@@ -14,8 +14,9 @@ class DiskGuard {
 
   // Marks the disk. False, with the reason on standard error, if it is not of this log.
   [[nodiscard]] bool admits(NodeId computer) const;
-  // What a computer has just been writing is its own, even if the mark went with a deleted folder.
-  void vouch_for(NodeId computer);
+  // For a disk that the bus has just accepted, or else that `has_served` until now. The mark of that may have
+  // gone with a deleted folder.
+  void vouch_for(NodeId computer, bool has_served);
 
  private:
   void require_own(const std::filesystem::path& disk) const;

@@ -127,10 +127,12 @@ NodeSet remote_disks_of(const fs::path& run, const record::RunInfo& info) {
 
 bool is_blank(const fs::path& disk) { return log_bytes(disk) == 0; }
 
-void mark_disk(const fs::path& disk, const record::Lineage& lineage) {
+void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_served) {
   if (is_marked(disk, lineage)) return;
   try {
-    const nlohmann::json mark = DiskMark{lineage, end_of(disk), !is_blank(disk) && lineage_of(disk).empty()};
+    const nlohmann::json mark =
+        has_served ? DiskMark{lineage}
+                   : DiskMark{lineage, end_of(disk), !is_blank(disk) && lineage_of(disk).empty()};
     fs::create_directories(disk);
     // The log's first sync covers the mark's name too.
     vehicle::write_text(disk / kMarkFile,

@@ -20,7 +20,8 @@ enum class Kinship : std::uint8_t {
 // Each `disk` is the folder of one.
 bool is_blank(const std::filesystem::path& disk);
 // A failure to write the mark is left for its computer to meet.
-void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage);
+// Unless it `has_served` that part, the last word counts once it gains an entry.
+void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage, bool has_served = false);
 bool is_marked(const std::filesystem::path& disk, const record::Lineage& lineage);
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);

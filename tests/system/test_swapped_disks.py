@@ -8,6 +8,7 @@ import tomllib
 
 import pytest
 from running import eventually
+from runs import json_lines
 from spread import Spread, await_life
 from stored import RIGS, durability, files_in, spread, swap, unmark
 
@@ -145,6 +146,25 @@ def test_a_rigs_disk_that_lost_its_mark_while_in_use_is_still_its_own(kestrel, s
     run.interrupt()
 
 
+def test_a_rig_comes_back_with_a_disk_that_was_marked_as_its_computer_ended(kestrel, six, live, tmp_path):
+    vehicle = tmp_path / "vehicle.toml"
+    vehicle.write_text(six.read_text() + STREAM)
+    kestrel("run", six, *QUICK, "--out", tmp_path / "run")
+    shutil.copytree(tmp_path / "run/disks", tmp_path / "rig/disks")
+    run, home = live.begin(vehicle, "rig", "--resume")
+    run.run_on(0.1)
+    mark = home / "disks/node-00/.lineage"
+    mark.unlink()
+    kestrel("inject", run.folder, "crash", "node=fc-a")
+    eventually(mark.exists, "a new mark")
+    live.rig.__exit__()
+    eventually(lambda: "fc-b" not in run.pids(), "the loss")
+    live.start_rig()
+    eventually(lambda: "fc-a" in run.pids() or live.rig.process.poll() is not None, "an answer")
+    assert live.rig.process.poll() is None, live.rig.output()
+    await_life(run, "fc-a", 3)
+
+
 def leave_newer_segments(backup, folder):
     """As unpacking the backup over the folder does, once its disks have begun their second segments."""
     for segment in folder.glob("disks/*/00000000.klog"):
@@ -171,6 +191,12 @@ def test_a_backup_that_is_unpacked_over_the_folder_is_not_resumed(kestrel, six, 
     assert files_in(run) == before
 
 
+def fill_segments(segments):
+    """A computer moves its retention limit as it begins another."""
+    for segment in segments:
+        os.truncate(segment, 1 << 20)
+
+
 @pytest.mark.parametrize("on_rigs", [False, True])
 def test_newer_segments_do_not_erase_the_backup_of_a_killed_run(kestrel, binary, six, tmp_path, on_rigs):
     run, vehicle = tmp_path / "run", tmp_path / "vehicle.toml"
@@ -187,8 +213,9 @@ def test_newer_segments_do_not_erase_the_backup_of_a_killed_run(kestrel, binary,
     for folder in folders:
         shutil.copytree(tmp_path / folder, tmp_path / "backup" / folder)
     play("--resume", duration_s=1.5)
-    for folder in folders:
-        leave_newer_segments(tmp_path / "backup" / folder, tmp_path / folder)
+    fill_segments(tmp_path.glob("*/disks/*/00000000.klog"))
+    play("--resume")
+    shutil.copytree(tmp_path / "backup", tmp_path, dirs_exist_ok=True)
     assert "record is older" in play("--resume", status=2)
 
 
@@ -196,13 +223,15 @@ def test_a_run_that_is_killed_early_again_and_again_still_resumes(kestrel, six, 
     run, vehicle = tmp_path / "run", tmp_path / "vehicle.toml"
     vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 0.6\n")
     kestrel("run", vehicle, *QUICK, "--out", run)
-    for _ in range(6):
+    for kills in range(7):
+        fill_segments(run.glob("disks/*/00000000.klog") if kills == 5 else [])
         record = (run / "record.kr").read_bytes()
         kestrel("run", vehicle, "--duration", 0.24, "--resume", "--out", run, status=None)
         whole = (run / "record.kr").read_bytes()
         assert len(whole) > len(record)
         info_size = int.from_bytes(whole[len(record) + 4 :][:4], "little")
         (run / "record.kr").write_bytes(whole[: len(record) + 80 + info_size])
+    assert json_lines(kestrel("log", run, status=None).stdout)[0]["pos"] > 1 << 20
 
 
 def test_a_first_resume_that_never_began_leaves_an_older_releases_disks_its_own(
