@@ -19,7 +19,7 @@ flips, 66 failed, and in some nothing was delivered for as long as the flips las
 | A node whose flag ends last, or comes in a dispute, only followed. It names nobody on mere suspicion. | 35 |
 | A bus that lacks one of the node's own bits is named. | 4 |
 | So is one that adds a bit after the other's version has passed its CRC. | 1 |
-| The limit on roll calls always holds. | 0; a square wave on a cut bus costs 53 frames a window, not 23 |
+| A roll call in a frame without an error ends the count of errors in a row. | 0, once the others hold |
 
 | drawn faults of one bus, on Kestrel-9 | runs that failed, of 500 | now | slowest attitude, ms | now |
 | --- | --- | --- | --- | --- |
@@ -29,7 +29,13 @@ flips, 66 failed, and in some nothing was delivered for as long as the flips las
 
 Several flips cost at most 9 frames a window in 100 seeds of `OneBadMedium`, where they cost 32. Of 5,000 campaign runs with wire faults on both buses 109 fail, where 110 did.
 
-**Wrong guess.** Bits were first hidden from a frame's start on. But a node that has kept a frame takes the held line of a dispute for the next, and must flag it in time: four flips split the nodes.
+**Wrong guesses.** The limit on roll calls was first made to hold in a burst too, where a flip can hide a node's need. `test_a_burst_on_the_bus_that_a_node_is_just_left_with…` then
+lost a node, and showed an older gap: one such call just after the bus had been needed used up the limit. Now it takes two in a row.
+
+A bit that was missing from the gates' own flag passed for the controller's objection, so the good bus was shut, and a member excluded (three-flips-on-one-bus-exclude-a-member, found
+by a tester, a model). It now names the bus that lacked it.
+
+Bits were first hidden from a frame's start on. But a node that has kept a frame takes the held line of a dispute for the next, and must flag it in time: four flips split the nodes.
 
 **Cost.** 47 LUTs and 11 flip-flops. A frame is now lost if each bus lacks one of its bits at one node, where each used to mask the other's.
 

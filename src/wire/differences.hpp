@@ -26,8 +26,8 @@ class Differences {
     BusSet live = 0;      // the media that are dominant
     BusSet lone = 0;      // that one, if the other is not
     BusSet rising = 0;    // those that have just turned so
-    bool sends = false;   // the controller
-    bool hidden = false;  // from it
+    bool sends = false;   // this node
+    bool hidden = false;  // from its controller
   };
 
   void add(const Bit& bit) {

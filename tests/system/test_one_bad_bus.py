@@ -37,6 +37,7 @@ WRONG_BITS = {
     "another node misses one": {-5: "sun-2", -7: "power-3", 19: "sun-4"},
     "another node misses one before a dispute": {28: "power-1", -2: "thruster-9", -1: "power-2"},
     "one too many comes last": {1: "thruster-7", 10: "thruster-7", -4: "thruster-7", -2: "thruster-7"},
+    "one is missing from the gates' own flag": {38: "sun-4", -5: "sun-4", -2: "sun-4"},
     "they call the roll for a bus that is shut": {-7: "gnss-2", -12: "gnss-2", -1: "gnss-2"},
 }
 
