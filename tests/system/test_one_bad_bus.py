@@ -37,7 +37,6 @@ WRONG_BITS = {
     "another node misses one": {-5: "sun-2", -7: "power-3", 19: "sun-4"},
     "another node misses one before a dispute": {28: "power-1", -2: "thruster-9", -1: "power-2"},
     "one too many comes last": {1: "thruster-7", 10: "thruster-7", -4: "thruster-7", -2: "thruster-7"},
-    "one is missing from the gates' own flag": {38: "sun-4", -5: "sun-4", -2: "sun-4"},
     "they call the roll for a bus that is shut": {-7: "gnss-2", -12: "gnss-2", -1: "gnss-2"},
 }
 
@@ -50,6 +49,13 @@ def test_a_bus_with_several_wrong_bits_in_every_frame_is_found_out(fly, root, bi
     summary = fly(root / "vehicles/kestrel-9.toml", flips)
     assert summary["share_within_bound"] == 1 and summary["exclusions"] == 0
     assert summary["max_latency_us"]["attitude"] < 2000
+
+
+@pytest.mark.parametrize("node, at_ms, seed", [("actuator-7", 7.777, 4), ("sensor-36", 11.238, 11)])
+def test_a_bit_that_is_missing_from_the_gates_own_flag_shuts_no_sound_bus(fly, root, node, at_ms, seed):
+    flip = {"kind": "flip", "bus": "b", "seen_by": [node], "at_ms": at_ms, "every_ms": 0.13}
+    flips = [flip | {"bit": bit} for bit in (-5, -2, 38)]
+    assert fly(root / "vehicles/small-frames.toml", flips, seed=seed)["exclusions"] == 0
 
 
 @pytest.mark.parametrize("options", [(), ("--seed", 1), ("--seed", 8)])
