@@ -69,7 +69,8 @@ void Limits::on_fault(const record::Fault& fault, std::uint64_t entries) {
   }
   const NodeSet harmed = disks_harmed(fault) & computers_;
   if (harmed == 0) return;
-  harmed_ |= harmed;
+  // A rejoin that is late is no fault of the user's.
+  harmed_ = (harmed_ & ~context_->situation.overdue()) | harmed;
   ever_harmed_ |= harmed;
   if (fault.disk == vehicle::DiskFate::old) old_ |= harmed;
   // An old disk counts as a lost one does, however much it has kept.

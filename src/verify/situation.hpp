@@ -59,6 +59,7 @@ class Situation {
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] const Health& health() const { return health_; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
+  [[nodiscard]] NodeSet overdue() const { return overdue_; }
   [[nodiscard]] NodeSet view() const { return view_; }
   // When the node delivered its joining view, unless it has since crashed or reported `excluded`.
   [[nodiscard]] std::optional<Nanos> member_since(NodeId node) const {

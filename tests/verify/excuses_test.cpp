@@ -97,6 +97,19 @@ TEST_F(Excuse, OfARestartDoesNotCoverALeaversEarlierUnknown) {
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
 }
 
+TEST_F(Excuse, OfAStatedLimitIsNotEarnedByALateRejoin) {
+  const auto replace_disk = [&](NodeId node) {
+    crash(node);
+    faults.back().disk = vehicle::DiskFate::empty;
+    view(members);
+    restart(node);
+  };
+  replace_disk(kFcA);
+  wait(300ms);
+  replace_disk(kFcB);
+  EXPECT_FALSE(judge().passed_limit.has_value());
+}
+
 using Removal = StoryTest;
 
 TEST_F(Removal, ThatNeverComesHasItsTimeInTheVerdict) {
