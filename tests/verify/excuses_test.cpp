@@ -71,6 +71,16 @@ TEST_F(Excuse, OfAnExcessDoesNotReturnWithDeclaredJitter) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
+TEST_F(Excuse, OfAnExcessReturnsIfTheNextSubmitIsTooCloseHoweverLongThatIs) {
+  vehicle().streams[kAngle].period = 1s;
+  send(kAngle);
+  send(kAngle);
+  wait(900ms);
+  send(kAngle, 60ms, true);
+  wait(100ms);
+  EXPECT_THAT(breaches(), IsEmpty());
+}
+
 TEST_F(Excuse, OfARestartDoesNotCoverALeaversEarlierUnknown) {
   const record::Event open = submit(kRate);
   wait(100us);
@@ -85,6 +95,19 @@ TEST_F(Excuse, OfARestartDoesNotCoverALeaversEarlierUnknown) {
   wait(100ms);
   power_cycle();
   EXPECT_THAT(breaches(), ElementsAre("no_silent_failure/needless-unknown"));
+}
+
+TEST_F(Excuse, OfAStatedLimitIsNotEarnedByALateRejoin) {
+  const auto replace_disk = [&](NodeId node) {
+    crash(node);
+    faults.back().disk = vehicle::DiskFate::empty;
+    view(members);
+    restart(node);
+  };
+  replace_disk(kFcA);
+  wait(300ms);
+  replace_disk(kFcB);
+  EXPECT_FALSE(judge().passed_limit.has_value());
 }
 
 using Removal = StoryTest;
