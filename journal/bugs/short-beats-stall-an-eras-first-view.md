@@ -10,13 +10,13 @@ refused if their life-signs fill the bus, and none of 2,400 drawn ones excluded 
 were hushed, and the computers stood and carried their log, again and again. Also, every computer answered at once a plea that it had heard before the founding.
 
 **Fix.** Where beats are that short, the computers confirm what is waiting before a stall is due, or else add a frame that changes nothing. Their turns to answer a
-plea count from their votes. Of 1,200 drawn restarts at 125 to 500 kbit/s, 133 rejoined late before, 42 with the first change, and 38 with both.
+plea count from their votes, and the first view waits as long for the next rinse as where beats are long. Of 1,200 drawn restarts at 125 to 500 kbit/s, 133 rejoined late before, and 42, 38 and 18 after each of these changes.
 
 **Cost.** A round of vouches every 19 ms until the first view, at 125 kbit/s.
 
 **What failed.** Hurrying only the vouches for joins cured first starts, and not restarts.
 
-**Left.** Three sets of rinses go one after another, and the last may miss the first view and then meet a bus that is 90% full. Two sets would do while a computer
+**Left.** Three sets of rinses go one after another, which takes 55 ms at 125 kbit/s. Two sets would do while a computer
 is known to be listening; that was not tried.
 
 **Tests.** `test_a_slow_bus_with_short_beats_starts_without_a_stall`, and `test_short_beats.py`.

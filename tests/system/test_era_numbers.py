@@ -42,3 +42,22 @@ def test_an_era_that_skipped_is_not_hidden_by_an_old_a_blank_and_a_late_disk(
     views = history_of(tmp_path / "run", "--node", "imu", "--event", "view")
     assert views[-1]["t"] > 3_000_000
     assert [view["pos"] for view in views] == sorted(view["pos"] for view in views)
+
+
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_a_disk_that_was_blank_long_ago_causes_no_skip_that_can_be_hidden(
+    simulate, history_of, tmp_path, seed
+):
+    faults = [
+        fault("power_cycle", 100, for_ms=10, disk="empty", nodes=["c3"]),
+        *(crash(node, 2000, restart_after_ms=560) for node in ("c3", "c4")),
+        crash("c1", 2100, restart_after_ms=10),
+        crash("c0", 2500, restart_after_ms=60, disk="old"),
+        crash("c2", 2500, restart_after_ms=60, disk="empty"),
+        crash("c1", 2500, restart_after_ms=400),
+    ]
+    vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 10))
+    simulate(vehicle, write_scenario(tmp_path, 2.8, *faults, seed=seed), judged=False)
+    views = history_of(tmp_path / "run", "--node", "imu", "--event", "view")
+    assert views[-1]["t"] > 2_500_000
+    assert [view["pos"] for view in views] == sorted(view["pos"] for view in views)

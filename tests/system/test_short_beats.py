@@ -1,5 +1,7 @@
 """A slow bus with the default removal time, where a new era's rinses take many beats."""
 
+import re
+
 import pytest
 from sketches import crash, stream, write_scenario, write_vehicle
 
@@ -23,9 +25,15 @@ def test_the_log_keeps_moving_until_an_eras_first_view(recovery):
     assert promises["recovery"]["verdict"] == "held"
 
 
-def test_one_computer_answers_a_plea_from_before_the_founding(recovery):
-    promises = recovery(3, 6, [50, 50, 20, 20, 20, 50, 20, 20, 50], ("c0", 134.68, 75), ("c2", 141.377, 64))
-    assert promises["recovery"]["verdict"] == "held"
+def test_one_computer_answers_a_plea_from_before_the_founding(kestrel, tmp_path):
+    computers = [f"c{n}" for n in range(5)]
+    vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000")
+    scenario = write_scenario(
+        tmp_path, 0.4, *(crash(node, 100, restart_after_ms=20) for node in computers[:3])
+    )
+    trace = kestrel("run", vehicle, scenario, "--in-process", "--trace", "--out", tmp_path / "run").stdout
+    after_founding = trace.rpartition("founding")[2]
+    assert len(set(re.findall(r"anchor +(c\d)", after_founding))) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K40: giving an era up takes 5,500 bit times")
