@@ -51,6 +51,13 @@ def test_a_bus_with_several_wrong_bits_in_every_frame_is_found_out(fly, root, bi
     assert summary["max_latency_us"]["attitude"] < 2000
 
 
+@pytest.mark.parametrize("node, at_ms, seed", [("actuator-7", 7.777, 4), ("sensor-36", 11.238, 11)])
+def test_a_bit_that_is_missing_from_the_gates_own_flag_shuts_no_sound_bus(fly, root, node, at_ms, seed):
+    flip = {"kind": "flip", "bus": "b", "seen_by": [node], "at_ms": at_ms, "every_ms": 0.13}
+    flips = [flip | {"bit": bit} for bit in (-5, -2, 38)]
+    assert fly(root / "vehicles/small-frames.toml", flips, seed=seed)["exclusions"] == 0
+
+
 @pytest.mark.parametrize("options", [(), ("--seed", 1), ("--seed", 8)])
 def test_two_chatters_on_one_bus_cost_nothing(simulate, root, tmp_path, options):
     link = {"kind": "link_down", "node": "thruster-5", "at_ms": 20.9265, "every_ms": 0.1289, "for_ms": 0.01}
