@@ -4,9 +4,11 @@ import contextlib
 import ctypes
 import os
 import shutil
+import tomllib
 
 import pytest
 from running import eventually
+from runs import json_lines
 from spread import Spread, await_life
 from stored import RIGS, durability, files_in, spread, swap, unmark
 
@@ -144,6 +146,25 @@ def test_a_rigs_disk_that_lost_its_mark_while_in_use_is_still_its_own(kestrel, s
     run.interrupt()
 
 
+def test_a_rig_comes_back_with_a_disk_that_was_marked_as_its_computer_ended(kestrel, six, live, tmp_path):
+    vehicle = tmp_path / "vehicle.toml"
+    vehicle.write_text(six.read_text() + STREAM)
+    kestrel("run", six, *QUICK, "--out", tmp_path / "run")
+    shutil.copytree(tmp_path / "run/disks", tmp_path / "rig/disks")
+    run, home = live.begin(vehicle, "rig", "--resume")
+    run.run_on(0.1)
+    mark = home / "disks/node-00/.lineage"
+    mark.unlink()
+    kestrel("inject", run.folder, "crash", "node=fc-a")
+    eventually(mark.exists, "a new mark")
+    live.rig.__exit__()
+    eventually(lambda: "fc-b" not in run.pids(), "the loss")
+    live.start_rig()
+    eventually(lambda: "fc-a" in run.pids() or live.rig.process.poll() is not None, "an answer")
+    assert live.rig.process.poll() is None, live.rig.output()
+    await_life(run, "fc-a", 3)
+
+
 def leave_newer_segments(backup, folder):
     """As unpacking the backup over the folder does, once its disks have begun their second segments."""
     for segment in folder.glob("disks/*/00000000.klog"):
@@ -168,6 +189,61 @@ def test_a_backup_that_is_unpacked_over_the_folder_is_not_resumed(kestrel, six, 
     before = files_in(run)
     assert "record is older" in kestrel("run", changed, *QUICK, "--resume", "--out", run, status=2).stderr
     assert files_in(run) == before
+
+
+def fill_segments(segments):
+    """A computer moves its retention limit as it begins another."""
+    for segment in segments:
+        os.truncate(segment, 1 << 20)
+
+
+@pytest.mark.parametrize("on_rigs", [False, True])
+def test_newer_segments_do_not_erase_the_backup_of_a_killed_run(kestrel, binary, six, tmp_path, on_rigs):
+    run, vehicle = tmp_path / "run", tmp_path / "vehicle.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 0.6\n")
+    folders = ["run", *RIGS] if on_rigs else ["run"]
+
+    def play(*options, status=0, duration_s=0.1):
+        if on_rigs:
+            return spread(binary, vehicle, tmp_path, *options, status=status, duration_s=duration_s)
+        return kestrel("run", vehicle, "--duration", duration_s, *options, "--out", run, status=status).stderr
+
+    play()
+    os.truncate(run / "record.kr", (run / "record.kr").stat().st_size - 1)
+    for folder in folders:
+        shutil.copytree(tmp_path / folder, tmp_path / "backup" / folder)
+    play("--resume", duration_s=1.5)
+    fill_segments(tmp_path.glob("*/disks/*/00000000.klog"))
+    play("--resume")
+    shutil.copytree(tmp_path / "backup", tmp_path, dirs_exist_ok=True)
+    assert "record is older" in play("--resume", status=2)
+
+
+def test_a_run_that_is_killed_early_again_and_again_still_resumes(kestrel, six, tmp_path):
+    run, vehicle = tmp_path / "run", tmp_path / "vehicle.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\ndisk_retention_s = 0.6\n")
+    kestrel("run", vehicle, *QUICK, "--out", run)
+    for kills in range(7):
+        fill_segments(run.glob("disks/*/00000000.klog") if kills == 5 else [])
+        record = (run / "record.kr").read_bytes()
+        kestrel("run", vehicle, "--duration", 0.24, "--resume", "--out", run, status=None)
+        whole = (run / "record.kr").read_bytes()
+        assert len(whole) > len(record)
+        info_size = int.from_bytes(whole[len(record) + 4 :][:4], "little")
+        (run / "record.kr").write_bytes(whole[: len(record) + 80 + info_size])
+    assert json_lines(kestrel("log", run, status=None).stdout)[0]["pos"] > 1 << 20
+
+
+def test_a_first_resume_that_never_began_leaves_an_older_releases_disks_its_own(
+    kestrel, live, root, tmp_path
+):
+    stored = root / "tests/released/0.4.0"
+    run, vehicle = shutil.copytree(stored / "run", tmp_path / "run"), stored / "vehicle.toml"
+    bus, _ = live.bus(vehicle, "--resume", "--wait", 3600)
+    computer = tomllib.loads(vehicle.read_text())["node"][0]["name"]
+    with bus, live.start("node", run, computer):
+        eventually((run / "disks/node-00/.lineage").exists, "its mark")
+    kestrel("run", vehicle, *QUICK, "--resume", "--out", run)
 
 
 def test_backups_that_are_unpacked_over_the_rigs_are_not_resumed(binary, six, tmp_path):
