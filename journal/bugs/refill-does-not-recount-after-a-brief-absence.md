@@ -8,6 +8,6 @@
 
 **Fix:** each computer notes which disks have been present since the census. If those, or the holders of any other need, are fewer than the holders of what is being copied, it counts again at once.
 
-**Cost:** a census when two different computers have been away. One that flaps alone causes none.
+**Cost:** a census when two different computers have been away. One that flaps alone causes none. Two more of 3,000 campaign seeds miss a slow deadline.
 
 **Test:** `test_what_two_computers_miss_during_a_refill_goes_first`.
