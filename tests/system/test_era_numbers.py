@@ -1,4 +1,4 @@
-"""Beside a blank disk a new era skips numbers: enough to pass any hidden era, and not so many that they run out."""
+"""Beside a blank disk a new era skips numbers: enough to pass any hidden era, but they must not run out."""
 
 import pytest
 from sketches import crash, fault, stream, write_scenario, write_vehicle

@@ -1,6 +1,7 @@
 """A slow bus with the default removal time, where a new era's rinses take many beats."""
 
 import re
+import subprocess
 
 import pytest
 from sketches import crash, stream, write_scenario, write_vehicle
@@ -25,15 +26,22 @@ def test_the_log_keeps_moving_until_an_eras_first_view(recovery):
     assert promises["recovery"]["verdict"] == "held"
 
 
-def test_one_computer_answers_a_plea_from_before_the_founding(kestrel, tmp_path):
-    computers = [f"c{n}" for n in range(5)]
-    vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000")
-    scenario = write_scenario(
-        tmp_path, 0.4, *(crash(node, 100, restart_after_ms=20) for node in computers[:3])
-    )
-    trace = kestrel("run", vehicle, scenario, "--in-process", "--trace", "--out", tmp_path / "run").stdout
-    after_founding = trace.rpartition("founding")[2]
-    assert len(set(re.findall(r"anchor +(c\d)", after_founding))) == 1
+def test_one_computer_answers_a_plea_from_before_the_founding(binary, root, tmp_path):
+    inputs = [root / "tests/harsh/125kbit" / name for name in ("vehicle.toml", "forgetful-voter.toml")]
+    command = [
+        binary,
+        "run",
+        *inputs,
+        "--duration",
+        "0.25",
+        "--in-process",
+        "--trace",
+        "--out",
+        tmp_path / "run",
+    ]
+    trace = subprocess.run(command, capture_output=True, text=True, timeout=60).stdout
+    until_the_first_part = trace.rpartition("founding")[2].partition("snapshot")[0]
+    assert len(set(re.findall(r"anchor +(fc-.)", until_the_first_part))) == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K40: giving an era up takes 5,500 bit times")
