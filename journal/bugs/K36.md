@@ -13,6 +13,7 @@ an heir. 1 of the 2,000 seeds is left, and excused restarts fell from 46 to 3, a
 
 **Cost.** One more frame in such a carry.
 
-**Left.** Seed 239: with three logs at once, one computer's probes hold up the others, and the testimonies then grow too long.
+**Left.** Seed 239: with three logs at once, one computer's probes hold up the others, and the testimonies then grow too long. `test_three_logs_at_once_restart_nothing`
+is the expected failure.
 
 **Test.** `test_a_cut_just_after_a_carry_restarts_nothing`.

@@ -11,7 +11,8 @@ confirmed, it reports `excluded`. It cannot tell that from dead buses, when ever
 first majority of the view stay members, to deliver what is waiting. Of 4,000 drawn runs with a cut or pause and a jam, 137 broke a promise before, and 67 now.
 
 **What failed.** Counting bus-off as a cut: a long burst drives every computer there. And keeping only one computer as a member: that left 36 of the 4,000,
-but dead buses and a fault of that computer then restarted the group, in 3 of 5,000 campaign seeds.
+but dead buses and a fault of that computer then restarted the group, in 3 of 5,000 campaign seeds. Letting the first computer go too, in a babble only,
+cured 6 of 4,000 seeds without guardians and restarted the group in one.
 
 **Cost.** A member that missed nothing rejoins too: 0.3% more exclusions in campaigns, and no new failure in 7,000 seeds.
 

@@ -17,5 +17,6 @@ found that: leaver-gives-up-although-it-could-find-out. Of 1,500 drawn runs with
 first, and 9 now.
 
 **Left.** A leaver cannot tell that a sensor has failed while there is no group, or that any node has while it waits for a snapshot.
+`test_a_leaver_does_not_keep_a_failed_sensor_in_its_view_through_a_restart` is the expected failure.
 
 **Tests.** `test_a_leaver_is_not_left_with_an_old_view_while_the_group_restarts` and `test_a_leaver_waits_for_an_era_that_waits_for_nobody`.

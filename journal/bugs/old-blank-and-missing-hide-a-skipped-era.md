@@ -16,4 +16,5 @@ are passed, where it was 256.
 that was called and not founded, if two disks then miss the era that follows it. Waiting for the missing computer would be safe, but one dead computer and one
 new disk would then keep a vehicle from starting, which Recovery forbids.
 
-**Test.** `test_an_era_that_skipped_is_not_hidden_by_an_old_a_blank_and_a_late_disk`.
+**Test.** `test_an_era_that_skipped_is_not_hidden_by_an_old_a_blank_and_a_late_disk`. What is left is the expected failure
+`test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden`.

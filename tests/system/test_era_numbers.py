@@ -1,5 +1,7 @@
 """Beside a blank disk a new era skips numbers: enough to pass any hidden era, but they must not run out."""
 
+import shutil
+
 import pytest
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
@@ -61,3 +63,22 @@ def test_a_disk_that_was_blank_long_ago_causes_no_skip_that_can_be_hidden(
     views = history_of(tmp_path / "run", "--node", "imu", "--event", "view")
     assert views[-1]["t"] > 2_500_000
     assert [view["pos"] for view in views] == sorted(view["pos"] for view in views)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fixed skip passes any number of eras")
+def test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden(simulate, history_of, tmp_path):
+    """c0's disk goes back to before them, as a copy from the first run."""
+    vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
+    simulate(vehicle, write_scenario(tmp_path, 0.1))
+    disks = tmp_path / "run/disks"
+    shutil.copytree(disks / "node-00", tmp_path / "old")
+    away = [crash(node, 10) for node in ("c3", "c4")]
+    restarts = crash("c1", 50, every_ms=100, restart_after_ms=5)
+    simulate(vehicle, write_scenario(tmp_path, 30, *away, restarts), "--resume", judged=False)
+    shutil.rmtree(disks / "node-00")
+    shutil.copytree(tmp_path / "old", disks / "node-00")
+    shutil.rmtree(disks / "node-02")
+    late = {"kind": "crash", "node": "c1", "at_power_on": True}
+    simulate(vehicle, write_scenario(tmp_path, 0.3, late), "--resume", judged=False)
+    views = [view["pos"] for view in history_of(tmp_path / "run", "--node", "imu", "--event", "view")]
+    assert views == sorted(views)

@@ -5,6 +5,7 @@ import random
 import pytest
 from breaches import failures_in
 from runs import TIMED
+from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 THREE_CUTS = [("computer-3", 32.842), ("computer-1", 41.598), ("computer-2", 48.122)]
 COMPUTERS = ["computer-1", "computer-2", "computer-3"]
@@ -70,3 +71,19 @@ def test_a_cut_just_after_a_carry_restarts_nothing(simulate, root, tmp_path):
         (tmp_path / "cuts.toml").write_text(f"duration_s = 0.2\nseed = {seed}\n{brief_cuts(seed)}")
         summary = simulate(root / "vehicles/nodes-3.toml", tmp_path / "cuts.toml", judged=False)
         assert summary["group_restarts"] == 0, seed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K36: the probes and testimonies take too long")
+def test_three_logs_at_once_restart_nothing(simulate, root, tmp_path):
+    (tmp_path / "cuts.toml").write_text(f"duration_s = 0.2\nseed = 239\n{brief_cuts(239)}")
+    assert (
+        simulate(root / "vehicles/nodes-3.toml", tmp_path / "cuts.toml", judged=False)["group_restarts"] == 0
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: no majority has read its last frame")
+def test_a_computer_that_dies_while_another_is_cut_off_restarts_nothing(simulate, tmp_path):
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2", "c3"], [], stream("state", "c3", 1))
+    vehicle.write_text(vehicle.read_text().replace("crashes = 2", "crashes = 1"))
+    faults = fault("link_down", 68, node="c1", for_ms=46), crash("c3", 69.7)
+    assert simulate(vehicle, write_scenario(tmp_path, 0.4, *faults), judged=False)["group_restarts"] == 0

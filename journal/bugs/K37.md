@@ -1,0 +1,15 @@
+# K37 (open)
+
+**Found by** campaigns.
+
+**How it shows.** A computer sends a message and dies, while others are away, so that fewer than a majority have read that frame. The group then restarts, after up to
+four stalls of questions. It is the commonest cause of the needless restarts that were traced, and takes two faults only with an even number of computers.
+
+**Cause.** A carry needs each frame upheld by its sender or read alike by a majority: see carry-delivers-one-computers-misreading. The frame cannot be dropped
+instead, since the dead and the absent may have confirmed it.
+
+**Not fixed.** Counting sensors as readers, or half of an even number of computers, would carry it. Both let fewer than a majority's misreading be delivered, so neither was built.
+
+`flickering-links` is another kind, in which rival carries are each cut. Its first 0.3 s restart needlessly in about 160 of 400 seeds, in 0.4.0 as now.
+
+**Test.** `test_a_computer_that_dies_while_another_is_cut_off_restarts_nothing`, an expected failure.
