@@ -125,6 +125,10 @@ def test_what_two_computers_miss_during_a_refill_goes_first(fly, nine):
     assert losses(fly(nine, faults + away)) == []
 
 
+def test_a_page_outlives_a_power_cut_13_ms_later(drawn_losses):
+    assert drawn_losses("unsynced-page") == []
+
+
 def test_a_holder_takes_over_on_a_bus_that_is_never_idle(simulate, root):
     scenario = root / "tests/system/quick_swaps/silent-asker.swaps.toml"
     assert losses(simulate(root / "vehicles/sporadic.toml", scenario, judged=False)) == []
