@@ -1,6 +1,6 @@
-# closed-hole-reopens-beside-a-full-disk, and closed-hole-reopens-when-its-closer-crashes
+# closed-hole-reopens-beside-a-full-disk, closed-hole-reopens-when-its-closer-crashes and replays-stay-provisional-for-good
 
-**Found by** a tester of the core (a model) at 48a7129e, and the second by a tester of the first fix.
+**Found by** a tester of the core (a model) at 48a7129e, and the others by testers of the first two fixes.
 
 **How it showed.** One disk was out for a start, while another was full. A replay was final with 101 entries, and final with 104 once the disk was back.
 
@@ -9,15 +9,14 @@
 **First fix, which failed.** One surviving closing won over an entry on at most f disks. I argued that its computer could be away only past a stated limit.
 The tester crashed it 1 ms after the first view, and got 101, 104 and 101. The two disks that are left then look just like those of an accepted message, so no rule of theirs can help.
 
-**Fix.** A hole is final only once every disk has closed it. Each disk records that too, so it stays final when a computer dies (K31). A flag in memory
-did not do: a restart lost it. And no entry is copied beside a closing, since the disks that closed with it may return.
+**Second fix, which cost too much.** A hole was final only once every disk had closed it, and no entry was copied beside a closing. The same story then
+left replays provisional for good, and five faults could still make two final ones differ.
 
-**Cost.** One more census after each restart of the group. A hole is provisional while a disk that has not closed it fails. If an old disk brings entries
-to a stretch that too few have closed, replays across it stay provisional.
+**Fix.** Once every disk has closed a hole, each records that too, and it is final with f+1 such records. So it stays final when a computer dies (K31), which a flag in memory
+did not achieve. Only such a record makes a disk close what it holds. Without one, an entry that turns up wins.
 
-**What is left.** Such entries become final if every closer is away while they are copied. They later vanish from final replays only if the exchanged
-disk is put back once more, or if all their copies are lost. That takes five faults in turn, one of them within 3 ms of the first view, and no accepted message is among them.
+**Cost.** One more census after each restart of the group, and the first replay across it may wait 40 ms more. A hole is provisional while a disk that has not closed it fails.
+Entries that an old disk brings to a stretch that all but f disks have closed, though not all, stay provisional.
 
-**Tests.** `test_final_replays_agree_although_one_disk_could_not_close_the_hole`. `Refill.EndsWhereOneDiskHasClosedWhatTheOthersHold`
-required the copy, and now requires that there is none. A second reader agreed.
-`test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth` shows what is left, and is expected to fail.
+**Tests.** `test_final_replays_agree_although_one_disk_could_not_close_the_hole` and `test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth`.
+The first two fixes had changed `Refill.EndsWhereOneDiskHasClosedWhatTheOthersHold`, which is now as it was.

@@ -97,8 +97,8 @@ def test_final_replays_agree_although_one_disk_could_not_close_the_hole(ask, tmp
     answers.append(ask(FIRST_ERA, 0.8, *closer_fails, options=["--resume"]))
     shutil.rmtree(disk)
     answers.append(ask(FIRST_ERA, 0.8, options=["--resume"]))
-    assert all(len(answer["entries"]) > 80 for answer in answers)
-    assert len({len(answer["entries"]) for answer in answers if answer["final"]}) <= 1
+    assert [answer["final"] for answer in answers] == [False, True, True]
+    assert answers[1] == answers[2] and len(answers[1]["entries"]) > len(answers[0]["entries"]) > 80
 
 
 @pytest.mark.parametrize("hardware", ["", "disk_sync_ms = 20"], ids=["quick disks", "slow disks"])
@@ -130,7 +130,6 @@ def test_dropped_positions_stay_provisional_after_every_disk_is_replaced(ask):
     assert answer == {"entries": [], "final": False}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="closed-hole-reopens-when-its-closer-crashes")
 def test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth(ask, tmp_path):
     for at_ms in range(5):
         ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
@@ -143,4 +142,4 @@ def test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth(ask, tm
         shutil.rmtree(disk)
         (tmp_path / "stand-in").rename(disk)
         answers.append(ask(FIRST_ERA, 0.8, options=["--resume"]))
-        assert len({len(answer["entries"]) for answer in answers if answer["final"]}) <= 1
+        assert len(answers[0]["entries"]) > 80 and (answers[1] == answers[0] or not answers[1]["final"])
