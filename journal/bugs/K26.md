@@ -6,3 +6,5 @@
 
 **Why it stays.** They are the published protocols, kept for comparison, and both assume that a sender sees every rejection. Mending them would make the comparison false.
 The run reports the breach and exits with 1. On the same input the default protocol keeps Agreement, which was run again for this entry.
+
+**Test.** `test_two_flips_break_relcan_and_totcan`.
