@@ -12,7 +12,7 @@ namespace kestrel::link {
 
 // Each node has one byte of a file beside the disks, which users move and replace. Unlike flock, a record
 // lock names its holder, and does not pass to a program's forked workers.
-Fd lock_disk(const std::filesystem::path& folder, int node) {
+Fd lock_disk(const std::filesystem::path& folder, int node, const Channel& bus) {
   using ByteLock = struct flock;
   constexpr std::chrono::seconds kTimeToDie{3};
   std::error_code shown_by_open;
@@ -23,6 +23,7 @@ Fd lock_disk(const std::filesystem::path& folder, int node) {
     ByteLock byte{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = node, .l_len = 1, .l_pid = 0};
     // A computer flies on with a disk that is full or failing, and so it does where no lock can be had.
     if (::fcntl(file.get(), F_SETLK, &byte) == 0 || (errno != EAGAIN && errno != EACCES)) return file;
+    if (bus.hung_up()) std::raise(SIGKILL);  // this is the earlier life
     // One on another machine, or in another container, has no id here.
     if (::fcntl(file.get(), F_GETLK, &byte) == 0 && byte.l_type != F_UNLCK && byte.l_pid > 0)
       ::kill(byte.l_pid, SIGKILL);

@@ -11,6 +11,6 @@ inline constexpr const char* kLivesFile = ".kestrel-lives";
 
 // For the life that the bus has just seated, until it closes the result. It kills an earlier life that still
 // has the disk, and throws LinkError if that one does not end.
-Fd lock_disk(const std::filesystem::path& folder, int node);
+Fd lock_disk(const std::filesystem::path& folder, int node, const Channel& bus);
 
 }  // namespace kestrel::link

@@ -57,26 +57,56 @@ def test_on_left_follows_every_outcome(kestrel, environment, heater, tmp_path, k
     assert re.findall(r"out: (.*)", (out / "logs/heater.log").read_text()) == ["refused", "refused", "left"]
 
 
-def test_a_frozen_life_does_not_write_after_its_replacement(binary, environment, six, tmp_path):
+@pytest.fixture
+def replaced(binary, environment, six, tmp_path):
+    """replaced(FREEZE, LIFE) starts fc-c again in the folder of a rig that has frozen.
+
+    It gives the bus, the second launcher, and what thaws the frozen life and awaits its end.
+    """
     flag = tmp_path / "freeze"
     freezing = environment | preload("freezing_write", tmp_path) | {"FREEZE": str(flag)}
-    with Spread(binary, tmp_path, environment) as spread, Spread(binary, tmp_path, freezing) as frozen:
-        run, address = spread.bus(six)
-        spread.start("node", run.folder, "fc-a", "fc-b", "imu", "thruster", "camera")
-        rig = "node", address, "fc-c", "--dir", tmp_path / "rig"
-        frozen.started = 10  # for a log of its own
-        frozen.start(*rig)
-        run.wait_for_view(6)
-        flag.touch()
-        run.wait_for_view(5)
-        second = spread.start(*rig)
-        await_life(run, "fc-c", 2)
-        run.run_on(0.3)
-        run.interrupt()
-        second.wait()
-        disk = {path: path.read_bytes() for path in (tmp_path / "rig/disks").glob("*/*.klog")}
+
+    def thaw():
         old = int(os.readlink(flag.with_suffix(".pid")))
         if process_state(old):
             os.kill(old, signal.SIGCONT)
         eventually(lambda: not process_state(old), "the old life's end")
-        assert disk and [path for path in disk if path.read_bytes() != disk[path]] == []
+
+    def replace(freeze, life):
+        run, address = spread.bus(six)
+        spread.start("node", run.folder, "fc-a", "fc-b", "imu", "thruster", "camera")
+        rig = "node", address, "fc-c", "--dir", tmp_path / "rig"
+        frozen.start(*rig)
+        run.wait_for_view(6)
+        freeze(flag, run)
+        eventually(lambda: "lost the launcher" in run.output(), "the frozen rig's loss")
+        run.wait_for_view(5)
+        second = spread.start(*rig)
+        await_life(run, "fc-c", life)
+        return run, second, thaw
+
+    with Spread(binary, tmp_path, environment) as spread, Spread(binary, tmp_path, freezing) as frozen:
+        frozen.started = 10  # for a log of its own
+        yield replace
+
+
+def test_a_frozen_life_does_not_write_after_its_replacement(replaced, tmp_path):
+    run, second, thaw = replaced(lambda flag, _: flag.with_suffix(".write").touch(), 2)
+    run.run_on(0.3)
+    run.interrupt()
+    second.wait()
+    disk = {path: path.read_bytes() for path in (tmp_path / "rig/disks").glob("*/*.klog")}
+    thaw()
+    assert disk and [path for path in disk if path.read_bytes() != disk[path]] == []
+
+
+def test_a_life_that_froze_as_it_began_does_not_kill_its_replacement(kestrel, replaced):
+    def freeze(flag, run):
+        flag.with_suffix(".lock").touch()
+        kestrel("inject", run.folder, "crash", "node=fc-c", "restart_after_ms=100")
+
+    run, _, thaw = replaced(freeze, 3)
+    replacement = run.pids()["fc-c"]
+    thaw()
+    assert process_state(replacement)
+    run.interrupt()
