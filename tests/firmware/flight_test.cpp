@@ -157,8 +157,8 @@ TEST_P(Flight, TheLogOutlivesAPowerCycle) {
   land();
 }
 
-// The seed also picks the node: a computer, and then a sensor.
-INSTANTIATE_TEST_SUITE_P(Seeds, Flight, testing::Values(26, 28));
+// The seed also picks the node.
+INSTANTIATE_TEST_SUITE_P(Seeds, Flight, testing::Range<std::uint64_t>(25, 30));
 
 }  // namespace
 }  // namespace kestrel::firmware

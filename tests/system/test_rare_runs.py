@@ -1,8 +1,10 @@
 """Drawn vehicles and faults that met a narrow window in the protocol. Each has an entry in journal/bugs."""
 
+import tomllib
 from pathlib import Path
 
 import pytest
+from compare import both_verdicts
 
 INPUTS = Path(__file__).parent / "rare_runs"
 
@@ -47,3 +49,10 @@ def test_the_beats_that_a_carry_held_up_are_made_up(play):
 def test_a_leaver_leaves_the_carry_to_a_member(play):
     summary = play("leaver-would-carry")
     assert summary["group_restarts"] == 0 and summary["promises"]["membership"]["verdict"] == "held"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K20: the checkers differ on a refusal")
+def test_the_two_checkers_agree_on_refusals_after_a_needless_removal(play, tmp_path):
+    play("two-verdicts")
+    own, outside = both_verdicts(tmp_path / "run", tomllib.loads((INPUTS / "two-verdicts.toml").read_text()))
+    assert own == outside

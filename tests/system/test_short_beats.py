@@ -26,6 +26,11 @@ def test_the_log_keeps_moving_until_an_eras_first_view(recovery):
     assert promises["recovery"]["verdict"] == "held"
 
 
+def test_a_plea_from_before_the_founding_is_answered_in_time(recovery):
+    promises = recovery(3, 6, [50, 50, 20, 20, 20, 50, 20, 20, 50], ("c0", 134.68, 75), ("c2", 141.377, 64))
+    assert promises["recovery"]["verdict"] == "held"
+
+
 def test_one_computer_answers_a_plea_from_before_the_founding(binary, root, tmp_path):
     inputs = [root / "tests/harsh/125kbit" / name for name in ("vehicle.toml", "forgetful-voter.toml")]
     command = [
