@@ -42,4 +42,8 @@ Bits were first hidden from a frame's start on. But a node that has kept a frame
 **Left.** Of 2,000 further runs, four took 2.0 to 2.2 ms. A bit that is missing at the start of a flag looks like one too many on the other bus, and a node that is cut off the bad bus as well adds roll calls.
 In one of 1,000 runs with three chatters, a sender was misled, and rejoined.
 
+**Open, and new with this fix.** Three or four flips can make the bad bus's version go on after the true frame has ended. The controller has then judged nothing, yet the good bus is named,
+and shut. That excluded a member in 8 of 2,500 drawn runs of `small-frames`. Naming both buses there gave none, but came too late to be tested further.
+The expected failure is `test_a_version_that_the_controller_has_not_judged_shuts_no_sound_bus`.
+
 **Tests.** `test_a_bus_with_several_wrong_bits_in_every_frame_is_found_out`, `test_a_bus_with_two_wrong_bits…` and `OneBadMedium.WithSeveralWrongBitsInEveryFrame`, whose limit was 50 frames and is 12.

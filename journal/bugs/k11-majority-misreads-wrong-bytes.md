@@ -30,3 +30,6 @@ of the 201 that were proved for one omission and one crash no longer are. Six-no
 
 **A wrong first rule.** Room was judged by the average load alone. Three light vehicles of `test_load`, whose streams are all released at once, then missed deadlines without a fault
 (65 ms of 50). Room is now also judged within each deadline.
+
+**Designed, and not built.** On a light vehicle an 8-byte message's short form could take a 29-bit identifier. No frame of such a stream uses the 13,652 extensions from 0x3C000 to 0x3F553. With three
+salts that is a check of 1 in 4,550, for about 21 bit times a frame. Long forms would still have none, and six-nodes (73% of the channel) and Kestrel-9 (84%) have no room.

@@ -78,3 +78,11 @@ def test_short_cuts_keep_the_overload_frames_of_a_slow_driver(fly, kestrel, six,
             fly(vehicle, [noise], *options, seed=seed, judged=False)
             histories.add(kestrel("history", tmp_path / "run").stdout)
         assert len(histories) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K49")
+def test_a_version_that_the_controller_has_not_judged_shuts_no_sound_bus(fly, root):
+    for seed, node, bits in (562, "sensor-39", (38, -3, 12)), (2390, "computer-3", (38, 6, -4)):
+        flip = {"kind": "flip", "bus": "a", "seen_by": [node], "at_ms": 4.5, "every_ms": 0.13}
+        flips = [flip | {"bit": bit} for bit in bits]
+        assert fly(root / "vehicles/small-frames.toml", flips, seed=seed, judged=False)["exclusions"] == 0
