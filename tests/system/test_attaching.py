@@ -52,7 +52,7 @@ def framed(body):
 
 
 def hello(name):
-    return framed(json.dumps({"kestrel": 5, "role": "node", "names": [name]}).encode())
+    return framed(json.dumps({"kestrel": 6, "role": "node", "names": [name]}).encode())
 
 
 def read_message(stream):

@@ -35,8 +35,12 @@ class Pace {
   [[nodiscard]] Nanos can_make_up(Position entries) const;
   // How long that would take.
   [[nodiscard]] Nanos sprint_for(Position entries) const;
+  // A stretch that nobody present holds may span eras, and any more would overflow.
   [[nodiscard]] Nanos time_for(Position entries) const {
-    return timing_.plain_entry * static_cast<std::int64_t>(entries);
+    constexpr Position kMostEntries = Position{1} << 34;
+    constexpr Nanos kLongest = std::chrono::days(20);
+    return std::min(static_cast<std::int64_t>(std::min(entries, kMostEntries)) * timing_.plain_entry,
+                    kLongest);
   }
   // All the spare time so far that has gone to no refill.
   [[nodiscard]] Nanos unused() const { return unused_; }
