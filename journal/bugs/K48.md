@@ -5,3 +5,5 @@
 **How it shows.** Attitude takes 3.75 ms of its 2, within the bound. That scenario has a stuck bus, wrong bits, and brief cuts of computers.
 
 **Partly fixed.** Two of its causes were the gates': [K38](K38.md), where two cable cuts took 16 ms and now take 1.06, and [K49](K49.md). The scenario that remains was not traced.
+
+`test_kestrel_9_keeps_its_attitude_deadline_under_aimed_faults` holds one of the adversary's scenarios, at 3.46 ms, and is expected to fail.

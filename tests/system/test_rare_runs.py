@@ -4,6 +4,7 @@ import tomllib
 from pathlib import Path
 
 import pytest
+from cases import to_toml
 from compare import both_verdicts
 
 INPUTS = Path(__file__).parent / "rare_runs"
@@ -56,3 +57,21 @@ def test_the_two_checkers_agree_on_refusals_after_a_needless_removal(play, tmp_p
     play("two-verdicts")
     own, outside = both_verdicts(tmp_path / "run", tomllib.loads((INPUTS / "two-verdicts.toml").read_text()))
     assert own == outside
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K48: the adversary's cuts and flips")
+def test_kestrel_9_keeps_its_attitude_deadline_under_aimed_faults(simulate, root):
+    summary = simulate(root / "vehicles/kestrel-9.toml", INPUTS / "slow-attitude.scenario.toml", judged=False)
+    assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K51")
+def test_kestrel_9_keeps_its_attitude_deadline_with_slow_replies(simulate, root, tmp_path):
+    vehicle = tomllib.loads((root / "vehicles/kestrel-9.toml").read_text())
+    vehicle["hardware"] = vehicle.get("hardware", {}) | {"reaction_us": 190}
+    (tmp_path / "slow.toml").write_text(to_toml(vehicle))
+    for seed in 3, 2, 1:
+        summary = simulate(
+            tmp_path / "slow.toml", root / "scenarios/one-bus-edge.toml", "--seed", seed, judged=False
+        )
+        assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
