@@ -26,4 +26,7 @@ unveiled, which a plan with an empty stream could take for data. Now it rinses o
 log is confirmed. An anchor has 16 bits too, and counts only until one has not fitted. So that chance is left once in a node's life, if its first anchor fits.
 `Founding.ThatNoHelloLedUpToStartsNoRinse` shows the fix.
 
+**The lead on two groups.** Two plans with different computers can each have a majority, on two sides of a cut. The promise has always required the old plan's nodes to be switched off first,
+and this needs a majority of them left on, so it is no breach. With the same computers there is one majority. It was not run: `wrong_plan` keeps the computers.
+
 **Tests.** `test_changes`' wrong plans require the extension of every frame again. `test_no_group_starts_before_the_old_plans_members_are_hushed`.

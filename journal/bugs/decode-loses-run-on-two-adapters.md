@@ -22,3 +22,6 @@ If the two interfaces lose neighbouring frames, only exact times tell their orde
 **Cost.** None.
 
 **Test.** `test_decode_times.py`: `test_two_adapters_give_the_whole_run` and `test_adapters_with_unrelated_clocks_make_up_for_each_others_losses`.
+
+**The gaps at a cut are no breach.** `decode` promises an `excluded` line and a remark for a gap, and gives both. Of 600 runs of `six-nodes` with one to three drawn cuts, one had a gap, where
+both cables were cut at once and the listener could be on one side only. No decoded position differed from the history.
