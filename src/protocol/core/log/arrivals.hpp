@@ -22,13 +22,15 @@ class Arrivals {
     coming_ = 0;
   }
   void on_coming(SeatSet seats, Moment moment) {
-    coming_ |= seats;
     for_each_node(seats, [&](Seat seat) {
       Arrival& arrival = arrivals_[seat];
       // One that has been silent for so long has been switched off again.
-      if (context_.now > arrival.heard_at + context_.timing.lonely) arrival.moment = moment;
+      const bool anew = context_.now > arrival.heard_at + context_.timing.lonely;
+      if (anew) arrival.moment = moment;
+      if (anew || (coming_ & seat_bit(seat)) == 0) arrival.latest = moment;
       arrival.heard_at = context_.now;
     });
+    coming_ |= seats;
   }
   void on_view(SeatSet joiners, SeatSet leavers, Moment moment) {
     on_coming(joiners, moment);
@@ -40,6 +42,7 @@ class Arrivals {
   }
   void on_blank(Seat seat, Position end) {
     blanks_ |= seat_bit(seat);
+    arrivals_[seat].moment = arrivals_[seat].latest;
     blank_end_ = end;
   }
   void on_counted(SeatSet seats) {
@@ -69,6 +72,10 @@ class Arrivals {
   }
   // They are on their way into the view.
   [[nodiscard]] SeatSet coming() const { return coming_; }
+  // One of those has been heard lately.
+  [[nodiscard]] bool pleading() const {
+    return coming_ != 0 && context_.now < last_heard(coming_) + 2 * context_.timing.patience;
+  }
   [[nodiscard]] SeatSet blanks() const { return blanks_; }
   // The last of those lacks all that came before.
   [[nodiscard]] Position blank_end() const { return blank_end_; }
@@ -93,6 +100,7 @@ class Arrivals {
   };
   struct Arrival {
     Moment moment;
+    Moment latest;  // of its returns. A blank disk came with that one.
     Nanos heard_at = kLongAgo;
   };
 

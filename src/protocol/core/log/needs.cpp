@@ -10,6 +10,21 @@ void Needs::add(const Need& need) {
   needs_.insert(place, need);
 }
 
+void Needs::split_at(Position position) {
+  Need* need = std::ranges::find_if(
+      needs_, [&](const Need& one) { return one.range.first < position && position < one.range.end; });
+  if (need == needs_.end() || needs_.full()) return;
+  Need before = *need;
+  before.range.end = need->range.first = position;
+  needs_.insert(need, before);
+}
+
+Position Needs::count_below(Position end) const {
+  Position count = 0;
+  for (const Need& need : needs_) count += std::clamp(end, need.range.first, need.range.end) - need.range.first;
+  return count;
+}
+
 // Their disks may be gone.
 void Needs::on_left(SeatSet left, SeatSet seats) {
   for (Need& need : needs_) {
@@ -24,6 +39,7 @@ void Needs::on_blank(SeatSet blanks, SeatSet seats) {
   on_left(blanks, seats | blanks);
   needs_.erase_if([&](Need& need) {
     need.holders &= ~blanks;
+    need.lackers |= blanks;
     need.lost = true;
     return need.holders == 0;
   });

@@ -13,6 +13,7 @@ struct Need {
   std::uint8_t copies = 0;
   bool lost = false;     // by some disk
   bool rescues = false;  // copying it gives it f+1
+  SeatSet lackers = 0;   // for certain
 };
 
 class Needs {
@@ -31,6 +32,7 @@ class Needs {
   void on_blank(SeatSet blanks, SeatSet seats);
   // Calls `on_done` with each need that the page has served, and how many of its entries.
   void strike_off(Range copied, auto on_done) {
+    split_at(copied.first);
     needs_.erase_if([&](Need& need) {
       if (need.range.first < copied.first || need.range.first >= copied.end) return false;
       const Position done = std::min(copied.end, need.range.end) - need.range.first;
@@ -46,11 +48,16 @@ class Needs {
   [[nodiscard]] std::span<const Need> scarcest() const;
   // The fewest of `seats` that hold any of them.
   [[nodiscard]] int fewest_among(SeatSet seats) const;
+  // How many entries they have below that position.
+  [[nodiscard]] Position count_below(Position end) const;
   // Some had no room.
   [[nodiscard]] bool overflows() const { return overflows_; }
 
  private:
   static constexpr std::size_t kMost = 128;
+
+  // If there is room.
+  void split_at(Position position);
 
   const Plan& plan_;
   List<Need> needs_;

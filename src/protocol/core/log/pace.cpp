@@ -16,11 +16,21 @@ constexpr int kMostCreditBits = 100'000;
 constexpr int kLongestGuessBits = 300'000;
 // The plan's figure for the spare share counts for as much as a measurement of this length.
 constexpr int kPlannedBits = 100'000;
+// What a power cut may have wiped: the debt so far, and the page under way.
+constexpr int kUnseenDebtBits = 16'000;
 constexpr int kMostWatchedBits = 4'000'000;
 
+Nanos Pace::gap_before(const can::Frame& frame) const {
+  return line_.interval() - (can::unstuffed_bits(frame.size(), frame.extended) + kUsualStuffBits) * timing_.bit;
+}
+
+void Pace::on_lacking(bool unseen) {
+  lacking_ = true;
+  if (unseen) waived_ += kUnseenDebtBits * timing_.bit;
+}
+
 void Pace::count_spare(Kind kind, const can::Frame& frame) {
-  const Nanos gap =
-      line_.interval() - (can::unstuffed_bits(frame.size(), frame.extended) + kUsualStuffBits) * timing_.bit;
+  const Nanos gap = gap_before(frame);
   if (gap > timing_.frame / 2) silence_ += gap;
   const bool transfers = kind >= Kind::snapshot && kind < Kind::data && kind != Kind::rinse;
   if (!transfers && gap < kLeastGapBits * timing_.bit) return;
@@ -30,18 +40,25 @@ void Pace::count_spare(Kind kind, const can::Frame& frame) {
 }
 
 void Pace::begin(Nanos since, Position missed) {
-  paid_ = most_debt_ = {};
+  const bool paid_before = paid_ > Nanos{};
+  paid_ = {};
   watched_ = kPlannedBits * timing_.bit;
   seen_ = watched_ * timing_.spare_permille / kPermille;
+  const Nanos before = debt_ + spare_;
   // A lead in the last refill counts for as long as Durability would still be waiting for that.
   debt_ = std::min(unused_ - since, debt_ + spare_ < Nanos{} ? debt_ + spare_ : kNever) + time_for(missed) +
           under_way_;
+  if (lacking_ && paid_before) waived_ += std::max(before - debt_, Nanos{});
   spare_ = {};
 }
 
 void Pace::on_frame(Kind kind, bool head, Nanos at) {
   const Nanos measured = std::exchange(spare_, {});
-  const Nanos due = presses() ? spare_in(at - at_) : measured;
+  // While data waits, no more can have been spare than transfers have taken.
+  const Nanos taken = measured + (presses() ? borrowed_ : Nanos{});
+  const Nanos guess = spare_in(at - at_);
+  const Nanos due = guessed_at_ > at_ ? guess : presses() ? std::min(guess, taken) : measured;
+  borrowed_ = std::max(taken - due, Nanos{});
   // A page that began before this computer did will pay the others.
   has_read_head_ |= head && fills_disks(kind);
   if (has_read_head_ || !fills_disks(kind)) debt_ += due + due / kMargin;
@@ -62,7 +79,6 @@ void Pace::on_frame(Kind kind, bool head, Nanos at) {
 
 void Pace::on_copied(Position entries) {
   debt_ = std::max(debt_ - time_for(entries), -kMostCreditBits * timing_.bit);
-  most_debt_ = std::max(most_debt_, debt_);
   paid_ += time_for(entries);
   // The start of a page that was cut short says nothing of its density.
   if (time_for(entries) > under_way_ * 9 / 10 && under_way_ > Nanos{}) {
@@ -75,11 +91,16 @@ void Pace::on_copied(Position entries) {
 Nanos Pace::owes_from(Nanos allowed) const {
   const Nanos left = allowed - debt_ + worth_under_way();
   if (left <= Nanos{}) return kLongAgo;
-  return presses() ? at_ + left * kPermille / spare_permille() : kNever;
+  const bool grows = guessed_at_ > at_ || (presses() && left <= borrowed_ + spare_ + kPartBits * timing_.bit);
+  return grows ? at_ + left * kPermille / spare_permille() : kNever;
 }
 
 Nanos Pace::can_make_up(Position entries) const {
   return sprint_for(entries) * timing_.slowest_permille / kPermille;
+}
+
+Nanos Pace::can_overtake(Position entries) const {
+  return work_in(entries) * timing_.overtaken_permille / (spare_permille() + timing_.overtaken_permille);
 }
 
 Nanos Pace::sprint_for(Position entries) const {

@@ -15,8 +15,19 @@ class Pace {
  public:
   Pace(const Context& context, const Line& line) : timing_(context.timing), line_(line) {}
 
+  void start(Nanos now) { at_ = now; }
   // Any frame at all.
   void count_spare(Kind kind, const can::Frame& frame);
+  // Any other, which no member has confirmed lately.
+  void count_standstill(const can::Frame& frame) {
+    if (lacking_) waived_ += std::max(gap_before(frame), Nanos{});
+  }
+  // Some disk lacks something. `unseen`: it may have since before this computer started.
+  void on_lacking(bool unseen);
+  void on_caught_up() {
+    lacking_ = false;
+    waived_ = {};
+  }
   // This computer is no member, and so cannot measure.
   void guess_spare(Nanos at) { guessed_at_ = at; }
   // There has been something to copy since unused() was that. Durability takes so many entries for copied.
@@ -27,13 +38,18 @@ class Pace {
   void on_copied(Position entries);
   // No pace copies more than there is.
   void on_left(Position entries) { debt_ = std::min(debt_, time_for(entries)); }
-  void drop_credit() { debt_ = std::max(debt_, Nanos{}); }
+  void drop_credit() {
+    waived_ = std::max(waived_ + std::min(debt_, Nanos{}), Nanos{});
+    debt_ = std::max(debt_, Nanos{});
+  }
 
   // From when the debt is above that, if no more is copied.
   [[nodiscard]] Nanos owes_from(Nanos allowed) const;
   // The debt that it could pay off in copying so many, if it took all the time of the slowest data.
   [[nodiscard]] Nanos can_make_up(Position entries) const;
-  // How long that would take.
+  // And if it took that of all but urgent data.
+  [[nodiscard]] Nanos can_overtake(Position entries) const;
+  // How long the first would take.
   [[nodiscard]] Nanos sprint_for(Position entries) const;
   // A stretch that nobody present holds may span eras, and any more would overflow.
   [[nodiscard]] Nanos time_for(Position entries) const {
@@ -50,11 +66,12 @@ class Pace {
   // What copying so many pays off by itself, since pages are denser than plain frames.
   [[nodiscard]] Nanos gain_in(Position entries) const;
   [[nodiscard]] Nanos paid() const { return paid_; }
-  // That any page has left.
-  [[nodiscard]] Nanos most_debt() const { return most_debt_; }
+  // A debt that only last copies pay: from standstills, and from before the pace began.
+  [[nodiscard]] Nanos waived() const { return waived_; }
   [[nodiscard]] bool presses() const;
 
  private:
+  [[nodiscard]] Nanos gap_before(const can::Frame& frame) const;
   [[nodiscard]] Nanos spare_in(Nanos time) const;
   [[nodiscard]] std::int64_t density_permille() const;
   [[nodiscard]] Nanos worth_under_way() const;
@@ -64,7 +81,8 @@ class Pace {
   const Timing& timing_;
   const Line& line_;
   Nanos debt_{};
-  Nanos most_debt_{};
+  Nanos borrowed_{};  // of the data that waits for it
+  Nanos waived_{};
   Nanos paid_{};
   Nanos under_way_{};  // of the page that has not been read yet
   Nanos at_{};         // of the last frame
@@ -78,6 +96,7 @@ class Pace {
   Nanos watched_{};  // from its beginning until it first pressed, with the older time counting for less
   Nanos seen_{};     // spare in that time
   bool has_read_head_ = false;
+  bool lacking_ = true;  // as far as it knows
 };
 
 }  // namespace kestrel::protocol::core

@@ -20,7 +20,6 @@ void Pressure::weigh(const Needs& needs, Position era_first) {
   scarcest_ = 0;
   if (needs.empty()) return;
   const Need& first = needs.first();
-  copies_ = first.copies;
   bool lost = false;
   for (const Need& need : needs.scarcest()) {
     if (lost && !need.lost && !first.rescues) break;
@@ -32,6 +31,7 @@ void Pressure::weigh(const Needs& needs, Position era_first) {
   } else if (lost) {
     risk_ = Risk::lost;
   }
+  if (first.lost && std::popcount(first.lackers) > context_.plan.crashes) risk_ = Risk::last;
 }
 
 void Pressure::on_part(Kind kind, Nanos at) {
@@ -49,17 +49,24 @@ Nanos Pressure::presses_from(Position short_of_copies, bool flapping) const {
   const Nanos allowed = flapping
                             ? -bits(kFlappingLeadBits)
                             : pace_.can_make_up(scarcest_) / 2 + pace_.gain_in(scarcest_) - bits(kLeadBits);
-  if (risk_ == Risk::at_risk) {
+  if (risk_ >= Risk::at_risk) {
     const bool few = std::max(short_of_copies, scarcest_) <= kFewEntries;
     const Nanos starved_at = few ? kLongAgo : line_.last_idle() + bits(kStarvedBits);
-    return std::min(pace_.owes_from(allowed - bits(kSwapBits) * 3 / 2), std::max(starved_at, owed_at_));
+    const Nanos lead = bits(kSwapBits) * 3 / 2 + (risk_ == Risk::last ? pace_.waived() : Nanos{});
+    return std::min(pace_.owes_from(allowed - lead), std::max(starved_at, owed_at_));
   }
   // What a plain swap leaves it behind by must cost no deadline while there are f+1 copies.
   const Nanos harmless = context_.timing.slowest_deadline / kDeadlineToSprint;
   const bool sprints = pace_.sprint_for(scarcest_) < harmless && context_.now < line_.last_idle() + harmless;
   const Nanos usual = (pace_.paid() + pace_.time_for(scarcest_)) / kWorkToUsualDebt + 3 * bits(kSwapBits);
-  return pace_.owes_from(flapping || sprints || pace_.most_debt() > usual ? allowed
-                                                                          : std::max(allowed, usual));
+  return pace_.owes_from(flapping || sprints ? allowed : allowed + usual);
+}
+
+// Only if the slowest data cannot make up for the debt, and then as late as it safely can.
+Nanos Pressure::overtakes_from() const {
+  if (risk_ != Risk::last || context_.plan.overtaking_id == 0) return kNever;
+  const Nanos allowed = std::max(pace_.can_make_up(scarcest_), pace_.can_overtake(scarcest_) / 2);
+  return pace_.owes_from(allowed + pace_.gain_in(scarcest_) - pace_.waived() - bits(kLeadBits));
 }
 
 }  // namespace kestrel::protocol::core

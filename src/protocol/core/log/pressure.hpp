@@ -1,6 +1,7 @@
 // When the computer that sends a refill's page *presses* a part of it, which then goes ahead of the slowest
 // data. It does so while a lost disk's refill is behind its Pace, and for a small share if entries that are
-// short of copies get no time at all.
+// short of copies get no time at all. If more than f disks lack them and that data has too little to give, it
+// *overtakes* all but urgent data.
 #pragma once
 
 #include "protocol/core/log/needs.hpp"
@@ -16,6 +17,18 @@ inline constexpr int kFramesToAPart = 8;
 // Entries at risk take that share once the bus has been busy for so long.
 inline constexpr int kStarvedBits = 200'000;
 
+struct Urgency {
+  [[nodiscard]] Push at(Nanos now) const {
+    return now >= overtakes_from ? Push::overtakes : now >= presses_from ? Push::presses : Push::none;
+  }
+  [[nodiscard]] Nanos grows_after(Nanos now) const {
+    return now >= overtakes_from ? kNever : std::min(overtakes_from, now < presses_from ? presses_from : kNever);
+  }
+
+  Nanos presses_from = kNever;
+  Nanos overtakes_from = kNever;
+};
+
 class Pressure {
  public:
   Pressure(const Context& context, const Line& line, const Pace& pace)
@@ -27,9 +40,11 @@ class Pressure {
 
   // If it ever does. `short_of_copies`: entries in all. `flapping`: some computer keeps dropping out.
   [[nodiscard]] Nanos presses_from(Position short_of_copies, bool flapping) const;
+  [[nodiscard]] Nanos overtakes_from() const;
   [[nodiscard]] bool ever_presses() const { return risk_ != Risk::none; }
   // It is copying what a disk has lost, or what an ended era has left short of copies.
   [[nodiscard]] bool paced() const { return risk_ >= Risk::lost; }
+  [[nodiscard]] bool at_risk() const { return risk_ >= Risk::at_risk; }
   // How many entries are as scarce as the first.
   [[nodiscard]] Position scarcest() const { return scarcest_; }
 
@@ -40,6 +55,7 @@ class Pressure {
     away,     // it is short of copies only while computers are away
     lost,     // by some disk, but it has f+1 copies
     at_risk,  // it is short of copies, and lost by some disk or of an era that has ended
+    last,     // it is lost, and more than f disks lack it
   };
 
   [[nodiscard]] Nanos bits(int count) const { return count * context_.timing.bit; }
@@ -50,7 +66,6 @@ class Pressure {
   Nanos spared_at_ = kLongAgo;  // a part went without pressing
   Nanos owed_at_ = kLongAgo;    // until then it has had its share
   Position scarcest_ = 0;
-  std::uint8_t copies_ = 0;  // of those
   Risk risk_ = Risk::none;
 };
 
