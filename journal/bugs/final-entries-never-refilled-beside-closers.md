@@ -1,12 +1,27 @@
-# final-entries-never-refilled-beside-closers (open)
+# final-entries-never-refilled-beside-closers
 
 **Found by** a tester (a model) of the third fix of closed-hole-reopens-beside-a-full-disk.
 
-**How it shows.** A stand-in disk and a second one close a hole while the third is full. The first computer's own disk returns with three entries there, which become final.
-The stand-in is put in again, and then the third disk is replaced. The replay is final without them. None of them had been accepted.
+**How it showed.** A stand-in disk and a second one close a hole while the third is full. The first computer's own disk returns with three entries there, which become final.
+The stand-in is put in again, and then the third disk is replaced. The replay was final without them.
 
-**Cause.** A disk never withdraws a closing, so it never takes such entries. With the stand-in back they are on one disk, and cannot be refilled. `short_of_copies` shows that, but `to_refill` is 0.
+Such entries can have been accepted, if their sender was away while the hole was closed. On the log's bench an accepted message was then missing from the replay.
+`kestrel log` kept it only because a closer writes the pages that pass for other disks.
 
-**To try.** Let a disk take the entries, once f+1 hold them, in place of a closing that not all have made. Count them in `to_refill` meanwhile. Nothing has been tried yet.
+**Cause.** A disk that had closed a stretch counted neither as holding it nor as lacking it. So the refill left such entries on one disk, with `to_refill` at 0. When that disk
+went, all had closed the stretch, whatever they held.
 
-**Test.** `test_final_entries_outlive_a_stand_in_that_returns_and_a_new_disk`, expected to fail.
+**Fix.** An inventory now says both whether a disk has closed a stretch and whether it holds it. Closers are refilled like any disk, and no hole becomes final while any disk
+holds an entry there. A closer's copy does not make an entry final or accepted. Where all but f have closed an entry's place, the rest close it too, and its sender is told `unknown`:
+it used to wait for good.
+
+**Rejected.** Withdrawing a closing. A disk on a shelf may be the only one to have recorded that all had closed the stretch. With it back, and one more old disk, "the entry was final" and
+"the hole was final" look alike. Telling them apart takes numbered ballots on the disks. For the same reason the rest close it too, or two new disks would make the entry final.
+
+**Cost.** Such entries stay provisional for good, even if all disks are replaced. The disks' format is unchanged.
+
+**What is left, by reasoning only.** If that one record is on a computer that stays away while an old disk returns and then another is replaced, the entry becomes final, and the hole wins on its return.
+That has two of three disks old or blank before any refill could have seen all three.
+
+**Tests.** `test_final_entries_outlive_a_stand_in_that_returns_and_a_new_disk`, which now asks for the same entries even in a provisional replay;
+`Refill.KeepsAnAcceptedMessageAlthoughTheOtherDisksHaveClosedItsPlace`, `Refill.GivesAnOutcomeToAMessageWhosePlaceMostDisksHaveClosed`, `Refill.NeverMakesAnEntryFinalWhereAllDisksHaveOnceClosed`.

@@ -145,7 +145,6 @@ def test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth(ask, tm
         assert len(answers[0]["entries"]) > 80 and (answers[1] == answers[0] or not answers[1]["final"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="final-entries-never-refilled-beside-closers")
 def test_final_entries_outlive_a_stand_in_that_returns_and_a_new_disk(ask, tmp_path):
     ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
     disk = tmp_path / "run/disks/node-00"
@@ -159,4 +158,4 @@ def test_final_entries_outlive_a_stand_in_that_returns_and_a_new_disk(ask, tmp_p
     ask(FIRST_ERA, 0.8, options=["--resume"])
     shutil.rmtree(tmp_path / "run/disks/node-02")
     last = ask(FIRST_ERA, 0.8, options=["--resume"])
-    assert last == first or not last["final"]
+    assert first["final"] and last["entries"] == first["entries"]

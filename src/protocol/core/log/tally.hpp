@@ -11,9 +11,7 @@ inline int copies_of(const Stretch& stretch, SeatSet holders) {
   return std::popcount<SeatSet>(stretch.synced | (holders & ~stretch.failing));
 }
 
-inline SeatSet lacking(const Stretch& stretch, SeatSet seats) {
-  return seats & ~stretch.holders & ~stretch.closers;
-}
+inline SeatSet lacking(const Stretch& stretch, SeatSet seats) { return seats & ~stretch.holders; }
 
 class Tally {
  public:
