@@ -134,3 +134,32 @@ A model that wrote none of these changes compared each with 59ef98c9, commit by 
 Every RESTORE of the review of 59ef98c9 is in force: the refill's times, pace, log and load; the reason `corrupted`; the wrong plans; the bursts; the bound without faults;
 the unit tests of the log, founder, survey and plan check, with the search of the code; the disks and eras; the analysis's monotony and error rates; and the pins.
 `hole_below_a_run` alone has no port, since receipts are no longer folded into runs.
+
+## A reading against the promises
+
+Checked by a model that wrote none of the changes, for every test file that has lost lines since 59ef98c9, and for the tests that were added and then changed.
+Where it differs from the table above, this one is in force. An *expected failure* here is strict, and has the old assertion whole.
+
+| test | ruling |
+| --- | --- |
+| Kestrel-9's proof at f = 2: `kestrel_test`, `run`'s warning | The old proof assumed that members fail seldom, which no model allows. The claim is an expected failure, now for the warning too. |
+| `TheTermsAddUp…`; restart loops against `if_calm_us` | **Gentler, restored.** The proved terms must add up too, and every calm figure must meet its deadline, as the old bounds had to. |
+| The adversary for the whole bound | **Gentler, restored.** It may break no promise, and its scenario runs as processes. That passes. |
+| `test_long_messages` | **Gentler, restored.** Two pins are assertions again, and six proofs that calm figures had replaced are back. See [the lost proofs](bugs/proofs-that-0.4.0-gave.md). |
+| `test_runs_within_the_bound_never_leave_it` | **Gentler, restored.** A pin can be printed afresh. The assertion passes. |
+| `test_load`, bursts | The limits of 0.3 are pins, and those of 0.4.0 had gone. **Restored** beside them, and they pass. |
+| `test_refill`, `disk-refill-48` | **Gentler, restored** in `test_refill_deadlines`. Two assertions had become pins, and the slower swaps of 0.4.0, which broke nothing, were no longer run. Nine of those thirteen inputs missed deadlines when they came back: that is the price of the pressing refill. |
+| `test_waking` | The old assertion is an expected failure already. One mode is enough, since the histories of all must be equal. |
+| `test_a_slow_host…` | **Gentler, restored.** No slow run was compared to its end. One now is, with stops for as long as it lasts. |
+| `Misread.ASender…` | The old test required that wrong bytes are delivered, against Agreement. The rest of it stands, and the reason `corrupted` is checked too. |
+| `socketcand_test` | Justified. `-1` is how SavvyCAN prints FF, and must now be read so. `-81` is the first value that is no byte. |
+| `Greetings.OfAnyShapeAreRefused` | **Gentler, restored.** Its version was stale, so the role and the names were never read. It takes the link's version, and a sound greeting must pass. |
+| `test_short_beats`, five computers | **Restored.** It passes. |
+| Blank disks beside a stale one | **Gentler, restored.** With the true size of an era it no longer showed that each restart skips 1,024. |
+| Both checkers' test of a stream's rate | Wrong: [a fast clock kept an excuse alive](bugs/fast-clock-keeps-an-excess-alive.md). |
+| `tests/mutants/bugs.toml` | As strict. Two quotations follow their source lines and remove the same conditions. Twelve bugs are new. |
+| The old `log_test`, pace and parcels | **Ported:** a parcel that is broken off, or whose frames are lost, repeated or damaged; hundreds of holes; a flood of inventories. The cases of rare spare time, starved questions, scarce entries and a sender's removal are in `test_refill_pace` and `questions-starve-the-refill`. Those of two separate buses have no meaning on one channel. |
+| `test_campaign`, a baseline's failure | The old check was a false breach of Order. The same assertions hold for a true one. |
+| `quiet_sync_test` | The opposite assertion: a disk that holds anything is not blank, or it would back an era that it does not record. |
+| `test_fleet`, `test_regressions`, `test_removal`, `test_changes`, `test_aims`, `test_outside_restarts`, `agreement_test`, `timeliness_test`, `gates_traffic_test`, `conftest.py`, the outside checker | Stricter. |
+| `search_test`, `order_test`, `runner_test`, `data_test`, `test_bus_health`, `test_attaching`, `test_decode`, `test_pipeline`, `test_readers`, and those that only changed to pins with counts | As strict. They follow a name, a version or a fixture. |

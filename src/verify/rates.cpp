@@ -26,8 +26,9 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   const bool surging = (situation.health().surging >> stream.class_index & 1) != 0;
   // What followed an excess may have used up the room for jitter, which hardly drains by itself. So the count
   // starts afresh with a submit that keeps its distance from the last.
+  const Nanos least = gap - drift * stream.burst - stream.jitter;
   const Nanos last = std::exchange(meter.last, at);
-  if (meter.spoilt && !surging && at > meter.lapses.back().to && at >= last + gap - stream.jitter) {
+  if (meter.spoilt && !surging && at > meter.lapses.back().to && at >= last + least) {
     meter.drained_at = kLongAgo;
     meter.spoilt = false;
   }

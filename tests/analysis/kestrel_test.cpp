@@ -44,9 +44,14 @@ TEST(Proof, TheTermsAddUpAndAreNeverBelowPlainCan) {
   const Analysis analysis =
       Analyzer(vehicle, deploy::kDefaultProtocol).under(when_calm(faults_of(vehicle, {.proof = true})));
   for (const StreamBound& bound : analysis.streams) EXPECT_EQ(total(bound.terms), bound.worst);
+  const Analysis proof = proof_of(vehicle);
+  for (const StreamBound& bound : proof.streams)
+    EXPECT_EQ(bound.terms.empty() ? kNever : total(bound.terms), bound.worst);
   const Analysis plain = analyze(vehicle, "native", {.proof = true});
-  for (int index = 0; index < std::ssize(vehicle.classes); ++index)
-    EXPECT_GT(worst_of_class(vehicle, analysis, index), worst_of_class(vehicle, plain, index));
+  for (int index = 0; index < std::ssize(vehicle.classes); ++index) {
+    for (const Analysis* ours : {&analysis, &proof})
+      EXPECT_GT(worst_of_class(vehicle, *ours, index), worst_of_class(vehicle, plain, index));
+  }
 }
 
 TEST(Proof, EachFaultCostsTime) {

@@ -143,9 +143,14 @@ TEST(Greetings, PassWholeAndSurviveFuzzing) {
 
 TEST(Greetings, OfAnyShapeAreRefused) {
   const std::string deep = std::string(30'000, '[') + std::string(30'000, ']');
+  const auto greeting = [](int version, const std::string& rest) {
+    return R"({"kestrel": )" + std::to_string(version) + ", " + rest + "}";
+  };
+  const std::string node = R"("role": "node")";
+  EXPECT_NO_THROW(decode_hello(bytes_of(greeting(kLinkVersion, node))));
   for (const std::string& text : std::vector<std::string>{
-           "", "7", "[]", deep, R"({"kestrel": 9, "role": "node"})", R"({"kestrel": 5, "role": "root"})",
-           R"({"kestrel": 5, "role": "node", "names": )" + deep + "}"}) {
+           "", "7", "[]", deep, greeting(kLinkVersion + 1, node), greeting(kLinkVersion, R"("role": "root")"),
+           greeting(kLinkVersion, node + R"(, "names": )" + deep)}) {
     EXPECT_THROW(decode_hello(bytes_of(text)), LinkError) << text.substr(0, 60);
   }
 }

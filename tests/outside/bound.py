@@ -196,7 +196,7 @@ class Bound:
         due: dict[tuple[int, int], float] = defaultdict(float)
         pairs = []
         forgiven, last = NEVER, -NEVER
-        least_us = stream.get("min_gap_ms", stream["period_ms"]) * MS - jitter_us
+        least_us = gap_us - jitter_us
         for message in self.history.by_stream[stream["name"]]:
             # Once the last excess is over, what followed it counts no more.
             if message.t > forgiven and message.t not in surges and message.t >= last + least_us:

@@ -13,38 +13,43 @@ class Parcel : public testing::TestWithParam<Kind> {
  protected:
   static constexpr std::size_t kBytes = 1500;
 
-  // Sends one. Its frames move up to `rescue` after so many of them.
-  void send(int presses_after) {
-    std::vector<std::uint8_t> sent(kBytes);
-    std::ranges::generate(sent, [&] { return static_cast<std::uint8_t>(random_()); });
-    std::optional<ByteSpan> read;
+  // The frames of a new one, which holds `sent_`. They move up to `rescue` after so many.
+  std::vector<can::Frame> send(int presses_after) {
+    std::ranges::generate(sent_, [&] { return static_cast<std::uint8_t>(random_()); });
+    std::vector<can::Frame> frames;
     sender_.press(false);
     sender_.begin();
-    for (int count = 0; sender_.busy(); ++count) {
+    while (sender_.busy()) {
       station_.context.now += 100us;
-      sender_.press(GetParam() == Kind::refill && count >= presses_after);
+      sender_.press(GetParam() == Kind::refill && std::ssize(frames) >= presses_after);
       sender_.poll();
-      const std::optional<can::Frame> frame = station_.take_frame();
-      ASSERT_TRUE(frame);
-      ASSERT_FALSE(can::fragile(*frame)) << "frame " << count;
-      ASSERT_NE(plan().use_of(*frame).kind, Kind::foreign);
-      if (is_head(*frame)) {
-        reader_.on_head(*frame);
-        std::ranges::copy(sent, sender_.room().begin());
+      if (is_head(frames.emplace_back(station_.take_frame().value()))) {
+        std::ranges::copy(sent_, sender_.room().begin());
         sender_.fill(kBytes);
-        continue;
+      } else {
+        sender_.on_part_sent(frames.back());
       }
-      rekeys_ += frame->size() < 8 ? 1 : 0;
-      read = reader_.on_part(*frame);
-      sender_.on_part_sent(*frame);
     }
-    ASSERT_TRUE(read && std::ranges::equal(*read, sent));
+    return frames;
   }
 
-  int rekeys_ = 0;
+  // Whether the last of them completes it. Whatever is read on the way must be what was sent.
+  bool read(std::span<const can::Frame> frames) {
+    std::optional<ByteSpan> whole;
+    for (const can::Frame& frame : frames) {
+      if (is_head(frame)) reader_.on_head(frame);
+      whole = is_head(frame) ? std::nullopt : reader_.on_part(frame);
+      EXPECT_TRUE(!whole || std::ranges::equal(*whole, sent_));
+      const auto start = GetParam() == Kind::refill ? reader_.salvage() : std::nullopt;
+      EXPECT_TRUE(!start || std::ranges::equal(*start, std::span(sent_).first(start->size())));
+    }
+    return whole.has_value();
+  }
+
+  std::mt19937 random_{1};  // NOLINT(cert-msc51-cpp,cert-msc32-c): the test is to repeat
 
  private:
-  std::mt19937 random_{1};  // NOLINT(cert-msc51-cpp,cert-msc32-c): the test is to repeat
+  std::vector<std::uint8_t> sent_ = std::vector<std::uint8_t>(kBytes);
   Station station_{0, nullptr};
   std::vector<std::byte> memory_ = std::vector<std::byte>(4 * kBytes);
   Arena arena_{memory_};
@@ -59,9 +64,39 @@ class Parcel : public testing::TestWithParam<Kind> {
 
 TEST_P(Parcel, ComesWholeInFramesThatNoTwoFlipsCanChange) {
   constexpr int kParcels = 1000;
-  for (int parcel = 0; parcel < kParcels; ++parcel) ASSERT_NO_FATAL_FAILURE(send(parcel % 150));
-  EXPECT_GT(rekeys_, 0) << "every part had a form";
-  EXPECT_LT(rekeys_, kParcels / 2);
+  int rekeys = 0;
+  for (int parcel = 0; parcel < kParcels; ++parcel) {
+    const std::vector<can::Frame> frames = send(parcel % 150);
+    for (const can::Frame& frame : frames) {
+      ASSERT_FALSE(can::fragile(frame));
+      ASSERT_NE(plan().use_of(frame).kind, Kind::foreign);
+      rekeys += !is_head(frame) && frame.size() < 8 ? 1 : 0;
+    }
+    ASSERT_TRUE(read(frames));
+  }
+  EXPECT_GT(rekeys, 0) << "every part had a form";
+  EXPECT_LT(rekeys, kParcels / 2);
+}
+
+TEST_P(Parcel, ThatWasBrokenOffIsTakenWhenItComesAgain) {
+  const std::vector<can::Frame> frames = send(50);
+  for (std::size_t count = 1; count < frames.size(); ++count) {
+    ASSERT_FALSE(read(std::span(frames).first(count)));
+    ASSERT_TRUE(read(frames)) << count;
+  }
+}
+
+TEST_P(Parcel, GivesNothingWrongThroughLostRepeatedAndDamagedFrames) {
+  int lost = 0;
+  for (int parcel = 0; parcel < 600; ++parcel) {
+    std::vector<can::Frame> frames = send(parcel % 150);
+    const auto struck = frames.begin() + 1 + static_cast<int>(random_() % (frames.size() - 1));
+    if (parcel % 3 == 0) struck->data[random_() % struck->size()] ^= 0x11;
+    if (parcel % 3 == 1) frames.erase(struck);
+    if (parcel % 3 == 2) frames.insert(struck, can::Frame(frames[random_() % frames.size()]));
+    lost += read(frames) ? 0 : 1;
+  }
+  EXPECT_GT(lost, 390);
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, Parcel, testing::Values(Kind::snapshot, Kind::reply, Kind::refill));

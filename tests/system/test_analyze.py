@@ -50,10 +50,14 @@ def test_run_warns_of_a_vehicle_that_is_not_proved(kestrel, tmp_path):
     assert "not proved" in result.stderr
 
 
-def test_run_says_what_is_proved_of_kestrel_9(kestrel, root, tmp_path):
+UNPROVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: members may keep failing")
+
+
+@pytest.mark.parametrize("crashes", [0, pytest.param(2, marks=UNPROVED)])
+def test_run_says_what_is_proved_of_kestrel_9(kestrel, root, tmp_path, crashes):
     options = ["--in-process", "--duration", 0.01, "--out", tmp_path / "run"]
     warning = kestrel("run", root / "vehicles/kestrel-9.toml", *options).stderr
-    assert 'its times are proved for faults "crashes" with k = 2 in 10 ms and f = 0' in warning
+    assert f'its times are proved for faults "crashes" with k = 2 in 10 ms and f = {crashes}' in warning
     assert "only tested for the whole bound" in warning
 
 
@@ -87,6 +91,7 @@ def test_nodes_that_keep_restarting_beat_no_bound_of_kestrel_9(kestrel, root, tm
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert summary["share_judged"] > 0.95 and summary["marks"]["snapshot"] > 60 and summary["late"] == 0
     streams = json.loads(kestrel("analyze", vehicle, "--proof", "--json", status=1).stdout)["streams"]
+    assert all(stream["if_calm_us"] <= min(stream["worst_us"], stream["deadline_us"]) for stream in streams)
     for name, found_us in summary["max_latency_us"].items():
         assert found_us <= max(stream["if_calm_us"] for stream in streams if stream["class"] == name)
 
@@ -108,15 +113,13 @@ def test_vouches_announce_the_disks_of_kestrel_9(kestrel, root, tmp_path):
 
 
 @pytest.mark.parametrize("model", [[], ["--proof"]], ids=["whole", "proof"])
-def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, simulate, root, tmp_path, model):
+def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_path, model):
     vehicle, scenario = root / "vehicles/six-nodes.toml", tmp_path / "worst.toml"
     options = [*model, "--omissions", 1, "--crashes", 0, "--climbs", 2]
-    found = kestrel("adversary", vehicle, *options, status=None)
-    scenario.write_text(found.stdout)
-    found_us = float(found.stdout.split()[2])
-    summary = simulate(vehicle, scenario)
-    assert not (model and found.returncode), "it broke a promise inside the proof"
-    assert found.returncode == int(summary["violations"] > 0) and "beats a bound" not in found.stderr
+    scenario.write_text(kestrel("adversary", vehicle, *options).stdout)
+    found_us = float(scenario.read_text().split()[2])
+    kestrel("run", vehicle, scenario, "--out", tmp_path / "run")
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert abs(summary["max_latency_us"]["attitude"] - found_us) <= 1
 
 

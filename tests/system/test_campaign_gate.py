@@ -5,7 +5,6 @@ import re
 import subprocess
 
 import pytest
-from breaches import over_limit
 from junitparser import Failure, JUnitXml
 from runs import summary_of
 
@@ -76,16 +75,9 @@ def test_only_the_chosen_kinds_are_drawn(campaign, tmp_path, kinds):
     assert set(found["faults"]) == set(kinds.split(",")) and sum(found["faults"].values()) >= 20
 
 
-def test_runs_within_the_bound_never_leave_it(campaign, expect_known):
+def test_runs_within_the_bound_never_leave_it(campaign):
     found = campaign("--within-bound", "--seeds", 40)
-    # A run that fails is kept as it was drawn, even if it leaves the bound.
-    beyond = found["runs_beyond_bound"]
-    assert (
-        found["runs"] == 40
-        and beyond <= found["failed_runs"]
-        and (found["share_within_bound"] == 1) == (beyond == 0)
-    )
-    expect_known("campaign", {"within-bound": over_limit("beyond", beyond, 0)})
+    assert (found["runs"], found["runs_beyond_bound"], found["share_within_bound"]) == (40, 0, 1)
     assert {"crash", "pause", "babble", "link_down", "last_bit", "bus_down"} <= set(found["faults"])
 
 

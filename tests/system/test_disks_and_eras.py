@@ -77,7 +77,8 @@ def test_blank_disks_beside_a_stale_one_found_nothing(play):
         faults += each("crash", "c", at_ms, restart_after_ms=1)
     faults += each("crash", "de", 440) + each("crash", "ac", 440, disk="empty", restart_after_ms=1)
     history = play(faults + each("restart", "b", 440), 740)
-    assert len({line["pos"] // ERA for line in of(history, "view")}) == 3
+    first, second, third = sorted({line["pos"] // ERA for line in of(history, "view")})
+    assert min(second - first, third - second) >= 1024
     assert of(history, "view", 441) == []
 
 

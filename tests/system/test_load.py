@@ -108,6 +108,13 @@ def test_a_burst_is_ordered_as_fast_as_the_bus_carries_it(simulate, expect_known
     expect_known("burst", {name: slowest | over_limit("flagged", summary["late"], 0)})
 
 
+@pytest.mark.parametrize("name, most_ms", [("small", 45), ("uneven", 14), ("empty", 48)])
+def test_a_burst_is_in_time(simulate, tmp_path, name, most_ms):
+    (tmp_path / "vehicle.toml").write_text(cases.to_toml(BURSTS[name][0]))
+    summary = simulate(tmp_path / "vehicle.toml", "--duration", 0.5)
+    assert summary["late"] == 0 and summary["max_latency_us"]["slow"] < 1000 * most_ms
+
+
 def test_computers_that_begin_the_same_page_send_it_once(simulate, root, tmp_path):
     """So early in an era none has another's inventory. Four copies of the page kept telemetry for 50 ms."""
     (tmp_path / "scenario.toml").write_text(

@@ -6,7 +6,6 @@ import sys
 import tomllib
 
 import pytest
-from breaches import over_limit
 from cases import to_toml
 from judge import describe, judge_folder
 
@@ -209,22 +208,28 @@ def test_a_program_sends_gets_and_fetches_them(kestrel, example, copier, environ
     assert [log[int(position)]["stream"] for position, _ in latest] == streams
 
 
-def test_a_slow_long_message_costs_the_urgent_class_nothing(kestrel, expect_known, example, tmp_path):
+def unproved(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+BEHIND_A_CARRY = unproved("a carry waits for a snapshot, which has room for each long message")
+BEHIND_A_REFILL = unproved("a lost disk's refill may hold up so patient a stream for any time")
+
+
+@pytest.mark.parametrize(
+    "narrowing", [["--crashes", 0], pytest.param([], marks=BEHIND_A_CARRY)], ids=["no crashes", "whole"]
+)
+def test_a_slow_long_message_costs_the_urgent_class_nothing(kestrel, example, tmp_path, narrowing):
     """Its bound is no more than beside single frames, which may ride in the slots above the beats."""
     vehicle = tomllib.loads(example.read_text())
     single = [s if s["class"] == "attitude" else s | {"bytes": min(s["bytes"], 8)} for s in vehicle["stream"]]
 
-    def bounds(file, *narrowing):
+    def bounds(file):
         streams = json.loads(kestrel("analyze", file, "--json", *narrowing, status=None).stdout)["streams"]
         return {stream["name"]: stream["worst_us"] for stream in streams}
 
-    files = example, write(tmp_path / "single.toml", vehicle | {"stream": single})
-    long, short = (bounds(file, "--crashes", 0) for file in files)
+    long, short = bounds(example), bounds(write(tmp_path / "single.toml", vehicle | {"stream": single}))
     assert long["imu.rates"] <= short["imu.rates"] and long["fc-a.thrust"] <= short["fc-a.thrust"]
-    # A carry waits for a snapshot, which has room for each long message.
-    long, short = map(bounds, files)
-    rates, thrust = (over_limit(name, long[name], short[name]) for name in ("imu.rates", "fc-a.thrust"))
-    expect_known("analyze", {"beside-long-messages": rates | thrust})
 
 
 def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_path):
@@ -255,11 +260,15 @@ def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_
     )
 
 
-def test_the_longest_message_is_proved_for_the_whole_bound(kestrel, expect_known, tmp_path):
-    vehicle = write(tmp_path / "vehicle.toml", tracker(256, 100))
-    kestrel("analyze", vehicle, "--faults", "crashes")
-    status = kestrel("analyze", vehicle, status=None).returncode
-    expect_known("analyze", {"longest-message": over_limit("unproved", status, 0)})
+def test_the_longest_message_is_proved_for_crashes(kestrel, tmp_path):
+    kestrel("analyze", write(tmp_path / "vehicle.toml", tracker(256, 100)), "--faults", "crashes")
+
+
+@BEHIND_A_REFILL
+@pytest.mark.parametrize("size", [8, 16, 256])
+@pytest.mark.parametrize("narrowing", [[], ["--omissions", 0]], ids=["k = 2", "k = 0"])
+def test_a_patient_message_is_proved_for_the_whole_bound(kestrel, tmp_path, narrowing, size):
+    kestrel("analyze", write(tmp_path / "vehicle.toml", tracker(size, 100)), *narrowing)
 
 
 def test_257_bytes_are_refused(kestrel, tmp_path):

@@ -1,5 +1,6 @@
 """Real processes: the same history every way, real signals, resuming, and nothing left behind."""
 
+import contextlib
 import json
 import os
 import signal
@@ -95,10 +96,23 @@ def test_a_slow_host_changes_nothing(kestrel, binary, six, tmp_path):
     slow, quick = (history(kestrel, tmp_path / name) for name in ("slow", "quick"))
     before = reached["time_s"] * 1e6
     assert [line for line in slow if line["t"] < before] == [line for line in quick if line["t"] < before]
-    # The interrupt gave that run another end, so a run that is left alone shows that pacing changes none.
-    for way in "--realtime", "--in-process":
-        kestrel("run", six, "--duration", 0.3, way, "--out", tmp_path / way.strip("-"))
-    assert history(kestrel, tmp_path / "realtime") == history(kestrel, tmp_path / "in-process")
+
+
+def test_a_host_that_is_slow_to_the_end_changes_nothing(kestrel, binary, six, tmp_path):
+    kestrel("run", six, "--duration", 2, "--in-process", "--out", tmp_path / "quick")
+    arguments = ["run", six, "--duration", 2, "--realtime", "--out", tmp_path / "slow"]
+    with Running(binary, arguments, tmp_path / "slow", tmp_path / "log") as run:
+        while run.process.poll() is None:
+            with contextlib.suppress(
+                FileNotFoundError, ProcessLookupError
+            ):  # before its start, or after its end
+                bus = run.pids()["bus"]
+                os.kill(bus, signal.SIGSTOP)
+                time.sleep(0.1)
+                os.kill(bus, signal.SIGCONT)
+            time.sleep(0.1)
+        run.wait()
+    assert kestrel("history", tmp_path / "slow").stdout == kestrel("history", tmp_path / "quick").stdout
 
 
 @pytest.mark.parametrize("transport", ["shared", "socket"])

@@ -49,6 +49,17 @@ def test_one_computer_answers_a_plea_from_before_the_founding(binary, root, tmp_
     assert len(set(re.findall(r"anchor +(fc-.)", until_the_first_part))) == 1
 
 
+def test_one_of_five_computers_answers_a_plea_from_before_the_founding(kestrel, tmp_path):
+    computers = [f"c{n}" for n in range(5)]
+    vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000")
+    scenario = write_scenario(
+        tmp_path, 0.4, *(crash(node, 100, restart_after_ms=20) for node in computers[:3])
+    )
+    trace = kestrel("run", vehicle, scenario, "--in-process", "--trace", "--out", tmp_path / "run").stdout
+    after_founding = trace.rpartition("founding")[2]
+    assert len(set(re.findall(r"anchor +(c\d)", after_founding))) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K40: giving an era up takes 5,500 bit times")
 def test_a_failed_computer_is_out_in_time_although_the_quorum_returns_without_votes(recovery):
     promises = recovery(3, 1, [50] * 4, ("c0", 100, 400), ("c1", 101, 30))

@@ -71,6 +71,18 @@ TEST_F(Excuse, OfAnExcessDoesNotReturnWithDeclaredJitter) {
   EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
 }
 
+TEST_F(Excuse, OfAnExcessDoesNotReturnAtASenderWhoseClockIsFast) {
+  vehicle().streams[kRate].jitter = 0ms;
+  send(kRate);
+  wait(-6ms);
+  send(kRate);
+  wait(-170us);  // which uses up the room for a clock that is set
+  for (int i = 0; i < 60; ++i, wait(-1us)) send(kRate);
+  wait(-100us);
+  send(kRate, 3ms, true);
+  EXPECT_THAT(breaches(), ElementsAre("timeliness/deadline"));
+}
+
 TEST_F(Excuse, OfAnExcessReturnsIfTheNextSubmitIsTooCloseHoweverLongThatIs) {
   vehicle().streams[kAngle].period = 1s;
   send(kAngle);

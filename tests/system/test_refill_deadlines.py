@@ -1,0 +1,80 @@
+"""A refill breaks no promise at all. test_refill.py has quicker swaps, and pins what they miss."""
+
+import tomllib
+
+import cases
+import pytest
+import test_refill
+from inputs import files_of
+from judge import failed_by_summary
+from runs import summary_of
+from test_refill import copy_ms, swap_in_turn  # noqa: F401
+
+LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the refill holds up the slowest class")
+
+
+@pytest.fixture
+def simulate(kestrel, tmp_path):
+    """Unlike the usual one, it knows no failures."""
+
+    def run(*arguments, judged=True):
+        result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
+        summary = summary_of(tmp_path / "run")
+        if worse := [check for check in failed_by_summary(summary) if not check.startswith("timeliness/")]:
+            pytest.fail(f"no mark may excuse {worse}")
+        assert not (judged and result.returncode), result.stdout
+        return summary
+
+    return run
+
+
+@pytest.fixture
+def swap_slowly(swap_in_turn, monkeypatch):  # noqa: F811
+    """After a short log, with a tenth more time than Durability gives, and some for each rejoin."""
+    for name, value in {"FIRST_MS": 400, "ALLOWANCE": 1.1, "REJOIN_MS": 15}.items():
+        monkeypatch.setattr(test_refill, name, value)
+    return swap_in_turn
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["six-nodes", "long-messages"]
+    + [pytest.param(name, marks=LATE) for name in ("kestrel-9", "hot-senders", "loop-rates")],
+)
+def test_slow_swaps(swap_slowly, root, name):
+    swap_slowly(root / f"vehicles/{name}.toml")
+
+
+@LATE
+@pytest.mark.parametrize("seed", [2, 7303, 7305])
+def test_slow_swaps_beside_mostly_prompt_messages(swap_slowly, tmp_path, seed):
+    (tmp_path / "station.toml").write_text(cases.to_toml(cases.make_vehicle("station")))
+    swap_slowly(tmp_path / "station.toml", seed)
+
+
+@pytest.mark.parametrize("seed", [1, 4])
+def test_slow_swaps_beside_only_urgent_and_prompt_messages(swap_slowly, tmp_path, seed):
+    swap_slowly(test_refill.prompt_station(tmp_path, 0.55), seed)
+
+
+@LATE
+def test_five_swaps_in_five_seconds(simulate, tmp_path):
+    vehicle, file = files_of("cases/disk-refill-48")
+    scenario = tomllib.loads(file.read_text()) | {"duration_s": 6.45}
+    for fault, at_ms in zip(scenario["fault"], (1000, 2312, 3625, 4937, 6250), strict=True):
+        fault["at_ms"] = at_ms
+    (tmp_path / "swaps.toml").write_text(cases.to_toml(scenario))
+    simulate(vehicle, tmp_path / "swaps.toml")
+
+
+@LATE
+def test_an_old_and_an_empty_disk_in_the_middle_of_a_refill(simulate, tmp_path):
+    test_refill.run_script(simulate, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
+
+
+@LATE
+def test_inventories_on_a_slow_bus(simulate, root):
+    case = root / "tests/resumed/inventories-on-a-slow-bus"
+    simulate(case / "earlier-vehicle.toml", case / "earlier-scenario.toml")
+    resumed = simulate(case / "vehicle.toml", case / "scenario.toml", "--resume")
+    assert {promise["verdict"] for promise in resumed["promises"].values()} == {"held"}
