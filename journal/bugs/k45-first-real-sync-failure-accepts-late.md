@@ -6,7 +6,10 @@
 
 **Cause.** A quiet sync puts the real one off until the announcement, and the disk is recorded as failing only from then.
 
-**Tried.** With every sync real, the test passes. That is four times the syncs on every healthy disk, and a fleet of ten Kestrel-9 took 1.1 and 1.6 times as long in two pairs of runs on a loaded
-machine. It was not kept, since it may take a fleet of twenty below real time, and that was not measured. Dating the failure back would give the checker an excuse for a sync that was never tried.
+**Fix.** Every sync is real. The log no longer runs up a debt, which also takes a good deal of state out of `DiskLog`.
 
-**Test.** `test_open_outcomes.py`: `test_real_syncs_that_begin_to_fail_excuse_the_accepts_that_wait`, an expected failure.
+**Cost.** Four times the real syncs. Ten Kestrel-9 on eight cores took 1.22 times the processor time (12.3 s for 10.1), and 1.0 to 1.9 times as long, in three pairs of runs on a loaded machine.
+
+**Rejected.** Dating the failure back would give the checker an excuse for a sync that was never tried.
+
+**Tests.** `test_real_syncs_that_begin_to_fail_excuse_the_accepts_that_wait`, and `QuietSync.ReachesThePlatterOrFailsAtOnce`, which replaces four tests of the debt.

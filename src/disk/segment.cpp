@@ -29,6 +29,14 @@ Buffer read_around_errors(Medium& medium, SegmentIndex& index, std::size_t offse
   }
 }
 
+// Adds to the last extent if the bytes follow on from it.
+void append(std::vector<Extent>& extents, SegmentId segment, std::size_t offset, ByteSpan bytes) {
+  if (extents.empty() || extents.back().segment != segment ||
+      extents.back().offset + extents.back().bytes.size() != offset)
+    extents.push_back({segment, offset});
+  extents.back().bytes.insert(extents.back().bytes.end(), bytes.begin(), bytes.end());
+}
+
 void find_blocks(Medium& medium, SegmentIndex& index, std::vector<Extent>* blocks) {
   Buffer window;
   std::span<const std::uint8_t> rest;  // of the window, from `offset`
@@ -75,13 +83,6 @@ void SegmentIndex::add(const Stamp& stamp, const Run& run, const RangeSet& close
   for (std::size_t i = 0; i < run.entries.size(); ++i) {
     if (run.entries[i].is_view()) views[run.first + i] = run.entries[i].members();
   }
-}
-
-void append(std::vector<Extent>& extents, SegmentId segment, std::size_t offset, ByteSpan bytes) {
-  if (extents.empty() || extents.back().segment != segment ||
-      extents.back().offset + extents.back().bytes.size() != offset)
-    extents.push_back({segment, offset});
-  extents.back().bytes.insert(extents.back().bytes.end(), bytes.begin(), bytes.end());
 }
 
 SegmentIndex scan(Medium& medium, SegmentId id, std::size_t limit, std::vector<Extent>* blocks) {

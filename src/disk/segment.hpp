@@ -35,9 +35,6 @@ struct Extent {
   Buffer bytes{};
 };
 
-// Adds to the last extent if the bytes follow on from it.
-void append(std::vector<Extent>& extents, SegmentId segment, std::size_t offset, ByteSpan bytes);
-
 // Of its first `limit` bytes. Adds the blocks to `blocks`, if given. Throws VersionError.
 SegmentIndex scan(Medium& medium, SegmentId id, std::size_t limit = SIZE_MAX,
                   std::vector<Extent>* blocks = nullptr);

@@ -115,11 +115,6 @@ extern "C" int fdatasync(int fd) {
 """
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="A disk counts as failing only from the first real sync, which is put off",
-)
 def test_real_syncs_that_begin_to_fail_excuse_the_accepts_that_wait(kestrel, tmp_path):
     source, library = tmp_path / "failing.cpp", tmp_path / "failing.so"
     source.write_text(FAILING_SYNCS)
