@@ -12,4 +12,4 @@
 
 **Rejected.** Dating the failure back would give the checker an excuse for a sync that was never tried.
 
-**Tests.** `test_real_syncs_that_begin_to_fail_excuse_the_accepts_that_wait`, and `QuietSync.ReachesThePlatterOrFailsAtOnce`, which replaces four tests of the debt.
+**Tests.** `test_real_syncs_that_begin_to_fail_excuse_the_accepts_that_wait`, and `QuietSync.ReachesThePlatterOrFailsAtOnce`, which replaces three tests of the debt.

@@ -88,13 +88,23 @@ def test_nor_on_a_slow_bus(simulate, root, tmp_path):
     assert simulate(case / "vehicle.toml", case / "scenario.toml")["group_restarts"] == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A message that has just missed a sync waits for two"
-)
 def test_disks_that_take_30_ms_to_sync_accept_in_time(simulate, six, tmp_path):
     (tmp_path / "slow.toml").write_text(f"{six.read_text()}\n[hardware]\ndisk_sync_ms = 30\n")
     summary = simulate(tmp_path / "slow.toml", "--duration", 0.5, judged=False)
     assert summary["promises"]["timeliness"]["verdict"] == "held"
+
+
+@pytest.mark.parametrize("sync_ms", [25, 40])
+def test_slow_disks_accept_in_time_while_one_is_away_or_fails(outcomes, sync_ms):
+    told = outcomes(
+        vehicle_of("abc", 1, IMU, f"disk_sync_ms = {sync_ms}"),
+        """duration_s = 1.5
+        fault = [
+          {kind = "crash", node = "fc-a", at_ms = 200, restart_after_ms = 200},
+          {kind = "sync_fail", node = "fc-b", at_ms = 900, for_ms = 200},
+        ]""",
+    )
+    assert len(told) > 250 and {line["ev"] for line in told} == {"accept"}
 
 
 FAILING_SYNCS = """
