@@ -65,20 +65,37 @@ def test_a_disk_that_was_blank_long_ago_causes_no_skip_that_can_be_hidden(
     assert [view["pos"] for view in views] == sorted(view["pos"] for view in views)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no fixed skip passes any number of eras")
-def test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden(simulate, history_of, tmp_path):
+def restarts_without_two(at_ms):
+    away = [crash(node, at_ms) for node in ("c3", "c4")]
+    return *away, crash("c1", at_ms + 40, every_ms=100, restart_after_ms=5)
+
+
+@pytest.mark.parametrize("seconds", [30, 90])
+def test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden(simulate, history_of, tmp_path, seconds):
     """c0's disk goes back to before them, as a copy from the first run."""
     vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
     simulate(vehicle, write_scenario(tmp_path, 0.1))
     disks = tmp_path / "run/disks"
     shutil.copytree(disks / "node-00", tmp_path / "old")
-    away = [crash(node, 10) for node in ("c3", "c4")]
-    restarts = crash("c1", 50, every_ms=100, restart_after_ms=5)
-    simulate(vehicle, write_scenario(tmp_path, 30, *away, restarts), "--resume", judged=False)
+    simulate(vehicle, write_scenario(tmp_path, seconds, *restarts_without_two(10)), "--resume", judged=False)
     shutil.rmtree(disks / "node-00")
     shutil.copytree(tmp_path / "old", disks / "node-00")
     shutil.rmtree(disks / "node-02")
     late = {"kind": "crash", "node": "c1", "at_power_on": True}
+    before = len(history_of(tmp_path / "run", "--node", "imu", "--event", "view"))
     simulate(vehicle, write_scenario(tmp_path, 0.3, late), "--resume", judged=False)
     views = [view["pos"] for view in history_of(tmp_path / "run", "--node", "imu", "--event", "view")]
-    assert views == sorted(views)
+    assert len(views) > before and views == sorted(views)
+
+
+def test_restarts_with_every_disk_leave_room_for_a_hundred_without_two(simulate, tmp_path):
+    vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
+    simulate(vehicle, write_scenario(tmp_path, 23, fault("power_cycle", 50, every_ms=100, for_ms=5)))
+    simulate(vehicle, write_scenario(tmp_path, 10, *restarts_without_two(100)), "--resume")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare majority cannot leave its block of eras")
+def test_three_of_five_computers_recover_from_any_number_of_restarts(simulate, tmp_path):
+    vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
+    summary = simulate(vehicle, write_scenario(tmp_path, 60, *restarts_without_two(100)), judged=False)
+    assert summary["promises"]["recovery"]["breaches"] == 0
