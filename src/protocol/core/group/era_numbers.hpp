@@ -4,6 +4,7 @@
 // numbers come in *blocks*, and a bare majority cannot leave its block.
 //
 //   - Each block ends in a *gate*. An era there needs a *wide* quorum: more disks than can ever be hidden.
+//     A blank one counts, since it stays blank until it has that number or a higher one.
 //   - The next block is open only once a wide quorum has synced a number in this one.
 //   - So any quorum shows a number that is at most one block behind the last era, and the gate two blocks on
 //     is above every era. The block between is room for an era that outgrows its number.
