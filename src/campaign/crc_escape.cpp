@@ -2,7 +2,11 @@
 
 #include "campaign/trial.hpp"
 #include "can/fragility.hpp"
+#include "deploy/core_layout.hpp"
+#include "protocol/core/codec/control.hpp"
+#include "protocol/core/codec/data.hpp"
 #include "sim/in_memory.hpp"
+#include "vehicle/revision.hpp"
 #include "wire/decoder.hpp"
 
 namespace kestrel::campaign {
@@ -58,10 +62,10 @@ Json first_escape(const record::Attempt& attempt) {
 
 }  // namespace
 
-std::optional<Triple> three_flips(const can::Frame& frame) {
+std::optional<Misreading> three_flips(const can::Frame& frame) {
   const can::WireBits sent = can::encode(frame);
   const int tail = sent.size - can::kTailBits;
-  Triple flips{};
+  Misreading flips(3);
   const auto search = [&](const auto& self, wire::Decoder decoder, int at, std::size_t used) -> bool {
     for (; at < tail && !decoder.done(); ++at) {
       if (wire::Decoder flipped = decoder; used < flips.size() && flipped.push(!sent.levels[at])) {
@@ -75,6 +79,29 @@ std::optional<Triple> three_flips(const can::Frame& frame) {
            got.arbitration_key() == frame.arbitration_key() && got.dlc == frame.dlc && got.data != frame.data;
   };
   return search(search, {}, 0, 0) ? std::optional(flips) : std::nullopt;
+}
+
+std::optional<Misreading> misreading(const protocol::core::Plan& plan, const can::Frame& frame) {
+  namespace core = protocol::core;
+  constexpr int kMostChangedBits = 16;
+  const core::StreamPlan& stream = plan.streams[stream_of(plan, plan.use_of(frame), frame).value()];
+  if (stream.wide || stream.check_size != 0) return three_flips(frame);
+  core::Part part;
+  while (part.count < core::kCounts && !read_part(stream, frame, part)) ++part.count;
+  const can::WireBits sent = can::encode(frame);
+  for (std::uint64_t change = 1; change >> std::min(8 * stream.part_size, kMostChangedBits) == 0; ++change) {
+    can::Frame got = frame;
+    got.data = std::bit_cast<can::Bytes>(core::word_of(frame) ^ change);
+    if (core::Part read{.count = part.count}; !read_part(stream, got, read)) continue;
+    const can::WireBits seen = can::encode(got);
+    if (seen.size != sent.size) continue;
+    Misreading flips;
+    for (int bit = 0; bit < sent.size; ++bit) {
+      if (seen.levels[bit] != sent.levels[bit]) flips.push_back(bit);
+    }
+    return flips;
+  }
+  return std::nullopt;
 }
 
 void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<const int> flips,
@@ -114,16 +141,18 @@ void aim_misread(sim::Job& job, vehicle::Random& random) {
     if (fault.kind != vehicle::FaultKind::bus_down) until = std::min(until, fault.at - kTimeToOrder);
   }
   if (minority == 0 || until < std::chrono::milliseconds(1)) return;
+  std::optional<deploy::CoreLayout> layout;
+  if (job.protocol == deploy::kDefaultProtocol) layout.emplace(vehicle::without_retired_load(job.vehicle));
   const Json found = find_target(job, until, random, [&](const record::Attempt& attempt) {
-    const bool fits = attempt.purpose == can::Purpose::data && (attempt.senders & computers) == 0;
-    const auto flips = fits ? three_flips(attempt.frame) : std::nullopt;
+    if (attempt.purpose != can::Purpose::data || (attempt.senders & computers) != 0) return Json{};
+    const auto flips = layout ? misreading(layout->plan(), attempt.frame) : three_flips(attempt.frame);
     return flips ? Json(*flips) : Json{};
   });
   if (found.is_null()) return;
   // The first computer leads until it fails.
   const NodeSet first = only(static_cast<NodeId>(std::countr_zero(computers)));
   add_flips(job.scenario, found["bus"], Nanos{found["start"].get<std::int64_t>()},
-            found["flips"].get<Triple>(), first | random.pick_nodes(computers & ~first, minority - 1));
+            found["flips"].get<Misreading>(), first | random.pick_nodes(computers & ~first, minority - 1));
 }
 
 }  // namespace kestrel::campaign

@@ -1,6 +1,7 @@
 // Corruption that passes CRC-15. Random flips almost never find it, so it is searched for and aimed.
 #pragma once
 
+#include "protocol/core/plan.hpp"
 #include "sim/simulation.hpp"
 #include "vehicle/random.hpp"
 #include "wire/escapes.hpp"
@@ -12,14 +13,17 @@ namespace kestrel::campaign {
 void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<const int> flips,
                NodeSet seen_by);
 
-using Triple = std::array<int, 3>;
+using Misreading = std::vector<int>;
 // Flips that change only the payload, and leave the frame's end where it is.
-std::optional<Triple> three_flips(const can::Frame& frame);
+std::optional<Misreading> three_flips(const can::Frame& frame);
+// As many as it takes to pass the check in a data frame's count too. Against a stronger check, three.
+std::optional<Misreading> misreading(const protocol::core::Plan& plan, const can::Frame& frame);
 
 // Rehearses the job, and adds two flips that corrupt one of its frames unnoticed at some receivers.
 // If none of its frames allows that it tries the next few seeds, and failing those leaves the job alone.
 void aim_crc_escape(sim::Job& job, vehicle::Random& random);
-// Likewise three flips, which garble a message for a minority of the computers while the others get it whole.
+// Likewise three or more flips, which garble a message for a minority of the computers while the others get
+// it whole.
 void aim_misread(sim::Job& job, vehicle::Random& random);
 
 }  // namespace kestrel::campaign

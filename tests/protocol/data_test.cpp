@@ -29,7 +29,7 @@ class Data : public testing::TestWithParam<std::string> {
     Part read{.count = part.count};
     read_part(plan.streams[id], frame, read);
     EXPECT_EQ(read.word, part.word);
-    EXPECT_EQ(frame.extended ? read.stamp : read.gap, frame.extended ? part.stamp : part.gap);
+    EXPECT_EQ(read.is_long ? read.stamp : read.gap, read.is_long ? part.stamp : part.gap);
   }
 };
 
@@ -50,6 +50,28 @@ TEST_P(Data, AFrameIsReadBackAtItsOwnCountAndAtNoOther) {
       if (stream.turns > 0 && (stream.rides || !other))
         expect_only_its_own_count(id, part, short_frame(stream, part));
     }
+  }
+}
+
+// Even where a message leaves no byte free.
+TEST_P(Data, FewFramesWithOtherBytesAreRead) {
+  constexpr int kTries = 2000;
+  for (const StreamPlan& stream : plan.streams) {
+    if (stream.part_size == 0) continue;
+    const auto share_read = [&](auto form) {
+      int read = 0;
+      for (int tries = 0; tries < kTries; ++tries) {
+        Part part{.count = static_cast<std::uint8_t>(random.below(kCounts)), .word = random.next()};
+        can::Frame frame = form(stream, part);
+        frame.data[random.below(stream.part_size)] ^= 1 + random.below(255);
+        read += read_part(stream, frame, part) ? 1 : 0;
+      }
+      return static_cast<double>(read) / kTries;
+    };
+    EXPECT_LT(share_read(long_frame), stream.turns > 0 ? 0.045 : lap_of(stream) == 2 ? 0.075 : 0.29);
+    if (stream.turns == 0) continue;
+    const double odds = static_cast<double>(stream.gaps) / (stream.ids_a_turn * stream.tails);
+    EXPECT_LE(share_read(short_frame), stream.wide ? 1.0 / kTries : 1.25 * odds + 0.015);
   }
 }
 

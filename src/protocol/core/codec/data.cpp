@@ -10,6 +10,9 @@ constexpr int kVariants = 3;  // two salts, and undated, which has that salt in 
 constexpr int kVariantBits = can::kExtensionBits - kStampBits;
 static_assert(kCounts * kVariants <= (kFirstGreeting >> kStampBits) &&
               kCounts * kVariants <= low_bits(kFirstGreeting >> (kStampBits - kShareBits), kVariantBits));
+// What is left below the greetings is for the wide form.
+constexpr std::uint32_t kFirstWide = kCounts * kVariants << kStampBits;
+constexpr int kWides = kFirstGreeting - kFirstWide;
 
 // For divisors up to kCounts and numbers under 2^18. Each frame would wait for four divisions in a row.
 constexpr int kInverseBits = 24;
@@ -26,6 +29,36 @@ int quotient(std::uint32_t number, int divisor) {
 std::uint64_t masked(const StreamPlan& stream, int count, int salt, std::uint64_t word) {
   return low_bits(word ^ mix(stream.first_id, count * kSalts + salt), 8 * stream.part_size);
 }
+
+// A number below `range`, from 16 bits of a hash.
+int share_of(std::uint64_t print, int range) { return static_cast<int>(low_bits(print, 16) * range >> 16); }
+
+int turned(int code, std::uint64_t print, int range) {
+  code += share_of(print, range);
+  return code < range ? code : code - range;
+}
+
+int turned_back(int code, std::uint64_t print, int range) {
+  code -= share_of(print, range);
+  return code < 0 ? code + range : code;
+}
+
+std::uint32_t wide_extension(std::uint64_t print) { return kFirstWide + share_of(print >> 32, kWides); }
+
+// Where the extension puts the variants of a count, before they are turned within the `range` of its turn.
+struct Variants {
+  Variants(const StreamPlan& stream, int count) {
+    const int lap = stream.turns == 0 ? lap_of(stream) : 1;
+    const int round = quotient(count, lap);
+    range = quotient(kCounts, lap) * kVariants;
+    turn_from = (count - round * lap) * range;
+    first = round * kVariants;
+  }
+
+  int range;
+  int turn_from;
+  int first;
+};
 
 // The first identifier of that count's turn.
 std::uint32_t turn_id(const StreamPlan& stream, int count, bool other) {
@@ -49,23 +82,32 @@ int tail_of(const StreamPlan& stream, const can::Frame& frame) {
 }  // namespace
 
 can::Frame short_frame(const StreamPlan& stream, const Part& part) {
-  const int code = part.gap * (kCounts / stream.turns) + part.count / stream.turns;
-  return with_tail({.id = turn_id(stream, part.count, part.other) + code / stream.tails,
+  const std::uint64_t word = masked(stream, part.count, 0, part.word);
+  const std::uint64_t print = mix(word, stream.first_id);
+  const int code = turned(part.gap * (kCounts / stream.turns) + part.count / stream.turns, print,
+                          stream.ids_a_turn * stream.tails);
+  const std::uint32_t base = turn_id(stream, part.count, part.other) + code / stream.tails;
+  return with_tail({.id = stream.wide ? base << can::kExtensionBits | wide_extension(print) : base,
+                    .extended = stream.wide,
                     .dlc = stream.part_size,
-                    .data = std::bit_cast<can::Bytes>(masked(stream, part.count, 0, part.word))},
+                    .data = std::bit_cast<can::Bytes>(word)},
                    stream.tails > 1, code % stream.tails);
 }
 
 can::Frame long_frame(const StreamPlan& stream, const Part& part) {
   const bool dated = part.stamp != kUndated;
-  const std::uint32_t variant = part.count * kVariants + (dated ? part.salt % 2 : kVariants - 1);
-  const std::uint32_t extension = (stream.share << kVariantBits | variant) << stamp_bits(stream) |
-                                  low_bits(dated ? part.stamp : part.salt % 2, stamp_bits(stream));
   const int tail = part.salt / 2;
+  const std::uint64_t word = masked(stream, part.count, part.salt, part.word);
+  const auto stamp = low_bits(dated ? part.stamp : part.salt % 2, stamp_bits(stream));
+  const Variants variants(stream, part.count);
+  const std::uint32_t variant =
+      variants.turn_from + turned(variants.first + (dated ? part.salt % 2 : kVariants - 1),
+                                  mix(word, stamp * kSalts + tail), variants.range);
+  const std::uint32_t extension = (stream.share << kVariantBits | variant) << stamp_bits(stream) | stamp;
   return with_tail({.id = turn_id(stream, part.count, part.other) << can::kExtensionBits | extension,
                     .extended = true,
                     .dlc = stream.part_size,
-                    .data = std::bit_cast<can::Bytes>(masked(stream, part.count, part.salt, part.word))},
+                    .data = std::bit_cast<can::Bytes>(word)},
                    tail != 0, tail);
 }
 
@@ -83,25 +125,37 @@ bool read_part(const StreamPlan& stream, const can::Frame& frame, Part& part) {
   const std::uint32_t base = frame.base_id();
   part.other = stream.rides ? base < stream.first_id : stream.urgent && base == stream.other_id;
   const std::uint32_t place = base - turn_id(stream, count, part.other);
-  if (frame.extended) {
-    const auto variant = low_bits(frame.id >> stamp_bits(stream), kVariantBits) - count * kVariants;
-    const int tail = tail_of(stream, frame);
+  const auto extension = static_cast<std::uint32_t>(low_bits(frame.id, can::kExtensionBits));
+  const std::uint64_t word = low_bits(word_of(frame), 8 * stream.part_size);
+  const int tail = tail_of(stream, frame);
+  part.is_long = frame.extended && !(stream.wide && extension >= kFirstWide);
+  if (part.is_long) {
+    const Variants variants(stream, count);
+    const auto stamp = static_cast<std::uint16_t>(low_bits(extension, stamp_bits(stream)));
+    const int code =
+        static_cast<int>(low_bits(extension >> stamp_bits(stream), kVariantBits)) - variants.turn_from;
     const int size = std::min(stream.part_size + (tail != 0 ? 1 : 0), 8);
-    if (place != 0 || frame.size() != size || tail < 0 || 2 * tail >= kSalts || variant >= kVariants)
-      return false;
+    if (place != 0 || frame.size() != size || tail < 0 || 2 * tail >= kSalts) return false;
+    if (code < 0 || code >= variants.range) return false;
+    const unsigned variant =
+        turned_back(code, mix(word, stamp * kSalts + tail), variants.range) - variants.first;
+    if (variant >= kVariants) return false;
     const bool dated = variant != kVariants - 1;
-    part.salt = static_cast<std::uint8_t>(2 * tail + (dated ? variant : frame.id) % 2);
-    part.stamp = dated ? low_bits(frame.id, stamp_bits(stream)) : kUndated;
+    part.salt = static_cast<std::uint8_t>(2 * tail + (dated ? variant : stamp) % 2);
+    part.stamp = dated ? stamp : kUndated;
   } else {
     if (place >= stream.ids_a_turn || frame.size() != short_size(stream) || (part.other && !stream.rides))
       return false;
-    const int code = static_cast<int>(place) * stream.tails + tail_of(stream, frame);
+    const std::uint64_t print = mix(word, stream.first_id);
+    if (stream.wide && !(frame.extended && extension == wide_extension(print))) return false;
+    const int code =
+        turned_back(static_cast<int>(place) * stream.tails + tail, print, stream.ids_a_turn * stream.tails);
     const int rounds = quotient(kCounts, stream.turns);
     const int gap = quotient(code, rounds);
     if (code - gap * rounds != quotient(count, stream.turns) || gap >= stream.gaps) return false;
     part.gap = static_cast<std::uint8_t>(gap);
   }
-  part.word = masked(stream, count, part.salt, word_of(frame));
+  part.word = masked(stream, count, part.salt, word);
   return true;
 }
 
