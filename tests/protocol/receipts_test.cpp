@@ -9,7 +9,7 @@ using OpenReceipt = LogBench;
 TEST_F(OpenReceipt, OfAnEndedEraTakesOnlyItsOwnRoom) {
   const Position stuck = send(0, seat_bit(0));
   begin_era();
-  const Serial count = 2 * plan().streams[kSample].receipts;
+  const Serial count = 2 * plan().intakes[plan().streams[kSample].intake].receipts;
   for (Serial serial = 1; serial <= count; ++serial) {
     ASSERT_TRUE(sensor().receipts.has_room(kSample));
     send(serial);

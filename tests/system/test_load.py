@@ -49,7 +49,7 @@ def test_a_vehicle_at_72_percent_keeps_its_deadlines(simulate, tmp_path):
 
 
 def test_messages_on_their_schedule_are_short(kestrel, tmp_path):
-    """The first after an admission is long, since it must give its time."""
+    """The first after an admission is long, since it must give its time. A check is no time."""
     vehicle = cases.make_vehicle("cubesat")
     stream = {"class": "telemetry", "bytes": 8, "period_ms": 100, "offset_ms": 0}
     vehicle["stream"] = [stream | {"name": f"s{i}", "sender": f"n{i % 5}"} for i in range(50)]
@@ -58,7 +58,9 @@ def test_messages_on_their_schedule_are_short(kestrel, tmp_path):
     trace = kestrel("run", tmp_path / "vehicle.toml", *options).stdout
     identifiers = re.findall(r" a ([0-9A-F]+)#\w+ +data", trace)[100:]
     assert len(identifiers) >= 300
-    assert sum(len(identifier) > 3 for identifier in identifiers) < len(identifiers) / 5
+    first_check = 0x3C000
+    stamped = [each for each in identifiers if len(each) > 3 and int(each, 16) % 2**18 < first_check]
+    assert len(stamped) < len(identifiers) / 5
 
 
 @pytest.mark.parametrize("seed", [1, 2])

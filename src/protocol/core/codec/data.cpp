@@ -30,20 +30,29 @@ std::uint64_t masked(const StreamPlan& stream, int count, int salt, std::uint64_
   return low_bits(word ^ mix(stream.first_id, count * kSalts + salt), 8 * stream.part_size);
 }
 
-// A number below `range`, from 16 bits of a hash.
-int share_of(std::uint64_t print, int range) { return static_cast<int>(low_bits(print, 16) * range >> 16); }
+// Every node works it out for every frame, so it multiplies only in 32 bits.
+std::uint32_t hash_of(std::uint64_t word, std::uint32_t more) {
+  const auto stir = [](std::uint64_t bits) {
+    const std::uint32_t product = static_cast<std::uint32_t>(bits) * 0x85EBCA6BU;
+    return product ^ product >> 15;
+  };
+  return stir(stir(stir(stir(more) ^ word) ^ word >> 32));
+}
 
-int turned(int code, std::uint64_t print, int range) {
+// A number below `range`, from the low half of a hash.
+int share_of(std::uint32_t print, int range) { return static_cast<int>((print & 0xFFFF) * range >> 16); }
+
+int turned(int code, std::uint32_t print, int range) {
   code += share_of(print, range);
   return code < range ? code : code - range;
 }
 
-int turned_back(int code, std::uint64_t print, int range) {
+int turned_back(int code, std::uint32_t print, int range) {
   code -= share_of(print, range);
   return code < 0 ? code + range : code;
 }
 
-std::uint32_t wide_extension(std::uint64_t print) { return kFirstWide + share_of(print >> 32, kWides); }
+std::uint32_t wide_extension(std::uint32_t print) { return kFirstWide + share_of(print >> 16, kWides); }
 
 // Where the extension puts the variants of a count, before they are turned within the `range` of its turn.
 struct Variants {
@@ -83,7 +92,7 @@ int tail_of(const StreamPlan& stream, const can::Frame& frame) {
 
 can::Frame short_frame(const StreamPlan& stream, const Part& part) {
   const std::uint64_t word = masked(stream, part.count, 0, part.word);
-  const std::uint64_t print = mix(word, stream.first_id);
+  const std::uint32_t print = hash_of(word, stream.first_id);
   const int code = turned(part.gap * (kCounts / stream.turns) + part.count / stream.turns, print,
                           stream.ids_a_turn * stream.tails);
   const std::uint32_t base = turn_id(stream, part.count, part.other) + code / stream.tails;
@@ -98,11 +107,12 @@ can::Frame long_frame(const StreamPlan& stream, const Part& part) {
   const bool dated = part.stamp != kUndated;
   const int tail = part.salt / 2;
   const std::uint64_t word = masked(stream, part.count, part.salt, part.word);
-  const auto stamp = low_bits(dated ? part.stamp : part.salt % 2, stamp_bits(stream));
+  const auto stamp =
+      static_cast<std::uint16_t>(low_bits(dated ? part.stamp : part.salt % 2, stamp_bits(stream)));
   const Variants variants(stream, part.count);
   const std::uint32_t variant =
       variants.turn_from + turned(variants.first + (dated ? part.salt % 2 : kVariants - 1),
-                                  mix(word, stamp * kSalts + tail), variants.range);
+                                  hash_of(word, stamp * kSalts + tail), variants.range);
   const std::uint32_t extension = (stream.share << kVariantBits | variant) << stamp_bits(stream) | stamp;
   return with_tail({.id = turn_id(stream, part.count, part.other) << can::kExtensionBits | extension,
                     .extended = true,
@@ -138,7 +148,7 @@ bool read_part(const StreamPlan& stream, const can::Frame& frame, Part& part) {
     if (place != 0 || frame.size() != size || tail < 0 || 2 * tail >= kSalts) return false;
     if (code < 0 || code >= variants.range) return false;
     const unsigned variant =
-        turned_back(code, mix(word, stamp * kSalts + tail), variants.range) - variants.first;
+        turned_back(code, hash_of(word, stamp * kSalts + tail), variants.range) - variants.first;
     if (variant >= kVariants) return false;
     const bool dated = variant != kVariants - 1;
     part.salt = static_cast<std::uint8_t>(2 * tail + (dated ? variant : stamp) % 2);
@@ -146,7 +156,7 @@ bool read_part(const StreamPlan& stream, const can::Frame& frame, Part& part) {
   } else {
     if (place >= stream.ids_a_turn || frame.size() != short_size(stream) || (part.other && !stream.rides))
       return false;
-    const std::uint64_t print = mix(word, stream.first_id);
+    const std::uint32_t print = hash_of(word, stream.first_id);
     if (stream.wide && !(frame.extended && extension == wide_extension(print))) return false;
     const int code =
         turned_back(static_cast<int>(place) * stream.tails + tail, print, stream.ids_a_turn * stream.tails);
