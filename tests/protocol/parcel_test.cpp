@@ -13,15 +13,16 @@ class Parcel : public testing::TestWithParam<Kind> {
  protected:
   static constexpr std::size_t kBytes = 1500;
 
-  // The frames of a new one, which holds `sent_`. They move up to `rescue` after so many.
+  // The frames of a new one, which holds `sent_`. They move up to `rescue` after so many, and later again.
   std::vector<can::Frame> send(int presses_after) {
     std::ranges::generate(sent_, [&] { return static_cast<std::uint8_t>(random_()); });
     std::vector<can::Frame> frames;
-    sender_.press(false);
+    sender_.push(Push::none);
     sender_.begin();
     while (sender_.busy()) {
       station_.context.now += 100us;
-      sender_.press(GetParam() == Kind::refill && std::ssize(frames) >= presses_after);
+      if (GetParam() == Kind::refill && std::ssize(frames) >= presses_after)
+        sender_.push(std::ssize(frames) < presses_after + 30 ? Push::presses : plan().hardest_push());
       sender_.poll();
       if (is_head(frames.emplace_back(station_.take_frame().value()))) {
         std::ranges::copy(sent_, sender_.room().begin());
