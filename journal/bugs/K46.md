@@ -1,4 +1,4 @@
-# K46 (open)
+#K46(open)
 
 **Found by** campaigns.
 

@@ -21,7 +21,8 @@ constexpr int kUnseenDebtBits = 16'000;
 constexpr int kMostWatchedBits = 4'000'000;
 
 Nanos Pace::gap_before(const can::Frame& frame) const {
-  return line_.interval() - (can::unstuffed_bits(frame.size(), frame.extended) + kUsualStuffBits) * timing_.bit;
+  return line_.interval() -
+         (can::unstuffed_bits(frame.size(), frame.extended) + kUsualStuffBits) * timing_.bit;
 }
 
 void Pace::on_lacking(bool unseen) {
@@ -41,7 +42,7 @@ void Pace::count_spare(Kind kind, const can::Frame& frame) {
 
 void Pace::begin(Nanos since, Position missed) {
   const bool paid_before = paid_ > Nanos{};
-  paid_ = {};
+  paid_ = most_debt_ = {};
   watched_ = kPlannedBits * timing_.bit;
   seen_ = watched_ * timing_.spare_permille / kPermille;
   const Nanos before = debt_ + spare_;
@@ -79,6 +80,7 @@ void Pace::on_frame(Kind kind, bool head, Nanos at) {
 
 void Pace::on_copied(Position entries) {
   debt_ = std::max(debt_ - time_for(entries), -kMostCreditBits * timing_.bit);
+  most_debt_ = std::max(most_debt_, debt_);
   paid_ += time_for(entries);
   // The start of a page that was cut short says nothing of its density.
   if (time_for(entries) > under_way_ * 9 / 10 && under_way_ > Nanos{}) {

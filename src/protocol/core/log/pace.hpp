@@ -68,6 +68,8 @@ class Pace {
   [[nodiscard]] Nanos paid() const { return paid_; }
   // A debt that only last copies pay: from standstills, and from before the pace began.
   [[nodiscard]] Nanos waived() const { return waived_; }
+  // That any page has left.
+  [[nodiscard]] Nanos most_debt() const { return most_debt_; }
   [[nodiscard]] bool presses() const;
 
  private:
@@ -83,6 +85,7 @@ class Pace {
   Nanos debt_{};
   Nanos borrowed_{};  // of the data that waits for it
   Nanos waived_{};
+  Nanos most_debt_{};
   Nanos paid_{};
   Nanos under_way_{};  // of the page that has not been read yet
   Nanos at_{};         // of the last frame

@@ -18,6 +18,7 @@ constexpr int kFlappingLeadBits = 80'000;
 void Pressure::weigh(const Needs& needs, Position era_first) {
   risk_ = Risk::none;
   scarcest_ = 0;
+  last_ = false;
   if (needs.empty()) return;
   const Need& first = needs.first();
   bool lost = false;
@@ -31,7 +32,7 @@ void Pressure::weigh(const Needs& needs, Position era_first) {
   } else if (lost) {
     risk_ = Risk::lost;
   }
-  if (first.lost && std::popcount(first.lackers) > context_.plan.crashes) risk_ = Risk::last;
+  last_ = first.lost && std::popcount(first.lackers) > context_.plan.crashes;
 }
 
 void Pressure::on_part(Kind kind, Nanos at) {
@@ -49,22 +50,23 @@ Nanos Pressure::presses_from(Position short_of_copies, bool flapping) const {
   const Nanos allowed = flapping
                             ? -bits(kFlappingLeadBits)
                             : pace_.can_make_up(scarcest_) / 2 + pace_.gain_in(scarcest_) - bits(kLeadBits);
-  if (risk_ >= Risk::at_risk) {
+  if (risk_ == Risk::at_risk) {
     const bool few = std::max(short_of_copies, scarcest_) <= kFewEntries;
     const Nanos starved_at = few ? kLongAgo : line_.last_idle() + bits(kStarvedBits);
-    const Nanos lead = bits(kSwapBits) * 3 / 2 + (risk_ == Risk::last ? pace_.waived() : Nanos{});
+    const Nanos lead = bits(kSwapBits) * 3 / 2 + (last_ ? pace_.waived() : Nanos{});
     return std::min(pace_.owes_from(allowed - lead), std::max(starved_at, owed_at_));
   }
   // What a plain swap leaves it behind by must cost no deadline while there are f+1 copies.
   const Nanos harmless = context_.timing.slowest_deadline / kDeadlineToSprint;
   const bool sprints = pace_.sprint_for(scarcest_) < harmless && context_.now < line_.last_idle() + harmless;
   const Nanos usual = (pace_.paid() + pace_.time_for(scarcest_)) / kWorkToUsualDebt + 3 * bits(kSwapBits);
-  return pace_.owes_from(flapping || sprints ? allowed : allowed + usual);
+  return pace_.owes_from(flapping || sprints || pace_.most_debt() > usual ? allowed
+                                                                          : std::max(allowed, usual));
 }
 
 // Only if the slowest data cannot make up for the debt, and then as late as it safely can.
 Nanos Pressure::overtakes_from() const {
-  if (risk_ != Risk::last || context_.plan.overtaking_id == 0) return kNever;
+  if (!last_ || context_.plan.overtaking_id == 0) return kNever;
   const Nanos allowed = std::max(pace_.can_make_up(scarcest_), pace_.can_overtake(scarcest_) / 2);
   return pace_.owes_from(allowed + pace_.gain_in(scarcest_) - pace_.waived() - bits(kLeadBits));
 }

@@ -22,7 +22,8 @@ struct Urgency {
     return now >= overtakes_from ? Push::overtakes : now >= presses_from ? Push::presses : Push::none;
   }
   [[nodiscard]] Nanos grows_after(Nanos now) const {
-    return now >= overtakes_from ? kNever : std::min(overtakes_from, now < presses_from ? presses_from : kNever);
+    return now >= overtakes_from ? kNever
+                                 : std::min(overtakes_from, now < presses_from ? presses_from : kNever);
   }
 
   Nanos presses_from = kNever;
@@ -44,7 +45,7 @@ class Pressure {
   [[nodiscard]] bool ever_presses() const { return risk_ != Risk::none; }
   // It is copying what a disk has lost, or what an ended era has left short of copies.
   [[nodiscard]] bool paced() const { return risk_ >= Risk::lost; }
-  [[nodiscard]] bool at_risk() const { return risk_ >= Risk::at_risk; }
+  [[nodiscard]] bool at_risk() const { return risk_ == Risk::at_risk; }
   // How many entries are as scarce as the first.
   [[nodiscard]] Position scarcest() const { return scarcest_; }
 
@@ -55,7 +56,6 @@ class Pressure {
     away,     // it is short of copies only while computers are away
     lost,     // by some disk, but it has f+1 copies
     at_risk,  // it is short of copies, and lost by some disk or of an era that has ended
-    last,     // it is lost, and more than f disks lack it
   };
 
   [[nodiscard]] Nanos bits(int count) const { return count * context_.timing.bit; }
@@ -67,6 +67,7 @@ class Pressure {
   Nanos owed_at_ = kLongAgo;    // until then it has had its share
   Position scarcest_ = 0;
   Risk risk_ = Risk::none;
+  bool last_ = false;  // they are lost, and more than f disks lack them
 };
 
 }  // namespace kestrel::protocol::core
