@@ -42,7 +42,7 @@ bool PinnedDisk::write(disk::SegmentId segment, std::size_t offset, std::span<co
 }
 
 bool PinnedDisk::is_in_place() {
-  const fs::path mark = folder_ / kMarkFile;
+  const fs::path mark = folder_ / disk::kMarkFile;
   std::error_code unmarked;
   const fs::file_time_type marked_at = fs::last_write_time(mark, unmarked);
   if (!pin_) pin_ = {open_folder(folder_), first_line(mark), marked_at};

@@ -10,9 +10,6 @@
 
 namespace kestrel::link {
 
-// In a disk's folder. It says whose disk it is.
-inline constexpr const char* kMarkFile = ".lineage";
-
 class PinnedDisk final : public disk::Medium {
  public:
   explicit PinnedDisk(const std::filesystem::path& folder)

@@ -31,6 +31,7 @@ void DiskGuard::vouch_for(NodeId computer, bool has_served) try {
   const std::filesystem::path disk = disk::disk_folder(folder_, computer);
   unmarkable_ &= ~only(computer);
   if (is_marked(disk, lineage_) || !lineage_of(disk).empty()) return;
+  if (has_served && has_mark_file(disk)) return;  // so it did not write the segment that has no label
   mark_disk(disk, lineage_, has_served);
   if (!is_marked(disk, lineage_)) unmarkable_ |= only(computer);
 } catch (const std::runtime_error&) {

@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "disk/disk_log.hpp"
-#include "link/pinned_disk.hpp"
 #include "record/reader.hpp"
 #include "sim/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
@@ -19,7 +18,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-using link::kMarkFile;
+using disk::kMarkFile;
+
+// The lineage of a disk with segments of two logs.
+const record::Lineage kMixed{"mixed"};
+constexpr std::string_view kIsMixed =
+    "has segments of two runs; if a backup was unpacked over this folder, unpack it into an empty one";
 
 struct DiskMark {
   record::Lineage lineage;
@@ -33,25 +37,43 @@ std::uint64_t checksum_of(const nlohmann::json& mark) {
   return XXH3_64bits(text.data(), text.size());
 }
 
-DiskMark read_mark(const fs::path& disk) {
-  if (std::error_code unreadable; !is_regular_file(disk / kMarkFile, unreadable)) return {};
+DiskMark read_mark_file(const fs::path& path) {
+  if (std::error_code unreadable; !is_regular_file(path, unreadable)) return {};
   try {
-    const auto file = nlohmann::json::parse(std::ifstream(disk / kMarkFile));
+    const auto file = nlohmann::json::parse(std::ifstream(path));
     return file.at("xxh3") == checksum_of(file.at("mark")) ? file.at("mark").get<DiskMark>() : DiskMark{};
   } catch (const std::exception&) {
     return {};  // damage must not disown a disk
   }
 }
 
-std::uintmax_t log_bytes(const fs::path& disk) {
-  std::uintmax_t bytes = 0;
+std::vector<fs::path> used_segments(const fs::path& disk) {
+  std::vector<fs::path> segments;
   std::error_code unreadable;
   for (const fs::directory_entry& file : fs::directory_iterator(disk, unreadable)) {
-    if (file.path().extension() != ".klog") continue;
-    const std::uintmax_t size = file.file_size(unreadable);
-    if (!unreadable) bytes += size;
+    if (file.path().extension() == ".klog" && file.file_size(unreadable) > 0 && !unreadable)
+      segments.push_back(file.path());
   }
-  return bytes;
+  return segments;
+}
+
+bool begins_with(const record::Lineage& lineage, const record::Lineage& start) {
+  return std::ranges::mismatch(start, lineage).in1 == start.end();
+}
+
+// The mark holds only as far as the segments' labels bear it out.
+DiskMark read_mark(const fs::path& disk) {
+  DiskMark mark = read_mark_file(disk / kMarkFile);
+  if (mark.lineage.empty()) return {};
+  bool unlabelled = false;
+  for (const fs::path& segment : used_segments(disk)) {
+    const record::Lineage label = read_mark_file(disk::label_of(segment)).lineage;
+    unlabelled |= label.empty() && exists(segment);  // its computer may just have dropped it
+    if (begins_with(mark.lineage, label)) continue;
+    if (!begins_with(label, mark.lineage)) return {kMixed};
+    mark = {label};
+  }
+  return unlabelled ? DiskMark{} : mark;
 }
 
 record::Position end_of(const fs::path& disk) {
@@ -115,17 +137,19 @@ record::Lineage lineage_of_log(const fs::path& run, record::Lineage lineage) {
   return lineage;
 }
 
-// Up to 0.4.0 a record does not say so, but such a run's summary does not judge its disks.
+// Up to 0.4.0 a record does not say so, but such a run's summary does not judge its disks. A killed one has
+// no summary, and shows only by having no disks at all.
 NodeSet remote_disks_of(const fs::path& run, const record::RunInfo& info) {
   if (!info.lineage.empty()) return info.remote_disks;
   const auto summary = nlohmann::json::parse(std::ifstream(run / "summary.json"), nullptr, false);
+  if (summary.is_discarded()) return disks_in(run).empty() ? info.vehicle.computers() : 0;
   const auto verdict = "/promises/durability/verdict"_json_pointer;
   return summary.contains(verdict) && summary[verdict] == "not judged" ? info.vehicle.computers() : 0;
 }
 
 }  // namespace
 
-bool is_blank(const fs::path& disk) { return log_bytes(disk) == 0; }
+bool is_blank(const fs::path& disk) { return used_segments(disk).empty(); }
 
 void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_served) {
   if (is_marked(disk, lineage)) return;
@@ -134,9 +158,16 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_se
         has_served ? DiskMark{lineage}
                    : DiskMark{lineage, end_of(disk), !is_blank(disk) && lineage_of(disk).empty()};
     fs::create_directories(disk);
+    // A label may have the word of a resume that was refused. It goes first, so that no crash leaves a mixture.
+    std::vector<fs::path> labels;
+    for (const fs::path& segment : used_segments(disk)) {
+      const record::Lineage label = read_mark_file(disk::label_of(segment)).lineage;
+      if (label.empty() || !begins_with(lineage, label)) fs::remove(labels.emplace_back(disk::label_of(segment)));
+    }
     // The log's first sync covers the mark's name too.
     vehicle::write_text(disk / kMarkFile,
                         nlohmann::json{{"mark", mark}, {"xxh3", checksum_of(mark)}}.dump() + '\n');
+    for (const fs::path& label : labels) fs::copy_file(disk / kMarkFile, label);
   } catch (const std::runtime_error&) {
     return;
   }
@@ -145,6 +176,8 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_se
 bool is_marked(const fs::path& disk, const record::Lineage& lineage) {
   return read_mark(disk).lineage == lineage;
 }
+
+bool has_mark_file(const fs::path& disk) { return !read_mark_file(disk / kMarkFile).lineage.empty(); }
 
 record::Lineage lineage_of(const fs::path& disk) {
   if (is_blank(disk)) return {};
@@ -171,6 +204,8 @@ std::optional<record::Position> highest_on(const fs::path& disk) {
 
 std::optional<record::Position> require_kin(const fs::path& disk, const record::Lineage& lineage) {
   const Kinship kinship = kinship_of(disk, lineage);
+  if (kinship == Kinship::foreign && lineage_of(disk) == kMixed)
+    throw vehicle::InputError(fmt::format("{} {}", disk.string(), kIsMixed));
   if (kinship == Kinship::foreign && lineage_of(disk).front() != lineage.front()) {
     throw vehicle::InputError(
         fmt::format("{} is a disk of another run; move it away, and its computer is refilled from the others",
@@ -178,7 +213,8 @@ std::optional<record::Position> require_kin(const fs::path& disk, const record::
   }
   if (kinship == Kinship::later || kinship == Kinship::foreign) {
     throw vehicle::InputError(fmt::format(
-        "{} is a disk of another run, or the record is older than the disk's last resume", disk.string()));
+        "{} is a disk of another run, or the record is older than the disk's last resume; if a backup was "
+        "unpacked over this folder, unpack it into an empty one", disk.string()));
   }
   return highest_on(disk);
 }
@@ -210,7 +246,9 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
     const Kinship kinship = kinship_of(disk, longest);
     if (kinship == Kinship::later) longest = lineage_of(disk);  // two copies may each have gone on
     if (kinship == Kinship::unmarked && by_record && !eras) eras = from_record<KnownEras>(run);
-    if (kinship == Kinship::foreign ||
+    if (kinship == Kinship::foreign && lineage_of(disk) == kMixed) {
+      fmt::print(stderr, "kestrel: this disk counts as blank: {} {}\n", disk.string(), kIsMixed);
+    } else if (kinship == Kinship::foreign ||
         (kinship == Kinship::unmarked && eras && std::ranges::any_of(stretches_on(disk), is_stray))) {
       fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", disk.string());
     } else {

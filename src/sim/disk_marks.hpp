@@ -11,7 +11,7 @@ namespace kestrel::sim {
 
 enum class Kinship : std::uint8_t {
   blank,
-  unmarked,  // as those of 0.4.0 and earlier are, or its mark is damaged
+  unmarked,  // as those of 0.4.0 and earlier are, or its mark is damaged, or a segment has no label
   own,
   later,  // it has served a part of the run that the record does not have
   foreign,
@@ -23,6 +23,8 @@ bool is_blank(const std::filesystem::path& disk);
 // Unless it `has_served` that part, the last word counts once it gains an entry.
 void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage, bool has_served = false);
 bool is_marked(const std::filesystem::path& disk, const record::Lineage& lineage);
+// An intact one, whatever its segments are.
+bool has_mark_file(const std::filesystem::path& disk);
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);
 Kinship kinship_of(const std::filesystem::path& disk, const record::Lineage& lineage);

@@ -36,6 +36,14 @@ def test_an_older_releases_run_is_not_judged_until_it_is_gathered(kestrel, root,
     assert durability(kestrel, run) == "held"
 
 
+def test_an_older_releases_killed_run_is_not_called_lost_before_it_is_gathered(kestrel, root, tmp_path):
+    stored = root / "tests/released/0.4.0/run"
+    run = shutil.copytree(stored, tmp_path / "run", ignore=shutil.ignore_patterns("disks", "summary.json"))
+    assert durability(kestrel, run) == "not judged"
+    shutil.copytree(stored / "disks", run / "disks")
+    assert durability(kestrel, run) == "held"
+
+
 def test_the_history_of_a_killed_run_owes_no_outcomes(kestrel, six, tmp_path):
     run, history = tmp_path / "run", tmp_path / "history.jsonl"
     kestrel("run", six, "--duration", 1, "--in-process", "--out", run)

@@ -191,6 +191,41 @@ def test_a_backup_that_is_unpacked_over_the_folder_is_not_resumed(kestrel, six, 
     assert files_in(run) == before
 
 
+@pytest.mark.parametrize("under", ["another run", "another run without marks", "a later part"])
+def test_segments_that_a_backup_leaves_in_place_do_not_join_its_log(kestrel, six, tmp_path, under):
+    run, long_run = tmp_path / "run", ["--duration", 20, "--in-process", "--seed", 2]
+    kestrel("run", six, "--duration", 1, "--in-process", "--out", run)
+    if under == "a later part":  # as if it had been copied while it ran
+        os.truncate(run / "record.kr", (run / "record.kr").stat().st_size - 1)
+        long_run.append("--resume")
+    backup = shutil.copytree(run, tmp_path / "backup")
+    kestrel("run", six, *long_run, "--out", run)
+    assert len(list(run.glob("disks/*/00000001.klog"))) == 3
+    if "without" in under:
+        for mark in list(run.glob("disks/*/*.lineage")):
+            mark.unlink()
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    before = files_in(run)
+    refusal = kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
+    assert ("another run" if "without" in under else "unpack it into an empty one") in refusal
+    assert files_in(run) == before
+    if under != "a later part":
+        log = kestrel("log", run, status=None)
+        assert "deliver" not in log.stdout and "counts as blank" in log.stderr
+
+
+@pytest.mark.parametrize("where", ["processes", "rig"])
+def test_a_segment_that_is_copied_into_a_running_computers_folder_is_not_adopted(
+    kestrel, six, live, tmp_path, where
+):
+    kestrel("run", six, "--duration", 1, "--in-process", "--seed", 7, "--out", tmp_path / "other")
+    run, home = live.begin(six, where)
+    run.run_on(1)
+    shutil.copy(tmp_path / "other/disks/node-00/00000000.klog", home / "disks/node-00/00000005.klog")
+    kestrel("inject", run.folder, "crash", "node=fc-a", "restart_after_ms=50")
+    eventually(lambda: "stays off" in (live.rig if where == "rig" else run).output(), "a refusal")
+
+
 def fill_segments(segments):
     """A computer moves its retention limit as it begins another."""
     for segment in segments:

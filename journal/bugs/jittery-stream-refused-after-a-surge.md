@@ -1,0 +1,20 @@
+# jittery-stream-refused-after-a-surge (open in part)
+
+**Found by** a tester of the tools (a model), with `campaign --proof`, at cb807c0b. It is the rest of [slow-stream-refused-long-after-a-surge](slow-stream-refused-long-after-a-surge.md).
+
+**How it showed.** A stream of 125 ms with 112 ms of jitter was refused on its schedule, up to 1.5 s after a surge.
+
+**Cause.** The room for jitter was given back only where it was under a third of the period.
+
+**Fix.** Every stream with jitter gets it back, up to two periods of it, 500 ms after its last excess. A second meter, without the bucket's slack, tells an excess.
+Of 800 runs with drawn periods, jitter, bursts and surges, 49 failed before and 4 do now.
+
+**What failed.** A refusal was first taken for the sign of a surge. That left 8 of the 800, and a stream that was always too fast was refused at times when it was owed its deadlines:
+the bucket's slack had admitted its excess, so nothing had shown it.
+
+**Cost.** 16 bytes of RAM for each stream that a node sends. A stream that surges on purpose can run up to half as fast again, which its guardian passes and retention counts. The analysis does not.
+
+**Left.** Three of the four have more than a period of jitter. To give back more than two periods, or more often, would outrun the guardian, which then holds the node's other streams in the mailboxes.
+The fourth was not traced.
+
+**Tests.** `test_surges.py`: `test_a_stream_with_much_jitter_is_not_refused_for_an_old_surge`, and `test_a_stream_with_several_periods_of_jitter…`, expected to fail.
