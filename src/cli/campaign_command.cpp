@@ -7,6 +7,7 @@
 #include "cli/command.hpp"
 #include "cli/outputs.hpp"
 #include "deploy/deployment.hpp"
+#include "fleet/earlier_fleet.hpp"
 #include "junit/junit.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/shell.hpp"
@@ -68,6 +69,8 @@ class CampaignCommand : public Command {
       out_ =
           fmt::format("runs/campaign-{:08x}", static_cast<std::uint32_t>(std::hash<std::string>{}(identity)));
     }
+    if (!fleet::items_in(out_).empty())
+      throw InputError(fmt::format("{} holds a fleet; choose another --out", out_.string()));
     for (const std::filesystem::path& file : {options_.junit, options_.programs_junit}) {
       if (file.empty()) continue;
       shard::claim_folder(out_);  // the file may lie inside it

@@ -57,7 +57,13 @@ class CheckCommand final : public Command {
       if (!lines || is_directory(history_))
         throw vehicle::InputError(history_.string() + ": cannot read the file");
       const bool killed = reader && !reader->extent().finished;
-      if (killed) checker.on_part({.version = info.provenance.version, .to = reader->extent().to});
+      // A history does not show how its parts ended.
+      for (const record::Part& part : reader ? reader->parts() : std::vector<record::Part>()) {
+        checker.on_part({.version = info.provenance.version,
+                         .to = part.to,
+                         .finished = part.finished,
+                         .urgent_deadline = part.urgent_deadline});
+      }
       record::parse_history(lines, history_.string(), info.vehicle, checker, !killed);
     }
     verify::RecoveredLog log = reader ? sim::gathered_log(directory_, info) : verify::RecoveredLog{};

@@ -98,8 +98,7 @@ class FleetCommand final : public Command {
           !sim::holds_run(folder_of(item)))
         continue;
       resumed_.insert(item);
-      if (const auto file = folder_of(item) / record::kRecordFile;
-          !exists(file) || std::filesystem::is_empty(file)) {
+      if (!record::has_begun(folder_of(item) / record::kRecordFile)) {
         sim::refuse_resume(folder_of(item),
                            "it has disks but no record; restore that, or move the folder away "
                            "to start this vehicle afresh");

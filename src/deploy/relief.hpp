@@ -1,4 +1,5 @@
-// A surge can use up a stream's room for jitter, which it wins back by only 1% of the time. So it is given back.
+// A surge can use up a stream's room for jitter, which it wins back by only 1% of the time. So it is given
+// back.
 #pragma once
 
 #include <algorithm>

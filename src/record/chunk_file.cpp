@@ -88,6 +88,16 @@ void ChunkWriter::await_sync() {
   if (sync_.valid()) sync_.get();
 }
 
+bool has_begun(const std::filesystem::path& file) {
+  if (!exists(file) || (is_regular_file(file) && file_size(file) < kMagic.size() + sizeof kVersion))
+    return false;
+  try {
+    return ChunkReader(file).next().has_value();
+  } catch (const vehicle::InputError&) {
+    return true;  // damage, which whoever reads it reports
+  }
+}
+
 ChunkReader::ChunkReader(const std::filesystem::path& file)
     : in_(file, std::ios::binary), context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
   if (!in_ || !std::filesystem::is_regular_file(file)) {

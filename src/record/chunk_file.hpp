@@ -33,6 +33,9 @@ struct ChunkHeader {
 
 using Columns = std::array<ByteSpan, kColumnCount>;
 
+// False if there is no such record, or its run was killed before the first chunk was whole.
+bool has_begun(const std::filesystem::path& file);
+
 class ChunkWriter {
  public:
   // Appends after the first `keep` bytes; 0 starts the file afresh.

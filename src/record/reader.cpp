@@ -62,7 +62,12 @@ Reader::Reader(const std::filesystem::path& directory) : file_(record_in(directo
   if (!header || header->kind != ChunkKind::info) throw_damaged("it does not begin with its vehicle");
   info_ = parse_run_info(text_of(chunks));
   const NodeSet first_nodes = info_.vehicle.all_nodes();
-  parts_.push_back({info_.provenance.version, {}, false, info_.program_failures, info_.lineage.size()});
+  parts_.push_back({info_.provenance.version,
+                    {},
+                    false,
+                    info_.program_failures,
+                    info_.lineage.size(),
+                    info_.vehicle.urgent_deadline()});
   try {
     while (const auto later = chunks.next()) {
       if (later->kind == ChunkKind::info) {
@@ -72,7 +77,7 @@ Reader::Reader(const std::filesystem::path& directory) : file_(record_in(directo
         if (next.lineage.empty()) next.lineage = info_.lineage;  // 0.4.0 has resumed it
         info_ = std::move(next);
         parts_.push_back({info_.provenance.version, parts_.back().to, false, info_.program_failures,
-                          info_.lineage.size()});
+                          info_.lineage.size(), info_.vehicle.urgent_deadline()});
       } else if (later->kind != ChunkKind::attempts) {
         parts_.back().to = std::max(parts_.back().to, later->to);
         parts_.back().finished = later->kind == ChunkKind::end;

@@ -40,6 +40,7 @@ class Reader {
   explicit Reader(const std::filesystem::path& directory);
 
   [[nodiscard]] const RunInfo& info() const { return info_; }
+  [[nodiscard]] const std::vector<Part>& parts() const { return parts_; }
   [[nodiscard]] Extent extent() const;
   void replay(Observer& observer, const Selection& selection = {}) const;
   [[nodiscard]] ResumePoint resume_point() const;

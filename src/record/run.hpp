@@ -70,6 +70,7 @@ struct Part {
   bool finished = false;                           // or else the run was killed, or is still going
   std::vector<ProgramFailure> program_failures{};  // those that no RunEnd has
   std::size_t words = 0;                           // of its lineage
+  Nanos urgent_deadline{};                         // see Vehicle::urgent_deadline
 };
 
 // Written when a run ends in good order.

@@ -186,6 +186,13 @@ Merged merge(std::span<const fs::path> folders) {
       if (!first) first = contents.header;
       expect_same(*contents.header, *first, path);
       merged.results.merge(contents.results);
+      for (const auto& [item, result] : contents.results) {
+        if (result == merged.results.at(item)) continue;
+        throw InputError(
+            fmt::format("{} and an earlier ledger of shard {} have different results; give only the "
+                        "one that counts",
+                        path.string(), contents.header->shard.name()));
+      }
     }
   }
   if (!first)

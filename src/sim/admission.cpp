@@ -58,18 +58,20 @@ class EarlierParts final : public UnmarkedDisks {
 };
 
 // The whole run is judged by its latest vehicle.
-void require_same_verdict(const record::Reader& reader, Nanos removal) {
-  const auto breaches_under = [&](Nanos allowed) {
+void require_same_verdict(const record::Reader& reader, const vehicle::Vehicle& next) {
+  const auto breaches_under = [&](const vehicle::Vehicle& vehicle) {
     record::RunInfo info = reader.info();
-    info.vehicle.bound.removal = allowed;
+    info.vehicle = vehicle;
     verify::Checker checker(info);
-    reader.replay(checker);
+    reader.replay(checker, {.as_of = &vehicle});
     return checker.finish({}).violations();
   };
-  const Nanos earlier = reader.info().vehicle.bound.removal;
-  if (removal != earlier && breaches_under(removal) < breaches_under(earlier))
-    throw InputError(
-        "a longer removal_ms would excuse a breach in its record; resume it with the one it had");
+  const vehicle::Vehicle& earlier = reader.info().vehicle;
+  if (next == earlier || breaches_under(next) >= breaches_under(earlier)) return;
+  throw InputError(
+      next.bound.removal != earlier.bound.removal
+          ? "a longer removal_ms would excuse a breach in its record; resume it with the one it had"
+          : "the changed vehicle would excuse a breach in its record; resume it with the one it had");
 }
 
 Admission admit_resume(const record::Reader& reader, const Job& job, const RunOptions& options) {
@@ -79,7 +81,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   // What an earlier release ran may go on as it is.
   if (job.vehicle.all_nodes() != info.vehicle.all_nodes() || job.vehicle.bound != info.vehicle.bound)
     deploy::require_room(job.vehicle, job.protocol);
-  require_same_verdict(reader, job.vehicle.bound.removal);
+  require_same_verdict(reader, job.vehicle);
   require_room(options.folder);
 
   const bool by_hand = options.nodes == Nodes::by_hand;

@@ -158,11 +158,13 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_se
         has_served ? DiskMark{lineage}
                    : DiskMark{lineage, end_of(disk), !is_blank(disk) && lineage_of(disk).empty()};
     fs::create_directories(disk);
-    // A label may have the word of a resume that was refused. It goes first, so that no crash leaves a mixture.
+    // A label may have the word of a resume that was refused. It goes first, so that no crash leaves a
+    // mixture.
     std::vector<fs::path> labels;
     for (const fs::path& segment : used_segments(disk)) {
       const record::Lineage label = read_mark_file(disk::label_of(segment)).lineage;
-      if (label.empty() || !begins_with(lineage, label)) fs::remove(labels.emplace_back(disk::label_of(segment)));
+      if (label.empty() || !begins_with(lineage, label))
+        fs::remove(labels.emplace_back(disk::label_of(segment)));
     }
     // The log's first sync covers the mark's name too.
     vehicle::write_text(disk / kMarkFile,
@@ -214,7 +216,8 @@ std::optional<record::Position> require_kin(const fs::path& disk, const record::
   if (kinship == Kinship::later || kinship == Kinship::foreign) {
     throw vehicle::InputError(fmt::format(
         "{} is a disk of another run, or the record is older than the disk's last resume; if a backup was "
-        "unpacked over this folder, unpack it into an empty one", disk.string()));
+        "unpacked over this folder, unpack it into an empty one",
+        disk.string()));
   }
   return highest_on(disk);
 }
@@ -249,7 +252,7 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const fs::path& run, const 
     if (kinship == Kinship::foreign && lineage_of(disk) == kMixed) {
       fmt::print(stderr, "kestrel: this disk counts as blank: {} {}\n", disk.string(), kIsMixed);
     } else if (kinship == Kinship::foreign ||
-        (kinship == Kinship::unmarked && eras && std::ranges::any_of(stretches_on(disk), is_stray))) {
+               (kinship == Kinship::unmarked && eras && std::ranges::any_of(stretches_on(disk), is_stray))) {
       fmt::print(stderr, "kestrel: {}: this disk is of another run, and counts as blank\n", disk.string());
     } else {
       media.push_back(disk::file_medium(disk));

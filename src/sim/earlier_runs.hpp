@@ -16,8 +16,6 @@ bool holds_run(const std::filesystem::path& folder);
 std::filesystem::path make_shelf(const std::filesystem::path& folder, std::string_view kind);
 // The newest first.
 std::vector<std::filesystem::path> shelves_of(const std::filesystem::path& folder);
-// Renames a file or folder. If it is a relative link, or has some in it, they lead where they did.
-void move_with_links(const std::filesystem::path& from, const std::filesystem::path& to);
 // Moves what a run wrote, and nothing that its user added.
 void move_run(const std::filesystem::path& from, const std::filesystem::path& to);
 

@@ -9,6 +9,7 @@
 #include "link/address.hpp"
 #include "sim/disk_marks.hpp"
 #include "sim/earlier_runs.hpp"
+#include "sim/moving.hpp"
 #include "sim/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 

@@ -1,10 +1,18 @@
 #include "sim/replay.hpp"
 
+#include "provenance/provenance.hpp"
+
 namespace kestrel::sim {
 namespace {
 
 constexpr std::string_view kRough =
     "  # inexact: a signal, disk, client or changed file had a part in this run";
+
+bool has_changed(const record::Input& was) {
+  std::error_code elsewhere;
+  return std::filesystem::is_regular_file(was.file, elsewhere) &&
+         provenance::input(was.role, was.file).sha256 != was.sha256;
+}
 
 }  // namespace
 
@@ -14,6 +22,8 @@ Replay::Replay(const Job& job, const RunOptions& options)
 void Replay::follow(const record::Reader& earlier, const vehicle::Vehicle& vehicle) {
   earlier_ = earlier.info().replay_command;
   rough_ |= earlier_.ends_with(kRough) || !earlier.extent().finished || earlier.info().vehicle != vehicle;
+  const record::Provenance& was = earlier.info().provenance;
+  rough_ |= was.version != provenance::version() || std::ranges::any_of(was.inputs, has_changed);
   if (earlier_.ends_with(kRough)) earlier_.resize(earlier_.size() - kRough.size());
 }
 

@@ -10,6 +10,17 @@ NodeSet Vehicle::all_nodes() const {
   return nodes.size() >= kMaxNodes ? ~NodeSet{0} : only(static_cast<NodeId>(nodes.size())) - 1;
 }
 
+Nanos Vehicle::urgent_deadline() const {
+  for (int index = 0; const MessageClass& each : classes) {
+    bool retired = false;
+    bool used = false;
+    for (const Stream& stream : streams) (stream.retired ? retired : used) |= stream.class_index == index;
+    if (used || !retired) return each.deadline;
+    ++index;
+  }
+  return kNever;
+}
+
 NodeSet Vehicle::computers() const {
   NodeSet found = 0;
   for_each_node(all_nodes(), [&](NodeId node) { found |= nodes[node].is_computer() ? only(node) : 0; });

@@ -309,6 +309,12 @@ void AgreedOrder::judge_final_position(NodeId node) {
   });
 }
 
+void AgreedOrder::end_part(bool finished) {
+  const Nanos end = context_->situation.now();
+  const NodeSet stayed = context_->situation.timeline().throughout(end, end).bound_by_deadlines();
+  if (finished) for_each_node(stayed, [&](NodeId node) { judge_final_position(node); });
+}
+
 void AgreedOrder::finish(const RecoveredLog& log) {
   membership_->on_progress(false);
   matching_.sweep(kNever);
@@ -317,9 +323,7 @@ void AgreedOrder::finish(const RecoveredLog& log) {
   judge_early_accepts(kNever);
   settle(kNever);
   timeliness_.settle_slow_accepts(kNever);
-  const Nanos end = context_->situation.now();
-  const NodeSet stayed = context_->situation.timeline().throughout(end, end).bound_by_deadlines();
-  if (context_->verdict.finished) for_each_node(stayed, [&](NodeId node) { judge_final_position(node); });
+  end_part(context_->verdict.finished);
   durability_.finish(log);
   limits_.finish();
 }

@@ -22,6 +22,7 @@ class AgreedOrder final : public Deliveries {
   void on_fault(const record::Fault& fault) override { limits_.on_fault(fault, entries()); }
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
+  void end_part(bool finished) override;
   void finish(const RecoveredLog& log) override;
 
  private:

@@ -66,6 +66,7 @@ struct CheckContext {
   // Until then, the record is of a release that had a controller on each bus, and other rules for who is
   // correct.
   Nanos two_channels_until = kLongAgo;
+  std::map<std::chrono::microseconds, record::Part> parts;  // by their ends, as a history has those
   Nanos ran_until = kLongAgo;  // at the latest, in a part whose record is cut short
 
  private:

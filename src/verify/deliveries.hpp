@@ -18,6 +18,8 @@ class Deliveries {
   virtual void on_left(NodeId node) = 0;
   // Judges what has become old enough, and forgets it.
   virtual void sweep() = 0;
+  // Before a resume, judges what finish() would have.
+  virtual void end_part(bool finished) = 0;
   virtual void finish(const RecoveredLog& log) = 0;
 };
 

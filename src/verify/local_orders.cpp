@@ -211,6 +211,8 @@ void LocalOrders::settle(Nanos before) {
 
 void LocalOrders::sweep() { settle(context_.situation.now() - kSpreadTime); }
 
+void LocalOrders::end_part(bool /*finished*/) { settle(kNever); }
+
 void LocalOrders::finish(const RecoveredLog& /*log*/) { settle(kNever); }
 
 }  // namespace kestrel::verify

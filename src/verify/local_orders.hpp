@@ -16,6 +16,7 @@ class LocalOrders final : public Deliveries {
   void on_delivery(const record::Delivery& delivery) override;
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
+  void end_part(bool finished) override;
   void finish(const RecoveredLog& log) override;
 
  private:

@@ -28,7 +28,7 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   // starts afresh with a submit that keeps its distance from the last.
   const Nanos least = gap - drift * stream.burst - stream.jitter;
   const Nanos last = std::exchange(meter.last, at);
-  if (meter.spoilt && !surging && at > meter.lapses.back().to && at >= last + least) {
+  if (meter.spoilt && at > meter.lapses.back().to && at >= last + least) {
     meter.drained_at = kLongAgo;
     meter.spoilt = false;
   }

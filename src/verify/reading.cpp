@@ -92,6 +92,7 @@ void Reading::on_part(const record::Part& part) {
   const auto is_it = [&](std::string_view release) { return part.version.starts_with(release); };
   if (part.version.empty() || std::ranges::any_of(kTwoChannelReleases, is_it))
     context_.two_channels_until = part.to;
+  context_.parts.emplace(floor<std::chrono::microseconds>(part.to), part);
   if (!part.finished) context_.ran_until = part.to + kMostLostOfARecord;
   std::ranges::copy(part.program_failures, std::back_inserter(context_.verdict.program_failures));
 }
@@ -138,6 +139,7 @@ void Reading::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
   if (fault.kind == FaultKind::omission) ++context_.verdict.tally.omissions;
   if (fault.kind == FaultKind::misled) ++context_.verdict.tally.misled;
+  if (fault.kind == FaultKind::power_cycle) end_part(fault.at);
   leavers_.on_fault(fault);
   if (fault.node != kNoNode) {
     if (fault.kind == FaultKind::plan_refused) context_.verdict.plans_refused |= only(fault.node);
@@ -149,6 +151,14 @@ void Reading::on_fault(const record::Fault& fault) {
   context_.situation.on_fault(fault);
   deliveries_->on_fault(fault);
   membership_.on_fault(fault);
+}
+
+// A resume begins with a power cycle, which must not excuse what the part before it left undone.
+void Reading::end_part(Nanos at) {
+  const auto part = context_.parts.find(floor<std::chrono::microseconds>(at));
+  if (part == context_.parts.end()) return;
+  if (part->second.finished) submits_.finish();
+  deliveries_->end_part(part->second.finished);
 }
 
 void Reading::on_attempts(std::span<const record::Attempt> attempts) {

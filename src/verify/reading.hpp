@@ -33,6 +33,8 @@ class Reading {
   [[nodiscard]] const Situation& situation() const { return context_.situation; }
 
  private:
+  void end_part(Nanos at);
+
   void keep(BusId bus);
 
   std::string protocol_;

@@ -17,7 +17,10 @@ inline constexpr int kSyncsToAccept = 3;
 class Timeliness {
  public:
   Timeliness(CheckContext& context, Submits& submits)
-      : context_(context), submits_(submits), chains_(context) {}
+      : context_(context),
+        submits_(submits),
+        chains_(context),
+        urgent_deadline_(context.vehicle.urgent_deadline()) {}
 
   void on_delivery(Nanos at, NodeSet nodes, record::Position position, const record::HistoryEntry& entry,
                    Slot& slot);
@@ -62,6 +65,7 @@ class Timeliness {
   Link<CheckContext> context_;
   Link<Submits> submits_;
   Chains chains_;
+  Nanos urgent_deadline_;  // past the recorded parts
   std::deque<Refused> refusals_;
   std::vector<std::pair<record::Position, Slot>> slow_accepts_;
 };

@@ -23,7 +23,9 @@ def test_a_stream_with_several_periods_of_jitter_is_not_refused_for_an_old_surge
     events = stream("event", "fc-a", 250, "slow", jitter_ms=1000, burst=4)
     vehicle = write_vehicle(tmp_path, COMPUTERS, [], events)
     scenario = write_scenario(tmp_path, 4, surge(84, 4, for_ms=1200))
-    broken = [simulate(vehicle, scenario, "--seed", seed, judged=False)["violations"] for seed in range(1, 31)]
+    broken = [
+        simulate(vehicle, scenario, "--seed", seed, judged=False)["violations"] for seed in range(1, 31)
+    ]
     assert not any(broken)
 
 
@@ -41,7 +43,9 @@ def test_a_slow_stream_that_is_always_too_fast_is_refused(simulate, tmp_path):
 def test_retention_keeps_its_span_of_streams_that_surge(
     kestrel, simulate, history_of, tmp_path, count, period_ms, jitter_ms, excess
 ):
-    streams = [stream(f"s{i}", "imu", period_ms, "slow", jitter_ms=jitter_ms, bytes=256) for i in range(count)]
+    streams = [
+        stream(f"s{i}", "imu", period_ms, "slow", jitter_ms=jitter_ms, bytes=256) for i in range(count)
+    ]
     vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], *streams, head="[hardware]\ndisk_retention_s = 50")
     spans = []
     for duration in 68, 100:  # entries are dropped only as a segment is sealed

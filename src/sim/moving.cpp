@@ -1,0 +1,102 @@
+#include "sim/moving.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The relative links at or under `path` that lead out of it, each with where to.
+std::map<fs::path, fs::path> links_out_of(const fs::path& path) {
+  std::map<fs::path, fs::path> links;
+  const auto note = [&](const fs::path& link) {
+    if (!is_symlink(link) || read_symlink(link).is_absolute()) return;
+    const fs::path target = (link.parent_path() / read_symlink(link)).lexically_normal();
+    if (link == path || *target.lexically_relative(path).begin() == "..") links[link] = target;
+  };
+  note(path);
+  if (is_directory(symlink_status(path))) {
+    for (const fs::path& inside :
+         fs::recursive_directory_iterator(path, fs::directory_options::skip_permission_denied))
+      note(inside);
+  }
+  return links;
+}
+
+// Whether it is a mount point, or a folder with one in it, which must stay where it is.
+bool holds_mount(const fs::path& path) {
+  if (!is_directory(symlink_status(path))) return false;
+  struct statx about {};
+  ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, 0, &about);
+  std::error_code unreadable;
+  return (about.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
+         std::any_of(fs::directory_iterator(path, unreadable), {}, holds_mount);
+}
+
+std::vector<fs::path> contents_of(const fs::path& folder) {
+  std::vector<fs::path> contents(fs::directory_iterator(folder), {});
+  std::erase(contents, folder / "lost+found");
+  return contents;
+}
+
+// Nothing leaves `from` before all of it is safe in `to`.
+void copy_and_clear(const fs::path& from, const fs::path& to) {
+  const std::function<void(const fs::path&, const fs::path&)> copy = [&](const fs::path& one,
+                                                                         const fs::path& as) {
+    if (is_symlink(one)) return fs::copy_symlink(one, as);
+    if (is_directory(one)) {
+      fs::create_directory(as);
+      for (const fs::path& inside : contents_of(one)) copy(inside, as / inside.filename());
+    } else {
+      fs::copy_file(one, as);
+    }
+    vehicle::sync_to_disk(as);
+  };
+  try {
+    copy(from, to);
+    vehicle::sync_to_disk(to.parent_path());
+  } catch (const std::runtime_error&) {
+    clear(to);
+    throw;
+  }
+  clear(from);
+}
+
+}  // namespace
+
+void clear(const fs::path& path) {
+  if (holds_mount(path)) {
+    std::ranges::for_each(contents_of(path), clear);
+  } else {
+    fs::remove_all(path);
+  }
+}
+
+void move_with_links(const fs::path& from, const fs::path& to) {
+  fs::create_directories(to.parent_path());
+  const fs::path source = canonical(from.parent_path()) / from.filename();
+  const fs::path destination = canonical(to.parent_path()) / to.filename();
+  const std::map<fs::path, fs::path> links = links_out_of(source);
+  if (holds_mount(source) || holds_mount(destination)) {
+    copy_and_clear(source, destination);
+  } else {
+    fs::rename(source, destination);
+  }
+  for (const auto& [was, target] : links) {
+    const fs::path link = was == source ? destination : destination / was.lexically_relative(source);
+    const fs::path fresh = link.string() + ".new";
+    fs::create_symlink(target.lexically_relative(link.parent_path()), fresh);
+    fs::rename(fresh, link);
+  }
+}
+
+}  // namespace kestrel::sim

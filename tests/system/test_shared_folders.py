@@ -1,0 +1,64 @@
+"""Folders that hold something else, or only the beginning of a run, or a file system of their own."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from stored import files_in
+
+QUICK = ["--duration", 0.1]
+
+# With the program as $1, the vehicle as $2, a run as $3, a folder in that as $4, and an empty one as $5.
+ON_ITS_OWN_FILE_SYSTEM = """
+mount -t tmpfs own "$5" && cp -a "$3/$4/." "$5" && rm -r "$3/$4" && mkdir "$3/$4" || exit
+mount --move "$5" "$3/$4" && "$1" log "$3" | cksum
+"$1" run "$2" --duration 0.1 --seed 2 --out "$3" >/dev/null || exit
+"$1" log "$3/earlier/001" | cksum
+mountpoint -q "$3/$4" && find "$3/$4" -name '*.klog' | grep -q . && "$1" check "$3" >/dev/null
+"""
+
+
+@pytest.mark.parametrize("mounted", ["disks", "disks/node-01"])
+def test_a_run_whose_disks_are_mounted_is_set_aside_and_the_mounts_stay(
+    kestrel, binary, six, tmp_path, mounted
+):
+    alone = ["unshare", "--user", "--map-root-user", "--mount"]
+    run, spot = tmp_path / "run", tmp_path / "spot"
+    spot.mkdir()
+    if subprocess.run([*alone, "mount", "-t", "tmpfs", "own", spot], capture_output=True).returncode:
+        pytest.skip("this user cannot mount a file system of its own")
+    kestrel("run", six, *QUICK, "--out", run)
+    command = [*alone, "sh", "-c", ON_ITS_OWN_FILE_SYSTEM, "sh", binary, six, run, mounted, spot]
+    ran = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert ran.returncode == 0, ran.stderr
+    before, after = ran.stdout.splitlines()
+    assert before == after and int(before.split()[1]) > 0
+
+
+@pytest.mark.parametrize("size", [5, 16, 100])
+def test_a_fleet_resumes_beside_a_vehicle_that_was_killed_as_it_began_its_record(
+    kestrel, six, tmp_path, size
+):
+    command = "fleet", six, "--vehicles", 2, *QUICK, "--out", tmp_path
+    kestrel(*command)
+    shutil.rmtree(tmp_path / "vehicle-002/disks")
+    os.truncate(tmp_path / "vehicle-002/record.kr", size)
+    kestrel(*command, "--resume")
+    kestrel("check", tmp_path / "vehicle-002")
+
+
+def test_a_campaign_leaves_a_fleets_folder_alone(kestrel, six, tmp_path):
+    kestrel("fleet", six, "--vehicles", 1, *QUICK, "--out", tmp_path)
+    before = files_in(tmp_path)
+    assert "holds a fleet" in kestrel("campaign", "--seeds", 1, "--out", tmp_path, status=2).stderr
+    assert files_in(tmp_path) == before
+
+
+def test_merge_does_not_choose_between_two_results_of_a_vehicle(kestrel, six, tmp_path):
+    command = "fleet", six, "--vehicles", 1, *QUICK, "--shard", "1/1", "--out", tmp_path / "new"
+    kestrel(*command)
+    old = shutil.copytree(tmp_path / "new", tmp_path / "old")
+    kestrel("merge", old, tmp_path / "new")
+    kestrel(*command, "--resume")
+    assert "different results" in kestrel("merge", old, tmp_path / "new", status=2).stderr
