@@ -152,6 +152,23 @@ TEST_F(EndedEra, GivesItsOutcomesFromTheLog) {
   EXPECT_EQ(outcome(2), Outcome::unknown);
 }
 
+// As after a replay that began in that gap.
+TEST_F(EndedEra, GivesItsOutcomesAlthoughOnlyPartOfTheGapBeforeItIsClosed) {
+  begin_era();
+  const Position first = end - 1;
+  for (const NodeId id : {0, 1, 2}) {
+    node(id).store->close({first - 40, first});
+    node(id).store->sync();
+    ASSERT_TRUE(node(id).store->finish_sync());
+  }
+  send(0);
+  lose_log();
+  begin_era();
+  misses = [](NodeId id, const Page& /*page*/) { return id != kSensor; };  // so no more is closed
+  run(300ms);
+  EXPECT_EQ(outcome(0), Outcome::accepted);
+}
+
 TEST_F(EndedEra, LeavesUnknownADeliveryThatNoDiskHas) {
   run(50ms);
   send(0, 0);

@@ -71,6 +71,36 @@ TEST_F(Replay, IsProvisionalWhileAComputerMayStillAddToTheOldEra) {
   EXPECT_EQ(replay().provisional, last);
 }
 
+TEST_F(Replay, AsksAgainForAPageThatItHasMissedWhileAnothersGoOn) {
+  end_an_era(false);
+  bring_back(0, media[0]);
+  run(100ms);
+  for (const Query query : {Query::inventory, Query::entries}) {
+    misses = [query, missed = false](NodeId id, const Page& page) mutable {
+      return id == kSensor && page.query == query && !std::exchange(missed, true);
+    };
+    sensor().answer = {};
+    ASSERT_TRUE(sensor().fetcher.fetch(Query::entries, {0, 1}));
+    for (int page = 0; page < 50; ++page) {
+      run(5ms);
+      sensor().fetcher.on_part({Kind::reply, 0}, now);
+      broadcast(0, page_of(0, 1, {Query::entries, 0, end - 1}));
+    }
+    ASSERT_THAT(sensor().answer.positions, ElementsAre(0));
+  }
+}
+
+TEST_F(Replay, AsksAComputerThatHasComeSinceItsSurveyBegan) {
+  end_an_era(false);
+  misses = [](NodeId id, const Page& /*page*/) { return id == kSensor; };
+  ASSERT_TRUE(sensor().fetcher.fetch(Query::entries, {0, 1}));
+  run(1ms);
+  misses = [](NodeId /*id*/, const Page& /*page*/) { return false; };
+  set_view(kComputers);
+  run(5ms);
+  EXPECT_THAT(sensor().answer.positions, ElementsAre(0));
+}
+
 TEST_F(Replay, NeedsNoAbsentComputerWithinAnEraAndWaitsForTheSync) {
   set_view(0b110);
   run(50ms);

@@ -107,6 +107,11 @@ def test_slow_disks_accept_in_time_while_one_is_away_or_fails(outcomes, sync_ms)
     assert len(told) > 250 and {line["ev"] for line in told} == {"accept"}
 
 
+def test_a_checkpoint_whose_sync_begins_late_does_not_make_the_next_late(simulate, root):
+    case = root / "tests/system/late_checkpoint"
+    assert simulate(case / "vehicle.toml", case / "scenario.toml")["accepted"] > 100
+
+
 FAILING_SYNCS = """
 #include <cerrno>
 #include <filesystem>
