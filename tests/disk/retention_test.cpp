@@ -64,5 +64,15 @@ TEST(Closing, ByAllIsDroppedWithItsPositions) {
   EXPECT_FALSE(DiskLog(medium).closed_from(0));
 }
 
+TEST(Closing, ByAllOutlastsTheEntriesOfItsSegment) {
+  const auto medium = memory_medium();
+  DiskLog log(medium, {.retain_entries = 100, .segment_bytes = 500});
+  log.close({protocol::kClosedByAll + 5000, protocol::kClosedByAll + 6000});
+  for (Position first = 1000; first < 2000; first += 20)
+    write_and_sync(log, first, std::vector(20, kMessage));
+  ASSERT_GT(log.retained_from(), 1500);
+  EXPECT_TRUE(DiskLog(medium).closed_from(protocol::kClosedByAll));
+}
+
 }  // namespace
 }  // namespace kestrel::disk

@@ -76,7 +76,7 @@ class Verdict:
         safety.check_late_flags(history, health)
         safety.check_log(history, log)
         safety.check_members_deliver(history, standing)
-        timeliness.check_outcome_times(history, bound)
+        timeliness.check_outcome_times(history, standing)
         self.slowest_us = timeliness.check_deadlines(history, bound)
         membership.check_removals(history, bound)
         membership.check_absences(history, standing)

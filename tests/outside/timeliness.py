@@ -6,6 +6,7 @@ from collections import defaultdict
 from bound import Bound
 from history import History, Message
 from spans import MS, NEVER
+from standing import Standing
 
 ACCEPT_US = 50 * MS
 SYNCS_TO_ACCEPT = 3
@@ -25,11 +26,12 @@ def accept_due(bound: Bound, sender: str, delivered: int) -> int:
     return (delivered if start + length <= delivered + ACCEPT_US else start) + ACCEPT_US
 
 
-def check_outcome_times(history: History, bound: Bound) -> None:
-    health = bound.health
+def check_outcome_times(history: History, standing: Standing) -> None:
+    bound, health = standing.bound, standing.health
+    absent = {node: spans & ~standing.wronged[node] for node, spans in health.absent.items()}
 
     def promised(message: Message, until: int) -> bool:
-        excuses = bound.no_deadline[message.stream], health.absent[message.node]
+        excuses = bound.no_deadline[message.stream], absent[message.node]
         return not any(spans.touches(message.t, until) for spans in excuses)
 
     for message in history.messages.values():

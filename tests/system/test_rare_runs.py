@@ -52,7 +52,6 @@ def test_a_leaver_leaves_the_carry_to_a_member(play):
     assert summary["group_restarts"] == 0 and summary["promises"]["membership"]["verdict"] == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K20: the checkers differ on a refusal")
 def test_the_two_checkers_agree_on_refusals_after_a_needless_removal(play, tmp_path):
     play("two-verdicts")
     own, outside = both_verdicts(tmp_path / "run", tomllib.loads((INPUTS / "two-verdicts.toml").read_text()))

@@ -30,9 +30,10 @@ def test_a_run_of_a_vehicle_that_is_now_refused_resumes(kestrel, crowded, as_adv
     assert status in ([0] if as_advised else [0, 1]) and after.startswith(before) and after != before
 
 
-def test_removal_ms_is_not_shortened(kestrel, crowded):
-    vehicle = with_removal(crowded / "vehicle.toml", "removal_ms = 19")
-    assert "[bound]" in kestrel("run", vehicle, *QUICK, "--resume", "--out", crowded / "run", status=2).stderr
+@pytest.mark.parametrize("ms, said", [(19, "[bound] has changed"), (21, "set removal_ms = ")])
+def test_removal_ms_is_not_shortened_nor_lengthened_too_little(kestrel, crowded, ms, said):
+    vehicle = with_removal(crowded / "vehicle.toml", f"removal_ms = {ms}")
+    assert said in kestrel("run", vehicle, *QUICK, "--resume", "--out", crowded / "run", status=2).stderr
 
 
 def test_a_longer_removal_ms_excuses_no_earlier_breach(kestrel, crowded):
