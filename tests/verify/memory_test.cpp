@@ -107,6 +107,17 @@ TEST_F(NeedlessRemoval, ExcusesNoRefusal) {
   EXPECT_EQ(judge().tally.refused_from_correct, 1);
 }
 
+TEST_F(NeedlessRemoval, ExcusesNoLateAccept) {
+  const record::Event open = submit(kRate);
+  const Position position = order(open, 1ms, false);
+  wait(2ms);
+  view(kAll & ~only(kImu));
+  excluded(kImu);
+  outcome(open, EventKind::accept, position, 70ms);
+  wait(80ms);
+  EXPECT_THAT(breaches(), testing::Contains("timeliness/accept-time"));
+}
+
 using EarlierRelease = StoryTest;
 
 TEST_F(EarlierRelease, IsNotHeldToTodaysTimesButWhatFollowsItIs) {
