@@ -160,6 +160,7 @@ Where it differs from the table above, this one is in force. An *expected failur
 | `tests/mutants/bugs.toml` | As strict. Two quotations follow their source lines and remove the same conditions. Twelve bugs are new. |
 | The old `log_test`, pace and parcels | **Ported:** a parcel that is broken off, or whose frames are lost, repeated or damaged; hundreds of holes; a flood of inventories. The cases of rare spare time, starved questions, scarce entries and a sender's removal are in `test_refill_pace` and `questions-starve-the-refill`. Those of two separate buses have no meaning on one channel. |
 | `test_campaign`, a baseline's failure | The old check was a false breach of Order. The same assertions hold for a true one. |
+| `test_harsh_slice` | Added since 59ef98c9, and then allowed needless restarts. **Restored**, and it passes. |
 | `quiet_sync_test` | The opposite assertion: a disk that holds anything is not blank, or it would back an era that it does not record. |
 | `test_fleet`, `test_regressions`, `test_removal`, `test_changes`, `test_aims`, `test_outside_restarts`, `agreement_test`, `timeliness_test`, `gates_traffic_test`, `conftest.py`, the outside checker | Stricter. |
 | `search_test`, `order_test`, `runner_test`, `data_test`, `test_bus_health`, `test_attaching`, `test_decode`, `test_pipeline`, `test_readers`, and those that only changed to pins with counts | As strict. They follow a name, a version or a fixture. |

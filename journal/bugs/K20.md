@@ -1,10 +1,15 @@
-# K20: the two checkers differ (open)
+# K20: the two checkers differ
 
 **Found by** comparing `kestrel check` with the outside checker, on runs with tightened deadlines.
 
-**How it shows.** They differ on 3 of 165 failing campaign runs. On seeds 240011246 and 240020232 (`--relentless --kinds bus_off,crash,link_down`) only `kestrel check` reports a
-refusal. On 240010639 only the outside checker reports a slow leave.
+**How it showed.** They differed on 3 of 165 failing campaign runs. In two only `kestrel check` reported a refusal, and in one only the outside checker reported a slow leave.
 
-**Cause.** Not confirmed. The outside checker seems to excuse refusals after a needless exclusion. The third was not traced, and no fix has been tried.
+**Cause.** The outside checker was wrong both times. It excused the refusals of a node that had been removed without need, and "a needless removal excuses nothing". And it gave a leaver 500 ms,
+although a leaver must wait for its outcomes, and this one's messages had 800 ms.
 
-**Test.** `test_the_two_checkers_agree_on_refusals_after_a_needless_removal`, expected to fail.
+**Fix.** A needless absence excuses no refusal. Both checkers had also let it excuse a late `accept`, and no longer do. A leave is slow if it takes 500 ms, of which 60 are not spent waiting for an outcome.
+
+**Cost.** Runs that already fail may count more breaches.
+
+**Tests.** `test_the_two_checkers_agree_on_refusals_after_a_needless_removal`, `NeedlessRemoval.ExcusesNoLateAccept` and `test_a_leaver_must_wait_for_its_outcomes_but_no_longer`.
+They agree on all 254 failing runs of 3,002 relentless seeds.

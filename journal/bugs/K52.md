@@ -3,7 +3,7 @@
 **Found by** the outside checker's commands, and a count of generated vehicles.
 
 **How it shows.** 131 of 200 generated vehicles are proved for `crashes`. 0.4.0 called 143 proved, but nine of those only if members failed seldom ([K8](K8.md)), which leaves 134.
-Of the three that are truly lost, two pay for [their checks](k11-majority-misreads-wrong-bytes.md), and one for a starved refill's share.
+[A later count](proofs-that-0.4.0-gave.md) has eight of those, three that pay for [their checks](k11-majority-misreads-wrong-bytes.md), and one for a starved refill's share.
 
 **What was tightened.**
 

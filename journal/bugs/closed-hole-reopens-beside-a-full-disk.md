@@ -20,3 +20,5 @@ Entries that an old disk brings to a stretch that all but f disks have closed, t
 
 **Tests.** `test_final_replays_agree_although_one_disk_could_not_close_the_hole` and `test_final_replays_agree_when_two_disks_are_exchanged_back_and_forth`.
 The first two fixes had changed `Refill.EndsWhereOneDiskHasClosedWhatTheOthersHold`, which is now as it was.
+
+**Retention.** `Closing.ByAllIsDroppedWithItsPositions` was seen to fail without its fix. Nothing showed a range that was dropped too soon, so `Closing.ByAllOutlastsTheEntriesOfItsSegment` is new.

@@ -10,4 +10,5 @@
 
 **Cost.** Such a resume checks the record twice more.
 
-**Test.** `test_resumed_bound.py`, on runs that 0.4.0 wrote.
+**Test.** `test_resumed_bound.py`, on runs that 0.4.0 wrote. A second reader took each of the fix's five parts out. Two went unnoticed: a shorter `removal_ms` was refused anyway, for a full bus,
+and none was too little longer. The tests now fail without any one of them.

@@ -45,7 +45,11 @@ def check_leaves(history: History, bound: Bound) -> None:
     for node, leaving in bound.health.leaving.items():
         # A computer may have to wait for another to return.
         if node not in history.vehicle.computers:
-            if since := untroubled_for(LEAVE_US, leaving, node, bound):
+            # It must wait for its outcomes, whose times are judged elsewhere.
+            own = (m for m in history.messages.values() if m.node == node and m.outcomes)
+            waiting = Spans((m.t, m.told) for m in own)
+            since = untroubled_for(LEAVE_US, leaving, node, bound)
+            if since and untroubled_for(3 * history.vehicle.grace_us, leaving & ~waiting, node, bound):
                 history.flag("Membership", "leave-time", f"{node} still cannot leave, from {since[0]}")
 
 

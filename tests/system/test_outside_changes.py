@@ -22,6 +22,16 @@ def test_a_node_may_not_be_kept_from_leaving(at, checks):
     assert Story().fault("leave", at, node="w").write().checks() == checks
 
 
+@pytest.mark.parametrize("told, stuck", [(690, False), (600, True)])
+def test_a_leaver_must_wait_for_its_outcomes_but_no_longer(told, stuck):
+    story = Story().fault("leave", 100.2, node="u").absence("u", 700)
+    story.releases["urgent"] = list(range(0, 101, 5))
+    story.fault("left", 700.1, node="u").crash("u", 700.2).write().never_deliver(
+        "urgent", 100, "refuse", told, reason="full"
+    )
+    assert ("leave-time" in story.checks()) == stuck
+
+
 def refuses_at_1000(asked, told):
     story = Story().fault("leave", asked, node="u").write()
     message = {"node": "u", "life": 1, "stream": "urgent", "n": len(story.releases["urgent"])}
