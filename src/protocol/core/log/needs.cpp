@@ -21,7 +21,8 @@ void Needs::split_at(Position position) {
 
 Position Needs::count_below(Position end) const {
   Position count = 0;
-  for (const Need& need : needs_) count += std::clamp(end, need.range.first, need.range.end) - need.range.first;
+  for (const Need& need : needs_)
+    count += std::clamp(end, need.range.first, need.range.end) - need.range.first;
   return count;
 }
 
