@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <set>
 
 #include "record/attempt_codec.hpp"
@@ -13,9 +14,20 @@
 namespace kestrel::record {
 namespace {
 
+// More than a killed part can have run on past its record, even if its machine lost power.
+constexpr Nanos kPastAnyLoss = std::chrono::seconds(1);
+
 std::string_view text_of(ChunkReader& chunks) {
   const ByteSpan bytes = chunks.columns()[0];
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+Lives lives_in(ChunkReader& chunks) {
+  const ByteSpan bytes = chunks.columns()[0];
+  Lives lives;
+  if (bytes.size() != sizeof lives) throw_damaged("a list of lives has the wrong size");
+  std::memcpy(lives.data(), bytes.data(), sizeof lives);
+  return lives;
 }
 
 // A fleet's folder has no record of its own. That of a shard need not have the first vehicle.
@@ -132,8 +144,23 @@ void Reader::replay(Observer& observer, const Selection& selection) const {
 ResumePoint Reader::resume_point() const {
   ResumeFinder finder(info_.first_nodes);
   replay(finder, {.attempts = false});
-  finder.point.at = std::max(extent().to, Nanos{0});
-  return finder.point;
+  ResumePoint& point = finder.point;
+  point.at = std::max(extent().to, Nanos{0});
+  int kills = 0;  // since the record's time last moved on
+  std::optional<Lineage> lineage;
+  ChunkReader chunks(file_);
+  while (const auto header = chunks.next()) {
+    if (header->kind == ChunkKind::info) {
+      const Lineage next = parse_run_info(text_of(chunks)).lineage;
+      if (std::exchange(lineage, next) != next || next.empty()) ++kills;
+    } else if (header->kind == ChunkKind::history || header->kind == ChunkKind::end) {
+      kills = header->kind == ChunkKind::end ? 0 : 1;
+    } else if (header->kind == ChunkKind::lives) {
+      std::ranges::transform(point.lives, lives_in(chunks), point.lives.begin(), std::ranges::max);
+    }
+  }
+  point.restart = point.at + kills * kPastAnyLoss;
+  return point;
 }
 
 }  // namespace kestrel::record

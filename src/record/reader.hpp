@@ -21,7 +21,9 @@ struct Selection {
 // Where a resumed run carries on: it adds a power_cycle fault at `at`, then a restart for each node.
 struct ResumePoint {
   Nanos at{};
-  std::array<std::uint32_t, kMaxNodes> lives{};  // each node's latest
+  // The power returns here: later than `at` by all that kills can have taken from the record.
+  Nanos restart{};
+  Lives lives{};
   // The last end of a part at which the nodes' clocks were recorded, or else time 0.
   Nanos last_end{};
   Nanos clock_at_last_end{};

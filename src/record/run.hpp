@@ -1,6 +1,7 @@
 // What a record says about its run as a whole.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -45,6 +46,9 @@ struct ProgramFailure {
   // One sentence, which names the node.
   [[nodiscard]] std::string text() const;
 };
+
+// The number of each node's latest life, or 0.
+using Lives = std::array<std::uint32_t, kMaxNodes>;
 
 // A random word for each start or resume of a run. The first names its log.
 using Lineage = std::vector<std::string>;

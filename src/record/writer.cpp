@@ -19,7 +19,7 @@ struct Writer::State {
   State(const std::filesystem::path& directory, const RunInfo& info, std::uintmax_t keep, Nanos start)
       : vehicle(info.vehicle), file(directory / kRecordFile, keep), from(start) {}
 
-  void write_text(ChunkKind kind, Nanos at, const std::string& text) {
+  void write_text(ChunkKind kind, Nanos at, std::string_view text) {
     file.write(kind, at, at, {ByteSpan(reinterpret_cast<const std::uint8_t*>(text.data()), text.size())});
     file.flush();
     file.await_sync();
@@ -58,6 +58,11 @@ Writer::Writer(const std::filesystem::path& directory, const RunInfo& info, Mode
 }
 
 void Writer::amend(const RunInfo& info) { state_->write_text(ChunkKind::info, state_->from, to_json(info)); }
+
+void Writer::reserve(const Lives& lives) {
+  state_->write_text(ChunkKind::lives, state_->from,
+                     {reinterpret_cast<const char*>(lives.data()), sizeof lives});
+}
 
 Writer::~Writer() = default;
 

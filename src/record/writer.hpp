@@ -22,6 +22,8 @@ class Writer final : public Observer {
 
   // Of the same vehicle.
   void amend(const RunInfo& info);
+  // Before they begin, so that a kill cannot make a later part use their numbers again.
+  void reserve(const Lives& lives);
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_body(ByteSpan body) override;
