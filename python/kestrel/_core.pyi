@@ -32,7 +32,7 @@ class Node:
     def set_timer(self, at_ns: int | None) -> None:
         """Asks for one on_timer at that vehicle time, in place of any earlier request."""
     def replay(self, first: int, end: int) -> bool:
-        """Fetches the positions from first up to end. False if a fetch is under way or there is no log."""
+        """Fetches positions from first up to end. False during a fetch, after leaving, or with no log."""
     def fetch_latest(self) -> bool:
         """Fetches the last logged message of every stream."""
     def sense(self, output: str) -> float:

@@ -40,7 +40,7 @@ void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Pla
     const bool stalled = input.kind == Input::Kind::event && now_ > input.event.at + plan.timing.frame;
     while (stalled && !over_ && (input = board.wait(kLongAgo)).kind != Input::Kind::timer) {
       follow_up();
-      take(input, sleeper);
+      if (!over_) take(input, sleeper);
     }
     woken |= stalled;
   }
@@ -109,9 +109,15 @@ bool Runner::carry_out_one() {
     if (!stack_->replay(now_, *range)) on_fetch_done();
   } else if (std::exchange(wants_latest_, false)) {
     if (!stack_->fetch_latest(now_)) on_fetch_done();
-  } else if (std::exchange(owes_left_, false)) {  // after the answers to what it asked for as it was excluded
-    application_.on_left();
+  } else if (owes_left_) {  // after the answers to what it asked for as it was excluded
     left_ = true;
+    owes_left_ = fetching_;
+    if (fetching_) {
+      on_provisional(fetch_first_);
+      on_fetch_done();
+    } else {
+      application_.on_left();
+    }
   } else {
     return false;
   }
@@ -195,14 +201,20 @@ void Runner::fire_timer() {
   firing_ = false;
 }
 
+bool Runner::begin_fetch(node::Position first) {
+  if (left_ || std::exchange(fetching_, true)) return false;
+  fetch_first_ = first;
+  return true;
+}
+
 bool Runner::replay(node::Range range) {
-  if (std::exchange(fetching_, true)) return false;
+  if (!begin_fetch(range.first)) return false;
   replay_ = range;
   return true;
 }
 
 bool Runner::fetch_latest() {
-  if (std::exchange(fetching_, true)) return false;
+  if (!begin_fetch(0)) return false;
   return wants_latest_ = true;
 }
 
@@ -224,8 +236,7 @@ void Runner::on_deliver(node::Position first, std::span<const protocol::Entry> e
 }
 
 void Runner::on_fetch_done() {
-  fetching_ = false;
-  application_.on_fetch_done();
+  if (std::exchange(fetching_, false)) application_.on_fetch_done();
 }
 
 }  // namespace kestrel::firmware

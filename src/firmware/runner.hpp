@@ -33,6 +33,7 @@ class Runner final : node::Host, public protocol::Listener {
   bool carry_out_one();
   bool pass_on_submit();
   bool refuse_overflow();
+  bool begin_fetch(node::Position first);
   [[nodiscard]] Nanos vehicle_time() const { return std::max(stack_->vehicle_time(now_).now, Nanos{0}); }
   [[nodiscard]] Nanos timer_due() const;
   void fire_timer();
@@ -63,9 +64,11 @@ class Runner final : node::Host, public protocol::Listener {
   void on_excluded() override { application_.on_excluded(); }
   void on_bus_health(BusId bus, bool working) override { application_.on_bus_health(bus, working); }
   void on_fetched(node::Position position, const protocol::Entry& entry) override {
-    application_.on_fetched(position, node::Entry::from(entry));
+    if (fetching_) application_.on_fetched(position, node::Entry::from(entry));
   }
-  void on_provisional(node::Position from) override { application_.on_provisional(from); }
+  void on_provisional(node::Position from) override {
+    if (fetching_) application_.on_provisional(from);
+  }
   void on_fetch_done() override;
   void on_left() override { owes_left_ = true; }
   void on_wrong_plan() override { application_.on_wrong_plan(); }
@@ -80,6 +83,7 @@ class Runner final : node::Host, public protocol::Listener {
   std::size_t queue_end_ = 0;
   std::optional<std::size_t> leave_after_;  // this much of the queue
   std::optional<node::Range> replay_;
+  node::Position fetch_first_ = 0;
   Nanos now_;            // on the board's clock
   Nanos patient_until_;  // without vehicle time, no timer fires sooner
   Nanos timer_ = kNever;

@@ -67,8 +67,11 @@ struct Pilot final : node::Application {
   void on_excluded() override {
     member = false;
     ++exclusions;
+    if (leaves) fetching |= host->replay({0, next});
   }
-  void on_left() override { left = open.empty() && !member; }
+  void on_provisional(node::Position /*from*/) override { provisional = true; }
+  void on_fetch_done() override { fetching = false; }
+  void on_left() override { left = open.empty() && !member && !fetching && !host->fetch_latest(); }
 
   [[nodiscard]] const vehicle::Stream& own() const { return host->vehicle().streams[host->self()]; }
   void set_timer() { host->set_timer(due = (host->now() / own().period + 1) * own().period); }
@@ -86,7 +89,7 @@ struct Pilot final : node::Application {
   node::Position next = 0;
   Nanos due{};
   int accepted = 0, refused = 0, unknown = 0, late = 0, exclusions = 0;
-  bool member = false, leaves = false, left = false;
+  bool member = false, leaves = false, left = false, fetching = false, provisional = false;
 };
 
 struct Flight : testing::TestWithParam<std::uint64_t> {
@@ -140,6 +143,7 @@ TEST_P(Flight, ALeaverReturnsFromFlyWithAllItsOutcomes) {
   pilots[leaver]->leaves = true;
   hangar.run_for(100ms);
   EXPECT_TRUE(hangar[leaver].has_returned() && pilots[leaver]->left);
+  EXPECT_TRUE(pilots[leaver]->provisional);  // the replay that it began as it was excluded
   start(leaver);
   hangar.run_for(300ms);
   land();

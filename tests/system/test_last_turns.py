@@ -58,6 +58,47 @@ def test_on_left_follows_every_outcome(kestrel, environment, heater, tmp_path, k
 
 
 @pytest.fixture
+def said_by_leaver(kestrel, environment, heater, tmp_path):
+    def run(program):
+        (tmp_path / "leave.toml").write_text('fault = [{kind = "leave", node = "heater", at_ms = 200}]')
+        out = tmp_path / "run"
+        files = heater(program), tmp_path / "leave.toml"
+        kestrel("run", *files, "--duration", 0.4, "--out", out, env=environment)
+        return re.findall(r"out: (.*)", (out / "logs/heater.log").read_text())
+
+    return run
+
+
+def test_no_timer_follows_on_left(said_by_leaver):
+    program = """
+        def on_timer(self):
+            print("timer")
+        def on_left(self):
+            print("left")
+            self.node.set_timer(self.node.now_ns + 100 * kestrel.US)
+        """
+    assert said_by_leaver(program) == ["left"]
+
+
+@pytest.mark.parametrize("call, first", [("replay(1, 10**6)", 1), ("fetch_latest()", 0)])
+def test_a_leavers_open_fetch_ends_as_provisional(said_by_leaver, call, first):
+    program = f"""
+        def on_excluded(self):
+            print(self.node.{call})
+        def on_provisional(self, position):
+            print("from", position)
+        def on_fetch_done(self):
+            self.node.submit("heater.state", b"1")
+            self.on_excluded()
+        def on_refuse(self, stream, n, reason):
+            print("refused")
+        def on_left(self):
+            print("left")
+        """
+    assert said_by_leaver(program) == ["True", f"from {first}", "False", "refused", "left"]
+
+
+@pytest.fixture
 def replaced(binary, environment, six, tmp_path):
     """replaced(FREEZE, LIFE) starts fc-c again in the folder of a rig that has frozen.
 
