@@ -22,8 +22,10 @@ class Quorum {
     since_jam_ |= seat_bit(use.owner);
     round_ |= seat_bit(use.owner);
     if (std::popcount<SeatSet>(round_ | self_) < context_.plan.majority()) return;
-    round_ = 0;
-    if (lost(at)) since_ = at;
+    // Those that are still silent have had their chance, unless the channel is only just back.
+    const bool restarted = (std::exchange(round_, 0) & young_ & founders_) != 0 &&
+                           at > std::max(apart_at_, jam_) + context_.timing.calm;
+    if (lost(at) && !restarted) since_ = at;
     last_ = at;
   }
 
