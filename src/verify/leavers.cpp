@@ -4,8 +4,11 @@ namespace kestrel::verify {
 
 using Description = CheckContext::Description;
 
+constexpr int kRemovalTimesToLeave = 10;
+
 void Leavers::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
+  free_since_.fill(kNever);
   if (fault.node == kNoNode) return;
   if (fault.kind == FaultKind::leave && !contains(leaving(), fault.node)) {
     asked_at_[fault.node] = fault.at;
@@ -42,7 +45,23 @@ void Leavers::on_excluded(const record::Event& event) {
   });
 }
 
+void Leavers::judge_stay(NodeId node, const record::Delivery& delivery) {
+  const Conditions& now = context_->situation.timeline().now();
+  const bool free = now.within_bound && !submits_->any_open(node) &&
+                    majority(now.members() & ~leaving(), context_->vehicle.computers());
+  Nanos& since = free_since_[node];
+  since = free ? std::min(since, delivery.at) : kNever;
+  if (delivery.at - since <= kRemovalTimesToLeave * context_->vehicle.bound.grace()) return;
+  context_->breach(Promise::membership, "leave-stayed", delivery.at, [&]() -> Description {
+    return {fmt::format("{} was leaving and free to go from {}, but stayed a member", context_->name(node),
+                        millis(since)),
+            context_->line(delivery.at, node, delivery.first, delivery.entries.front())};
+  });
+  since = kNever;
+}
+
 void Leavers::on_delivery(const record::Delivery& delivery) {
+  for_each_node(delivery.nodes & leaving() & ~reported_, [&](NodeId node) { judge_stay(node, delivery); });
   const NodeSet back = delivery.nodes & reported_ & leaving();
   if (back == 0) return;
   reported_ &= ~back;

@@ -1,5 +1,5 @@
 // A node that is asked to leave refuses new messages at once, reports `excluded` once, after its earlier
-// messages have outcomes, and does not rejoin.
+// messages have outcomes, and does not rejoin. Nor does it stay, once nothing keeps it.
 #pragma once
 
 #include "verify/submits.hpp"
@@ -19,11 +19,14 @@ class Leavers {
   [[nodiscard]] NodeSet leaving() const { return context_->situation.health().leaving; }
 
  private:
+  void judge_stay(NodeId node, const record::Delivery& delivery);
+
   Link<CheckContext> context_;
   Link<Submits> submits_;
   std::array<Nanos, kMaxNodes> asked_at_{};
-  NodeSet reported_ = 0;  // `excluded`, since they were asked
-  NodeSet left_ = 0;      // so switching them off excuses nothing
+  std::array<Nanos, kMaxNodes> free_since_{};  // to go
+  NodeSet reported_ = 0;                       // `excluded`, since they were asked
+  NodeSet left_ = 0;                           // so switching them off excuses nothing
 };
 
 }  // namespace kestrel::verify
