@@ -22,9 +22,9 @@ class Quorum {
     since_jam_ |= seat_bit(use.owner);
     round_ |= seat_bit(use.owner);
     if (std::popcount<SeatSet>(round_ | self_) < context_.plan.majority()) return;
-    // Those that are still silent have had their chance, unless the channel is only just back.
+    // Those that are still silent have had their chance, unless the channel has lately been at fault.
     const bool restarted = (std::exchange(round_, 0) & young_ & founders_) != 0 &&
-                           at > std::max(apart_at_, jam_) + context_.timing.calm;
+                           at > std::max({apart_at_, jam_, line_.last_error()}) + context_.timing.calm;
     if (lost(at) && !restarted) since_ = at;
     last_ = at;
   }
