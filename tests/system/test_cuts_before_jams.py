@@ -27,6 +27,19 @@ def test_nothing_is_lost_when_dead_buses_return_into_a_babble(play, history_of, 
     assert {line["pos"] for line in history if line["ev"] == "accept"} <= delivered
 
 
+@pytest.mark.parametrize("node, at_ms, for_ms", [("fc-b", 119, 6), ("imu", 121.2, 2.1)])
+def test_a_babble_that_bars_only_the_beats_hides_no_missed_frame(
+    simulate, history_of, tmp_path, node, at_ms, for_ms
+):
+    rate = stream("rate", "fc-a", 2) | {"class": "attitude"}
+    vehicle = write_vehicle(tmp_path, NODES[:3], NODES[3:], rate, head="[hardware]\nguardian = false")
+    vehicle.write_text(vehicle.read_text().replace("[classes]", "[classes]\nattitude = 2"))
+    jam = fault("babble", at_ms + 0.1, node="noisy", own_frames=True, for_ms=80)
+    simulate(vehicle, write_scenario(tmp_path, 0.4, fault("link_down", at_ms, node=node, for_ms=for_ms), jam))
+    excluded = history_of(tmp_path / "run", "--event", "excluded", "--node", node)
+    assert excluded[0]["t"] < 1000 * (at_ms + for_ms + 20)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K39: it sees what a sound member would")
 @pytest.mark.parametrize(
     "node, at_ms, for_ms", [("fc-b", 99, 6), ("imu", 101.2, 0.9)], ids=["stays", "does not notice"]

@@ -94,7 +94,9 @@ def test_restarts_with_every_disk_leave_room_for_a_hundred_without_two(simulate,
     simulate(vehicle, write_scenario(tmp_path, 10, *restarts_without_two(100)), "--resume")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bare majority cannot leave its block of eras")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a bare majority cannot leave its block of eras"
+)
 def test_three_of_five_computers_recover_from_any_number_of_restarts(simulate, tmp_path):
     vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
     summary = simulate(vehicle, write_scenario(tmp_path, 60, *restarts_without_two(100)), judged=False)

@@ -95,3 +95,13 @@ def test_a_leaver_does_not_keep_a_failed_sensor_in_its_view_through_a_restart(si
     faults = crash("gps", 100), fault("leave", 100.1, node="imu"), *restarts
     summary = simulate(vehicle, write_scenario(tmp_path, 0.4, *faults), judged=False)
     assert summary["promises"]["membership"]["verdict"] == "held"
+
+
+@pytest.mark.parametrize("computers", [8, 9])
+@pytest.mark.parametrize("node", ["c0", "c3"])
+def test_a_computer_whose_vouch_outranks_many_others_leaves(simulate, history_of, tmp_path, computers, node):
+    names = [f"c{n}" for n in range(computers)]
+    vehicle = write_vehicle(tmp_path, names, ["imu"], stream("rate", "imu", 5))
+    vehicle.write_text(vehicle.read_text().replace("crashes = 4", "crashes = 3"))
+    simulate(vehicle, write_scenario(tmp_path, 0.5, fault("leave", 100, node=node)))
+    assert history_of(tmp_path / "run", "--event", "excluded", "--node", node)[0]["t"] < 160_000

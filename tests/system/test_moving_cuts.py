@@ -73,7 +73,6 @@ def test_a_cut_just_after_a_carry_restarts_nothing(simulate, root, tmp_path):
         assert summary["group_restarts"] == 0, seed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K36: the probes and testimonies take too long")
 def test_three_logs_at_once_restart_nothing(simulate, root, tmp_path):
     (tmp_path / "cuts.toml").write_text(f"duration_s = 0.2\nseed = 239\n{brief_cuts(239)}")
     assert (

@@ -24,7 +24,6 @@ def test_a_joiner_turns_to_the_snapshot_that_has_replaced_its_own(simulate, root
         assert "recovery/rejoin-time" not in failed_by_summary(summary), shift_ms
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bursts-exclude-a-lone-computers-members")
 def test_repeated_bursts_exclude_no_member_of_a_lone_computer(simulate, tmp_path):
     sensors = [f"n{n}" for n in range(4)]
     streams = [stream(f"{name}.state", name, 50) for name in ["fc", *sensors]]

@@ -200,6 +200,18 @@ TEST_F(Membership, ALeaverReportsExcludedOnceAndStaysOut) {
   EXPECT_THAT(breaches(), ElementsAre("membership/leave-rejoin"));
 }
 
+TEST_F(Membership, ALeaverThatIsFreeToGoDoesNotStay) {
+  fault(FaultKind::leave, kImu);
+  for (const Nanos time : {1ms, 190ms}) {
+    wait(time);
+    view(members);
+  }
+  EXPECT_THAT(breaches(), IsEmpty());
+  wait(20ms);
+  view(members);
+  EXPECT_THAT(breaches(), ElementsAre("membership/leave-stayed"));
+}
+
 TEST_F(Membership, ALeaverThatAFaultRemovesStillReportsExcludedOnlyAfterItsOutcomes) {
   const record::Event message = submit(kRate);
   wait(1us);
