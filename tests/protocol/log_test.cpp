@@ -32,6 +32,20 @@ TEST_F(Accept, IsInTimeWhileAComputerIsAwayAndOnlyOnceTwoDisksHaveSynced) {
   }
 }
 
+TEST(Rush, BeginsASyncBesideTheOneUnderWayOnlyOnADiskThatCan) {
+  for (const bool overlaps : {false, true}) {
+    Station station(0, disk::memory_medium(), {.overlaps_syncs = overlaps});
+    station.journal.start();
+    const Entry entry = Entry::view(1);
+    for (const Position position : {0, 1}) {
+      station.store->write(position, {&entry, 1});
+      station.journal.rush();
+      station.journal.poll(2);
+    }
+    EXPECT_EQ(station.store->syncs_under_way(), overlaps ? 2 : 1);
+  }
+}
+
 TEST_F(Accept, CostsTheBusAtMostOneAnnouncementAPeriodFromEachDisk) {
   for (Serial serial = 0; serial < 500; ++serial) {
     send(serial);
