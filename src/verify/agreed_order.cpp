@@ -216,8 +216,9 @@ void AgreedOrder::settle(Nanos before) {
 bool AgreedOrder::restart_excused(Position position, const Slot& slot, Nanos from) {
   Situation& situation = context_->situation;
   if (!situation.timeline().throughout(from, slot.first_at - Nanos{1}).group_stands) return true;
-  return slot.entry.is_view() && (!context_->vehicle.hardware.monitor ||
-                                  situation.crosswise().excuse_restart(position, slot.entry.members(), from));
+  return slot.entry.is_view() &&
+         (!context_->vehicle.hardware.monitor ||
+          situation.crosswise().excuse_restart(position, slot.entry.members(), from, slot.first_at));
 }
 
 void AgreedOrder::settle_hole(Position position, const Slot& slot) {

@@ -14,7 +14,6 @@ Nanos Crosswise::follow(Nanos now, bool crosswise, const Cuts& cuts) {
   if (crosswise && !since_) {
     since_ = now;
     excuses_.push_back({.until = now + kRestartBegins});
-    excuses_.back().excluded_at.fill(kLongAgo);
     if (excuses_.size() > kExcusesKept) excuses_.pop_front();
   } else if (!crosswise && since_) {
     if (now == *since_) {
@@ -39,26 +38,27 @@ void Crosswise::keep(BusId bus) {
 
 void Crosswise::on_excluded(Nanos at, NodeId node) {
   for (Excuse& excuse : excuses_) {
-    if (at <= excuse.until) excuse.excluded_at[node] = at;
+    if (at <= excuse.until) excuse.exclusions.emplace_back(at, node);
   }
 }
 
-bool Crosswise::Excuse::covers(NodeSet nodes, Nanos progress) const {
-  bool begun = false;
-  for_each_node(nodes, [&](NodeId node) { begun |= excluded_at[node] >= std::max(progress, Nanos{0}); });
-  return begun && !spent_on;
+bool Crosswise::Excuse::covers(NodeSet nodes, Nanos progress, Nanos over) const {
+  return !spent_on && std::ranges::any_of(exclusions, [&](const auto& exclusion) {
+    const auto [at, node] = exclusion;
+    return contains(nodes, node) && std::max(progress, Nanos{0}) <= at && at <= over;
+  });
 }
 
 bool Crosswise::may_be_restarting(Nanos now, Nanos progress) const {
   return std::ranges::any_of(excuses_, [&](const Excuse& excuse) {
-    return now <= excuse.until ? !excuse.spent_on : excuse.covers(~NodeSet{0}, progress);
+    return now <= excuse.until ? !excuse.spent_on : excuse.covers(~NodeSet{0}, progress, now);
   });
 }
 
-bool Crosswise::excuse_restart(record::Position position, NodeSet members, Nanos progress) {
+bool Crosswise::excuse_restart(record::Position position, NodeSet members, Nanos progress, Nanos over) {
   if (spent_on(position)) return true;
-  const auto found =
-      std::ranges::find_if(excuses_, [&](const Excuse& excuse) { return excuse.covers(members, progress); });
+  const auto found = std::ranges::find_if(
+      excuses_, [&](const Excuse& excuse) { return excuse.covers(members, progress, over); });
   if (found == excuses_.end()) return false;
   found->spent_on = position;
   return true;

@@ -4,6 +4,7 @@
 #include <array>
 #include <deque>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "record/events.hpp"
@@ -33,8 +34,9 @@ class Crosswise {
   // Whether an `excluded` line now could be part of a restart that is excused. `progress`: when the newest
   // position was first delivered.
   [[nodiscard]] bool may_be_restarting(Nanos now, Nanos progress) const;
-  // Spends an excuse on the restart whose first view is at `position`, unless it has one already.
-  bool excuse_restart(record::Position position, NodeSet members, Nanos progress);
+  // Spends an excuse on the restart whose first view, at `position`, came at `over`, unless it has one
+  // already.
+  bool excuse_restart(record::Position position, NodeSet members, Nanos progress, Nanos over);
   [[nodiscard]] bool spent_on(record::Position position) const;
   // That view was no restart after all.
   void refund(record::Position position);
@@ -42,10 +44,10 @@ class Crosswise {
  private:
   struct Excuse {
     Nanos until{};
-    std::array<Nanos, kMaxNodes> excluded_at{};  // the last, up to `until`
+    std::vector<std::pair<Nanos, NodeId>> exclusions{};  // up to then
     std::optional<record::Position> spent_on{};
 
-    [[nodiscard]] bool covers(NodeSet nodes, Nanos progress) const;
+    [[nodiscard]] bool covers(NodeSet nodes, Nanos progress, Nanos over) const;
   };
 
   [[nodiscard]] Nanos removable_until() const { return since_ ? *since_ + settling_ : grace_until_; }

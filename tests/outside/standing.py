@@ -63,18 +63,17 @@ class Standing:
         # The run may end in the middle of a restart.
         unfinished = Hole(max(history.first_seen.values(), default=0), NEVER, Entry(None, self.vehicle.nodes))
         for hole in [*history.holes(), unfinished]:
+            lines = (line["t"] for line in history.exclusions if line["node"] in hole.entry.data)
+            begun = [t for t in lines if hole.before <= t <= hole.after] if hole.is_restart else []
+            starts = [s for s in unspent if any(s <= t <= s + RESTART_BEGINS_US for t in begun)][:1]
+            self.restarting_crosswise |= Spans((start, hole.after + 1) for start in starts)
             if self.quorum_lost.touches(hole.before, hole.after - 1) or (
                 hole.is_restart and not self.vehicle.monitor
             ):
                 self.excused_holes.append(hole)
-            elif hole.is_restart:
-                lines = (line["t"] for line in history.exclusions if line["node"] in hole.entry.data)
-                begun = [t for t in lines if hole.before <= t <= hole.after]
-                for start in (s for s in unspent if any(s <= t <= s + RESTART_BEGINS_US for t in begun)):
-                    unspent.remove(start)
-                    self.excused_holes.append(hole)
-                    self.restarting_crosswise |= Spans([(start, hole.after + 1)])
-                    break
+            elif starts:
+                unspent.remove(starts[0])
+                self.excused_holes.append(hole)
 
     def _resigned(self, node: str) -> Spans:
         unjoined = ~Spans((stint.times[0], stint.end) for stint in self.history.stints[node])

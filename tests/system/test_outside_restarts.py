@@ -111,6 +111,18 @@ def test_crosswise_buses_excuse_one_restart_that_begins_within_50_ms(story, chec
     assert not failed if excused else "needless-restart" in failed
 
 
+def test_crosswise_buses_excuse_no_restart_that_was_over_before(story, checks):
+    crosswise(story.restart_group(80, 90)).absence("w", 112)
+    assert "needless-restart" in checks(story.write())
+
+
+def test_a_crosswise_restart_excuses_its_exclusions_although_the_quorum_was_lost_too(story, checks):
+    crosswise(story).absence("w", 112)
+    for node in "ab":
+        story.fault("pause", 103, node=node, until=105)
+    assert not checks(quiet(story, 101, 150).restart_group(140, 150, without="w").write())
+
+
 @pytest.mark.parametrize("removed, judged", [(105, True), (115, False)])
 def test_the_attempts_of_a_faulty_node_are_omissions_only_while_it_is_in_the_view(
     story, checks, removed, judged

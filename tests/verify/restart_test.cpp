@@ -240,6 +240,18 @@ TEST(Crosswise, ExcusesOneRestartThatBeginsWithinFiftyMilliseconds) {
   EXPECT_THAT(twice.breaches(), Contains(kNeedless));
 }
 
+TEST(Crosswise, ExcusesNoRestartThatWasOverBefore) {
+  Story story = begun();
+  story.restart_group(kAll);
+  story.wait(5ms);
+  story.fault(FaultKind::link_down, kImu, kBusA);
+  story.fault(FaultKind::link_down, kSun, kBusB);
+  story.excluded(kSun);
+  story.view(kAll & ~only(kSun));
+  story.traffic(100ms);
+  EXPECT_THAT(story.breaches(), Contains(kNeedless));
+}
+
 TEST(Crosswise, ASegmentThatHoldsAllOfTheOtherIsKeptWhole) {
   Story story = crosswise();
   story.crash(kSun);
