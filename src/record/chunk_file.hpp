@@ -18,7 +18,7 @@ namespace kestrel::record {
 
 inline constexpr std::string_view kRecordFile = "record.kr";
 
-enum class ChunkKind : std::uint32_t { info, attempts, history, end, boot };
+enum class ChunkKind : std::uint32_t { info, attempts, history, end, boot, lives };
 
 // Stored as it is, little-endian.
 struct ChunkHeader {
@@ -32,6 +32,9 @@ struct ChunkHeader {
 };
 
 using Columns = std::array<ByteSpan, kColumnCount>;
+
+// False if there is no such record, or its run was killed before the first chunk was whole.
+bool has_begun(const std::filesystem::path& file);
 
 class ChunkWriter {
  public:

@@ -1,6 +1,7 @@
 // What a record says about its run as a whole.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -46,6 +47,9 @@ struct ProgramFailure {
   [[nodiscard]] std::string text() const;
 };
 
+// The number of each node's latest life, or 0.
+using Lives = std::array<std::uint32_t, kMaxNodes>;
+
 // A random word for each start or resume of a run. The first names its log.
 using Lineage = std::vector<std::string>;
 
@@ -70,6 +74,7 @@ struct Part {
   bool finished = false;                           // or else the run was killed, or is still going
   std::vector<ProgramFailure> program_failures{};  // those that no RunEnd has
   std::size_t words = 0;                           // of its lineage
+  Nanos urgent_deadline{};                         // see Vehicle::urgent_deadline
 };
 
 // Written when a run ends in good order.
