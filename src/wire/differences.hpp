@@ -2,13 +2,15 @@
 //
 // The controller hears both, so at the first difference it reads the medium that is dominant. It goes on
 // reading that one's *version* of the frame, since it could not judge a mixture. If it finds an error, that
-// medium was wrong, and otherwise the other. All counts stop at a few.
+// medium was wrong, and otherwise the other. A version that outlasts the other is destroyed unjudged, so the
+// CRCs decide where they can. All counts stop at a few.
 #pragma once
 
 #include <algorithm>
 #include <array>
 
 #include "can/units.hpp"
+#include "wire/frame_end.hpp"
 
 namespace kestrel::wire {
 
@@ -35,6 +37,7 @@ class Differences {
     if (bit.lone == other(first_) && few() && (ending() & first_) != 0) wrong_ |= bit.lone;
     const bool counts = first_ != 0 && !fatal();
     for (BusId medium = 0; medium < kBusCount; ++medium) {
+      ends_[medium].add(contains(bit.live, medium));
       if (counts)
         silence_[medium] = contains(bit.live, medium) ? 0 : std::min(silence_[medium] + 1, kEndingBits);
       if (contains(bit.rising, medium) && bits_[medium ^ 1] > 0)
@@ -64,9 +67,15 @@ class Differences {
     return two_versions() && (!single(lone()) || (ending() & other(first_)) != 0);
   }
 
+  // The medium that cannot have been right, if the other may have been.
+  [[nodiscard]] BusSet certain() const {
+    const BusSet whole = media(ends_[0].whole(), ends_[1].whole());
+    const BusSet fitted = media(ends_[0].fitted(), ends_[1].fitted());
+    return single(whole) && fitted == whole ? other(whole) : single(wrong_) ? wrong_ : 0;
+  }
   // At a flag: whom to name, whichever node has found the error. `leads`: this controller began the flag.
   [[nodiscard]] BusSet culprits(bool leads) const {
-    if (single(wrong_)) return wrong_;
+    if (certain() != 0) return certain();
     if (hidden_ && few()) return !fatal() ? 0 : leads && (ending() & first_) != 0 ? first_ : other(first_);
     if (fatal()) return other(lone());
     return two_versions() ? 0 : media(edges_[1] == kSilentEdges, edges_[0] == kSilentEdges);
@@ -94,9 +103,10 @@ class Differences {
   std::array<int, kBusCount> edges_{};    // it alone turned dominant
   std::array<int, kBusCount> resumed_{};  // it turned dominant after the other alone had been
   std::array<int, kBusCount> silence_{};  // recessive bits in a row
-  BusSet first_ = 0;                      // it alone was dominant, at the first difference
-  BusSet wrong_ = 0;                      // for certain
-  bool hidden_ = false;                   // a bit has been kept from the controller
+  std::array<FrameEnd, kBusCount> ends_{};
+  BusSet first_ = 0;     // it alone was dominant, at the first difference
+  BusSet wrong_ = 0;     // for certain
+  bool hidden_ = false;  // a bit has been kept from the controller
 };
 
 }  // namespace kestrel::wire

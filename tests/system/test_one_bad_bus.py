@@ -1,5 +1,7 @@
 """Whatever one bus does, the vehicle goes on with the other."""
 
+import itertools
+
 import pytest
 from cases import to_toml
 
@@ -80,9 +82,46 @@ def test_short_cuts_keep_the_overload_frames_of_a_slow_driver(fly, kestrel, six,
         assert len(histories) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K49")
 def test_a_version_that_the_controller_has_not_judged_shuts_no_sound_bus(fly, root):
     for seed, node, bits in (562, "sensor-39", (38, -3, 12)), (2390, "computer-3", (38, 6, -4)):
         flip = {"kind": "flip", "bus": "a", "seen_by": [node], "at_ms": 4.5, "every_ms": 0.13}
         flips = [flip | {"bit": bit} for bit in bits]
         assert fly(root / "vehicles/small-frames.toml", flips, seed=seed, judged=False)["exclusions"] == 0
+
+
+def in_every_frame(bits, bus="b", at_ms=4.5):
+    """`bits`: pairs of a bit and the node that misreads it, or None for all."""
+    flip = {"kind": "flip", "bus": bus, "at_ms": at_ms, "every_ms": 0.13}
+    return [flip | {"bit": bit} | ({"seen_by": [node]} if node else {}) for bit, node in bits]
+
+
+def test_a_version_that_outlasts_the_true_frame_shuts_no_sound_bus(fly, root):
+    """Whether the controller finds its error in time depends on the frame, so many are tried."""
+    for seed in range(1, 25):
+        flips = in_every_frame([(6, "star-2"), (-4, "star-2")], "a", at_ms=5 + seed / 24)
+        summary = fly(root / "vehicles/kestrel-9.toml", flips, "--duration", 0.02, seed=seed)
+        assert summary["exclusions"] == 0 and summary["max_latency_us"]["attitude"] < 2000
+
+
+FLAGS = {
+    "one misses the first bit of the other's flag": [(-6, "fc-a"), (-5, "fc-b")],
+    "all miss it": [(-3, "fc-c"), (-2, None)],
+    "a third misses its own": [(-2, "imu"), (-5, "camera"), (-4, "thruster")],
+    "its gates lengthen the flags": [(-1, "imu"), (-1, "camera"), (-3, None), (-4, "camera")],
+}
+
+
+@pytest.mark.parametrize("bus", "ab")
+@pytest.mark.parametrize("bits", FLAGS)
+def test_wrong_bits_that_get_both_buses_named_stop_nothing(fly, six, bits, bus):
+    summary = fly(six, in_every_frame(FLAGS[bits], bus))
+    assert summary["share_within_bound"] == 1 and summary["max_latency_us"]["attitude"] < 2000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K49: the wrong bits spoil the naming too")
+def test_wrong_bits_that_reach_into_the_error_frame_cost_no_deadline(fly, root):
+    at_one_node = [(bit, "tank-2") for bit in (4, 5, 19, 28, 56)]
+    for bits, seed in itertools.product([at_one_node, [(-10, "mag-1"), (-1, "power-2")]], range(1, 9)):
+        flips = in_every_frame(bits, at_ms=4 + seed / 7)
+        summary = fly(root / "vehicles/kestrel-9.toml", flips, "--duration", 0.03, seed=seed, judged=False)
+        assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
