@@ -121,6 +121,12 @@ def test_the_latest_values_do_not_come_from_a_disk_that_is_being_refilled(fetch)
     assert limit in log and ping in log and ping[0] >= answer["end"] - 1
 
 
+def test_a_fetch_does_not_wait_for_the_end_of_a_refill(fetch):
+    """The refill outlasts the run, and leaves no lull for the rest of a page."""
+    answer, log = fetch("replay(end - 4, end)", 3.5, crash("a", 3000, 5, "empty"), crash("panel", 3200, 10))
+    assert answer["entries"] == before(log, answer["end"])[-4:]
+
+
 @pytest.mark.parametrize("call", ["fetch_latest()", "replay(0, end)"])
 def test_an_answer_is_provisional_where_retention_has_dropped_a_part(fetch, call):
     """The disks keep the last 5.7 s, which filled 58% of the channel. The other 42% replay that in 8 s."""

@@ -205,7 +205,9 @@ def test_a_carry_takes_no_longer_than_the_analysis_counts(analyze, fly, history_
     text += nodes(*(f"n{n}" for n in range(30)))
     text += "".join(stream(f"c{n}", f"n{n}", "control", 20) for n in range(30))
     text += "".join(stream(f"b{n}", f"n{n}", "bulk", 1000, 16) for n in range(30))
-    counted = analyze(text, status=None)["streams"][0]["terms_us"]["a carry, if the computers' logs fork"]
+    # With those deadlines a refill may overtake any stream, and none has terms. A carry takes as long.
+    bounded = text.replace("control = 14", "control = 15").replace("bulk = 2000", "bulk = 99")
+    counted = analyze(bounded, status=None)["streams"][0]["terms_us"]["a carry, if the computers' logs fork"]
     standstills = []
     for n in range(20):
         cut = 'kind = "link_down", bus = "both", for_ms = 0.4'

@@ -108,12 +108,18 @@ def test_one_of_three_computers_flaps_while_the_other_disks_go(drawn_losses, nam
     assert drawn_losses(name) == []
 
 
-@pytest.mark.xfail(
+TOO_LITTLE_TIME = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="Durability counts the swaps' snapshots as spare time, and only patient data can make up for them",
+    reason="Durability counts the swaps' snapshots as spare time, and too little data can make up for them",
 )
-@pytest.mark.parametrize("name", ["short-log", "no-patient-data", "new-disk-flaps", "power-cycle"])
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["no-patient-data", "power-cycle"]
+    + [pytest.param(name, marks=TOO_LITTLE_TIME) for name in ("short-log", "new-disk-flaps")],
+)
 def test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data(drawn_losses, name):
     assert drawn_losses(name) == []
 
@@ -170,6 +176,29 @@ def test_one_swap_costs_no_deadline(simulate, root, tmp_path, name):
     swap = {"kind": "crash", "node": "leader", "at_ms": 200, "restart_after_ms": 20, "disk": "empty"}
     summary = simulate(root / f"vehicles/{name}.toml", write_scenario(tmp_path / "swap.toml", 2.5, [swap]))
     assert summary["marks"]["refill"] > 0
+
+
+SECOND_FAULTS = {
+    "a second swap just misses the first one's snapshot": swaps(200, 208, order=["dh-b", "dh-a"]),
+    "a holder pauses and comes back with its disk": [
+        *swaps(200, 200, order=["dh-b", "dh-a"]),
+        {"kind": "pause", "node": "fc-b", "at_ms": 350, "for_ms": 30},
+    ],
+}
+
+
+@pytest.mark.parametrize("case", SECOND_FAULTS)
+def test_a_second_fault_in_a_refill_costs_no_deadline(simulate, nine, tmp_path, case):
+    simulate(nine, write_scenario(tmp_path / "faults.toml", 2, SECOND_FAULTS[case]))
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [81003956, 81001392, 81018201, 81019605],
+    ids=["a paused server", "a server that was cut off", "swaps before any census", "a nearly full bus"],
+)
+def test_a_refill_presses_for_no_debt_that_it_does_not_owe(kestrel, tmp_path, seed):
+    kestrel("campaign", "--seed", seed, "--seeds", 1, "--examples", 0, "--out", tmp_path / "campaign")
 
 
 @pytest.mark.xfail(

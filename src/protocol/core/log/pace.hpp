@@ -18,7 +18,7 @@ class Pace {
   void start(Nanos now) { at_ = now; }
   // Any frame at all.
   void count_spare(Kind kind, const can::Frame& frame);
-  // Any other, which no member has confirmed lately.
+  // Or one that passes while this computer sees no group at work.
   void count_standstill(const can::Frame& frame) {
     if (lacking_) waived_ += std::max(gap_before(frame), Nanos{});
   }
