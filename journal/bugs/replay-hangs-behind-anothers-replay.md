@@ -12,6 +12,6 @@ owes one. A replay also asks again once that computer has sent more pages than c
 
 **Cost.** One more round of inventories for each change of the computers during a survey. Of 4,000 campaign runs 81 failed before and 80 after.
 
-**Not changed.** The refill's census still takes any part for a sign of its answers.
+The refill's census had the same mistake, and has the same fix.
 
-**Tests.** `Replay.AsksAComputerThatHasComeSinceItsSurveyBegan`, `Replay.AsksAgainForAPageThatItHasMissedWhileAnothersGoOn`.
+**Tests.** `Replay.AsksAComputerThatHasComeSinceItsSurveyBegan`, `Replay.AsksAgainForAPageThatItHasMissedWhileAnothersGoOn`, `Refill.AsksAgainForAListThatWasLostWhileAReplayGoesOn`.
