@@ -14,7 +14,7 @@ the bucket's slack had admitted its excess, so nothing had shown it.
 
 The checker now starts its own count afresh in a surge too, as the meter does. That only shortens its excuse.
 
-**Cost.** 16 bytes of RAM for each stream that a node sends. A stream that surges on purpose can run up to half as fast again, which its guardian passes and retention counts. The analysis does not.
+**Cost.** 8 bytes of RAM for each stream that a node sends. A stream that surges on purpose can run up to half as fast again, which its guardian passes and retention counts. The analysis does not.
 
 **Left.** Three of the four have more than a period of jitter. To give back more than two periods, or more often, would outrun the guardian, which then holds the node's other streams in the mailboxes.
 The fourth was not traced.

@@ -39,6 +39,7 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
     const bool ours = !spec.shard || std::ranges::binary_search(items, item);
     if (ours && is_run_folder(folder) && !sim::try_lock(folder, "run", sim::Sharing::alone))
       sim::refuse_busy(folder);
+    any_run |= exists(folder / record::kRecordFile);  // if only begun, as the fleet was killed
     if (!spec.resume || !sim::holds_run(folder)) continue;
     any_run = true;
     if (std::cmp_less(item, spec.vehicles)) continue;

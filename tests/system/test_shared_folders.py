@@ -36,16 +36,16 @@ def test_a_run_whose_disks_are_mounted_is_set_aside_and_the_mounts_stay(
     assert before == after and int(before.split()[1]) > 0
 
 
-@pytest.mark.parametrize("size", [5, 16, 100])
+@pytest.mark.parametrize("vehicles, size", [(2, 5), (2, 16), (2, 100), (1, 16)])
 def test_a_fleet_resumes_beside_a_vehicle_that_was_killed_as_it_began_its_record(
-    kestrel, six, tmp_path, size
+    kestrel, six, tmp_path, vehicles, size
 ):
-    command = "fleet", six, "--vehicles", 2, *QUICK, "--out", tmp_path
+    command = "fleet", six, "--vehicles", vehicles, *QUICK, "--out", tmp_path
     kestrel(*command)
-    shutil.rmtree(tmp_path / "vehicle-002/disks")
-    os.truncate(tmp_path / "vehicle-002/record.kr", size)
+    shutil.rmtree(tmp_path / f"vehicle-00{vehicles}/disks")
+    os.truncate(tmp_path / f"vehicle-00{vehicles}/record.kr", size)
     kestrel(*command, "--resume")
-    kestrel("check", tmp_path / "vehicle-002")
+    kestrel("check", tmp_path / f"vehicle-00{vehicles}")
 
 
 def test_a_campaign_leaves_a_fleets_folder_alone(kestrel, six, tmp_path):
