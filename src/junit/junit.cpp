@@ -45,15 +45,17 @@ Case case_of_promise(const std::string& name, const json& promise, const std::st
   return broken;
 }
 
-bool ran_programs(const json& summary) {
-  return std::ranges::any_of(summary.at("inputs"),
-                             [](const json& input) { return input.at("role") == "program"; });
+Case case_of_programs_that_did_not_fail(const json& summary) {
+  if (!summary.contains("programs")) return {"program", skipped, "an earlier release made the summary"};
+  const json& programs = summary["programs"];
+  if (const std::vector<std::string> absent = programs.at("not_started"); !absent.empty())
+    return {"program", skipped, fmt::format("never started: {}", fmt::join(absent, ", "))};
+  return programs.at("started").empty() ? Case{"program", skipped, kNoPrograms} : Case{"program"};
 }
 
 Case case_of_programs(const json& summary, const std::string& replay) {
   const json& failures = summary.at("program_failures");
-  if (failures.empty())
-    return ran_programs(summary) ? Case{"program"} : Case{"program", skipped, kNoPrograms};
+  if (failures.empty()) return case_of_programs_that_did_not_fail(summary);
   Case failed{"program", failure, failures.at(0).at("text")};
   for (const json& one : failures) failed.details += one.at("text").get<std::string>() + '\n';
   failed.details += replay;

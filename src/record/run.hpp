@@ -86,6 +86,7 @@ struct RunEnd {
   std::map<std::string, std::uint64_t> counters;   // the simulator's own, such as wake-ups and syncs
   std::vector<ProgramFailure> program_failures{};  // by time
   std::optional<Nanos> clock{};                    // what the nodes' clocks showed at `at`
+  NodeSet never_started = 0;                       // in this part, as when a rig did not come
 };
 
 }  // namespace kestrel::record

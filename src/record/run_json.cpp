@@ -64,6 +64,7 @@ std::string to_json(const RunEnd& end) {
               {"marks", end.marks},
               {"counters", end.counters},
               {"program_failures", rows_of(end.program_failures)},
+              {"never_started", end.never_started},
               {"clock_ns", end.clock ? json(end.clock->count()) : json()}}
       .dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -93,7 +94,8 @@ RunEnd parse_run_end(std::string_view text) {
           fields.at("marks"),
           fields.at("counters"),
           failures_in(fields),
-          clock.is_null() ? std::nullopt : std::optional(Nanos{clock.get<std::int64_t>()})};
+          clock.is_null() ? std::nullopt : std::optional(Nanos{clock.get<std::int64_t>()}),
+          fields.value("never_started", NodeSet{0})};
 }
 
 }  // namespace kestrel::record

@@ -36,7 +36,7 @@ NodeSet Vehicle::retired_nodes() const {
 NodeSet Vehicle::programmed_nodes() const {
   NodeSet found = 0;
   for_each_node(all_nodes(), [&](NodeId node) { found |= nodes[node].program.empty() ? 0 : only(node); });
-  return found;
+  return found & ~retired_nodes();
 }
 
 std::optional<std::size_t> Plant::find(std::string_view name) const {

@@ -166,8 +166,16 @@ std::string promise_text(const Verdict& verdict, std::size_t promise) {
   return first.event.empty() ? text : fmt::format("{}      {}\n", text, first.event);
 }
 
+// Of the nodes among `nodes` that have one.
+std::vector<std::string> programs_of(const vehicle::Vehicle& vehicle, NodeSet nodes) {
+  std::vector<std::string> names;
+  for_each_node(vehicle.programmed_nodes() & nodes,
+                [&](NodeId node) { names.push_back(vehicle.nodes[node].name); });
+  return names;
+}
+
 // What keeps a verdict from covering the whole of the intended run.
-std::vector<std::string> not_judged(const Verdict& verdict) {
+std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
   std::vector<std::string> gaps;
   const double end = seconds(verdict.end.at);
   if (!verdict.finished) {
@@ -185,11 +193,13 @@ std::vector<std::string> not_judged(const Verdict& verdict) {
   }
   if (verdict[Promise::durability].claimed && !verdict.had_disks)
     gaps.emplace_back("the disks, which were not at hand");
+  for (const std::string& name : programs_of(vehicle, verdict.end.never_started))
+    gaps.push_back(fmt::format("the program of {}, which never started", name));
   return gaps;
 }
 
 std::string last_line(const record::RunInfo& info, const Verdict& verdict) {
-  std::vector<std::string> gaps = not_judged(verdict);
+  std::vector<std::string> gaps = not_judged(info.vehicle, verdict);
   std::vector<std::string> unjudged;
   for (std::size_t index = 0; index < kPromiseNames.size(); ++index) {
     if (!why_not_judged(verdict, index).empty()) unjudged.push_back(title_of(index));
@@ -231,7 +241,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"violations", verdict.violations()},
                {"share_within_bound", verdict.share_within_bound},
                {"share_judged", verdict.share_judged()},
-               {"not_judged", not_judged(verdict)},
+               {"not_judged", not_judged(info.vehicle, verdict)},
                {"submitted", tally.submitted},
                {"judged", tally.judged},
                {"accepted", tally.accepted},
@@ -262,6 +272,9 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
   summary["plans_refused"] = Json::array();
   for_each_node(verdict.plans_refused,
                 [&](NodeId node) { summary["plans_refused"].push_back(info.vehicle.nodes[node].name); });
+  summary["programs"] = {{"started", programs_of(info.vehicle, ~verdict.end.never_started)},
+                         {"not_started", programs_of(info.vehicle, verdict.end.never_started)}};
+  if (info.vehicle.plant) summary["programs"]["started"].push_back(vehicle::kPlantName);
   summary["program_failures"] = Json::array();
   for (const record::ProgramFailure& one : verdict.program_failures) {
     summary["program_failures"].push_back({{"t", micros(one.at)},

@@ -12,7 +12,8 @@ import xml.etree.ElementTree as xml
 import pytest
 from running import Running, eventually
 from runs import summary_of
-from stored import changed, with_program
+from sketches import stream, write_vehicle
+from stored import changed, spread, with_program
 
 QUICK = ["--duration", 0.1]
 
@@ -108,6 +109,25 @@ def test_programs_that_never_ran_do_not_pass(kestrel, six, tmp_path):
     kestrel("run", six, *QUICK, "--out", tmp_path / "run", "--junit", tmp_path / "run.xml")
     outcomes = [outcome(tmp_path / f"{name}.xml") for name in ("programs", "all", "run")]
     assert outcomes == [["error"], ["skipped"], ["skipped"]]
+
+
+def test_a_program_whose_rig_never_came_is_not_judged(kestrel, binary, checking, tmp_path):
+    out, junit = tmp_path / "run", tmp_path / "junit.xml"
+    rigs = {"one": ["fc-a", "fc-b", "fc-c", "imu", "thruster"]}
+    spread(binary, checking("False"), tmp_path, "--junit", junit, rigs=rigs, absent=["camera"])
+    assert xml.parse(junit).find(".//testcase[@name='program']/skipped") is not None
+    assert summary_of(out)["programs"] == {"started": [], "not_started": ["camera"]}
+    assert "the program of camera, which never started" in kestrel("check", out).stdout.splitlines()[-1]
+
+
+def test_a_retired_nodes_program_does_not_pass(kestrel, tmp_path):
+    vehicle = write_vehicle(tmp_path, ["a", "b", "c"], ["imu"], stream("rate", "imu", 5))
+    with vehicle.open("a") as file:
+        file.write('[[node]]\nname = "old"\nretired = true\nprogram = ["/bin/false"]\n')
+    junit = tmp_path / "junit.xml"
+    for command in ["run", *QUICK], ["campaign", "--seeds", 1, "--examples", 0]:
+        kestrel(*command, vehicle, "--out", tmp_path / command[0], "--junit", junit, status=None)
+        assert xml.parse(junit).find(".//testcase[@name='program']/skipped") is not None
 
 
 @pytest.mark.parametrize("command", [["run"], ["fleet", "--vehicles", 1], ["campaign"]])
