@@ -80,7 +80,7 @@ std::optional<Length> Chain::on_vouch(Seat seat, const can::Frame& frame) {
   if (back > length_ - term_from_) return std::nullopt;
   const Length length = length_ - back;
   if (!kVouch.fits(frame, digest(length))) {
-    differing_ |= seat_bit(seat);
+    if (!is_outrun(frame, length)) differing_ |= seat_bit(seat);
     return std::nullopt;
   }
   differing_ &= ~seat_bit(seat);
@@ -93,6 +93,16 @@ std::optional<Length> Chain::on_vouch(Seat seat, const can::Frame& frame) {
     differing_ = 0;
   }
   return length;
+}
+
+// It has waited for the bus until its length came round. It confirms nothing, or a collision would be
+// likelier.
+[[gnu::noinline]] bool Chain::is_outrun(const can::Frame& vouch, Length length) const {
+  constexpr Length kLap = 1U << kVouchLengthBits;
+  while (length > confirmed_ && length >= kLap && holds(length -= kLap)) {
+    if (kVouch.fits(vouch, digest(length))) return true;
+  }
+  return false;
 }
 
 SeatSet Chain::vouchers_for(Length length) const {
