@@ -92,6 +92,15 @@ TEST(Chain, ANodeWithAnotherLogConfirmsNothingAndFindsOut) {
   EXPECT_TRUE(odd.chain.hopeless());
 }
 
+TEST(Chain, AVouchThatWaitedUntilItsLengthCameRoundIsNoSignOfAFork) {
+  Log log;
+  log.admit(kSensor);
+  const std::array stale{log.vouch(0), log.vouch(1)};
+  for (int i = 0; i < 40; ++i) log.beat();
+  for (const Seat seat : {0, 1}) log.chain.on_vouch(seat, stale[seat]);
+  EXPECT_EQ(log.chain.differing(), 0);
+}
+
 // An expected failure, K13. The logs differ in the nonce of one request to join.
 TEST(Chain, StillConfirmsAnotherLogWhoseHashCollides) {
   const auto ask = [](Log& log, std::uint32_t nonce) {
@@ -160,6 +169,31 @@ TEST(Machine, RemovesASilentMemberAtTheBeatAfterItsLastCall) {
   for (int i = 1; i < plan().quiet_beats; ++i) ASSERT_FALSE(log.beat().has_entry);
   EXPECT_EQ(log.machine.roster().called(), only(kSensor));
   EXPECT_EQ(log.beat().entry().members(), 0);
+}
+
+// A paused node's controller sends what it holds whenever the bus lets it.
+TEST(Machine, PatientDataDoesNotPutOffTheRemovalOfANodeThatIsHeardAnyway) {
+  const deploy::CoreLayout layout(vehicle::load_vehicle(KESTREL_SOURCE_DIR "/vehicles/nodes-3.toml"));
+  const Plan& loaded = layout.plan();
+  std::vector<std::byte> memory(1 << 16);
+  Arena arena(memory);
+  Machine machine(loaded, arena);
+  machine.begin(1, frame_of(1));
+  const auto take = [&](const can::Frame& frame) { return machine.take(loaded.use_of(frame), frame); };
+  const auto beat = [&] {
+    for (const Seat seat : {1, 2})
+      take(frame_of(loaded.id(Kind::beat, seat * kBeatCounts + machine.roster().next_count()), kVouch.size));
+  };
+  for (const NodeId node : loaded.computers) take(machine.request_to_join(node, 7));
+  for (int i = 0; i < loaded.quiet_beats; ++i) beat();
+  const auto patient = std::ranges::find_if(loaded.streams, [&](const StreamPlan& stream) {
+    return stream.sender == loaded.computers[0] && loaded.is_patient(stream.first_id) &&
+           stream.check_size == 0;
+  });
+  ASSERT_NE(patient, loaded.streams.end());
+  ASSERT_TRUE(take(long_frame(*patient, {})).taken);
+  beat();
+  EXPECT_FALSE(contains(machine.roster().view(), loaded.computers[0]));
 }
 
 TEST(Machine, OneComputerCannotMakeABeatPass) {

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from sketches import fault, stream, write_scenario, write_vehicle
+from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 COMPUTERS = ["fc-a", "fc-b", "fc-c"]
 
@@ -60,3 +60,30 @@ def test_heirs_that_are_no_members_confirm_no_message_that_nobody_delivers(simul
     scenario = write_scenario(tmp_path, 0.2, *cuts_around_a_carry(seed), seed=seed)
     summary = simulate(root / "vehicles/nodes-3.toml", scenario, judged=False)
     assert summary["marks"]["carry"] > 0 and summary["promises"]["durability"]["verdict"] == "held"
+
+
+@pytest.mark.parametrize(
+    "at_ms, jam",
+    [
+        (389.8, fault("burst", 389.8, frames=50)),
+        (389, fault("noise", 389, frame_error_rate=0.9, for_ms=15)),
+        (389, fault("bus_down", 389, bus="both", stuck="dominant", for_ms=15)),
+        (389, fault("babble", 389, node="noisy", for_ms=15)),
+    ],
+    ids=["burst", "noise", "stuck", "babble"],
+)
+def test_a_jam_hides_no_computer_that_starts_in_time(simulate, history_of, tmp_path, at_ms, jam):
+    """fc-c misses an era and fc-a forgets it. Only fc-b knows, which starts within 50 ms of those two."""
+    head = "[hardware]\nguardian = false" if jam["kind"] == "babble" else ""
+    vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu", "noisy"], stream("rate", "imu", 2), head=head)
+    faults = [
+        crash("fc-c", 200, restart_after_ms=120),
+        crash("fc-b", 215, restart_after_ms=5),
+        crash("fc-a", 315, restart_after_ms=25, disk="old"),
+        crash("fc-b", 315, restart_after_ms=at_ms - 315),
+    ]
+    for seed in range(1, 16):
+        simulate(vehicle, write_scenario(tmp_path, 0.5, *faults, jam, seed=seed), judged=False)
+        views = history_of(tmp_path / "run", "--node", "imu", "--event", "view")
+        assert views[-1]["t"] > 390_000
+        assert [view["pos"] for view in views] == sorted(view["pos"] for view in views), seed

@@ -74,3 +74,22 @@ def test_kestrel_9_keeps_its_attitude_deadline_with_slow_replies(simulate, root,
             tmp_path / "slow.toml", root / "scenarios/one-bus-edge.toml", "--seed", seed, judged=False
         )
         assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["questions-in-vain", "probes-in-vain", "quorum-without-votes", "void-joins", "burst-beside-a-stand"],
+)
+def test_a_stuck_log_keeps_no_failed_node_in_the_view_and_puts_no_correct_one_out(play, name):
+    assert play(name)["promises"]["membership"]["verdict"] == "held"
+
+
+def test_a_steward_that_is_carried_along_mends_its_disk(play):
+    assert play("carried-steward")["promises"]["no_silent_failure"]["verdict"] == "held"
+
+
+def test_a_computer_that_missed_nothing_in_a_cut_does_not_stand_for_anothers_fork(simulate, root):
+    summary = simulate(
+        root / "vehicles/long-messages.toml", INPUTS / "shy-computer.scenario.toml", judged=False
+    )
+    assert summary["max_latency_within_bound_us"]["attitude"] <= 2000

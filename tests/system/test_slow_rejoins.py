@@ -2,7 +2,6 @@
 
 import tomllib
 
-import pytest
 from judge import failed_by_summary
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
