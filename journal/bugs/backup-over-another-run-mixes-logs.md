@@ -9,6 +9,10 @@
 **Fix.** Each segment has a label, a copy of the mark from when it was begun. A disk whose labels are another log's is refused, and one with later labels counts as that later disk. A segment without one, as of 0.4.0,
 has the disk held against the record. That also covers a segment which is copied into a running computer's folder, known until now only by reading.
 
+**The fix caused three bugs,** which a tester of it (a model) found. A missing label threw away a sound mark, so another run's disk passed for unmarked (foreign-disk-with-a-lost-label-is-read,
+rig-adopts-a-foreign-disk-with-a-lost-label). Now whatever is left can disown a disk, and damage only stops it from passing unchecked. And a damaged label was taken for a stray segment (flipped-label-keeps-a-rigs-computer-off).
+`test_another_runs_disk_is_known_by_what_is_left_of_its_marks` and `test_a_damaged_label_does_not_keep_a_rigs_computer_off` show those.
+
 **Considered.** A file that names the highest segment would also catch a backup over the same part. But it cannot tell this log's segments, which `log` should read, from another's.
 
 **Left.** A foreign segment that is copied alone over one of the same name has that one's label.

@@ -8,6 +8,8 @@
 
 **Fix.** Mount points stay, and their contents are copied, synced and only then deleted. A move that fails is undone.
 
+The first fix did not undo a deletion that failed halfway, at a read-only disk. A tester of it (a model) found that: set-aside-empties-disks-beside-a-read-only-one, `test_a_run_that_cannot_be_set_aside_stays_whole`.
+
 **Cost.** Such a run's disks are copied to the folder's own file system, which must have room.
 
 **Left.** A kill between two renames still leaves the run in two folders, with nothing lost.

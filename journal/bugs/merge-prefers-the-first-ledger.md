@@ -6,6 +6,6 @@
 
 **Cause.** Of two results for one item, the first won.
 
-**Fix.** Two that differ are refused, with the ledger's name. **Cost.** So are two separate runs of one fleet's shard, since their times differ.
+**Fix.** Two that differ are refused, with the ledger's name. The first fix counted their wall times too (merge-refuses-a-shard-that-ran-twice). **Cost.** None.
 
 **Test.** `test_merge_does_not_choose_between_two_results_of_a_vehicle`.

@@ -80,6 +80,13 @@ void expect_same(const Header& found, const Header& wanted, const fs::path& path
                   path.string(), found.job.kind));
 }
 
+// Only the time that it took depends on the host.
+bool is_same(const Json& one, const Json& other) {
+  return std::ranges::all_of(Json::diff(one, other), [](const Json& change) {
+    return change.at("path").get<std::string>().ends_with("/wall_s");
+  });
+}
+
 }  // namespace
 
 std::string this_program() {
@@ -187,7 +194,7 @@ Merged merge(std::span<const fs::path> folders) {
       expect_same(*contents.header, *first, path);
       merged.results.merge(contents.results);
       for (const auto& [item, result] : contents.results) {
-        if (result == merged.results.at(item)) continue;
+        if (is_same(result, merged.results.at(item))) continue;
         throw InputError(
             fmt::format("{} and an earlier ledger of shard {} have different results; give only the "
                         "one that counts",

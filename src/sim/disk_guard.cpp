@@ -30,8 +30,11 @@ bool DiskGuard::admits(NodeId computer) const {
 void DiskGuard::vouch_for(NodeId computer, bool has_served) try {
   const std::filesystem::path disk = disk::disk_folder(folder_, computer);
   unmarkable_ &= ~only(computer);
-  if (is_marked(disk, lineage_) || !lineage_of(disk).empty()) return;
-  if (has_served && has_mark_file(disk)) return;  // so it did not write the segment that has no label
+  if (is_marked(disk, lineage_)) return;
+  if (const Kinship kinship = kinship_of(disk, lineage_);
+      kinship != Kinship::unmarked && kinship != Kinship::blank)
+    return;
+  if (has_served && has_stray_segment(disk)) return;
   mark_disk(disk, lineage_, has_served);
   if (!is_marked(disk, lineage_)) unmarkable_ |= only(computer);
 } catch (const std::runtime_error&) {
@@ -40,9 +43,10 @@ void DiskGuard::vouch_for(NodeId computer, bool has_served) try {
 
 void DiskGuard::require_own(const std::filesystem::path& disk) const {
   if (!exists(folder_ / record::kRecordFile)) {
-    throw vehicle::InputError(fmt::format(
-        "{} has no mark; empty it, or run `kestrel node` again, so that the bus holds it against the record",
-        disk.string()));
+    throw vehicle::InputError(
+        fmt::format("{} has no mark, or a segment without a label; run `kestrel node` again, so that the bus "
+                    "holds it against the record",
+                    disk.string()));
   }
   const record::Reader reader(folder_);
   UnmarkedDisks unmarked;

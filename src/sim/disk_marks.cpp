@@ -29,6 +29,7 @@ struct DiskMark {
   record::Lineage lineage;
   record::Position end = 0;  // of its entries, when the last part was added
   bool adopted = false;      // it had no mark until then
+  bool doubted = false;      // the mark or a label is missing or damaged. This is not stored.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskMark, lineage, end, adopted)
 
@@ -61,19 +62,19 @@ bool begins_with(const record::Lineage& lineage, const record::Lineage& start) {
   return std::ranges::mismatch(start, lineage).in1 == start.end();
 }
 
-// The mark holds only as far as the segments' labels bear it out.
+// With what the segments' labels add to it.
 DiskMark read_mark(const fs::path& disk) {
   DiskMark mark = read_mark_file(disk / kMarkFile);
-  if (mark.lineage.empty()) return {};
-  bool unlabelled = false;
+  bool doubted = mark.lineage.empty();
   for (const fs::path& segment : used_segments(disk)) {
     const record::Lineage label = read_mark_file(disk::label_of(segment)).lineage;
-    unlabelled |= label.empty() && exists(segment);  // its computer may just have dropped it
+    doubted |= label.empty() && exists(segment);  // its computer may just have dropped it
     if (begins_with(mark.lineage, label)) continue;
     if (!begins_with(label, mark.lineage)) return {kMixed};
     mark = {label};
   }
-  return unlabelled ? DiskMark{} : mark;
+  mark.doubted = doubted;
+  return mark;
 }
 
 record::Position end_of(const fs::path& disk) {
@@ -156,7 +157,7 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_se
   try {
     const nlohmann::json mark =
         has_served ? DiskMark{lineage}
-                   : DiskMark{lineage, end_of(disk), !is_blank(disk) && lineage_of(disk).empty()};
+                   : DiskMark{lineage, end_of(disk), !is_blank(disk) && proven_lineage_of(disk).empty()};
     fs::create_directories(disk);
     // A label may have the word of a resume that was refused. It goes first, so that no crash leaves a
     // mixture.
@@ -176,10 +177,15 @@ void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_se
 }
 
 bool is_marked(const fs::path& disk, const record::Lineage& lineage) {
-  return read_mark(disk).lineage == lineage;
+  const DiskMark mark = read_mark(disk);
+  return mark.lineage == lineage && (lineage.empty() || !mark.doubted);
 }
 
-bool has_mark_file(const fs::path& disk) { return !read_mark_file(disk / kMarkFile).lineage.empty(); }
+bool has_stray_segment(const fs::path& disk) {
+  return exists(disk / kMarkFile) && !std::ranges::all_of(used_segments(disk), [](const fs::path& segment) {
+           return exists(disk::label_of(segment));
+         });
+}
 
 record::Lineage lineage_of(const fs::path& disk) {
   if (is_blank(disk)) return {};
@@ -190,12 +196,16 @@ record::Lineage lineage_of(const fs::path& disk) {
   return mark.lineage;
 }
 
+record::Lineage proven_lineage_of(const fs::path& disk) {
+  return read_mark(disk).doubted ? record::Lineage() : lineage_of(disk);
+}
+
 Kinship kinship_of(const fs::path& disk, const record::Lineage& lineage) {
   if (is_blank(disk)) return Kinship::blank;
   const record::Lineage served = lineage_of(disk);
   if (served.empty()) return Kinship::unmarked;
   const auto [its, ours] = std::ranges::mismatch(served, lineage);
-  if (its == served.end()) return Kinship::own;
+  if (its == served.end()) return read_mark(disk).doubted ? Kinship::unmarked : Kinship::own;
   return ours == lineage.end() ? Kinship::later : Kinship::foreign;
 }
 

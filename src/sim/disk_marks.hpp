@@ -23,10 +23,12 @@ bool is_blank(const std::filesystem::path& disk);
 // Unless it `has_served` that part, the last word counts once it gains an entry.
 void mark_disk(const std::filesystem::path& disk, const record::Lineage& lineage, bool has_served = false);
 bool is_marked(const std::filesystem::path& disk, const record::Lineage& lineage);
-// An intact one, whatever its segments are.
-bool has_mark_file(const std::filesystem::path& disk);
+// One that was put beside a mark from outside, since it has no label at all.
+bool has_stray_segment(const std::filesystem::path& disk);
 // The parts that it has served; empty if it is blank or unmarked.
 record::Lineage lineage_of(const std::filesystem::path& disk);
+// Also empty if its mark or a label is missing or damaged. What is left can disown a disk, and no more.
+record::Lineage proven_lineage_of(const std::filesystem::path& disk);
 Kinship kinship_of(const std::filesystem::path& disk, const record::Lineage& lineage);
 // Throws disk::VersionError.
 std::optional<record::Position> highest_on(const std::filesystem::path& disk);

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <functional>
 #include <map>
 #include <vector>
 
@@ -48,27 +47,30 @@ std::vector<fs::path> contents_of(const fs::path& folder) {
   return contents;
 }
 
-// Nothing leaves `from` before all of it is safe in `to`.
+// Synced. A file that is there already is kept.
+void copy_missing(const fs::path& from, const fs::path& to) {
+  if (is_directory(symlink_status(from))) {
+    fs::create_directory(to);
+    for (const fs::path& inside : contents_of(from)) copy_missing(inside, to / inside.filename());
+  } else if (!exists(symlink_status(to))) {
+    fs::copy(from, to, fs::copy_options::copy_symlinks);
+  }
+  if (!is_symlink(to)) vehicle::sync_to_disk(to);
+}
+
+// One of the two is whole at every moment, and `from` is if this throws.
 void copy_and_clear(const fs::path& from, const fs::path& to) {
-  const std::function<void(const fs::path&, const fs::path&)> copy = [&](const fs::path& one,
-                                                                         const fs::path& as) {
-    if (is_symlink(one)) return fs::copy_symlink(one, as);
-    if (is_directory(one)) {
-      fs::create_directory(as);
-      for (const fs::path& inside : contents_of(one)) copy(inside, as / inside.filename());
-    } else {
-      fs::copy_file(one, as);
-    }
-    vehicle::sync_to_disk(as);
-  };
+  bool copied = false;
   try {
-    copy(from, to);
+    copy_missing(from, to);
     vehicle::sync_to_disk(to.parent_path());
+    copied = true;
+    clear(from);
   } catch (const std::runtime_error&) {
+    if (copied) copy_missing(to, from);
     clear(to);
     throw;
   }
-  clear(from);
 }
 
 }  // namespace

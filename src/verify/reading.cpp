@@ -157,7 +157,7 @@ void Reading::on_fault(const record::Fault& fault) {
 void Reading::end_part(Nanos at) {
   const auto part = context_.parts.find(floor<std::chrono::microseconds>(at));
   if (part == context_.parts.end()) return;
-  if (part->second.finished) submits_.finish();
+  if (part->second.finished) submits_.end_part();
   deliveries_->end_part(part->second.finished);
 }
 
@@ -179,7 +179,7 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   if (!verdict.finished) verdict.end.at = verdict.end.submits_end = end;
   membership_.time_overdue_removals();
   situation.end();
-  if (verdict.finished) submits_.finish();
+  submits_.finish(verdict.finished);
   deliveries_->finish(log);
 
   const Tally& tally = verdict.tally;

@@ -119,6 +119,7 @@ Nanos Submits::oldest_open() const {
 }
 
 void Submits::sweep() {
+  judge_owed();
   const Nanos horizon = context_->situation.now() - kKept;
   // A stalled node may still deliver what nobody else did, or have done so just before it crashed.
   const Timeline& timeline = context_->situation.timeline();
@@ -137,17 +138,28 @@ void Submits::sweep() {
   }
 }
 
-void Submits::finish() {
+void Submits::end_part() {
   for (const Stream& stream : streams_) {
     for (const Message& message : stream.messages) {
-      if (message.ended != kNever) continue;
-      context_->breach(
-          Promise::no_silent_failure, "no-outcome", message.submitted, [&]() -> CheckContext::Description {
-            return {fmt::format("{} never got an outcome, and its sender did not crash", name(message)),
-                    line(message)};
-          });
+      if (message.ended == kNever) owed_.push_back(message);
     }
   }
+}
+
+void Submits::judge_owed() {
+  for (const Message& owed : std::exchange(owed_, {})) {
+    if (const Message* now = find(owed.stream, owed.life, owed.n); now != nullptr && now->outcome) continue;
+    context_->breach(
+        Promise::no_silent_failure, "no-outcome", owed.submitted, [&]() -> CheckContext::Description {
+          return {fmt::format("{} never got an outcome, and its sender did not crash", name(owed)),
+                  line(owed)};
+        });
+  }
+}
+
+void Submits::finish(bool ended) {
+  if (ended) end_part();
+  judge_owed();
 }
 
 }  // namespace kestrel::verify

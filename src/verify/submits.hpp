@@ -42,7 +42,9 @@ class Submits {
   void on_life(NodeId node) { end_lives(only(node), kLongAgo); }
   // Forgets finished messages. Those that were never delivered are kept until a later one of their stream is.
   void sweep();
-  void finish();
+  // What is open is owed an outcome. In a history that may still come, in this instant.
+  void end_part();
+  void finish(bool ended);
 
   // Whether a message of the node's present life has no outcome yet.
   [[nodiscard]] bool any_open(NodeId node) const;
@@ -65,7 +67,10 @@ class Submits {
 
   void end_lives(NodeSet nodes, Nanos crashed_at);
 
+  void judge_owed();
+
   Link<CheckContext> context_;
+  std::vector<Message> owed_;
   std::vector<Stream> streams_;
 };
 

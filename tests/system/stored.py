@@ -27,7 +27,7 @@ def swap(ours, theirs, disk="disks/node-00"):
 
 def unmark(run):
     """As 0.4.0 left its disks."""
-    for mark in run.glob("disks/*/.lineage"):
+    for mark in list(run.glob("disks/*/*.lineage")):
         mark.unlink()
 
 

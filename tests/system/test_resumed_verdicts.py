@@ -25,6 +25,15 @@ def test_a_resume_does_not_excuse_a_missing_outcome(kestrel, six, tmp_path):
     assert "[no-outcome]" in kestrel("check", run, "--history", history, status=1).stdout
 
 
+def test_outcomes_in_the_last_instant_of_a_part_count(kestrel, six, tmp_path):
+    run, history = tmp_path / "run", tmp_path / "history.jsonl"
+    kestrel("run", six, write_scenario(tmp_path, 0.3, fault("pause", 290, node="fc-c")), "--out", run)
+    kestrel("run", six, *QUICK, "--resume", "--out", run)
+    history.write_text(kestrel("history", run).stdout)
+    assert '"unknown"' in history.read_text()
+    kestrel("check", run, "--history", history)
+
+
 def test_a_more_urgent_class_does_not_lengthen_the_graces_of_earlier_parts(kestrel, tmp_path):
     tick = stream("tick", "a", 2.5, "fast", offset_ms=0, bytes=1)
     image = stream("image", "camera", 1000, offset_ms=105, burst=60)

@@ -17,20 +17,40 @@ mount --move "$5" "$3/$4" && "$1" log "$3" | cksum
 "$1" log "$3/earlier/001" | cksum
 mountpoint -q "$3/$4" && find "$3/$4" -name '*.klog' | grep -q . && "$1" check "$3" >/dev/null
 """
+# Likewise. The disk has gone read-only.
+ON_A_READ_ONLY_FILE_SYSTEM = """
+mount --bind -o ro "$3/$4" "$3/$4" && "$1" run "$2" --duration 0.1 --out "$3"
+"""
 
 
-@pytest.mark.parametrize("mounted", ["disks", "disks/node-01"])
-def test_a_run_whose_disks_are_mounted_is_set_aside_and_the_mounts_stay(
-    kestrel, binary, six, tmp_path, mounted
-):
+@pytest.fixture
+def with_mounts(kestrel, binary, six, tmp_path):
+    """Makes a run, and gives a function that runs one of those scripts on it."""
     alone = ["unshare", "--user", "--map-root-user", "--mount"]
     run, spot = tmp_path / "run", tmp_path / "spot"
     spot.mkdir()
     if subprocess.run([*alone, "mount", "-t", "tmpfs", "own", spot], capture_output=True).returncode:
         pytest.skip("this user cannot mount a file system of its own")
     kestrel("run", six, *QUICK, "--out", run)
-    command = [*alone, "sh", "-c", ON_ITS_OWN_FILE_SYSTEM, "sh", binary, six, run, mounted, spot]
-    ran = subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+    def play(script, mounted):
+        command = [*alone, "sh", "-c", script, "sh", binary, six, run, mounted, spot]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+    return play
+
+
+@pytest.mark.parametrize("disk", ["node-00", "node-01", "node-02"])
+def test_a_run_that_cannot_be_set_aside_stays_whole(with_mounts, tmp_path, disk):
+    before = files_in(tmp_path / "run")
+    ran = with_mounts(ON_A_READ_ONLY_FILE_SYSTEM, f"disks/{disk}")
+    assert ran.returncode == 2 and "Read-only" in ran.stderr
+    assert files_in(tmp_path / "run") == before
+
+
+@pytest.mark.parametrize("mounted", ["disks", "disks/node-01"])
+def test_a_run_whose_disks_are_mounted_is_set_aside_and_the_mounts_stay(with_mounts, mounted):
+    ran = with_mounts(ON_ITS_OWN_FILE_SYSTEM, mounted)
     assert ran.returncode == 0, ran.stderr
     before, after = ran.stdout.splitlines()
     assert before == after and int(before.split()[1]) > 0
@@ -58,7 +78,8 @@ def test_a_campaign_leaves_a_fleets_folder_alone(kestrel, six, tmp_path):
 def test_merge_does_not_choose_between_two_results_of_a_vehicle(kestrel, six, tmp_path):
     command = "fleet", six, "--vehicles", 1, *QUICK, "--shard", "1/1", "--out", tmp_path / "new"
     kestrel(*command)
-    old = shutil.copytree(tmp_path / "new", tmp_path / "old")
+    old = shutil.move(tmp_path / "new", tmp_path / "old")
+    kestrel(*command)
     kestrel("merge", old, tmp_path / "new")
     kestrel(*command, "--resume")
     assert "different results" in kestrel("merge", old, tmp_path / "new", status=2).stderr

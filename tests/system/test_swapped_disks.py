@@ -10,7 +10,7 @@ import pytest
 from running import eventually
 from runs import json_lines
 from spread import Spread, await_life
-from stored import RIGS, durability, files_in, spread, swap, unmark
+from stored import RIGS, durability, files_in, gather, spread, swap, unmark
 
 QUICK = ["--duration", 0.1]
 STREAM = '\n[[stream]]\nname = "valve"\nsender = "imu"\nclass = "bulk"\nbytes = 4\nperiod_ms = 20\n'
@@ -202,8 +202,7 @@ def test_segments_that_a_backup_leaves_in_place_do_not_join_its_log(kestrel, six
     kestrel("run", six, *long_run, "--out", run)
     assert len(list(run.glob("disks/*/00000001.klog"))) == 3
     if "without" in under:
-        for mark in list(run.glob("disks/*/*.lineage")):
-            mark.unlink()
+        unmark(run)
     shutil.copytree(backup, run, dirs_exist_ok=True)
     before = files_in(run)
     refusal = kestrel("run", six, *QUICK, "--resume", "--out", run, status=2).stderr
@@ -224,6 +223,28 @@ def test_a_segment_that_is_copied_into_a_running_computers_folder_is_not_adopted
     shutil.copy(tmp_path / "other/disks/node-00/00000000.klog", home / "disks/node-00/00000005.klog")
     kestrel("inject", run.folder, "crash", "node=fc-a", "restart_after_ms=50")
     eventually(lambda: "stays off" in (live.rig if where == "rig" else run).output(), "a refusal")
+
+
+@pytest.mark.parametrize("damaged", [".lineage", "00000000.lineage"])
+def test_another_runs_disk_is_known_by_what_is_left_of_its_marks(kestrel, binary, six, tmp_path, damaged):
+    spread(binary, six, tmp_path)
+    gather(tmp_path)
+    kestrel("run", six, *QUICK, "--out", tmp_path / "other")  # with the same seed
+    os.truncate(tmp_path / "other/disks/node-00" / damaged, 0)
+    swap(tmp_path / "run", tmp_path / "other")
+    assert "counts as blank" in kestrel("log", tmp_path / "run").stderr
+    assert (
+        "another run" in kestrel("run", six, *QUICK, "--resume", "--out", tmp_path / "run", status=2).stderr
+    )
+
+
+def test_a_damaged_label_does_not_keep_a_rigs_computer_off(kestrel, six, live):
+    run, home = live.begin(six, "rig")
+    run.run_on(0.3)
+    (home / "disks/node-00/00000000.lineage").write_text("{")
+    kestrel("inject", run.folder, "crash", "node=fc-a", "restart_after_ms=50")
+    await_life(run, "fc-a", 2)
+    run.interrupt()
 
 
 def fill_segments(segments):
