@@ -24,7 +24,11 @@ bool delivers_wrong_data(const EscapeCase& escape_case) {
 TEST(WithoutFragile, TheCasesDeliverWrongData) {
   for (EscapeCase& escape_case : escape_cases()) {
     escape_case.job.scenario.duration = std::chrono::seconds(3);  // time for dozens of fragile frames
-    EXPECT_TRUE(delivers_wrong_data(escape_case)) << escape_case.job.vehicle.name;
+    // The frames' other checks catch most misreadings, and which they miss moves with the identifiers.
+    bool wrong = false;
+    for (int tries = 0; tries < 20 && !wrong; ++tries, ++escape_case.job.scenario.seed)
+      wrong = delivers_wrong_data(escape_case);
+    EXPECT_TRUE(wrong) << escape_case.job.vehicle.name;
   }
 }
 
