@@ -45,7 +45,9 @@ void carry_nodes(Vehicle& merged, const Vehicle& next) {
             kSame);
     node = {.name = node.name, .role = node.role, .program = {}, .retired = true};
   }
-  for (const Node& node : next.nodes) {
+  for (int place = 0; Node node : next.nodes) {
+    node.rank = node.rank.value_or(place);
+    ++place;
     const bool was_computer = put(merged.nodes, node).value_or(Node{}).is_computer();
     require(node.is_computer() == was_computer, "{:?} is {} a computer, but {}", node.name,
             was_computer ? "no longer" : "now", kSame);
@@ -82,13 +84,16 @@ void carry_streams(Vehicle& merged, const Vehicle& next) {
           kMaxStreams);
 }
 
-// A stream keeps the priority that its file was proved with. That needs no rank if the places agree.
+// A stream or a node keeps the priority that its file was proved with. That needs no rank if the places
+// agree.
 void drop_needless_ranks(Vehicle& merged) {
   auto live = merged.streams | std::views::filter([](const Stream& stream) { return !stream.retired; });
   const bool in_order = std::ranges::is_sorted(live, {}, &Stream::rank);
   for (Stream& stream : merged.streams) {
     if (in_order || stream.retired) stream.rank.reset();
   }
+  if (!std::ranges::is_sorted(by_rank(merged, merged.all_nodes() & ~merged.retired_nodes()))) return;
+  for (Node& node : merged.nodes) node.rank.reset();
 }
 
 }  // namespace
@@ -134,6 +139,13 @@ std::vector<StreamId> by_rank(const Vehicle& vehicle) {
   std::vector<StreamId> order(vehicle.streams.size());
   std::iota(order.begin(), order.end(), StreamId{0});
   std::ranges::stable_sort(order, {}, [&](StreamId id) { return vehicle.streams[id].rank.value_or(id); });
+  return order;
+}
+
+std::vector<NodeId> by_rank(const Vehicle& vehicle, NodeSet nodes) {
+  std::vector<NodeId> order;
+  for_each_node(nodes, [&](NodeId node) { order.push_back(node); });
+  std::ranges::stable_sort(order, {}, [&](NodeId id) { return vehicle.nodes[id].rank.value_or(id); });
   return order;
 }
 

@@ -14,5 +14,7 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next);
 Vehicle without_retired_load(Vehicle vehicle);
 // The streams as the latest file lists them, which settles ties in priority.
 std::vector<StreamId> by_rank(const Vehicle& vehicle);
+// Likewise those nodes, which settles who vouches first, and ties among the slots.
+std::vector<NodeId> by_rank(const Vehicle& vehicle, NodeSet nodes);
 
 }  // namespace kestrel::vehicle

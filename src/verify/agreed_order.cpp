@@ -91,9 +91,7 @@ void AgreedOrder::on_jump(const record::Delivery& delivery, NodeId node) {
   } else if (!contains(joined_, node)) {
     if (entry.is_view() && contains(entry.members(), node)) return;
     report(Promise::agreement, "joining-view", "delivered before a view had admitted it");
-  } else if (const Slot* skipped = find(next_[node]);
-             next_[node] != used_ && (skipped == nullptr || skipped->filled())) {
-    // Positions that nobody delivered are a hole in the log, which is judged once, when it is settled.
+  } else {
     report(Promise::agreement, "gap",
            fmt::format("skipped position {} without reporting `excluded`", next_[node]));
   }

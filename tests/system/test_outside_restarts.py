@@ -119,7 +119,7 @@ def test_crosswise_buses_excuse_no_restart_that_was_over_before(story, checks):
 def test_a_crosswise_restart_excuses_its_exclusions_although_the_quorum_was_lost_too(story, checks):
     crosswise(story).absence("w", 112)
     for node in "ab":
-        story.fault("pause", 103, node=node, until=105)
+        story.fault("pause", 113, node=node, until=114)
     assert not checks(quiet(story, 101, 150).restart_group(140, 150, without="w").write())
 
 

@@ -168,6 +168,23 @@ def test_a_stream_that_is_added_on_a_resume_keeps_the_bound_of_its_file(analyze,
     assert seen == set(bounds)
 
 
+@pytest.mark.parametrize("earlier", ["bca", "cba"])
+def test_computers_that_are_reordered_on_a_resume_keep_the_bounds_of_the_file(
+    analyze, fly, tmp_path, earlier
+):
+    def vehicle(order):
+        text = PROOF + "[classes]\nslow = 50\n"
+        text += "".join(f'[[node]]\nname = "{name}"\nrole = "computer"\n' for name in order)
+        return text + '[[node]]\nname = "imu"\n' + stream("status", "a", "slow", 23, 4)
+
+    analyze(vehicle(earlier), "--proof")
+    fly("--duration", 0.001)
+    proof = analyze(vehicle("abc"), "--proof")
+    for _ in range(2):  # the second resume reads the ranks from the record
+        summary = fly("--duration", 1, "--resume")
+    assert summary["violations"] == 0 and summary["max_latency_us"]["slow"] <= worst_of(proof, "slow")
+
+
 def test_what_is_retired_takes_no_round_and_no_slot(analyze):
     text = PROOF + "[classes]\nattitude = 2\n" + nodes("imu")
     text += "".join(stream(f"s{n}", "imu", "attitude", 2.5, offset_ms=0) for n in range(5))

@@ -157,7 +157,17 @@ TEST_F(Order, CatchesAHoleWithoutARestartOfTheGroup) {
   next += 5;
   view(kAll);
   traffic(20ms);
-  EXPECT_THAT(breaches(), ElementsAre("order/needless-restart"));
+  EXPECT_THAT(breaches(), ElementsAre("agreement/gap", "order/needless-restart"));
+}
+
+TEST_F(Agreement, CatchesASkipByWhicheverMemberIsAheadOfTheOthers) {
+  const Position skipped = order(submit(kRate), 1500us);
+  drop_delivery(kSun, skipped);
+  const record::Event later = submit(kAngle);
+  const Position position = order(later, 1600us);
+  drop_delivery(kSun, position);
+  deliver(only(kSun), position, log.at(position));
+  EXPECT_THAT(breaches(), Contains("agreement/gap"));
 }
 
 TEST_F(Order, APowerCycleMayLeaveAHoleAndOpenMessages) {

@@ -133,7 +133,7 @@ TEST(Restart, AHoleThatNoViewEndsIsNoRestart) {
   Story story = begun();
   ++story.next;
   story.traffic(100ms);
-  EXPECT_THAT(story.breaches(), ElementsAre("order/hole"));
+  EXPECT_THAT(story.breaches(), ElementsAre("agreement/gap", "order/hole"));
   EXPECT_EQ(story.judge().tally.group_restarts, 0);
 }
 

@@ -1,0 +1,15 @@
+# resume-with-reordered-nodes-beats-the-proof
+
+**Found by** a tester, a model that did not write the code.
+
+**How it showed.** A resume with the computers listed in another order took 11.7 ms, without a fault, where `analyze` proved 7.1 for that file.
+
+**Cause.** Nodes keep their old places for the log's sake, and the plan took the vouchers, and broke ties among the slots, by place. Only streams had a [`rank`](resumed-vehicle-beats-its-proof.md).
+
+**Fix.** Nodes have one too, which a resume sets where the orders differ. With their nodes shuffled and ranked, 40 generated vehicles have exactly their own bounds.
+
+**Cost.** One more optional key in vehicle files and records.
+
+**Test.** `test_computers_that_are_reordered_on_a_resume_keep_the_bounds_of_the_file`.
+
+**Left.** Retired streams keep their identifiers, so many of them can cost a resumed vehicle a proof that `analyze` gives its file. The resumed run says what is proved of it. No run was seen to beat such a bound, and no fix was tried.
