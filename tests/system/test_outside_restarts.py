@@ -120,7 +120,7 @@ def test_a_crosswise_restart_excuses_its_exclusions_although_the_quorum_was_lost
     crosswise(story).absence("w", 112)
     for node in "ab":
         story.fault("pause", 113, node=node, until=114)
-    assert not checks(quiet(story, 101, 150).restart_group(140, 150, without="w").write())
+    assert not checks(quiet(story, 101, 160).restart_group(150, 160, without="w").write())
 
 
 @pytest.mark.parametrize("removed, judged", [(105, True), (115, False)])
