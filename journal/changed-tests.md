@@ -164,3 +164,15 @@ Where it differs from the table above, this one is in force. An *expected failur
 | `quiet_sync_test` | The opposite assertion: a disk that holds anything is not blank, or it would back an era that it does not record. |
 | `test_fleet`, `test_regressions`, `test_removal`, `test_changes`, `test_aims`, `test_outside_restarts`, `agreement_test`, `timeliness_test`, `gates_traffic_test`, `conftest.py`, the outside checker | Stricter. |
 | `search_test`, `order_test`, `runner_test`, `data_test`, `test_bus_health`, `test_attaching`, `test_decode`, `test_pipeline`, `test_readers`, and those that only changed to pins with counts | As strict. They follow a name, a version or a fixture. |
+
+The same model then read what others changed after cb807c0b.
+
+| test | ruling |
+| --- | --- |
+| `quiet_sync_test` | As strict. Three tests were of a debt that no longer exists. The new one requires the platter at once, and the next life's repair is still tested. |
+| `misread_test`, the choice of flips | As strict. Three flips now mostly fail the count in a frame, so it takes as many as pass that too. |
+| `bugs.toml` | Six quotations follow their source lines, and take out the same rules. |
+| `test_final_answers`, `test_era_numbers`, `flight_test` | Stricter. |
+| `data_test`, `receipts_test`, `log_bench.hpp`, `stored.py` | As strict. They follow a name. |
+| `kestrel check` counts a stream's rate afresh in a surge too | Stricter, and right: only a stream that exceeds its rate loses its deadlines. The outside checker now does the same. |
+| `Order.CatchesAHole…`, `Restart.AHoleThatNoViewEnds…`, `test_resumed_bound`, the outside checker's `leave-time` | This model's own, so they have had no second reader. The first three are stricter. The last lets a leaver [wait for its outcomes](bugs/K20.md). |

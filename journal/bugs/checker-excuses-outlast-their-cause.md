@@ -7,7 +7,7 @@ could lose its Timeliness again, long after, by its declared jitter. So neither 
 
 **Cause.** The first excuse was for a core whose leavers did not wait. In the second, what followed the excess had used up the bucket's room for jitter, which drains only by the clocks' drift.
 
-**Fix.** The first is gone. The bucket is emptied at the first submit after the 500 ms, outside a surge, that keeps its distance from the last. Every other excuse in `src/verify` was read against the promises, and has its clause.
+**Fix.** The first is gone. The bucket is emptied at the first submit after the 500 ms that keeps its distance from the last. Every other excuse in `src/verify` was read against the promises, and has its clause.
 
 The note that a run was past a stated limit also counted a disk as lost for as long as its computer's rejoin took. That now ends with the 200 ms. The note changes no verdict.
 It is still given too readily for an old disk, and under a retention limit, since it counts the whole log.

@@ -199,7 +199,7 @@ class Bound:
         least_us = gap_us - jitter_us
         for message in self.history.by_stream[stream["name"]]:
             # Once the last excess is over, what followed it counts no more.
-            if message.t > forgiven and message.t not in surges and message.t >= last + least_us:
+            if message.t > forgiven and message.t >= last + least_us:
                 due.clear()
                 forgiven = NEVER
             last = message.t
