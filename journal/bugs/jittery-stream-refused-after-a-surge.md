@@ -14,6 +14,10 @@ the bucket's slack had admitted its excess, so nothing had shown it.
 
 The checker now starts its own count afresh in a surge too, as the meter does. That only shortens its excuse.
 
+A tester of the fix (a model) then found mild-surge-breaks-timeliness-of-a-jittery-stream, in 19 of 645 runs, 9 of which failed before too. The stream was refused *during* a mild surge, at a submit that the checker's fresh count
+took for regular. That is a false alarm, since the stream was still too fast. Such a submit now has no deadline, if the stream has exceeded its rate in this surge and has been early ever since. It starts no further 500 ms.
+`test_a_stream_that_goes_on_surging_is_not_owed_its_deadlines` shows it.
+
 **Cost.** 8 bytes of RAM for each stream that a node sends. A stream that surges on purpose can run up to half as fast again, which its guardian passes and retention counts. The analysis does not.
 
 **Left.** Three of the four have more than a period of jitter. To give back more than two periods, or more often, would outrun the guardian, which then holds the node's other streams in the mailboxes.

@@ -28,7 +28,7 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   // starts afresh with a submit that keeps its distance from the last.
   const Nanos least = gap - drift * stream.burst - stream.jitter;
   const Nanos last = std::exchange(meter.last, at);
-  if (meter.spoilt && at > meter.lapses.back().to && at >= last + least) {
+  if (meter.spoilt && at > meter.exceeded_at + kDeadlineRecovery && at >= last + least) {
     meter.drained_at = kLongAgo;
     meter.spoilt = false;
   }
@@ -37,11 +37,17 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
       at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_->bit_time());
   // An excess starts the count afresh. A bucket left full would overflow at the stream's next jitter.
   meter.drained_at = filled <= brim ? filled : at + gap;
-  if (filled <= brim) return;
+  const bool exceeds = filled > brim;
+  // The fresh count must not hide that a stream which has exceeded its rate in this surge is still too fast.
+  meter.rushes = surging && (exceeds || (meter.rushes && at < last + gap));
+  if (!exceeds && !meter.rushes) return;
 
-  meter.spoilt = true;
+  if (exceeds) {
+    meter.spoilt = true;
+    meter.exceeded_at = at;
+  }
   if (meter.lapses.empty() || meter.lapses.back().to < at) meter.lapses.push_back({at});
-  meter.lapses.back().to = at + kDeadlineRecovery;
+  meter.lapses.back().to = std::max(meter.exceeded_at + kDeadlineRecovery, submit.at + Nanos{1});
   while (meter.lapses.front().to < situation.remembered_from()) meter.lapses.pop_front();
 }
 

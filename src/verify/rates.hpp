@@ -24,7 +24,9 @@ class Rates {
   struct Meter {
     Nanos drained_at = kLongAgo;  // when the bucket will be empty
     Nanos last = kLongAgo;        // submit
-    bool spoilt = false;          // it has not been emptied since the last excess
+    Nanos exceeded_at = kLongAgo;
+    bool rushes = false;
+    bool spoilt = false;  // it has not been emptied since the last excess
     std::deque<Lapse> lapses;
   };
 

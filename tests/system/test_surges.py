@@ -35,6 +35,16 @@ def test_a_slow_stream_that_is_always_too_fast_is_refused(simulate, tmp_path):
     assert summary["submitted"] > 40 and summary["accepted"] <= 31
 
 
+@pytest.mark.parametrize("jitter_ms, factor, burst", [(50, 1.1, 4), (175, 1.5, 1), (175, 1.3, 2)])
+def test_a_stream_that_goes_on_surging_is_not_owed_its_deadlines(
+    simulate, tmp_path, jitter_ms, factor, burst
+):
+    events = stream("event", "fc-a", 250, "slow", jitter_ms=jitter_ms, burst=burst)
+    vehicle = write_vehicle(tmp_path, COMPUTERS, [], events)
+    summary = simulate(vehicle, write_scenario(tmp_path, 6, surge(111, factor)))
+    assert summary["refused"] > 0 and summary["violations"] == 0
+
+
 @pytest.mark.parametrize(
     "count, period_ms, jitter_ms, excess",
     [(40, 1000, 300, surge(0, 1.39)), (10, 250, 500, surge(0, 20, for_ms=100, every_ms=1050))],
