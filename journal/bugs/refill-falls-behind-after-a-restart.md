@@ -11,4 +11,7 @@ the page under way, and the founding and the census take 80 ms that Durability c
 nobody took over, since the bus was never idle. A holder now also takes over after two or more times 24 ms without a part that should have pressed, and a lead counts only for entries that the same disks hold. 7 of those runs still lose
 within the limit, against 12 before any of this work.
 
-**Tests:** `test_a_page_outlives_a_power_cut_13_ms_later`, `test_a_holder_takes_over_on_a_bus_that_is_never_idle`. The expected failure is `test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data[power-cycle]`.
+**Tests:** `test_a_page_outlives_a_power_cut_13_ms_later`, `test_a_holder_takes_over_on_a_bus_that_is_never_idle`.
+
+**Since then,** the founding's idle time is counted, with 16,000 bit times for the debt that the power cut wiped. Only entries that more than f disks lack pay that, at the third rank of plain-swaps-outrun-the-refill.
+The debt is not stored: the guess needs no new block on the disk. `test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data[power-cycle]` passes. A short refill can still end too late.
