@@ -60,14 +60,14 @@ class Attempts {
     const auto first = latest(bus, [&](const can::Frame& frame) {
       return frame == seen.frame || frame.arbitration_key() > seen.frame.arbitration_key();
     });
-    if (first != recent_.rend() && first->seen.frame == seen.frame) first->failed = first->doubtful;
+    if (first != recent_.rend() && first->seen.frame == seen.frame) first->failed = first->seen.before_error;
     recent_.push_back({seen, bus});
     pass_on(kBusCount * kWindow);
   }
 
   void on_error(BusId bus) {
     const auto last = latest(bus, [](const can::Frame& /*frame*/) { return true; });
-    if (last != recent_.rend()) last->doubtful = true;
+    if (last != recent_.rend()) last->seen.before_error = true;
   }
 
   void finish() {
@@ -79,7 +79,6 @@ class Attempts {
   struct Attempt {
     Captured seen;
     BusId bus = 0;
-    bool doubtful = false;  // an error frame came next
     bool failed = false;
   };
 

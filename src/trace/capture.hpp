@@ -15,6 +15,7 @@ struct Captured {
   Nanos at{};  // by the capture's clock
   can::Frame frame;
   std::size_t line = 0;
+  bool before_error = false;  // an error frame came next
 };
 
 // A frame counts once however many of the interfaces show it, and not at all if an error made its sender

@@ -8,6 +8,7 @@
 #include "record/json_lines.hpp"
 #include "trace/capture.hpp"
 #include "trace/late_flags.hpp"
+#include "trace/lost_vouches.hpp"
 #include "trace/sighting.hpp"
 #include "trace/stamps.hpp"
 #include "vehicle/input_error.hpp"
@@ -48,7 +49,8 @@ class Decoder final : protocol::Listener, protocol::Pulse {
         stamps_(vehicle.bit_time()),
         flags_(vehicle.bit_time(), out),
         deployment_(deploy::deploy(vehicle, deploy::kDefaultProtocol)),
-        stack_(deployment_->make_tap({controllers_, *this, nullptr, pulsed_ ? this : nullptr})) {}
+        stack_(deployment_->make_tap({controllers_, *this, nullptr, pulsed_ ? this : nullptr})),
+        lost_vouches_(dynamic_cast<const protocol::core::Tap&>(*stack_), vehicle) {}
 
   // A timestamp is judged by the next one too.
   void on_frame(const Captured& seen) {
@@ -105,6 +107,8 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     skipped_ |= founding_ && heard_messages_;
     founded_ |= founding_;
     heard_messages_ |= label.stream.has_value();
+    if (!exported_ || (lost_ && !restarted_)) lost_vouches_.stop_presuming();
+    lost_vouches_.on_frame(now_, seen, label);
     stack_->on_event(now_, {.at = now_, .started = now_, .frame = seen.frame});
     if (next_ && !lost_) watch_clock();
   }
@@ -185,7 +189,10 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       record::HistoryEntry told{.stream = entry.stream, .late = entry.late};
       record::set_payload(told, entry.bytes());
       if (entry.is_long()) format_.bodies.add(entry.bytes());
+      const bool unsettled = entry.late && lost_vouches_.may_have_delayed(first);
+      if (unsettled) print();
       format_.append(text_, {.at = time(), .node = self_}, first++, told);
+      if (unsettled) flags_.doubt_these(text_, "the capture may have lost a vouch", line_);
     }
     format_.bodies.clear();
     print();
@@ -223,6 +230,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   Unplugged controllers_;
   std::unique_ptr<deploy::Deployment> deployment_;
   std::shared_ptr<protocol::Stack> stack_;
+  LostVouches lost_vouches_;
   std::optional<Captured> waiting_;
   std::optional<Nanos> first_;  // timestamp, from which the stack's clock counts
   Nanos now_{};

@@ -30,6 +30,14 @@ void LateFlags::doubt_recent(Nanos now, std::string_view cause, std::size_t line
   flush();
 }
 
+void LateFlags::doubt_these(std::string& lines, std::string_view cause, std::size_t line) {
+  if (unknown_ == 0) {
+    cause_ = cause;
+    line_ = line;
+  }
+  blank(lines);
+}
+
 void LateFlags::print_before(Nanos time) {
   for (; !held_.empty() && held_.front().at < time; held_.pop_front())
     fmt::print(out_, "{}", held_.front().lines);

@@ -20,6 +20,8 @@ class LateFlags {
   void doubt(Nanos now, std::string_view cause, std::size_t line);
   // Likewise, and since it was last set.
   void doubt_recent(Nanos now, std::string_view cause, std::size_t line);
+  // Only those in `lines`, which are yet to be printed.
+  void doubt_these(std::string& lines, std::string_view cause, std::size_t line);
   void flush() { print_before(kNever); }
 
   [[nodiscard]] std::size_t unknown() const { return unknown_; }

@@ -1,6 +1,7 @@
 """`kestrel decode` on captures with a host's timestamps, and on runs that restart."""
 
 import random
+import re
 
 import pytest
 from runs import json_lines
@@ -70,6 +71,26 @@ def test_an_export_is_late_just_where_the_history_is(kestrel, six, tmp_path, sou
     assert remarks == "" and 0 < sum(theirs) < len(theirs) / 10
     assert ours[:500] == theirs[:500] and ours[-500:] == theirs[-500:]
     assert sum(ours) == pytest.approx(sum(theirs), abs=3), "the listener has no reaction time"
+
+
+def test_a_lost_vouch_makes_no_message_late_on_a_bench(calm):
+    vouches = [i for i, frame in enumerate(calm.one_bus) if re.fullmatch(r"10[012]#.{10}", frame[2])]
+    unsettled = 0
+    for step in 2, 3, 5:
+        lost = set(vouches[::step])
+        heard, remarks = calm.decode([frame for i, frame in enumerate(calm.one_bus) if i not in lost])
+        assert essence(heard)[:2000] == essence(calm.history)[:2000] and True not in flags(heard)
+        assert (None in flags(heard)) == ("`late` is null" in remarks)
+        unsettled += flags(heard).count(None)
+    assert unsettled > 0
+
+
+def test_an_export_that_lacks_a_vouch_for_the_first_view_has_no_late_message(calm):
+    frames = [frame for frame in calm.exported if frame[1] == "can0"]
+    first_view = max(i for i, frame in enumerate(frames) if frame[0] <= 10**15)
+    heard, remarks = calm.decode(frames[:first_view] + frames[first_view + 1 :])
+    assert essence(heard) == essence(calm.history) and True not in flags(heard)
+    assert "may have lost a vouch" in remarks and False in flags(heard)
 
 
 def test_a_bench_does_not_have_the_pulse_line(kestrel, six, tmp_path):

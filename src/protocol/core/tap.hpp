@@ -10,6 +10,21 @@ class Tap : public Node {
  public:
   using Node::Node;
 
+  [[nodiscard]] Length confirmed() const { return chain_.confirmed(); }
+  [[nodiscard]] NodeSet view() const { return view_; }
+  // Of its entries, confirmed or not.
+  [[nodiscard]] Position end() const { return machine_.position(); }
+  // The computers that have vouched for more than is confirmed.
+  [[nodiscard]] NodeSet vouchers() const {
+    NodeSet nodes = 0;
+    for_each_node(following_ ? chain_.vouchers_for(confirmed() + 1) : 0,
+                  [&](Seat seat) { nodes |= only(context_.plan.computers[seat]); });
+    return nodes;
+  }
+  [[nodiscard]] bool outranks_vouches(const can::Frame& frame) const {
+    return context_.plan.is_urgent(frame);
+  }
+
  protected:
   ~Tap() = default;
 
