@@ -24,12 +24,13 @@ void LostVouches::on_frame(Nanos at, const Captured& seen, const deploy::FrameLa
 }
 
 bool LostVouches::shows_a_loss(const can::Frame& frame, const deploy::FrameLabel& label) {
-  const NodeSet vouchers = tap_.vouchers();
+  const NodeSet vouchers = tap_.vouchers_for(round_.after + 1);
+  round_.urgent |= label.name == "vouch";
   if (vouchers == 0 || label.node == kNoNode) return false;
   round_.troubled |= label.purpose == Purpose::membership && label.name != "time" && label.name != "join";
   const bool routine = label.purpose == Purpose::data || label.name == "reply";
-  if (routine && !tap_.outranks_vouches(frame) && ++round_.sent[label.node] > mailboxes_)
-    round_.at_work |= only(label.node) & tap_.view() & computers_;
+  if (round_.urgent && routine && !tap_.outranks_vouches(frame) && ++round_.sent[label.node] > mailboxes_)
+    round_.at_work |= only(label.node) & tap_.view() & tap_.vouchers_for(1);
   // Its sender has had a view that the listener has yet to confirm.
   const bool admitted = label.stream && !contains(tap_.view(), label.node);
   const bool quorate = 2 * std::popcount(vouchers | round_.at_work) > std::popcount(computers_);

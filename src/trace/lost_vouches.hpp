@@ -29,9 +29,10 @@ class LostVouches {
   // Since the listener last confirmed anything.
   struct Round {
     protocol::core::Length after = 0;
-    std::array<int, kMaxNodes> sent{};  // since the first vouch, of frames that a vouch outranks
+    std::array<int, kMaxNodes> sent{};  // since it was urgent, of frames that a vouch outranks
     NodeSet at_work = 0;                // have sent more of those than a paused node's controller holds
     bool room = false;                  // for a vouch, next to another
+    bool urgent = false;                // for every computer, whereas one may beat before the others
     bool troubled = false;              // by an error, or some computer lacks a majority or a log
   };
 

@@ -14,10 +14,10 @@ class Tap : public Node {
   [[nodiscard]] NodeSet view() const { return view_; }
   // Of its entries, confirmed or not.
   [[nodiscard]] Position end() const { return machine_.position(); }
-  // The computers that have vouched for more than is confirmed.
-  [[nodiscard]] NodeSet vouchers() const {
+  // The computers that have vouched for so many frames in this term.
+  [[nodiscard]] NodeSet vouchers_for(Length length) const {
     NodeSet nodes = 0;
-    for_each_node(following_ ? chain_.vouchers_for(confirmed() + 1) : 0,
+    for_each_node(following_ ? chain_.vouchers_for(length) : 0,
                   [&](Seat seat) { nodes |= only(context_.plan.computers[seat]); });
     return nodes;
   }
