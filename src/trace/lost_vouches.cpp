@@ -28,6 +28,7 @@ bool LostVouches::shows_a_loss(const can::Frame& frame, const deploy::FrameLabel
   round_.urgent |= label.name == "vouch";
   if (vouchers == 0 || label.node == kNoNode) return false;
   round_.troubled |= label.purpose == Purpose::membership && label.name != "time" && label.name != "join";
+  round_.troubled |= label.purpose == Purpose::vote && contains(vouchers, label.node);  // it tries again
   const bool routine = label.purpose == Purpose::data || label.name == "reply";
   if (round_.urgent && routine && !tap_.outranks_vouches(frame) && ++round_.sent[label.node] > mailboxes_)
     round_.at_work |= only(label.node) & tap_.view() & tap_.vouchers_for(1);

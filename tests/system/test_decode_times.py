@@ -20,6 +20,10 @@ def flags(lines):
     return [line["late"] for line in lines if line["ev"] == "deliver"]
 
 
+def is_vouch(frame):
+    return re.fullmatch(r"10[012]#.{10}", frame[2])
+
+
 class Capture:
     """A run, and its frames as (microseconds, interface, frame)."""
 
@@ -74,7 +78,7 @@ def test_an_export_is_late_just_where_the_history_is(kestrel, six, tmp_path, sou
 
 
 def test_a_lost_vouch_makes_no_message_late_on_a_bench(calm):
-    vouches = [i for i, frame in enumerate(calm.one_bus) if re.fullmatch(r"10[012]#.{10}", frame[2])]
+    vouches = [i for i, frame in enumerate(calm.one_bus) if is_vouch(frame)]
     unsettled = 0
     for step in 2, 3, 5:
         lost = set(vouches[::step])
@@ -91,6 +95,12 @@ def test_an_export_that_lacks_a_vouch_for_the_first_view_has_no_late_message(cal
     heard, remarks = calm.decode(frames[:first_view] + frames[first_view + 1 :])
     assert essence(heard) == essence(calm.history) and True not in flags(heard)
     assert "may have lost a vouch" in remarks and False in flags(heard)
+
+
+@pytest.mark.xfail(strict=True, reason="an export is presumed whole, and nothing shows that this one is not")
+def test_an_export_that_lacks_whole_rounds_of_vouches_has_no_late_message(calm):
+    frames = [frame for frame in calm.exported if frame[0] < 10**15 + 20_000 or not is_vouch(frame)]
+    assert True not in flags(calm.decode(frames)[0])
 
 
 def test_a_bench_does_not_have_the_pulse_line(kestrel, six, tmp_path):
