@@ -144,7 +144,7 @@ Where it differs from the table above, this one is in force. An *expected failur
 | --- | --- |
 | Kestrel-9's proof at f = 2: `kestrel_test`, `run`'s warning | The old proof assumed that members fail seldom, which no model allows. The claim is an expected failure, now for the warning too. |
 | `TheTermsAddUp…`; restart loops against `if_calm_us` | **Gentler, restored.** The proved terms must add up too, and every calm figure must meet its deadline, as the old bounds had to. |
-| The adversary for the whole bound | **Gentler, restored.** It may break no promise, and its scenario runs as processes. That passes. |
+| The adversary for the whole bound | **Gentler, restored.** Its scenario runs as processes again. That it breaks no promise is an expected failure, for the old seed and more: 0.4.0 passed only by a short search, and 64 climbs hold its attitude for 2.3 ms or more. |
 | `test_long_messages` | **Gentler, restored.** Two pins are assertions again, and six proofs that calm figures had replaced are back. See [the lost proofs](bugs/proofs-that-0.4.0-gave.md). |
 | `test_runs_within_the_bound_never_leave_it` | **Gentler, restored.** A pin can be printed afresh. The assertion passes. |
 | `test_load`, bursts | The limits of 0.3 are pins, and those of 0.4.0 had gone. **Restored** beside them, and they pass. |

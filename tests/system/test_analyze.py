@@ -116,11 +116,20 @@ def test_vouches_announce_the_disks_of_kestrel_9(kestrel, root, tmp_path):
 def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_path, model):
     vehicle, scenario = root / "vehicles/six-nodes.toml", tmp_path / "worst.toml"
     options = [*model, "--omissions", 1, "--crashes", 0, "--climbs", 2]
-    scenario.write_text(kestrel("adversary", vehicle, *options).stdout)
-    found_us = float(scenario.read_text().split()[2])
-    kestrel("run", vehicle, scenario, "--out", tmp_path / "run")
+    found = kestrel("adversary", vehicle, *options, status=0 if model else None)
+    assert "beats a bound" not in found.stderr
+    scenario.write_text(found.stdout)
+    found_us = float(found.stdout.split()[2])
+    kestrel("run", vehicle, scenario, "--out", tmp_path / "run", status=found.returncode)
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert abs(summary["max_latency_us"]["attitude"] - found_us) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K48: aimed flips beside a burst on one bus")
+def test_the_adversary_breaks_no_promise_within_the_whole_bound(kestrel, root):
+    options = ["--omissions", 1, "--crashes", 0, "--climbs", 2]
+    for seed in range(1, 201):  # about one search in twenty does
+        kestrel("adversary", root / "vehicles/six-nodes.toml", *options, "--seed", seed)
 
 
 def test_an_error_rate_gives_how_often_k_is_exceeded(kestrel, root):
