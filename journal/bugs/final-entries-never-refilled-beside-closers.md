@@ -15,6 +15,9 @@ went, all had closed the stretch, whatever they held.
 holds an entry there. A closer's copy does not make an entry final or accepted. Where all but f have closed an entry's place, the rest close it too, and its sender is told `unknown`:
 it used to wait for good.
 
+**The fix caused a bug,** which a tester of it (a model) found: fetch-latest-omits-a-disputed-stream. A disk left out a stream whose last entry lay in a place that it had closed, and now every disk has.
+It gives that entry as provisional. `test_fetch_latest_gives_a_last_message_whose_place_the_other_disks_had_closed` shows it. If all had closed the place for good, the stream is still left out, and the answer is provisional.
+
 **Rejected.** Withdrawing a closing. A disk on a shelf may be the only one to have recorded that all had closed the stretch. With it back, and one more old disk, "the entry was final" and
 "the hole was final" look alike. Telling them apart takes numbered ballots on the disks. For the same reason the rest close it too, or two new disks would make the entry final.
 

@@ -159,3 +159,16 @@ def test_final_entries_outlive_a_stand_in_that_returns_and_a_new_disk(ask, tmp_p
     shutil.rmtree(tmp_path / "run/disks/node-02")
     last = ask(FIRST_ERA, 0.8, options=["--resume"])
     assert first["final"] and last["entries"] == first["entries"]
+
+
+def test_fetch_latest_gives_a_last_message_whose_place_the_other_disks_had_closed(ask, tmp_path):
+    ask(FIRST_ERA, 0.25, crash("a", 230), *(crash(node, 207) for node in ("b", "c", "sonar", "panel")))
+    silent = '{kind = "crash", node = "sonar", at_power_on = true}'
+    disk = tmp_path / "run/disks/node-00"
+    disk.rename(tmp_path / "own")
+    ask(FIRST_ERA, 0.8, silent, '{kind = "disk_full", node = "a"}', options=["--resume"])
+    shutil.rmtree(disk)
+    (tmp_path / "own").rename(disk)
+    last_ping = ask(FIRST_ERA, 2, silent, options=["--resume"])["entries"][-1]
+    latest = ask("fetch_latest()", 0.8, silent, options=["--resume"])
+    assert last_ping in latest["entries"] and not latest["final"]
