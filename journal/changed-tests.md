@@ -144,7 +144,7 @@ Where it differs from the table above, this one is in force. An *expected failur
 | --- | --- |
 | Kestrel-9's proof at f = 2: `kestrel_test`, `run`'s warning | The old proof assumed that members fail seldom, which no model allows. The claim is an expected failure, now for the warning too. |
 | `TheTermsAddUp…`; restart loops against `if_calm_us` | **Gentler, restored.** The proved terms must add up too, and every calm figure must meet its deadline, as the old bounds had to. |
-| The adversary for the whole bound | **Gentler, restored.** It may break no promise, and its scenario runs as processes. That passes. |
+| The adversary for the whole bound | **Gentler, restored.** Its scenario runs as processes again. That it breaks no promise is an expected failure, for the old seed and more: 0.4.0 passed only by a short search, and 64 climbs hold its attitude for 2.3 ms or more. |
 | `test_long_messages` | **Gentler, restored.** Two pins are assertions again, and six proofs that calm figures had replaced are back. See [the lost proofs](bugs/proofs-that-0.4.0-gave.md). |
 | `test_runs_within_the_bound_never_leave_it` | **Gentler, restored.** A pin can be printed afresh. The assertion passes. |
 | `test_load`, bursts | The limits of 0.3 are pins, and those of 0.4.0 had gone. **Restored** beside them, and they pass. |
@@ -164,3 +164,15 @@ Where it differs from the table above, this one is in force. An *expected failur
 | `quiet_sync_test` | The opposite assertion: a disk that holds anything is not blank, or it would back an era that it does not record. |
 | `test_fleet`, `test_regressions`, `test_removal`, `test_changes`, `test_aims`, `test_outside_restarts`, `agreement_test`, `timeliness_test`, `gates_traffic_test`, `conftest.py`, the outside checker | Stricter. |
 | `search_test`, `order_test`, `runner_test`, `data_test`, `test_bus_health`, `test_attaching`, `test_decode`, `test_pipeline`, `test_readers`, and those that only changed to pins with counts | As strict. They follow a name, a version or a fixture. |
+
+The same model then read what others changed after cb807c0b.
+
+| test | ruling |
+| --- | --- |
+| `quiet_sync_test` | As strict. Three tests were of a debt that no longer exists. The new one requires the platter at once, and the next life's repair is still tested. |
+| `misread_test`, the choice of flips | As strict. Three flips now mostly fail the count in a frame, so it takes as many as pass that too. |
+| `bugs.toml` | Six quotations follow their source lines, and take out the same rules. |
+| `test_final_answers`, `test_era_numbers`, `flight_test` | Stricter. |
+| `data_test`, `receipts_test`, `log_bench.hpp`, `stored.py` | As strict. They follow a name. |
+| `kestrel check` counts a stream's rate afresh in a surge too | Stricter, and right: only a stream that exceeds its rate loses its deadlines. The outside checker now does the same. |
+| `Order.CatchesAHole…`, `Restart.AHoleThatNoViewEnds…`, `test_resumed_bound`, the outside checker's `leave-time` | This model's own, so they have had no second reader. The first three are stricter. The last lets a leaver [wait for its outcomes](bugs/K20.md). |
