@@ -17,3 +17,6 @@ an heir. 1 of the 2,000 seeds is left, and excused restarts fell from 46 to 3, a
 is the expected failure.
 
 **Test.** `test_a_cut_just_after_a_carry_restarts_nothing`.
+
+**Since then** the frames have moved, and probes and questions that are in vain end sooner. Seed 239 passes, and none of seeds 1 to 1,000 restarts the group, with or without those two changes. So the cause is not shown to be
+gone, but no input shows it. The test stays, as a plain one.

@@ -13,3 +13,8 @@ instead, since the dead and the absent may have confirmed it.
 `flickering-links` is another kind, in which rival carries are each cut. Its first 0.3 s restart needlessly in about 160 of 400 seeds, in 0.4.0 as now.
 
 **Test.** `test_a_computer_that_dies_while_another_is_cut_off_restarts_nothing`, an expected failure.
+
+**A second look.** Of six needless restarts that were shrunk, one is this kind. The sender's own vote cannot count as a reading, since it died before it vouched, so the choice stands: a restart, or a chance of wrong bytes.
+The questions now end sooner ([K40](K40.md)). In two (92001132, 92002576), two of three computers forked while the third was joining or paused. A joiner could say that it has vouched for nothing since its snapshot, but that is
+a new rule of safety, and was not built without its model. In three (92004380, 92001385, 81016516) a computer could hardly send, beside a fault of the other bus. Seeds 230200127, 230201182 and 230202418 no longer fail,
+which may be only because frames have moved.

@@ -23,3 +23,6 @@ choice is right for faults that begin together. Later the gates could prefer b. 
 further slots in the roll call and a count of its own failures. It was designed and not built.
 
 **Tests.** `test_outsiders_do_not_upset_the_choice_between_two_cut_cables`, and the expected failure `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`.
+
+**The protocol's side.** While one computer stood, a burst too short to count as a jam made another's vouch seem in vain, and it stood and was excluded (seed 92005637). That time now starts again after a burst.
+The input is `rare_runs/burst-beside-a-stand`.

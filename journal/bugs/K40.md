@@ -18,3 +18,21 @@
 have. At 125 kbit/s those 5,500 bit times are 44 ms, so with the default `removal_ms` any such failure is late: `test_short_beats.py` has the expected failure. And a node that fails between its request and an era's first view is counted from that view.
 
 **Tests.** `test_the_beats_that_a_carry_held_up_are_made_up` and `test_a_leaver_leaves_the_carry_to_a_member`.
+
+## A second attempt
+
+All 49 of 20,000 runs from seed 81000000 were shrunk. 23 of the seeds still fail, although other changes to the frames moved some. On 8,000 fresh seeds 12 fail where 15 did, and on 4,000 without guardians 21 where 30 did.
+
+| cause | fix | test, or its input in `rare_runs` |
+| --- | --- | --- |
+| A paused node's controller sent a bulk frame up to 9 ms later, which counted as life. One fault is enough. | The slowest data is no sign of life, if its sender is heard anyway. The analysis no longer counts on it. | `Machine.PatientDataDoesNotPutOff…` |
+| A restarted computer brought the quorum back, and the members waited 3 ms more for the silent ones. | They do not, if the channel has had no fault lately. | `quorum-without-votes` |
+| Each computer in turn asked a dead sender five times. | The questions of all count. | `questions-in-vain` |
+| Computers probed a fork that could win wherever it began. | They stop. | `probes-in-vain` |
+| A sensor that had tired of a standstill listed its frames two at a time, for 20 ms. | It sums them up, if the questioner has vouched for its log. | `test_a_sensor_that_tired…` |
+| A joiner that had said goodbye repeated a void request, which held the first view up. | It waits for the beat. | `void-joins` |
+
+**What failed.** Ending the era at once also after errors restarted the group beside a computer that was error-passive, and spoke seldom.
+
+**Left.** A node that is heard only by its slowest data; giving it a slot would cost Kestrel-9 1% of the bus. A second computer that restarts within a stall of the deadline. A leaver must give its outcomes before it
+reports `excluded`, and cannot see a sensor fail while there is no group. In `slow-restart` a computer that cannot send on one bus is not heard at all, which is the gates' choice ([K38](K38.md)).

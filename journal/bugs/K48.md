@@ -7,3 +7,7 @@
 **Partly fixed.** Two of its causes were the gates': [K38](K38.md), where two cable cuts took 16 ms and now take 1.06, and [K49](K49.md). The scenario that remains was not traced.
 
 `test_kestrel_9_keeps_its_attitude_deadline_under_aimed_faults` holds one of the adversary's scenarios, at 3.46 ms, and is expected to fail.
+
+**A shy computer.** A model that wrote stricter tests found that two cuts of 0.5 ms hold attitude for 4.9 ms on `long-messages`. A computer that has been cut off lets the others vouch first, and stood at the first vouch
+that differed, although that was the wrong one. It now waits for the rest of the round, and attitude takes 0.8 ms. A computer that really has missed a frame stands 0.3 ms later.
+Test: `test_a_computer_that_missed_nothing_in_a_cut_does_not_stand_for_anothers_fork`.

@@ -10,4 +10,8 @@ nearly to itself stretches a burst until the next begins, and its members give u
 **Tried.** Members sent life-signs during a burst, to take their share of it. Then every run of 80 removed a correct node, against half before. It was not traced, and is undone.
 A shorter rest would drive the only computer bus-off, and it would miss what the sensors send meanwhile.
 
-**Test.** `test_repeated_bursts_exclude_no_member_of_a_lone_computer`, expected to fail.
+**Test.** `test_repeated_bursts_exclude_no_member_of_a_lone_computer`.
+
+**Fixed since, in part.** The bursts run into each other, and the computer's longest rest is just over what a member allows after an error. A member of such a vehicle now stays for as long as it hears a burst.
+A beat could also pass a resting member when a second burst began within one beat. A computer whose own frames fail now sends a plain vouch first each time. The test passes, and so do 12 seeds each at 33.3 and 61 ms.
+At 45 ms, 2 of 12 seeds still exclude one sensor once in 5 s. That was not traced.

@@ -20,3 +20,17 @@ cured 6 of 4,000 seeds without guardians and restarted the group in one.
 member with the right log would see.
 
 **Tests.** `test_a_computer_that_returns_in_a_jam_soon_reports_its_removal` and `test_cuts_before_jams.py`, where what is left is an expected failure.
+
+## A second attempt
+
+Of 15 shrunk campaign runs, most had a babbler that repeats a life-sign or a beat. That outranks the beats, but not a plain vouch, and every computer had a beat loaded. They now send plain vouches
+under such a babbler, so a member that has missed frames finds out at once, and urgent data is delivered meanwhile. In 2,500 fresh seeds of cuts and babblers without guardians, 24 runs exclude a
+correct node where 32 did, and in 1,500 with `any_recent` none where 4 did. `case.stale-verdict` passes.
+
+At first a computer stood in such a babble: a majority was now heard, and its vouches hid the jam for a moment. The jam now lasts until a slower frame passes.
+
+**The rest cannot be fixed without repairing logs.** Under a babbler that outranks every vouch, a node learns nothing. A computer that was cut off sees the same as when both buses were dead. Then all are
+in its place, no restart is excused, and one of them must stay a member to deliver what waits. So that one is late when it alone was cut off. A node whose cut was too short to notice sees the same as every
+sound member, so only excluding everybody in every babble would cover it. A skipped count in another's data would be evidence, but no data passes in these jams.
+
+**Test.** `test_a_babble_that_bars_only_the_beats_hides_no_missed_frame`. The expected failure stays.

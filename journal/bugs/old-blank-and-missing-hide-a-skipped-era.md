@@ -18,3 +18,25 @@ new disk would then keep a vehicle from starting, which Recovery forbids.
 
 **Test.** `test_an_era_that_skipped_is_not_hidden_by_an_old_a_blank_and_a_late_disk`. What is left is the expected failure
 `test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden`.
+
+## What was left: any number of hidden eras
+
+The founding that sees a blank and a missing disk cannot be made to wait more narrowly, since it looks just like one with nothing hidden. But the *earlier* foundings can
+be bounded, which costs far less than waiting whenever one computer is dead and one disk new.
+
+**Fix.** Era numbers come in blocks of 256 calls (`group/era_numbers.hpp`). At most f + min(f, spares / 2) disks can be old, blank or missing at once, three of five. A block opens
+only once one more than that has synced a number in the block before. So any quorum shows a number at most one block behind, and a founding in doubt skips to the end of the
+second block on. The disk's format is the same: the number itself says which block is open. A founding with four disks opens the next block when its own is half used.
+
+**Cost, with its arithmetic.** Recovery asks three of five computers to restart any number of times, and then an old, a blank and two stale disks to found above all of those eras.
+Those four hold the same bytes after any number of restarts, so they choose the same number, and only finitely many eras fit below it. So one of the two must wait. It is now the
+first, after 110 to 240 restarts with two computers away. The group also waits for a fourth computer if it loses one during a founding in doubt, and for nine computers with three
+missing and a blank disk. A founding in doubt takes up to 3,840 numbers, so a vehicle has about 2,200 of them, where it had 6,500. No failure is new in 2,500 campaign seeds of crashes and disk faults.
+
+**Wrong guesses.** A blank disk need not record the number: it stays blank until it has. Not counting a blank disk that fails made 5 of those seeds wait. One that only *looks* blank,
+since it cannot be read, still does not count.
+
+**Not covered.** `tests/models` has no blocks. A caller forgets its skip after 200 ms away from a majority. Within that time a rival could found in the same block's end, and that era be followed
+and hidden; this was reasoned about and not reproduced. One era that outgrows a whole block of numbers (seven years of Kestrel-9) while two disks are away could be hidden too.
+
+**Tests.** `test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden` passes. The cost is the expected failure `test_three_of_five_computers_recover_from_any_number_of_restarts`.
