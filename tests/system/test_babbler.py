@@ -1,8 +1,9 @@
-"""How hard the simulated babbler strikes."""
+"""How hard the simulated babbler strikes, and that its repeats are void."""
 
 from collections import Counter
 
 import pytest
+from sketches import fault, stream, write_scenario, write_vehicle
 
 RARE_STREAM = """
 [[stream]]
@@ -26,3 +27,16 @@ def test_at_full_load_it_repeats_an_urgent_frame_that_old(kestrel, root, tmp_pat
     frames = Counter(line.split()[2] for line in kestrel("export", out).stdout.splitlines())
     # Only that message of tank-1 is both urgent and 8 bytes long.
     assert max(count for frame, count in frames.items() if len(frame.partition("#")[2]) == 16) > 100
+
+
+@pytest.mark.parametrize("node", ["imu", "c0"])
+@pytest.mark.parametrize("for_ms, every_ms", [(2, 14.5), (2, 31), (0.3, 2.1)])
+def test_a_frame_that_one_babble_renews_is_void_in_the_next(simulate, tmp_path, node, for_ms, every_ms):
+    state = stream("state", node, 1)
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["imu"], state, head="[hardware]\nguardian = false")
+    babbles = fault(
+        "babble", 100, node=node, own_frames=True, any_recent=True, for_ms=for_ms, every_ms=every_ms
+    )
+    for seed in 1, 2, 3:
+        summary = simulate(vehicle, write_scenario(tmp_path, 1, babbles, seed=seed))
+        assert summary["accepted"] > 500
