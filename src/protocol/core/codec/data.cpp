@@ -103,7 +103,7 @@ can::Frame short_frame(const StreamPlan& stream, const Part& part) {
                    stream.tails > 1, code % stream.tails);
 }
 
-can::Frame long_frame(const StreamPlan& stream, const Part& part) {
+[[gnu::cold]] can::Frame long_frame(const StreamPlan& stream, const Part& part) {
   const bool dated = part.stamp != kUndated;
   const int tail = part.salt / 2;
   const std::uint64_t word = masked(stream, part.count, part.salt, part.word);

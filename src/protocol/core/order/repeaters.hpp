@@ -9,26 +9,29 @@
 
 namespace kestrel::protocol::core {
 
+inline constexpr int kWarningSize = 2;  // of such a frame, which is a life-sign
+
 class Repeaters {
  public:
   Repeaters(const Plan& plan, Arena& arena) : runs_(arena.take<Run>(plan.nodes)) {}
 
-  [[gnu::noinline]] void on_void(const Plan& plan, NodeId node, Nanos at) {
+  void on_void(const Plan& plan, NodeId node, Nanos at) {
     Run& run = runs_[node];
-    const Tick now = tick_at(at);
+    const auto now = static_cast<Tick>(ticks(at));
     if (!goes_on(plan, node, now)) run.first = now;
-    if (between(run.first, now) > kLongest) run.first = now - tick_at(kLongest);
+    if (between(run.first, now) > kLongest) run.first = now - kLongest;
     run.last = now;
     running_ |= only(node);
   }
+  // In a wrong log any frame may be void.
+  void forget() { running_ = 0; }
   bool may_have_wrapped(const Plan& plan, const StreamPlan& stream, Nanos at) {
-    return contains(running_, stream.sender) && has_lasted(plan, stream, tick_at(at));
+    return contains(running_, stream.sender) && has_lasted(plan, stream, static_cast<Tick>(ticks(at)));
   }
 
  private:
-  using Tick = std::uint16_t;  // to spare a sensor's memory. They come round after 68 s.
-  static constexpr int kTickShift = 20;
-  static constexpr Nanos kLongest = std::chrono::seconds(30);
+  using Tick = std::uint16_t;  // about a millisecond, to spare a sensor's memory
+  static constexpr int kLongest = 30'000;
   static constexpr int kBeatsToVoid = 5;  // for which a guardian may hold a babbler's first frames
 
   // Of one node's void frames.
@@ -37,18 +40,19 @@ class Repeaters {
     Tick last = 0;
   };
 
-  static Tick tick_at(Nanos time) { return static_cast<Tick>(time.count() >> kTickShift); }
-  static Nanos between(Tick from, Tick to) { return Nanos{1 << kTickShift} * static_cast<Tick>(to - from); }
+  static int ticks(Nanos time) { return static_cast<int>(time.count() >> 20); }
+  static int between(Tick from, Tick to) { return static_cast<Tick>(to - from); }
 
-  bool goes_on(const Plan& plan, NodeId node, Tick now) {
-    if (between(runs_[node].last, now) > longest_silence(plan)) running_ &= ~only(node);
+  [[gnu::noinline]] bool goes_on(const Plan& plan, NodeId node, Tick now) {
+    if (between(runs_[node].last, now) > ticks(longest_silence(plan))) running_ &= ~only(node);
     return contains(running_, node);
   }
   // A sound member's frames are void now and then, but hardly a beat apart.
   [[gnu::noinline]] bool has_lasted(const Plan& plan, const StreamPlan& stream, Tick now) {
     const Run& run = runs_[stream.sender];
-    return goes_on(plan, stream.sender, now) && between(run.first, run.last) >= plan.timing.beat * 3 / 4 &&
-           between(run.first, now) + kBeatsToVoid * plan.timing.beat >= std::min(stamp_lasts(stream), kLongest);
+    const int needed = std::min(ticks(stamp_lasts(stream) - kBeatsToVoid * plan.timing.beat), kLongest);
+    return goes_on(plan, stream.sender, now) && between(run.first, now) >= needed &&
+           between(run.first, run.last) >= std::max(ticks(plan.timing.beat), 2);
   }
 
   std::span<Run> runs_;

@@ -40,6 +40,7 @@ class Roster {
 
   [[nodiscard]] NodeSet view() const { return view_; }
   [[nodiscard]] NodeSet called() const { return called_; }
+  [[nodiscard]] NodeSet heard() const { return heard_; }  // since the last beat
   [[nodiscard]] NodeSet joining() const { return joining_; }
   // In the view or about to be, with no goodbye yet.
   [[nodiscard]] NodeSet staying() const { return (view_ | joining_) & ~leaving_; }
