@@ -20,10 +20,12 @@ struct Rig final : Board, protocol::Stack, node::Application {
     std::vector<std::byte> memory(2048);
     protocol::core::Arena arena(memory);
     const Boot boot{.now = kAhead};
-    const std::vector<protocol::core::PackedUse> ids{protocol::core::IdUse{protocol::core::Kind::disk},
-                                                     protocol::core::IdUse{protocol::core::Kind::vouch}};
+    const std::vector<protocol::core::PackedUse> uses{protocol::core::IdUse{protocol::core::Kind::disk},
+                                                      protocol::core::IdUse{protocol::core::Kind::vouch}};
     protocol::core::Plan plan;
+    const std::array ids{std::byte{0}, std::byte{1}};
     plan.ids = ids;
+    plan.uses = uses;
     plan.timing.frame = 160us;
     Runner runner(boot, vehicle, *this, arena);
     listener = &runner;
