@@ -23,8 +23,8 @@ class Repeaters {
     run.last = now;
     running_ |= only(node);
   }
-  // In a wrong log any frame may be void.
-  void forget() { running_ = 0; }
+  // A joiner has rinsed, and in a wrong log any frame may be void.
+  void keep_only(NodeSet nodes) { running_ &= nodes; }
   bool may_have_wrapped(const Plan& plan, const StreamPlan& stream, Nanos at) {
     return contains(running_, stream.sender) && has_lasted(plan, stream, static_cast<Tick>(ticks(at)));
   }
