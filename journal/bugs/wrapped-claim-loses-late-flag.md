@@ -10,8 +10,24 @@
 
 **Cost.** Needless flags for up to 20 ms after such an outage, when no deadline is owed.
 
-**Left.** A frame could also be held for a wrap while the log moves, if it alone is starved or destroyed and its sender then babbles it. 1,500 runs that tried this, with aimed bursts, flips and noise, held it
-that long in 1,140 and flagged it in all. The whole fix keeps each stream's last claim in full in the machine and its snapshots, and sends a frame with the high bits after a long gap. It was not built: it changes the order's state and Kestrel-9's load.
-Flagging every first message after a long gap would flag timely ones.
-
 **Test.** `test_a_babblers_frame_is_flagged_after_an_outage_of_a_whole_wrap`.
+
+## While the log moves
+
+**Found by** a fixer's search (a model), on a vehicle of four nodes. An earlier search of 1,500 runs had found nothing, and we wrongly called it a mere chance.
+
+**How it showed.** A burst destroyed an alarm, whose sender then babbled its recent frames. It drew life-signs often enough to stay in the view, and the alarm only after
+42.7 ms. That was delivered unflagged, with a deadline of 5 ms: 2 of 6,000 seeds. A frame that fails for a whole round of its stamp, and is then babbled, does the same.
+
+**Fix.** `order/repeaters.hpp`. Between two life-signs that count, a babbler sends void frames. Every node notes for how long each member has done so, and flags its
+messages once that is half a stamp's round. A sound sender whose failed frame has lost its stamp sends one void frame a beat, so that it is under suspicion if it then babbles.
+
+**Cost.** Four bytes of RAM for each node of the vehicle. One two-byte frame a beat from a sender whose message is at least four deadlines late. A timely message of a babbler can be flagged.
+To make room in a sensor's flash, the plan's table of identifiers has one byte for each.
+
+**Wrong guesses.** At first every void frame counted. Sound members send them too: in a carry, when frames overtake each other, when a life-sign is taken back too late, and in
+the eyes of a node with a wrong log. Campaigns showed each as needless flags.
+
+**Not built.** Keeping each stream's last claim in full in the machine and its snapshots, with a frame for the high bits after a long gap. It changes the order's state and Kestrel-9's load.
+
+**Tests.** `test_a_babbler_that_stays_in_the_view_for_a_whole_wrap_is_flagged`, `test_a_frame_that_fails_for_a_whole_wrap_is_flagged_if_its_sender_then_babbles`.

@@ -36,9 +36,11 @@ class Arrivals {
     on_coming(joiners, moment);
     coming_ &= ~joiners;
     forget(leavers & ~coming_);
-    for_each_node(leavers, [&](Seat seat) { left_at_[seat] = {context_.now, left_at_[seat].last}; });
-    for_each_node(leavers,
-                  [&](Seat seat) { dropouts_[seat] = std::min(dropouts_[seat] + 1, kManyDropouts); });
+    for_each_node(leavers, [&](Seat seat) {
+      left_at_[seat] = {context_.now, left_at_[seat].last};
+      dropouts_[seat] = std::min(dropouts_[seat] + 1, kManyDropouts);
+      if (left_at_[seat].before != kLongAgo) left_twice_ |= seat_bit(seat);
+    });
   }
   void on_blank(Seat seat, Position end) {
     blanks_ |= seat_bit(seat);
@@ -83,8 +85,8 @@ class Arrivals {
   [[nodiscard]] SeatSet unsteady() const {
     const Nanos lately = context_.now - kUnsteadyBits * context_.timing.bit;
     SeatSet found = 0;
-    for (Seat seat = 0; seat < context_.plan.seats(); ++seat)
-      found |= left_at_[seat].before > lately ? seat_bit(seat) : 0;
+    for_each_node(left_twice_,
+                  [&](Seat seat) { found |= left_at_[seat].before > lately ? seat_bit(seat) : 0; });
     return found;
   }
   // Some computer keeps dropping out.
@@ -115,6 +117,7 @@ class Arrivals {
   Position blank_end_ = 0;
   SeatSet coming_ = 0;
   SeatSet blanks_ = 0;
+  SeatSet left_twice_ = 0;
 };
 
 }  // namespace kestrel::protocol::core
