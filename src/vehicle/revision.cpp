@@ -92,8 +92,11 @@ void drop_needless_ranks(Vehicle& merged) {
   for (Stream& stream : merged.streams) {
     if (in_order || stream.retired) stream.rank.reset();
   }
-  if (!std::ranges::is_sorted(by_rank(merged, merged.all_nodes() & ~merged.retired_nodes()))) return;
-  for (Node& node : merged.nodes) node.rank.reset();
+  const bool nodes_in_order =
+      std::ranges::is_sorted(by_rank(merged, merged.all_nodes() & ~merged.retired_nodes()));
+  for (Node& node : merged.nodes) {
+    if (nodes_in_order || node.retired) node.rank.reset();
+  }
 }
 
 }  // namespace

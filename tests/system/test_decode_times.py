@@ -91,15 +91,17 @@ def test_a_lost_vouch_makes_no_message_late_on_a_bench(calm):
 
 def test_an_export_that_lacks_a_vouch_for_the_first_view_has_no_late_message(calm):
     frames = [frame for frame in calm.exported if frame[1] == "can0"]
-    first_view = max(i for i, frame in enumerate(frames) if frame[0] <= 10**15)
-    heard, remarks = calm.decode(frames[:first_view] + frames[first_view + 1 :])
-    assert essence(heard) == essence(calm.history) and True not in flags(heard)
-    assert "may have lost a vouch" in remarks and False in flags(heard)
+    remarks = ""
+    for lost in [frame for frame in frames if is_vouch(frame) and abs(frame[0] - 10**15) < 1000]:
+        heard, remark = calm.decode([frame for frame in frames if frame != lost])
+        assert essence(heard) == essence(calm.history) and True not in flags(heard) and False in flags(heard)
+        remarks += remark
+    assert "may have lost a vouch" in remarks
 
 
 @pytest.mark.xfail(strict=True, reason="an export is presumed whole, and nothing shows that this one is not")
 def test_an_export_that_lacks_whole_rounds_of_vouches_has_no_late_message(calm):
-    frames = [frame for frame in calm.exported if frame[0] < 10**15 + 20_000 or not is_vouch(frame)]
+    frames = [frame for frame in calm.exported if frame[0] < 10**15 + 300 or not is_vouch(frame)]
     assert True not in flags(calm.decode(frames)[0])
 
 

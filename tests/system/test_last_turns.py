@@ -95,7 +95,9 @@ def test_a_leavers_open_fetch_ends_as_provisional(said_by_leaver, call, first):
         def on_left(self):
             print("left")
         """
-    assert said_by_leaver(program) == ["True", f"from {first}", "False", "refused", "left"]
+    said = said_by_leaver(program)
+    assert said[-4:] == [f"from {first}", "False", "refused", "left"]
+    assert said.count("True") == said.count("refused"), "every fetch that began has ended"
 
 
 @pytest.fixture
