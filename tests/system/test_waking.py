@@ -11,6 +11,32 @@ REACTS_AFTER_ALL = """
             self.node.submit("heater.state", b"1")
     """
 
+SLOW_AND_QUIET = """
+    bitrate = 125000
+    bound = {crashes = 1, removal_ms = 160}
+    classes = {slow = 200}
+    node = [
+        {name = "a", role = "computer"},
+        {name = "b", role = "computer"},
+        {name = "c", role = "computer"},
+        {name = "heater", program = ["./heater.py"]},
+    ]
+    [[stream]]
+    name = "thermometer.reading"
+    sender = "a"
+    class = "slow"
+    bytes = 8
+    period_ms = 200
+    offset_ms = 100
+    [[stream]]
+    name = "heater.state"
+    sender = "heater"
+    class = "slow"
+    bytes = 1
+    period_ms = 200
+    min_gap_ms = 50
+    """
+
 
 @pytest.fixture
 def vehicle(heater):
@@ -39,3 +65,14 @@ def test_its_submits_wait_for_its_next_wake_in_every_mode(kestrel, vehicle, envi
         return kestrel("history", out).stdout, kestrel("log", out).stdout
 
     assert fly(tmp_path / "lazy", *way.split()) == fly(tmp_path / "eager", "--eager")
+
+
+def test_a_submit_that_still_waits_for_a_wake_as_the_run_ends_gets_its_outcome(
+    kestrel, heater, environment, tmp_path
+):
+    """On a slow, quiet bus the node sleeps for longer than the others take to settle."""
+    vehicle = heater(REACTS_AFTER_ALL)
+    vehicle.write_text(SLOW_AND_QUIET)
+    kestrel("run", vehicle, "--duration", 0.33, "--out", tmp_path / "run", env=environment)
+    summary = json.loads((tmp_path / "run/summary.json").read_text())
+    assert summary["accepted"] == summary["submitted"] >= 4 and summary["counters"]["held_commands"] > 0
