@@ -40,3 +40,5 @@ since it cannot be read, still does not count.
 and hidden; this was reasoned about and not reproduced. One era that outgrows a whole block of numbers (seven years of Kestrel-9) while two disks are away could be hidden too.
 
 **Tests.** `test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden` passes. The cost is the expected failure `test_three_of_five_computers_recover_from_any_number_of_restarts`.
+
+The gates were [replaced](blank-disk-stops-a-quorum-for-good.md) by a skip in steps.

@@ -101,3 +101,25 @@ def test_three_of_five_computers_recover_from_any_number_of_restarts(simulate, t
     vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
     summary = simulate(vehicle, write_scenario(tmp_path, 60, *restarts_without_two(100)), judged=False)
     assert summary["promises"]["recovery"]["breaches"] == 0
+
+
+def restart(computers, dead, blank):
+    disks = {node: "empty" if node == blank else "kept" for node in computers if node not in dead}
+    running = [crash(node, 200, restart_after_ms=10, disk=disk) for node, disk in disks.items()]
+    return *(crash(node, 100) for node in dead), *running
+
+
+@pytest.mark.parametrize("at_ms", range(258, 282, 3))
+def test_a_majority_goes_on_if_the_blank_disk_dies_during_the_skip(simulate, tmp_path, at_ms):
+    vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 10))
+    again = [crash(node, 600, restart_after_ms=10) for node in FIVE[:3]]
+    faults = *restart(FIVE, ["c4"], "c3"), crash("c3", at_ms), *again
+    assert simulate(vehicle, write_scenario(tmp_path, 1, *faults))["group_restarts"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="six of nine disks can be hidden")
+def test_five_of_nine_computers_start_beside_a_blank_disk(simulate, tmp_path):
+    nine = [f"c{n}" for n in range(9)]
+    vehicle = write_vehicle(tmp_path, nine, ["imu"], stream("rate", "imu", 10))
+    summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *restart(nine, nine[6:], "c5")), judged=False)
+    assert summary["promises"]["recovery"]["breaches"] == 0

@@ -87,3 +87,13 @@ def test_a_jam_hides_no_computer_that_starts_in_time(simulate, history_of, tmp_p
         views = history_of(tmp_path / "run", "--node", "imu", "--event", "view")
         assert views[-1]["t"] > 390_000
         assert [view["pos"] for view in views] == sorted(view["pos"] for view in views), seed
+
+
+@pytest.mark.parametrize("frames, every_ms", [(10, 5), (6, 4), (20, 8)])
+def test_short_bursts_do_not_keep_a_majority_waiting_for_a_dead_computer(
+    simulate, tmp_path, frames, every_ms
+):
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["imu"], stream("rate", "imu", 10))
+    bursts = fault("burst", 150, frames=frames, every_ms=every_ms)
+    restarts = [crash(node, 200, restart_after_ms=10) for node in ("c0", "c1")]
+    simulate(vehicle, write_scenario(tmp_path, 0.6, crash("c2", 100), bursts, *restarts))

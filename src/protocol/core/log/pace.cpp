@@ -118,7 +118,8 @@ Nanos Pace::gain_in(Position entries) const {
 bool Pace::presses() const { return pressed_at_ > line_.last_idle() || guessed_at_ > at_; }
 
 std::int64_t Pace::density_permille() const {
-  return sent_ > Nanos{} ? std::max<std::int64_t>(worth_ * kPermille / sent_, kPermille) : kPermille;
+  constexpr std::int64_t kMost = 1000 * kPermille;  // or a product with it could overflow
+  return sent_ > Nanos{} ? std::clamp<std::int64_t>(worth_ * kPermille / sent_, kPermille, kMost) : kPermille;
 }
 
 Nanos Pace::worth_under_way() const { return under_way_ * density_permille() / kPermille; }
