@@ -109,6 +109,28 @@ TEST_P(Clocks, HaveTheirBoundFromTheFirstViewUntilTheLeaseEnds) {
   EXPECT_EQ(error(kListener), kNever);
 }
 
+// One listener keeps a failed attempt at the beat and misses the retry. It may have had a time before.
+TEST_P(Clocks, AReadingBeforeTheFirstViewIsConfirmedProvesAllButAFailedAttempt) {
+  Keeper& odd = nodes[kListener + 1];
+  for (NodeId node = 0; node < odd.context.self + GetParam() % 2; ++node) {
+    std::construct_at(&nodes[node].clock, nodes[node].context, nodes[node].changes);
+    nodes[node].shown = kLongAgo;
+  }
+  for (Keeper& node : nodes) node.clock.begin(2, true);
+  odd.clock.on_first_view(0, stamp(odd), ++length, true);
+  pass(105us);
+  for (NodeId node = 0; node <= kListener; ++node)
+    nodes[node].clock.on_first_view(0, stamp(nodes[node]), length, false);
+  ASSERT_TRUE(nodes[0].clock.doubts_first_view());
+  mark(0);
+  send(0, nodes[0].clock.reading());
+  EXPECT_FALSE(nodes[0].clock.doubts_first_view());
+  for (Keeper& node : nodes) node.shown = kLongAgo;
+  confirm();
+  for (NodeId node = 0; node <= kListener; ++node) EXPECT_EQ(error(node), 30us);
+  EXPECT_EQ(error(odd.context.self), kNever);
+}
+
 TEST_P(Clocks, KeepTheirBoundWhoeverReadsAndWhoeverIsCutOff) {
   int readings = 0;
   for (int turn = 0; turn < 3000; ++turn) {
