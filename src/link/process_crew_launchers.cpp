@@ -82,6 +82,13 @@ bool ProcessCrew::has_parent(NodeId node) const {
                              [&](const Launcher& launcher) { return contains(launcher.children, node); });
 }
 
+bool ProcessCrew::has_stopped_parent(NodeId node) const {
+  return std::ranges::any_of(launchers_, [&](const Launcher& launcher) {
+    return contains(launcher.children, node) && !launcher.remote() &&
+           state_of(launcher.client.peer.pid).activity == ProcessState::Activity::stopped;
+  });
+}
+
 void ProcessCrew::disown(NodeId node) {
   for (Launcher& launcher : launchers_) launcher.children &= ~only(node);
 }

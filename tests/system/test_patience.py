@@ -24,6 +24,27 @@ def test_a_reader_that_pauses_gets_no_program_blamed(binary, heater, environment
     assert run.returncode == 0 and summary_of(out)["program_failures"] == []
 
 
+def test_a_stopped_launcher_gets_no_program_blamed(binary, heater, environment, tmp_path):
+    """The program stops it, as Ctrl-Z would, and then waits for it to read what it prints."""
+    program = """
+        def on_start(self):
+            os.kill(os.getppid(), signal.SIGSTOP)
+            open(f"{__file__}.prints", "w")
+            print("~" * (1 << 20), flush=True)
+        """
+    out = tmp_path / "run"
+    arguments = "bus", heater(program, "import signal"), "--duration", 0.2, "--stall-limit", 2, "--out", out
+    with (
+        Running(binary, arguments, out, tmp_path / "bus.log", environment) as bus,
+        Running(binary, ["node", out], out, tmp_path / "node.log", environment) as launcher,
+    ):
+        eventually((tmp_path / "heater.py.prints").exists, "the print")
+        time.sleep(5)  # past the stall limit
+        launcher.process.send_signal(signal.SIGCONT)
+        bus.wait()
+    assert summary_of(out)["program_failures"] == []
+
+
 def test_one_ctrl_c_of_a_driver_leaves_a_verdict(binary, heater, environment, tmp_path):
     results, out = tmp_path / "results", tmp_path / "run"
     vehicle = heater("pass", "import time", f"time.sleep(2); open('{results}', 'w')")
