@@ -52,6 +52,7 @@ void Sequencer::add(const Event& event) {
 bool Sequencer::follows_lines(const Fault& fault) const {
   using enum vehicle::FaultKind;
   if (fault.kind == leave) return turns_.at(fault.node).at == fault.at;
+  if (fault.kind == power_cycle) return std::ranges::count(answered_at_, fault.at) != 0;
   const bool of_its_life =
       fault.kind == left || fault.kind == crash || fault.kind == restart || fault.kind == wrong_plan;
   return of_its_life && fault.node != kNoNode && answered_at_.at(fault.node) == fault.at;
@@ -59,10 +60,19 @@ bool Sequencer::follows_lines(const Fault& fault) const {
 
 void Sequencer::add(const Fault& fault) {
   if (!follows_lines(fault)) return add_ahead(fault);
-  answered_at_[fault.node] = fault.at;
-  pending_.items.push_back({.turn = next_turn(fault.node, lives_[fault.node], fault.at),
+  const NodeSet nodes = fault.node == kNoNode ? ~NodeSet{0} : only(fault.node);
+  Turn turn{fault.at, 0};
+  for_each_node(nodes, [&](NodeId node) {
+    const Turn own = next_turn(node, lives_[node], fault.at);
+    if (std::tie(own.at, own.rank) > std::tie(turn.at, turn.rank)) turn = own;
+  });
+  for_each_node(nodes, [&](NodeId node) {
+    turns_[node] = turn;
+    answered_at_[node] = fault.at;
+  });
+  pending_.items.push_back({.turn = turn,
                             .at = fault.at,
-                            .nodes = only(fault.node),
+                            .nodes = nodes,
                             .index = append(pending_.faults, {&fault, 1}),
                             .kind = Kind::fault});
 }

@@ -105,3 +105,12 @@ def test_a_computer_whose_vouch_outranks_many_others_leaves(simulate, history_of
     vehicle.write_text(vehicle.read_text().replace("crashes = 4", "crashes = 3"))
     simulate(vehicle, write_scenario(tmp_path, 0.5, fault("leave", 100, node=node)))
     assert history_of(tmp_path / "run", "--event", "excluded", "--node", node)[0]["t"] < 160_000
+
+
+def test_a_power_cycle_in_the_instant_of_a_leave_ends_it(simulate, history_of, tmp_path):
+    """At time 0 the leaver has lines of its own in that instant."""
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["imu"], stream("rate", "imu", 5))
+    faults = fault("leave", 0, node="imu"), fault("power_cycle", 0, for_ms=1)
+    assert simulate(vehicle, write_scenario(tmp_path, 0.2, *faults))["accepted"] > 0
+    kinds = [line["kind"] for line in history_of(tmp_path / "run", "--event", "fault")]
+    assert kinds.index("leave") < kinds.index("power_cycle")

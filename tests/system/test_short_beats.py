@@ -49,7 +49,7 @@ def test_one_computer_answers_a_plea_from_before_the_founding(binary, root, tmp_
     assert len(set(re.findall(r"anchor +(fc-.)", until_the_first_part))) == 1
 
 
-def test_one_of_five_computers_answers_a_plea_from_before_the_founding(kestrel, tmp_path):
+def test_no_computer_answers_a_plea_from_before_the_founding(kestrel, tmp_path):
     computers = [f"c{n}" for n in range(5)]
     vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000")
     scenario = write_scenario(
@@ -57,7 +57,7 @@ def test_one_of_five_computers_answers_a_plea_from_before_the_founding(kestrel, 
     )
     trace = kestrel("run", vehicle, scenario, "--in-process", "--trace", "--out", tmp_path / "run").stdout
     after_founding = trace.rpartition("founding")[2]
-    assert len(set(re.findall(r"anchor +(c\d)", after_founding))) == 1
+    assert "plea" in trace and "anchor" not in after_founding
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K40: giving an era up takes 5,500 bit times")

@@ -2,6 +2,7 @@
 
 import tomllib
 
+import pytest
 from judge import failed_by_summary
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
@@ -30,3 +31,20 @@ def test_repeated_bursts_exclude_no_member_of_a_lone_computer(simulate, tmp_path
     for seed in range(1, 9):
         scenario = write_scenario(tmp_path, 5, fault("burst", 100, frames=50, every_ms=33.3), seed=seed)
         assert simulate(vehicle, scenario, judged=False)["exclusions"] == 0
+
+
+def test_a_snapshot_that_the_backlog_of_an_outage_has_spoilt_is_soon_replaced(simulate, root):
+    inputs = root / "tests/system/rare_runs"
+    summary = simulate(inputs / "spoilt-snapshot.toml", inputs / "spoilt-snapshot.scenario.toml", judged=False)
+    assert "recovery/rejoin-time" not in failed_by_summary(summary)
+
+
+@pytest.mark.parametrize("founder_dies", [False, True])
+def test_a_slow_bus_restarts_with_two_rinses(simulate, history_of, tmp_path, founder_dies):
+    """Without the founder, nobody is left to acknowledge a rinse that all share."""
+    computers = [f"c{n}" for n in range(5)]
+    vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000", bound="removal_ms = 160")
+    faults = [fault("power_cycle", 100, for_ms=10)] + [crash("c0", FOUNDED_MS)] * founder_dies
+    simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))
+    views = history_of(tmp_path / "run", "--event", "view", "--node", "c4")
+    assert min(view["t"] for view in views if view["t"] > 110_000) < LIMIT
