@@ -42,8 +42,11 @@ Bits were first hidden from a frame's start on. But a node that has kept a frame
 **Left.** Of 2,000 further runs, four took 2.0 to 2.2 ms. A bit that is missing at the start of a flag looks like one too many on the other bus, and a node that is cut off the bad bus as well adds roll calls.
 In one of 1,000 runs with three chatters, a sender was misled, and rejoined.
 
-**Open, and new with this fix.** Three or four flips can make the bad bus's version go on after the true frame has ended. The controller has then judged nothing, yet the good bus is named,
-and shut. That excluded a member in 8 of 2,500 drawn runs of `small-frames`. Naming both buses there gave none, but came too late to be tested further.
-The expected failure is `test_a_version_that_the_controller_has_not_judged_shuts_no_sound_bus`.
+**A bug of that fix, now mended.** Three or four flips could make the bad bus's version go on after the true frame had ended. The controller had then judged nothing, yet the good bus was named,
+and shut. That excluded a member in 8 of 2,500 drawn runs of `small-frames`. The gates now follow each bus's CRC (`wire/frame_end.hpp`), and where only one carried a whole frame they name the other.
+Other flips had both buses named for ever, so after such an error the less sure nodes fall silent. **Cost.** 103 LUTs and 48 flip-flops. About one bit in 500,000 looks like a frame's end by chance, which can cost one wrong blame.
+
+**Open.** Wrong bits that reach into the error frame spoil the naming itself, and can cost Kestrel-9's attitude its deadline. The expected failure is `test_wrong_bits_that_reach_into_the_error_frame_cost_no_deadline`.
 
 **Tests.** `test_a_bus_with_several_wrong_bits_in_every_frame_is_found_out`, `test_a_bus_with_two_wrong_bits…` and `OneBadMedium.WithSeveralWrongBitsInEveryFrame`, whose limit was 50 frames and is 12.
+`test_a_version_that_the_controller_has_not_judged…`, `test_a_version_that_outlasts_the_true_frame…` and `test_wrong_bits_that_get_both_buses_named…` show the later fix.

@@ -10,5 +10,5 @@ broke, they went 8 ms apart.
 **Fix.** If a rinse frame has waited half a beat and the bus has been idle, the rest come from the next of the three sets. On a bus that is never idle
 it can still happen.
 
-**Test.** `Rinse.GoesOnWithOtherFramesWhenItsOwnAreHeld` holds the frames itself. The first input lost its aim when foundings began to wait, and 1,500
-shifted copies did not meet the bug again, so the fix has not been seen on that input.
+**Test.** `Rinse.GoesOnWithOtherFramesWhenItsOwnAreHeld` holds the frames itself. The first input lost its aim when foundings began to wait.
+`test_a_rinse_that_a_babble_has_reordered_does_not_hold_up_the_next` aims it afresh, behind the real guardian. Without the fix 16 of 400 seeds rejoin late, and with it none.

@@ -31,5 +31,19 @@ of the 201 that were proved for one omission and one crash no longer are. Six-no
 **A wrong first rule.** Room was judged by the average load alone. Three light vehicles of `test_load`, whose streams are all released at once, then missed deadlines without a fault
 (65 ms of 50). Room is now also judged within each deadline.
 
-**Designed, and not built.** On a light vehicle an 8-byte message's short form could take a 29-bit identifier. No frame of such a stream uses the 13,652 extensions from 0x3C000 to 0x3F553. With three
-salts that is a check of 1 in 4,550, for about 21 bit times a frame. Long forms would still have none, and six-nodes (73% of the channel) and Kestrel-9 (84%) have no room.
+## Two more checks
+
+**The count.** A reader knows which count to expect, so the sender turns it by a hash of the bytes. That costs no bits. Of misreadings that pass the CRC, nine of Kestrel-9's
+streams let through one in 40 or 48, 58 one in 256, 39 one in 8 and two one in 4. We had rejected those bits as too few.
+
+**Wide frames.** On a light vehicle a message with under two free bytes takes a 29-bit identifier, whose extension is a check of 1 in 13,652. 59 of 300 generated vehicles have such streams.
+
+**Cost.** About 21 bit times a wide frame. Of those 300, the same 209 are proved for one omission and one crash.
+
+**Wrong first rules.** Wide frames up to 60% of the channel left refills too little time, and accepted messages were lost in `test_swaps_follow_each_other_quickly_on_a_slow_bus`. Up to 45%
+they still filled the slots of 48 nodes, and halved some cells of the table in docs/proving.md. Room is now judged with the slots, and the table is as it was.
+
+**Still open.** The original check now passes, but only since its one misreading fails the count. Of its 200 shortest misreadings 5 are delivered, the least with six flips.
+`Misread.AMajoritysBytesAreStillDelivered...` aim past the count, and stay expected failures.
+
+**Tests.** `Data.FewFramesWithOtherBytesAreRead`, `Misread.FewTriplesThatPassTheCrcAreDeliveredOnKestrel9`, `Misread.AMajoritysBytesAreVoidWhereThePlanHasRoomForAWideFrame`.

@@ -64,6 +64,13 @@ def test_kestrel_9_keeps_its_attitude_deadline_under_aimed_faults(simulate, root
     assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overtaking-refill-starves-the-clock")
+def test_a_refill_of_last_copies_leaves_the_clocks_their_bound(play, history_of, tmp_path):
+    play("starved-clock")
+    delivered = history_of(tmp_path / "run", "--event", "deliver", "--stream", "s7")
+    assert not any(line["late"] for line in delivered)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K51")
 def test_kestrel_9_keeps_its_attitude_deadline_with_slow_replies(simulate, root, tmp_path):
     vehicle = tomllib.loads((root / "vehicles/kestrel-9.toml").read_text())
