@@ -42,8 +42,8 @@ class Fleet {
     if (!spec.junit.empty()) junit::prepare(spec.junit);
     if (spec.resume && !items_.empty()) earlier_.emplace(spec, items_);
     if (spec.shard) {
-      ledger_.emplace(spec.folder, merged_.job, *spec.shard,
-                      spec.resume || spec.has_programs ? shard::Earlier::discard : shard::Earlier::resume);
+      const shard::Earlier again = spec.has_programs ? shard::Earlier::discard : shard::Earlier::resume;
+      ledger_.emplace(spec.folder, merged_.job, *spec.shard, spec.resume ? shard::Earlier::supersede : again);
       items_ = ledger_->pending();
       merged_.results = ledger_->results();
       if (!merged_.results.empty())
@@ -85,7 +85,8 @@ class Fleet {
       merged_.missing.push_back(folder_name(items_[index]));
     const bool whole = !spec_.shard || spec_.shard->count == 1;
     const bool refused = earlier_ && earlier_->put_back(shelf_);
-    if (report(merged_, whole && !refused ? spec_.folder : "", spec_.junit, spec_.gate, wall_s()) > 0)
+    if (report(merged_, whole && !refused ? spec_.folder : "", spec_.junit, spec_.gate, wall_s(),
+               failed_without_result_) > 0)
       return 1;
     if (sim::interrupted()) return sim::kExitInterrupted;
     return merged_.missing.empty() ? 0 : 2;
@@ -129,6 +130,8 @@ class Fleet {
     if ((exit_status != 0 && exit_status != 1 && exit_status != sim::kExitInterrupted) ||
         !exists(folder_of(item) / "summary.json")) {
       merged_.missing.push_back(folder_name(item));
+      if (const Line last = line_of(place - pids_.begin()); last.failed())
+        failed_without_result_[folder_name(item)] = last.verdict();
       announce(item, "ended with no result");
       return true;
     }
@@ -222,6 +225,7 @@ class Fleet {
   std::size_t started_ = 0;
   std::set<std::size_t> running_;   // by index in items_
   std::set<std::uint64_t> failed_;  // items
+  Verdicts failed_without_result_;
   int finished_ = 0;
 };
 

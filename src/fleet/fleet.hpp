@@ -35,11 +35,13 @@ std::optional<std::uint64_t> item_named(std::string_view name);
 // Returns the exit status.
 int run(const Spec& spec);
 
+using Verdicts = std::map<std::string, std::string>;  // by the vehicles' folders
+
 // Prints the verdict and writes DIR/summary.json, and the JUnit file if one is named. `merged.results` are
 // the vehicles' own summaries. Without `wall_s` it is the slowest vehicle's. Returns how many violations and
-// program failures there were, with a failed gate as one.
+// program failures there were, with a failed gate or a vehicle that failed without a result as one.
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
                      const std::filesystem::path& junit, const junit::Gate& gate,
-                     std::optional<double> wall_s = {});
+                     std::optional<double> wall_s = {}, const Verdicts& failed_without_result = {});
 
 }  // namespace kestrel::fleet

@@ -122,9 +122,10 @@ void write_junit(const shard::Merged& merged, const Json& fleet, const junit::Ga
 
 std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& folder,
                      const std::filesystem::path& junit, const junit::Gate& gate,
-                     std::optional<double> wall_s) {
+                     std::optional<double> wall_s, const Verdicts& failed_without_result) {
   Json fleet = summarize(merged);
   if (wall_s) fleet["wall_s"] = *wall_s;
+  if (!failed_without_result.empty()) fleet["failed_without_result"] = failed_without_result;
   if (!folder.empty()) vehicle::write_text(folder / "summary.json", fleet.dump(2) + '\n');
   if (!junit.empty()) write_junit(merged, fleet, gate, junit);
 
@@ -151,9 +152,12 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
     fmt::print("PROGRAM FAILED: {}: {}\n", failure["folder"].get<std::string>(),
                failure["text"].get<std::string>());
   }
+  for (const auto& [name, verdict] : failed_without_result)
+    fmt::print("FAILED before it ended with no result: {}: {}\n", name, verdict);
   if (wall_s && !merged.missing.empty())
     fmt::print("INCOMPLETE: {} did not finish\n", fmt::join(merged.missing, ", "));
-  return violations + fleet["program_failures"].size() + (gate.passes(fleet) ? 0 : 1);
+  return violations + fleet["program_failures"].size() + failed_without_result.size() +
+         (gate.passes(fleet) ? 0 : 1);
 }
 
 }  // namespace kestrel::fleet

@@ -22,9 +22,18 @@ constexpr int kVersion = 1;
 constexpr int kMaxShards = 100'000;
 constexpr const char* kMarker = ".kestrel-shards";
 
+// How often a fleet has been resumed. A shard that was cut short may be resumed just to finish, so it is a
+// range.
+struct Resumes {
+  int least = 0;
+  int most = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resumes, least, most)
+
 struct Header {
   Job job;
   Shard shard;
+  Resumes resumes{};
 };
 
 struct Contents {
@@ -38,7 +47,8 @@ Header header_of(const Json& line, const fs::path& path) {
   if (line.at("version") != kVersion)
     throw InputError(fmt::format("{}: this program reads only version {}", path.string(), kVersion));
   return {{line.at("kind"), line.at("items"), line.at("plan"), line.at("program")},
-          parse_shard(line.at("shard").get<std::string>())};
+          parse_shard(line.at("shard").get<std::string>()),
+          line.value("resumes", Resumes{})};
 }
 
 // Each line stands by itself, so a damaged one costs only its own item.
@@ -78,6 +88,20 @@ void expect_same(const Header& found, const Header& wanted, const fs::path& path
       fmt::format("{} is from another {}, with different inputs, options or shard count; give each "
                   "its own folder",
                   path.string(), found.job.kind));
+}
+
+bool is_finished(const Job& job, Shard shard, const std::map<std::uint64_t, Json>& results) {
+  std::uint64_t item = shard.index - 1;
+  while (item < job.items && results.contains(item)) item += shard.count;
+  return item >= job.items;
+}
+
+Resumes resumes_after(const fs::path& ledger) {
+  constexpr int kUnknown = 1'000'000;
+  const Contents earlier = read_ledger(ledger);
+  if (!earlier.header) return {0, kUnknown};
+  const auto& [job, shard, resumes] = *earlier.header;
+  return {resumes.least + (is_finished(job, shard, earlier.results) ? 1 : 0), resumes.most + 1};
 }
 
 // Only the time that it took depends on the host.
@@ -140,10 +164,10 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
     : path_(ledger_of(folder, shard)) {
   claim_folder(folder);
   for (const fs::path& other : ledgers_in(folder)) {
-    if (earlier == Earlier::discard && other == path_) continue;
+    if (earlier != Earlier::resume && other == path_) continue;
     const std::optional<Header> header = read_ledger(other, true).header;
     // The other shards have yet to start again, and one has to go first. merge() refuses a mix.
-    const bool next_in_turn = header && earlier == Earlier::discard && header->job.kind == job.kind &&
+    const bool next_in_turn = header && earlier != Earlier::resume && header->job.kind == job.kind &&
                               header->shard.count == shard.count;
     if (header && !next_in_turn) expect_same(*header, {job, shard}, other);
   }
@@ -152,6 +176,7 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
   if (flock(fileno(file_.get()), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw InputError(fmt::format("shard {} is already running in {}", shard.name(), folder.string()));
   }
+  const Resumes resumes = earlier == Earlier::supersede ? resumes_after(path_) : Resumes{};
   // New lines must not run on from a torn one.
   fs::resize_file(path_, earlier == Earlier::resume ? read_ledger(path_).ended_bytes : 0);
   Contents contents = read_ledger(path_);
@@ -161,6 +186,7 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
             {"kind", job.kind},
             {"items", job.items},
             {"shard", shard.name()},
+            {"resumes", resumes},
             {"plan", job.plan},
             {"program", job.program}});
   }
@@ -184,6 +210,7 @@ void Ledger::append(const Json& line) {
 
 Merged merge(std::span<const fs::path> folders) {
   std::optional<Header> first;
+  std::vector<std::pair<Shard, Resumes>> resumed;
   Merged merged;
   for (const fs::path& folder : folders) {
     for (const fs::path& path : ledgers_in(folder)) {
@@ -192,6 +219,7 @@ Merged merge(std::span<const fs::path> folders) {
       if (!contents.header) continue;
       if (!first) first = contents.header;
       expect_same(*contents.header, *first, path);
+      resumed.emplace_back(contents.header->shard, contents.header->resumes);
       merged.results.merge(contents.results);
       for (const auto& [item, result] : contents.results) {
         if (is_same(result, merged.results.at(item))) continue;
@@ -206,9 +234,12 @@ Merged merge(std::span<const fs::path> folders) {
     throw InputError("no shard-I-of-N.jsonl file in the folders given, or only empty or damaged ones");
   merged.job = first->job;
   for (Shard shard{1, first->shard.count}; shard.index <= shard.count; ++shard.index) {
-    std::uint64_t item = shard.index - 1;
-    while (item < merged.job.items && merged.results.contains(item)) item += shard.count;
-    if (item < merged.job.items) merged.missing.push_back(shard.name());
+    if (!is_finished(merged.job, shard, merged.results)) merged.missing.push_back(shard.name());
+  }
+  if (const auto behind = std::ranges::min(resumed, {}, [](const auto& one) { return one.second.most; });
+      std::ranges::any_of(resumed, [&](const auto& one) { return one.second.least > behind.second.most; })) {
+    throw InputError(
+        fmt::format("shard {} has been resumed less often than another; resume it too", behind.first.name()));
   }
   return merged;
 }

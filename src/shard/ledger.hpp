@@ -42,8 +42,8 @@ struct Job {
   bool operator==(const Job&) const = default;
 };
 
-// What becomes of the results that a ledger already holds.
-enum class Earlier : std::uint8_t { resume, discard };
+// What becomes of the results that a ledger already holds. A fleet's next part supersedes them.
+enum class Earlier : std::uint8_t { resume, discard, supersede };
 
 // FOLDER/shard-I-of-N.jsonl. Shards may share a folder. One process at a time holds a ledger.
 class Ledger {
@@ -73,7 +73,8 @@ struct Merged {
   std::vector<std::string> damaged;       // "FILE:LINE" of each line that could not be read
 };
 
-// Reads every ledger in the folders. Throws InputError if there is none, or if they are of different jobs.
+// Reads every ledger in the folders. Throws InputError if there is none, or if they are of different jobs or
+// parts.
 Merged merge(std::span<const std::filesystem::path> folders);
 // Throws InputError unless the folder is new, empty, or was claimed before.
 void claim_folder(const std::filesystem::path& folder);

@@ -157,7 +157,10 @@ void Reading::on_fault(const record::Fault& fault) {
 void Reading::end_part(Nanos at) {
   const auto part = context_.parts.find(floor<std::chrono::microseconds>(at));
   if (part == context_.parts.end()) return;
-  if (part->second.finished) submits_.end_part();
+  if (part->second.finished) {
+    submits_.end_part();
+    context_.situation.end_part();
+  }
   deliveries_->end_part(part->second.finished);
 }
 

@@ -33,6 +33,8 @@ class Situation {
   [[nodiscard]] Nanos next_change() const { return next_change_; }
   // Nothing is promised about what follows.
   void end();
+  // The last instant of a part is judged as if no resume followed.
+  void end_part() { timeline_.keep_through(now_); }
 
   void on_fault(const record::Fault& fault);
   void on_attempts(std::span<const record::Attempt> attempts);

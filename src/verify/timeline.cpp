@@ -7,6 +7,7 @@ namespace kestrel::verify {
 void Timeline::set(Nanos at, const Conditions& conditions) {
   const Step& last = steps_.back();
   if (conditions == last.conditions) return;
+  at = std::max(at, kept_through_ + Nanos{1});
   steps_.push_back({at, last.conditions.within_bound ? last.last_beyond : at, conditions});
 }
 

@@ -39,6 +39,8 @@ class Timeline {
   Timeline() : steps_{{kLongAgo, kLongAgo, {}}} {}
 
   void set(Nanos at, const Conditions& conditions);
+  // Whatever is set from now on holds only after this instant.
+  void keep_through(Nanos at) { kept_through_ = at; }
   // It turns out that the node had its deadlines back from then.
   void end_grace(NodeId node, Nanos at);
   [[nodiscard]] const Conditions& now() const { return steps_.back().conditions; }
@@ -78,6 +80,7 @@ class Timeline {
   [[nodiscard]] Conditions combine(Nanos from, Nanos to) const;
 
   std::deque<Step> steps_;
+  Nanos kept_through_ = kLongAgo;
 };
 
 }  // namespace kestrel::verify

@@ -144,6 +144,17 @@ def test_inject_strikes_the_vehicles_that_it_names(kestrel, binary, six, tmp_pat
     assert found == [["bus_down"], ["bus_down", "crash"], ["bus_down"]]
 
 
+def test_a_breach_counts_although_the_vehicles_bus_is_then_killed(binary, six, tmp_path):
+    folder, hasty = tmp_path / "fleet", tmp_path / "hasty.toml"
+    hasty.write_text(re.sub(r"(?m)^attitude = .*", "attitude = 0.2", six.read_text()))
+    with endless(binary, hasty, folder, "--vehicles", 1) as run:
+        eventually(lambda: "vehicle-001: BROKEN: " in run.output(), "the breach", patience=120)
+        os.kill(pids_of(folder / "vehicle-001")["bus"], signal.SIGKILL)
+        run.wait(1)
+    assert "FAILED before it ended with no result: vehicle-001" in run.output()
+    assert list(json.loads((folder / "summary.json").read_text())["failed_without_result"]) == ["vehicle-001"]
+
+
 def test_the_vehicle_that_fails_is_named_while_it_runs(kestrel, binary, six, heater, environment, tmp_path):
     folder, hasty = tmp_path / "fleet", tmp_path / "hasty.toml"
     hasty.write_text(re.sub(r"(?m)^attitude = .*", "attitude = 0.2", six.read_text()))

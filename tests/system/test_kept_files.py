@@ -9,19 +9,34 @@ from stored import changed, files_in, spread, with_program
 QUICK = ["--duration", 0.1]
 
 
-@pytest.mark.parametrize("change", ["duration", "vehicle"])
+@pytest.mark.parametrize("change", ["duration", "vehicle", "none"])
 def test_shards_in_one_folder_resume_with_a_change(kestrel, six, tmp_path, change):
     def shard(index, *words):
         kestrel("fleet", *words, "--vehicles", 2, "--shard", f"{index}/2", "--out", tmp_path / "fleet")
 
     renamed = changed(six, tmp_path / "next.toml", '"camera.image"', '"camera.picture"')
-    words = [six, "--duration", 0.2] if change == "duration" else [renamed, *QUICK]
+    words = {"duration": [six, "--duration", 0.2], "vehicle": [renamed, *QUICK], "none": [six, *QUICK]}[
+        change
+    ]
     for index in (1, 2):
         shard(index, six, *QUICK)
-    shard(1, *words, "--resume")
-    kestrel("merge", tmp_path / "fleet", status=2)
-    shard(2, *words, "--resume")
-    kestrel("merge", tmp_path / "fleet")
+    for _ in range(2):
+        shard(1, *words, "--resume")
+        kestrel("merge", tmp_path / "fleet", status=2)
+        shard(2, *words, "--resume")
+        kestrel("merge", tmp_path / "fleet")
+
+
+@pytest.mark.parametrize("resumed", [[1], [1, 2]])
+def test_a_shard_that_was_cut_short_is_resumed_alone_or_with_the_others(kestrel, six, tmp_path, resumed):
+    fleet = "fleet", six, *QUICK, "--vehicles", 2, "--out", tmp_path, "--shard"
+    for index in (1, 2):
+        kestrel(*fleet, f"{index}/2")
+    ledger = tmp_path / "shard-1-of-2.jsonl"
+    ledger.write_text(ledger.read_text().splitlines(keepends=True)[0])
+    for index in resumed:
+        kestrel(*fleet, f"{index}/2", "--resume")
+    kestrel("merge", tmp_path)
 
 
 @pytest.mark.parametrize("first, then", [([], []), (["--shard", "1/1"], []), (["--shard", "1/1"],) * 2])

@@ -25,6 +25,22 @@ def test_a_resume_does_not_excuse_a_missing_outcome(kestrel, six, tmp_path):
     assert "[no-outcome]" in kestrel("check", run, "--history", history, status=1).stdout
 
 
+def test_a_resume_does_not_excuse_an_unknown_in_the_last_instant_of_a_part(kestrel, six, tmp_path):
+    """A history is given, so that the breach does not rest on a bug."""
+    run, history = tmp_path / "run", tmp_path / "history.jsonl"
+    kestrel("run", six, *QUICK, "--out", run)
+    accept = kestrel("history", run, "--event", "accept").stdout.splitlines(keepends=True)[-1]
+    kestrel("run", six, *QUICK, "--resume", "--out", run)
+    lines = kestrel("history", run).stdout.splitlines(keepends=True)
+    cycle = next(line for line in lines if "power_cycle" in line)
+    unknown = {key: json.loads(accept)[key] for key in ("node", "life", "stream", "n")}
+    unknown = {"ev": "unknown", "t": json.loads(cycle)["t"]} | unknown
+    lines.remove(accept)
+    lines.insert(lines.index(cycle), json.dumps(unknown) + "\n")
+    history.write_text("".join(lines))
+    assert "[needless-unknown]" in kestrel("check", run, "--history", history, status=1).stdout
+
+
 def test_outcomes_in_the_last_instant_of_a_part_count(kestrel, six, tmp_path):
     run, history = tmp_path / "run", tmp_path / "history.jsonl"
     kestrel("run", six, write_scenario(tmp_path, 0.3, fault("pause", 290, node="fc-c")), "--out", run)

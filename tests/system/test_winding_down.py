@@ -2,7 +2,7 @@
 
 import pytest
 from runs import summary_of
-from sketches import stream, write_vehicle
+from sketches import fault, stream, write_scenario, write_vehicle
 
 
 @pytest.fixture(params=[(40, 256), (1200, 8)], ids=["long", "many"])
@@ -26,3 +26,9 @@ def test_a_backlog_that_outlasts_the_run_has_true_outcomes(backlog):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run may go on for only 1 s")
 def test_a_backlog_that_outlasts_the_run_is_not_refused(backlog):
     assert backlog["refused"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run may go on for only 1 s")
+def test_no_message_is_unknown_if_the_disks_return_in_the_last_moment(kestrel, six, tmp_path):
+    failing = [fault("sync_fail", 190, node=node, for_ms=1005) for node in ("fc-a", "fc-b")]
+    kestrel("run", six, write_scenario(tmp_path, 0.2, *failing), "--in-process", "--out", tmp_path / "run")

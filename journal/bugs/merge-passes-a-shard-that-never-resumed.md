@@ -1,0 +1,14 @@
+# merge-passes-a-shard-that-never-resumed
+
+**Found by** a tester of the tools (a model), at b8ef1beb.
+
+**How it showed.** One of two shards was resumed with the same options. `merge` reported a whole, green fleet, with the other shard's results from the part before.
+
+**Cause.** A ledger did not say which part it was of.
+
+**Fix.** It counts its resumes, and `merge` refuses ledgers that cannot be of one part. A shard that was cut short may be resumed alone, just to finish, or with all the others, so its count is a range.
+A flag for "resumed" would have missed the second resume.
+
+**Cost.** A finished shard that is resumed once too often makes the others follow. One optional key in a ledger's first line.
+
+**Tests.** `test_shards_in_one_folder_resume_with_a_change`, and `test_a_shard_that_was_cut_short_is_resumed_alone_or_with_the_others`, which guards what already worked.
