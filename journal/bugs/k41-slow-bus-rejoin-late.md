@@ -15,3 +15,22 @@ Test: `test_a_snapshot_that_is_only_held_up_is_not_sent_twice`.
 this node's plan (K14). Ranking them above more data would spend that data's deadlines, and the analysis would have to count it.
 
 **Test.** `test_a_computer_rejoins_a_full_slow_bus_in_time`, an expected failure.
+
+## A second attempt
+
+Of 20,000 campaign runs from seed 93000000, 61 rejoined late. All were shrunk, and 24 of those inputs are cured. On 8,000 whole runs, 19 fail where 25 did.
+
+| cause | fix |
+| --- | --- |
+| After an outage the backlog held a snapshot up until the sensors had no room for what had passed. The next one waited 145 ms. | None waits for 200 ms after a standstill. No deadline is owed then. |
+| At a restart the computers rinsed in three groups, 13 ms each at 125 kbit/s. | Below 500 kbit/s only the founder keeps apart, until there is an error. |
+| The first view waited 9 ms for further joiners, although every node had asked. | It does not, below 500 kbit/s. |
+| A plea from before the founding got a snapshot that nobody needed. | A founding answers it. |
+
+A power cycle at 125 kbit/s is 23 ms shorter. Faster buses have time enough, and are left as they are.
+
+**Left, by cause.** About 15: a slow bus that is over 90% full. In seed 93005321 one member's 518 streams make a snapshot of 65 frames, which takes 145 ms. About 10: noise that takes half of all frames, and with it
+all the time below the data. Three: [a blank, a missing and a failing disk](old-blank-and-missing-hide-a-skipped-era.md). One: a computer with a new disk that died between its rejoin and its first sync.
+The rest are carries or restarts at 125 kbit/s beside further faults.
+
+**Tests.** `test_a_snapshot_that_the_backlog_of_an_outage_has_spoilt_is_soon_replaced`, `test_a_slow_bus_restarts_with_two_rinses`, and `test_no_computer_answers_a_plea_from_before_the_founding`, which replaces the test that only one does.

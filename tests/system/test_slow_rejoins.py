@@ -35,7 +35,9 @@ def test_repeated_bursts_exclude_no_member_of_a_lone_computer(simulate, tmp_path
 
 def test_a_snapshot_that_the_backlog_of_an_outage_has_spoilt_is_soon_replaced(simulate, root):
     inputs = root / "tests/system/rare_runs"
-    summary = simulate(inputs / "spoilt-snapshot.toml", inputs / "spoilt-snapshot.scenario.toml", judged=False)
+    summary = simulate(
+        inputs / "spoilt-snapshot.toml", inputs / "spoilt-snapshot.scenario.toml", judged=False
+    )
     assert "recovery/rejoin-time" not in failed_by_summary(summary)
 
 
@@ -44,7 +46,19 @@ def test_a_slow_bus_restarts_with_two_rinses(simulate, history_of, tmp_path, fou
     """Without the founder, nobody is left to acknowledge a rinse that all share."""
     computers = [f"c{n}" for n in range(5)]
     vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000", bound="removal_ms = 160")
-    faults = [fault("power_cycle", 100, for_ms=10)] + [crash("c0", FOUNDED_MS)] * founder_dies
+    faults = [fault("power_cycle", 100, for_ms=10)] + [crash("c0", 205)] * founder_dies
     simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))
     views = history_of(tmp_path / "run", "--event", "view", "--node", "c4")
-    assert min(view["t"] for view in views if view["t"] > 110_000) < LIMIT
+    back_at = min(view["t"] for view in views if view["t"] > 110_000)
+    assert back_at < (310_000 if founder_dies else 250_000)
+
+
+@pytest.mark.parametrize(
+    "bad", [fault("noise", 400, bus="b", frame_error_rate=1.0), fault("bus_off", 400, node="c1", bus="b")]
+)
+def test_one_bad_bus_does_not_hold_up_a_restart_where_no_omission_is_allowed(simulate, tmp_path, bad):
+    bound = "omissions = 0\nremoval_ms = 160"
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["imu"], head="bitrate = 125_000", bound=bound)
+    faults = crash("c0", 100), bad, crash("c2", 700, restart_after_ms=20)
+    summary = simulate(vehicle, write_scenario(tmp_path, 1.2, *faults), judged=False)
+    assert summary["group_restarts"] == 1 and "recovery/rejoin-time" not in failed_by_summary(summary)
