@@ -28,16 +28,28 @@ class Merger {
   };
 
   void pass_one();
-  void pass_pair(bool sure);
+  void measure_skew(std::size_t index);
+  void pass_pair();
   void pass_single(BusId bus);
+  void pass(const Captured& seen);
+  [[nodiscard]] std::optional<std::size_t> landmark(BusId bus, std::size_t most) const;
+  [[nodiscard]] bool are_copies(std::size_t first, std::size_t second, std::size_t mark) const;
+  [[nodiscard]] std::size_t run_of(std::size_t first, std::size_t second, std::size_t most) const;
+  [[nodiscard]] bool lines_contradict_times() const;
+  [[nodiscard]] Nanos time_of(BusId bus, const Captured& seen) const;
+  [[nodiscard]] Nanos apart(std::size_t first, std::size_t second) const;
   [[nodiscard]] BusId earlier() const;
   [[nodiscard]] Twin rate(std::size_t first, std::size_t second) const;
   [[nodiscard]] std::optional<Twin> later_twin(BusId bus) const;
 
   const std::function<void(const Captured&)>& visit_;
   std::array<std::deque<Captured>, kBusCount> waiting_;
+  std::deque<Captured> passed_;
   std::optional<Nanos> skew_;  // by which the second interface was later, with the last sure pair
   Nanos jitter_{};             // by which that has lately varied
+  Nanos largest_change_{};     // ever
+  Nanos last_stamp_{};
+  bool sorted_ = true;  // by timestamp, so that the order of the lines tells nothing
 };
 
 }  // namespace kestrel::trace

@@ -178,6 +178,56 @@ def test_adapters_with_unrelated_clocks_make_up_for_each_others_losses(calm):
     assert (essence(heard), flags(heard), remarks) == (essence(calm.history), flags(calm.history), "")
 
 
+def times(lines):
+    return [line["t"] for line in lines if line["ev"] == "deliver"]
+
+
+@pytest.mark.parametrize(
+    "outages",
+    [
+        [("a", 100, 20)],
+        [("a", 100, 20), ("a", 180, 1000)],
+        [("b", 100, 20), ("b", 180, 1000)],
+        [("a", 100, 20), ("b", 120, 40)],
+        [("b", 85, 20), ("a", 105, 20), ("b", 125, 27), ("a", 168, 1000)],
+    ],
+    ids=["brief", "then a dies", "then b dies", "in turn", "in turn, and a dies"],
+)
+def test_hellos_that_one_bus_misses_move_no_time(kestrel, six, tmp_path, outages):
+    """fc-c is the only computer for 150 ms, and repeats one frame."""
+    faults = [
+        '{kind = "power_cycle", at_ms = 60, for_ms = 5}',
+        *(f'{{kind = "crash", node = "{n}", at_ms = 66, restart_after_ms = 150}}' for n in ("fc-a", "fc-b")),
+        *(f'{{kind = "bus_down", bus = "{bus}", at_ms = {at}, for_ms = {ms}}}' for bus, at, ms in outages),
+    ]
+    capture = Capture(kestrel, tmp_path, six.read_text(), ", ".join(faults), 0.35)
+    heard, remarks = capture.decode(capture.exported)
+    assert essence(heard)[-400:] == essence(capture.history)[-400:] and "null" not in remarks
+    assert times(heard)[-400:] == pytest.approx(times(capture.history)[-400:], abs=100)
+    assert flags(heard)[-400:] == flags(capture.history)[-400:]
+    apart = [
+        (at + 10**9 * (interface == "can1"), interface, frame) for at, interface, frame in capture.bench
+    ]
+    assert [t - BENCH_US - 10**15 for t in times(capture.decode(apart)[0])] == times(heard)
+
+
+def test_a_series_that_is_sent_once_on_each_bus_moves_no_time(calm):
+    def without(interface, from_us, to_us, frames):
+        return [one for one in frames if one[1] != interface or not from_us <= one[0] - 10**15 < to_us]
+
+    frames = without("can1", 80_000, 100_000, without("can0", 100_000, 10**6, calm.exported))
+    for at_us, interface in (90_000, "can0"), (110_000, "can1"):
+        frames += [(10**15 + at_us, interface, f"7E{index}#01") for index in range(10)]
+    assert calm.decode(sorted(frames, key=lambda one: one[0])) == calm.decode(calm.exported)
+
+
+@pytest.mark.parametrize("step_us, sort", [(20_000, True), (20_000, False), (-(10**9), False)])
+def test_a_step_of_the_second_adapters_clock_moves_no_time(calm, step_us, sort):
+    middle = calm.bench[len(calm.bench) // 2][0]
+    frames = [(at + step_us * (bus == "can1" and at > middle), bus, frame) for at, bus, frame in calm.bench]
+    assert calm.decode(sorted(frames, key=lambda one: one[0] * sort)) == calm.decode(calm.bench)
+
+
 def test_candumps_notice_of_a_drop_is_a_remark(calm):
     notice = "DROPCOUNT: dropped 1 CAN frame on 'can1' socket (total drops 1)"
     lost = next(index for index, one in enumerate(calm.bench) if index > 1000 and one[1] == "can1")
