@@ -45,6 +45,10 @@ Json proofs_of(const vehicle::Vehicle& declared, const std::string& protocol) {
     if (narrowed && !vehicle.proof) continue;
     const analysis::Faults faults = analysis::faults_of(vehicle, {.proof = narrowed});
     Json& proof = proofs.emplace_back(Json::parse(analysis::to_json(analyzer, faults, {})));
+    // A retired stream was analysed in another class.
+    for (std::size_t id = vehicle.streams.size(); id-- > 0;) {
+      if (vehicle.streams[id].retired) proof["streams"].erase(id);
+    }
     proof["name"] = narrowed ? "[proof]" : R"("all")";
     proof["covers"] = analysis::describe(vehicle, faults);
   }

@@ -111,9 +111,10 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
         disk.string()));
   }
 
-  // Disks that come from other machines may have been copied while the last part still ran.
-  const auto needed =
-      by_hand || info.remote_disks != 0 ? std::max(parts.accepted, parts.kept) : parts.accepted;
+  // The disks may have been copied while the last part still ran. But before 0.5.0 a power loss of the host
+  // could cost a run's own disks their last accepts.
+  const bool may_lag = info.lineage.empty() && !by_hand && info.remote_disks == 0;
+  const auto needed = may_lag ? parts.accepted : std::max(parts.accepted, parts.kept);
   if (needed && verify::keeps_log(info.protocol)) admission.roll = {info.vehicle.computers(), *needed};
   admission.eras = parts.eras;
   admission.earlier = info.vehicle;
@@ -121,7 +122,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     if (by_hand || admission.roll.hear(node, position.has_value(), position)) continue;
     throw InputError(
         "no disk here has the messages that its last part accepted; if they are on other machines, gather "
-        "them first");
+        "them first, and if this is a copy of a running vehicle, copy its record before its disks");
   }
   // Before 0.5.0 only this file named the log, and launchers' folders have copies of it.
   if (admission.lineage.empty()) {

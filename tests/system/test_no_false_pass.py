@@ -98,6 +98,15 @@ def test_the_page_of_one_shard_names_the_other_vehicles(kestrel, six, tmp_path):
     assert "no_result" not in page_data(kestrel, tmp_path)
 
 
+def test_the_page_gives_no_bound_for_a_retired_stream(kestrel, six, tmp_path):
+    renamed = tmp_path / "renamed.toml"
+    renamed.write_text(six.read_text().replace("fc-c.thrust", "fc-c.push"))
+    kestrel("run", six, *QUICK, "--out", tmp_path / "run")
+    kestrel("run", renamed, *QUICK, "--resume", "--out", tmp_path / "run")
+    for proof in page_data(kestrel, tmp_path / "run")["designs"][0]["proofs"]:
+        assert {"fc-c.thrust", "fc-c.push"} & {one["name"] for one in proof["streams"]} == {"fc-c.push"}
+
+
 def test_programs_that_never_ran_do_not_pass(kestrel, six, tmp_path):
     def outcome(file):
         return [child.tag for child in xml.parse(file).find(".//testcase[@name='program']")]
