@@ -17,7 +17,7 @@ protocol::VehicleTime ApplicationClock::read(Nanos now) const {
 Nanos ApplicationClock::shown(Nanos now) const {
   const Nanos time = read(now).now;
   if (now == fired_at_ && time - floor_ <= leeway_) return floor_;
-  return std::max(now <= due_ && time - timer_ <= leeway_ ? std::min(time, timer_) : time, floor_);
+  return floor_ = std::max(now <= due_ && time - timer_ <= leeway_ ? std::min(time, timer_) : time, floor_);
 }
 
 void ApplicationClock::set_timer(Nanos now, Nanos at) {

@@ -46,7 +46,7 @@ class ApplicationClock {
   Nanos patient_until_ = kNever;
   Nanos least_gap_{};
   Nanos due_ = kNever;
-  Nanos floor_{};  // vehicle time
+  mutable Nanos floor_{};  // the latest vehicle time that it has shown
   Nanos fired_at_ = kNever;
   std::uint32_t changes_ = 0;
 };

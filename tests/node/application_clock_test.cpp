@@ -58,5 +58,18 @@ TEST(ApplicationClock, ALeapPastATimerShowsAtOnce) {
   EXPECT_EQ(application.shown(9900us), 10300us);
 }
 
+TEST(ApplicationClock, ATimerThatFiresAfterALeapHasShownTakesNoTimeBack) {
+  const Clock clock(1, 0, 1, 0);
+  ClockOnly stack;
+  stack.offset = -clock.local(0ns);
+  ApplicationClock application(clock, 10us);
+  application.follow(stack);
+  application.set_timer(10ms, 9995us);
+  stack.offset += 7us;  // a node that sleeps does not aim its timer anew
+  EXPECT_EQ(application.shown(10ms), 10007us);
+  application.fire(10ms);
+  EXPECT_EQ(application.shown(10ms), 10007us);
+}
+
 }  // namespace
 }  // namespace kestrel::node
