@@ -69,6 +69,7 @@ bool ExitClassifier::on_ended(const Notice& notice) {
   auto earlier = earlier_.extract({notice.node, notice.serial});
   if (!earlier && latest_[notice.node].serial != notice.serial) return false;
   Process& process = earlier ? earlier.mapped() : latest_[notice.node];
+  if (process.pid != 0) bare_[notice.node] = process.pid == notice.pid;
   const State state = std::exchange(process.state, State::closed);
   if (notice.phase == Phase::lost) return !earlier && state == State::vanished;
   if (state != State::closed && notice.phase != Phase::barred) judge(notice, process, state);
@@ -84,7 +85,8 @@ void ExitClassifier::judge(const Notice& notice, Process& process, State state) 
     return blame(notice.node, process, "hang",
                  fmt::format("it had not exited {} s after the run ended", kTimeToFinish.count()));
   }
-  if (ended_from_outside(notice.status, process.pid != 0 && process.pid != notice.pid)) return;
+  process.killed = ended_from_outside(notice.status, !bare_[notice.node]);
+  if (process.killed) return;
   if (notice.at >= Nanos{0}) process.at = notice.at;
 
   const std::string words(notice.last_words.data(),

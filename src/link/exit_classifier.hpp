@@ -26,6 +26,8 @@ class ExitClassifier {
   bool on_ended(const Notice& notice);
   // Whether the latest one's connection has closed, and nothing says why.
   [[nodiscard]] bool vanished(NodeId node) const { return latest_[node].state == State::vanished; }
+  // Whether a signal from outside ended the latest one.
+  [[nodiscard]] bool was_killed(NodeId node) const { return latest_[node].killed; }
 
   // Nodes whose launcher has yet to say how a process ended, where that could be a failure.
   [[nodiscard]] NodeSet unexplained() const;
@@ -49,6 +51,7 @@ class ExitClassifier {
     std::uint32_t life = 0;
     Nanos at{};
     int pid = 0;  // of the one that attached
+    bool killed = false;
   };
 
   void judge(const Notice& notice, Process& process, State state);
@@ -56,6 +59,8 @@ class ExitClassifier {
 
   const vehicle::Vehicle& vehicle_;
   std::array<Process, kMaxNodes> latest_;
+  // Whether the one that attached last was its launcher's own child. Until one has, a script may wrap it.
+  std::array<bool, kMaxNodes> bare_{};
   std::map<std::pair<NodeId, std::uint16_t>, Process> earlier_;  // those whose end is unexplained, by serial
   std::vector<record::ProgramFailure> failures_;
 };

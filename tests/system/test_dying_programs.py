@@ -128,6 +128,31 @@ def test_a_worker_that_outlives_its_program_does_not_hold_the_run_up(play, heate
         (tmp_path / "heater.py.fifo").write_text("")
 
 
+def ending_as_it_loads(heater, tmp_path, start, how, wrapped=False):
+    """Gives the vehicle, and a scenario that restarts the heater."""
+    before = f"""
+with open(f"{{__file__}}.starts", "a") as starts:
+    starts.write(".")
+if os.path.getsize(starts.name) == {start}: {how}"""
+    vehicle, scenario = heater("pass", before), tmp_path / "restart.toml"
+    if wrapped:
+        script = f'["sh", "-c", "{tmp_path}/heater.py; exit $?"]'
+        vehicle.write_text(vehicle.read_text().replace('["./heater.py"]', script))
+    scenario.write_text('fault = [{kind = "crash", node = "heater", at_ms = 50, restart_after_ms = 50}]')
+    return vehicle, scenario
+
+
+@pytest.mark.parametrize("wrapped", [False, True], ids=["bare", "wrapped"])
+@pytest.mark.parametrize("start", [1, 2])
+def test_a_program_that_is_killed_as_it_loads_has_not_failed(play, heater, tmp_path, start, wrapped):
+    assert play(*ending_as_it_loads(heater, tmp_path, start, "os.kill(os.getpid(), 9)", wrapped)) == []
+    assert (tmp_path / "heater.py.starts").stat().st_size >= start
+
+
+def test_its_own_status_passes_for_no_signal_in_a_restart(play, heater, tmp_path):
+    assert play(*ending_as_it_loads(heater, tmp_path, 2, "os._exit(137)")) == ["exit"]
+
+
 def test_sigint_is_no_failure_of_a_python_program(live, heater):
     with live(heater("pass")) as run:
         run.wait_for_view(5)
