@@ -36,6 +36,7 @@ std::string name_of_folder(const std::filesystem::path& folder) {
   return fmt::format("kestrel/{}/{}", status.st_dev, status.st_ino);
 }
 
+// A failed lookup throws Unreachable, since a cut may take the name service too.
 auto resolve(const std::string& address) {
   const std::size_t colon = address.rfind(':');
   std::string host = address.substr(0, colon);
@@ -48,9 +49,8 @@ auto resolve(const std::string& address) {
   addrinfo hints{};
   hints.ai_socktype = SOCK_STREAM;
   addrinfo* found = nullptr;
-  if (const int error = ::getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0) {
-    throw vehicle::InputError(fmt::format("{}: {}", address, ::gai_strerror(error)));
-  }
+  if (const int error = ::getaddrinfo(host.c_str(), port.c_str(), &hints, &found); error != 0)
+    throw Unreachable(::gai_strerror(error));
   return std::unique_ptr<addrinfo, void (*)(addrinfo*)>(found, ::freeaddrinfo);
 }
 
@@ -91,7 +91,7 @@ Fd listen_for_folder(const std::filesystem::path& folder) {
   return socket;
 }
 
-Fd listen_tcp(const std::string& address) {
+Fd listen_tcp(const std::string& address) try {
   const auto found = resolve(address);
   Fd socket = new_socket(found->ai_family, SOCK_NONBLOCK);
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -99,6 +99,8 @@ Fd listen_tcp(const std::string& address) {
     throw vehicle::InputError(fmt::format("cannot listen on {}: {}", address, std::strerror(errno)));
   }
   return socket;
+} catch (const Unreachable& error) {
+  throw vehicle::InputError(fmt::format("{}: {}", address, error.what()));
 }
 
 std::string bound_address(const Fd& listener) {
@@ -126,6 +128,13 @@ Fd connect_to(const std::string& address) {
     return socket;
   }
   throw Unreachable(std::strerror(errno == EINPROGRESS ? ETIMEDOUT : errno));
+}
+
+std::string without_name(const std::string& address, int socket) {
+  sockaddr_storage peer{};
+  socklen_t size = sizeof peer;
+  const bool known = ::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0;
+  return known && peer.ss_family != AF_UNIX ? std::string(kTcpScheme) + text_of(peer) : address;
 }
 
 void send_patiently(int socket) {

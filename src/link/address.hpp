@@ -23,6 +23,8 @@ std::string bound_address(const Fd& listener);
 // `address` is a run folder, or "tcp://HOST:PORT". Throws Unreachable.
 Fd connect_to(const std::string& address);
 inline constexpr std::string_view kTcpScheme = "tcp://";
+// The address that `socket` was connected to, in a form that needs no name service.
+std::string without_name(const std::string& address, int socket);
 
 // For a node, whose reply may have to wait while the bus attends to another.
 void send_patiently(int socket);

@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from preload import preload
 from proxy import Proxy
 from running import Running, eventually, process_state
 from runs import summary_of
@@ -80,6 +81,51 @@ def test_a_frozen_machine_is_given_up_whole_and_comes_back_when_it_thaws(spread,
     os.kill(far.process.pid, signal.SIGCONT)
     run.wait_for_view(6)
     run.interrupt()
+
+
+@pytest.fixture
+def name_cut(spread, tmp_path):
+    """No name can be looked up while this file exists."""
+    spread.environment |= preload("failing_names", tmp_path) | {"NAMES_CUT": str(tmp_path / "cut")}
+    return tmp_path / "cut"
+
+
+def test_a_launcher_waits_for_the_name_of_its_bus(spread, heater, name_cut):
+    run, address = spread.bus(heater("pass"))
+    spread.start("node", run.folder, *NEAR)
+    with Proxy(address) as proxy:
+        far = spread.start("node", proxy.address.replace("127.0.0.1", "bench"), "heater")
+        run.wait_for_view(5)
+        name_cut.touch()
+        proxy.links[0].reset()
+        eventually(lambda: name_cut.stat().st_size > 1 or far.process.poll(), "a second lookup")
+        assert far.process.poll() is None, far.output()
+        name_cut.unlink()
+        await_life(run, "heater", 2)
+        run.interrupt()
+
+
+def test_a_restart_needs_no_name_service(kestrel, spread, heater, name_cut):
+    run, address = spread.bus(heater("pass"))
+    spread.start("node", run.folder, *NEAR)
+    spread.start("node", address.replace("127.0.0.1", "bench"), "heater")
+    run.wait_for_view(5)
+    name_cut.touch()
+    kestrel("inject", run.folder, "crash", "node=heater", "restart_after_ms=10")
+    eventually(lambda: name_cut.stat().st_size or run.status()["nodes"][-1]["life"] == 2, "its start")
+    assert name_cut.stat().st_size == 0
+    await_life(run, "heater", 2)
+    run.interrupt()
+
+
+def test_a_name_that_is_never_found_is_bad_input(kestrel, spread, six, name_cut, tmp_path):
+    name_cut.touch()
+    for command in (
+        ("node", "tcp://bench:1", "--wait", 0),
+        ("status", "tcp://bench:1"),
+        ("bus", six, "--out", tmp_path / "run", "--listen", "bench:1"),
+    ):
+        assert "bench:1: Temporary failure" in kestrel(*command, env=spread.environment, status=2).stderr
 
 
 def test_a_second_launcher_is_refused_while_the_first_answers(kestrel, spread, six, tmp_path):
