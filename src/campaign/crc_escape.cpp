@@ -85,7 +85,7 @@ std::optional<Misreading> misreading(const protocol::core::Plan& plan, const can
   namespace core = protocol::core;
   constexpr int kMostChangedBits = 16;
   const core::StreamPlan& stream = plan.streams[stream_of(plan, plan.use_of(frame), frame).value()];
-  if (stream.wide || stream.check_size != 0) return three_flips(frame);
+  if (stream.wide) return three_flips(frame);
   core::Part part;
   while (part.count < core::kCounts && !read_part(stream, frame, part)) ++part.count;
   const can::WireBits sent = can::encode(frame);

@@ -16,7 +16,7 @@ void add_flips(vehicle::Scenario& scenario, BusId bus, Nanos start, std::span<co
 using Misreading = std::vector<int>;
 // Flips that change only the payload, and leave the frame's end where it is.
 std::optional<Misreading> three_flips(const can::Frame& frame);
-// As many as it takes to pass the check in a data frame's count too. Against a stronger check, three.
+// As many as it takes to pass the check in a data frame's count too. Against a wide frame, three.
 std::optional<Misreading> misreading(const protocol::core::Plan& plan, const can::Frame& frame);
 
 // Rehearses the job, and adds two flips that corrupt one of its frames unnoticed at some receivers.
