@@ -36,3 +36,14 @@ All 49 of 20,000 runs from seed 81000000 were shrunk. 23 of the seeds still fail
 
 **Left.** A node that is heard only by its slowest data; giving it a slot would cost Kestrel-9 1% of the bus. A second computer that restarts within a stall of the deadline. A leaver must give its outcomes before it
 reports `excluded`, and cannot see a sensor fail while there is no group. In `slow-restart` a computer that cannot send on one bus is not heard at all, which is the gates' choice ([K38](K38.md)).
+
+## A third look
+
+43 of 20,000 runs from seed 93000000 remove a node late. All were shrunk, and seven traced. Nothing was changed.
+
+| seed | cause | why it stays |
+| --- | --- | --- |
+| 93003727, 93008433 | A voter fails 12 to 15 ms after the node, while another computer is still rejoining and has no vote. | The members have 5 to 8 ms left, and until a stall has passed they see what they would of dead buses. |
+| 93016509, 93009311 | The era ends while a node is leaving, and the next waits 50 ms for a missing computer. | The leaver holds its view until it has its outcomes. Giving them up would be a needless `unknown`. |
+| 93004877 | The node paused in a jam, and no guardian emptied its mailboxes. What they held passed for life after the jam. | Making up every beat would remove the correct nodes that still rest. |
+| 93001154 | Both buses return, one into a burst that rests stretch to 20 ms. | The gates trust the other only once a frame has passed. |

@@ -34,3 +34,8 @@ in its place, no restart is excused, and one of them must stay a member to deliv
 sound member, so only excluding everybody in every babble would cover it. A skipped count in another's data would be evidence, but no data passes in these jams.
 
 **Test.** `test_a_babble_that_bars_only_the_beats_hides_no_missed_frame`. The expected failure stays.
+
+## A third attempt
+
+The first majority stay only to deliver what is waiting, so they were let go if their log had nothing waiting. Of 3,000 seeds of cuts and jams without guardians, that cured none of the 28 failures, and the group restarted 490 times
+where it had 481. It is undone.

@@ -85,7 +85,14 @@ def test_kestrel_9_keeps_its_attitude_deadline_with_slow_replies(simulate, root,
 
 @pytest.mark.parametrize(
     "name",
-    ["questions-in-vain", "probes-in-vain", "quorum-without-votes", "void-joins", "burst-beside-a-stand"],
+    [
+        "questions-in-vain",
+        "probes-in-vain",
+        "quorum-without-votes",
+        "void-joins",
+        "burst-beside-a-stand",
+        "idle-after-a-babble",
+    ],
 )
 def test_a_stuck_log_keeps_no_failed_node_in_the_view_and_puts_no_correct_one_out(play, name):
     assert play(name)["promises"]["membership"]["verdict"] == "held"

@@ -24,13 +24,33 @@ def test_a_joiner_turns_to_the_snapshot_that_has_replaced_its_own(simulate, root
         assert "recovery/rejoin-time" not in failed_by_summary(summary), shift_ms
 
 
-def test_repeated_bursts_exclude_no_member_of_a_lone_computer(simulate, tmp_path):
+@pytest.fixture
+def lone_bursts(simulate, tmp_path):
     sensors = [f"n{n}" for n in range(4)]
     streams = [stream(f"{name}.state", name, 50) for name in ["fc", *sensors]]
     vehicle = write_vehicle(tmp_path, ["fc"], sensors, *streams)
+
+    def run(every_ms, seed):
+        scenario = write_scenario(tmp_path, 5, fault("burst", 100, frames=50, every_ms=every_ms), seed=seed)
+        return simulate(vehicle, scenario, judged=False)
+
+    return run
+
+
+def test_repeated_bursts_exclude_no_member_of_a_lone_computer(lone_bursts):
     for seed in range(1, 9):
-        scenario = write_scenario(tmp_path, 5, fault("burst", 100, frames=50, every_ms=33.3), seed=seed)
-        assert simulate(vehicle, scenario, judged=False)["exclusions"] == 0
+        assert lone_bursts(33.3, seed)["exclusions"] == 0
+
+
+@pytest.mark.parametrize("every_ms", [40, 45, 55, 61, 80])
+def test_a_guardian_holds_no_life_sign_of_a_node_that_was_error_passive(lone_bursts, every_ms):
+    assert "membership/correct-removed" not in failed_by_summary(lone_bursts(every_ms, 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an error-passive node misses a frame")
+def test_no_seed_of_repeated_bursts_excludes_a_member_of_a_lone_computer(lone_bursts):
+    for seed in range(1, 41):
+        assert all(lone_bursts(every_ms, seed)["exclusions"] == 0 for every_ms in (25, 40, 45))
 
 
 def test_a_snapshot_that_the_backlog_of_an_outage_has_spoilt_is_soon_replaced(simulate, root):
