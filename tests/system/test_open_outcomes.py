@@ -94,6 +94,13 @@ def test_disks_that_take_30_ms_to_sync_accept_in_time(simulate, six, tmp_path):
     assert summary["promises"]["timeliness"]["verdict"] == "held"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K44: no time is left to announce the sync")
+def test_disks_that_take_49_ms_to_sync_accept_in_time(simulate, six, tmp_path):
+    (tmp_path / "slow.toml").write_text(f"{six.read_text()}\n[hardware]\ndisk_sync_ms = 49\n")
+    summary = simulate(tmp_path / "slow.toml", "--duration", 0.5, judged=False)
+    assert summary["promises"]["timeliness"]["verdict"] == "held"
+
+
 @pytest.mark.parametrize("sync_ms", [25, 40])
 def test_slow_disks_accept_in_time_while_one_is_away_or_fails(outcomes, sync_ms):
     told = outcomes(
