@@ -17,6 +17,8 @@ class Mender {
   void on_part(Seat seat, Nanos at) { walk_.on_part(seat, at); }
   // Writes its entries, whoever asked for them. Returns whether the frontier was waiting for those.
   bool on_page(Seat seat, Page& page);
+  // Only its entries, which may be those of its start.
+  void write(Page& page);
   // `end`: of the entries that it should have written. `needed`: the other disks may be too few. Returns when
   // to call again.
   Nanos poll(SeatSet others, Position end, bool needed);

@@ -10,6 +10,18 @@ void Needs::add(const Need& need) {
   needs_.insert(place, need);
 }
 
+void Needs::add_rest(Need need) {
+  for (const Position end = need.range.end; need.range.first < end;) {
+    Range listed{end, end};
+    for (const Need& other : needs_) {
+      if (other.range.end > need.range.first && other.range.first < listed.first) listed = other.range;
+    }
+    need.range.end = listed.first;
+    if (need.range.first < need.range.end) add(need);
+    need.range.first = listed.end;
+  }
+}
+
 void Needs::split_at(Position position) {
   Need* need = std::ranges::find_if(
       needs_, [&](const Need& one) { return one.range.first < position && position < one.range.end; });
@@ -41,6 +53,7 @@ void Needs::on_blank(SeatSet blanks, SeatSet seats) {
   needs_.erase_if([&](Need& need) {
     need.holders &= ~blanks;
     need.lackers |= blanks;
+    need.losers |= blanks;
     need.lost = true;
     return need.holders == 0;
   });

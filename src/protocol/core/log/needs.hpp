@@ -14,6 +14,7 @@ struct Need {
   bool lost = false;     // by some disk
   bool rescues = false;  // copying it gives it f+1
   SeatSet lackers = 0;   // for certain
+  SeatSet losers = 0;    // of those. The others may only have been away.
 };
 
 class Needs {
@@ -25,6 +26,8 @@ class Needs {
     overflows_ = false;
   }
   void add(const Need& need);
+  // All of it that is no need yet. A page would pay twice for entries that were listed twice.
+  void add_rest(Need need);
   void drop_first() { needs_.erase(needs_.begin()); }
   // Those computers have left, and `seats` remain.
   void on_left(SeatSet left, SeatSet seats);

@@ -32,7 +32,9 @@ void Pressure::weigh(const Needs& needs, Position era_first) {
   } else if (lost) {
     risk_ = Risk::lost;
   }
-  last_ = first.lost && std::popcount(first.lackers) > context_.plan.crashes;
+  const int f = context_.plan.crashes;
+  last_ = first.lost && std::popcount(first.lackers) > f && first.copies <= f + 1;
+  swapping_ = std::popcount(first.losers) > f;
 }
 
 void Pressure::on_part(Kind kind, Nanos at) {
@@ -68,7 +70,9 @@ Nanos Pressure::presses_from(Position short_of_copies, bool flapping) const {
 Nanos Pressure::overtakes_from() const {
   if (!last_ || context_.plan.overtaking_id == 0) return kNever;
   const Nanos allowed = std::max(pace_.can_make_up(scarcest_), pace_.can_overtake(scarcest_) / 2);
-  return pace_.owes_from(allowed + pace_.gain_in(scarcest_) - pace_.waived() - bits(kLeadBits));
+  // A lead is for one more swap. That is not worth a deadline after a single one.
+  const bool leads = swapping_ || pace_.waived() > bits(kSwapBits);
+  return pace_.owes_from(allowed + pace_.gain_in(scarcest_) - pace_.waived() - bits(leads ? kSwapBits : 0));
 }
 
 }  // namespace kestrel::protocol::core

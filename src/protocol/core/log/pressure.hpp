@@ -67,7 +67,8 @@ class Pressure {
   Nanos owed_at_ = kLongAgo;    // until then it has had its share
   Position scarcest_ = 0;
   Risk risk_ = Risk::none;
-  bool last_ = false;  // they are lost, and more than f disks lack them
+  bool last_ = false;      // they are lost, more than f disks lack them, and no more than f+1 hold them
+  bool swapping_ = false;  // more than f have lost them
 };
 
 }  // namespace kestrel::protocol::core

@@ -16,7 +16,7 @@ void Tally::begin(Position end) {
 }
 
 // The newest entries are on their way to every disk, and were not accepted before f+1 had synced them.
-bool Tally::add(const Stretch& stretch, SeatSet seats) {
+SeatSet Tally::add(const Stretch& stretch, SeatSet seats) {
   const Range range = stretch.range;
   const Position size = range.end - range.first;
   const int f = context_.plan.crashes;
@@ -49,7 +49,7 @@ bool Tally::add(const Stretch& stretch, SeatSet seats) {
     losing_ |= seat_bit(seat);
     kept_[seat] = std::max(kept_[seat], range.end);
   });
-  return losing_ != 0;
+  return losing_;
 }
 
 // A computer that cannot be heard may have the only copy.

@@ -21,9 +21,9 @@ class Tally {
 
   // `end`: of the entries that are counted.
   void begin(Position end);
-  // In turn, each stretch that the disks should hold. Returns whether one of `seats` has lost it: it lacks
+  // In turn, each stretch that the disks should hold. Returns those of `seats` that have lost it: they lack
   // it, and most of it not just for having been away.
-  bool add(const Stretch& stretch, SeatSet seats);
+  SeatSet add(const Stretch& stretch, SeatSet seats);
   // And each of the others.
   void skip(const Stretch& stretch, SeatSet seats);
   void finish(SeatSet seats);
