@@ -95,12 +95,29 @@ def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
 def drawn_losses(simulate, root):
     """drawn_losses(NAME): of a vehicle and swaps that were drawn just inside Durability's limit."""
     folder = root / "tests/system/quick_swaps"
-    return lambda name: losses(simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", judged=False))
+    return lambda name, *options: losses(
+        simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", *options, judged=False)
+    )
 
 
 @pytest.mark.parametrize("name", ["slow-bus", "three-computers", "nine-computers"])
 def test_swaps_follow_each_other_quickly_on_a_slow_bus(drawn_losses, name):
     assert drawn_losses(name) == []
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_nine_computers_outlive_their_swaps_at_other_seeds(drawn_losses, seed):
+    assert drawn_losses("nine-computers", "--seed", seed) == []
+
+
+def test_a_swap_in_a_refill_that_a_power_cycle_broke_off_pays_for_no_page_twice(drawn_losses):
+    assert drawn_losses("listed-twice") == []
+
+
+@pytest.mark.parametrize("name", ["one-holder-left", "three-holders-left"])
+def test_one_swap_after_a_restart_costs_no_deadline(simulate, root, name):
+    folder = root / "tests/system/quick_swaps"
+    simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml")
 
 
 @pytest.mark.parametrize("name", ["old-disk-flaps", "last-holder-flaps"])
@@ -194,8 +211,8 @@ def test_a_second_fault_in_a_refill_costs_no_deadline(simulate, nine, tmp_path, 
 
 @pytest.mark.parametrize(
     "seed",
-    [81003956, 81001392, 81018201, 81019605],
-    ids=["a paused server", "a server that was cut off", "swaps before any census", "a nearly full bus"],
+    [81003956, 81001392, 81018201, 81019605, 81000636],
+    ids=["a paused server", "a server that was cut off", "swaps before any census", "a nearly full bus", "a census in mid-page"],
 )
 def test_a_refill_presses_for_no_debt_that_it_does_not_owe(kestrel, tmp_path, seed):
     kestrel("campaign", "--seed", seed, "--seeds", 1, "--examples", 0, "--out", tmp_path / "campaign")
@@ -258,6 +275,14 @@ def test_the_start_of_a_page_outlives_its_sender(kestrel, fly, nine, tmp_path):
     """The first page takes 160 ms. Its sender dies before that, and then all other disks that have it go."""
     others = {"kind": "power_cycle", "at_ms": 690, "for_ms": 10, "disk": "empty", "nodes": COMPUTERS[1:]}
     fly(nine, swaps(500) + [{"kind": "crash", "node": "fc-b", "at_ms": 660}, others])
+    log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
+    assert [line["pos"] for line in log[:50]] == list(range(50))
+
+
+def test_the_start_of_a_page_outlives_a_power_cut(kestrel, fly, nine, tmp_path):
+    """The power goes before the first page has ended, and with it all other disks."""
+    others = {"kind": "power_cycle", "at_ms": 660, "for_ms": 10, "disk": "empty", "nodes": COMPUTERS[1:]}
+    fly(nine, [*swaps(500), others])
     log = json_lines(kestrel("log", tmp_path / "run", status=None).stdout)
     assert [line["pos"] for line in log[:50]] == list(range(50))
 

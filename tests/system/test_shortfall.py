@@ -80,6 +80,13 @@ def test_a_refill_ends_at_0_on_every_computer(watch):
         )
 
 
+@pytest.mark.parametrize("node", ["fc-a", "fc-c"])
+def test_a_computer_that_is_back_from_a_cut_does_not_say_0_before_its_refill(watch, node):
+    seen = watch(f'{{kind = "link_down", node = "{node}", bus = "both", at_ms = 200, for_ms = 300}}')
+    figures = [to_refill for ms, _, to_refill in seen[COMPUTERS.index(node)] if ms >= 200]
+    assert max(figures) > 50 and figures.index(0) == len(figures) - 1
+
+
 def test_what_a_new_disk_cannot_write_is_still_to_refill(watch):
     for seen in watch(SWAP, '{kind = "disk_full", node = "fc-a", at_ms = 300}'):
         assert seen[-1][2] > 0

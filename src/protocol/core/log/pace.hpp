@@ -65,6 +65,8 @@ class Pace {
   void end_silence() { silence_ = {}; }
   // What copying so many pays off by itself, since pages are denser than plain frames.
   [[nodiscard]] Nanos gain_in(Position entries) const;
+  // About so many of a page have passed, which has yet to end.
+  [[nodiscard]] Position entries_under_way() const { return worth_under_way() / timing_.plain_entry; }
   [[nodiscard]] Nanos paid() const { return paid_; }
   // A debt that only last copies pay: from standstills, and from before the pace began.
   [[nodiscard]] Nanos waived() const { return waived_; }

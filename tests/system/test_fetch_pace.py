@@ -1,0 +1,64 @@
+"""A fetch ends on a busy bus and beside a refill, and costs that refill's vehicle no deadline."""
+
+import re
+import sys
+
+import pytest
+from runs import summary_of
+from sketches import crash, fault, write_scenario
+
+PANEL = """#!{python}
+import kestrel
+
+class Panel(kestrel.Application):
+    reacts, end = False, 0
+
+    def on_start(self):
+        self.node.set_timer({first_ms} * kestrel.MS)
+    def on_deliver(self, message):
+        self.end = message.position
+    def on_timer(self):
+        self.asked_ns = self.node.now_ns
+        assert self.node.{call}
+    def on_fetch_done(self):
+        print("took", (self.node.now_ns - self.asked_ns) // kestrel.MS, flush=True)
+        self.node.set_timer(self.node.now_ns + 300 * kestrel.MS)
+
+kestrel.run(Panel())
+"""
+
+
+@pytest.fixture
+def fetch_often(kestrel, environment, tmp_path):
+    """A node is added that fetches 300 ms after its last fetch has ended. Gives the times of those, in ms."""
+
+    def run(vehicle, call, first_ms, seconds, *faults):
+        program = tmp_path / "panel.py"
+        program.write_text(PANEL.format(python=sys.executable, call=call, first_ms=first_ms))
+        program.chmod(0o755)
+        (tmp_path / "vehicle.toml").write_text(f'{vehicle}\n[[node]]\nname = "x"\nprogram = ["{program}"]\n')
+        files = tmp_path / "vehicle.toml", write_scenario(tmp_path, seconds, *faults)
+        kestrel("run", *files, "--out", tmp_path / "run", env=environment, status=None)
+        assert summary_of(tmp_path / "run")["program_failures"] == []
+        return [int(ms) for ms in re.findall(r"took (\d+)", (tmp_path / "run/logs/x.log").read_text())]
+
+    return run
+
+
+def test_a_replay_does_not_wait_for_the_end_of_a_refill_that_presses(fetch_often, six):
+    swap = crash("fc-a", 5000, restart_after_ms=20, disk="empty")
+    flaps = fault("link_down", 5100, node="fc-c", for_ms=3, every_ms=150)
+    took = fetch_often(six.read_text(), "replay(self.end - 60, self.end - 20)", 5600, 9, swap, flaps)
+    assert len(took) >= 2 and max(took) < 1500
+
+
+def test_fetches_beside_one_swap_cost_no_deadline(fetch_often, root, tmp_path):
+    swap = crash("fc-a", 1000, restart_after_ms=20, disk="empty")
+    assert fetch_often((root / "vehicles/kestrel-9.toml").read_text(), "fetch_latest()", 1100, 4, swap)
+    assert summary_of(tmp_path / "run")["promises"]["timeliness"]["verdict"] == "held"
+
+
+def test_a_replay_ends_on_a_slow_bus_that_is_rarely_idle(fetch_often, root):
+    """Its answers wait for longer than a lost one is awaited on an idle bus."""
+    vehicle = (root / "tests/system/rarely-idle.toml").read_text()
+    assert fetch_often(vehicle, "replay(self.end - 100, self.end)", 1000, 6)
