@@ -19,6 +19,7 @@ class Parcel : public testing::TestWithParam<Kind> {
     std::vector<can::Frame> frames;
     sender_.push(Push::none);
     sender_.begin();
+    sender_.be_fine(presses_after % 2 == 1);
     while (sender_.busy()) {
       station_.context.now += 100us;
       if (GetParam() == Kind::refill && std::ssize(frames) >= presses_after)

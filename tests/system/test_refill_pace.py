@@ -212,7 +212,13 @@ def test_a_second_fault_in_a_refill_costs_no_deadline(simulate, nine, tmp_path, 
 @pytest.mark.parametrize(
     "seed",
     [81003956, 81001392, 81018201, 81019605, 81000636],
-    ids=["a paused server", "a server that was cut off", "swaps before any census", "a nearly full bus", "a census in mid-page"],
+    ids=[
+        "a paused server",
+        "a server that was cut off",
+        "swaps before any census",
+        "a nearly full bus",
+        "a census in mid-page",
+    ],
 )
 def test_a_refill_presses_for_no_debt_that_it_does_not_owe(kestrel, tmp_path, seed):
     kestrel("campaign", "--seed", seed, "--seeds", 1, "--examples", 0, "--out", tmp_path / "campaign")
