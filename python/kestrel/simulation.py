@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import sysconfig
 import tempfile
 import time
@@ -171,8 +172,11 @@ class Simulation:
         return pids
 
     def inject(self, fault: Fault) -> None:
+        """Says so on standard error if the fault had no effect."""
         self.status()
-        list(_lines("inject", self.folder, *fault.pairs()))
+        answer = "".join(_lines("inject", self.folder, *fault.pairs()))
+        if " had no effect: " in answer:
+            sys.stderr.write(f"kestrel: {answer}")
 
     def wait(self, timeout_s: float | None = None) -> Run:
         """Raises ProgramFailed if a program did. So does leaving the `with` block without having waited."""

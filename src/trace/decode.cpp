@@ -50,7 +50,8 @@ class Decoder final : protocol::Listener, protocol::Pulse {
         flags_(vehicle.bit_time(), out),
         deployment_(deploy::deploy(vehicle, deploy::kDefaultProtocol)),
         stack_(deployment_->make_tap({controllers_, *this, nullptr, pulsed_ ? this : nullptr})),
-        lost_vouches_(dynamic_cast<const protocol::core::Tap&>(*stack_), vehicle) {}
+        tap_(dynamic_cast<const protocol::core::Tap&>(*stack_)),
+        lost_vouches_(tap_, vehicle) {}
 
   // A timestamp is judged by the next one too.
   void on_frame(const Captured& seen) {
@@ -59,6 +60,11 @@ class Decoder final : protocol::Listener, protocol::Pulse {
 
   void flush() {
     if (const auto last = std::exchange(waiting_, std::nullopt)) take(*last, std::nullopt);
+    if (const auto held = std::exchange(belated_, std::nullopt)) {
+      next_ = held->first;
+      remark(fmt::format("positions from {} on are left out, since the members may have given up on them",
+                         *next_));
+    }
     flags_.flush();
     if (steps_ > kMostSteps) remark(fmt::format("the timestamps went back {} times in all", steps_));
     if (flags_.unknown() == 0) return;
@@ -90,6 +96,15 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   }
 
  private:
+  // What a majority has vouched for only after the members may have given up. Unless the group goes on, no
+  // node need have delivered it.
+  struct Belated {
+    Position first;
+    Nanos at;
+    protocol::core::Length confirmed;
+    std::string lines;
+  };
+
   void take(const Captured& seen, std::optional<Nanos> next) {
     const auto [at, flaw] = stamps_.mend(seen, next);
     if (!first_) {
@@ -110,7 +125,10 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     if (!exported_ || (lost_ && !restarted_)) lost_vouches_.stop_presuming();
     lost_vouches_.on_frame(now_, seen, label);
     stack_->on_event(now_, {.at = now_, .started = now_, .frame = seen.frame});
-    if (next_ && !lost_) watch_clock();
+    if (!next_ || lost_) return;
+    watch_clock();
+    if (belated_ && belated_->confirmed != tap_.confirmed()) print_belated();
+    if (tap_.end() > *next_) unconfirmed_since_ = std::min(unconfirmed_since_, now_);
   }
 
   void on_stamp(Stamps::Flaw flaw) {
@@ -176,6 +194,9 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       remark(fmt::format("gap after line {}; position {} is followed by {}", delivered_line_, *next_ - 1,
                          first));
     }
+    if (belated_ && belated_->confirmed != tap_.confirmed()) print_belated();
+    const bool overdue = now_ - tap_.patience() > std::exchange(unconfirmed_since_, kNever);
+    if (overdue && !lost_) belated_ = Belated{first, now_, tap_.confirmed(), {}};
     if (!next_ || lost_) {
       from_snapshot_ = !founded_;
       bounded_.reset();
@@ -200,6 +221,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   void on_excluded() override {
     restarted_ = founding_ && (restarted_ || !lost_);
     if (!next_ || std::exchange(lost_, true)) return;
+    if (const auto dropped = std::exchange(belated_, std::nullopt)) next_ = dropped->first;
     format_.append(text_, record::Event{.at = time(), .node = self_, .kind = record::EventKind::excluded});
     print();
   }
@@ -214,7 +236,16 @@ class Decoder final : protocol::Listener, protocol::Pulse {
 
   [[nodiscard]] Nanos vehicle_time(Nanos local) const override { return *first_ - kEpoch + local; }
   [[nodiscard]] Nanos time() const { return exported_ ? vehicle_time(now_) : *first_ + now_; }
-  void print() { flags_.print(now_, std::exchange(text_, {})); }
+  void print() {
+    if (belated_) {
+      belated_->lines += std::exchange(text_, {});
+    } else {
+      flags_.print(now_, std::exchange(text_, {}));
+    }
+  }
+  void print_belated() {
+    if (const auto held = std::exchange(belated_, std::nullopt)) flags_.print(held->at, held->lines);
+  }
   void remark(const std::string& text, std::optional<std::size_t> line = {}) const {
     fmt::print(stderr, "kestrel: {}:{}: {}\n", file_, line.value_or(line_), text);
   }
@@ -230,7 +261,10 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   Unplugged controllers_;
   std::unique_ptr<deploy::Deployment> deployment_;
   std::shared_ptr<protocol::Stack> stack_;
+  const protocol::core::Tap& tap_;
   LostVouches lost_vouches_;
+  std::optional<Belated> belated_;
+  Nanos unconfirmed_since_ = kNever;
   std::optional<Captured> waiting_;
   std::optional<Nanos> first_;  // timestamp, from which the stack's clock counts
   Nanos now_{};

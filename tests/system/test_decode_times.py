@@ -182,6 +182,16 @@ def times(lines):
     return [line["t"] for line in lines if line["ev"] == "deliver"]
 
 
+def with_hellos(kestrel, six, folder, outages):
+    """fc-c is the only computer for 150 ms, and repeats one frame."""
+    faults = [
+        '{kind = "power_cycle", at_ms = 60, for_ms = 5}',
+        *(f'{{kind = "crash", node = "{n}", at_ms = 66, restart_after_ms = 150}}' for n in ("fc-a", "fc-b")),
+        *(f'{{kind = "bus_down", bus = "{bus}", at_ms = {at}, for_ms = {ms}}}' for bus, at, ms in outages),
+    ]
+    return Capture(kestrel, folder, six.read_text(), ", ".join(faults), 0.35)
+
+
 @pytest.mark.parametrize(
     "outages",
     [
@@ -194,13 +204,7 @@ def times(lines):
     ids=["brief", "then a dies", "then b dies", "in turn", "in turn, and a dies"],
 )
 def test_hellos_that_one_bus_misses_move_no_time(kestrel, six, tmp_path, outages):
-    """fc-c is the only computer for 150 ms, and repeats one frame."""
-    faults = [
-        '{kind = "power_cycle", at_ms = 60, for_ms = 5}',
-        *(f'{{kind = "crash", node = "{n}", at_ms = 66, restart_after_ms = 150}}' for n in ("fc-a", "fc-b")),
-        *(f'{{kind = "bus_down", bus = "{bus}", at_ms = {at}, for_ms = {ms}}}' for bus, at, ms in outages),
-    ]
-    capture = Capture(kestrel, tmp_path, six.read_text(), ", ".join(faults), 0.35)
+    capture = with_hellos(kestrel, six, tmp_path, outages)
     heard, remarks = capture.decode(capture.exported)
     assert essence(heard)[-400:] == essence(capture.history)[-400:] and "null" not in remarks
     assert times(heard)[-400:] == pytest.approx(times(capture.history)[-400:], abs=100)
@@ -209,6 +213,16 @@ def test_hellos_that_one_bus_misses_move_no_time(kestrel, six, tmp_path, outages
         (at + 10**9 * (interface == "can1"), interface, frame) for at, interface, frame in capture.bench
     ]
     assert [t - BENCH_US - 10**15 for t in times(capture.decode(apart)[0])] == times(heard)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the first frames are placed before any shows how far the clocks are apart"
+)
+def test_unrelated_clocks_that_begin_with_one_bus_down_are_not_set_back(kestrel, six, tmp_path):
+    capture = with_hellos(kestrel, six, tmp_path, [("a", 63, 24)])
+    begin = BENCH_US + 10**15 + 66_000
+    apart = [(at - 10**9 * (bus == "can1"), bus, frame) for at, bus, frame in capture.bench if at > begin]
+    assert "set back" not in capture.decode(apart)[1]
 
 
 def test_a_series_that_is_sent_once_on_each_bus_moves_no_time(calm):
@@ -247,6 +261,32 @@ def test_a_restart_does_not_claim_that_the_old_era_ended_where_the_listener_stoo
     assert doubt in remarks
     before_its_view = [one for one in capture.exported if one[0] <= 10**15 + heard[out]["t"]]
     assert doubt in capture.decode(before_its_view)[1]
+
+
+@pytest.mark.parametrize("at_ms", [50.05, 50.1, 50.15, 50.2])
+def test_a_vouch_that_comes_after_the_members_gave_up_delivers_nothing(
+    kestrel, six, history_of, tmp_path, at_ms
+):
+    """fc-a is away, and fc-c misses fc-b's last vouch. Its own comes when the cut is over."""
+    faults = (
+        '{kind = "crash", node = "fc-a", at_ms = 30, restart_after_ms = 20},'
+        f'{{kind = "link_down", node = "fc-c", at_ms = {at_ms}, for_ms = 25}}'
+    )
+    capture = Capture(kestrel, tmp_path, six.read_text(), faults, 0.15)
+    heard, remarks = capture.decode(capture.exported)
+    made = {line["pos"] for line in history_of(tmp_path / "run", "--event", "deliver,view")}
+    assert {line["pos"] for line in heard if "pos" in line} <= made
+    (out,) = [index for index, line in enumerate(heard) if line["ev"] == "excluded"]
+    assert f"positions from {heard[out - 1]['pos'] + 1} on may have been used" in remarks
+    for cut_us in range(75_000, 80_000, 250):
+        heard, _ = capture.decode([one for one in capture.exported if one[0] < 10**15 + cut_us])
+        assert {line["pos"] for line in heard if "pos" in line} <= made
+
+
+def test_what_is_confirmed_after_a_long_outage_is_delivered_if_the_group_goes_on(kestrel, six, tmp_path):
+    outage = '{kind = "bus_down", bus = "both", at_ms = 50.2, for_ms = 40}'
+    capture = Capture(kestrel, tmp_path, six.read_text(), outage, 0.15)
+    assert essence(capture.decode(capture.exported)[0]) == essence(capture.history)
 
 
 def test_a_changed_resume_is_decoded_by_its_folder(kestrel, six, history_of, tmp_path):

@@ -128,6 +128,21 @@ def test_a_worker_that_outlives_its_program_does_not_hold_the_run_up(play, heate
         (tmp_path / "heater.py.fifo").write_text("")
 
 
+def test_python_says_that_an_injected_fault_had_no_effect(binary, six, environment, tmp_path):
+    script = (
+        "import kestrel\n"
+        f"with kestrel.Simulation('{six}', out='{tmp_path}/run', duration_s=3600, realtime=True) as run:\n"
+        "    for _ in range(2): run.inject(kestrel.Fault('crash', node='imu'))"
+    )
+    done = subprocess.run(
+        [sys.executable, "-c", script],
+        env=environment | {"KESTREL": str(binary)},
+        capture_output=True,
+        text=True,
+    )
+    assert done.returncode == 0 and done.stderr.count("crash had no effect") == 1, done.stderr
+
+
 def ending_as_it_loads(heater, tmp_path, start, how, wrapped=False):
     """Gives the vehicle, and a scenario that restarts the heater."""
     before = f"""

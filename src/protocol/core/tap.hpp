@@ -21,6 +21,8 @@ class Tap : public Node {
                   [&](Seat seat) { nodes |= only(context_.plan.computers[seat]); });
     return nodes;
   }
+  // For how long members are sure to wait for a majority.
+  [[nodiscard]] Nanos patience() const { return context_.timing.stall - context_.timing.hello / 2; }
   [[nodiscard]] bool outranks_vouches(const can::Frame& frame) const {
     return context_.plan.is_urgent(frame);
   }
