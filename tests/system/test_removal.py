@@ -5,6 +5,7 @@ import tomllib
 import pytest
 from cases import to_toml
 from runs import summary_of
+from sketches import crash, stream, write_scenario, write_vehicle
 
 
 def run(kestrel, tmp_path, vehicle, duration_s, faults):
@@ -45,3 +46,14 @@ def test_nine_computers_that_miss_twenty_members_reach_a_verdict_and_stop_pollin
     files = root / "tests/system/poll_storm_vehicle.toml", root / "tests/system/poll_storm.toml"
     promises = simulate(*files)["promises"]
     assert promises["no_silent_failure"]["verdict"] == "held"
+
+
+@pytest.mark.parametrize("removal_ms, gap_ms", [(20, 7), (20, 9), (14, 8), (10, 5), (8, 0)])
+def test_a_lone_computer_removes_a_node_in_time_when_nobody_is_left_to_acknowledge(
+    simulate, tmp_path, removal_ms, gap_ms
+):
+    streams = [stream(f"{node}.state", node, 1) for node in ("n0", "n1")]
+    vehicle = write_vehicle(tmp_path, ["fc"], ["n0", "n1"], *streams, bound=f"removal_ms = {removal_ms}")
+    for at_ms in 100, 100.7, 101.4, 102.1:
+        scenario = write_scenario(tmp_path, 0.2, crash("n0", at_ms), crash("n1", at_ms + gap_ms))
+        assert 0 < simulate(vehicle, scenario)["max_removal_us"] <= 1000 * removal_ms
