@@ -215,14 +215,16 @@ def test_hellos_that_one_bus_misses_move_no_time(kestrel, six, tmp_path, outages
     assert [t - BENCH_US - 10**15 for t in times(capture.decode(apart)[0])] == times(heard)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the first frames are placed before any shows how far the clocks are apart"
-)
-def test_unrelated_clocks_that_begin_with_one_bus_down_are_not_set_back(kestrel, six, tmp_path):
-    capture = with_hellos(kestrel, six, tmp_path, [("a", 63, 24)])
-    begin = BENCH_US + 10**15 + 66_000
-    apart = [(at - 10**9 * (bus == "can1"), bus, frame) for at, bus, frame in capture.bench if at > begin]
-    assert "set back" not in capture.decode(apart)[1]
+@pytest.mark.xfail(strict=True, reason="only a frame that both show tells how far the clocks are apart")
+def test_unrelated_clocks_that_share_no_frame_are_not_set_back(calm):
+    def shows(at_us, interface):
+        return (at_us < 100_000) == (interface == "can0")
+
+    frames = [one for one in calm.bench if shows(one[0] - calm.bench[0][0], one[1])]
+    assert (
+        "set back"
+        not in calm.decode([(at - 10**9 * (bus == "can1"), bus, frame) for at, bus, frame in frames])[1]
+    )
 
 
 def test_a_series_that_is_sent_once_on_each_bus_moves_no_time(calm):
