@@ -32,3 +32,6 @@ It now waits 1 ms more if a beat has passed and no vouch differs. Of 3,000 seeds
 
 **What is left,** of 18 failures in 20,000 runs from seed 93000000, all shrunk: most are [K39](k39-exclusion-reported-late-under-a-jam.md), and the rest the gates' choice of a cable that only a failed node needs. Without a guardian there is no
 watchdog either, so a paused computer keeps its cable for as long as it is paused (seeds 94000544, 94000554 and 94001292, with `--no-guardian --kinds link_down,split,bus_down,babble,burst,pause,crash`). Its software does not run, so the protocol cannot mend that.
+
+A tester's lead is of the gates' kind too. At 125 kbit/s, a needed computer that was error-passive and could not send on one bus rested for longer than the gates' window between attempts. So they never shut that bus, and
+the group stood for 450 ms, by which time that computer's errors had about reached bus-off. It was traced, and no fix was tried.

@@ -11,3 +11,6 @@
 **A shy computer.** A model that wrote stricter tests found that two cuts of 0.5 ms hold attitude for 4.9 ms on `long-messages`. A computer that has been cut off lets the others vouch first, and stood at the first vouch
 that differed, although that was the wrong one. It now waits for the rest of the round, and attitude takes 0.8 ms. A computer that really has missed a frame stands 0.3 ms later.
 Test: `test_a_computer_that_missed_nothing_in_a_cut_does_not_stand_for_anothers_fork`.
+
+**The test's scenario, traced.** It now takes 3.9 ms. A computer babbles for 0.1 ms just after a submit, so that message goes as a stray. No round of vouches follows a stray, so it waits for the next beat, and a burst beside aimed flips holds that up for 1 ms.
+A round for a stray that is still on time would cure this input. But every computer would have to wake for strays, and the analysis count a round for each, on a vehicle that has no room for one. It was not built.

@@ -97,3 +97,13 @@ def test_short_bursts_do_not_keep_a_majority_waiting_for_a_dead_computer(
     bursts = fault("burst", 150, frames=frames, every_ms=every_ms)
     restarts = [crash(node, 200, restart_after_ms=10) for node in ("c0", "c1")]
     simulate(vehicle, write_scenario(tmp_path, 0.6, crash("c2", 100), bursts, *restarts))
+
+
+@pytest.mark.parametrize("after_ms", [-2, -1, 0.5, 2])
+def test_a_disk_is_not_blank_after_a_reboot_at_its_late_first_join(simulate, history_of, tmp_path, after_ms):
+    vehicle = write_vehicle(tmp_path, COMPUTERS, [], stream("state", "fc-b", 5))
+    late = {"kind": "link_down", "node": "fc-c", "for_ms": 100, "at_power_on": True}
+    simulate(vehicle, write_scenario(tmp_path, 0.2, late))
+    at_ms = history_of(tmp_path / "run", "--event", "view", "--node", "fc-c")[0]["t"] / 1000 + after_ms
+    faults = late, crash("fc-c", at_ms, restart_after_ms=20), crash("fc-a", at_ms)
+    assert simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))["group_restarts"] == 1
