@@ -176,3 +176,4 @@ The same model then read what others changed after cb807c0b.
 | `data_test`, `receipts_test`, `log_bench.hpp`, `stored.py` | As strict. They follow a name. |
 | `kestrel check` counts a stream's rate afresh in a surge too | Stricter, and right: only a stream that exceeds its rate loses its deadlines. The outside checker now does the same. |
 | `Order.CatchesAHole…`, `Restart.AHoleThatNoViewEnds…`, `test_resumed_bound`, the outside checker's `leave-time` | This model's own, so they have had no second reader. The first three are stricter. The last lets a leaver [wait for its outcomes](bugs/K20.md). |
+| `quick_swaps/nine-computers` | Its swaps were moved 1.5% apart, to stay inside Durability's limit. A tester ruled that justified but gentler, since it passed by its seed. It now has its first times again, and eight more seeds. |

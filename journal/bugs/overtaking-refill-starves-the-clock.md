@@ -13,6 +13,8 @@ Kestrel-9 has no such rank.
 | Rank markers and readings above the refill. | They would then go before prompt data too, always, on every vehicle that needs under 80% of the channel. |
 | A second identifier for an overdue reading, beside the overtaking ask's. | This is the fix to build. It moves the identifiers of those vehicles, and came too late to be tested. |
 
+Identifiers that are free, and so would move none, outrank the vouches. Sharing the ask's would add to every reply, which is within 1% of its limit.
+
 The third rank stays, since it keeps accepted messages, and `late` means only "not provably on time".
 
 **Test.** `test_a_refill_of_last_copies_leaves_the_clocks_their_bound`, expected to fail.

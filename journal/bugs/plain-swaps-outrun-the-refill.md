@@ -49,7 +49,7 @@ of 8-byte messages win back only 3%. The rest can come only from prompt data.
 
 A second script drew 250 harsher plans: short logs, often only 8-byte prompt messages, one in eight with a power cycle. 100 lost data.
 
-**Fix.** When more than f disks lack an entry, and patient data cannot make up the debt, parts and asks go ahead of all but urgent data. LOSE of the 250 still lose, nearly all with a power cycle, a
+**Fix.** When more than f disks lack an entry, and patient data cannot make up the debt, parts and asks go ahead of all but urgent data. 31 of the 250 still lost, nearly all with a power cycle, a
 computer that flaps, or swaps within 60,000 bit times of each other.
 
 **Cost.** In about 110 of the 250 the control class is now late, and in 20 more than before a rejoin is. About one campaign run in 1,000 newly misses a control deadline. On a vehicle with that rank, no stream
@@ -62,5 +62,40 @@ but the urgent has a bound under `all`. Three ranks share the identifiers of two
 - Light vehicles do not have spare time enough. Of 114 plans at 3% to 22% load, 44 lost data with no pressing, 21 with it, and 14 with the third rank. So their patient data still has no bound under `all`.
 - The moved identifiers showed that a computer took another plan's beats for asks, and founded a second group. The joiner now sees every frame of a vouch's size.
 
-**Tests.** `…without_patient_data[no-patient-data]` and `[power-cycle]` now pass. `[short-log]` and `[new-disk-flaps]` are still expected to fail. The swaps of `nine-computers` are 1.5% further apart: longer data
-frames had put them past the checker's limit, and that is the first step of 0.1% that is inside it.
+**Tests.** `…without_patient_data[no-patient-data]` and `[power-cycle]` now pass. `[short-log]` and `[new-disk-flaps]` are still expected to fail.
+
+## Stages, and a false credit
+
+**Found by** a tester (a model): longer data frames had made `nine-computers` lose data at 4 seeds of 20, even with its swaps moved 1.5% apart. The other causes came from traces of the 31 plans.
+
+| cause | fix |
+| --- | --- |
+| A disk wrote a page only at its end. A power cut or a moment's absence cost it up to 24,000 bit times of copying. | A new disk writes and syncs each stage as it passes. |
+| Each of those syncs, and each page's, was announced. | They are not. |
+| A sender's crash cost up to 5,900 bit times of its page, and all of a short one. | Stages are parts of the page's own length: eighths for the last 512 entries, or else quarters. |
+| A blank disk's needs were added to those of a refill that a power cycle had broken off. Each page then paid twice, and the refill never pressed. | Only what is not listed is added. |
+| The third rank's lead of 4,000 bit times was less than one swap costs. | It is 8,000 once more than f disks are lost. |
+
+**Result.** 25 of the 250 lose 3,524 messages, against 31 and 7,589, and 92 and 15,019 at cb807c0b. One of the 25 is new. 13 have a power cycle, and 7 a computer that flaps.
+`nine-computers` has its first times back, and loses nothing at 40 seeds.
+
+**Cost.** A new disk syncs up to eight times for a page. A refill's last two pages are 1% longer. Control is late in 117 of the plans, against 112.
+
+**The fix caused a bug,** which the campaign found before it landed: 67 of 11,000 runs newly failed. A census in mid-page found the first stages on the new disk. They earned no credit, the asker asked
+from their end, and the server sent most of each later page twice. A census now credits them, and an ask from within the page under way is dropped.
+
+**Tried.**
+
+- Eighths in every page slow a refill by 1%, and Kestrel-9 then lost data as a sensor flapped. Sixths lost two other plans of the tests.
+- Pressing a census as soon as a blank disk gives notice made that disk the asker, and lost two plans too.
+- Overtaking at once and in full saved only 3 of the 31, and made control late in 63 more. So the time of overtaking is not what limits it.
+- Overtaking while a computer joins saves 4 more, but makes 9 more rejoins late, and then more than f disks are lost at once in 4 more.
+- A lead beside a computer that flaps, keeping the debt while it is away, and charging for pages that it missed each saved one plan or none.
+
+**Open, and not shown to be impossible.** A plain frame takes 114 bit times for 8 bytes. No CAN frame holds more than 96 bits in about 135, and an entry needs about 70, so the densest page could gain 14%. Ours gain 3% to 6%.
+A power cycle idles the bus for about 20,000 bit times, which Durability counts as spare. So any log under 140,000 bit times needs data's time, or copying without a group, and Kestrel has only the first.
+`[short-log]` is 16,600 bit times of log with two snapshots and two dead senders, and now loses 26 messages for 38. In `[new-disk-flaps]` the swaps and the flapping cost four computers their quorum again and again,
+and each restart wipes the debt. Vehicles above 80% have the stages, but still no third rank.
+
+**Tests:** `test_nine_computers_outlive_their_swaps_at_other_seeds`, `test_the_start_of_a_page_outlives_a_power_cut`, `test_a_swap_in_a_refill_that_a_power_cycle_broke_off_pays_for_no_page_twice`,
+`test_a_refill_presses_for_no_debt_that_it_does_not_owe[a census in mid-page]`.

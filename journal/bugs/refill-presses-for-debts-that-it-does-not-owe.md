@@ -12,7 +12,8 @@
 | A blank disk was dated from its computer's first join, if no census had ended since. | It is dated from its own return. |
 | While data waited, the debt grew at a share that the bus did not have. | It grows by no more than transfers have taken. |
 
-**Result.** RESULT
+**Result.** 48 of the 121 still failed. With the round's other fixes 354 of the 20,000 did, and 340 after [the refill's stages](plain-swaps-outrun-the-refill.md#stages-and-a-false-credit).
+That is still 60 more than on 0.4.0. Of the 354, 0.4.0 passes 164: in about 85 a refill pressed and data was late, most with three or more disks lost.
 
 **Cost.** More snapshots and censuses in a refill.
 

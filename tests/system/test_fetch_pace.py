@@ -61,4 +61,4 @@ def test_fetches_beside_one_swap_cost_no_deadline(fetch_often, root, tmp_path):
 def test_a_replay_ends_on_a_slow_bus_that_is_rarely_idle(fetch_often, root):
     """Its answers wait for longer than a lost one is awaited on an idle bus."""
     vehicle = (root / "tests/system/rarely-idle.toml").read_text()
-    assert fetch_often(vehicle, "replay(self.end - 100, self.end)", 1000, 6)
+    assert fetch_often(vehicle, "replay(self.end - 100, self.end)", 1000, 6)[0] < 2500
