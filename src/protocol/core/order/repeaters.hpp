@@ -9,30 +9,36 @@
 
 namespace kestrel::protocol::core {
 
-inline constexpr int kWarningSize = 2;  // of such a frame, which is a life-sign
+inline constexpr int kWarningSize = 2;      // of such a frame, which is a life-sign
+inline constexpr int kWarningBeats = 0x7f;  // the bits that count the beats since it fell due, from 1
 
 class Repeaters {
  public:
   Repeaters(const Plan& plan, Arena& arena) : runs_(arena.take<Run>(plan.nodes)) {}
 
-  void on_void(const Plan& plan, NodeId node, Nanos at) {
+  // `last` is when the log last moved. A warning says for how many beats it has been `due`.
+  void on_void(const Plan& plan, const Standstills& standstills, NodeId node, int due, Nanos last, Nanos at) {
     Run& run = runs_[node];
     const auto now = static_cast<Tick>(ticks(at));
-    if (!goes_on(plan, node, now)) run.first = now;
-    if (between(run.first, now) > kLongest) run.first = now - kLongest;
-    run.last = now;
+    int lasted = goes_on(plan, node, standstills.since(plan, last, at), at) ? between(run.first, now) : 0;
+    lasted = std::max(lasted, ticks(due * plan.timing.beat));
+    if (is_steady(plan, lasted))
+      lasted = ticks(std::min(at - standstills.backdated(plan, at - lasted * kTick), kLongest * kTick));
+    run = {static_cast<Tick>(now - lasted), now};
     running_ |= only(node);
   }
   // A joiner has rinsed, and in a wrong log any frame may be void.
   void keep_only(NodeSet nodes) { running_ &= nodes; }
-  bool may_have_wrapped(const Plan& plan, const StreamPlan& stream, Nanos at) {
-    return contains(running_, stream.sender) && has_lasted(plan, stream, static_cast<Tick>(ticks(at)));
+  bool may_have_wrapped(const Plan& plan, const Standstills& standstills, const StreamPlan& stream,
+                        Nanos last, Nanos at) {
+    return contains(running_, stream.sender) &&
+           has_lasted(plan, stream, standstills.since(plan, last, at), at);
   }
 
  private:
   using Tick = std::uint16_t;  // about a millisecond, to spare a sensor's memory
+  static constexpr Nanos kTick{1 << 20};
   static constexpr int kLongest = 30'000;
-  static constexpr int kBeatsToVoid = 5;  // for which a guardian may hold a babbler's first frames
 
   // Of one node's void frames.
   struct Run {
@@ -43,16 +49,24 @@ class Repeaters {
   static int ticks(Nanos time) { return static_cast<int>(time.count() >> 20); }
   static int between(Tick from, Tick to) { return static_cast<Tick>(to - from); }
 
-  [[gnu::noinline]] bool goes_on(const Plan& plan, NodeId node, Tick now) {
-    if (between(runs_[node].last, now) > ticks(longest_silence(plan))) running_ &= ~only(node);
+  // A sound member's frames are void now and then, but hardly a beat apart.
+  static bool is_steady(const Plan& plan, int lasted) {
+    return lasted >= std::max(ticks(plan.timing.beat), 2);
+  }
+
+  // No run ends while the log stands still, which it has `since` then.
+  [[gnu::noinline]] bool goes_on(const Plan& plan, NodeId node, Nanos since, Nanos at) {
+    if (between(runs_[node].last, static_cast<Tick>(ticks(at))) > ticks(at - since + longest_silence(plan)))
+      running_ &= ~only(node);
     return contains(running_, node);
   }
-  // A sound member's frames are void now and then, but hardly a beat apart.
-  [[gnu::noinline]] bool has_lasted(const Plan& plan, const StreamPlan& stream, Tick now) {
+  // Its sender may have been silent at first, for as long as it can be and stay a member.
+  [[gnu::noinline]] bool has_lasted(const Plan& plan, const StreamPlan& stream, Nanos since, Nanos at) {
     const Run& run = runs_[stream.sender];
-    const int needed = std::min(ticks(stamp_lasts(stream) - kBeatsToVoid * plan.timing.beat), kLongest);
-    return goes_on(plan, stream.sender, now) && between(run.first, now) >= needed &&
-           between(run.first, run.last) >= std::max(ticks(plan.timing.beat), 2);
+    const int needed = std::min(ticks(stamp_lasts(stream) - longest_silence(plan)), kLongest);
+    return goes_on(plan, stream.sender, since, at) &&
+           between(run.first, static_cast<Tick>(ticks(at))) >= needed &&
+           is_steady(plan, between(run.first, run.last));
   }
 
   std::span<Run> runs_;

@@ -13,16 +13,32 @@ constexpr Nanos longest_silence(const Plan& plan) { return (plan.quiet_beats + 2
 
 class Standstills {
  public:
+  void on_new_log(Nanos at) { followed_from_ = calm_at_ = at; }
   // The log has moved at `at`, for the first time since `last`.
-  void on_progress(const Plan& plan, Nanos last, Nanos at) {
-    if (at < last + plan.timing.stall) return;
-    if (last >= ended_ + longest_silence(plan)) began_ = last;
-    ended_ = at;
+  void on_progress(const Plan& plan, Nanos last, Nanos last_error, Nanos at) {
+    if (at >= last + plan.timing.stall) {
+      if (last >= ended_ + longest_silence(plan)) began_ = last;
+      ended_ = at;
+    }
+    if (at >= std::max(last_error, ended_ + longest_silence(plan)) + plan.timing.stall) calm_at_ = at;
   }
+  // From when a babbler may have gone unnoticed.
+  [[nodiscard]] Nanos since(const Plan& plan, Nanos last, Nanos at) const {
+    return at < ended_ + longest_silence(plan) ? began_ : last;
+  }
+  // A frame may have been failing since the bus was last calm, and only once it has lost its stamp does its
+  // sender warn of it.
   [[nodiscard]] bool may_have_wrapped(const Plan& plan, const StreamPlan& stream, Nanos last,
                                       Nanos at) const {
-    const Nanos since = at < ended_ + longest_silence(plan) ? began_ : last;
-    return at >= since + plan.timing.stall && at - since + longest_silence(plan) >= 2 * stamp_lasts(stream);
+    const Nanos from = since(plan, last, at);
+    if (at < from + plan.timing.stall) return false;
+    const Nanos lasts = stamp_lasts(stream);
+    return at - std::max(std::min(calm_at_, from), from - lasts) + longest_silence(plan) >= 2 * lasts;
+  }
+  // The earliest that void frames may have begun, if the first was seen at `first`.
+  [[nodiscard]] Nanos backdated(const Plan& plan, Nanos first) const {
+    if (first < followed_from_ + longest_silence(plan)) return kLongAgo;
+    return std::min(first, since(plan, first, first));
   }
   // The log stands still, or is working off what that held up.
   [[nodiscard]] bool is_recent(const Plan& plan, Nanos last, Nanos at) const {
@@ -33,6 +49,8 @@ class Standstills {
   // Those with too little between them to remove a babbler count as one.
   Nanos began_ = kLongAgo;
   Nanos ended_ = kLongAgo;
+  Nanos calm_at_ = kLongAgo;  // the log moved, well after any error or standstill
+  Nanos followed_from_ = kLongAgo;
 };
 
 }  // namespace kestrel::protocol::core
