@@ -22,7 +22,7 @@ class Repeaters {
     const auto now = static_cast<Tick>(ticks(at));
     int lasted = goes_on(plan, node, standstills.since(plan, last, at), at) ? between(run.first, now) : 0;
     lasted = std::max(lasted, ticks(due * plan.timing.beat));
-    if (is_steady(plan, lasted))
+    if (is_steady(plan, lasted) || standstills.is_new_log(plan, at))
       lasted = ticks(std::min(at - standstills.backdated(plan, at - lasted * kTick), kLongest * kTick));
     run = {static_cast<Tick>(now - lasted), now};
     running_ |= only(node);

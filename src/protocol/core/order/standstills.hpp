@@ -35,9 +35,13 @@ class Standstills {
     const Nanos lasts = stamp_lasts(stream);
     return at - std::max(std::min(calm_at_, from), from - lasts) + longest_silence(plan) >= 2 * lasts;
   }
+  // It knows nothing of what came before, and no beat has had to remove a babbler since.
+  [[nodiscard]] bool is_new_log(const Plan& plan, Nanos at) const {
+    return at < followed_from_ + longest_silence(plan);
+  }
   // The earliest that void frames may have begun, if the first was seen at `first`.
   [[nodiscard]] Nanos backdated(const Plan& plan, Nanos first) const {
-    if (first < followed_from_ + longest_silence(plan)) return kLongAgo;
+    if (is_new_log(plan, first)) return kLongAgo;
     return std::min(first, since(plan, first, first));
   }
   // The log stands still, or is working off what that held up.
