@@ -86,7 +86,7 @@ from their end, and the server sent most of each later page twice. A census now 
 
 **Tried.**
 
-- Eighths in every page slow a refill by 1%, and Kestrel-9 then lost data as a sensor flapped. Sixths lost two other plans of the tests.
+- Eighths in every page slow a refill by 1%, and Kestrel-9 then lost data as a sensor flapped. Sixths kept less than quarters of a page that was cut short early.
 - Pressing a census as soon as a blank disk gives notice made that disk the asker, and lost two plans too.
 - Overtaking at once and in full saved only 3 of the 31, and made control late in 63 more. So the time of overtaking is not what limits it.
 - Overtaking while a computer joins saves 4 more, but makes 9 more rejoins late, and then more than f disks are lost at once in 4 more.

@@ -13,7 +13,8 @@
 | While data waited, the debt grew at a share that the bus did not have. | It grows by no more than transfers have taken. |
 
 **Result.** 48 of the 121 still failed. With the round's other fixes 354 of the 20,000 did, and 340 after [the refill's stages](plain-swaps-outrun-the-refill.md#stages-and-a-false-credit).
-That is still 60 more than on 0.4.0. Of the 354, 0.4.0 passes 164: in about 85 a refill pressed and data was late, most with three or more disks lost.
+That is still 60 more than on 0.4.0. Of the 354, 0.4.0 passes 164: in 88 a refill pressed and data was late, in 60 of those with three or more swaps.
+Of 6,000 fresh seeds from 97000000, 95 fail, against 106 at cb807c0b and 72 on 0.4.0.
 
 **Cost.** More snapshots and censuses in a refill.
 
