@@ -34,3 +34,6 @@ all the time below the data. Three: [a blank, a missing and a failing disk](old-
 The rest are carries or restarts at 125 kbit/s beside further faults.
 
 **Tests.** `test_a_snapshot_that_the_backlog_of_an_outage_has_spoilt_is_soon_replaced`, `test_a_slow_bus_restarts_with_two_rinses`, and `test_no_computer_answers_a_plea_from_before_the_founding`, which replaces the test that only one does.
+
+**A tester's lead,** which the code before the blocks of era numbers passed. Of six computers at 125 kbit/s one had a blank disk, and the caller rebooted in the founding. It was heard but could not yet back the next call, which
+therefore had skipped too little, and was replaced only after 47 ms. The group was back 19 ms late. It was traced, and no fix was tried.

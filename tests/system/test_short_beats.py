@@ -60,6 +60,17 @@ def test_no_computer_answers_a_plea_from_before_the_founding(kestrel, tmp_path):
     assert "plea" in trace and "anchor" not in after_founding
 
 
+@pytest.mark.parametrize("at_ms", [200, 215, 400])
+def test_one_of_five_computers_answers_a_plea(kestrel, tmp_path, at_ms):
+    """The sensor starts just after a founding, or long after."""
+    computers = [f"c{n}" for n in range(5)]
+    vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000", bound="removal_ms = 160")
+    restarts = [crash(node, 100, restart_after_ms=20) for node in computers[:3]]
+    scenario = write_scenario(tmp_path, 0.7, *restarts, crash("imu", 100, restart_after_ms=at_ms - 100))
+    trace = kestrel("run", vehicle, scenario, "--in-process", "--trace", "--out", tmp_path / "run").stdout
+    assert len(set(re.findall(r"anchor +(c\d)", trace.rpartition("founding")[2]))) == 1
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K40: giving an era up takes 5,500 bit times")
 def test_a_failed_computer_is_out_in_time_although_the_quorum_returns_without_votes(recovery):
     promises = recovery(3, 1, [50] * 4, ("c0", 100, 400), ("c1", 101, 30))
