@@ -6,7 +6,7 @@
 
 **Cause.** A local resume asked only for the first accept of the last part, as if only gathered disks could be copies.
 
-**Fix.** It asks for the last one too. The manual gives the order in which to copy. A run of 0.4.0 keeps the old rule, since its syncs could be put off, and it must resume after a real power loss.
+**Fix.** It asks for the last one too. The manual says to copy a vehicle that is stopped. A run of 0.4.0 keeps the old rule, since its syncs could be put off, and it must resume after a real power loss.
 
 **Cost.** Such a copy cannot be resumed. It still opens.
 

@@ -12,3 +12,7 @@ A flag for "resumed" would have missed the second resume.
 **Cost.** A finished shard that is resumed once too often makes the others follow. One optional key in a ledger's first line.
 
 **Tests.** `test_shards_in_one_folder_resume_with_a_change`, and `test_a_shard_that_was_cut_short_is_resumed_alone_or_with_the_others`, which guards what already worked.
+
+**A tester of the fix (a model) found two more.** A shard with no vehicles cannot resume, and blocked the merge (empty-shard-blocks-the-merge-for-good); it is now left out of the comparison.
+A shard that was first resumed without a ledger had no count, ever after (merge-passes-a-stale-shard-that-had-no-ledger); it now takes one from its vehicles' records. One whose vehicles are all new still has none.
+The tests are `test_a_shard_without_vehicles_need_not_be_resumed` and `test_shards_of_a_fleet_that_ran_whole_resume_in_step`.

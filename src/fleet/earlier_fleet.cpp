@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "record/chunk_file.hpp"
+#include "record/reader.hpp"
 #include "sim/admission.hpp"
 #include "sim/earlier_runs.hpp"
 #include "sim/run_folder.hpp"
@@ -52,6 +53,20 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
     const Member member = spec.member(static_cast<int>(item));
     sim::admit(member.job, member.options);
   }
+}
+
+shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> items) {
+  constexpr shard::Resumes kUnknown{0, 1'000'000};
+  shard::Resumes known{kUnknown.most, 0};
+  for (const std::uint64_t item : items) {
+    const std::filesystem::path run = spec.folder / folder_name(item);
+    if (!sim::holds_run(run)) continue;
+    const std::vector<record::Part> parts = record::Reader(run).parts();
+    known.least =
+        std::min(known.least, static_cast<int>(std::ranges::count_if(parts, &record::Part::finished)));
+    known.most = std::max(known.most, static_cast<int>(parts.size()));
+  }
+  return known.least <= known.most ? known : kUnknown;
 }
 
 fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {

@@ -43,7 +43,8 @@ class Fleet {
     if (spec.resume && !items_.empty()) earlier_.emplace(spec, items_);
     if (spec.shard) {
       const shard::Earlier again = spec.has_programs ? shard::Earlier::discard : shard::Earlier::resume;
-      ledger_.emplace(spec.folder, merged_.job, *spec.shard, spec.resume ? shard::Earlier::supersede : again);
+      ledger_.emplace(spec.folder, merged_.job, *spec.shard, spec.resume ? shard::Earlier::supersede : again,
+                      spec.resume ? next_resume(spec, items_) : shard::Resumes{});
       items_ = ledger_->pending();
       merged_.results = ledger_->results();
       if (!merged_.results.empty())

@@ -13,6 +13,9 @@
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::shard {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resumes, least, most)
+
 namespace {
 
 namespace fs = std::filesystem;
@@ -21,14 +24,6 @@ using vehicle::InputError;
 constexpr int kVersion = 1;
 constexpr int kMaxShards = 100'000;
 constexpr const char* kMarker = ".kestrel-shards";
-
-// How often a fleet has been resumed. A shard that was cut short may be resumed just to finish, so it is a
-// range.
-struct Resumes {
-  int least = 0;
-  int most = 0;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Resumes, least, most)
 
 struct Header {
   Job job;
@@ -96,10 +91,9 @@ bool is_finished(const Job& job, Shard shard, const std::map<std::uint64_t, Json
   return item >= job.items;
 }
 
-Resumes resumes_after(const fs::path& ledger) {
-  constexpr int kUnknown = 1'000'000;
+Resumes resumes_after(const fs::path& ledger, Resumes otherwise) {
   const Contents earlier = read_ledger(ledger);
-  if (!earlier.header) return {0, kUnknown};
+  if (!earlier.header) return otherwise;
   const auto& [job, shard, resumes] = *earlier.header;
   return {resumes.least + (is_finished(job, shard, earlier.results) ? 1 : 0), resumes.most + 1};
 }
@@ -160,7 +154,7 @@ fs::path ledger_of(const fs::path& folder, Shard shard) {
   return folder / fmt::format("shard-{}-of-{}.jsonl", shard.index, shard.count);
 }
 
-Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earlier)
+Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earlier, Resumes unlisted)
     : path_(ledger_of(folder, shard)) {
   claim_folder(folder);
   for (const fs::path& other : ledgers_in(folder)) {
@@ -176,7 +170,7 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
   if (flock(fileno(file_.get()), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
     throw InputError(fmt::format("shard {} is already running in {}", shard.name(), folder.string()));
   }
-  const Resumes resumes = earlier == Earlier::supersede ? resumes_after(path_) : Resumes{};
+  const Resumes resumes = earlier == Earlier::supersede ? resumes_after(path_, unlisted) : Resumes{};
   // New lines must not run on from a torn one.
   fs::resize_file(path_, earlier == Earlier::resume ? read_ledger(path_).ended_bytes : 0);
   Contents contents = read_ledger(path_);
@@ -219,7 +213,8 @@ Merged merge(std::span<const fs::path> folders) {
       if (!contents.header) continue;
       if (!first) first = contents.header;
       expect_same(*contents.header, *first, path);
-      resumed.emplace_back(contents.header->shard, contents.header->resumes);
+      if (std::cmp_less_equal(contents.header->shard.index, first->job.items))  // or it has no items
+        resumed.emplace_back(contents.header->shard, contents.header->resumes);
       merged.results.merge(contents.results);
       for (const auto& [item, result] : contents.results) {
         if (is_same(result, merged.results.at(item))) continue;
@@ -236,10 +231,11 @@ Merged merge(std::span<const fs::path> folders) {
   for (Shard shard{1, first->shard.count}; shard.index <= shard.count; ++shard.index) {
     if (!is_finished(merged.job, shard, merged.results)) merged.missing.push_back(shard.name());
   }
-  if (const auto behind = std::ranges::min(resumed, {}, [](const auto& one) { return one.second.most; });
-      std::ranges::any_of(resumed, [&](const auto& one) { return one.second.least > behind.second.most; })) {
+  for (const auto& [shard, resumes] : resumed) {
+    const auto ahead = [most = resumes.most](const auto& other) { return other.second.least > most; };
+    if (std::ranges::none_of(resumed, ahead)) continue;
     throw InputError(
-        fmt::format("shard {} has been resumed less often than another; resume it too", behind.first.name()));
+        fmt::format("shard {} has been resumed less often than another; resume it too", shard.name()));
   }
   return merged;
 }

@@ -45,11 +45,20 @@ struct Job {
 // What becomes of the results that a ledger already holds. A fleet's next part supersedes them.
 enum class Earlier : std::uint8_t { resume, discard, supersede };
 
+// How often a fleet has been resumed. A shard that was cut short may be resumed just to finish, so it is a
+// range.
+struct Resumes {
+  int least = 0;
+  int most = 0;
+};
+
 // FOLDER/shard-I-of-N.jsonl. Shards may share a folder. One process at a time holds a ledger.
 class Ledger {
  public:
   // Starts or resumes. Throws InputError if the folder holds another job, or is not ours to write.
-  Ledger(const std::filesystem::path& folder, const Job& job, Shard shard, Earlier earlier = Earlier::resume);
+  // `unlisted` counts this resume where there is no earlier ledger to supersede.
+  Ledger(const std::filesystem::path& folder, const Job& job, Shard shard, Earlier earlier = Earlier::resume,
+         Resumes unlisted = {});
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   // This shard's items that had no result when the ledger was opened, rising.

@@ -122,7 +122,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
     if (by_hand || admission.roll.hear(node, position.has_value(), position)) continue;
     throw InputError(
         "no disk here has the messages that its last part accepted; if they are on other machines, gather "
-        "them first, and if this is a copy of a running vehicle, copy its record before its disks");
+        "them first, and if this is a backup, take it again while the vehicle is stopped");
   }
   // Before 0.5.0 only this file named the log, and launchers' folders have copies of it.
   if (admission.lineage.empty()) {

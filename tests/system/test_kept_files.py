@@ -27,6 +27,21 @@ def test_shards_in_one_folder_resume_with_a_change(kestrel, six, tmp_path, chang
         kestrel("merge", tmp_path / "fleet")
 
 
+def test_shards_of_a_fleet_that_ran_whole_resume_in_step(kestrel, six, tmp_path):
+    fleet = "fleet", six, *QUICK, "--vehicles", 2, "--out", tmp_path
+    kestrel(*fleet)
+    for index, status in (1, 2), (2, 0), (1, 2), (2, 0):
+        kestrel(*fleet, "--shard", f"{index}/2", "--resume")
+        kestrel("merge", tmp_path, status=status)
+
+
+def test_a_shard_without_vehicles_need_not_be_resumed(kestrel, six, tmp_path):
+    fleet = "fleet", six, *QUICK, "--vehicles", 1, "--out", tmp_path, "--shard"
+    for words in ["1/2"], ["2/2"], ["1/2", "--resume"]:
+        kestrel(*fleet, *words)
+    kestrel("merge", tmp_path)
+
+
 @pytest.mark.parametrize("resumed", [[1], [1, 2]])
 def test_a_shard_that_was_cut_short_is_resumed_alone_or_with_the_others(kestrel, six, tmp_path, resumed):
     fleet = "fleet", six, *QUICK, "--vehicles", 2, "--out", tmp_path, "--shard"

@@ -95,9 +95,9 @@ def test_a_leavers_open_fetch_ends_as_provisional(said_by_leaver, call, first):
         def on_left(self):
             print("left")
         """
-    said = said_by_leaver(program)
-    assert said[-4:] == [f"from {first}", "False", "refused", "left"]
-    assert said.count("True") == said.count("refused"), "every fetch that began has ended"
+    ends_sooner = r"((from \d+,)?True,refused,)*"
+    said = ",".join(said_by_leaver(program))
+    assert re.fullmatch(f"True,{ends_sooner}from {first},False,refused,left", said)
 
 
 @pytest.fixture
