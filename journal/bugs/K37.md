@@ -18,3 +18,6 @@ instead, since the dead and the absent may have confirmed it.
 The questions now end sooner ([K40](K40.md)). In two (92001132, 92002576), two of three computers forked while the third was joining or paused. A joiner could say that it has vouched for nothing since its snapshot, but that is
 a new rule of safety, and was not built without its model. In three (92004380, 92001385, 81016516) a computer could hardly send, beside a fault of the other bus. Seeds 230200127, 230201182 and 230202418 no longer fail,
 which may be only because frames have moved.
+
+**Buses that flicker.** A tester killed both buses for 0.6 of every 1.6 ms, beside a babbler. Every node had been excluded within 70 ms, and after 240 the group restarted. The trace was
+read, but shows no single cause, and no fix was tried. `test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing` is the expected failure.

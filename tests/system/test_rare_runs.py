@@ -107,3 +107,8 @@ def test_a_computer_that_missed_nothing_in_a_cut_does_not_stand_for_anothers_for
         root / "vehicles/long-messages.toml", INPUTS / "shy-computer.scenario.toml", judged=False
     )
     assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: both buses flicker")
+def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(play):
+    assert play("flickering-buses")["group_restarts"] == 0
