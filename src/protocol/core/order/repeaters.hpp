@@ -20,10 +20,10 @@ class Repeaters {
   void on_void(const Plan& plan, const Standstills& standstills, NodeId node, int due, Nanos last, Nanos at) {
     Run& run = runs_[node];
     const auto now = static_cast<Tick>(ticks(at));
-    int lasted = goes_on(plan, node, standstills.since(plan, last, at), at) ? between(run.first, now) : 0;
+    int lasted = goes_on(plan, node, standstills.since(last, at), at) ? between(run.first, now) : 0;
     lasted = std::max(lasted, ticks(due * plan.timing.beat));
-    if (is_steady(plan, lasted) || standstills.is_new_log(plan, at))
-      lasted = ticks(std::min(at - standstills.backdated(plan, at - lasted * kTick), kLongest * kTick));
+    if (is_steady(plan, lasted) || standstills.is_new_log(at))
+      lasted = ticks(std::min(at - standstills.backdated(at - lasted * kTick), kLongest * kTick));
     run = {static_cast<Tick>(now - lasted), now};
     running_ |= only(node);
   }
@@ -31,8 +31,7 @@ class Repeaters {
   void keep_only(NodeSet nodes) { running_ &= nodes; }
   bool may_have_wrapped(const Plan& plan, const Standstills& standstills, const StreamPlan& stream,
                         Nanos last, Nanos at) {
-    return contains(running_, stream.sender) &&
-           has_lasted(plan, stream, standstills.since(plan, last, at), at);
+    return contains(running_, stream.sender) && has_lasted(plan, stream, standstills.since(last, at), at);
   }
 
  private:

@@ -9,52 +9,53 @@
 namespace kestrel::protocol::core {
 
 // After which the beats have removed a member.
-constexpr Nanos longest_silence(const Plan& plan) { return (plan.quiet_beats + 2) * plan.timing.beat; }
+[[gnu::noinline]] constexpr Nanos longest_silence(const Plan& plan) {
+  return (plan.quiet_beats + 2) * plan.timing.beat;
+}
 
 class Standstills {
  public:
-  void on_new_log(Nanos at) { followed_from_ = calm_at_ = at; }
+  void on_new_log(const Plan& plan, Nanos at) {
+    calm_at_ = at;
+    new_until_ = at + longest_silence(plan);
+  }
   // The log has moved at `at`, for the first time since `last`.
   void on_progress(const Plan& plan, Nanos last, Nanos last_error, Nanos at) {
     if (at >= last + plan.timing.stall) {
-      if (last >= ended_ + longest_silence(plan)) began_ = last;
-      ended_ = at;
+      began_ = since(last, last);
+      ends_ = at + longest_silence(plan);
     }
-    if (at >= std::max(last_error, ended_ + longest_silence(plan)) + plan.timing.stall) calm_at_ = at;
+    if (at >= std::max(last_error + plan.timing.stall, ends_)) calm_at_ = at;
   }
   // From when a babbler may have gone unnoticed.
-  [[nodiscard]] Nanos since(const Plan& plan, Nanos last, Nanos at) const {
-    return at < ended_ + longest_silence(plan) ? began_ : last;
-  }
+  [[nodiscard]] Nanos since(Nanos last, Nanos at) const { return at < ends_ ? began_ : last; }
   // A frame may have been failing since the bus was last calm, and only once it has lost its stamp does its
   // sender warn of it.
   [[nodiscard]] bool may_have_wrapped(const Plan& plan, const StreamPlan& stream, Nanos last,
                                       Nanos at) const {
-    const Nanos from = since(plan, last, at);
+    const Nanos from = since(last, at);
     if (at < from + plan.timing.stall) return false;
     const Nanos lasts = stamp_lasts(stream);
     return at - std::max(std::min(calm_at_, from), from - lasts) + longest_silence(plan) >= 2 * lasts;
   }
   // It knows nothing of what came before, and no beat has had to remove a babbler since.
-  [[nodiscard]] bool is_new_log(const Plan& plan, Nanos at) const {
-    return at < followed_from_ + longest_silence(plan);
-  }
+  [[nodiscard]] bool is_new_log(Nanos at) const { return at < new_until_; }
   // The earliest that void frames may have begun, if the first was seen at `first`.
-  [[nodiscard]] Nanos backdated(const Plan& plan, Nanos first) const {
-    if (is_new_log(plan, first)) return kLongAgo;
-    return std::min(first, since(plan, first, first));
+  [[nodiscard]] Nanos backdated(Nanos first) const {
+    if (is_new_log(first)) return kLongAgo;
+    return std::min(first, since(first, first));
   }
   // The log stands still, or is working off what that held up.
   [[nodiscard]] bool is_recent(const Plan& plan, Nanos last, Nanos at) const {
-    return at >= last + plan.timing.stall || at < ended_ + longest_silence(plan) / 2;
+    return at >= last + plan.timing.stall || at < ends_ - longest_silence(plan) / 2;
   }
 
  private:
   // Those with too little between them to remove a babbler count as one.
   Nanos began_ = kLongAgo;
-  Nanos ended_ = kLongAgo;
+  Nanos ends_ = kLongAgo;     // with the longest silence after it
   Nanos calm_at_ = kLongAgo;  // the log moved, well after any error or standstill
-  Nanos followed_from_ = kLongAgo;
+  Nanos new_until_ = kLongAgo;
 };
 
 }  // namespace kestrel::protocol::core
