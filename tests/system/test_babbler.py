@@ -40,3 +40,32 @@ def test_a_frame_that_one_babble_renews_is_void_in_the_next(simulate, tmp_path, 
     for seed in 1, 2, 3:
         summary = simulate(vehicle, write_scenario(tmp_path, 1, babbles, seed=seed))
         assert summary["accepted"] > 500
+
+
+@pytest.mark.parametrize(
+    "node, for_ms, every_ms, others",
+    [
+        ("c0", 1.7336, 21.2703, [fault("pause", 50.8588, node="c0", for_ms=0.1067)]),
+        ("s0", 1.2319, 17.6967, [fault("babble", 51.2176, node="s0", for_ms=0.2115)]),
+        (
+            "s0",
+            1.5916,
+            30.8395,
+            [
+                fault("noise", 50.1832, for_ms=1.7916, frame_error_rate=0.8511),
+                fault("pause", 51.32, node="s0", for_ms=0.4756),
+            ],
+        ),
+    ],
+    ids=["pause", "babble", "full-queue-of-errors"],
+)
+def test_a_babble_that_another_stall_cuts_short_delivers_nothing_twice(
+    simulate, tmp_path, node, for_ms, every_ms, others
+):
+    head = "[hardware]\nguardian = false\nrx_queue = 16"
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["s0", "s1"], stream("state", node, 1), head=head)
+    babble = fault("babble", 50, node=node, own_frames=True, any_recent=True, for_ms=for_ms)
+    faults = [one | {"every_ms": every_ms} for one in [babble, *others]]
+    for seed in range(1, 9):
+        summary = simulate(vehicle, write_scenario(tmp_path, 1.5, *faults, seed=seed))
+        assert summary["accepted"] > 500

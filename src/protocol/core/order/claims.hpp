@@ -16,7 +16,7 @@ constexpr std::int64_t step_at(const StreamPlan& stream, Nanos time) {
 }
 
 // A stamp comes round after twice this long, so a sender takes it off a frame that is still waiting.
-constexpr Nanos stamp_lasts(const StreamPlan& stream) {
+KESTREL_ONCE constexpr Nanos stamp_lasts(const StreamPlan& stream) {
   return stream.step * (1 << (stamp_bits(stream) - 1));
 }
 

@@ -9,7 +9,7 @@
 namespace kestrel::protocol::core {
 
 // After which the beats have removed a member.
-[[gnu::noinline]] constexpr Nanos longest_silence(const Plan& plan) {
+KESTREL_ONCE constexpr Nanos longest_silence(const Plan& plan) {
   return (plan.quiet_beats + 2) * plan.timing.beat;
 }
 
