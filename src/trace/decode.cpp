@@ -75,6 +75,11 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   void finish() {
     flush();
     if (!first_) throw vehicle::InputError(fmt::format("{}: it has no frames", file_));
+    if (!next_ && !other_plan_ && has_length_codes_ && tap_.from_founding()) {
+      throw vehicle::InputError(fmt::format(
+          "{}: it lacks a frame of its group's start, or ends there, and has no snapshot to begin from",
+          file_));
+    }
     if (!next_) {
       throw vehicle::InputError(fmt::format(
           "{}: {}", file_,
@@ -180,14 +185,16 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   }
 
   void on_deliver(Position first, std::span<const Entry> entries) override {
-    if (!next_ && !founded_) remark(fmt::format("it begins at position {}, with a snapshot", first));
-    if (!next_ && skipped_) {
+    from_snapshot_ = !tap_.from_founding();
+    if (!next_ && from_snapshot_) {
+      remark(fmt::format("it begins at position {}, with a snapshot", first));
+    } else if (!next_ && skipped_) {
       remark(fmt::format(
           "it begins at position {}, with a restart; earlier messages lack their group's start, or "
           "have another plan",
           first));
     }
-    if (next_ && restarted_) {
+    if (next_ && restarted_ && !from_snapshot_) {
       remark(fmt::format("the group has restarted, and positions jump from {} to {}; {}", *next_ - 1, first,
                          old_era()));
     } else if (next_ && lost_) {
@@ -198,7 +205,6 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     const bool overdue = now_ - tap_.patience() > std::exchange(unconfirmed_since_, kNever);
     if (overdue && !lost_) belated_ = Belated{first, now_, tap_.confirmed(), {}};
     if (!next_ || lost_) {
-      from_snapshot_ = !founded_;
       bounded_.reset();
       if (from_snapshot_ && !pulsed_) flags_.doubt(now_, kUntimedSnapshot, line_);
       watch_clock();

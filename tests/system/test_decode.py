@@ -81,6 +81,22 @@ def test_a_gap_that_nothing_ends_is_named(flight):
     assert f"gap from position {heard[-2]['pos'] + 1}," in remarks and "no snapshot follows" in remarks
 
 
+def test_no_frame_of_the_founding_is_lost_in_silence(kestrel, six, tmp_path):
+    fault = '{kind = "crash", node = "fc-c", at_ms = 20, restart_after_ms = 2}'
+    short = Flight(kestrel, six, tmp_path, f"duration_s = 0.08\nfault = [{fault}]")
+    one_bus = [line for line in short.lines if " can0 " in line]
+    gaps = 0
+    for lost in range(sum(ms_of(line) < 1 for line in one_bus)):
+        lines = one_bus[:lost] + one_bus[lost + 1 :]
+        heard, remarks = short.decode(lines)
+        if heard[0]["pos"] > 0:
+            gaps += 1
+            assert f"it begins at position {heard[0]['pos']}, with a snapshot" in remarks
+            refusal = short.decode([line for line in lines if ms_of(line) < 19], status=2)[1]
+            assert "no snapshot" in refusal and "another plan" not in refusal
+    assert gaps > 0
+
+
 def test_a_capture_that_begins_late_waits_for_a_snapshot(flight):
     heard, remarks = flight.decode([line for line in flight.lines if ms_of(line) > 100])
     assert f"it begins at position {heard[0]['pos']}" in remarks

@@ -12,6 +12,8 @@ class Tap : public Node {
 
   [[nodiscard]] Length confirmed() const { return chain_.confirmed(); }
   [[nodiscard]] NodeSet view() const { return view_; }
+  // Whether its latest log began with its group, and not with a snapshot.
+  [[nodiscard]] bool from_founding() const { return from_founding_; }
   // Of its entries, confirmed or not.
   [[nodiscard]] Position end() const { return machine_.position(); }
   // The computers that have vouched for so many frames in this term.
@@ -31,6 +33,7 @@ class Tap : public Node {
   ~Tap() = default;
 
  private:
+  void after_begin(const can::Frame* founding) final { from_founding_ = founding != nullptr; }
   void after_entries(Position first, std::span<const Entry> entries) final {
     context_.ports.listener.on_deliver(first, entries);
   }
@@ -38,6 +41,8 @@ class Tap : public Node {
   // Only other vouches or a founding make it give up its log.
   [[nodiscard]] Nanos stalls_at() const final { return kNever; }
   [[nodiscard]] Nanos gives_up_at() const final { return chain_.hopeless() ? Node::gives_up_at() : kNever; }
+
+  bool from_founding_ = false;
 };
 
 }  // namespace kestrel::protocol::core
