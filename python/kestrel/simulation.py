@@ -188,4 +188,6 @@ class Simulation:
         run = Run(self.folder, status == 0, output)
         if run.summary["program_failures"]:
             raise ProgramFailed(run)
+        if {"programs_unattached", "programs_unheard"} & run.summary["counters"].keys():
+            raise KestrelError(f"a program was not judged:\n{output.strip()}")
         return run

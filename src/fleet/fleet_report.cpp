@@ -41,13 +41,10 @@ std::string percent(const Json& share) {
 }
 
 Json summarize(const shard::Merged& merged) {
-  Json fleet{{"vehicles", merged.job.items},
-             {"missing", merged.missing},
-             {"program_failures", Json::array()},
-             {"promises", Json::object()},
-             {"version", ""},
-             {"inputs", Json::array()},
-             {"runs", Json::array()}};
+  Json fleet{{"vehicles", merged.job.items},      {"missing", merged.missing},
+             {"program_failures", Json::array()}, {"programs_not_started", Json::array()},
+             {"promises", Json::object()},        {"version", ""},
+             {"inputs", Json::array()},           {"runs", Json::array()}};
   int finished = 0;
   for (const char* key : {"simulated_s", "longest_simulated_s", "wall_s"}) fleet[key] = 0;
   for (const char* key : kCounts) fleet[key] = 0;
@@ -78,6 +75,8 @@ Json summarize(const shard::Merged& merged) {
       failure["folder"] = row["folder"];
       fleet["program_failures"].push_back(failure);
     }
+    for (const Json& node : run.value("/programs/not_started"_json_pointer, Json::array()))
+      fleet["programs_not_started"].push_back({{"folder", row["folder"]}, {"node", node}});
     fleet["runs"].push_back(row);
   }
   fleet["finished"] = finished;
@@ -142,6 +141,12 @@ std::uint64_t report(const shard::Merged& merged, const std::filesystem::path& f
   }
   fmt::print("Deadlines were judged for {} of the messages.\n", percent(fleet["share_judged"]));
   if (!unjudged.empty()) fmt::print("Not judged in any vehicle: {}.\n", fmt::join(unjudged, ", "));
+  for (const Json& program : fleet["programs_not_started"]) {
+    fmt::print("Not judged: {}: the program of {}, which never started.\n",
+               program["folder"].get<std::string>(), program["node"].get<std::string>());
+  }
+  if (fleet.contains("/counters/programs_unheard"_json_pointer))
+    fmt::print("Not judged: how {} of the programs ended.\n", fleet["counters"]["programs_unheard"].dump());
   const auto violations = fleet["violations"].get<std::uint64_t>();
   if (violations > 0) {
     fmt::print("A promise was broken.\n");

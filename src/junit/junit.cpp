@@ -50,6 +50,8 @@ Case case_of_programs_that_did_not_fail(const json& summary) {
   const json& programs = summary["programs"];
   if (const std::vector<std::string> absent = programs.at("not_started"); !absent.empty())
     return {"program", skipped, fmt::format("never started: {}", fmt::join(absent, ", "))};
+  if (summary.contains("/counters/programs_unheard"_json_pointer))
+    return {"program", skipped, "it is not known how one ended"};
   return programs.at("started").empty() ? Case{"program", skipped, kNoPrograms} : Case{"program"};
 }
 

@@ -195,6 +195,8 @@ std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdi
     gaps.emplace_back("the disks, which were not at hand");
   for (const std::string& name : programs_of(vehicle, verdict.end.never_started))
     gaps.push_back(fmt::format("the program of {}, which never started", name));
+  if (verdict.end.counters.contains("programs_unheard"))
+    gaps.emplace_back("how a program ended, since its launcher was lost or did not say");
   return gaps;
 }
 

@@ -1,18 +1,17 @@
-// Preloaded by stored.py. The steady clock leaps by an hour once the file LEAP_FILE exists.
+// Preloaded, it sets the monotonic clock ahead by a millisecond for each byte of the file that LEAPS names.
+#include <sys/stat.h>
 #include <sys/syscall.h>
-#include <time.h>
 #include <unistd.h>
 
-#include <atomic>
-#include <cerrno>
 #include <cstdlib>
+#include <ctime>
 
-extern "C" int clock_gettime(clockid_t clock, timespec* time) {
-  static std::atomic<bool> leapt;
-  const int error = errno;
-  if (!leapt && access(std::getenv("LEAP_FILE"), F_OK) == 0) leapt = true;
-  errno = error;
-  const long result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_MONOTONIC && leapt) time->tv_sec += 3600;
-  return static_cast<int>(result);
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  const auto result = static_cast<int>(::syscall(SYS_clock_gettime, clock, time));
+  struct stat leaps {};
+  const char* file = std::getenv("LEAPS");
+  if (result != 0 || clock != CLOCK_MONOTONIC || file == nullptr || ::stat(file, &leaps) != 0) return result;
+  const long nanos = time->tv_nsec + leaps.st_size * 1'000'000;
+  *time = {time->tv_sec + nanos / 1'000'000'000, nanos % 1'000'000'000};
+  return result;
 }

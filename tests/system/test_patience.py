@@ -1,5 +1,6 @@
 """A run waits for the reader of its output, and for a program to write its results."""
 
+import json
 import os
 import signal
 import subprocess
@@ -7,7 +8,8 @@ import sys
 import time
 
 import pytest
-from running import Running, eventually
+from preload import preload
+from running import Running, eventually, process_state
 from runs import summary_of
 
 
@@ -43,6 +45,56 @@ def test_a_stopped_launcher_gets_no_program_blamed(binary, heater, environment, 
         launcher.process.send_signal(signal.SIGCONT)
         bus.wait()
     assert summary_of(out)["program_failures"] == []
+
+
+@pytest.fixture
+def leaping(environment, tmp_path):
+    """An environment whose clock is ahead by the size of the file `leaps`, in milliseconds."""
+    (tmp_path / "leaps").touch()
+    return environment | preload("leaping_clock", tmp_path) | {"LEAPS": str(tmp_path / "leaps")}
+
+
+def test_a_stopped_launcher_hides_no_failed_program(binary, heater, environment, leaping, tmp_path):
+    ending = "os.kill(os.getppid(), signal.SIGSTOP); open(f'{__file__}.ends', 'w'); os._exit(3)"
+    out = tmp_path / "run"
+    arguments = "bus", heater("pass", "import signal", ending), "--duration", 0.05, "--out", out
+    with (
+        Running(binary, arguments, out, tmp_path / "bus.log", leaping) as bus,
+        Running(binary, ["node", out], out, tmp_path / "node.log", environment) as launcher,
+    ):
+        eventually((tmp_path / "heater.py.ends").exists, "the program's end")
+        for ahead_ms in range(0, 100_000, 200):
+            os.truncate(tmp_path / "leaps", ahead_ms)
+            time.sleep(0.004)
+        launcher.process.send_signal(signal.SIGCONT)
+        bus.wait(1)
+    assert [failure["cause"] for failure in summary_of(out)["program_failures"]] == ["exit"]
+
+
+@pytest.mark.parametrize("when", ["start", "end", "plant's end"])
+def test_ctrl_z_gets_no_program_blamed(binary, heater, leaping, tmp_path, when):
+    """The program is slow to go on after `fg`, as when it has much to print."""
+    fifo, out = tmp_path / "fifo", tmp_path / "run"
+    os.mkfifo(fifo)
+    wait = f"open('{fifo}').read(); open('{fifo}.read', 'w')"
+    vehicle = heater("pass", wait if when == "start" else "", wait if when == "end" else "")
+    if when == "plant's end":
+        plant = f"import kestrel\ntry: kestrel.run(kestrel.Plant())\nfinally: {wait}"
+        program = json.dumps([sys.executable, "-c", plant])
+        vehicle.write_text(vehicle.read_text() + f"\n[plant]\nprogram = {program}\nstep_ms = 10\n")
+    arguments = "run", vehicle, "--duration", 0.05, "--out", out
+    with Running(binary, arguments, out, tmp_path / "log", leaping) as run:
+        with open(fifo, "w"):
+            time.sleep(0.2)
+            os.killpg(run.process.pid, signal.SIGSTOP)
+            eventually(lambda: process_state(run.process.pid) == "T", "the stop")
+            os.truncate(tmp_path / "leaps", 600_000)
+            os.killpg(run.process.pid, signal.SIGCONT)
+            time.sleep(1.5)
+        run.wait()
+    summary = summary_of(out)
+    assert (summary["program_failures"], summary["programs"]["not_started"]) == ([], [])
+    assert (tmp_path / "fifo.read").exists() and summary["not_judged"] == []
 
 
 def test_one_ctrl_c_of_a_driver_leaves_a_verdict(binary, heater, environment, tmp_path):

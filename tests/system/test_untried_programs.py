@@ -1,0 +1,57 @@
+"""No tool passes a program that it has not seen from its start to its end."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+from junitparser import JUnitXml
+from running import Running
+from runs import summary_of
+
+KILLED = "os.kill(os.getpid(), 9)"
+CAMPAIGN = "--kinds", "burst", "--seeds", 2, "--duration", 0.05, "--no-shrink"
+
+
+def test_a_campaign_refuses_a_program_that_is_killed_as_it_loads(kestrel, heater, environment, tmp_path):
+    options = *CAMPAIGN, "--out", tmp_path / "out"
+    refused = kestrel("campaign", heater("pass", KILLED), *options, env=environment, status=2)
+    assert "the program of heater ended before it attached" in refused.stderr
+
+
+def test_a_campaign_fails_the_runs_in_which_it_is(kestrel, heater, environment, tmp_path):
+    """It loads well only for the campaign's first look."""
+    vehicle = heater("pass", f"ran = __file__ + '.ran'\nif os.path.exists(ran): {KILLED}\nopen(ran, 'w')")
+    options = *CAMPAIGN, "--out", tmp_path / "out"
+    kestrel("campaign", vehicle, *options, env=environment, status=1)
+    summary = summary_of(tmp_path / "out")
+    assert (summary["programs_passed"], list(summary["failures"])) == (False, ["simulator/untried"])
+
+
+def test_a_fleet_names_it(kestrel, heater, environment, tmp_path):
+    options = "--vehicles", 1, "--duration", 0.05, "--out", tmp_path / "out"
+    assert "program of heater" in kestrel("fleet", heater("pass", KILLED), *options, env=environment).stdout
+    assert [one["node"] for one in summary_of(tmp_path / "out")["programs_not_started"]] == ["heater"]
+
+
+@pytest.mark.parametrize("before", ["", KILLED], ids=["sound", "killed"])
+def test_a_python_driver_is_told(binary, heater, environment, tmp_path, before):
+    script = "import kestrel, sys; kestrel.Simulation(sys.argv[1], out=sys.argv[2], duration_s=0.05).wait()"
+    command = sys.executable, "-c", script, heater("pass", before), tmp_path / "run"
+    done = subprocess.run(command, env=environment | {"KESTREL": str(binary)}, capture_output=True, text=True)
+    assert (done.returncode, "a program was not judged" in done.stderr) == (int(bool(before)), bool(before))
+
+
+def test_an_end_that_no_launcher_told_of_is_not_judged(kestrel, binary, heater, environment, tmp_path):
+    vehicle, out = heater("pass", after="os.kill(os.getppid(), 9); os._exit(3)"), tmp_path / "run"
+    arguments = "bus", vehicle, "--duration", 0.05, "--out", out, "--junit", tmp_path / "run.xml"
+    with (
+        Running(binary, arguments, out, tmp_path / "bus.log", environment) as bus,
+        Running(binary, ["node", out], out, tmp_path / "node.log", environment),
+    ):
+        bus.wait()
+        assert "heater: its launcher has not said" in bus.output()
+    checked = json.loads(kestrel("check", out, "--json").stdout)
+    assert any("how a program ended" in gap for gap in checked["not_judged"])
+    (suite,) = JUnitXml.fromfile(str(tmp_path / "run.xml"))
+    assert [case.is_skipped for case in suite if case.name == "program"] == [True]
