@@ -1,4 +1,5 @@
-// Preloaded, it sets the monotonic clock ahead by a millisecond for each byte of the file that LEAPS names.
+// Preloaded, it sets the monotonic clock ahead by a millisecond for each byte of the file that LEAP_FILE
+// names.
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,7 +10,7 @@
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const auto result = static_cast<int>(::syscall(SYS_clock_gettime, clock, time));
   struct stat leaps {};
-  const char* file = std::getenv("LEAPS");
+  const char* file = std::getenv("LEAP_FILE");
   if (result != 0 || clock != CLOCK_MONOTONIC || file == nullptr || ::stat(file, &leaps) != 0) return result;
   const long nanos = time->tv_nsec + leaps.st_size * 1'000'000;
   *time = {time->tv_sec + nanos / 1'000'000'000, nanos % 1'000'000'000};

@@ -1,6 +1,7 @@
 """For tests of what commands do to a run's folder."""
 
 import contextlib
+import os
 import json
 import re
 import shutil
@@ -76,6 +77,7 @@ def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0, absent=(
         if absent:
             eventually(lambda: bus.awaited() == set(absent), "the other rigs")
             leap.touch()
+            os.truncate(leap, 3_600_000)
         bus.wait(status)
         for launcher in launchers if status == 0 else []:
             launcher.wait()

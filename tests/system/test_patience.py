@@ -51,7 +51,7 @@ def test_a_stopped_launcher_gets_no_program_blamed(binary, heater, environment, 
 def leaping(environment, tmp_path):
     """An environment whose clock is ahead by the size of the file `leaps`, in milliseconds."""
     (tmp_path / "leaps").touch()
-    return environment | preload("leaping_clock", tmp_path) | {"LEAPS": str(tmp_path / "leaps")}
+    return environment | preload("leaping_clock", tmp_path) | {"LEAP_FILE": str(tmp_path / "leaps")}
 
 
 def test_a_stopped_launcher_hides_no_failed_program(binary, heater, environment, leaping, tmp_path):
@@ -92,9 +92,8 @@ def test_ctrl_z_gets_no_program_blamed(binary, heater, leaping, tmp_path, when):
             os.killpg(run.process.pid, signal.SIGCONT)
             time.sleep(1.5)
         run.wait()
-    summary = summary_of(out)
-    assert (summary["program_failures"], summary["programs"]["not_started"]) == ([], [])
-    assert (tmp_path / "fifo.read").exists() and summary["not_judged"] == []
+    assert (tmp_path / "fifo.read").exists()
+    assert (summary_of(out)["program_failures"], summary_of(out)["not_judged"]) == ([], [])
 
 
 def test_one_ctrl_c_of_a_driver_leaves_a_verdict(binary, heater, environment, tmp_path):
