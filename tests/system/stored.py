@@ -1,8 +1,8 @@
 """For tests of what commands do to a run's folder."""
 
 import contextlib
-import os
 import json
+import os
 import re
 import shutil
 
