@@ -30,7 +30,7 @@ def build(kestrel: Path, scratch: Path) -> Path:
     with ThreadPoolExecutor(4) as pool:
         objects = list(pool.map(partial(compile_one, scratch), [PORT / "closed_loop.cpp", *sources]))
     firmware = scratch / "computer.elf"
-    output(*COMPILE, *PLACE, "-Wl,--gc-sections,-e,play_tape", *objects, "-o", firmware)
+    output(*COMPILE, *PLACE, "-Wl,-e,play_tape", *objects, "-o", firmware)
     output("arm-none-eabi-objcopy", "-O", "binary", firmware, firmware.with_suffix(".bin"))
     if banned := re.findall(HEAP_OR_EXCEPTIONS, output("arm-none-eabi-nm", "--defined-only", firmware)):
         raise SystemExit(f"the firmware needs a heap or exceptions: {banned}")

@@ -1,9 +1,11 @@
 """The protocol core on a Cortex-M4: no heap, no exceptions, and the same actions as in the simulator."""
 
+import importlib
 import itertools
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -63,6 +65,20 @@ def test_the_longest_urgent_step_is_the_longest_of_its_four_kinds(costs):
 
 def test_a_sensor_fits_its_memory(costs):
     assert costs["imu-a"]["ram_bytes"] < 32_000 and costs["imu-a"]["flash_bytes"] < 64_000
+
+
+def test_the_manual_prints_the_flags_that_are_measured(root, monkeypatch):
+    monkeypatch.syspath_prepend(root / "port")
+    port = importlib.import_module("measure")
+    script = (root / "docs/porting.md").read_text().partition("```sh\n")[2].partition("```")[0]
+    script = script.partition("\n")[2].replace("arm-none-eabi-g++", "echo")
+    lines = subprocess.check_output(["sh", "-c", script], cwd=root, text=True).splitlines()
+    printed = {}
+    for flags, _, sources in (line.partition(" -Isrc -c ") for line in lines[:-1]):
+        assert sources == "..." or all((root / source).exists() for source in sources.split())
+        printed |= {Path(source).name: flags.split() for source in sources.split()}
+    assert printed == {name: port.COMMON + more for name, more in (port.TUNED | {"...": port.SMALL}).items()}
+    assert lines[-1].split() == [*port.COMMON, *port.LINKING, "..."]
 
 
 def test_the_closed_loop_computer_makes_the_same_calls_on_arm(root, binary):
