@@ -107,3 +107,14 @@ def test_a_disk_is_not_blank_after_a_reboot_at_its_late_first_join(simulate, his
     at_ms = history_of(tmp_path / "run", "--event", "view", "--node", "fc-c")[0]["t"] / 1000 + after_ms
     faults = late, crash("fc-c", at_ms, restart_after_ms=20), crash("fc-a", at_ms)
     assert simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))["group_restarts"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a member before its era is synced")
+def test_a_new_disk_is_not_blank_after_a_reboot_just_after_its_join(simulate, history_of, tmp_path):
+    vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], stream("rate", "imu", 5))
+    swap = crash("fc-b", 100, restart_after_ms=20, disk="empty")
+    simulate(vehicle, write_scenario(tmp_path, 0.3, swap))
+    views = history_of(tmp_path / "run", "--event", "view", "--node", "fc-b")
+    at_ms = next(view["t"] for view in views if view["life"] == 2) / 1000 + 1
+    faults = swap, crash("fc-b", at_ms, restart_after_ms=20), crash("fc-a", at_ms)
+    assert simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))["group_restarts"] == 1

@@ -1,9 +1,11 @@
-"""A node that rinses twice in a row, behind a guardian that remembers the first time."""
+"""A rinse that has to move to another set of frames."""
 
 import re
 from itertools import pairwise
 
+import pytest
 from cases import to_toml
+from sketches import crash, write_scenario
 
 REPEATS = {"kind": "babble", "own_frames": True, "any_recent": True}
 FIRST_RINSE = [
@@ -28,3 +30,11 @@ def test_a_rinse_that_a_babble_has_reordered_does_not_hold_up_the_next(kestrel, 
     rinses = [frames_of_n1(seed, faults, "rinse", again_ms + 53) for seed in range(102_170, 102_280)]
     assert any(later - at > 1.25 for rinse in rinses for at, later in pairwise(rinse)), "none was held"
     assert all(rinse[-1] - rinse[0] < 20 for rinse in rinses if rinse)
+
+
+@pytest.mark.parametrize("seed, at_ms, off_ms", [(88, 50.49, 32.4), (49, 63.85, 51.2), (148, 68.54, 50.7)])
+def test_a_lone_computer_and_its_only_peer_do_not_rinse_in_step(
+    simulate, root, tmp_path, seed, at_ms, off_ms
+):
+    reboot = crash("c0", at_ms, restart_after_ms=off_ms, mid_frame=True)
+    simulate(root / "tests/system/rare_runs/lone-pair.toml", write_scenario(tmp_path, 0.5, reboot, seed=seed))
