@@ -157,6 +157,21 @@ def test_a_holder_takes_over_on_a_bus_that_is_never_idle(simulate, root):
     assert losses(simulate(root / "vehicles/sporadic.toml", scenario, judged=False)) == []
 
 
+@pytest.mark.parametrize("seed", [1, 2, 4, 5, 6])
+def test_the_last_holder_is_paused_between_two_swaps(drawn_losses, seed):
+    assert drawn_losses("paused-holder", "--seed", seed) == []
+
+
+def test_the_last_holder_goes_on_where_the_sender_died(kestrel, root, tmp_path):
+    """c2 dies at 429 ms with some 50 entries to go. c4 was away as the 330 before those were copied."""
+    files = [root / f"tests/system/quick_swaps/paused-holder{end}.toml" for end in ("", ".swaps")]
+    options = "--seed", 2, "--in-process", "--trace", "--out", tmp_path / "run"
+    lines = [line.split() for line in kestrel("run", *files, *options, status=None).stdout.splitlines()]
+    parts_ms = [float(line[0]) / 1000 for line in lines if line[2:3] + line[4:6] == ["a", "rescue", "c4"]]
+    assert 429 < parts_ms[0] < 445
+    assert sum(at < 490 for at in parts_ms) < 60
+
+
 def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):
     order = [f"computer-{number}" for number in range(1, 6)]
     faults = swaps(200, 625, 1050, 1475, 1900, order=order)
