@@ -172,6 +172,17 @@ def test_the_last_holder_goes_on_where_the_sender_died(kestrel, root, tmp_path):
     assert sum(at < 490 for at in parts_ms) < 60
 
 
+@pytest.mark.parametrize("seed", [2, 6])
+def test_the_census_between_two_lists_of_needs_waits_for_no_backlog(drawn_losses, seed):
+    assert drawn_losses("starved-census", "--seed", seed) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the swaps outrun a refill beside many rejoins")
+@pytest.mark.parametrize("name", ["new-disk-flaps-slowly", "last-holder-restarts"])
+def test_a_computer_keeps_dropping_out_while_every_disk_goes(drawn_losses, name):
+    assert [loss for seed in range(1, 5) for loss in drawn_losses(name, "--seed", seed)] == []
+
+
 def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):
     order = [f"computer-{number}" for number in range(1, 6)]
     faults = swaps(200, 625, 1050, 1475, 1900, order=order)
