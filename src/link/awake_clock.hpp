@@ -2,7 +2,6 @@
 // the other may have been stopped too, or waiting for this one.
 #pragma once
 
-#include <algorithm>
 #include <utility>
 
 #include "link/channel.hpp"
@@ -14,14 +13,20 @@ class AwakeClock {
   // It falls behind unless it is read this often.
   static constexpr std::chrono::milliseconds kLongestStep{250};
 
-  WallClock::duration elapsed() {
-    const WallClock::time_point now = WallClock::now();
-    return elapsed_ += std::min<WallClock::duration>(now - std::exchange(read_, now), kLongestStep);
+  // Nor does it count `excused`, which is a part of all the time since it was made.
+  WallClock::duration elapsed(WallClock::duration excused = {}) {
+    const WallClock::time_point now = WallClock::now() - excused;
+    const WallClock::duration step = now - std::exchange(read_, now);
+    skipped_ = step > kLongestStep;
+    return elapsed_ += skipped_ ? kLongestStep : step;
   }
+  // Whether it fell behind at the last reading.
+  [[nodiscard]] bool skipped() const { return skipped_; }
 
  private:
   WallClock::time_point read_ = WallClock::now();
   WallClock::duration elapsed_{};
+  bool skipped_ = false;
 };
 
 }  // namespace kestrel::link

@@ -199,7 +199,7 @@ void ProcessCrew::watch_vanished(const Notice& notice, bool at_work) {
 
 void ProcessCrew::take_hold(Launcher& launcher, std::chrono::milliseconds wait) {
   launcher.held = round_;
-  launchers_held_ += wait;
+  launcher_held_ = true;
   for_each_node(launcher.children, [&](NodeId node) {
     launches_[node].spent.excuse(wait);
     seats_[node].spent.excuse(wait);

@@ -1,11 +1,14 @@
 """A run waits for the reader of its output, and for a program to write its results."""
 
+import contextlib
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 from preload import preload
@@ -69,6 +72,48 @@ def test_a_stopped_launcher_hides_no_failed_program(binary, heater, environment,
         launcher.process.send_signal(signal.SIGCONT)
         bus.wait(1)
     assert [failure["cause"] for failure in summary_of(out)["program_failures"]] == ["exit"]
+
+
+@pytest.mark.parametrize("pause", ["reader", "launcher"])
+def test_a_pause_hides_no_program_that_never_exits(binary, heater, leaping, tmp_path, pause):
+    """The program repeats what it is told, so that the clock goes no faster than its launcher looks."""
+    fifo, out, leaps = tmp_path / "fifo", tmp_path / "run", tmp_path / "leaps"
+    os.mkfifo(fifo)
+    vehicle = heater("pass", after=f"for size in open('{fifo}'): print('~' * int(size), flush=True)")
+    arguments = "bus", vehicle, "--duration", 0.05, "--out", out, "--listen", "127.0.0.1:0"
+    leaping = leaping | {"KESTREL_TOKEN": "0123456789abcdef" * 2}
+
+    def leap():
+        time.sleep(0.004)
+        os.truncate(leaps, leaps.stat().st_size + 100)
+
+    with Running(binary, arguments, out, tmp_path / "bus.log", leaping) as bus:
+        eventually(lambda: "listening on" in bus.output(), "the bus")
+        address = re.search(r"127\.0\.0\.1:\d+", bus.output())[0]
+        command = binary, "node", f"tcp://{address}", "--dir", tmp_path / "rig"
+        with (
+            subprocess.Popen(command, stdout=subprocess.PIPE, env=leaping) as launcher,
+            open(fifo, "wb", buffering=0) as orders,
+        ):
+            children = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children")
+            eventually(lambda: len(children.read_text().split()) == 1, "the other nodes' end")
+            orders.write(b"%d\n" % (1 << 20))  # more than the pipes hold
+            while launcher.stdout.read(1) not in (b"~", b""):
+                pass
+            if pause == "launcher":
+                launcher.stdout.readline()
+                launcher.send_signal(signal.SIGSTOP)
+            for _ in range(150):
+                leap()
+            launcher.send_signal(signal.SIGCONT)
+            if pause == "reader":
+                launcher.stdout.readline()
+            with contextlib.suppress(BrokenPipeError):
+                while orders.write(b"1\n") and launcher.stdout.readline() == b"~\n":
+                    leap()
+            launcher.stdout.read()
+        bus.wait(1)
+    assert [failure["cause"] for failure in summary_of(out)["program_failures"]] == ["hang"]
 
 
 @pytest.mark.parametrize("when", ["start", "end", "plant's end"])
