@@ -177,3 +177,11 @@ The same model then read what others changed after cb807c0b.
 | `kestrel check` counts a stream's rate afresh in a surge too | Stricter, and right: only a stream that exceeds its rate loses its deadlines. The outside checker now does the same. |
 | `Order.CatchesAHole…`, `Restart.AHoleThatNoViewEnds…`, `test_resumed_bound`, the outside checker's `leave-time` | This model's own, so they have had no second reader. The first three are stricter. The last lets a leaver [wait for its outcomes](bugs/K20.md). |
 | `quick_swaps/nine-computers` | Its swaps were moved 1.5% apart, to stay inside Durability's limit. A tester ruled that justified but gentler, since it passed by its seed. It now has its first times again, and eight more seeds. |
+
+Testers of the later fixes, which are models that wrote none of them, ruled on these.
+
+| test | ruling |
+| --- | --- |
+| `test_decode_times`, two tests of lost vouches | As strict. They were aimed again, and cut more. |
+| `test_one_of_five_computers_answers_a_plea…` | Stricter, but it no longer showed that only one answers. **Restored** as a test of its own. |
+| `test_a_leavers_open_fetch_ends_as_provisional` | **Gentler.** A leave now outlasts a short fetch, so fetches that end sooner are allowed. A first version checked only the last four lines; it now matches all of them. |

@@ -12,3 +12,5 @@ the vehicle if its first look shows one, and later fails the run as `simulator/u
 **Cost.** None. `run` and `fleet` still exit with 0 and say "Not judged", since a kill from outside is no failure.
 
 **Tests.** `test_untried_programs.py`.
+
+A tester of this fix (a model) found that leaving the `with` block without `wait()` still passed such a program (with-block-passes-a-program-that-never-started). Both now look at the same summary. `test_a_python_driver_is_told` has that case.

@@ -16,3 +16,7 @@ A flag for "resumed" would have missed the second resume.
 **A tester of the fix (a model) found two more.** A shard with no vehicles cannot resume, and blocked the merge (empty-shard-blocks-the-merge-for-good); it is now left out of the comparison.
 A shard that was first resumed without a ledger had no count, ever after (merge-passes-a-stale-shard-that-had-no-ledger); it now takes one from its vehicles' records. One whose vehicles are all new still has none.
 The tests are `test_a_shard_without_vehicles_need_not_be_resumed` and `test_shards_of_a_fleet_that_ran_whole_resume_in_step`.
+
+**Open,** from a further tester (merge-refuses-a-grown-fleet). A fleet that grew at a resume, and is then sharded, can have a shard of younger vehicles, which counts as behind until it is resumed once more.
+Counting by the oldest vehicle fails in a shared folder, where its shard may or may not have gone first, and would pass a stale shard. The refusal is the lesser harm.
+`test_a_fleet_that_has_grown_merges_once_it_is_resumed_in_shards` is expected to fail.

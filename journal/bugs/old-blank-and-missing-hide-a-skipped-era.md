@@ -42,3 +42,5 @@ and hidden; this was reasoned about and not reproduced. One era that outgrows a 
 **Tests.** `test_hundreds_of_restarts_that_two_disks_miss_are_not_hidden` passes. The cost is the expected failure `test_three_of_five_computers_recover_from_any_number_of_restarts`.
 
 The gates were [replaced](blank-disk-stops-a-quorum-for-good.md) by a skip in steps.
+
+A tester (a model) filed the cost with five computers, one dead, one blank and one failing, as dead-blank-and-failing-disk-stop-five-computers. Its expected failure is `test_five_computers_start_with_one_dead_one_blank_and_one_failing`.

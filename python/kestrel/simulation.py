@@ -97,6 +97,13 @@ class Run:
         return map(json.loads, _lines("log", self.folder))
 
 
+def _require_programs(run: Run) -> None:
+    if run.summary["program_failures"]:
+        raise ProgramFailed(run)
+    if {"programs_unattached", "programs_unheard"} & run.summary["counters"].keys():
+        raise KestrelError(f"a program was not judged:\n{run.output.strip()}")
+
+
 class Simulation:
     """A running vehicle. Leaving its `with` block stops it.
 
@@ -149,8 +156,11 @@ class Simulation:
             # After a Ctrl-C, which the run has had too, SIGTERM would end it without a verdict.
             self._process.send_signal(WIND_UP)
         try:
-            if self._process.wait() not in (0, INTERRUPTED, -WIND_UP) and must_look:
+            status = self._process.wait()
+            if must_look and status not in (0, INTERRUPTED, -WIND_UP):
                 self.wait()
+            elif must_look and status != -WIND_UP and (self.folder / "summary.json").exists():
+                _require_programs(Run(self.folder, status == 0, self._output.read_text(errors="replace")))
         finally:
             self._scratch.cleanup()
 
@@ -186,8 +196,5 @@ class Simulation:
         if status not in (0, 1):
             raise KestrelError(output.strip())
         run = Run(self.folder, status == 0, output)
-        if run.summary["program_failures"]:
-            raise ProgramFailed(run)
-        if {"programs_unattached", "programs_unheard"} & run.summary["counters"].keys():
-            raise KestrelError(f"a program was not judged:\n{output.strip()}")
+        _require_programs(run)
         return run

@@ -123,3 +123,12 @@ def test_five_of_nine_computers_start_beside_a_blank_disk(simulate, tmp_path):
     vehicle = write_vehicle(tmp_path, nine, ["imu"], stream("rate", "imu", 10))
     summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *restart(nine, nine[6:], "c5")), judged=False)
     assert summary["promises"]["recovery"]["breaches"] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skip past a block of eras needs four disks")
+def test_five_computers_start_with_one_dead_one_blank_and_one_failing(simulate, tmp_path):
+    five = [f"c{n}" for n in range(5)]
+    vehicle = write_vehicle(tmp_path, five, ["imu"], stream("rate", "imu", 5))
+    faults = fault("sync_fail", 50, node="c4"), *restart(five, ["c2"], "c1")
+    summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *faults), judged=False)
+    assert summary["promises"]["recovery"]["breaches"] == 0

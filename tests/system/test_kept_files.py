@@ -35,6 +35,15 @@ def test_shards_of_a_fleet_that_ran_whole_resume_in_step(kestrel, six, tmp_path)
         kestrel("merge", tmp_path, status=status)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a younger vehicle has had fewer parts")
+def test_a_fleet_that_has_grown_merges_once_it_is_resumed_in_shards(kestrel, six, tmp_path):
+    fleet = "fleet", six, *QUICK, "--out", tmp_path, "--vehicles"
+    kestrel(*fleet, 1)
+    for shard in [], ["--shard", "1/2"], ["--shard", "2/2"]:
+        kestrel(*fleet, 2, "--resume", *shard)
+    kestrel("merge", tmp_path)
+
+
 def test_a_shard_without_vehicles_need_not_be_resumed(kestrel, six, tmp_path):
     fleet = "fleet", six, *QUICK, "--vehicles", 1, "--out", tmp_path, "--shard"
     for words in ["1/2"], ["2/2"], ["1/2", "--resume"]:

@@ -5,7 +5,7 @@ import tomllib
 import pytest
 from cases import to_toml
 from runs import summary_of
-from sketches import crash, stream, write_scenario, write_vehicle
+from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 
 def run(kestrel, tmp_path, vehicle, duration_s, faults):
@@ -57,3 +57,28 @@ def test_a_lone_computer_removes_a_node_in_time_when_nobody_is_left_to_acknowled
     for at_ms in 100, 100.7, 101.4, 102.1:
         scenario = write_scenario(tmp_path, 0.2, crash("n0", at_ms), crash("n1", at_ms + gap_ms))
         assert 0 < simulate(vehicle, scenario)["max_removal_us"] <= 1000 * removal_ms
+
+
+OUTAGE_FIRST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it has heard nothing of the burst yet"
+)
+
+
+@pytest.mark.parametrize(
+    "seed, at_ms, frames, outage_at_ms, outage_ms",
+    [
+        (10, 57.97, 48, 64.17, 6.54),
+        (32, 51.51, 26, 53.54, 6.69),
+        pytest.param(1285, 52.52, 28, 52.55, 6.13, marks=OUTAGE_FIRST),
+    ],
+)
+def test_a_short_outage_in_a_burst_costs_a_lone_computer_no_member(
+    simulate, tmp_path, seed, at_ms, frames, outage_at_ms, outage_ms
+):
+    streams = stream("a", "n2", 2), stream("b", "c0", 5), stream("c", "n1", 100)
+    vehicle = write_vehicle(tmp_path, ["c0"], ["n0", "n1", "n2"], *streams)
+    faults = fault("burst", at_ms, frames=frames), fault(
+        "bus_down", outage_at_ms, bus="both", for_ms=outage_ms
+    )
+    summary = simulate(vehicle, write_scenario(tmp_path, 0.2, *faults, seed=seed), judged=False)
+    assert summary["violations"] == 0

@@ -35,8 +35,11 @@ def test_a_fleet_names_it(kestrel, heater, environment, tmp_path):
 
 
 @pytest.mark.parametrize("before", ["", KILLED], ids=["sound", "killed"])
-def test_a_python_driver_is_told(binary, heater, environment, tmp_path, before):
-    script = "import kestrel, sys; kestrel.Simulation(sys.argv[1], out=sys.argv[2], duration_s=0.05).wait()"
+@pytest.mark.parametrize("use", ["{}0.05).wait()", "with {}3600): pass"], ids=["wait", "with"])
+def test_a_python_driver_is_told(binary, heater, environment, tmp_path, before, use):
+    script = "import kestrel, sys\n" + use.format(
+        "kestrel.Simulation(sys.argv[1], out=sys.argv[2], duration_s="
+    )
     command = sys.executable, "-c", script, heater("pass", before), tmp_path / "run"
     done = subprocess.run(command, env=environment | {"KESTREL": str(binary)}, capture_output=True, text=True)
     assert (done.returncode, "a program was not judged" in done.stderr) == (int(bool(before)), bool(before))
