@@ -18,7 +18,8 @@ constexpr std::size_t kLookBack = 128;  // frames, for one that recurs
 constexpr Nanos kLeastSlack = std::chrono::microseconds(40);
 // Equal frames that both interfaces show next are two only if they are further apart.
 constexpr Nanos kLongestDelay = std::chrono::milliseconds(2);
-constexpr int kJitterMemory = 256;  // pairs
+constexpr int kJitterMemory = 256;   // pairs
+constexpr int kDriftDivisor = 5000;  // two crystals are within 200 ppm of each other
 
 }  // namespace
 
@@ -47,7 +48,7 @@ void Merger::pass_one() {
     // Among frames that recur, only the order of the lines can show that the clocks differ.
     const bool skewed = (oldest.run == kSureRun || !skew_) && lines_contradict_times();
     if (skewed) measure_skew(0);
-    if (skewed || oldest.timely || -oldest.nearness <= kLongestDelay || (!skew_ && landmark(0, 1)))
+    if (skewed || oldest.timely || -oldest.nearness <= kLongestDelay + drift(0) || (!skew_ && landmark(0, 1)))
       return pass_pair();
   }
   // The frames before a twin are those that the other interface lacks.
@@ -60,6 +61,12 @@ void Merger::measure_skew(std::size_t index) {
   largest_change_ = std::max(largest_change_, change);
   jitter_ = std::max(jitter_ - jitter_ / kJitterMemory, std::min(change, kLongestDelay));
   skew_ = skew;
+  measured_at_ = waiting_[0][index].at;
+}
+
+// How far the clocks may have parted since the skew was measured, by that frame of the first interface.
+Nanos Merger::drift(std::size_t first) const {
+  return skew_ ? std::chrono::abs(waiting_[0][first].at - measured_at_) / kDriftDivisor : Nanos{0};
 }
 
 void Merger::pass_pair() {
@@ -96,7 +103,7 @@ bool Merger::are_copies(std::size_t first, std::size_t second, std::size_t mark)
   const Nanos step = apart(first + mark, second + mark);
   const Nanos slack = 2 * largest_change_ + kLongestDelay;
   if (std::chrono::abs(apart(first, second) - step) > slack) return false;
-  return !skew_ || std::chrono::abs(step) <= slack || lines_contradict_times() ||
+  return !skew_ || std::chrono::abs(step) <= slack + drift(first) || lines_contradict_times() ||
          run_of(first, second, kLongRun) == kLongRun;
 }
 

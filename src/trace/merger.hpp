@@ -29,6 +29,7 @@ class Merger {
 
   void pass_one();
   void measure_skew(std::size_t index);
+  [[nodiscard]] Nanos drift(std::size_t first) const;
   void pass_pair();
   void pass_single(BusId bus);
   void pass(const Captured& seen);
@@ -48,6 +49,7 @@ class Merger {
   std::optional<Nanos> skew_;  // by which the second interface was later, with the last sure pair
   Nanos jitter_{};             // by which that has lately varied
   Nanos largest_change_{};     // ever
+  Nanos measured_at_{};
   Nanos last_stamp_{};
   bool sorted_ = true;  // by timestamp, so that the order of the lines tells nothing
 };

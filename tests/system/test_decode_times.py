@@ -244,6 +244,20 @@ def test_a_step_of_the_second_adapters_clock_moves_no_time(calm, step_us, sort):
     assert calm.decode(sorted(frames, key=lambda one: one[0] * sort)) == calm.decode(calm.bench)
 
 
+@pytest.mark.parametrize("ppm", [50, -50, 150])
+def test_clocks_that_drift_while_the_vehicle_is_off_cost_no_delivery(kestrel, six, tmp_path, ppm):
+    """can0 is whole, and can1 loses one frame soon after the restart."""
+    fault = '{kind = "power_cycle", at_ms = 100, for_ms = 60000}'
+    capture = Capture(kestrel, tmp_path, six.read_text(), fault, 60.25)
+    start = capture.bench[0][0]
+    frames = [(at + (at - start) * ppm // 10**6 * (bus == "can1"), bus, f) for at, bus, f in capture.bench]
+    whole = essence(capture.decode([one for one in frames if one[1] == "can0"])[0])
+    assert len(whole) > 1000
+    for lost in [one for one in frames if one[1] == "can1" and one[0] - start > 10**7][:120:5]:
+        merged = sorted((one for one in frames if one is not lost), key=lambda one: one[0])
+        assert essence(capture.decode(merged)[0]) == whole
+
+
 def test_candumps_notice_of_a_drop_is_a_remark(calm):
     notice = "DROPCOUNT: dropped 1 CAN frame on 'can1' socket (total drops 1)"
     lost = next(index for index, one in enumerate(calm.bench) if index > 1000 and one[1] == "can1")
