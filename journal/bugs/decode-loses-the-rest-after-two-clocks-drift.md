@@ -11,6 +11,8 @@ On 250 runs in 14 kinds of capture, with short outages only, the counts of deliv
 
 **Cost.** After a long outage, a series that is sent once on each bus within that allowance can pass for a skew. No run has shown it.
 
-**Left.** The tester also lost a decode where the clocks were 5 ms or more apart from the start, and the second adapter began amid the hellos and lost a fifth of its frames. No skew is known by then, so this fix does not apply.
+**The same kind.** The whole decode was lost where the clocks were 5 ms or more apart, and the second adapter began amid the hellos and lost a fifth of its frames.
+No run of six was at hand, so a hello was paired with its own repeat. Until the skew is known, a shorter run now counts if it has a frame that does not recur.
+Of 430 random captures, 7 are decoded clearly better for it. The tester's sweep reported none as worse.
 
-**Test.** `test_decode_times.py`: `test_clocks_that_drift_while_the_vehicle_is_off_cost_no_delivery`.
+**Tests.** `test_decode_times.py`: `test_clocks_that_drift_while_the_vehicle_is_off_cost_no_delivery` and `test_a_lossy_adapter_that_begins_amid_the_hellos_costs_no_delivery`.

@@ -160,7 +160,9 @@ std::optional<Merger::Twin> Merger::later_twin(BusId bus) const {
     const std::size_t first = bus == 0 ? 0 : index;
     const std::size_t second = index - first;
     const Twin twin = rate(first, second);
-    if (twin.timely || (twin.run == kSureRun && mark && are_copies(first, second, *mark)))
+    // Until the skew is known no time can speak against a run, so a short one with a landmark will do.
+    const bool marked = mark && twin.run > (skew_ ? kSureRun - 1 : *mark);
+    if (twin.timely || (marked && are_copies(first, second, *mark)))
       best = std::max(best, std::optional(twin));
   }
   return best;

@@ -258,6 +258,19 @@ def test_clocks_that_drift_while_the_vehicle_is_off_cost_no_delivery(kestrel, si
         assert essence(capture.decode(merged)[0]) == whole
 
 
+@pytest.mark.parametrize("skew_us", [5000, -(10**9)])
+def test_a_lossy_adapter_that_begins_amid_the_hellos_costs_no_delivery(calm, skew_us):
+    """can0 is whole. can1 never shows six frames in a row."""
+    frames = [one for one in calm.bench if one[0] < calm.bench[0][0] + 50_000]
+    whole = essence(calm.decode([one for one in frames if one[1] == "can0"])[0])
+    assert len(whole) > 100
+    for first in range(20):
+        shown = {one for n, one in enumerate([f for f in frames if f[1] == "can1"][first:]) if n % 6 != 5}
+        kept = [one for one in frames if one[1] == "can0" or one in shown]
+        heard, _ = calm.decode([(at + skew_us * (bus == "can1"), bus, frame) for at, bus, frame in kept])
+        assert essence(heard) == whole
+
+
 def test_candumps_notice_of_a_drop_is_a_remark(calm):
     notice = "DROPCOUNT: dropped 1 CAN frame on 'can1' socket (total drops 1)"
     lost = next(index for index, one in enumerate(calm.bench) if index > 1000 and one[1] == "can1")
