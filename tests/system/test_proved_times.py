@@ -283,3 +283,17 @@ def test_data_that_a_lost_disks_refill_may_hold_up_has_no_bound(kestrel, analyze
     assert summary["max_latency_us"]["bulk"] <= max(one["worst_us"] for one in bulk)
     assert all(not one["bounded"] and "lost disk" in one["why_none"] for one in bulk)
     assert all(one["bounded"] for one in analyze(text, "--crashes", 0, status=None)["streams"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mend is counted as one page")
+def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, history_of, root, tmp_path):
+    vehicle, name = tmp_path / "vehicle.toml", "sensor-6.bulk-23"
+    vehicle.write_text(kestrel("generate", "--shape", "random", "--seed", 3).stdout)
+    streams = json.loads(kestrel("analyze", vehicle, "--json", "--faults", "crashes").stdout)["streams"]
+    simulate(vehicle, root / "tests/system/rare_runs/long-mend.scenario.toml")
+    lines = [
+        line for line in history_of(tmp_path / "run", "--node", "sensor-6") if line.get("stream") == name
+    ]
+    submits, deliveries = ([line["t"] for line in lines if line["ev"] == ev] for ev in ("submit", "deliver"))
+    slowest = max(delivered - submitted for submitted, delivered in zip(submits, deliveries))
+    assert slowest <= next(one["if_calm_us"] for one in streams if one["name"] == name)
