@@ -117,4 +117,5 @@ def test_a_new_disk_is_not_blank_after_a_reboot_just_after_its_join(simulate, hi
     views = history_of(tmp_path / "run", "--event", "view", "--node", "fc-b")
     at_ms = next(view["t"] for view in views if view["life"] == 2) / 1000 + 1
     faults = swap, crash("fc-b", at_ms, restart_after_ms=20), crash("fc-a", at_ms)
-    assert simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))["group_restarts"] == 1
+    summary = simulate(vehicle, write_scenario(tmp_path, 0.5, *faults), judged=False)
+    assert (summary["group_restarts"], summary["violations"]) == (1, 0)
