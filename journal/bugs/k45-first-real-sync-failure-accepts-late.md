@@ -13,3 +13,6 @@
 **Rejected.** Dating the failure back would give the checker an excuse for a sync that was never tried.
 
 **Tests.** `test_real_syncs_that_begin_to_fail_excuse_the_accepts_that_wait`, and `QuietSync.ReachesThePlatterOrFailsAtOnce`, which replaces three tests of the debt.
+
+**The cost in wall time** is larger than that in processor time. On an idle machine, Kestrel-9 with a process per node ran at 4.3 times real time before this and the fixes beside it, and at 2.5 after; 0.4.0 ran at 5.4.
+The share of the syncs in that was not measured apart.
