@@ -82,3 +82,10 @@ def test_one_bad_bus_does_not_hold_up_a_restart_where_no_omission_is_allowed(sim
     faults = crash("c0", 100), bad, crash("c2", 700, restart_after_ms=20)
     summary = simulate(vehicle, write_scenario(tmp_path, 1.2, *faults), judged=False)
     assert summary["group_restarts"] == 1 and "recovery/rejoin-time" not in failed_by_summary(summary)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K41: a rejoin is counted in bit times")
+def test_every_rejoin_is_in_time_while_a_slow_bus_keeps_restarting(simulate, root):
+    inputs = root / "tests/system/rare_runs"
+    summary = simulate(inputs / "slow-eras.toml", inputs / "slow-eras.scenario.toml", judged=False)
+    assert "recovery/rejoin-time" not in failed_by_summary(summary)
