@@ -8,7 +8,7 @@
 #include "provenance/provenance.hpp"
 #include "record/history_parser.hpp"
 #include "record/reader.hpp"
-#include "sim/disk_marks.hpp"
+#include "store/disk_marks.hpp"
 #include "vehicle/vehicle_file.hpp"
 #include "verify/disk_log.hpp"
 #include "verify/summary.hpp"
@@ -66,7 +66,7 @@ class CheckCommand final : public Command {
       }
       record::parse_history(lines, history_.string(), info.vehicle, checker, !killed);
     }
-    verify::RecoveredLog log = reader ? sim::gathered_log(directory_, info) : verify::RecoveredLog{};
+    verify::RecoveredLog log = reader ? store::gathered_log(directory_, info) : verify::RecoveredLog{};
     log.retained_earlier = retained_earlier;
     const verify::Verdict verdict = checker.finish(log);
     const std::string summary = verify::summary_json(info, verdict);

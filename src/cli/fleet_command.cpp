@@ -7,7 +7,7 @@
 #include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
 #include "sim/admission.hpp"
-#include "sim/earlier_runs.hpp"
+#include "store/earlier_runs.hpp"
 #include "vehicle/scenario_file.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -95,7 +95,7 @@ class FleetCommand final : public Command {
     for (const std::uint64_t found : fleet::items_in(given_.out)) {
       const int item = static_cast<int>(found);
       if (std::cmp_greater_equal(found, vehicles_) || (shard && !shard->has(found)) ||
-          !sim::holds_run(folder_of(item)))
+          !store::holds_run(folder_of(item)))
         continue;
       resumed_.insert(item);
       if (!record::has_begun(folder_of(item) / record::kRecordFile)) {

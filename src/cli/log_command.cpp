@@ -6,7 +6,7 @@
 #include "disk/agreed_log.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
-#include "sim/disk_marks.hpp"
+#include "store/disk_marks.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/vehicle_file.hpp"
 #include "verify/block_digests.hpp"
@@ -82,10 +82,10 @@ class LogCommand final : public Command {
   // Without a record, nothing says which of two runs is meant.
   [[nodiscard]] record::Lineage one_lineage() const {
     record::Lineage longest;
-    for (const std::filesystem::path& disk : sim::disks_in_use(directory_)) {
-      const sim::Kinship kinship = sim::kinship_of(disk, longest);
-      if (kinship == sim::Kinship::later) longest = sim::lineage_of(disk);
-      if (kinship != sim::Kinship::foreign) continue;
+    for (const std::filesystem::path& disk : store::disks_in_use(directory_)) {
+      const store::Kinship kinship = store::kinship_of(disk, longest);
+      if (kinship == store::Kinship::later) longest = store::lineage_of(disk);
+      if (kinship != store::Kinship::foreign) continue;
       throw vehicle::InputError(fmt::format("{} is of another run than the disks before it", disk.string()));
     }
     return longest;
@@ -94,7 +94,7 @@ class LogCommand final : public Command {
   int recover(const vehicle::Vehicle& vehicle, const record::Lineage& lineage,
               verify::BlockDigests accepted) {
     name_blank_disks(vehicle);
-    const auto disks = sim::own_disks(directory_, lineage, vehicle_file_.empty());
+    const auto disks = store::own_disks(directory_, lineage, vehicle_file_.empty());
     disk::AgreedLog log(disks);
     const bool agreed = print(log, vehicle, accepted);
     auto lost = accepted.missing(vehicle.hardware.disk_retention ? log.retained_from() : 0);
@@ -116,7 +116,7 @@ class LogCommand final : public Command {
       fmt::print(stderr, "kestrel: the disks hold something other than what was accepted {} position {}\n",
                  changed.exact ? "at" : "in the block from", changed.first);
     }
-    if (!log_has_entries_ && (lost.count == 0 || disks.size() == sim::disks_in_use(directory_).size()))
+    if (!log_has_entries_ && (lost.count == 0 || disks.size() == store::disks_in_use(directory_).size()))
       throw vehicle::InputError(fmt::format("{}: no disk has a log that can be read", directory_.string()));
     return agreed && lost.count == 0 && changed.count == 0 ? kExitOk : kExitBroken;
   }

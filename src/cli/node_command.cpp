@@ -5,8 +5,8 @@
 #include "cli/bus_address.hpp"
 #include "link/acceptor.hpp"
 #include "link/launcher.hpp"
-#include "sim/disk_guard.hpp"
-#include "sim/launcher_folder.hpp"
+#include "store/disk_guard.hpp"
+#include "store/launcher_folder.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
@@ -34,16 +34,16 @@ class NodeCommand final : public Command {
       const node::Setup& setup = welcome.setup.value();
       const NodeSet computers = computers_of(setup.vehicle);
       const bool keeps_files = computers != 0 || !dir_.empty();
-      const record::Lineage lineage = keeps_files ? sim::parse_lineage(welcome.text) : record::Lineage();
+      const record::Lineage lineage = keeps_files ? store::parse_lineage(welcome.text) : record::Lineage();
       const link::Fd lock = keeps_files ? take_disks(attachment.dir, computers, lineage) : link::Fd();
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
-      sim::DiskGuard guard(attachment.dir, lineage);
+      store::DiskGuard guard(attachment.dir, lineage);
       link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
-      launcher.may_start = std::bind_front(&sim::DiskGuard::admits, &guard);
+      launcher.may_start = std::bind_front(&store::DiskGuard::admits, &guard);
       launcher.on_ended = [&](NodeId computer) { guard.vouch_for(computer, true); };
       for_each_node(computers, [&](NodeId computer) { guard.vouch_for(computer, false); });
       if (launcher.serve()) {
-        if (!dir_.empty()) sim::spare_left_disks(dir_, launcher.elsewhere(), lineage);
+        if (!dir_.empty()) store::spare_left_disks(dir_, launcher.elsewhere(), lineage);
         return kExitOk;
       }
       fmt::print(stderr, "kestrel: lost the bus at {}\n", address_);
@@ -54,7 +54,7 @@ class NodeCommand final : public Command {
   [[nodiscard]] std::pair<link::Channel, link::Welcome> reach(const link::Attachment& attachment,
                                                               bool returning) const {
     const auto deadline = link::WallClock::now() + std::chrono::seconds(wait_s_);
-    const std::string stock = sim::stock_of(attachment.dir);
+    const std::string stock = store::stock_of(attachment.dir);
     for (;; std::this_thread::sleep_for(std::chrono::milliseconds(50))) {
       try {
         return link::greet_bus(attachment.bus,
@@ -80,8 +80,8 @@ class NodeCommand final : public Command {
                                     const record::Lineage& lineage) const {
     if (folder.empty())
       throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
-    link::Fd lock = dir_.empty() ? link::Fd() : sim::claim_disks(dir_, lineage);
-    sim::adopt_disks(folder, computers, lineage);
+    link::Fd lock = dir_.empty() ? link::Fd() : store::claim_disks(dir_, lineage);
+    store::adopt_disks(folder, computers, lineage);
     return lock;
   }
 

@@ -9,7 +9,7 @@
 
 #include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
-#include "sim/run_folder.hpp"
+#include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 bool is_our_folder(const fs::path& folder) {
   std::error_code unreadable;
   return std::ranges::any_of(std::array{"run", "node", "shards"}, [&](const char* kind) {
-    return exists(sim::mark_of(folder, kind), unreadable);
+    return exists(store::mark_of(folder, kind), unreadable);
   });
 }
 

@@ -7,8 +7,8 @@
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
-#include "sim/earlier_runs.hpp"
-#include "sim/run_folder.hpp"
+#include "store/earlier_runs.hpp"
+#include "store/run_folder.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::fleet {
@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_run_folder(const fs::path& folder) { return exists(sim::mark_of(folder, "run")); }
+bool is_run_folder(const fs::path& folder) { return exists(store::mark_of(folder, "run")); }
 
 std::uintmax_t size_of(const fs::path& record) { return exists(record) ? file_size(record) : 0; }
 
@@ -38,10 +38,10 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
   for (const std::uint64_t item : found) {
     const fs::path folder = spec.folder / folder_name(item);
     const bool ours = !spec.shard || std::ranges::binary_search(items, item);
-    if (ours && is_run_folder(folder) && !sim::try_lock(folder, "run", sim::Sharing::alone))
-      sim::refuse_busy(folder);
+    if (ours && is_run_folder(folder) && !store::try_lock(folder, "run", store::Sharing::alone))
+      store::refuse_busy(folder);
     any_run |= exists(folder / record::kRecordFile);  // if only begun, as the fleet was killed
-    if (!spec.resume || !sim::holds_run(folder)) continue;
+    if (!spec.resume || !store::holds_run(folder)) continue;
     any_run = true;
     if (std::cmp_less(item, spec.vehicles)) continue;
     sim::refuse_resume(spec.folder, fmt::format("it holds {}, and --vehicles is only {}",
@@ -60,7 +60,7 @@ shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> item
   shard::Resumes known{kUnknown.most, 0};
   for (const std::uint64_t item : items) {
     const std::filesystem::path run = spec.folder / folder_name(item);
-    if (!sim::holds_run(run)) continue;
+    if (!store::holds_run(run)) continue;
     const std::vector<record::Part> parts = record::Reader(run).parts();
     known.least =
         std::min(known.least, static_cast<int>(std::ranges::count_if(parts, &record::Part::finished)));
@@ -72,7 +72,7 @@ shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> item
 fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
   fs::path shelf;
   const auto on_shelf = [&](const fs::path& path) {
-    if (shelf.empty()) shelf = sim::make_shelf(spec.folder, "shards");
+    if (shelf.empty()) shelf = store::make_shelf(spec.folder, "shards");
     return shelf / path.filename();
   };
   for (const std::uint64_t item : items_in(spec.folder)) {
@@ -80,14 +80,14 @@ fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
     const bool surplus = spec.shard && spec.shard->has(item) && std::cmp_greater_equal(item, spec.vehicles);
     if (!is_run_folder(folder) || (spec.shard && !surplus && !std::ranges::binary_search(items, item)))
       continue;
-    const link::Fd lock = sim::lock_folder(folder, "run");
-    if (spec.resume || !sim::holds_run(folder)) {
+    const link::Fd lock = store::lock_folder(folder, "run");
+    if (spec.resume || !store::holds_run(folder)) {
       fs::remove(folder / "summary.json");
       continue;
     }
-    sim::claim_folder(on_shelf(folder), "run");
-    sim::move_run(folder, on_shelf(folder));
-    sim::remove_if_vacant(folder, "run");
+    store::claim_folder(on_shelf(folder), "run");
+    store::move_run(folder, on_shelf(folder));
+    store::remove_if_vacant(folder, "run");
   }
   if (!spec.shard) {
     for (const fs::path& ledger : shard::ledgers_in(spec.folder)) fs::rename(ledger, on_shelf(ledger));

@@ -14,7 +14,7 @@
 #include "link/launcher.hpp"
 #include "sim/interrupt.hpp"
 #include "sim/progress_line.hpp"
-#include "sim/run_folder.hpp"
+#include "store/run_folder.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::fleet {
@@ -34,11 +34,11 @@ class Fleet {
     merged_.job = {"fleet", items_.size(), spec.identity, spec.shard ? shard::this_program() : ""};
     std::iota(items_.begin(), items_.end(), 0);
     if (spec.shard) std::erase_if(items_, [&](std::uint64_t item) { return !spec.shard->has(item); });
-    const sim::Sharing sharing = spec.shard ? sim::Sharing::shared : sim::Sharing::alone;
-    if (shard::is_claimed(spec.folder)) lock_ = sim::lock_folder(spec.folder, "shards", sharing);
+    const store::Sharing sharing = spec.shard ? store::Sharing::shared : store::Sharing::alone;
+    if (shard::is_claimed(spec.folder)) lock_ = store::lock_folder(spec.folder, "shards", sharing);
     admit_all(spec, items_);
     shard::claim_folder(spec.folder);
-    if (!lock_) lock_ = sim::lock_folder(spec.folder, "shards", sharing);
+    if (!lock_) lock_ = store::lock_folder(spec.folder, "shards", sharing);
     if (!spec.junit.empty()) junit::prepare(spec.junit);
     if (spec.resume && !items_.empty()) earlier_.emplace(spec, items_);
     if (spec.shard) {

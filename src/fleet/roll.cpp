@@ -6,7 +6,7 @@
 
 #include "fleet/earlier_fleet.hpp"
 #include "link/acceptor.hpp"
-#include "sim/earlier_runs.hpp"
+#include "store/earlier_runs.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::fleet {
@@ -95,12 +95,12 @@ std::vector<std::string> gaps_in(const fs::path& folder) {
   std::set<std::string> gaps;
   for (const std::uint64_t item : items_in(folder)) {
     const fs::path run = folder / folder_name(item);
-    if (sim::holds_run(run) && line_from_folder(item, run).state != State::finished)
+    if (store::holds_run(run) && line_from_folder(item, run).state != State::finished)
       gaps.insert(folder_name(item));
   }
   const auto add_absent = [&](std::uint64_t vehicles, const auto& has_result) {
     for (std::uint64_t item = 0; item < vehicles; ++item) {
-      if (!has_result(item) || !sim::holds_run(folder / folder_name(item))) gaps.insert(folder_name(item));
+      if (!has_result(item) || !store::holds_run(folder / folder_name(item))) gaps.insert(folder_name(item));
     }
   };
   if (!shard::ledgers_in(folder).empty()) {

@@ -2,7 +2,7 @@
 
 #include "report/incidents.hpp"
 #include "report/moments.hpp"
-#include "sim/disk_marks.hpp"
+#include "store/disk_marks.hpp"
 #include "verify/checker.hpp"
 #include "verify/summary.hpp"
 
@@ -128,7 +128,7 @@ CheckedRun::CheckedRun(const std::filesystem::path& directory, std::span<const s
     if (n) checker.watch(stream, *n);
   }
   reader.replay(checker);
-  verdict = checker.finish(sim::gathered_log(directory, reader.info()));
+  verdict = checker.finish(store::gathered_log(directory, reader.info()));
 }
 
 Json outline_of(const CheckedRun& run) {

@@ -5,8 +5,8 @@
 
 #include "link/launcher.hpp"
 #include "provenance/provenance.hpp"
-#include "sim/disk_marks.hpp"
-#include "sim/run_folder.hpp"
+#include "store/disk_marks.hpp"
+#include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/revision.hpp"
 #include "verify/checker.hpp"
@@ -37,10 +37,10 @@ void require_programs(const vehicle::Vehicle& vehicle, Nodes nodes) {
   if (vehicle.plant) require_program(vehicle::kPlantName, vehicle.plant->program);
 }
 
-class EarlierParts final : public UnmarkedDisks {
+class EarlierParts final : public store::UnmarkedDisks {
  public:
   void on_fault(const record::Fault& fault) override {
-    UnmarkedDisks::on_fault(fault);
+    store::UnmarkedDisks::on_fault(fault);
     new_part_ |= fault.kind == record::FaultKind::resume && fault.node == kNoNode;
     if (fault.disk != vehicle::DiskFate::kept || fault.kind == record::FaultKind::disk_corrupt) kept.reset();
   }
@@ -82,7 +82,7 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   if (job.vehicle.all_nodes() != info.vehicle.all_nodes() || job.vehicle.bound != info.vehicle.bound)
     deploy::require_room(job.vehicle, job.protocol);
   require_same_verdict(reader, job.vehicle);
-  require_room(options.folder);
+  store::require_room(options.folder);
 
   const bool by_hand = options.nodes == Nodes::by_hand;
   Admission admission{info.lineage, by_hand ? info.remote_disks : 0};
@@ -91,20 +91,21 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   std::vector<fs::path> marked;
   for_each_node(info.vehicle.computers() & ~admission.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(options.folder, node);
-    highest[node] = require_kin(disk, info.lineage);
-    const Kinship kinship = kinship_of(disk, info.lineage);
-    if (kinship == Kinship::unmarked) parts.add(disk, info.vehicle);
-    if (kinship == Kinship::own) marked.push_back(disk);
+    highest[node] = store::require_kin(disk, info.lineage);
+    const store::Kinship kinship = store::kinship_of(disk, info.lineage);
+    if (kinship == store::Kinship::unmarked) parts.add(disk, info.vehicle);
+    if (kinship == store::Kinship::own) marked.push_back(disk);
   });
   // Copies that were gathered show a record's age even if their machines come late.
   for_each_node(admission.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(options.folder, node);
-    if (kinship_of(disk, info.lineage) == Kinship::later) require_kin(disk, info.lineage);
+    if (store::kinship_of(disk, info.lineage) == store::Kinship::later)
+      store::require_kin(disk, info.lineage);
   });
   reader.replay(parts);  // the attempts too, which finds any damage
   parts.finish();
   for (const fs::path& disk : marked) {
-    if (!parts.eras.rules_out(reach_of(disk), info.vehicle)) continue;
+    if (!parts.eras.rules_out(store::reach_of(disk), info.vehicle)) continue;
     throw InputError(fmt::format(
         "the record is older than some entries on {}; if a backup was unpacked over this folder, unpack it "
         "into an empty one",
@@ -126,10 +127,10 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   }
   // Before 0.5.0 only this file named the log, and launchers' folders have copies of it.
   if (admission.lineage.empty()) {
-    const std::string id = read_id(options.folder);
-    admission.lineage.push_back(id.empty() ? random_word() : id);
+    const std::string id = store::read_id(options.folder);
+    admission.lineage.push_back(id.empty() ? store::random_word() : id);
   }
-  admission.lineage.push_back(random_word());
+  admission.lineage.push_back(store::random_word());
   return admission;
 }
 
@@ -157,7 +158,7 @@ bool DiskRoll::could_go_astray() const {
 
 Admission admit(const Job& job, const RunOptions& options) {
   require_programs(job.vehicle, options.nodes);
-  if (!options.resume) return {{random_word()}};
+  if (!options.resume) return {{store::random_word()}};
   const record::Reader reader(options.folder);
   try {
     return admit_resume(reader, job, options);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sim/live_run.hpp"
-#include "sim/unmarked_disk.hpp"
+#include "store/unmarked_disk.hpp"
 
 namespace kestrel::sim {
 
@@ -32,7 +32,7 @@ struct Admission {
   record::Lineage lineage;  // with this part
   NodeSet remote_disks = 0;
   DiskRoll roll{};             // still to be heard, if launchers are started by hand
-  KnownEras eras{};            // to hold their disks against
+  store::KnownEras eras{};     // to hold their disks against
   vehicle::Vehicle earlier{};  // likewise
 };
 

@@ -8,9 +8,9 @@
 #include "link/launcher.hpp"
 #include "sim/affinity.hpp"
 #include "sim/bus_process.hpp"
-#include "sim/earlier_runs.hpp"
 #include "sim/interrupt.hpp"
-#include "sim/run_folder.hpp"
+#include "store/earlier_runs.hpp"
+#include "store/run_folder.hpp"
 
 namespace kestrel::sim {
 namespace {
@@ -31,7 +31,7 @@ int exit_status_of(pid_t& bus, const std::filesystem::path& folder) {
   while (::waitpid(bus, &status, 0) < 0 && errno == EINTR) continue;
   bus = 0;
   if (WIFEXITED(status)) return WEXITSTATUS(status);
-  remove_pids(folder);
+  store::remove_pids(folder);
   fmt::print(stderr, "kestrel: {}: the bus process died: {}; --resume carries on from its disks\n",
              folder.string(), ::strsignal(WTERMSIG(status)));
   return 128 + WTERMSIG(status);
@@ -41,12 +41,12 @@ int exit_status_of(pid_t& bus, const std::filesystem::path& folder) {
 class Tenancy {
  public:
   explicit Tenancy(const RunOptions& options)
-      : folder_(options.folder), shelf_(options.resume ? "" : set_aside(folder_, "run")) {}
+      : folder_(options.folder), shelf_(options.resume ? "" : store::set_aside(folder_, "run")) {}
   Tenancy(const Tenancy&) = delete;
   Tenancy& operator=(const Tenancy&) = delete;
   ~Tenancy() {
     try {
-      if (!shelf_.empty() && !holds_run(folder_)) bring_back(folder_, "run", shelf_);
+      if (!shelf_.empty() && !store::holds_run(folder_)) store::bring_back(folder_, "run", shelf_);
     } catch (const std::exception& error) {
       std::fprintf(stderr, "kestrel: %s\n", error.what());
     }
@@ -63,22 +63,23 @@ int run(const Job& job, const RunOptions& options) {
   const node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deploy::deploy(setup.vehicle, setup.protocol);
   // A folder is not even claimed for a run that is refused, nor read while another run writes to it.
-  link::Fd lock = exists(mark_of(options.folder, "run")) ? lock_folder(options.folder, "run") : link::Fd();
+  link::Fd lock =
+      exists(store::mark_of(options.folder, "run")) ? store::lock_folder(options.folder, "run") : link::Fd();
   const Admission admission = admit(job, options);
-  claim_folder(options.folder, "run");
-  if (!lock) lock = lock_folder(options.folder, "run");
+  store::claim_folder(options.folder, "run");
+  if (!lock) lock = store::lock_folder(options.folder, "run");
   std::optional<link::Acceptor> acceptor(options.folder);
   std::string token;
   std::string address;
   if (!options.listen.empty() || options.nodes == Nodes::tcp) {
-    token = token_for(options.folder, options.resume);
+    token = store::token_for(options.folder, options.resume);
     address = std::string(link::kTcpScheme) +
               acceptor->open_tcp(options.listen.empty() ? "127.0.0.1:0" : options.listen, token);
   }
 
   const Tenancy tenancy(options);
-  if (!options.resume) write_id(options.folder, admission.lineage.front());
-  if (!token.empty()) keep_token(options.folder, token);
+  if (!options.resume) store::write_id(options.folder, admission.lineage.front());
+  if (!token.empty()) store::keep_token(options.folder, token);
   if (!options.listen.empty()) fmt::print(stderr, "kestrel: listening on {}\n", address);
   link::Attachment attachment{.bus = std::filesystem::absolute(options.folder),
                               .dir = std::filesystem::absolute(options.folder),

@@ -1,4 +1,4 @@
-#include "sim/moving.hpp"
+#include "store/moving.hpp"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -9,7 +9,7 @@
 
 #include "vehicle/text_file.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
@@ -101,4 +101,4 @@ void move_with_links(const fs::path& from, const fs::path& to) {
   }
 }
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

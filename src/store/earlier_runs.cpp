@@ -1,4 +1,4 @@
-#include "sim/earlier_runs.hpp"
+#include "store/earlier_runs.hpp"
 
 #include <fmt/format.h>
 
@@ -7,12 +7,12 @@
 
 #include "link/disk_lock.hpp"
 #include "record/chunk_file.hpp"
-#include "sim/disk_marks.hpp"
-#include "sim/moving.hpp"
-#include "sim/run_folder.hpp"
+#include "store/disk_marks.hpp"
+#include "store/moving.hpp"
+#include "store/run_folder.hpp"
 #include "vehicle/text_file.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
@@ -109,4 +109,4 @@ void bring_back(const fs::path& folder, std::string_view kind, const fs::path& s
   fmt::print(stderr, "kestrel: the run in {} is back in {}\n", shelf.string(), folder.string());
 }
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -6,7 +6,7 @@
 
 #include "link/process_crew.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 // Creates the folder or takes an empty one, and marks it as a `kind` ("run", "fleet") of ours. Throws
 // vehicle::InputError unless it is that already.
@@ -44,4 +44,4 @@ std::string token_for(const std::filesystem::path& folder, bool resume);
 // Puts a new one in DIR/token.
 void keep_token(const std::filesystem::path& folder, const std::string& token);
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

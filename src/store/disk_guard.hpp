@@ -5,7 +5,7 @@
 
 #include "record/run.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 class DiskGuard {
  public:
@@ -26,4 +26,4 @@ class DiskGuard {
   NodeSet unmarkable_ = 0;  // vouched for, and full or failing
 };
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -1,4 +1,4 @@
-#include "sim/launcher_folder.hpp"
+#include "store/launcher_folder.hpp"
 
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -7,13 +7,13 @@
 #include <thread>
 
 #include "link/address.hpp"
-#include "sim/disk_marks.hpp"
-#include "sim/earlier_runs.hpp"
-#include "sim/moving.hpp"
-#include "sim/run_folder.hpp"
+#include "store/disk_marks.hpp"
+#include "store/earlier_runs.hpp"
+#include "store/moving.hpp"
+#include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, first, last, has_messages, sample_at, sample)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reach, streams, last, retained_from)
@@ -223,4 +223,4 @@ void spare_left_disks(const fs::path& folder, NodeSet nodes, const record::Linea
   });
 }
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -1,4 +1,4 @@
-#include "sim/unmarked_disk.hpp"
+#include "store/unmarked_disk.hpp"
 
 #include <fmt/format.h>
 
@@ -8,7 +8,7 @@
 #include "vehicle/input_error.hpp"
 #include "verify/disk_log.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 namespace {
 
 using protocol::core::era_at;
@@ -182,4 +182,4 @@ void UnmarkedDisks::finish() {
   for (UnmarkedDisk& disk : disks_) disk.finish(eras);
 }
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 // In a launcher's folder.
 inline constexpr const char* kSpareDisks = "spare";
@@ -25,4 +25,4 @@ std::filesystem::path set_aside(const std::filesystem::path& folder, std::string
 void bring_back(const std::filesystem::path& folder, std::string_view kind,
                 const std::filesystem::path& shelf);
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -1,4 +1,4 @@
-#include "sim/disk_marks.hpp"
+#include "store/disk_marks.hpp"
 
 #include <fmt/format.h>
 #include <xxhash.h>
@@ -8,12 +8,12 @@
 
 #include "disk/disk_log.hpp"
 #include "record/reader.hpp"
-#include "sim/unmarked_disk.hpp"
+#include "store/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 #include "verify/disk_log.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
@@ -286,4 +286,4 @@ verify::RecoveredLog gathered_log(const fs::path& run, const record::RunInfo& in
   return verify::disk_log(own_disks(run, lineage));
 }
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -6,9 +6,9 @@
 #include "link/channel.hpp"
 #include "record/events.hpp"
 #include "record/run.hpp"
-#include "sim/unmarked_disk.hpp"
+#include "store/unmarked_disk.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 // For the launcher's greeting: how far each disk in the folder reaches, and in which log.
 std::string stock_of(const std::filesystem::path& folder);
@@ -41,4 +41,4 @@ void adopt_disks(const std::filesystem::path& folder, NodeSet computers, const r
 // At the end of a part in which these nodes ran: the disks that they had left behind here go there too.
 void spare_left_disks(const std::filesystem::path& folder, NodeSet nodes, const record::Lineage& lineage);
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

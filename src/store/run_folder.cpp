@@ -1,4 +1,4 @@
-#include "sim/run_folder.hpp"
+#include "store/run_folder.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -14,7 +14,7 @@
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
@@ -146,4 +146,4 @@ void keep_token(const fs::path& folder, const std::string& token) {
   vehicle::sync_to_disk(file);
 }
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

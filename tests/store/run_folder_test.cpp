@@ -1,4 +1,4 @@
-#include "sim/run_folder.hpp"
+#include "store/run_folder.hpp"
 
 #include <gmock/gmock.h>
 #include <sys/syscall.h>
@@ -13,7 +13,7 @@ extern "C" int fsync(int fd) {
   return static_cast<int>(syscall(SYS_fsync, fd));
 }
 
-namespace kestrel::sim {
+namespace kestrel::store {
 namespace {
 
 TEST(RunFolder, ItsNameIsSyncedAndThoseOfTheFoldersMadeForIt) {
@@ -24,4 +24,4 @@ TEST(RunFolder, ItsNameIsSyncedAndThoseOfTheFoldersMadeForIt) {
 }
 
 }  // namespace
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

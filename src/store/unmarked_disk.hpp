@@ -7,7 +7,7 @@
 #include "disk/agreed_log.hpp"
 #include "record/observer.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 // Entries of one era, with no wide hole among them.
 struct Stretch {
@@ -103,4 +103,4 @@ class UnmarkedDisks : public record::Observer {
   std::vector<UnmarkedDisk> disks_;
 };
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

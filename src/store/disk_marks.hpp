@@ -7,7 +7,7 @@
 #include "record/run.hpp"
 #include "verify/recovered_log.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 enum class Kinship : std::uint8_t {
   blank,
@@ -48,4 +48,4 @@ std::vector<std::shared_ptr<disk::Medium>> own_disks(const std::filesystem::path
 verify::RecoveredLog gathered_log(const std::filesystem::path& run, const record::RunInfo& info,
                                   NodeSet ungathered = 0);
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -3,10 +3,10 @@
 
 #include <filesystem>
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 // Renames a file or folder. If it is a relative link, or has some in it, they lead where they did.
 void move_with_links(const std::filesystem::path& from, const std::filesystem::path& to);
 void clear(const std::filesystem::path& path);
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store

@@ -1,14 +1,14 @@
-#include "sim/disk_guard.hpp"
+#include "store/disk_guard.hpp"
 
 #include <fmt/format.h>
 
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
-#include "sim/disk_marks.hpp"
-#include "sim/unmarked_disk.hpp"
+#include "store/disk_marks.hpp"
+#include "store/unmarked_disk.hpp"
 #include "vehicle/input_error.hpp"
 
-namespace kestrel::sim {
+namespace kestrel::store {
 
 bool DiskGuard::admits(NodeId computer) const {
   const std::filesystem::path disk = disk::disk_folder(folder_, computer);
@@ -55,4 +55,4 @@ void DiskGuard::require_own(const std::filesystem::path& disk) const {
   unmarked.finish();
 }
 
-}  // namespace kestrel::sim
+}  // namespace kestrel::store
