@@ -184,5 +184,5 @@ takes some 40 stands to carry its log on. No connected nodes kept different fram
 ## The circuit
 
 `hardware/gates.v` takes 1,343 LUTs and 291 flip-flops of an iCE40 (Yosys 0.69), where the prototype's, which lacked the fallback, took 394 cells with 119.
-It matches the model over 12 million bits for each of three sets of parameters (`tests/system/test_circuit.py`). The other nodes there are models too,
+It matches the model over 12 million bits for each of three sets of parameters (`tests/system/order/test_circuit.py`). The other nodes there are models too,
 so that roll calls are answered and crosswise cuts are reached.

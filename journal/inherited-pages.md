@@ -1,7 +1,7 @@
 # What a reopened log may believe
 
 **Problem.** With `fsync` made to fail on reopening, 16 of 8,882 accepted messages had one synced copy, not two. It was found by noting every real
-write and sync beside the accepts, which is now `tests/system/test_real_syncs.py`.
+write and sync beside the accepts, which is now `tests/system/durability/test_real_syncs.py`.
 
 The first idea was to remember that failure. That misses the larger kind: the *last* life's sync fails, the kernel calls the pages clean, the
 process dies, and the new life's `fsync` succeeds with nothing to write. No return value shows that.

@@ -10,4 +10,4 @@
 
 **Cost.** Folders grow until the user removes `earlier/`. A launcher offers only its last 16 earlier runs by itself, since a greeting is limited to 64 KiB.
 
-**Test.** `test_a_bus_that_forgets_to_resume_costs_the_launchers_nothing`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_bus_that_forgets_to_resume_costs_the_launchers_nothing`, in `tests/system/storage/test_stored_data.py`.

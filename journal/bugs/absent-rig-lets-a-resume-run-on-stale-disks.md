@@ -10,4 +10,4 @@
 
 **Cost.** If a stale majority attaches before the one fresh disk, and after `--wait`, one launcher must be run again.
 
-**Test.** `test_stale_disks_are_refused_while_a_rig_is_absent`, `test_stale_disks_that_come_late_form_no_group`, in `tests/system/test_resumed_disks.py`.
+**Test.** `test_stale_disks_are_refused_while_a_rig_is_absent`, `test_stale_disks_that_come_late_form_no_group`, in `tests/system/storage/test_resumed_disks.py`.

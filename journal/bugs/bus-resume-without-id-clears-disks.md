@@ -10,4 +10,4 @@
 
 **Cost.** A spread run of 0.4.0 or earlier still needs its `id` for its first resume, and is refused without it.
 
-**Test.** `test_a_bus_resumes_without_its_id_file`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_bus_resumes_without_its_id_file`, in `tests/system/storage/test_stored_data.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_durability_is_judged_once_remote_disks_are_gathered`, in `tests/system/test_one_log.py`.
+**Test.** `test_durability_is_judged_once_remote_disks_are_gathered`, in `tests/system/storage/test_one_log.py`.

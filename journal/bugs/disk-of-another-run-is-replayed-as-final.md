@@ -10,4 +10,4 @@
 
 **Cost.** One small synced file for each disk at each start. Frames and blocks are unchanged, so firmware has no such mark.
 
-**Test.** `test_a_resume_refuses_a_disk_of_another_run`, in `tests/system/test_one_log.py`.
+**Test.** `test_a_resume_refuses_a_disk_of_another_run`, in `tests/system/storage/test_one_log.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A few empty files in each `--dir`.
 
-**Test.** `test_the_manuals_spreading_and_gathering_keep_the_fresh_disks`, `test_a_spare_disk_comes_back_with_its_computer`, in `tests/system/test_resumed_disks.py`.
+**Test.** `test_the_manuals_spreading_and_gathering_keep_the_fresh_disks`, `test_a_spare_disk_comes_back_with_its_computer`, in `tests/system/storage/test_resumed_disks.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_vehicle_that_was_killed_as_it_began_starts_afresh`, in `tests/system/test_kept_files.py`.
+**Test.** `test_a_vehicle_that_was_killed_as_it_began_starts_afresh`, in `tests/system/storage/test_kept_files.py`.

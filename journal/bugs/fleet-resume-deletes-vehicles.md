@@ -10,4 +10,4 @@
 
 **Cost.** A resume reads each record once more.
 
-**Test.** `test_a_refused_resume_of_a_fleet_changes_nothing`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_refused_resume_of_a_fleet_changes_nothing`, in `tests/system/storage/test_stored_data.py`.

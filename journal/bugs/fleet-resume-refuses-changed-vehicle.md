@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_fleet_carries_a_changed_vehicle_over`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_fleet_carries_a_changed_vehicle_over`, in `tests/system/storage/test_stored_data.py`.

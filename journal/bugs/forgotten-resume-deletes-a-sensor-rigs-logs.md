@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_forgotten_resume_keeps_the_logs_of_a_rig_without_a_computer`, in `tests/system/test_kept_files.py`.
+**Test.** `test_a_forgotten_resume_keeps_the_logs_of_a_rig_without_a_computer`, in `tests/system/storage/test_kept_files.py`.

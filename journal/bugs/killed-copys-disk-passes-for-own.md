@@ -10,4 +10,4 @@
 
 **Cost.** A disk is opened once more to mark it, and to read its mark.
 
-**Test.** `test_a_disk_of_a_copy_that_was_killed_is_refused`, `test_a_disk_that_is_cut_after_a_refused_resume_is_still_the_runs_own`, in `tests/system/test_resumed_disks.py`.
+**Test.** `test_a_disk_of_a_copy_that_was_killed_is_refused`, `test_a_disk_that_is_cut_after_a_refused_resume_is_still_the_runs_own`, in `tests/system/storage/test_resumed_disks.py`.

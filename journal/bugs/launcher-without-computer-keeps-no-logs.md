@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_launcher_without_a_computer_keeps_its_logs`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_launcher_without_a_computer_keeps_its_logs`, in `tests/system/storage/test_stored_data.py`.

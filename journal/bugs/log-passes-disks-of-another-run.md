@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_log_fails_on_the_disks_of_another_run`, in `tests/system/test_one_log.py`.
+**Test.** `test_log_fails_on_the_disks_of_another_run`, in `tests/system/storage/test_one_log.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_merge_keeps_the_summary_of_another_fleet`, in `tests/system/test_kept_files.py`.
+**Test.** `test_merge_keeps_the_summary_of_another_fleet`, in `tests/system/storage/test_kept_files.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A record that was copied before the last resume cannot be resumed.
 
-**Test.** `test_a_record_that_is_older_than_its_disks_is_not_resumed`, in `tests/system/test_one_log.py`.
+**Test.** `test_a_record_that_is_older_than_its_disks_is_not_resumed`, in `tests/system/storage/test_one_log.py`.

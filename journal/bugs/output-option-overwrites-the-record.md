@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_no_output_overwrites_an_input_a_record_or_a_disk`, in `tests/system/test_stored_data.py`.
+**Test.** `test_no_output_overwrites_an_input_a_record_or_a_disk`, in `tests/system/storage/test_stored_data.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A copy of an input is refused too.
 
-**Test.** `test_no_reader_overwrites_the_vehicle_from_another_folder`, in `tests/system/test_kept_files.py`.
+**Test.** `test_no_reader_overwrites_the_vehicle_from_another_folder`, in `tests/system/storage/test_kept_files.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** That memory. A fleet that is killed in between still has to be checked again.
 
-**Test.** `test_a_fleet_whose_program_never_attaches_keeps_its_verdicts`, in `tests/system/test_kept_files.py`.
+**Test.** `test_a_fleet_whose_program_never_attaches_keeps_its_verdicts`, in `tests/system/storage/test_kept_files.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_refused_resume_keeps_a_file_that_is_not_junit`, in `tests/system/test_kept_files.py`.
+**Test.** `test_a_refused_resume_keeps_a_file_that_is_not_junit`, in `tests/system/storage/test_kept_files.py`.

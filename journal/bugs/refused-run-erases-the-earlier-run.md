@@ -10,4 +10,4 @@
 
 **Cost.** Folders grow until the user removes `earlier/`.
 
-**Test.** `test_a_refused_run_changes_nothing`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_refused_run_changes_nothing`, in `tests/system/storage/test_stored_data.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a resume is refused.
 
-**Test.** `test_a_resume_past_the_limit_on_classes_is_refused`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_resume_past_the_limit_on_classes_is_refused`, in `tests/system/storage/test_stored_data.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A resume opens each disk once more.
 
-**Test.** `test_a_resume_on_a_disk_of_a_later_version_changes_nothing`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_resume_on_a_disk_of_a_later_version_changes_nothing`, in `tests/system/storage/test_stored_data.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_run_that_is_set_aside_keeps_its_linked_disks`, in `tests/system/test_kept_files.py`.
+**Test.** `test_a_run_that_is_set_aside_keeps_its_linked_disks`, in `tests/system/storage/test_kept_files.py`.

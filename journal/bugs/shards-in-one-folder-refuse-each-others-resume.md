@@ -10,4 +10,4 @@
 
 **Cost.** A mix is now refused by `merge`, and not as the shard starts.
 
-**Test.** `test_shards_in_one_folder_resume_with_a_change`, in `tests/system/test_kept_files.py`.
+**Test.** `test_shards_in_one_folder_resume_with_a_change`, in `tests/system/storage/test_kept_files.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A run whose disks are all lost can no longer be resumed.
 
-**Test.** `test_a_local_run_is_spread_only_with_its_disks`, in `tests/system/test_stored_data.py`.
+**Test.** `test_a_local_run_is_spread_only_with_its_disks`, in `tests/system/storage/test_stored_data.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None. If no disk is gathered and no computer attaches within `--wait`, the bus cannot know, and still adds a part. Restoring the record again undoes that.
 
-**Test.** `test_a_spread_run_is_not_resumed_on_an_older_record`, in `tests/system/test_resumed_disks.py`.
+**Test.** `test_a_spread_run_is_not_resumed_on_an_older_record`, in `tests/system/storage/test_resumed_disks.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Unmarked disks and their record are read once more. A copy's era that could be a lost tail's still passes.
 
-**Test.** `test_an_unmarked_disk_of_a_copy_is_refused`, `test_unmarked_disks_may_have_the_tail_that_a_record_lost`, in `tests/system/test_resumed_disks.py`.
+**Test.** `test_an_unmarked_disk_of_a_copy_is_refused`, `test_unmarked_disks_may_have_the_tail_that_a_record_lost`, in `tests/system/storage/test_resumed_disks.py`.

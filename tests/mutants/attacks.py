@@ -1,7 +1,7 @@
 """Families of short, dense runs, each drawn from a seed and aimed at one group of the core's safety rules.
 
 They go far beyond the bound, but never past the stated limits. So they may cost time, memberships and even an
-era, and are judged only for a wrong answer or lost data. tests/system/test_attacks.py plays them on the
+era, and are judged only for a wrong answer or lost data. tests/system/order/test_attacks.py plays them on the
 product, and hunt.py on each deliberate bug.
 """
 

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 from sketches import crash, write_scenario
-from test_plant import plant_log, tank  # noqa: F401
+from hosting.test_plant import plant_log, tank  # noqa: F401
 
 COMPUTERS = "".join(f'[[node]]\nname = "{name}"\nrole = "computer"\n' for name in "abc")
 # Poor crystals show in seconds what good ones would in minutes.

@@ -15,7 +15,7 @@ COMPUTERS = ["fc-a", "fc-b", "fc-c"]
 def test_positions_rise_although_two_disks_failed_throughout_one_start(kestrel, history_of, tmp_path, call):
     """Those two are the next start's majority, and must know of any era that was founded meanwhile."""
     library, out = tmp_path / "bad.so", tmp_path / "run"
-    source = Path(__file__).with_name("two_bad_disks.cpp")
+    source = Path(__file__).parents[1] / "shims/two_bad_disks.cpp"
     subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", source, "-o", library], check=True)
     vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], stream("rate", "imu", 5))
     kestrel("run", vehicle, write_scenario(tmp_path, 0.2), "--out", out)

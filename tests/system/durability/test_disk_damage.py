@@ -60,7 +60,7 @@ def test_a_flipped_byte_in_the_newest_segment_is_refilled(play, tmp_path, hardwa
 def test_a_disk_that_cannot_be_read_is_not_taken_for_a_blank_one(
     play, environment, tmp_path, disk, reads, goes_on
 ):
-    library, source = tmp_path / "reads.so", Path(__file__).with_name("failing_reads.cpp")
+    library, source = tmp_path / "reads.so", Path(__file__).parents[1] / "shims/failing_reads.cpp"
     subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", source, "-o", library], check=True)
     failing = environment | {"LD_PRELOAD": str(library), "FAIL_DISK": disk, "FAIL_READS": str(reads)}
     (tmp_path / "vehicle.toml").write_text(VEHICLE % ("", 8, 5))

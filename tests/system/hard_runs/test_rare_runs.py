@@ -7,7 +7,7 @@ import pytest
 from cases import to_toml
 from compare import both_verdicts
 
-INPUTS = Path(__file__).parent / "rare_runs"
+INPUTS = Path(__file__).parents[1] / "rare_runs"
 
 
 @pytest.fixture

@@ -22,7 +22,11 @@ def test_the_circuit_matches_the_model(root, tmp_path, build):
         ["verilator", "--cc", "--exe", "--build", "--default-language", "1364-2005", "-Wno-WIDTH"]
         + ["--top-module", "gates", "--Mdir", tmp_path, "-CFLAGS", " ".join(flags)]
         + [f"-G{name}={value}" for name, value in parameters.items()]
-        + [*root.glob("hardware/*.v"), root / "src/wire/gates.cpp", root / "tests/system/circuit_bench.cpp"],
+        + [
+            *root.glob("hardware/*.v"),
+            root / "src/wire/gates.cpp",
+            root / "tests/system/order/circuit_bench.cpp",
+        ],
         check=True,
     )
     result = subprocess.run([tmp_path / "Vgates", RUNS], capture_output=True, text=True)

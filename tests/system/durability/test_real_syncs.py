@@ -90,7 +90,7 @@ def test_no_accept_comes_before_its_copies_are_really_synced(
     kestrel, heater, environment, tmp_path, failing, seed
 ):
     spy, log, scenario = tmp_path / "spy.so", tmp_path / "calls", tmp_path / "scenario.toml"
-    source = Path(__file__).with_name("sync_spy.cpp")
+    source = Path(__file__).parents[1] / "shims/sync_spy.cpp"
     subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", source, "-o", spy], check=True)
     scenario.write_text(SCENARIO)
     vehicle = heater(PROGRAM, f"log = os.open('{log}', os.O_WRONLY | os.O_APPEND | os.O_CREAT)")
