@@ -106,7 +106,8 @@ Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   require(next.bitrate == earlier.bitrate, "the bitrate has changed");
   Bound bound = earlier.bound;
   bound.removal = std::max(bound.removal, next.bound.removal);
-  require(next.bound == bound, "[bound] has changed, other than by a longer removal_ms");
+  bound.protect = next.bound.protect;
+  require(next.bound == bound, "[bound] has changed, other than by a longer removal_ms or in protect");
   require(next.hardware == earlier.hardware, "[hardware] has changed");
   Vehicle merged = earlier;
   merged.bound = bound;

@@ -200,10 +200,10 @@ NodeId node_named(const Vehicle& vehicle, const TomlTable& table, std::string_vi
                               toml_string(vehicle.name)));
 }
 
-int class_named(const Vehicle& vehicle, const TomlTable& table) {
+int class_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key) {
   std::vector<std::string_view> names(vehicle.classes.size());
   std::ranges::transform(vehicle.classes, names.begin(), &MessageClass::name);
-  return static_cast<int>(table.choice("class", names).value());
+  return static_cast<int>(table.choice(key, names).value());
 }
 
 std::string toml_string(std::string_view text) {

@@ -63,7 +63,7 @@ std::string checked_name(const TomlTable& table, std::string_view key, std::stri
 // Resolve `name`, found under `key`, and the name under "class".
 NodeId node_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key,
                   std::string_view name);
-int class_named(const Vehicle& vehicle, const TomlTable& table);
+int class_named(const Vehicle& vehicle, const TomlTable& table, std::string_view key = "class");
 
 // Values as TOML text.
 std::string toml_string(std::string_view text);

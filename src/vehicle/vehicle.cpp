@@ -21,6 +21,12 @@ Nanos Vehicle::urgent_deadline() const {
   return kNever;
 }
 
+bool Vehicle::is_protected(int class_index) const {
+  const Nanos deadline = classes[class_index].deadline;
+  const std::optional<int> slowest = find_class(bound.protect);
+  return deadline < kAlwaysProtectedBits * bit_time() || (slowest && deadline <= classes[*slowest].deadline);
+}
+
 NodeSet Vehicle::computers() const {
   NodeSet found = 0;
   for_each_node(all_nodes(), [&](NodeId node) { found |= nodes[node].is_computer() ? only(node) : 0; });

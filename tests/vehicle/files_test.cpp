@@ -106,6 +106,22 @@ TEST(VehicleFile, TheRemovalTimeIsAtMostTwentyThousandBitTimes) {
   EXPECT_THAT([&] { with("1_000_000", "21"); }, ThrowsMessage<InputError>(HasSubstr("at most 20")));
 }
 
+TEST(VehicleFile, ProtectsTheNamedClassAndTheMoreUrgentOnes) {
+  const auto with = [](const std::string& line) {
+    return parse_vehicle(edited("[classes]", line + "\n[classes]\nmiddle = 5"), "v");
+  };
+  const auto protection = [](const Vehicle& vehicle) {
+    return std::array{vehicle.is_protected(0), vehicle.is_protected(1), vehicle.is_protected(2)};
+  };
+  EXPECT_EQ(protection(with("")), (std::array{true, false, false}));
+  EXPECT_EQ(protection(with("protect = 'middle'")), (std::array{true, true, false}));
+  const Vehicle all = with("protect = 'slow'");
+  EXPECT_EQ(protection(all), (std::array{true, true, true}));
+  EXPECT_EQ(parse_vehicle(to_toml(all)), all);
+  EXPECT_THAT([&] { with("protect = 'z'"); },
+              ThrowsMessage<InputError>(HasSubstr("\"z\"; choose from fast one, middle, slow")));
+}
+
 TEST(VehicleFile, RefusesInputPastTheLimits) {
   std::string text = kSmall;
   for (int node = 2; node < kMaxNodes; ++node) text += "[[node]]\nname = \"n" + std::to_string(node) + "\"\n";
