@@ -1,7 +1,6 @@
 """The `kestrel` command of a pip installation, which keeps the program inside the package."""
 
 import os
-import signal
 import sys
 import sysconfig
 from pathlib import Path
@@ -17,7 +16,4 @@ def main() -> NoReturn:
     # Only this environment has the package that nodes' programs import, and it need not be activated.
     os.environ.setdefault("KESTREL_PYTHON", sys.executable)
     os.environ["PATH"] = os.pathsep.join([sysconfig.get_path("scripts"), *os.get_exec_path()])
-    # Python ignores these, and that would outlive the exec.
-    for number in signal.SIGPIPE, signal.SIGXFSZ:
-        signal.signal(number, signal.SIG_DFL)
     os.execv(PROGRAM, [str(PROGRAM), *sys.argv[1:]])

@@ -56,10 +56,26 @@ def _program() -> str:
     return program
 
 
+class _Process(subprocess.Popen[str]):
+    """The program, with its true exit status. Popen alone gives 0 wherever SIGCHLD is ignored."""
+
+    def __init__(self, command: Sequence[str | Path], stdout: int, stderr: int) -> None:
+        self._status_file = tempfile.NamedTemporaryFile(prefix="kestrel-status-")
+        environment = os.environ | {"KESTREL_STATUS_FILE": self._status_file.name}
+        super().__init__(
+            command, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr, env=environment, text=True
+        )
+
+    def wait(self, timeout: float | None = None) -> int:
+        status = super().wait(timeout)
+        if not self._status_file.closed:
+            with self._status_file as file:
+                status = self.returncode = status or int(file.read() or -signal.SIGKILL)
+        return status
+
+
 def _lines(*arguments: str | Path) -> Iterator[str]:
-    with subprocess.Popen(
-        [_program(), *arguments], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
-    ) as process:
+    with _Process([_program(), *arguments], subprocess.PIPE, subprocess.PIPE) as process:
         assert process.stdout and process.stderr
         yield from process.stdout
         message = process.stderr.read()
@@ -138,7 +154,7 @@ class Simulation:
         command += [f"--{name}={value}" for name, value in options.items() if value is not None]
         command += ["--realtime"] if realtime else []
         with self._output.open("w") as output:
-            self._process = subprocess.Popen(command, stdout=output, stderr=subprocess.STDOUT)
+            self._process = _Process(command, output.fileno(), subprocess.STDOUT)
 
     def __enter__(self) -> "Simulation":
         return self
@@ -186,7 +202,7 @@ class Simulation:
         self.status()
         answer = "".join(_lines("inject", self.folder, *fault.pairs()))
         if " had no effect: " in answer:
-            sys.stderr.write(f"kestrel: {answer}")
+            print(f"kestrel: {answer}", end="", file=sys.stderr)
 
     def wait(self, timeout_s: float | None = None) -> Run:
         """Raises ProgramFailed if a program did. So does leaving the `with` block without having waited."""

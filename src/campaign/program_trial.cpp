@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include <fcntl.h>
 #include "sim/live_run.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -32,7 +33,7 @@ std::optional<sim::Job> earlier_run(const sim::Job& job) {
 Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, const fs::path& scratch,
                    const std::function<Json(const verify::Verdict&)>& digest, record::Observer* observer) {
   // The replay shows what the programs print.
-  link::checked(std::freopen("/dev/null", "w", stdout) != nullptr ? 0 : -1, "/dev/null");
+  os::checked(::dup2(os::Fd(::open("/dev/null", O_WRONLY | O_CLOEXEC)).get(), STDOUT_FILENO), "/dev/null");
   // A program built with a sanitizer reserves far more than the limit on a run of generated traffic.
   rlimit memory{};
   ::getrlimit(RLIMIT_DATA, &memory);

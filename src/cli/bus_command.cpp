@@ -1,4 +1,5 @@
 #include "cli/run_arguments.hpp"
+#include "os/output.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -14,6 +15,7 @@ class BusCommand final : public Command {
   }
 
   int run() override {
+    os::outlive_output();
     const sim::Job job = given_.job();
     sim::RunOptions options = given_.options(job);
     options.nodes = sim::Nodes::by_hand;

@@ -4,6 +4,7 @@
 
 #include "cli/run_arguments.hpp"
 #include "fleet/earlier_fleet.hpp"
+#include "os/output.hpp"
 #include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
 #include "sim/admission.hpp"
@@ -33,6 +34,7 @@ class FleetCommand final : public Command {
   }
 
   int run() override {
+    os::outlive_output();
     fleet::Spec spec;
     spec.began = link::WallClock::now();
     if (vehicles_ < 1 || vehicles_ > kMostVehicles || at_once_ < 1 || at_once_ > kMostAtOnce) {

@@ -8,7 +8,11 @@
 
 #include "cli/command.hpp"
 #include "junit/junit.hpp"
+#include "os/fd.hpp"
+#include "os/inheritance.hpp"
+#include "os/output.hpp"
 #include "provenance/provenance.hpp"
+#include <fstream>
 
 namespace kestrel::cli {
 
@@ -93,16 +97,34 @@ int dispatch(int argc, char** argv) {
   return kExitBadInput;
 }
 
+int exit_status_of(int argc, char** argv) {
+  try {
+    os::reset_inheritance();
+    os::wrap_output();
+    const int status = dispatch(argc, argv);
+    os::checked(std::fflush(stdout) == 0 && std::ferror(stdout) == 0 ? 0 : -1, "standard output");
+    return status;
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "kestrel: %s\n", error.what());
+    return kExitBadInput;
+  }
+}
+
+// A parent that ignores SIGCHLD is told no exit status. So the Python package has it written to a file too.
+std::string take_status_file() {
+  constexpr const char* kVariable = "KESTREL_STATUS_FILE";
+  const char* given = std::getenv(kVariable);
+  std::string file = given != nullptr ? given : "";
+  ::unsetenv(kVariable);
+  return file;
+}
+
 }  // namespace
 }  // namespace kestrel::cli
 
 int main(int argc, char** argv) {
-  try {
-    const int status = kestrel::cli::dispatch(argc, argv);
-    if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "standard output");
-    return status;
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "kestrel: %s\n", error.what());
-    return kestrel::cli::kExitBadInput;
-  }
+  const std::string status_file = kestrel::cli::take_status_file();
+  const int status = kestrel::cli::exit_status_of(argc, argv);
+  if (!status_file.empty()) std::ofstream(status_file, std::ios::app) << status << '\n';
+  return status;
 }

@@ -5,6 +5,7 @@
 #include "cli/outputs.hpp"
 #include "fleet/earlier_fleet.hpp"
 #include "junit/junit.hpp"
+#include "os/output.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::cli {
@@ -54,6 +55,7 @@ class MergeCommand : public Command {
   }
 
   int run() override {
+    os::outlive_output();
     options_.gate.validate();
     const std::vector<std::filesystem::path> folders(folders_.begin(), folders_.end());
     const shard::Merged merged = shard::merge(folders);

@@ -5,6 +5,7 @@
 #include "cli/bus_address.hpp"
 #include "link/acceptor.hpp"
 #include "link/launcher.hpp"
+#include "os/output.hpp"
 #include "store/disk_guard.hpp"
 #include "store/launcher_folder.hpp"
 #include "vehicle/input_error.hpp"
@@ -22,6 +23,7 @@ class NodeCommand final : public Command {
   }
 
   int run() override {
+    os::outlive_output();
     const bool remote = address_.starts_with(link::kTcpScheme);
     if (!remote && !dir_.empty())
       throw vehicle::InputError("--dir is for TCP: here the disks are in the run's folder");
@@ -35,7 +37,7 @@ class NodeCommand final : public Command {
       const NodeSet computers = computers_of(setup.vehicle);
       const bool keeps_files = computers != 0 || !dir_.empty();
       const record::Lineage lineage = keeps_files ? store::parse_lineage(welcome.text) : record::Lineage();
-      const link::Fd lock = keeps_files ? take_disks(attachment.dir, computers, lineage) : link::Fd();
+      const os::FileLock lock = keeps_files ? take_disks(attachment.dir, computers, lineage) : os::FileLock();
       const auto deployment = deploy::deploy(setup.vehicle, setup.protocol);
       store::DiskGuard guard(attachment.dir, lineage);
       link::Launcher launcher(std::move(channel), attachment, setup, *deployment, names_);
@@ -76,11 +78,11 @@ class NodeCommand final : public Command {
     }
   }
 
-  [[nodiscard]] link::Fd take_disks(const std::filesystem::path& folder, NodeSet computers,
-                                    const record::Lineage& lineage) const {
+  [[nodiscard]] os::FileLock take_disks(const std::filesystem::path& folder, NodeSet computers,
+                                        const record::Lineage& lineage) const {
     if (folder.empty())
       throw vehicle::InputError("a computer that attaches over TCP needs --dir for its disk");
-    link::Fd lock = dir_.empty() ? link::Fd() : store::claim_disks(dir_, lineage);
+    os::FileLock lock = dir_.empty() ? os::FileLock() : store::claim_disks(dir_, lineage);
     store::adopt_disks(folder, computers, lineage);
     return lock;
   }

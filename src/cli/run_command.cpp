@@ -1,4 +1,5 @@
 #include "cli/run_arguments.hpp"
+#include "os/output.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -13,6 +14,7 @@ class RunCommand final : public Command {
   }
 
   int run() override {
+    os::outlive_output();
     const sim::Job job = given_.job();
     const sim::RunOptions options = given_.options(job);
     return run_vehicle(job, options, given_);

@@ -80,7 +80,7 @@ fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
     const bool surplus = spec.shard && spec.shard->has(item) && std::cmp_greater_equal(item, spec.vehicles);
     if (!is_run_folder(folder) || (spec.shard && !surplus && !std::ranges::binary_search(items, item)))
       continue;
-    const link::Fd lock = store::lock_folder(folder, "run");
+    const os::FileLock lock = store::lock_folder(folder, "run");
     if (spec.resume || !store::holds_run(folder)) {
       fs::remove(folder / "summary.json");
       continue;

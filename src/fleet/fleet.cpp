@@ -102,7 +102,7 @@ class Fleet {
   void start(std::size_t index) {
     const int item = static_cast<int>(items_[index]);
     const int core = scheduler_ ? scheduler_->add(progress_[index]) : 0;
-    pids_[index] = link::spawn(folder_name(item), [&] {
+    os::Child vehicle(folder_name(item), [&] {
       sim::catch_interrupts();
       ::close_range(STDERR_FILENO + 1, ~0U, 0);
       Member member = spec_.member(item);
@@ -114,24 +114,24 @@ class Fleet {
       }
       return sim::run(member.job, member.options);
     });
-    running_.insert(index);
+    pids_[index] = vehicle.pid();
+    running_.emplace(index, std::move(vehicle));
   }
 
   bool reap_one() {
-    int status = 0;
-    const pid_t pid = ::waitpid(-1, &status, WNOHANG);
-    const auto place = std::ranges::find(pids_, pid);
-    if (pid <= 0 || place == pids_.end()) return false;
-    *place = 0;
-    if (scheduler_) scheduler_->remove(progress_[place - pids_.begin()]);
-    running_.erase(place - pids_.begin());
+    const auto ended = std::ranges::find_if(running_, [](const auto& one) { return one.second.has_ended(); });
+    if (ended == running_.end()) return false;
+    const std::size_t index = ended->first;
+    pids_[index] = 0;
+    const int status = running_.extract(ended).mapped().wait();
+    if (scheduler_) scheduler_->remove(progress_[index]);
     ++finished_;
-    const std::uint64_t item = items_[place - pids_.begin()];
+    const std::uint64_t item = items_[index];
     const int exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : -1;
     if ((exit_status != 0 && exit_status != 1 && exit_status != sim::kExitInterrupted) ||
         !exists(folder_of(item) / "summary.json")) {
       merged_.missing.push_back(folder_name(item));
-      if (const Line last = line_of(place - pids_.begin()); last.failed())
+      if (const Line last = line_of(index); last.failed())
         failed_without_result_[folder_name(item)] = last.verdict();
       announce(item, "ended with no result");
       return true;
@@ -158,7 +158,7 @@ class Fleet {
     desk_->attend(patience);
     while (auto client = desk_->next(link::Role::status, link::Role::status)) {
       Roll roll;
-      for (const std::size_t index : running_) roll.running.push_back(line_of(index));
+      for (const auto& [index, process] : running_) roll.running.push_back(line_of(index));
       if (more_to_start()) roll.waiting.assign(items_.begin() + std::ptrdiff_t(started_), items_.end());
       client->answer({.text = shard::Json(roll).dump()});
     }
@@ -169,7 +169,7 @@ class Fleet {
   }
 
   void notice_failures() {
-    for (const std::size_t index : running_) {
+    for (const auto& [index, process] : running_) {
       const bool failed = progress_[index].broken != 0 || progress_[index].program_failed;
       if (!failed || failed_.contains(items_[index])) continue;
       const Line line = line_of(index);
@@ -218,14 +218,14 @@ class Fleet {
   std::optional<shard::Ledger> ledger_;
   std::optional<EarlierVerdicts> earlier_;
   std::filesystem::path shelf_;
-  link::Fd lock_;
+  os::FileLock lock_;
   std::optional<link::Acceptor> desk_;
   std::optional<Scheduler> scheduler_;
   shard::Merged merged_{{.kind = {}, .plan = {}, .program = {}}, {}, {}, {}};
   sim::ProgressLine line_;
   std::size_t started_ = 0;
-  std::set<std::size_t> running_;   // by index in items_
-  std::set<std::uint64_t> failed_;  // items
+  std::map<std::size_t, os::Child> running_;  // by index in items_
+  std::set<std::uint64_t> failed_;            // items
   Verdicts failed_without_result_;
   int finished_ = 0;
 };

@@ -34,11 +34,6 @@ std::chrono::milliseconds left_of(std::chrono::milliseconds patience, WallClock:
 
 }  // namespace
 
-int checked(int result, const char* what) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), what);
-  return result;
-}
-
 Channel::Channel(Fd socket, std::size_t longest_message)
     : socket_(std::move(socket)), longest_(longest_message) {}
 Channel::Channel(Channel&& other) noexcept = default;

@@ -1,8 +1,6 @@
 // Whole messages over a stream socket. Each is its length, as eight bytes, and then its bytes.
 #pragma once
 
-#include <unistd.h>
-
 #include <chrono>
 #include <cstddef>
 #include <memory>
@@ -12,6 +10,7 @@
 #include <string>
 #include <utility>
 #include <vector>
+#include "os/fd.hpp"
 
 namespace kestrel::link {
 
@@ -48,27 +47,8 @@ bool is(const LinkError& error) {
   return dynamic_cast<const Kind*>(&error) != nullptr;
 }
 
-class Fd {
- public:
-  Fd() = default;
-  explicit Fd(int fd) : fd_(fd) {}
-  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Fd& operator=(Fd&& other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Fd() {
-    if (fd_ >= 0) ::close(fd_);
-  }
-  [[nodiscard]] int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-
- private:
-  int fd_ = -1;
-};
-
-// Returns `result`, or throws std::system_error if it is negative.
-int checked(int result, const char* what);
+using os::checked;
+using os::Fd;
 
 enum class Side : std::uint8_t { bus, peer };
 class Tls;

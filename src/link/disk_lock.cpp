@@ -1,35 +1,81 @@
 #include "link/disk_lock.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <csignal>
+#include <functional>
 #include <thread>
 
+#include "can/units.hpp"
 #include "disk/medium.hpp"
 
 namespace kestrel::link {
+namespace {
 
-// Each node has one byte of a file beside the disks, which users move and replace. Unlike flock, a record
-// lock names its holder, and does not pass to a program's forked workers.
-Fd lock_disk(const std::filesystem::path& folder, int node, const Channel& bus) {
-  using ByteLock = struct flock;
-  constexpr std::chrono::seconds kTimeToDie{3};
-  std::error_code shown_by_open;
-  std::filesystem::create_directories(folder, shown_by_open);
-  Fd file(::open((folder / kLivesFile).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
-  const WallClock::time_point deadline = WallClock::now() + kTimeToDie;
-  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
-    ByteLock byte{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = node, .l_len = 1, .l_pid = 0};
-    // A computer flies on with a disk that is full or failing, and so it does where no lock can be had.
-    if (::fcntl(file.get(), F_SETLK, &byte) == 0 || (errno != EAGAIN && errno != EACCES)) return file;
-    if (bus.hung_up()) std::raise(SIGKILL);  // this is the earlier life
-    // One on another machine, or in another container, has no id here.
-    if (::fcntl(file.get(), F_GETLK, &byte) == 0 && byte.l_type != F_UNLCK && byte.l_pid > 0)
-      ::kill(byte.l_pid, SIGKILL);
+namespace fs = std::filesystem;
+
+constexpr const char* kBadge = "kestrel-life";
+constexpr std::chrono::seconds kLockPatience{3};
+
+bool has_badge(pid_t pid) {
+  const fs::path badge = fmt::format("/memfd:{} (deleted)", kBadge);
+  std::error_code hidden;
+  for (fs::directory_iterator file(fmt::format("/proc/{}/fd", pid), hidden), end; file != end;
+       file.increment(hidden)) {
+    if (read_symlink(file->path(), hidden) == badge) return true;
+  }
+  return false;
+}
+
+// The handle comes before the proof, so that the signal cannot reach a later process with the same id.
+void kill_if_a_life(pid_t holder, const os::FileLock& lock, int byte) {
+  const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, holder, 0)));
+  if (process && has_badge(holder) && lock.holder_of_byte(byte) == holder)
+    ::syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
+}
+
+// Returns who is still in the way, in words, or nothing once the byte is locked.
+std::string await_byte(os::FileLock& lock, int byte, const std::function<void(pid_t)>& on_holder = {}) {
+  const WallClock::time_point deadline = WallClock::now() + kLockPatience;
+  for (; !lock.try_lock_byte(byte); std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    const pid_t holder = lock.holder_of_byte(byte).value_or(0);
+    if (on_holder) on_holder(holder);
     if (WallClock::now() < deadline) continue;
-    throw LinkError(fmt::format("an earlier life still has {}; end that process, and restart the node",
-                                disk::disk_folder(folder, node).string()));
+    if (holder == 0) return "a process in another container or machine";
+    return has_badge(holder) ? "an earlier life" : fmt::format("process {}", holder);
+  }
+  return {};
+}
+
+}  // namespace
+
+void require_disk_locks(const fs::path& folder) {
+  os::FileLock lock(folder / kLivesFile);
+  if (const std::string holder = await_byte(lock, kMaxNodes); !holder.empty()) {
+    throw LinkError(fmt::format("{} has locked {}; try again when it has finished", holder,
+                                (folder / kLivesFile).string()));
+  }
+}
+
+DiskLock::DiskLock(const fs::path& folder, int node, const Channel& bus)
+    : badge_(checked(::memfd_create(kBadge, MFD_CLOEXEC), "memfd_create")) {
+  try {
+    fs::create_directories(folder);
+    os::FileLock lock(folder / kLivesFile);
+    const std::string holder = await_byte(lock, node, [&](pid_t pid) {
+      if (bus.hung_up()) std::raise(SIGKILL);  // this is the earlier life
+      kill_if_a_life(pid, lock, node);
+    });
+    if (!holder.empty()) {
+      throw LinkError(fmt::format("{} still has the lock of {}; end that process, and restart the node",
+                                  holder, disk::disk_folder(folder, node).string()));
+    }
+    lock_ = std::move(lock);
+  } catch (const std::system_error& error) {
+    fmt::print(stderr, "kestrel: {} will not be written until its computer restarts: {}\n",
+               disk::disk_folder(folder, node).string(), error.what());
   }
 }
 

@@ -1,16 +1,30 @@
 // Keeps two lives of a computer from sharing its disk, where no one launcher is the parent of both.
 #pragma once
 
-#include <filesystem>
-
 #include "link/channel.hpp"
+#include "os/file_lock.hpp"
 
 namespace kestrel::link {
 
+// Each node has one byte of it. It lies beside the disks, since users move and replace those.
 inline constexpr const char* kLivesFile = ".kestrel-lives";
 
-// For the life that the bus has just seated, until it closes the result. It kills an earlier life that still
-// has the disk, and throws LinkError if that one does not end.
-Fd lock_disk(const std::filesystem::path& folder, int node, const Channel& bus);
+// Before any computer starts in this folder: throws unless their disks can be locked.
+void require_disk_locks(const std::filesystem::path& folder);
+
+// For the life that the bus has just seated.
+class DiskLock {
+ public:
+  // Kills an earlier life that still has the disk, and no other process. Throws LinkError if the lock does
+  // not come free.
+  DiskLock(const std::filesystem::path& folder, int node, const Channel& bus);
+
+  // If not, no lock could be had, as on a failing file system, and this life must not write its disk.
+  [[nodiscard]] bool is_held() const { return static_cast<bool>(lock_); }
+
+ private:
+  Fd badge_;  // shows a later life that this process is one
+  os::FileLock lock_;
+};
 
 }  // namespace kestrel::link

@@ -4,6 +4,7 @@
 #include "link/messages.hpp"
 #include "link/program_log.hpp"
 #include "node/plant_model.hpp"
+#include "os/child.hpp"
 
 namespace kestrel::link {
 
@@ -26,7 +27,7 @@ class PlantProcess final : public node::PlantModel {
   std::span<const double> advance(Nanos until, std::span<const node::InputChange> changes) override;
   void finish() override;
   // 0 once it has ended.
-  [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] pid_t pid() const { return process_.pid(); }
 
  private:
   Message await_message(std::chrono::milliseconds stall_limit);
@@ -41,8 +42,7 @@ class PlantProcess final : public node::PlantModel {
   ProgramLog log_;
   WallClock::duration held_{};  // by the reader of its output
   std::optional<Channel> channel_;
-  pid_t pid_ = 0;
-  Fd ended_;  // a pidfd
+  os::Child process_;
   Nanos now_{};
   std::vector<double> outputs_;
 };

@@ -102,7 +102,7 @@ bool ProgramLog::take_from(Output& output) {
 void ProgramLog::echo(std::string_view bytes, std::FILE* to) const {
   constexpr int kLongestWaitMs = 50;
   while (!bytes.empty()) {
-    pollfd room{::fileno(to), POLLOUT, 0};
+    pollfd room{to == stderr ? STDERR_FILENO : STDOUT_FILENO, POLLOUT, 0};
     if (::poll(&room, 1, 0) == 0) {
       const WallClock::time_point began = WallClock::now();
       ::poll(&room, 1, kLongestWaitMs);

@@ -1,7 +1,6 @@
 #include "shard/ledger.hpp"
 
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <algorithm>
 #include <charconv>
@@ -167,7 +166,8 @@ Ledger::Ledger(const fs::path& folder, const Job& job, Shard shard, Earlier earl
   }
   file_.reset(std::fopen(path_.c_str(), "ae"));
   if (!file_) throw InputError(fmt::format("{}: {}", path_.string(), std::strerror(errno)));
-  if (flock(fileno(file_.get()), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+  lock_ = os::FileLock(path_);
+  if (!lock_.try_lock(os::Sharing::alone)) {
     throw InputError(fmt::format("shard {} is already running in {}", shard.name(), folder.string()));
   }
   const Resumes resumes = earlier == Earlier::supersede ? resumes_after(path_, unlisted) : Resumes{};

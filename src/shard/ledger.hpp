@@ -13,6 +13,7 @@
 #include <string>
 #include <utility>
 #include <vector>
+#include "os/file_lock.hpp"
 
 namespace kestrel::shard {
 
@@ -70,6 +71,7 @@ class Ledger {
   void append(const Json& line);
 
   std::filesystem::path path_;
+  os::FileLock lock_;
   std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
   std::vector<std::uint64_t> pending_;
   std::map<std::uint64_t, Json> results_;

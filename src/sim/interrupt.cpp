@@ -23,7 +23,8 @@ std::span<const pid_t> told;
 
 void on_signal(int signal) {
   const int saved = errno;
-  if (signal != kWindUp) {
+  // A hangup comes from both the terminal and its shell, and is nobody's second request.
+  if (signal != kWindUp && signal != SIGHUP) {
     const Instant now = Instant::clock::now();
     Instant first{};
     if (!first_signalled.compare_exchange_strong(first, now) &&
@@ -44,6 +45,9 @@ void on_signal(int signal) {
 void catch_interrupts(std::span<const pid_t> children) {
   told = children;
   for (const int signal : {SIGINT, SIGTERM, kWindUp}) std::signal(signal, on_signal);
+  struct sigaction hangup {};
+  ::sigaction(SIGHUP, nullptr, &hangup);
+  if (hangup.sa_handler != SIG_IGN) std::signal(SIGHUP, on_signal);  // not under nohup
 }
 
 bool interrupted() { return asked != 0; }

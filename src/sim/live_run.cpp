@@ -26,10 +26,7 @@ void launch_nodes(const link::Attachment& attachment, const node::Setup& setup,
   }
 }
 
-int exit_status_of(pid_t& bus, const std::filesystem::path& folder) {
-  int status = 0;
-  while (::waitpid(bus, &status, 0) < 0 && errno == EINTR) continue;
-  bus = 0;
+int exit_status_of(int status, const std::filesystem::path& folder) {
   if (WIFEXITED(status)) return WEXITSTATUS(status);
   store::remove_pids(folder);
   fmt::print(stderr, "kestrel: {}: the bus process died: {}; --resume carries on from its disks\n",
@@ -63,8 +60,9 @@ int run(const Job& job, const RunOptions& options) {
   const node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deploy::deploy(setup.vehicle, setup.protocol);
   // A folder is not even claimed for a run that is refused, nor read while another run writes to it.
-  link::Fd lock =
-      exists(store::mark_of(options.folder, "run")) ? store::lock_folder(options.folder, "run") : link::Fd();
+  os::FileLock lock = exists(store::mark_of(options.folder, "run"))
+                          ? store::lock_folder(options.folder, "run")
+                          : os::FileLock();
   const Admission admission = admit(job, options);
   store::claim_folder(options.folder, "run");
   if (!lock) lock = store::lock_folder(options.folder, "run");
@@ -90,12 +88,15 @@ int run(const Job& job, const RunOptions& options) {
   const link::Fd core = options.pin ? claim_core() : link::Fd();
   if (options.nodes == Nodes::by_hand) return bus_body();
 
-  static pid_t bus = 0;  // the signal handler reads it
-  catch_interrupts({&bus, 1});
-  bus = link::spawn("bus", bus_body);
+  static pid_t bus_pid = 0;  // the signal handler reads it
+  catch_interrupts({&bus_pid, 1});
+  os::Child bus("bus", bus_body);
+  bus_pid = bus.pid();
   acceptor.reset();
   launch_nodes(attachment, setup, *deployment, options.debugged);
-  return exit_status_of(bus, options.folder);
+  const int status = bus.wait();
+  bus_pid = 0;
+  return exit_status_of(status, options.folder);
 }
 
 }  // namespace kestrel::sim

@@ -1,7 +1,6 @@
 #include "store/launcher_folder.hpp"
 
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -83,11 +82,11 @@ void take_over(const fs::path& folder, const record::Lineage& lineage) {
 }
 
 // Launchers that share a folder take turns to move its disks.
-link::Fd await_turn(const fs::path& folder) {
+os::FileLock await_turn(const fs::path& folder) {
   mark_folder(folder, "disks");
   const auto deadline = link::WallClock::now() + link::kAnswerPatience;
   for (; link::WallClock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
-    if (link::Fd turn = try_lock(folder, "disks", Sharing::alone)) return turn;
+    if (os::FileLock turn = try_lock(folder, "disks", Sharing::alone)) return turn;
   }
   refuse_busy(folder);
 }
@@ -106,7 +105,7 @@ void put_in_spare(const fs::path& folder, const fs::path& disk) {
 
 // The folder remembers the computers that have run in it, whose launchers may be yet to come.
 void sort_disks(const fs::path& folder, NodeSet computers) {
-  const link::Fd turn = await_turn(folder);
+  const os::FileLock turn = await_turn(folder);
   for_each_node(~NodeSet{0}, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(folder, node);
     const std::string name = disk.filename();
@@ -182,7 +181,7 @@ record::Lineage parse_lineage(const std::string& text) {
   return parts;
 }
 
-link::Fd claim_disks(const fs::path& folder, const record::Lineage& lineage) {
+os::FileLock claim_disks(const fs::path& folder, const record::Lineage& lineage) {
   const auto is_ours = [&] { return read_id(folder) == lineage.front(); };
   const fs::path mark = mark_of(folder, "node");
   if (!exists(mark) && (is_ours() || has_disk_of(folder, lineage.front()))) {
@@ -193,11 +192,10 @@ link::Fd claim_disks(const fs::path& folder, const record::Lineage& lineage) {
   // One run's launchers may share a folder, and do not all hear at once that it has started again.
   const auto deadline = link::WallClock::now() + link::kNetworkPatience;
   for (; link::WallClock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
-    if (link::Fd shared = try_lock(folder, "node", Sharing::shared); shared && is_ours()) return shared;
-    if (link::Fd alone = try_lock(folder, "node", Sharing::alone); alone && !is_ours()) {
+    if (os::FileLock shared = try_lock(folder, "node", Sharing::shared); shared && is_ours()) return shared;
+    if (os::FileLock alone = try_lock(folder, "node", Sharing::alone); alone && !is_ours()) {
       take_over(folder, lineage);
-      link::checked(::flock(alone.get(), LOCK_SH), mark.c_str());
-      return alone;
+      if (alone.try_lock(Sharing::shared)) return alone;
     }
   }
   refuse_busy(folder);
@@ -215,7 +213,7 @@ void adopt_disks(const fs::path& folder, NodeSet computers, const record::Lineag
 
 void spare_left_disks(const fs::path& folder, NodeSet nodes, const record::Lineage& lineage) {
   if (!exists(mark_of(folder, "node"))) return;
-  const link::Fd turn = await_turn(folder);
+  const os::FileLock turn = await_turn(folder);
   for_each_node(nodes, [&](NodeId node) {
     // Any launcher that shares this folder has marked its own.
     const fs::path disk = disk::disk_folder(folder, node);

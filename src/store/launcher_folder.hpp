@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "link/channel.hpp"
+#include "os/file_lock.hpp"
 #include "record/events.hpp"
 #include "record/run.hpp"
 #include "store/unmarked_disk.hpp"
@@ -34,7 +35,7 @@ record::Lineage parse_lineage(const std::string& text);
 
 // On another machine than the bus: makes the folder this run's. A new run sets an earlier one's disks aside,
 // and a resumed run gets its own back. Returns a lock that keeps other runs out. Throws vehicle::InputError.
-[[nodiscard]] link::Fd claim_disks(const std::filesystem::path& folder, const record::Lineage& lineage);
+[[nodiscard]] os::FileLock claim_disks(const std::filesystem::path& folder, const record::Lineage& lineage);
 // Marks these computers' disks, unless one is refused. Copies of other computers' disks go to DIR/spare, or
 // gathering would put them over the real ones. They come back if their computer does.
 void adopt_disks(const std::filesystem::path& folder, NodeSet computers, const record::Lineage& lineage);

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/random.h>
 #include <sys/stat.h>
 
@@ -58,20 +57,17 @@ void remove_if_vacant(const fs::path& folder, std::string_view kind) {
     fs::remove_all(folder);
 }
 
-link::Fd try_lock(const fs::path& folder, std::string_view kind, Sharing sharing) {
-  const fs::path mark = mark_of(folder, kind);
-  link::Fd file(link::checked(::open(mark.c_str(), O_RDWR | O_CLOEXEC), mark.c_str()));
-  if (::flock(file.get(), LOCK_NB | (sharing == Sharing::alone ? LOCK_EX : LOCK_SH)) == 0) return file;
-  if (errno != EWOULDBLOCK) link::checked(-1, mark.c_str());
-  return {};
+os::FileLock try_lock(const fs::path& folder, std::string_view kind, Sharing sharing) {
+  os::FileLock lock(mark_of(folder, kind));
+  return lock.try_lock(sharing) ? std::move(lock) : os::FileLock();
 }
 
 void refuse_busy(const fs::path& folder) {
   throw vehicle::InputError(fmt::format("{}: another run is using this folder", folder.string()));
 }
 
-link::Fd lock_folder(const fs::path& folder, std::string_view kind, Sharing sharing) {
-  link::Fd lock = try_lock(folder, kind, sharing);
+os::FileLock lock_folder(const fs::path& folder, std::string_view kind, Sharing sharing) {
+  os::FileLock lock = try_lock(folder, kind, sharing);
   if (!lock) refuse_busy(folder);
   return lock;
 }

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "link/process_crew.hpp"
+#include "os/file_lock.hpp"
 
 namespace kestrel::store {
 
@@ -18,13 +19,13 @@ void mark_folder(const std::filesystem::path& folder, std::string_view kind);
 void remove_if_vacant(const std::filesystem::path& folder, std::string_view kind);
 
 // Keeps others out of a claimed folder for as long as it is held, by this process or one forked from it.
-// Unlike a socket, it is seen from other containers and machines. Throws vehicle::InputError if another has
-// it.
-enum class Sharing : std::uint8_t { alone, shared };
-[[nodiscard]] link::Fd lock_folder(const std::filesystem::path& folder, std::string_view kind,
-                                   Sharing sharing = Sharing::alone);
+// Throws vehicle::InputError if another has it.
+using os::Sharing;
+[[nodiscard]] os::FileLock lock_folder(const std::filesystem::path& folder, std::string_view kind,
+                                       Sharing sharing = Sharing::alone);
 // Empty if another has it.
-[[nodiscard]] link::Fd try_lock(const std::filesystem::path& folder, std::string_view kind, Sharing sharing);
+[[nodiscard]] os::FileLock try_lock(const std::filesystem::path& folder, std::string_view kind,
+                                    Sharing sharing);
 [[noreturn]] void refuse_busy(const std::filesystem::path& folder);
 // Throws vehicle::InputError if a resumed run would have no room there to begin.
 void require_room(const std::filesystem::path& folder);

@@ -1,0 +1,71 @@
+#include "os/child.hpp"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstdio>
+
+namespace kestrel::os {
+namespace {
+
+[[noreturn]] void run_child(const std::string& name, const std::function<int()>& body, pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) std::raise(SIGKILL);
+  ::prctl(PR_SET_NAME, name.c_str());
+  int status = 2;
+  try {
+    status = body();
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "kestrel: %s: %s\n", name.c_str(), error.what());
+  }
+  std::fflush(nullptr);
+  ::_exit(status);
+}
+
+}  // namespace
+
+// It delegates so that the destructor ends the child if this throws.
+Child::Child(const std::string& name, const std::function<int()>& body, Group group) : Child() {
+  std::fflush(nullptr);
+  const pid_t parent = ::getpid();
+  pid_ = checked(::fork(), "fork");
+  group_ = group;
+  if (group == Group::own) ::setpgid(pid_, pid_);  // in both processes, since either may run first
+  if (pid_ == 0) run_child(name, body, parent);
+  ended_ = Fd(checked(static_cast<int>(::syscall(SYS_pidfd_open, pid_, 0)), "pidfd_open"));
+}
+
+Child& Child::operator=(Child&& other) noexcept {
+  std::swap(pid_, other.pid_);
+  std::swap(group_, other.group_);
+  std::swap(ended_, other.ended_);
+  return *this;
+}
+
+Child::~Child() {
+  kill();
+  if (pid_ != 0) TEMP_FAILURE_RETRY(::waitpid(pid_, nullptr, 0));
+}
+
+bool Child::has_ended() const {
+  pollfd ended{ended_.get(), POLLIN, 0};
+  return pid_ == 0 || ::poll(&ended, 1, 0) > 0;
+}
+
+void Child::kill() const {
+  if (pid_ != 0) ::kill(group_ == Group::own ? -pid_ : pid_, SIGKILL);
+}
+
+int Child::wait() {
+  if (pid_ == 0) throw std::system_error(ECHILD, std::generic_category(), "waitpid");
+  const pid_t pid = std::exchange(pid_, 0);
+  ended_ = Fd();
+  int status = 0;
+  checked(static_cast<int>(TEMP_FAILURE_RETRY(::waitpid(pid, &status, 0))), "waitpid");
+  return status;
+}
+
+}  // namespace kestrel::os

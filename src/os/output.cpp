@@ -1,0 +1,70 @@
+#include "os/output.hpp"
+
+#include <poll.h>
+
+#include <csignal>
+#include <cstdio>
+#include <cstring>
+#include <ext/stdio_sync_filebuf.h>
+#include <iostream>
+
+#include "os/fd.hpp"
+
+namespace kestrel::os {
+namespace {
+
+bool output_is_the_result = true;
+
+// If it fails, errno says why.
+bool write_all(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (const ssize_t count = ::write(descriptor, bytes.data(), bytes.size()); count >= 0) {
+      bytes.remove_prefix(count);
+    } else if (errno == EAGAIN) {
+      pollfd room{descriptor, POLLOUT, 0};
+      ::poll(&room, 1, -1);
+    } else if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
+ssize_t write_error(void* /*cookie*/, const char* bytes, std::size_t size) {
+  write_all(STDERR_FILENO, {bytes, size});
+  return static_cast<ssize_t>(size);
+}
+
+ssize_t write_output(void* /*cookie*/, const char* bytes, std::size_t size) {
+  if (write_all(STDOUT_FILENO, {bytes, size})) return static_cast<ssize_t>(size);
+  if (output_is_the_result) {
+    if (errno == EPIPE) {
+      std::signal(SIGPIPE, SIG_DFL);
+      std::raise(SIGPIPE);
+    }
+    return 0;
+  }
+  static bool said = false;
+  if (errno != EPIPE && !std::exchange(said, true))
+    std::fprintf(stderr, "kestrel: standard output: %s; carrying on without it\n", std::strerror(errno));
+  return static_cast<ssize_t>(size);
+}
+
+void wrap(std::FILE*& file, std::ostream& stream, cookie_write_function_t* write, int buffering) {
+  std::FILE* wrapped = ::fopencookie(nullptr, "w", {nullptr, write, nullptr, nullptr});
+  checked(wrapped != nullptr ? 0 : -1, "fopencookie");
+  std::setvbuf(wrapped, nullptr, buffering, 0);
+  file = wrapped;
+  stream.rdbuf(new __gnu_cxx::stdio_sync_filebuf<char>(file));  // in use until after main()
+}
+
+}  // namespace
+
+void wrap_output() {
+  wrap(stdout, std::cout, write_output, ::isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF);
+  wrap(stderr, std::cerr, write_error, _IONBF);
+}
+
+void outlive_output() { output_is_the_result = false; }
+
+}  // namespace kestrel::os

@@ -1,0 +1,14 @@
+// Standard output and error, whatever they lead to: a pipe whose reader has gone, a full disk, a terminal
+// that has hung up, or a descriptor that does not block.
+#pragma once
+
+namespace kestrel::os {
+
+// Replaces `stdout` and `stderr`, which then wait for room. Use dup2() on their numbers, and not freopen() or
+// fileno(). A write to `stderr` never fails. One to `stdout` does, and a broken pipe ends the process.
+void wrap_output();
+
+// For a command that keeps its results in files: from now on, a write to `stdout` never fails either.
+void outlive_output();
+
+}  // namespace kestrel::os
