@@ -38,12 +38,10 @@ def unlistable(failures: Failures) -> list[str]:
     ]
 
 
-def load() -> tuple[dict[str, Failures], dict[str, str]]:
-    """The failures of each KIND.INPUT, and those of whole tests."""
-    entries = tomllib.loads(FILE.read_text())
-    tests = {test: what for test, what in entries.items() if isinstance(what, str)}
-    kinds = {kind: inputs for kind, inputs in entries.items() if kind not in tests}
-    return {f"{kind}.{name}": checks for kind in kinds for name, checks in kinds[kind].items()}, tests
+def load() -> dict[str, Failures]:
+    """The failures of each KIND.INPUT."""
+    kinds = tomllib.loads(FILE.read_text())
+    return {f"{kind}.{name}": checks for kind in kinds for name, checks in kinds[kind].items()}
 
 
 def inline(value: object) -> str:
@@ -58,7 +56,7 @@ def lines(name: str, failures: Failures) -> str:
 
 def differences(kind: str, found: dict[str, Failures]) -> str:
     """The lines to delete and to add, for these inputs of one kind."""
-    known, text = load()[0], ""
+    known, text = load(), ""
     for name, failures in found.items():
         listed = known.get(f"{kind}.{name}", {})
         for verb, these, those in (("found", failures, listed), ("listed", listed, failures)):
@@ -71,16 +69,14 @@ class Collector:
     """A pytest plugin that takes in what the `expect_known` fixture found."""
 
     def __init__(self) -> None:
-        self.inputs, self.tests = load()
+        self.inputs = load()
         self.other_failures: list[str] = []
 
     def pytest_runtest_logreport(self, report: pytest.TestReport) -> None:
         if report.when == "call":
             for _, value in report.user_properties:
                 self.inputs |= json.loads(str(value))
-        if report.failed and "[XPASS(strict)]" in report.longreprtext:
-            del self.tests[report.nodeid]
-        elif report.failed and NOT_AS_KNOWN not in report.longreprtext:
+        if report.failed and NOT_AS_KNOWN not in report.longreprtext:
             self.other_failures.append(report.nodeid)
 
 
@@ -90,7 +86,6 @@ def main() -> int:
     with contextlib.redirect_stdout(sys.stderr), contextlib.chdir(FILE.parents[1]):
         status = pytest.main(options, [collector])
     blocks = {name: lines(name, of) for name, of in collector.inputs.items()}
-    blocks |= {test: f'"{test}" = {json.dumps(what)}\n' for test, what in collector.tests.items()}
     header = FILE.read_text().partition("\n\n")[0].rstrip() + "\n"
     print(header, *(blocks[name] for name in sorted(blocks) if blocks[name]), sep="\n", end="")
     for test in collector.other_failures:

@@ -1,12 +1,12 @@
 """Fixtures for the tests that drive the built program. KESTREL names another build of it."""
 
 import fcntl
-import inspect
 import itertools
 import json
 import os
 import re
 import shlex
+import signal
 import subprocess
 import sys
 import textwrap
@@ -15,35 +15,44 @@ from pathlib import Path
 import known_failures
 import pytest
 from breaches import failures_in
+from known import KnownBreach
 from runs import json_lines, summary_of
 
 ROOT = Path(__file__).resolve().parents[2]
 LISTED, DIFFERENCES = pytest.StashKey[list[str]](), pytest.StashKey[list[str]]()
+NO_XFAIL = "xfail would excuse a crash too. Use pytest.mark.known_failure, as docs/testing.md describes."
+FATAL_SIGNALS = signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV, signal.SIGTRAP
+# As Python and as a shell report them.
+CRASHED = {status for number in FATAL_SIGNALS for status in (-number, 128 + number)}
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """A test that is listed whole must have one assertion, and fail by it."""
-    _, tests = known_failures.load()
     for item in items:
-        if item.nodeid in tests:
-            if len(re.findall(r"(?m)^ +assert ", inspect.getsource(item.function))) != 1:
-                raise pytest.UsageError(f"{item.nodeid} is a known failure, so it may make only one check")
-            item.add_marker(pytest.mark.xfail(reason=tests[item.nodeid], raises=AssertionError, strict=True))
-        if item.nodeid in tests or "expect_known" in item.fixturenames:
+        if item.get_closest_marker("xfail"):
+            raise pytest.UsageError(f"{item.nodeid}: {NO_XFAIL}")
+        if known := item.get_closest_marker("known_failure"):
+            item.add_marker(pytest.mark.xfail(reason=known.args[0], raises=KnownBreach, strict=True))
+        if "expect_known" in item.fixturenames:
             item.add_marker(pytest.mark.may_be_known)
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item):
+def pytest_runtest_makereport(item, call):
     """A test makes all its other checks before it is held against the known failures."""
     report = (yield).get_result()
-    if report.when != "call" or not report.passed:
-        return
-    if differences := "".join(item.stash.get(DIFFERENCES, [])):
-        report.outcome, report.longrepr = "failed", f"{known_failures.NOT_AS_KNOWN}\n{differences}"
-    elif listed := item.stash.get(LISTED, []):
-        report.outcome, report.wasxfail = "skipped", ", ".join(listed)
+
+    def fail(why):
+        report.outcome, report.longrepr = "failed", why
+        vars(report).pop("wasxfail", None)
+
+    if hasattr(report, "wasxfail") and not (call.excinfo and call.excinfo.errisinstance(KnownBreach)):
+        fail(NO_XFAIL)
+    elif report.when == "call" and not report.failed:
+        if differences := "".join(item.stash.get(DIFFERENCES, [])):
+            fail(f"{known_failures.NOT_AS_KNOWN}\n{differences}")
+        elif report.passed and (listed := item.stash.get(LISTED, [])):
+            report.outcome, report.wasxfail = "skipped", ", ".join(listed)
 
 
 @pytest.fixture
@@ -92,12 +101,13 @@ def binary():
 
 @pytest.fixture(scope="session")
 def kestrel(binary):
-    """kestrel("frame", "123#00") runs the program and checks its exit status, unless status=None."""
+    """kestrel("frame", "123#00") runs the program and checks its exit status. None allows any but a crash."""
 
     def run(*arguments, status=0, timeout=300, **options):
         result = subprocess.run(
             [binary, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, **options
         )
+        assert result.returncode not in CRASHED, result.stderr[-4000:]
         assert status in (None, result.returncode), result.stdout[-4000:] + result.stderr[-4000:]
         return result
 
@@ -111,7 +121,27 @@ def history_of(kestrel):
 
 
 @pytest.fixture
-def simulate(kestrel, expect_known, request, tmp_path):
+def failures_of(request):
+    """failures_of(RESULT, FOLDER) gives the checks that a `kestrel run` failed.
+
+    If the test is marked as a known failure, the mark must name each of them.
+    """
+
+    def read(result, folder):
+        assert result.returncode in (0, 1), result.stderr
+        print(shlex.join(map(str, result.args)))
+        failed = failures_in(folder)
+        assert result.returncode == int(bool(failed)), result.stdout
+        if known := request.node.get_closest_marker("known_failure"):
+            unnamed = {check: pin["first"] for check, pin in failed.items() if check not in known.args[1:]}
+            assert not unnamed, f"The known failure does not name {unnamed}"
+        return failed
+
+    return read
+
+
+@pytest.fixture
+def simulate(kestrel, failures_of, expect_known, request, tmp_path):
     """simulate(ARGUMENTS...) runs in one process, into tmp_path / "run", and gives the summary.
 
     Every promise must hold, unless judged=False. A known failure calls the input `run.TEST`, and a test's
@@ -121,10 +151,7 @@ def simulate(kestrel, expect_known, request, tmp_path):
 
     def run(*arguments, judged=True):
         result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
-        assert result.returncode in (0, 1), result.stderr
-        print(shlex.join(map(str, result.args)))
-        failed = failures_in(tmp_path / "run")
-        assert result.returncode == int(bool(failed)), result.stdout
+        failed = failures_of(result, tmp_path / "run")
         if judged:
             expect_known("run", {name if (count := next(runs)) == 1 else f"{name}-{count}": failed})
         return summary_of(tmp_path / "run")

@@ -1,21 +1,20 @@
 """Messages go on while too few disks can be written."""
 
 import pytest
+from known import known_breach
 from sketches import fault, write_scenario
 
 
-def fill_two_disks(kestrel, six, folder, for_ms):
+def two_full_disks(folder, for_ms):
     full = [fault("disk_full", 100, node=node, for_ms=for_ms) for node in ("fc-a", "fc-b")]
-    scenario = write_scenario(folder, for_ms / 1000 + 0.2, *full)
-    kestrel("run", six, scenario, "--in-process", "--out", folder / "run")
+    return write_scenario(folder, for_ms / 1000 + 0.2, *full)
 
 
 def test_nothing_is_refused_while_most_disks_are_full_for_under_a_second(kestrel, six, tmp_path):
-    fill_two_disks(kestrel, six, tmp_path, 800)
+    kestrel("run", six, two_full_disks(tmp_path, 800), "--in-process", "--out", tmp_path / "run")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a sender has room for a second of open outcomes"
-)
-def test_nothing_is_refused_while_most_disks_stay_full(kestrel, six, tmp_path):
-    fill_two_disks(kestrel, six, tmp_path, 2000)
+@pytest.mark.known_failure("a sender has room for a second of open outcomes", "timeliness/refused")
+def test_nothing_is_refused_while_most_disks_stay_full(simulate, six, tmp_path):
+    with known_breach():
+        assert simulate(six, two_full_disks(tmp_path, 2000), judged=False)["violations"] == 0

@@ -6,24 +6,24 @@ import cases
 import pytest
 import test_refill
 from inputs import files_of
-from judge import failed_by_summary
+from known import HELD_UP, known_breach
 from runs import summary_of
 from test_refill import copy_ms, swap_in_turn  # noqa: F401
 
-LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the refill holds up the slowest class")
+LATE = pytest.mark.known_failure("the refill holds up the slowest class", *HELD_UP)
 
 
 @pytest.fixture
-def simulate(kestrel, tmp_path):
+def simulate(kestrel, failures_of, tmp_path):
     """Unlike the usual one, it knows no failures."""
 
     def run(*arguments, judged=True):
         result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
-        summary = summary_of(tmp_path / "run")
-        if worse := [check for check in failed_by_summary(summary) if not check.startswith("timeliness/")]:
-            pytest.fail(f"no mark may excuse {worse}")
-        assert not (judged and result.returncode), result.stdout
-        return summary
+        failed = failures_of(result, tmp_path / "run")
+        assert all(check.startswith("timeliness/") for check in failed), failed
+        with known_breach():
+            assert not (judged and failed), result.stdout
+        return summary_of(tmp_path / "run")
 
     return run
 

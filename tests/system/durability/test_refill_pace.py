@@ -4,6 +4,7 @@ import json
 import sys
 
 import pytest
+from known import HELD_UP, known_breach
 from runs import json_lines, summary_of
 
 COMPUTERS = ["fc-a", "fc-b", "fc-c", "dh-a", "dh-b"]
@@ -125,10 +126,11 @@ def test_one_of_three_computers_flaps_while_the_other_disks_go(drawn_losses, nam
     assert drawn_losses(name) == []
 
 
-TOO_LITTLE_TIME = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Durability counts the swaps' snapshots as spare time, and too little data can make up for them",
+TOO_LITTLE_TIME = pytest.mark.known_failure(
+    "Durability counts the swaps' snapshots as spare time, and too little data can make up for them",
+    "durability/hole",
+    "durability/lost",
+    "timeliness/deadline",
 )
 
 
@@ -138,7 +140,8 @@ TOO_LITTLE_TIME = pytest.mark.xfail(
     + [pytest.param(name, marks=TOO_LITTLE_TIME) for name in ("short-log", "new-disk-flaps")],
 )
 def test_every_disk_goes_within_one_refill_on_a_vehicle_without_patient_data(drawn_losses, name):
-    assert drawn_losses(name) == []
+    with known_breach():
+        assert drawn_losses(name) == []
 
 
 def test_what_two_computers_miss_during_a_refill_goes_first(fly, nine):
@@ -177,10 +180,13 @@ def test_the_census_between_two_lists_of_needs_waits_for_no_backlog(drawn_losses
     assert drawn_losses("starved-census", "--seed", seed) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the swaps outrun a refill beside many rejoins")
+@pytest.mark.known_failure(
+    "the swaps outrun a refill beside many rejoins", *HELD_UP, "durability/lost", "recovery/rejoin-time"
+)
 @pytest.mark.parametrize("name", ["new-disk-flaps-slowly", "last-holder-restarts"])
 def test_a_computer_keeps_dropping_out_while_every_disk_goes(drawn_losses, name):
-    assert [loss for seed in range(1, 5) for loss in drawn_losses(name, "--seed", seed)] == []
+    with known_breach():
+        assert [loss for seed in range(1, 5) for loss in drawn_losses(name, "--seed", seed)] == []
 
 
 def test_five_disks_go_within_two_seconds_beside_long_snapshots(fly, root):
@@ -250,14 +256,14 @@ def test_a_refill_presses_for_no_debt_that_it_does_not_owe(kestrel, tmp_path, se
     kestrel("campaign", "--seed", seed, "--seeds", 1, "--examples", 0, "--out", tmp_path / "campaign")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Durability counts on all of the spare capacity, so the swaps' own frames are at the cost of bulk",
+@pytest.mark.known_failure(
+    "Durability counts on all of the spare capacity, so the swaps' own frames are at the cost of bulk",
+    *HELD_UP,
 )
 def test_disks_replaced_in_turn_at_the_limit_cost_no_deadline(fly, nine):
     summary = fly(nine, swaps(1000, 2212, 3425, 4637, 5850, away_ms=100))
-    assert summary["late"] == summary["refused_from_correct"] == 0
+    with known_breach():
+        assert summary["late"] == summary["refused_from_correct"] == 0
 
 
 def test_last_copies_are_rescued_on_a_channel_with_nothing_to_spare(fly, six, tmp_path):

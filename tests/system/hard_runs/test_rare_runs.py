@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from cases import to_toml
 from compare import both_verdicts
+from known import HELD_UP, known_breach
 
 INPUTS = Path(__file__).parents[1] / "rare_runs"
 
@@ -58,20 +59,22 @@ def test_the_two_checkers_agree_on_refusals_after_a_needless_removal(play, tmp_p
     assert own == outside
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K48: the adversary's cuts and flips")
+@pytest.mark.known_failure("K48: the adversary's cuts and flips", "timeliness/deadline")
 def test_kestrel_9_keeps_its_attitude_deadline_under_aimed_faults(simulate, root):
     summary = simulate(root / "vehicles/kestrel-9.toml", INPUTS / "slow-attitude.scenario.toml", judged=False)
-    assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
+    with known_breach():
+        assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="overtaking-refill-starves-the-clock")
+@pytest.mark.known_failure("overtaking-refill-starves-the-clock", *HELD_UP, "timeliness/accept-time")
 def test_a_refill_of_last_copies_leaves_the_clocks_their_bound(play, history_of, tmp_path):
     play("starved-clock")
     delivered = history_of(tmp_path / "run", "--event", "deliver", "--stream", "s7")
-    assert not any(line["late"] for line in delivered)
+    with known_breach():
+        assert not any(line["late"] for line in delivered)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K51")
+@pytest.mark.known_failure("K51", "timeliness/deadline")
 def test_kestrel_9_keeps_its_attitude_deadline_with_slow_replies(simulate, root, tmp_path):
     vehicle = tomllib.loads((root / "vehicles/kestrel-9.toml").read_text())
     vehicle["hardware"] = vehicle.get("hardware", {}) | {"reaction_us": 190}
@@ -80,7 +83,8 @@ def test_kestrel_9_keeps_its_attitude_deadline_with_slow_replies(simulate, root,
         summary = simulate(
             tmp_path / "slow.toml", root / "scenarios/one-bus-edge.toml", "--seed", seed, judged=False
         )
-        assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
+        with known_breach():
+            assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
 
 
 @pytest.mark.parametrize(
@@ -109,6 +113,9 @@ def test_a_computer_that_missed_nothing_in_a_cut_does_not_stand_for_anothers_for
     assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: both buses flicker")
+@pytest.mark.known_failure(
+    "K37: both buses flicker", "no_silent_failure/needless-unknown", "order/needless-restart"
+)
 def test_buses_that_die_every_two_ms_beside_a_babbler_restart_nothing(play):
-    assert play("flickering-buses")["group_restarts"] == 0
+    with known_breach():
+        assert play("flickering-buses")["group_restarts"] == 0

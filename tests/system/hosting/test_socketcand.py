@@ -12,6 +12,7 @@ from contextlib import contextmanager
 
 import can
 import pytest
+from known import known_breach
 from running import eventually
 
 EPOCH = 1_000_000_000
@@ -218,7 +219,7 @@ def test_a_client_that_closes_at_once_loses_no_frame_unreported(start, count):
     assert len(sent) == count or f"closed while sending: {len(sent)} frames arrived" in run.log.read_text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K56: the client's own TCP discards them")
+@pytest.mark.known_failure("K56: the client's own TCP discards them")
 def test_a_client_that_closes_at_once_loses_no_frame(start):
     run = start("nodes-3")
     with run.bus() as watcher:
@@ -230,7 +231,8 @@ def test_a_client_that_closes_at_once_loses_no_frame(start):
                     sender.send(numbered(number))
                 sender.shutdown()
         receive_for(watcher, 1.5)
-    assert run.finish().count("can0 7E0#") == 500
+    with known_breach():
+        assert run.finish().count("can0 7E0#") == 500
 
 
 def test_a_burst_on_a_nearly_full_bus_arrives_whole(start):

@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from known import known_breach
 
 REACTS_AFTER_ALL = """
     reacts = False
@@ -46,9 +47,15 @@ def vehicle(heater):
     return vehicle
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for a wake can outlast a deadline")
-def test_its_submits_keep_their_deadline(kestrel, vehicle, environment, tmp_path):
-    kestrel("run", vehicle, "--duration", 0.7, "--out", tmp_path / "run", env=environment)
+@pytest.mark.known_failure(
+    "the wait for a wake can outlast a deadline", "timeliness/deadline", "timeliness/flagged-late"
+)
+def test_its_submits_keep_their_deadline(kestrel, failures_of, vehicle, environment, tmp_path):
+    result = kestrel(
+        "run", vehicle, "--duration", 0.7, "--out", tmp_path / "run", env=environment, status=None
+    )
+    with known_breach():
+        assert not failures_of(result, tmp_path / "run")
 
 
 @pytest.mark.parametrize("way", ["", "--transport tcp", "--realtime"])

@@ -1,6 +1,7 @@
 """What becomes of the messages that are open as a run ends."""
 
 import pytest
+from known import known_breach
 from runs import summary_of
 from sketches import fault, stream, write_scenario, write_vehicle
 
@@ -23,12 +24,14 @@ def test_a_backlog_that_outlasts_the_run_has_true_outcomes(backlog):
     assert {name for name, promise in backlog["promises"].items() if promise["first"]} <= {"timeliness"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run may go on for only 1 s")
+@pytest.mark.known_failure("a run may go on for only 1 s", "no_silent_failure/needless-unknown")
 def test_a_backlog_that_outlasts_the_run_is_not_refused(backlog):
-    assert backlog["refused"] == 0
+    with known_breach():
+        assert backlog["refused"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run may go on for only 1 s")
-def test_no_message_is_unknown_if_the_disks_return_in_the_last_moment(kestrel, six, tmp_path):
+@pytest.mark.known_failure("a run may go on for only 1 s", "no_silent_failure/needless-unknown")
+def test_no_message_is_unknown_if_the_disks_return_in_the_last_moment(simulate, six, tmp_path):
     failing = [fault("sync_fail", 190, node=node, for_ms=1005) for node in ("fc-a", "fc-b")]
-    kestrel("run", six, write_scenario(tmp_path, 0.2, *failing), "--in-process", "--out", tmp_path / "run")
+    with known_breach():
+        assert simulate(six, write_scenario(tmp_path, 0.2, *failing), judged=False)["violations"] == 0

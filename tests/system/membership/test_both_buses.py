@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from known import known_breach
 
 INPUTS = Path(__file__).parent / "both_buses"
 
@@ -24,6 +25,7 @@ def test_outsiders_do_not_upset_the_choice_between_two_cut_cables(simulate, root
     assert summary["max_latency_us"]["attitude"] < 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K38")
+@pytest.mark.known_failure("K38", "membership/correct-excluded")
 def test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one(play):
-    assert play("mute-needs-a")["promises"]["membership"]["breaches"] == 0
+    with known_breach():
+        assert play("mute-needs-a")["promises"]["membership"]["breaches"] == 0

@@ -1,6 +1,7 @@
 """A member that may have missed frames does not wait for the end of a jam to tell its application."""
 
 import pytest
+from known import known_breach
 from sketches import fault, stream, write_scenario, write_vehicle
 
 NODES = ["fc-a", "fc-b", "fc-c", "imu", "noisy"]
@@ -40,7 +41,7 @@ def test_a_babble_that_bars_only_the_beats_hides_no_missed_frame(
     assert excluded[0]["t"] < 1000 * (at_ms + for_ms + 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K39: it sees what a sound member would")
+@pytest.mark.known_failure("K39: it sees what a sound member would", "membership/correct-excluded")
 @pytest.mark.parametrize(
     "node, at_ms, for_ms", [("fc-b", 99, 6), ("imu", 101.2, 0.9)], ids=["stays", "does not notice"]
 )
@@ -48,4 +49,5 @@ def test_every_member_that_returns_into_a_babble_is_out_in_time(
     play, history_of, tmp_path, node, at_ms, for_ms
 ):
     play(fault("link_down", at_ms, node=node, for_ms=for_ms))
-    assert history_of(tmp_path / "run", "--event", "excluded", "--node", node)[0]["t"] < 125_000
+    with known_breach():
+        assert history_of(tmp_path / "run", "--event", "excluded", "--node", node)[0]["t"] < 125_000

@@ -4,6 +4,7 @@ import random
 
 import pytest
 from breaches import failures_in
+from known import known_breach
 from runs import TIMED
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
@@ -80,9 +81,10 @@ def test_three_logs_at_once_restart_nothing(simulate, root, tmp_path):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K37: no majority has read its last frame")
+@pytest.mark.known_failure("K37: no majority has read its last frame", "order/needless-restart")
 def test_a_computer_that_dies_while_another_is_cut_off_restarts_nothing(simulate, tmp_path):
     vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2", "c3"], [], stream("state", "c3", 1))
     vehicle.write_text(vehicle.read_text().replace("crashes = 2", "crashes = 1"))
     faults = fault("link_down", 68, node="c1", for_ms=46), crash("c3", 69.7)
-    assert simulate(vehicle, write_scenario(tmp_path, 0.4, *faults), judged=False)["group_restarts"] == 0
+    with known_breach():
+        assert simulate(vehicle, write_scenario(tmp_path, 0.4, *faults), judged=False)["group_restarts"] == 0

@@ -4,6 +4,7 @@ import tomllib
 
 import pytest
 from cases import to_toml
+from known import known_breach
 from runs import summary_of
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
@@ -59,8 +60,8 @@ def test_a_lone_computer_removes_a_node_in_time_when_nobody_is_left_to_acknowled
         assert 0 < simulate(vehicle, scenario)["max_removal_us"] <= 1000 * removal_ms
 
 
-OUTAGE_FIRST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it has heard nothing of the burst yet"
+OUTAGE_FIRST = pytest.mark.known_failure(
+    "it has heard nothing of the burst yet", "membership/correct-removed"
 )
 
 
@@ -81,4 +82,5 @@ def test_a_short_outage_in_a_burst_costs_a_lone_computer_no_member(
         "bus_down", outage_at_ms, bus="both", for_ms=outage_ms
     )
     summary = simulate(vehicle, write_scenario(tmp_path, 0.2, *faults, seed=seed), judged=False)
-    assert summary["violations"] == 0
+    with known_breach():
+        assert summary["violations"] == 0

@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 from cases import to_toml
+from known import known_breach
 
 CHATTERS = {
     "a loose connector": {"kind": "link_down", "node": "imu-a", "for_ms": 0.02, "every_ms": 0.1},
@@ -118,10 +119,13 @@ def test_wrong_bits_that_get_both_buses_named_stop_nothing(fly, six, bits, bus):
     assert summary["share_within_bound"] == 1 and summary["max_latency_us"]["attitude"] < 2000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K49: the wrong bits spoil the naming too")
+@pytest.mark.known_failure(
+    "K49: the wrong bits spoil the naming too", "timeliness/deadline", "timeliness/refused"
+)
 def test_wrong_bits_that_reach_into_the_error_frame_cost_no_deadline(fly, root):
     at_one_node = [(bit, "tank-2") for bit in (4, 5, 19, 28, 56)]
     for bits, seed in itertools.product([at_one_node, [(-10, "mag-1"), (-1, "power-2")]], range(1, 9)):
         flips = in_every_frame(bits, at_ms=4 + seed / 7)
         summary = fly(root / "vehicles/kestrel-9.toml", flips, "--duration", 0.03, seed=seed, judged=False)
-        assert summary["max_latency_within_bound_us"]["attitude"] <= 2000
+        with known_breach():
+            assert summary["max_latency_within_bound_us"]["attitude"] <= 2000

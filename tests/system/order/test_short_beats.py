@@ -4,6 +4,7 @@ import re
 import subprocess
 
 import pytest
+from known import known_breach
 from sketches import crash, stream, write_scenario, write_vehicle
 
 
@@ -71,7 +72,8 @@ def test_one_of_five_computers_answers_a_plea(kestrel, tmp_path, at_ms):
     assert len(set(re.findall(r"anchor +(c\d)", trace.rpartition("founding")[2]))) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K40: giving an era up takes 5,500 bit times")
+@pytest.mark.known_failure("K40: giving an era up takes 5,500 bit times", "membership/removal-time")
 def test_a_failed_computer_is_out_in_time_although_the_quorum_returns_without_votes(recovery):
     promises = recovery(3, 1, [50] * 4, ("c0", 100, 400), ("c1", 101, 30))
-    assert promises["membership"]["verdict"] == "held"
+    with known_breach():
+        assert promises["membership"]["verdict"] == "held"

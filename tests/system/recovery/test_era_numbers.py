@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from known import known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 FIVE = [f"c{n}" for n in range(5)]
@@ -94,13 +95,12 @@ def test_restarts_with_every_disk_leave_room_for_a_hundred_without_two(simulate,
     simulate(vehicle, write_scenario(tmp_path, 10, *restarts_without_two(100)), "--resume")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a bare majority cannot leave its block of eras"
-)
+@pytest.mark.known_failure("a bare majority cannot leave its block of eras", "recovery/rejoin-time")
 def test_three_of_five_computers_recover_from_any_number_of_restarts(simulate, tmp_path):
     vehicle = write_vehicle(tmp_path, FIVE, ["imu"], stream("rate", "imu", 100))
     summary = simulate(vehicle, write_scenario(tmp_path, 60, *restarts_without_two(100)), judged=False)
-    assert summary["promises"]["recovery"]["breaches"] == 0
+    with known_breach():
+        assert summary["promises"]["recovery"]["breaches"] == 0
 
 
 def restart(computers, dead, blank):
@@ -117,18 +117,20 @@ def test_a_majority_goes_on_if_the_blank_disk_dies_during_the_skip(simulate, tmp
     assert simulate(vehicle, write_scenario(tmp_path, 1, *faults))["group_restarts"] == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="six of nine disks can be hidden")
+@pytest.mark.known_failure("six of nine disks can be hidden", "recovery/rejoin-time")
 def test_five_of_nine_computers_start_beside_a_blank_disk(simulate, tmp_path):
     nine = [f"c{n}" for n in range(9)]
     vehicle = write_vehicle(tmp_path, nine, ["imu"], stream("rate", "imu", 10))
     summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *restart(nine, nine[6:], "c5")), judged=False)
-    assert summary["promises"]["recovery"]["breaches"] == 0
+    with known_breach():
+        assert summary["promises"]["recovery"]["breaches"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a skip past a block of eras needs four disks")
+@pytest.mark.known_failure("a skip past a block of eras needs four disks", "recovery/rejoin-time")
 def test_five_computers_start_with_one_dead_one_blank_and_one_failing(simulate, tmp_path):
     five = [f"c{n}" for n in range(5)]
     vehicle = write_vehicle(tmp_path, five, ["imu"], stream("rate", "imu", 5))
     faults = fault("sync_fail", 50, node="c4"), *restart(five, ["c2"], "c1")
     summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *faults), judged=False)
-    assert summary["promises"]["recovery"]["breaches"] == 0
+    with known_breach():
+        assert summary["promises"]["recovery"]["breaches"] == 0

@@ -6,6 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from known import known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
 COMPUTERS = ["fc-a", "fc-b", "fc-c"]
@@ -109,7 +110,7 @@ def test_a_disk_is_not_blank_after_a_reboot_at_its_late_first_join(simulate, his
     assert simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))["group_restarts"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is a member before its era is synced")
+@pytest.mark.known_failure("it is a member before its era is synced", "recovery/rejoin-time")
 def test_a_new_disk_is_not_blank_after_a_reboot_just_after_its_join(simulate, history_of, tmp_path):
     vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], stream("rate", "imu", 5))
     swap = crash("fc-b", 100, restart_after_ms=20, disk="empty")
@@ -118,4 +119,5 @@ def test_a_new_disk_is_not_blank_after_a_reboot_just_after_its_join(simulate, hi
     at_ms = next(view["t"] for view in views if view["life"] == 2) / 1000 + 1
     faults = swap, crash("fc-b", at_ms, restart_after_ms=20), crash("fc-a", at_ms)
     summary = simulate(vehicle, write_scenario(tmp_path, 0.5, *faults), judged=False)
-    assert (summary["group_restarts"], summary["violations"]) == (1, 0)
+    with known_breach():
+        assert (summary["group_restarts"], summary["violations"]) == (1, 0)

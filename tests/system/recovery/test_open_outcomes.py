@@ -4,6 +4,7 @@ import os
 import subprocess
 
 import pytest
+from known import known_breach
 from runs import summary_of
 
 
@@ -94,11 +95,12 @@ def test_disks_that_take_30_ms_to_sync_accept_in_time(simulate, six, tmp_path):
     assert summary["promises"]["timeliness"]["verdict"] == "held"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K44: no time is left to announce the sync")
+@pytest.mark.known_failure("K44: no time is left to announce the sync", "timeliness/accept-time")
 def test_disks_that_take_49_ms_to_sync_accept_in_time(simulate, six, tmp_path):
     (tmp_path / "slow.toml").write_text(f"{six.read_text()}\n[hardware]\ndisk_sync_ms = 49\n")
     summary = simulate(tmp_path / "slow.toml", "--duration", 0.5, judged=False)
-    assert summary["promises"]["timeliness"]["verdict"] == "held"
+    with known_breach():
+        assert summary["promises"]["timeliness"]["verdict"] == "held"
 
 
 @pytest.mark.parametrize("sync_ms", [25, 40])

@@ -3,6 +3,7 @@
 import re
 
 import pytest
+from known import known_breach
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
 
 COMPUTERS = ["fc-a", "fc-b", "fc-c"]
@@ -146,7 +147,7 @@ def test_a_computer_that_returns_in_a_jam_soon_reports_its_removal(simulate, his
     assert history_of(tmp_path / "run", "--event", "excluded", "--node", "fc-c")[0]["t"] < 160_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K41: a rejoin is counted in bit times")
+@pytest.mark.known_failure("K41: a rejoin is counted in bit times", "recovery/rejoin-time")
 def test_a_computer_rejoins_a_full_slow_bus_in_time(simulate, root, tmp_path):
     late = []
     for at_ms in range(1000, 1200, 20):
@@ -155,10 +156,11 @@ def test_a_computer_rejoins_a_full_slow_bus_in_time(simulate, root, tmp_path):
             "recovery"
         ]
         late += [breach for breach in recovery["first"] if breach["check"] == "rejoin-time"]
-    assert not late
+    with known_breach():
+        assert not late
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait for an old plan's members (K14)")
+@pytest.mark.known_failure("the wait for an old plan's members (K14)", "recovery/rejoin-time")
 def test_a_slow_bus_is_back_in_time_when_a_computer_fails_just_after_power_on(simulate, tmp_path):
     computers = [f"c{n}" for n in range(7)]
     vehicle = write_vehicle(tmp_path, computers, ["imu"], head="bitrate = 125_000", bound="removal_ms = 160")
@@ -167,7 +169,8 @@ def test_a_slow_bus_is_back_in_time_when_a_computer_fails_just_after_power_on(si
         faults = fault("power_cycle", 179, for_ms=6), crash("c0", at_ms, restart_after_ms=74)
         summary = simulate(vehicle, write_scenario(tmp_path, 0.6, *faults), judged=False)
         verdicts.add(summary["promises"]["recovery"]["verdict"])
-    assert verdicts == {"held"}
+    with known_breach():
+        assert verdicts == {"held"}
 
 
 @pytest.fixture

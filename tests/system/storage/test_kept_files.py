@@ -4,6 +4,7 @@ import os
 import shutil
 
 import pytest
+from known import known_breach
 from stored import changed, files_in, spread, with_program
 
 QUICK = ["--duration", 0.1]
@@ -35,13 +36,16 @@ def test_shards_of_a_fleet_that_ran_whole_resume_in_step(kestrel, six, tmp_path)
         kestrel("merge", tmp_path, status=status)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a younger vehicle has had fewer parts")
+@pytest.mark.known_failure("a younger vehicle has had fewer parts")
 def test_a_fleet_that_has_grown_merges_once_it_is_resumed_in_shards(kestrel, six, tmp_path):
     fleet = "fleet", six, *QUICK, "--out", tmp_path, "--vehicles"
     kestrel(*fleet, 1)
     for shard in [], ["--shard", "1/2"], ["--shard", "2/2"]:
         kestrel(*fleet, 2, "--resume", *shard)
-    kestrel("merge", tmp_path)
+    result = kestrel("merge", tmp_path, status=None)
+    assert result.returncode == 0 or "has been resumed less often" in result.stderr, result.stderr
+    with known_breach():
+        assert result.returncode == 0
 
 
 def test_a_shard_without_vehicles_need_not_be_resumed(kestrel, six, tmp_path):

@@ -6,6 +6,7 @@ import re
 import pytest
 from cases import to_toml
 from judge import failed_by_summary
+from known import known_breach
 from runs import TIMED, summary_of
 
 
@@ -117,8 +118,8 @@ def rejoin(after_ms):
         (7, 1064, 242, rejoin(115.6723), 156.7492),
         pytest.param(
             *(9, 2271, 132, outage(137.4065, 32.5677), 165.3453),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a joiner that sees no void frame of the babbler"
+            marks=pytest.mark.known_failure(
+                "a joiner that sees no void frame of the babbler", "no_silent_failure/late-flag"
             ),
         ),
     ],
@@ -141,17 +142,17 @@ def test_a_wrapped_stamp_is_flagged_after_an_outage_or_a_rejoin(
     summary = simulate(tmp_path / "vehicle.toml", tmp_path / "faults.toml", judged=False)
     if not 8000 * deadline_ms < (summary["max_latency_anywhere_us"]["alarm"] or 0) < 9000 * deadline_ms:
         pytest.fail("the alarm no longer arrives a round of its stamp late")
-    assert wrong_answers(summary) == []
+    with known_breach():
+        assert wrong_answers(summary) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a babbler is under suspicion for a while after"
-)
+@pytest.mark.known_failure("a babbler is under suspicion for a while after", "timeliness/flagged-late")
 def test_a_timely_message_between_two_babbles_is_not_flagged(simulate, root, tmp_path):
     babbles = REPEATS | {"node": "s1", "at_ms": 65.9179, "for_ms": 1.6573, "every_ms": 6.6629}
     (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.6, "seed": 36, "fault": [babbles]}))
     summary = simulate(root / "tests/system/ex_babbler.toml", tmp_path / "faults.toml", judged=False)
-    assert not failed_by_summary(summary)
+    with known_breach():
+        assert not failed_by_summary(summary)
 
 
 ANSWERS = """

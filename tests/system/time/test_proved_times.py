@@ -5,6 +5,7 @@ import math
 import re
 
 import pytest
+from known import known_breach
 from runs import summary_of
 
 PROOF = '[bound]\nomissions = 1\ncrashes = 1\n[proof]\nfaults = "crashes"\n'
@@ -202,19 +203,19 @@ def test_a_time_that_needs_members_to_fail_seldom_is_not_shown_as_proved(kestrel
     assert re.search(r"are not proved: if members fail at most 2 times in any 500 ms.* control 9\.", text)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K8: members that keep failing can fill the bus"
-)
+@pytest.mark.known_failure("K8: members that keep failing can fill the bus")
 def test_every_class_of_kestrel_9_is_proved_however_often_members_fail(kestrel, root):
-    assert kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=None).returncode == 0
+    result = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=None)
+    assert result.returncode == int("NOT PROVED" in result.stdout), result.stdout + result.stderr
+    with known_breach():
+        assert result.returncode == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K10: stuff bits are bounded by their statistics"
-)
+@pytest.mark.known_failure("K10: stuff bits are bounded by their statistics")
 def test_no_proof_rests_on_the_statistics_of_stuff_bits(analyze, root):
     proof = analyze((root / "vehicles/six-nodes.toml").read_text(), "--proof", status=None)
-    assert not any("standard deviations" in line for line in proof["assumptions"])
+    with known_breach():
+        assert not any("standard deviations" in line for line in proof["assumptions"])
 
 
 def test_a_carry_takes_no_longer_than_the_analysis_counts(analyze, fly, history_of, tmp_path):
@@ -285,7 +286,7 @@ def test_data_that_a_lost_disks_refill_may_hold_up_has_no_bound(kestrel, analyze
     assert all(one["bounded"] for one in analyze(text, "--crashes", 0, status=None)["streams"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mend is counted as one page")
+@pytest.mark.known_failure("a mend is counted as one page")
 def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, history_of, root, tmp_path):
     vehicle, name = tmp_path / "vehicle.toml", "sensor-6.bulk-23"
     vehicle.write_text(kestrel("generate", "--shape", "random", "--seed", 3).stdout)
@@ -296,4 +297,5 @@ def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, hist
     ]
     submits, deliveries = ([line["t"] for line in lines if line["ev"] == ev] for ev in ("submit", "deliver"))
     slowest = max(delivered - submitted for submitted, delivered in zip(submits, deliveries))
-    assert slowest <= next(one["if_calm_us"] for one in streams if one["name"] == name)
+    with known_breach():
+        assert slowest <= next(one["if_calm_us"] for one in streams if one["name"] == name)

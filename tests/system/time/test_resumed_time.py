@@ -7,6 +7,7 @@ import sys
 import pytest
 from sketches import crash, write_scenario
 from hosting.test_plant import plant_log, tank  # noqa: F401
+from known import known_breach
 
 COMPUTERS = "".join(f'[[node]]\nname = "{name}"\nrole = "computer"\n' for name in "abc")
 # Poor crystals show in seconds what good ones would in minutes.
@@ -150,10 +151,11 @@ def test_lives_that_a_killed_bus_lost_are_not_numbered_again(killed_parts, histo
     assert history_of(tmp_path / "run", "--event", "view", "--node", "s")[-1]["life"] == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a disk does not say how late it was written")
+@pytest.mark.known_failure("a disk does not say how late it was written")
 def test_time_goes_on_past_disks_that_were_copied_long_after_the_record(kestrel, six, history_of, tmp_path):
     run = tmp_path / "run"
     kestrel("run", six, "--duration", 3, "--in-process", "--out", run)
     os.truncate(run / "record.kr", (run / "record.kr").stat().st_size // 4)
     kestrel("run", six, "--duration", 0.1, "--in-process", "--resume", "--out", run, status=None)
-    assert history_of(run, "--event", "view")[-1]["t"] > 3_000_000
+    with known_breach():
+        assert history_of(run, "--event", "view")[-1]["t"] > 3_000_000

@@ -4,6 +4,7 @@ import re
 import tomllib
 
 import pytest
+from known import known_breach
 from runs import summary_of
 
 
@@ -108,9 +109,7 @@ def test_a_held_submit_is_made(printed, heater, tmp_path, protocol):
     assert summary["submitted"] == summary["accepted"] + summary["refused"] == 6
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a node that hears nobody cannot know when time 0 is"
-)
+@pytest.mark.known_failure("a node that hears nobody cannot know when time 0 is")
 def test_a_timer_is_not_early_at_a_node_that_is_cut_off_through_a_slow_start(printed, heater):
     program = """
         def on_start(self):
@@ -120,7 +119,8 @@ def test_a_timer_is_not_early_at_a_node_that_is_cut_off_through_a_slow_start(pri
         """
     slow = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 300}'
     cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 380}'
-    assert printed(heater(program), f"{slow}, {cut}", "--duration", 0.4) == [["200"]]
+    with known_breach():
+        assert printed(heater(program), f"{slow}, {cut}", "--duration", 0.4) == [["200"]]
 
 
 def test_a_node_that_restarts_before_a_very_late_first_view_keeps_time(printed, heater):

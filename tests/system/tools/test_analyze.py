@@ -5,6 +5,7 @@ import re
 
 import pytest
 from breaches import over_limit
+from known import HELD_UP, known_breach
 
 
 def three_messages(path):
@@ -50,15 +51,16 @@ def test_run_warns_of_a_vehicle_that_is_not_proved(kestrel, tmp_path):
     assert "not proved" in result.stderr
 
 
-UNPROVED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: members may keep failing")
+UNPROVED = pytest.mark.known_failure("K8: members may keep failing")
 
 
 @pytest.mark.parametrize("crashes", [0, pytest.param(2, marks=UNPROVED)])
 def test_run_says_what_is_proved_of_kestrel_9(kestrel, root, tmp_path, crashes):
     options = ["--in-process", "--duration", 0.01, "--out", tmp_path / "run"]
     warning = kestrel("run", root / "vehicles/kestrel-9.toml", *options).stderr
-    assert f'its times are proved for faults "crashes" with k = 2 in 10 ms and f = {crashes}' in warning
     assert "only tested for the whole bound" in warning
+    with known_breach():
+        assert f'its times are proved for faults "crashes" with k = 2 in 10 ms and f = {crashes}' in warning
 
 
 def test_an_idle_vehicle_of_four_nodes_is_proved_and_told_what_that_leaves_out(kestrel, tmp_path):
@@ -125,11 +127,21 @@ def test_the_adversary_prints_a_scenario_that_run_replays(kestrel, root, tmp_pat
     assert abs(summary["max_latency_us"]["attitude"] - found_us) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K48: aimed flips beside a burst on one bus")
-def test_the_adversary_breaks_no_promise_within_the_whole_bound(kestrel, root):
+@pytest.mark.known_failure("K48: aimed flips beside a burst on one bus", *HELD_UP)
+def test_the_adversary_breaks_no_promise_within_the_whole_bound(kestrel, simulate, six, tmp_path):
     options = ["--omissions", 1, "--crashes", 0, "--climbs", 2]
     for seed in range(1, 201):  # about one search in twenty does
-        kestrel("adversary", root / "vehicles/six-nodes.toml", *options, "--seed", seed)
+        result = kestrel("adversary", six, *options, "--seed", seed, status=None)
+        if result.returncode != 0:
+            heading, _, scenario = result.stderr.partition("\n")
+            assert (
+                heading == "This scenario breaks a promise:" and "beats a bound" not in scenario
+            ), result.stderr
+            (tmp_path / "found.toml").write_text(scenario)
+            summary = simulate(six, tmp_path / "found.toml", judged=False)
+            with known_breach():
+                assert summary["violations"] == 0
+            pytest.fail("the scenario that it printed breaks nothing")
 
 
 def test_an_error_rate_gives_how_often_k_is_exceeded(kestrel, root):

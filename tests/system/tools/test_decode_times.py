@@ -4,6 +4,7 @@ import random
 import re
 
 import pytest
+from known import known_breach
 from runs import json_lines
 
 BENCH_US = 700_000_000 * 10**6  # from an export's timestamps to a bench's
@@ -99,10 +100,11 @@ def test_an_export_that_lacks_a_vouch_for_the_first_view_has_no_late_message(cal
     assert "may have lost a vouch" in remarks
 
 
-@pytest.mark.xfail(strict=True, reason="an export is presumed whole, and nothing shows that this one is not")
+@pytest.mark.known_failure("an export is presumed whole, and nothing shows that this one is not")
 def test_an_export_that_lacks_whole_rounds_of_vouches_has_no_late_message(calm):
     frames = [frame for frame in calm.exported if frame[0] < 10**15 + 300 or not is_vouch(frame)]
-    assert True not in flags(calm.decode(frames)[0])
+    with known_breach():
+        assert True not in flags(calm.decode(frames)[0])
 
 
 def test_a_bench_does_not_have_the_pulse_line(kestrel, six, tmp_path):
@@ -215,16 +217,17 @@ def test_hellos_that_one_bus_misses_move_no_time(kestrel, six, tmp_path, outages
     assert [t - BENCH_US - 10**15 for t in times(capture.decode(apart)[0])] == times(heard)
 
 
-@pytest.mark.xfail(strict=True, reason="only a frame that both show tells how far the clocks are apart")
+@pytest.mark.known_failure("only a frame that both show tells how far the clocks are apart")
 def test_unrelated_clocks_that_share_no_frame_are_not_set_back(calm):
     def shows(at_us, interface):
         return (at_us < 100_000) == (interface == "can0")
 
     frames = [one for one in calm.bench if shows(one[0] - calm.bench[0][0], one[1])]
-    assert (
-        "set back"
-        not in calm.decode([(at - 10**9 * (bus == "can1"), bus, frame) for at, bus, frame in frames])[1]
-    )
+    with known_breach():
+        assert (
+            "set back"
+            not in calm.decode([(at - 10**9 * (bus == "can1"), bus, frame) for at, bus, frame in frames])[1]
+        )
 
 
 def test_a_series_that_is_sent_once_on_each_bus_moves_no_time(calm):
