@@ -4,23 +4,20 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "campaign/junit_report.hpp"
 #include "campaign/program_trial.hpp"
-#include "campaign/shrink.hpp"
 #include "provenance/provenance.hpp"
 #include "record/run_json.hpp"
-#include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/text_file.hpp"
-#include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::campaign {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Allowance kShrinking{.runs = 200, .steps = 10'000'000};
 constexpr std::size_t kRunsListed = 20;
 constexpr std::size_t kListWidth = 80;
 constexpr auto kColumnKeys = std::to_array<const char*>({"in_proof", "proved", "unproved"});
@@ -91,44 +88,18 @@ Json count_by_source(const Suite& suite, const Tally& tally) {
            count([](const Failure& one) { return one.promise != kProgram && one.promise != kSimulator; })}};
 }
 
-// Writes the vehicle and scenario, and describes them with paths relative to `folder`.
-Json write_example(const Suite& suite, const Failure& failure, const fs::path& folder, bool as_drawn) {
-  std::string what = failure.what;
-  std::optional<bool> drawn_in_scope;  // the first try is of the job as drawn
-  const auto still_fails = [&](const sim::Job& job) {
-    const Tally trial = suite.trial(job, folder);
-    Rerun rerun{std::nullopt, static_cast<std::int64_t>(trial.steps)};
-    if (!drawn_in_scope) drawn_in_scope = suite.in_scope(trial);
-    if (*drawn_in_scope && !suite.in_scope(trial)) return rerun;
-    for (const Failure& found : trial.failures) {
-      if (found.check == "hang") rerun.steps = kShrinking.steps;
-      if (found.group() != failure.group()) continue;
-      what = found.what;
-      rerun.failed_at = Nanos{found.at_ns};
-    }
-    return rerun;
-  };
-  // Every try at a hang would take the whole time limit.
-  const sim::Job job = shrink(suite.job(failure.run, folder), still_fails,
-                              as_drawn || failure.check == "hang" ? Allowance{} : kShrinking);
-  const fs::path place = fs::path("failures") /
-                         fmt::format("{}-{}-{}", failure.promise, failure.check, suite.name_of(failure.run));
-  fs::create_directories(folder / place);
-  const auto write = [&](const std::string& prefix, const sim::Job& part) {
-    vehicle::write_text(folder / place / (prefix + "vehicle.toml"), to_toml(part.vehicle));
-    vehicle::write_text(folder / place / (prefix + "scenario.toml"),
-                        fmt::format("# {} with protocol {}\n{}", failure.group(), part.protocol,
-                                    to_toml(part.scenario, part.vehicle)));
-  };
-  const auto earlier = suite.earlier_part(job);
-  if (earlier) write("earlier-", *earlier);
-  write("", job);
-  return {{"folder", place.string()},
-          {"resumed", earlier.has_value()},
-          {"what", what},
-          {"faults", job.scenario.faults.size()},
-          {"nodes", job.vehicle.nodes.size()},
-          {"streams", job.vehicle.streams.size()}};
+std::vector<Example> make_examples(const Suite& suite, const std::vector<Failure>& failures,
+                                   const fs::path& scratch, const ReportOptions& options) {
+  std::vector<std::uint64_t> indexes(failures.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::vector<Example> examples(failures.size());
+  for_each_in_parallel(
+      indexes, options.jobs,
+      [&](std::uint64_t index) {
+        return Json(make_example(suite, failures[index], scratch, options.as_drawn));
+      },
+      [&](std::uint64_t index, const Json& example) { examples[index] = example; });
+  return examples;
 }
 
 Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& folder,
@@ -138,9 +109,8 @@ Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& f
   std::ranges::stable_sort(failures, {}, &Failure::column);
   Json groups = Json::object();
   std::map<std::string, int> seen;
-  std::vector<std::uint64_t> chosen;
-  for (std::size_t index = 0; index < failures.size(); ++index) {
-    const Failure& failure = failures[index];
+  std::vector<Failure> chosen;
+  for (const Failure& failure : failures) {
     Json& group = groups[failure.group()];
     if (group.is_null()) {
       group = count_runs(suite, tally, [&](const Failure& other) {
@@ -150,16 +120,12 @@ Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& f
       group["examples"] = Json::array();
     }
     if (group["first"].size() < kRunsListed) group["first"].push_back(suite.name_of(failure.run));
-    if (seen[failure.group()]++ < options.examples) chosen.push_back(index);
+    if (seen[failure.group()]++ < options.examples) chosen.push_back(failure);
   }
   if (!chosen.empty() && !options.as_drawn) fmt::print(stderr, "shrinking {} failures\n", chosen.size());
-  std::map<std::uint64_t, Json> examples;
-  for_each_in_parallel(
-      chosen, options.jobs,
-      [&](std::uint64_t index) { return write_example(suite, failures[index], folder, options.as_drawn); },
-      [&](std::uint64_t index, const Json& example) { examples[index] = example; });
-  for (const auto& [index, example] : examples)
-    groups[failures[index].group()]["examples"].push_back(example);
+  const std::vector<Example> examples = make_examples(suite, chosen, folder, options);
+  for (std::size_t index = 0; const Failure& failure : chosen)
+    groups[failure.group()]["examples"].push_back(save_example(suite, failure, examples[index++], folder));
   return groups;
 }
 

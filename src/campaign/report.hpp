@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "campaign/suite.hpp"
+#include "campaign/example.hpp"
 #include "junit/gate.hpp"
 
 namespace kestrel::campaign {

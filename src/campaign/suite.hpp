@@ -22,6 +22,7 @@ struct Spec {
   std::uint64_t first_seed = 1;
   std::uint64_t seeds = 1000;
   std::string vehicle;                                // a vehicle file's text; empty for random vehicles
+  std::string vehicle_dir;                            // which its programs are relative to, if any is
   std::string vehicle_sha256;                         // of the file that it came from
   std::map<std::string, std::string> program_sha256;  // by path
   std::int64_t duration_ns = 0;                       // zero: as long as each run's faults need
@@ -33,8 +34,8 @@ struct Spec {
   bool any_recent = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
-                                   vehicle, vehicle_sha256, program_sha256, duration_ns, scope, kinds,
-                                   no_guardian, no_monitor, any_recent)
+                                   vehicle, vehicle_dir, vehicle_sha256, program_sha256, duration_ns, scope,
+                                   kinds, no_guardian, no_monitor, any_recent)
 
 class Suite {
  public:
@@ -52,6 +53,8 @@ class Suite {
   [[nodiscard]] std::string name_of(std::uint64_t run) const;
   [[nodiscard]] std::string description() const;
   [[nodiscard]] bool runs_programs() const;
+  // A job's vehicle, with its programs named as in the user's file.
+  [[nodiscard]] vehicle::Vehicle with_programs_as_written(vehicle::Vehicle vehicle) const;
   [[nodiscard]] const Spec& spec() const { return spec_; }
 
   // Shards deal in batches of runs, which keeps their ledgers short.

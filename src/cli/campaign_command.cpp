@@ -10,6 +10,7 @@
 #include "fleet/earlier_fleet.hpp"
 #include "junit/junit.hpp"
 #include "provenance/provenance.hpp"
+#include "vehicle/programs.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -110,9 +111,11 @@ class CampaignCommand : public Command {
     }
     spec_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
     if (vehicle_.empty()) return;
-    const vehicle::Vehicle vehicle = vehicle::load_vehicle(vehicle_);
+    const vehicle::PortableVehicle portable = vehicle::load_portable_vehicle(vehicle_);
+    const vehicle::Vehicle vehicle = portable.located();
     deploy::require_room(vehicle, spec_.protocol);
-    spec_.vehicle = to_toml(vehicle);
+    spec_.vehicle = to_toml(portable.vehicle);
+    if (vehicle != portable.vehicle) spec_.vehicle_dir = canonical(portable.folder);
     inputs_ = provenance::programs_of(vehicle);
     for (const record::Input& program : inputs_) spec_.program_sha256[program.file] = program.sha256;
     spec_.vehicle_sha256 = inputs_.emplace_back(provenance::input("vehicle", vehicle_)).sha256;

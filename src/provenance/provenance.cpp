@@ -8,6 +8,8 @@
 #include <set>
 #include <sstream>
 
+#include "vehicle/programs.hpp"
+
 namespace kestrel::provenance {
 namespace {
 
@@ -16,18 +18,6 @@ namespace fs = std::filesystem;
 bool is_file(const fs::path& path) {
   std::error_code unreadable;
   return is_regular_file(path, unreadable);
-}
-
-// As execvp finds it.
-std::string on_path(const std::string& name) {
-  const char* path = std::getenv("PATH");
-  if (name.find('/') != std::string::npos || path == nullptr) return name;
-  std::istringstream folders(path);
-  for (std::string folder; std::getline(folders, folder, ':');) {
-    const fs::path file = fs::path(folder) / name;
-    if (is_file(file) && access(file.c_str(), X_OK) == 0) return file;
-  }
-  return name;
 }
 
 std::string sha256_of(const fs::path& file) {
@@ -45,6 +35,17 @@ std::string sha256_of(const fs::path& file) {
 
 std::string version() { return KESTREL_VERSION; }
 
+std::string on_path(const std::string& name) {
+  const char* path = std::getenv("PATH");
+  if (name.find('/') != std::string::npos || path == nullptr) return name;
+  std::istringstream folders(path);
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    const fs::path file = fs::path(folder) / name;
+    if (is_file(file) && access(file.c_str(), X_OK) == 0) return file;
+  }
+  return name;
+}
+
 bool can_run(const std::string& program) {
   const std::string file = on_path(program);
   // Without a PATH, execvp has folders of its own.
@@ -58,13 +59,10 @@ record::Input input(std::string role, const fs::path& file) {
 
 std::vector<record::Input> programs_of(const vehicle::Vehicle& vehicle) {
   std::set<std::string> files;
-  const auto add = [&](const std::vector<std::string>& program) {
-    if (program.empty()) return;
+  for_each_program(vehicle, [&](const std::vector<std::string>& program) {
     files.insert(on_path(program.front()));
     files.insert(program.begin() + 1, program.end());
-  };
-  for (const vehicle::Node& node : vehicle.nodes) add(node.program);
-  if (vehicle.plant) add(vehicle.plant->program);
+  });
   std::vector<record::Input> programs;
   for (const std::string& file : files) {
     if (is_file(file)) programs.push_back(input("program", file));

@@ -9,6 +9,8 @@ namespace kestrel::provenance {
 
 std::string version();
 
+// The file that execvp would find, or else the name itself.
+std::string on_path(const std::string& name);
 // Whether execvp would find it, and may run it.
 bool can_run(const std::string& program);
 // The hash is empty for what cannot be read again, such as a pipe.
