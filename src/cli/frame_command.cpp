@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "can/bits.hpp"
+#include "can/any_bits.hpp"
 #include "cli/command.hpp"
 #include "wire/notation.hpp"
 
@@ -10,13 +10,14 @@ namespace {
 class FrameCommand : public Command {
  public:
   std::vector<Argument> arguments() override {
-    return {{"FRAME", &frames_, "In cansend notation: 123#0102, 12345678#FF or 123#R", kRequired}};
+    return {{"FRAME", &frames_,
+             "In cansend notation: 123#0102, 12345678#FF, 123#R or, for CAN FD, 123##10102", kRequired}};
   }
 
   int run() override {
     std::string lines;  // so that a bad frame prints nothing
     for (const std::string& text : frames_) {
-      const can::WireBits bits = can::encode(wire::parse_frame(text));
+      const can::AnyBits bits = can::encode(wire::parse_any_frame(text));
       for (int i = 0; i < bits.size; ++i) lines += bits.levels[i] ? '1' : '0';
       lines += '\n';
     }

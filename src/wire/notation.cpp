@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <span>
 
 #include "vehicle/input_error.hpp"
 
@@ -14,16 +13,19 @@ class Parser {
  public:
   explicit Parser(std::string_view text) : text_(text), rest_(text) {}
 
-  can::Frame parse() {
+  can::AnyFrame parse(bool may_be_fd) {
     identifier();
-    if (rest_.starts_with('#')) refuse("CAN FD frames are not supported");
     frame_.remote = skip('R') || skip('r');
     if (frame_.remote) {
       remote_length();
+    } else if (skip('#')) {
+      if (!may_be_fd) refuse("only a classic frame can stand here, and this is CAN FD");
+      fd_flags();
+      frame_.dlc = can::fd_length_code(data(can::kMaxFdBytes));  // padded with zeros, as by cansend
     } else {
-      data();
+      frame_.dlc = data(8);
     }
-    if (skip('_')) long_length_code();
+    if (!frame_.fd() && skip('_')) long_length_code();
     if (!rest_.empty()) refuse("there is text after its end");
     return frame_;
   }
@@ -47,11 +49,24 @@ class Parser {
     if (frame_.dlc > 8) refuse(kCause);
   }
 
-  void data() {
+  void fd_flags() {
+    constexpr std::string_view kCause =
+        "## takes a digit of flags from 0 to 7, as in 123##1AA: 1 is BRS and 2 ESI";
+    const std::uint32_t flags = hex(1, kCause);
+    if (flags > (can::kBrs | can::kEsi | can::kFdf)) refuse(kCause);
+    frame_.flags = static_cast<std::uint8_t>(flags | can::kFdf);
+  }
+
+  // Returns how many bytes there were.
+  std::uint8_t data(int most) {
+    std::uint8_t size = 0;
     for (skip('.'); !rest_.empty() && rest_.front() != '_'; skip('.')) {
-      if (frame_.dlc == 8) refuse("it has more than 8 data bytes");
-      frame_.data[frame_.dlc++] = static_cast<std::uint8_t>(hex(2, "each data byte is two hex digits"));
+      if (size == most) refuse(fmt::format("it has more than {} data bytes", most));
+      frame_.data[size++] = static_cast<std::uint8_t>(
+          hex(2, frame_.fd() ? "after the digit of flags, each data byte is two hex digits"
+                             : "each data byte is two hex digits"));
     }
+    return size;
   }
 
   void long_length_code() {
@@ -82,23 +97,27 @@ class Parser {
 
   std::string_view text_;
   std::string_view rest_;
-  can::Frame frame_;
+  can::AnyFrame frame_;
 };
 
 }  // namespace
 
-can::Frame parse_frame(std::string_view text) { return Parser(text).parse(); }
+can::Frame parse_frame(std::string_view text) { return Parser(text).parse(false).view().head(); }
+
+can::AnyFrame parse_any_frame(std::string_view text) { return Parser(text).parse(true); }
 
 std::string format_id(const can::Frame& frame) {
   return frame.extended ? fmt::format("{:08X}", frame.id) : fmt::format("{:03X}", frame.id);
 }
 
-std::string format_data(const can::Frame& frame) {
-  return fmt::format("{:02X}", fmt::join(std::span(frame.data).first(frame.size()), ""));
+std::string format_data(can::FrameView frame) {
+  return fmt::format("{:02X}", fmt::join(frame.payload(), ""));
 }
 
-std::string format_frame(const can::Frame& frame) {
-  std::string text = format_id(frame) + '#' + format_data(frame);
+std::string format_frame(can::FrameView frame) {
+  const std::string id = format_id(frame.bare());
+  if (frame.fd()) return fmt::format("{}##{}{}", id, frame.flags & ~can::kFdf, format_data(frame));
+  std::string text = id + '#' + format_data(frame);
   if (frame.remote) text += frame.dlc == 0 ? "R" : fmt::format("R{}", std::min<int>(frame.dlc, 8));
   if (frame.dlc > 8) text += fmt::format("_{:X}", frame.dlc);
   return text;
