@@ -6,7 +6,6 @@
 #include <set>
 
 #include "record/attempt_codec.hpp"
-#include "record/chunk_file.hpp"
 #include "record/history_codec.hpp"
 #include "record/run_json.hpp"
 #include "vehicle/input_error.hpp"
@@ -114,35 +113,8 @@ Extent Reader::extent() const {
 }
 
 void Reader::replay(Observer& observer, const Selection& selection) const {
-  const std::uintmax_t whole = extent().bytes;
-  ChunkReader chunks(file_);
-  std::vector<Attempt> attempts;
-  const vehicle::Vehicle& latest = selection.as_of != nullptr ? *selection.as_of : info_.vehicle;
-  std::vector<int> classes;  // of the part in hand, as `latest` numbers them
-  for (const Part& part : parts_) observer.on_part(part);
-  for (auto header = chunks.next(); header && chunks.offset() <= whole; header = chunks.next()) {
-    if (header->kind == ChunkKind::info) {
-      classes.clear();
-      for (const vehicle::MessageClass& each : parse_run_info(text_of(chunks)).vehicle.classes)
-        classes.push_back(latest.find_class(each.name).value_or(-1));
-    }
-    if (header->to < selection.from) continue;
-    // A frame that starts just before a chunk's end is stored in the next chunk.
-    if (header->from > selection.to + std::chrono::milliseconds(5)) break;
-    if ((header->kind == ChunkKind::attempts || header->kind == ChunkKind::boot) && selection.attempts) {
-      ColumnReader columns(chunks.columns());
-      AttemptCodec codec(info_.vehicle);
-      for (attempts.clear(); !columns.empty();) attempts.push_back(codec.get(columns));
-      header->kind == ChunkKind::boot ? observer.on_boot(attempts) : observer.on_attempts(attempts);
-    } else if (header->kind == ChunkKind::history) {
-      if (selection.history) {
-        ColumnReader columns(chunks.columns());
-        HistoryCodec(info_.vehicle).get_all(columns, observer, classes);
-      }
-      observer.on_progress(header->to);
-    } else if (header->kind == ChunkKind::end) {
-      observer.on_end(parse_run_end(text_of(chunks)));
-    }
+  Playback playback(*this, observer, selection);
+  while (playback.step()) {
   }
 }
 
@@ -166,6 +138,44 @@ ResumePoint Reader::resume_point() const {
   }
   point.restart = point.at + kills * kPastAnyLoss;
   return point;
+}
+
+Playback::Playback(const Reader& reader, Observer& observer, const Selection& selection)
+    : vehicle_(reader.info().vehicle),
+      observer_(observer),
+      selection_(selection),
+      whole_(reader.extent().bytes),
+      chunks_(reader.file_) {
+  for (const Part& part : reader.parts()) observer.on_part(part);
+}
+
+bool Playback::step() {
+  const auto header = chunks_.next();
+  if (!header || chunks_.offset() > whole_) return false;
+  if (header->kind == ChunkKind::info) {
+    const vehicle::Vehicle& latest = selection_.as_of != nullptr ? *selection_.as_of : vehicle_;
+    classes_.clear();
+    for (const vehicle::MessageClass& each : parse_run_info(text_of(chunks_)).vehicle.classes)
+      classes_.push_back(latest.find_class(each.name).value_or(-1));
+  }
+  if (header->to < selection_.from) return true;
+  // A frame that starts just before a chunk's end is stored in the next chunk.
+  if (header->from > selection_.to + std::chrono::milliseconds(5)) return false;
+  if ((header->kind == ChunkKind::attempts || header->kind == ChunkKind::boot) && selection_.attempts) {
+    ColumnReader columns(chunks_.columns());
+    AttemptCodec codec(vehicle_);
+    for (attempts_.clear(); !columns.empty();) attempts_.push_back(codec.get(columns));
+    header->kind == ChunkKind::boot ? observer_.on_boot(attempts_) : observer_.on_attempts(attempts_);
+  } else if (header->kind == ChunkKind::history) {
+    if (selection_.history) {
+      ColumnReader columns(chunks_.columns());
+      HistoryCodec(vehicle_).get_all(columns, observer_, classes_);
+    }
+    observer_.on_progress(header->to);
+  } else if (header->kind == ChunkKind::end) {
+    observer_.on_end(parse_run_end(text_of(chunks_)));
+  }
+  return true;
 }
 
 }  // namespace kestrel::record

@@ -4,6 +4,7 @@
 #include <array>
 #include <filesystem>
 
+#include "record/chunk_file.hpp"
 #include "record/observer.hpp"
 
 namespace kestrel::record {
@@ -48,9 +49,28 @@ class Reader {
   [[nodiscard]] ResumePoint resume_point() const;
 
  private:
+  friend class Playback;
+
   std::filesystem::path file_;
   RunInfo info_;
   std::vector<Part> parts_;
+};
+
+// A replay that goes one chunk at a time, so that its caller can read several records side by side.
+class Playback {
+ public:
+  Playback(const Reader& reader, Observer& observer, const Selection& selection);
+  // False once there is nothing more to pass on.
+  bool step();
+
+ private:
+  const vehicle::Vehicle& vehicle_;
+  Observer& observer_;
+  Selection selection_;
+  std::uintmax_t whole_;
+  ChunkReader chunks_;
+  std::vector<Attempt> attempts_;
+  std::vector<int> classes_;  // of the part in hand, as the selection numbers them
 };
 
 }  // namespace kestrel::record
