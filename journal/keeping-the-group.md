@@ -8,7 +8,7 @@ might have vouched for either side. No carry is safe then, whatever the rules. S
 
 ## The kinds
 
-| kind | cause | rule | input in `tests/regressions` |
+| kind | cause | rule | input in `tests/corpus` |
 | --- | --- | --- | --- |
 | The gates keep a segment that cannot go on. | A paused, babbling or restarted computer still answered the roll call. | It answers only while its software runs and has had a vote. | `paused-computer-in-the-roll-call`, `restarted-computer-in-the-roll-call` |
 | Deaf after both buses were dead. | A sender that cannot read its own flag is bus-off in 32 bits, and then needs 128 frames. | The gates loop its bits back. | `deaf-after-both-buses-were-dead` |

@@ -50,7 +50,7 @@ to 1 ms after its last turn, from mailboxes that were already loaded. A lost mac
 of 300 scripted pauses of those nodes broke the limit too (20.071 ms at worst). The life-sign period left no room for
 the 1.25 ms before the watchdog empties a stalled node's mailboxes. It now does: 14.03 ms in place of 15.28 ms on
 Kestrel-9. The worst of the same 300 fell to 19.331 ms, and life-signs in `one-bus-edge.toml` rose from 8.3% of the
-bus to 8.8%. Test: `tests/regressions/stalled-nodes-send-from-their-mailboxes`.
+bus to 8.8%. Test: `tests/corpus/membership/stalled-nodes-send-from-their-mailboxes`.
 
 Reading the code beside those two turned up three more, none of which the machines hit:
 

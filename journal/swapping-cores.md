@@ -39,7 +39,7 @@ The last review's blanket known failures and unbeatable bound are mended. The te
 - `tests/campaign/unguarded/unguarded_test.cpp:24` takes a restart in place of wrong data.
 - `tests/campaign/crc_escape_test.cpp:97` also excuses misread messages of the wrong size.
 
-No test runs `tests/adversary/kestrel-9/outsider-speaks-into-a-bid.toml`. The test code is readable, but has 32 local `run`, `fly`, `summary` or `history` helpers, and 20,800 lines of vehicle files.
+No test runs `tests/corpus/time/outsider-speaks-into-a-bid`. The test code is readable, but has 32 local `run`, `fly`, `summary` or `history` helpers, and 20,800 lines of vehicle files.
 
 **Build.** By Ninja's log, the product takes 54% of compile time, unit tests 28% and training 15%. Training buys 5% with processes and 4 to 10% in one process. It holds up the last 45 s of a 114 s build, since even the commands wait for it (`cmake/Training.cmake:56`). The other code has grown by a fifth since 003adcf; I did not rebuild that commit, so part of the gap from 48 s is unexplained. Turn training off, and have `scripts/demo` build only the program.
 

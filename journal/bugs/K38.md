@@ -25,10 +25,10 @@ further slots in the roll call and a count of its own failures. It was designed 
 **Tests.** `test_outsiders_do_not_upset_the_choice_between_two_cut_cables`, and the expected failure `test_a_node_that_cannot_send_takes_no_cable_from_a_correct_one`.
 
 **The protocol's side.** While one computer stood, a burst too short to count as a jam made another's vouch seem in vain, and it stood and was excluded (seed 92005637). That time now starts again after a burst.
-The input is `rare_runs/burst-beside-a-stand`.
+The input is `tests/corpus/membership/burst-beside-a-stand`.
 
 **After a babble.** One babbler without a guardian could get a correct computer of five excluded (seed 94000434). The first beat after it had nothing new to confirm, and the computer stood 1.2 ms after the jam, just before the second.
-It now waits 1 ms more if a beat has passed and no vouch differs. Of 3,000 seeds of cuts and jams, one more removal is late. The input is `rare_runs/idle-after-a-babble`.
+It now waits 1 ms more if a beat has passed and no vouch differs. Of 3,000 seeds of cuts and jams, one more removal is late. The input is `tests/corpus/membership/idle-after-a-babble`.
 
 **What is left,** of 18 failures in 20,000 runs from seed 93000000, all shrunk: most are [K39](k39-exclusion-reported-late-under-a-jam.md), and the rest the gates' choice of a cable that only a failed node needs. Without a guardian there is no
 watchdog either, so a paused computer keeps its cable for as long as it is paused (seeds 94000544, 94000554 and 94001292, with `--no-guardian --kinds link_down,split,bus_down,babble,burst,pause,crash`). Its software does not run, so the protocol cannot mend that.

@@ -23,7 +23,7 @@ have. At 125 kbit/s those 5,500 bit times are 44 ms, so with the default `remova
 
 All 49 of 20,000 runs from seed 81000000 were shrunk. 23 of the seeds still fail, although other changes to the frames moved some. On 8,000 fresh seeds 12 fail where 15 did, and on 4,000 without guardians 21 where 30 did.
 
-| cause | fix | test, or its input in `rare_runs` |
+| cause | fix | test, or its input in `tests/corpus` |
 | --- | --- | --- |
 | A paused node's controller sent a bulk frame up to 9 ms later, which counted as life. One fault is enough. | The slowest data is no sign of life, if its sender is heard anyway. The analysis no longer counts on it. | `Machine.PatientDataDoesNotPutOff…` |
 | A restarted computer brought the quorum back, and the members waited 3 ms more for the silent ones. | They do not, if the channel has had no fault lately. | `quorum-without-votes` |

@@ -1,6 +1,6 @@
 # accept-late-after-a-disk-returns (open)
 
-**Found by** the campaign: 39 of 20,000 runs from seed 81000000. Also `case.accept-late-after-restart`, `campaign.seed-140`, `regression.questions-starve-the-refill` and
+**Found by** the campaign: 39 of 20,000 runs from seed 81000000. Also `case.accept-late-after-restart`, `campaign.seed-140`, `case.questions-starve-the-refill` and
 `refill.never-on-three-disks`.
 
 **How it shows.** All 39 were shrunk, and their frames traced. In 38, more than f disks are away or failing, and then a computer returns as the (f+1)th. The other is a full bus of 250 kbit/s with nine
@@ -14,7 +14,7 @@ into its own 50. It is accepted only with all before it. On a light bus the step
 | input | payloads that wait, in ms of the whole channel |
 | --- | --- |
 | `refill.never-on-three-disks` | a second of Kestrel-9's log, several hundred |
-| `regression.questions-starve-the-refill` | 100 |
+| `case.questions-starve-the-refill` | 100 |
 | `case.accept-late-after-restart` | 67 |
 | seeds 81001238, 81004343, 81014829, 81015137, 81019892 | 45 to 87 |
 | `campaign.seed-140` | 40, which leaves no time for the data that has deadlines of its own |

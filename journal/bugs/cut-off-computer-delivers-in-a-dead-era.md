@@ -6,7 +6,7 @@ At 125 kbit/s a computer was cut off in the middle of its vouch, and the others 
 and it stayed deaf for 1.33 s. Then its old vouch got out and completed a majority, so it delivered 11 entries of the ended era that
 no other node has. It showed in 1 of 4,158 drawn runs. 0.4.0 passes this input.
 
-Test: `test_a_computer_that_returns_during_a_refill_joins_the_new_era` in tests/system/hard_runs/test_rare_runs.py.
+Test: `test_a_computer_that_returns_during_a_refill_joins_the_new_era` in tests/system/recovery/test_returning_computers.py.
 
 The wrong delivery is fixed, and `test_an_old_vouch_confirms_nothing_in_an_ended_era` shows it. Vouches never aged. A computer that has heard none
 for a stall now forgets those that it had. 28 of 1,000 campaign seeds fail with that, as without. It moved the frames of another test onto a weakness

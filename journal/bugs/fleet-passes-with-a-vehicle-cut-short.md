@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_fleet_with_a_vehicle_that_was_cut_short_is_incomplete`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_a_fleet_with_a_vehicle_that_was_cut_short_is_incomplete`, in `tests/system/tools/test_unfinished_fleets.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_the_page_of_one_shard_names_the_other_vehicles`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_the_page_of_one_shard_names_the_other_vehicles`, in `tests/system/tools/test_unfinished_fleets.py`.

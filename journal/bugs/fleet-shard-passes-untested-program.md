@@ -10,4 +10,4 @@
 
 **Cost.** A shard with programs runs all its vehicles again.
 
-**Test.** `test_a_shard_runs_a_changed_program_again`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_a_shard_runs_a_changed_program_again`, in `tests/system/tools/test_unfinished_fleets.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** 10 ms more of bus time after Ctrl-C.
 
-**Test.** `test_the_replay_of_an_interrupted_run_gives_its_history`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_the_replay_of_an_interrupted_run_gives_its_history`, in `tests/system/hosting/test_replay.py`.

@@ -13,4 +13,4 @@ The pytest plugin was suspected too, but `kestrel run` refuses a program that do
 
 **Cost.** None.
 
-**Tests.** `test_no_false_pass.py`: `test_a_program_whose_rig_never_came_is_not_judged` and `test_a_retired_nodes_program_does_not_pass`.
+**Tests.** `tests/system/checking/test_untried_programs.py`: `test_a_program_whose_rig_never_came_is_not_judged` and `test_a_retired_nodes_program_does_not_pass`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_programs_that_never_ran_do_not_pass`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_programs_that_never_ran_do_not_pass`, in `tests/system/checking/test_untried_programs.py`.

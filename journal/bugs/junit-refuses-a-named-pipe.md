@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_junit_goes_through_a_pipe`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_junit_goes_through_a_pipe`, in `tests/system/tools/test_pipeline.py`.

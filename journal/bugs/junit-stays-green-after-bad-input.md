@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_earlier_results_do_not_outlast_a_mistake`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_earlier_results_do_not_outlast_a_mistake`, in `tests/system/tools/test_pipeline.py`.

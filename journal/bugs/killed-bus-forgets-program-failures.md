@@ -10,4 +10,4 @@
 
 **Cost.** A synced write for each.
 
-**Test.** `test_a_killed_bus_keeps_the_failures_of_its_programs`, in `tests/system/checking/test_no_false_pass.py`.
+**Test.** `test_a_killed_bus_keeps_the_failures_of_its_programs`, in `tests/system/hosting/test_program_failures.py`.

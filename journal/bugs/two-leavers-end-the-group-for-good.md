@@ -5,7 +5,7 @@ Found by a tester, a model that did not write the code.
 Two of three computers were asked to leave at once, and one then went bus-off for 22 ms. Both ended up outside the view. Neither could
 go, since the majority needed it, and neither asked to join, since it was leaving. Nothing was delivered again. 0.4.0 passes this input.
 
-Test: `test_the_group_outlives_two_computers_that_leave_at_once` in tests/system/hard_runs/test_rare_runs.py, and
+Test: `test_the_group_outlives_two_computers_that_leave_at_once` in tests/system/membership/test_stuck_logs.py, and
 `test_a_needed_leaver_that_loses_its_membership_keeps_the_group_going`.
 
 Cause: data is void while the members are fewer than a majority. That was meant to last until the others had rejoined, which a leaver may not do.

@@ -138,7 +138,7 @@ struct PassiveCase {
     fault.length = random.between(Nanos{std::chrono::milliseconds(2)}, Nanos{std::chrono::milliseconds(9)});
   }
 
-  sim::Job job = job_of("six-nodes", "cases/two-flips-wrong-data/scenario.toml");
+  sim::Job job = job_of("six-nodes", "corpus/order/two-flips-wrong-data/scenario.toml");
 };
 
 inline bool delivered_wrong_data(const verify::Verdict& verdict) {

@@ -1,4 +1,4 @@
-"""Scripts that each repeat one hard situation of tests/cases, with other nodes, times and lengths."""
+"""Scripts that each repeat one hard situation of tests/corpus, with other nodes, times and lengths."""
 
 from collections.abc import Iterator
 

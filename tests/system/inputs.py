@@ -1,17 +1,17 @@
-"""The hard runs that tests/ keeps as files, by their path there."""
+"""The vehicles and scenarios that tests/ keeps as files. See tests/corpus/README.md."""
 
 import tomllib
 from pathlib import Path
 
 TESTS = Path(__file__).resolve().parents[1]
-CASES = {case["name"]: case for case in tomllib.loads((TESTS / "cases/cases.toml").read_text())["case"]}
+VEHICLES = TESTS / "system/vehicles"
+CORPUS = {
+    name: entry | {"folder": index.with_name(name)}
+    for index in sorted(TESTS.glob("corpus/*/index.toml"))
+    for name, entry in tomllib.loads(index.read_text()).items()
+}
 
 
 def files_of(name):
-    """The vehicle and the scenario of "cases/NAME", "regressions/NAME" or "adversary/VEHICLE/NAME"."""
-    kind, first, *rest = name.split("/")
-    if kind == "adversary":
-        return TESTS.parent / f"vehicles/{first}.toml", TESTS / f"{name}.toml"
-    shipped = CASES[first]["vehicle"] if kind == "cases" else "own"
-    vehicle = TESTS / name / "vehicle.toml" if shipped == "own" else TESTS.parent / f"vehicles/{shipped}.toml"
-    return vehicle, TESTS / name / "scenario.toml"
+    """The vehicle and the scenario of an input of the corpus."""
+    return CORPUS[name]["folder"] / "vehicle.toml", CORPUS[name]["folder"] / "scenario.toml"

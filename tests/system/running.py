@@ -86,3 +86,12 @@ class Running:
         """Ctrl-C, which a terminal sends to the whole foreground group. Every promise must have held."""
         os.killpg(self.process.pid, signal.SIGINT)
         self.wait(130)
+
+
+def await_under_way(binary, folder):
+    def time_s():
+        result = subprocess.run([binary, "status", folder, "--json"], capture_output=True, timeout=60)
+        return json.loads(result.stdout)["time_s"] if result.returncode == 0 else 0
+
+    eventually(lambda: time_s() > 0.6, "a run under way")
+    return json.loads((folder / "pids.json").read_text())["bus"]

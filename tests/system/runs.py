@@ -1,7 +1,9 @@
 """What a run leaves in its folder."""
 
 import json
+import re
 from pathlib import Path
+
 
 # The other checks are for wrong answers, lost data and crashes.
 TIMED = "timeliness/", "membership/", "recovery/"
@@ -13,3 +15,8 @@ def summary_of(folder):
 
 def json_lines(text):
     return [json.loads(line) for line in text.splitlines()]
+
+
+def page_data(kestrel, folder):
+    kestrel("report", folder)
+    return json.loads(re.search(r'id="data">(.*?)</script>', (folder / "report.html").read_text(), re.S)[1])

@@ -5,9 +5,11 @@ import json
 import os
 import re
 import shutil
+import sys
 
 from preload import preload
 from running import Running, eventually
+
 
 TOKEN = {"KESTREL_TOKEN": "for-stored-runs"}
 RIGS = {"rig-1": ["fc-a", "imu"], "rig-2": ["fc-b", "thruster"], "rig-3": ["fc-c", "camera"]}
@@ -87,3 +89,15 @@ def spread(binary, six, home, *options, out="run", rigs=RIGS, status=0, absent=(
 def gather(home, out="run"):
     for rig in RIGS:
         shutil.copytree(home / rig / "disks", home / out / "disks", dirs_exist_ok=True)
+
+
+def with_checking_camera(six, folder, condition):
+    """A vehicle whose camera checks that condition at each view."""
+    program = folder / "camera.py"
+    program.write_text(
+        f"#!{sys.executable}\nimport kestrel\nclass Camera(kestrel.Application):\n"
+        f"    def on_view(self, view):\n        self.node.check({condition}, 'planted')\n"
+        "kestrel.run(Camera())\n"
+    )
+    program.chmod(0o755)
+    return with_program(six, folder / "vehicle.toml", program)

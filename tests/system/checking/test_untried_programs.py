@@ -3,11 +3,15 @@
 import json
 import subprocess
 import sys
+import xml.etree.ElementTree as xml
 
 import pytest
 from junitparser import JUnitXml
 from running import Running
 from runs import summary_of
+from sketches import stream, write_vehicle
+from stored import spread, with_checking_camera
+
 
 KILLED = "os.kill(os.getpid(), 9)"
 CAMPAIGN = "--kinds", "burst", "--seeds", 2, "--duration", 0.05, "--no-shrink"
@@ -58,3 +62,43 @@ def test_an_end_that_no_launcher_told_of_is_not_judged(kestrel, binary, heater, 
     assert any("how a program ended" in gap for gap in checked["not_judged"])
     (suite,) = JUnitXml.fromfile(str(tmp_path / "run.xml"))
     assert [case.is_skipped for case in suite if case.name == "program"] == [True]
+
+
+def test_programs_that_never_ran_do_not_pass(kestrel, six, tmp_path):
+    def outcome(file):
+        return [child.tag for child in xml.parse(file).find(".//testcase[@name='program']")]
+
+    files = ["--junit", tmp_path / "all.xml", "--junit-programs", tmp_path / "programs.xml"]
+    kestrel(
+        "campaign", six, "--seeds", 1, "--examples", 0, "--out", tmp_path / "campaign", *files, status=None
+    )
+    kestrel("run", six, "--duration", 0.1, "--out", tmp_path / "run", "--junit", tmp_path / "run.xml")
+    outcomes = [outcome(tmp_path / f"{name}.xml") for name in ("programs", "all", "run")]
+    assert outcomes == [["error"], ["skipped"], ["skipped"]]
+
+
+def test_a_program_whose_rig_never_came_is_not_judged(kestrel, binary, six, tmp_path):
+    out, junit = tmp_path / "run", tmp_path / "junit.xml"
+    rigs = {"one": ["fc-a", "fc-b", "fc-c", "imu", "thruster"]}
+    spread(
+        binary,
+        with_checking_camera(six, tmp_path, "False"),
+        tmp_path,
+        "--junit",
+        junit,
+        rigs=rigs,
+        absent=["camera"],
+    )
+    assert xml.parse(junit).find(".//testcase[@name='program']/skipped") is not None
+    assert summary_of(out)["programs"] == {"started": [], "not_started": ["camera"]}
+    assert "the program of camera, which never started" in kestrel("check", out).stdout.splitlines()[-1]
+
+
+def test_a_retired_nodes_program_does_not_pass(kestrel, tmp_path):
+    vehicle = write_vehicle(tmp_path, ["a", "b", "c"], ["imu"], stream("rate", "imu", 5))
+    with vehicle.open("a") as file:
+        file.write('[[node]]\nname = "old"\nretired = true\nprogram = ["/bin/false"]\n')
+    junit = tmp_path / "junit.xml"
+    for command in ["run", "--duration", 0.1], ["campaign", "--seeds", 1, "--examples", 0]:
+        kestrel(*command, vehicle, "--out", tmp_path / command[0], "--junit", junit, status=None)
+        assert xml.parse(junit).find(".//testcase[@name='program']/skipped") is not None

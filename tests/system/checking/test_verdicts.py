@@ -181,3 +181,43 @@ def test_shards_of_another_release_are_refused_by_name(kestrel, six, tmp_path):
 def test_noise_from_time_zero_costs_no_deadline_before_it_passes_the_bound(simulate, inputs):
     noise = '{kind = "noise", frame_error_rate = 0.35}'
     simulate(*inputs("lander"), "--inject", noise, "--duration", 0.3)
+
+
+def test_a_slow_start_without_faults_excuses_no_deadline(kestrel, root, tmp_path):
+    """Every message misses its deadline, and the first view may leave out two of the five computers."""
+    vehicle = root / "tests/verdicts/slow-start.toml"
+    kestrel("run", vehicle, "--duration", 0.3, "--in-process", "--out", tmp_path / "run", status=1)
+    assert "breaks a promise" in kestrel("adversary", vehicle, "--climbs", 4, "--steps", 40, status=1).stderr
+
+
+def test_a_search_that_judged_nothing_does_not_pass(kestrel, six, tmp_path):
+    vehicle = tmp_path / "bare.toml"
+    vehicle.write_text(six.read_text() + "\n[hardware]\nmonitor = false\n")
+    assert "nothing was judged" in kestrel("adversary", vehicle, "--climbs", 1, "--steps", 5, status=2).stderr
+
+
+BASELINE_FAULTS = {
+    "resent": 'kind = "last_bit", bus = "a"',
+    "lost": 'kind = "last_bit", bus = "a", crash_sender = true, restart_after_ms = 20',
+    "paused": 'kind = "pause", node = "any", for_ms = 3',
+    "cut": 'kind = "link_down", node = "any", bus = "a", for_ms = 2',
+    "split": 'kind = "split", side = ["fc-c", "camera"], bus = "a", for_ms = 14',
+}
+
+
+@pytest.mark.parametrize("protocol", ["native", "edcan", "relcan", "totcan"])
+@pytest.mark.parametrize("fault", BASELINE_FAULTS)
+def test_a_baseline_has_the_same_breaches_if_its_payloads_are_all_alike(
+    kestrel, history_of, six, tmp_path, protocol, fault
+):
+    options = "--inject", f"{{{BASELINE_FAULTS[fault]}, at_ms = 50, every_ms = 37.3}}", "--protocol", protocol
+    kestrel("run", six, *options, "--duration", 0.6, "--in-process", "--out", tmp_path / "run", status=None)
+    told_apart = summary_of(tmp_path / "run")
+    lines = history_of(tmp_path / "run")
+    alike = (line | {"data": "0" * len(line["data"])} if "data" in line else line for line in lines)
+    (tmp_path / "alike.jsonl").write_text("".join(json.dumps(line) + "\n" for line in alike))
+    check = kestrel("check", tmp_path / "run", "--history", tmp_path / "alike.jsonl", "--json", status=None)
+    for name in "agreement", "order":
+        assert (
+            json.loads(check.stdout)["promises"][name]["breaches"] == told_apart["promises"][name]["breaches"]
+        )

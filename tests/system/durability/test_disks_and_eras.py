@@ -1,13 +1,13 @@
 """What may be accepted, and what may be founded, while disks are few, blank or old."""
 
-from pathlib import Path
-
 import pytest
 from cases import to_toml
+from inputs import VEHICLES
 from judge import failed_by_summary
 from runs import TIMED, json_lines
 
-VEHICLE = Path(__file__).with_name("five_computers.toml")
+
+VEHICLE = VEHICLES / "five-computers.toml"
 ERA = 2**30
 
 

@@ -4,8 +4,10 @@ import re
 import sys
 
 import pytest
+from inputs import VEHICLES
 from runs import summary_of
 from sketches import crash, fault, write_scenario
+
 
 PANEL = """#!{python}
 import kestrel
@@ -58,7 +60,7 @@ def test_fetches_beside_one_swap_cost_no_deadline(fetch_often, root, tmp_path):
     assert summary_of(tmp_path / "run")["promises"]["timeliness"]["verdict"] == "held"
 
 
-def test_a_replay_ends_on_a_slow_bus_that_is_rarely_idle(fetch_often, root):
+def test_a_replay_ends_on_a_slow_bus_that_is_rarely_idle(fetch_often):
     """Its answers wait for longer than a lost one is awaited on an idle bus."""
-    vehicle = (root / "tests/system/rarely-idle.toml").read_text()
+    vehicle = (VEHICLES / "rarely-idle.toml").read_text()
     assert fetch_often(vehicle, "replay(self.end - 100, self.end)", 1000, 6)[0] < 2500

@@ -59,7 +59,7 @@ def test_slow_swaps_beside_only_urgent_and_prompt_messages(swap_slowly, tmp_path
 
 @LATE
 def test_five_swaps_in_five_seconds(simulate, tmp_path):
-    vehicle, file = files_of("cases/disk-refill-48")
+    vehicle, file = files_of("disk-refill-48")
     scenario = tomllib.loads(file.read_text()) | {"duration_s": 6.45}
     for fault, at_ms in zip(scenario["fault"], (1000, 2312, 3625, 4937, 6250), strict=True):
         fault["at_ms"] = at_ms

@@ -10,8 +10,10 @@ import subprocess
 import sys
 
 import pytest
-from running import Running
+from running import Running, await_under_way
 from runs import summary_of
+from stored import with_checking_camera
+
 
 AT_100_MS = "def on_start(self): self.node.set_timer(100 * kestrel.MS)\ndef on_timer(self): {}"
 THROWS = AT_100_MS.format("assert False, 'my flight software is wrong'")
@@ -222,3 +224,46 @@ def test_the_meter_is_provisional_until_the_only_disk_with_some_litres_is_back(
     flows = [bytes.fromhex(line["data"]) for line in logged if line.get("stream") == "Flow"]
     litres = sum(int.from_bytes(data[:2], "little") for data in flows) / 100
     assert [float(log.split()[-1]) for log in logs] == [pytest.approx(litres)] * 3
+
+
+def test_an_address_in_a_replicas_state_is_reported(kestrel, heater, environment, tmp_path):
+    vehicle = heater(
+        """
+        def on_deliver(self, message):
+            address = ctypes.cast(ctypes.CDLL(None).strlen, ctypes.c_void_p).value
+            self.node.check_state("handler", message.position, str(address).encode())
+        """,
+        "import ctypes",
+    )
+    vehicle.write_text(vehicle.read_text().replace('"computer"\n', '"computer"\nprogram = ["./heater.py"]\n'))
+    result = kestrel(
+        "run", vehicle, "--duration", 0.3, "--out", tmp_path / "run", env=environment, status=None
+    )
+    randomised = open("/proc/sys/kernel/randomize_va_space").read() != "0\n"
+    assert (result.returncode, '"handler" at position' in result.stdout) == (int(randomised), randomised)
+
+
+def test_a_killed_bus_keeps_the_failures_of_its_programs(kestrel, binary, six, environment, tmp_path):
+    vehicle, out = with_checking_camera(six, tmp_path, "self.node.life > 1"), tmp_path / "run"
+    arguments = ["run", vehicle, "--duration", 3600, "--realtime", "--out", out]
+    with Running(binary, arguments, out, tmp_path / "log", environment) as run:
+        os.kill(await_under_way(binary, out), signal.SIGKILL)
+        run.wait(128 + signal.SIGKILL)
+    failures = json.loads(kestrel("check", out, "--json", status=1).stdout)["program_failures"]
+    kestrel("run", vehicle, "--duration", 0.1, "--resume", "--out", out, env=environment, status=1)
+    assert failures and summary_of(out)["program_failures"] == failures
+
+
+def test_a_failure_is_counted_once_in_a_run_that_ends(kestrel, six, environment, tmp_path):
+    kestrel(
+        "run",
+        with_checking_camera(six, tmp_path, "False"),
+        "--duration",
+        0.1,
+        "--out",
+        tmp_path / "run",
+        env=environment,
+        status=1,
+    )
+    checked = json.loads(kestrel("check", tmp_path / "run", "--json", status=1).stdout)
+    assert checked["program_failures"] == summary_of(tmp_path / "run")["program_failures"]

@@ -2,11 +2,14 @@
 
 import json
 import os
+import shlex
 import signal
 import subprocess
 
 import pytest
 from running import Running, eventually
+from runs import summary_of
+
 
 VEHICLE = """
 bound = {crashes = 1}
@@ -109,3 +112,17 @@ def test_a_bad_injection_is_refused(kestrel, vehicle, tmp_path):
     fault = '{kind = "crash", node = "nobody"}'
     said = kestrel("run", vehicle, "--inject", fault, "--out", tmp_path / "run", status=2).stderr
     assert "--inject" in said and "nobody" in said
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_the_replay_of_an_interrupted_run_gives_its_history(kestrel, binary, six, tmp_path, seed):
+    out = tmp_path / "run"
+    arguments = ["run", six, "--duration", 3600, "--seed", seed, "--realtime", "--in-process", "--out", out]
+    with Running(binary, arguments, out, tmp_path / "log") as run:
+        run.run_on(0.05)
+        run.interrupt()
+    kestrel(*shlex.split(summary_of(out)["replay"])[1:], cwd=tmp_path)
+    assert (
+        kestrel("history", out).stdout.splitlines()
+        == kestrel("history", tmp_path / "replay").stdout.splitlines()
+    )

@@ -1,16 +1,13 @@
 """Drawn faults of both buses that cost a correct node its membership (K38)."""
 
-from pathlib import Path
-
 import pytest
+from inputs import files_of
 from known import known_breach
-
-INPUTS = Path(__file__).parent / "both_buses"
 
 
 @pytest.fixture
 def play(simulate):
-    return lambda name: simulate(INPUTS / f"{name}.toml", INPUTS / f"{name}.scenario.toml", judged=False)
+    return lambda name: simulate(*files_of(name), judged=False)
 
 
 def test_a_frame_from_before_a_long_jam_can_be_sent_again(play):
@@ -19,9 +16,8 @@ def test_a_frame_from_before_a_long_jam_can_be_sent_again(play):
 
 
 @pytest.mark.parametrize("seed", [16, 19, 30, 42])
-def test_outsiders_do_not_upset_the_choice_between_two_cut_cables(simulate, root, seed):
-    cuts = root / "tests/cases/two-cable-cuts/scenario.toml"
-    summary = simulate(root / "vehicles/kestrel-9.toml", cuts, "--seed", seed, "--duration", 0.4)
+def test_outsiders_do_not_upset_the_choice_between_two_cut_cables(simulate, seed):
+    summary = simulate(*files_of("two-cable-cuts"), "--seed", seed, "--duration", 0.4)
     assert summary["max_latency_us"]["attitude"] < 2000
 
 

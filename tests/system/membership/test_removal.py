@@ -4,6 +4,7 @@ import tomllib
 
 import pytest
 from cases import to_toml
+from inputs import files_of
 from known import known_breach
 from runs import summary_of
 from sketches import crash, fault, stream, write_scenario, write_vehicle
@@ -35,16 +36,16 @@ def test_a_burst_on_the_bus_that_a_node_is_just_left_with_removes_nobody(kestrel
     assert summary["exclusions"] == 0 and summary["omissions"] >= 29 * 50
 
 
-def test_computers_that_vouch_for_a_dead_node_do_not_wait_for_each_other(simulate, root):
+def test_computers_that_vouch_for_a_dead_node_do_not_wait_for_each_other(simulate):
     """Two of them take a relay of its last message for a sign of life. They once took 35.6 ms."""
-    files = root / "vehicles/kestrel-9.toml", root / "tests/system/two_vouchers.toml"
+    files = files_of("two-vouchers")
     summary = simulate(*files)
     assert 0 < summary["max_removal_us"] < 23_000
 
 
-def test_nine_computers_that_miss_twenty_members_reach_a_verdict_and_stop_polling(simulate, root):
+def test_nine_computers_that_miss_twenty_members_reach_a_verdict_and_stop_polling(simulate):
     """They once polled in turn for good, and nothing else got the bus."""
-    files = root / "tests/system/poll_storm_vehicle.toml", root / "tests/system/poll_storm.toml"
+    files = files_of("poll-storm")
     promises = simulate(*files)["promises"]
     assert promises["no_silent_failure"]["verdict"] == "held"
 

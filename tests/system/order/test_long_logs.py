@@ -1,8 +1,8 @@
 """Many frames that wait to be confirmed cause no carry, and do not hold one up."""
 
-from pathlib import Path
-
+from inputs import VEHICLES
 from sketches import crash, fault, stream, write_scenario, write_vehicle
+
 
 COMPUTERS = ["c0", "c1", "c2"]
 
@@ -17,7 +17,7 @@ def test_a_sensor_that_tired_of_a_long_standstill_still_answers_in_one_frame(sim
 
 
 def test_vouches_that_wait_behind_forty_urgent_frames_restart_nothing(simulate, tmp_path):
-    vehicle = Path(__file__).parents[1] / "rare_runs/forty-urgent-frames.toml"
+    vehicle = VEHICLES / "forty-urgent-frames.toml"
     for seed in range(1, 9):
         summary = simulate(vehicle, write_scenario(tmp_path, 1, seed=seed), judged=False)
         assert summary["group_restarts"] == summary["exclusions"] == 0, seed

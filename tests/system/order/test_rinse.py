@@ -5,7 +5,9 @@ from itertools import pairwise
 
 import pytest
 from cases import to_toml
+from inputs import VEHICLES
 from sketches import crash, write_scenario
+
 
 REPEATS = {"kind": "babble", "own_frames": True, "any_recent": True}
 FIRST_RINSE = [
@@ -15,12 +17,12 @@ FIRST_RINSE = [
 ]
 
 
-def test_a_rinse_that_a_babble_has_reordered_does_not_hold_up_the_next(kestrel, root, tmp_path):
+def test_a_rinse_that_a_babble_has_reordered_does_not_hold_up_the_next(kestrel, tmp_path):
     """The babbler has to draw its frames out of order, which about one seed in 25 does."""
 
     def frames_of_n1(seed, faults, purpose, after_ms):
         (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.6, "seed": seed, "fault": faults}))
-        files = root / "tests/system/rare_runs/second-rinse.toml", tmp_path / "faults.toml"
+        files = VEHICLES / "second-rinse.toml", tmp_path / "faults.toml"
         trace = kestrel("run", *files, "--in-process", "--trace", "--out", tmp_path / f"{seed}").stdout
         starts = re.findall(rf"(?m)^ *([\d.]+) .* a \S+ +{purpose} +(?:n0,)?n1", trace)
         return [float(start) / 1000 for start in starts if float(start) > 1000 * after_ms]
@@ -33,8 +35,6 @@ def test_a_rinse_that_a_babble_has_reordered_does_not_hold_up_the_next(kestrel, 
 
 
 @pytest.mark.parametrize("seed, at_ms, off_ms", [(88, 50.49, 32.4), (49, 63.85, 51.2), (148, 68.54, 50.7)])
-def test_a_lone_computer_and_its_only_peer_do_not_rinse_in_step(
-    simulate, root, tmp_path, seed, at_ms, off_ms
-):
+def test_a_lone_computer_and_its_only_peer_do_not_rinse_in_step(simulate, tmp_path, seed, at_ms, off_ms):
     reboot = crash("c0", at_ms, restart_after_ms=off_ms, mid_frame=True)
-    simulate(root / "tests/system/rare_runs/lone-pair.toml", write_scenario(tmp_path, 0.5, reboot, seed=seed))
+    simulate(VEHICLES / "lone-pair.toml", write_scenario(tmp_path, 0.5, reboot, seed=seed))

@@ -9,6 +9,7 @@ import pytest
 from known import known_breach
 from sketches import crash, fault, stream, write_scenario, write_vehicle
 
+
 COMPUTERS = ["fc-a", "fc-b", "fc-c"]
 
 
@@ -121,3 +122,14 @@ def test_a_new_disk_is_not_blank_after_a_reboot_just_after_its_join(simulate, hi
     summary = simulate(vehicle, write_scenario(tmp_path, 0.5, *faults), judged=False)
     with known_breach():
         assert (summary["group_restarts"], summary["violations"]) == (1, 0)
+
+
+def test_a_computer_may_start_at_any_step_of_the_founding(simulate, history_of, root, tmp_path):
+    scenario = tmp_path / "late.toml"
+    in_first_view = set()
+    for restart_ms in (5, *range(25, 36), *range(46, 90, 3)):
+        fault = f'kind = "crash", node = "fc-c", at_power_on = true, restart_after_ms = {restart_ms}'
+        scenario.write_text(f"duration_s = 0.06\nfault = [{{{fault}}}]\n")
+        simulate(root / "vehicles/kestrel-9.toml", scenario)
+        in_first_view.add(history_of(tmp_path / "run", "--event", "view", "--node", "fc-c")[0]["pos"] == 0)
+    assert in_first_view == {True, False}

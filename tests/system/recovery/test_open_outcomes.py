@@ -4,6 +4,7 @@ import os
 import subprocess
 
 import pytest
+from inputs import files_of
 from known import known_breach
 from runs import summary_of
 
@@ -84,9 +85,8 @@ def test_outcomes_of_an_ended_era_do_not_wait_for_a_lull(simulate, root, tmp_pat
     assert simulate(root / "vehicles/streams-1000.toml", tmp_path / "restart.toml")["group_restarts"] == 1
 
 
-def test_nor_on_a_slow_bus(simulate, root, tmp_path):
-    case = root / "tests/system/slow_restart"
-    assert simulate(case / "vehicle.toml", case / "scenario.toml")["group_restarts"] == 1
+def test_nor_on_a_slow_bus(simulate, tmp_path):
+    assert simulate(*files_of("restart-on-a-slow-bus"))["group_restarts"] == 1
 
 
 def test_disks_that_take_30_ms_to_sync_accept_in_time(simulate, six, tmp_path):
@@ -116,9 +116,8 @@ def test_slow_disks_accept_in_time_while_one_is_away_or_fails(outcomes, sync_ms)
     assert len(told) > 250 and {line["ev"] for line in told} == {"accept"}
 
 
-def test_a_checkpoint_whose_sync_begins_late_does_not_make_the_next_late(simulate, root):
-    case = root / "tests/system/late_checkpoint"
-    assert simulate(case / "vehicle.toml", case / "scenario.toml")["accepted"] > 100
+def test_a_checkpoint_whose_sync_begins_late_does_not_make_the_next_late(simulate):
+    assert simulate(*files_of("late-checkpoint"))["accepted"] > 100
 
 
 FAILING_SYNCS = """

@@ -3,8 +3,10 @@
 import re
 
 import pytest
+from inputs import VEHICLES
 from known import known_breach
 from sketches import crash, fault, stream, tables, write_scenario, write_vehicle
+
 
 COMPUTERS = ["fc-a", "fc-b", "fc-c"]
 
@@ -148,13 +150,11 @@ def test_a_computer_that_returns_in_a_jam_soon_reports_its_removal(simulate, his
 
 
 @pytest.mark.known_failure("K41: a rejoin is counted in bit times", "recovery/rejoin-time")
-def test_a_computer_rejoins_a_full_slow_bus_in_time(simulate, root, tmp_path):
+def test_a_computer_rejoins_a_full_slow_bus_in_time(simulate, tmp_path):
     late = []
     for at_ms in range(1000, 1200, 20):
         scenario = write_scenario(tmp_path, 1.6, crash("c6", at_ms, restart_after_ms=8))
-        recovery = simulate(root / "tests/system/full_slow_bus.toml", scenario, judged=False)["promises"][
-            "recovery"
-        ]
+        recovery = simulate(VEHICLES / "full-slow-bus.toml", scenario, judged=False)["promises"]["recovery"]
         late += [breach for breach in recovery["first"] if breach["check"] == "rejoin-time"]
     with known_breach():
         assert not late

@@ -1,11 +1,13 @@
 """What the record says befell a disk has befallen it, even if its computer never starts again."""
 
 import re
+import shutil
 
 import pytest
 from running import eventually
-from runs import json_lines
+from runs import json_lines, summary_of
 from spread import Spread
+
 
 COMPUTERS = "fc-a", "fc-b", "fc-c"
 MODES = {"processes": [], "in-process": ["--in-process"]}
@@ -90,3 +92,29 @@ def test_a_disk_on_another_machine_is_lost_or_else_said_not_to_be(
         bus.wait()
     assert ("had no effect" in bus.output()) == (disk_of(tmp_path / "far", 0) != b"") == dead_already
     assert disk_of(tmp_path / "far", 1) != b""
+
+
+@pytest.mark.parametrize("replaced", [True, False])
+def test_a_disk_that_was_replaced_by_hand_is_recorded_as_empty(kestrel, history_of, six, tmp_path, replaced):
+    """With fc-b missing, the other two then make no quorum."""
+    out = tmp_path / "run"
+    kestrel("run", six, "--duration", 0.1, "--out", out)
+    if replaced:
+        shutil.rmtree(out / "disks/node-00")
+    down = tmp_path / "down.toml"
+    down.write_text('duration_s = 0.5\nfault = [{kind = "crash", node = "fc-b", at_power_on = true}]')
+    kestrel("run", six, down, "--resume", "--out", out)
+    lines = history_of(out, "--event", "fault")
+    emptied = [line["node"] for line in lines if line["kind"] == "restart" and line["disk"] == "empty"]
+    assert emptied == (["fc-a"] if replaced else [])
+    assert ("# inexact" in summary_of(out)["replay"]) == replaced
+
+
+def test_a_disk_that_the_scenario_empties_is_recorded_so_only_once(simulate, history_of, six, tmp_path):
+    crash = '{{kind = "crash", node = "fc-a", at_ms = {}, restart_after_ms = 1, disk = "{}"}}'.format
+    scenario = tmp_path / "twice.toml"
+    scenario.write_text(f"duration_s = 0.2\nfault = [{crash(50, 'empty')}, {crash(51.1, 'kept')}]")
+    summary = simulate(six, scenario)
+    lines = history_of(tmp_path / "run", "--event", "fault")
+    assert [line["disk"] for line in lines if line["kind"] == "restart"] == ["empty", "kept"]
+    assert "# inexact" not in summary["replay"]

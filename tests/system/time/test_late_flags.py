@@ -5,6 +5,7 @@ import re
 
 import pytest
 from cases import to_toml
+from inputs import VEHICLES
 from judge import failed_by_summary
 from known import known_breach
 from runs import TIMED, summary_of
@@ -73,7 +74,7 @@ def a_wrap_late(simulate, root, tmp_path, runs):
     """The summaries of those `runs`, a seed and faults, in which the alarm is as old as its stamp's round."""
     for seed, faults in runs:
         (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.45, "seed": seed, "fault": faults}))
-        summary = simulate(root / "tests/system/wrapped_stamp.toml", tmp_path / "faults.toml", judged=False)
+        summary = simulate(VEHICLES / "wrapped-stamp.toml", tmp_path / "faults.toml", judged=False)
         if 41_000 < (summary["max_latency_anywhere_us"]["alarm"] or 0) < 45_000:
             yield summary
 
@@ -125,10 +126,10 @@ def rejoin(after_ms):
     ],
 )
 def test_a_wrapped_stamp_is_flagged_after_an_outage_or_a_rejoin(
-    simulate, root, tmp_path, deadline_ms, seed, flips, other, babble_ms
+    simulate, tmp_path, deadline_ms, seed, flips, other, babble_ms
 ):
     """The alarm fails until its sender babbles, and a receiver misses some of the warnings."""
-    vehicle = (root / "tests/system/wrapped_stamp.toml").read_text()
+    vehicle = (VEHICLES / "wrapped-stamp.toml").read_text()
     for old, new in [
         ("alarm = 5", f"alarm = {deadline_ms}"),
         ("offset_ms = 400", "offset_ms = 100"),
@@ -147,10 +148,10 @@ def test_a_wrapped_stamp_is_flagged_after_an_outage_or_a_rejoin(
 
 
 @pytest.mark.known_failure("a babbler is under suspicion for a while after", "timeliness/flagged-late")
-def test_a_timely_message_between_two_babbles_is_not_flagged(simulate, root, tmp_path):
+def test_a_timely_message_between_two_babbles_is_not_flagged(simulate, tmp_path):
     babbles = REPEATS | {"node": "s1", "at_ms": 65.9179, "for_ms": 1.6573, "every_ms": 6.6629}
     (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.6, "seed": 36, "fault": [babbles]}))
-    summary = simulate(root / "tests/system/ex_babbler.toml", tmp_path / "faults.toml", judged=False)
+    summary = simulate(VEHICLES / "ex-babbler.toml", tmp_path / "faults.toml", judged=False)
     with known_breach():
         assert not failed_by_summary(summary)
 
@@ -206,13 +207,13 @@ def markers(trace):
     return [(float(start) / 1000, float(end) / 1000) for start, end in found]
 
 
-def test_a_node_that_keeps_failed_markers_keeps_its_clock(kestrel, root, tmp_path):
+def test_a_node_that_keeps_failed_markers_keeps_its_clock(kestrel, tmp_path):
     """Twice running it is cut off through the error flag and the retry, which leaves its log right."""
     faults, out = [], tmp_path / "run"
 
     def run():
         (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.25, "fault": faults}))
-        files = root / "tests/system/clocks.toml", tmp_path / "faults.toml"
+        files = VEHICLES / "clocks.toml", tmp_path / "faults.toml"
         return kestrel("run", *files, "--in-process", "--trace", "--out", out, status=None).stdout
 
     for after_ms in 50, 80:

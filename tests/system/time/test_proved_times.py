@@ -5,8 +5,10 @@ import math
 import re
 
 import pytest
+from inputs import files_of
 from known import known_breach
 from runs import summary_of
+
 
 PROOF = '[bound]\nomissions = 1\ncrashes = 1\n[proof]\nfaults = "crashes"\n'
 
@@ -287,11 +289,10 @@ def test_data_that_a_lost_disks_refill_may_hold_up_has_no_bound(kestrel, analyze
 
 
 @pytest.mark.known_failure("a mend is counted as one page")
-def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, history_of, root, tmp_path):
-    vehicle, name = tmp_path / "vehicle.toml", "sensor-6.bulk-23"
-    vehicle.write_text(kestrel("generate", "--shape", "random", "--seed", 3).stdout)
+def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, history_of, tmp_path):
+    (vehicle, scenario), name = files_of("long-mend"), "sensor-6.bulk-23"
     streams = json.loads(kestrel("analyze", vehicle, "--json", "--faults", "crashes").stdout)["streams"]
-    simulate(vehicle, root / "tests/system/rare_runs/long-mend.scenario.toml")
+    simulate(vehicle, scenario)
     lines = [
         line for line in history_of(tmp_path / "run", "--node", "sensor-6") if line.get("stream") == name
     ]

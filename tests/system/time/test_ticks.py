@@ -1,5 +1,7 @@
 """A check in a message's free bytes never costs a light vehicle its deadlines."""
 
+import json
+
 import pytest
 from cases import to_toml
 
@@ -16,3 +18,43 @@ def test_many_short_messages_on_one_tick_are_on_time(simulate, tmp_path, sensors
     }
     (tmp_path / "vehicle.toml").write_text(to_toml(vehicle))
     assert simulate(tmp_path / "vehicle.toml", "--duration", 0.3)["late"] == 0
+
+
+@pytest.mark.parametrize(
+    "protocol, hardware, options",
+    [
+        ("kestrel", "", []),
+        ("kestrel", "", ["--eager"]),
+        ("kestrel", "", ["--in-process"]),
+        ("kestrel", "jitter_us = 40\nclock_ppm = 5000", []),
+        ("kestrel", 'time_source = "pulse"', []),
+        *((name, "", ["--in-process"]) for name in ("edcan", "relcan", "totcan", "native")),
+    ],
+)
+def test_every_node_makes_its_release_at_time_zero(
+    kestrel, history_of, tmp_path, protocol, hardware, options
+):
+    nodes = 20
+    text = f"[bound]\ncrashes = 1\n[hardware]\n{hardware}\n[classes]\ncontrol = 15\n"
+    for n in range(nodes):
+        text += f'[[node]]\nname = "n{n}"\nrole = "{"computer" if n < 3 else "sensor"}"\n'
+        text += (
+            f'[[stream]]\nname = "s{n}"\nsender = "n{n}"\nclass = "control"\nbytes = 8\nperiod_ms = 1000\n'
+        )
+        text += f"offset_ms = {0 if n % 4 else 0.001}\n"
+    text += '[[stream]]\nname = "often"\nsender = "n7"\nclass = "control"\n'
+    text += "bytes = 1\nperiod_ms = 5\noffset_ms = 0\n"
+    (tmp_path / "vehicle.toml").write_text(text)
+    for seed in range(1, 9):
+        arguments = "--duration", 0.098, "--seed", seed, "--protocol", protocol, "--out", tmp_path / "run"
+        kestrel("run", tmp_path / "vehicle.toml", *arguments, *options)
+        submits = history_of(tmp_path / "run", "--event", "submit")
+        assert (
+            len(submits) == nodes + 20 and max(line["t"] for line in submits if line["n"] == 0) <= 100
+        ), seed
+        delivered = history_of(tmp_path / "run", "--event", "deliver")
+        assert len(delivered) == len(submits) * nodes, seed
+        assert not any(line["late"] for line in delivered), seed
+        assert json.loads((tmp_path / "run/summary.json").read_text())["max_latency_us"]["control"] <= 15_000
+        if protocol == "kestrel":
+            assert json.loads((tmp_path / "run/summary.json").read_text())["share_judged"] == 1

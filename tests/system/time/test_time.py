@@ -4,6 +4,8 @@ import json
 import re
 
 import pytest
+from inputs import files_of
+
 
 FAULTS = """fault = [
   {kind = "crash", node = "leader", at_ms = 100, restart_after_ms = 50, every_ms = 230},
@@ -99,14 +101,8 @@ ABSENCES = {
 # At 1,000 ppm, half a minute puts two crystals up to 60 ms apart. The listeners' differ in sign.
 @pytest.mark.parametrize("absent", ["de", "a", "ab"], ids=["listeners", "source", "quorum"])
 @pytest.mark.parametrize("absence, source", [*((absence, "bus") for absence in ABSENCES), ("pause", "pulse")])
-def test_nodes_come_back_from_a_long_absence_with_a_running_clock(
-    kestrel, root, tmp_path, absent, absence, source
-):
-    text = (
-        (root / "tests/cases/long-absence/vehicle.toml")
-        .read_text()
-        .replace("period_ms = 50", "period_ms = 5")
-    )
+def test_nodes_come_back_from_a_long_absence_with_a_running_clock(kestrel, tmp_path, absent, absence, source):
+    text = files_of("long-absence")[0].read_text().replace("period_ms = 50", "period_ms = 5")
     (tmp_path / "vehicle.toml").write_text(text.replace("clock_ppm", f'time_source = "{source}", clock_ppm'))
     faults = ", ".join(ABSENCES[absence].format(node) for node in absent)
     (tmp_path / "scenario.toml").write_text(f"duration_s = 30.6\nfault = [{faults}]")

@@ -48,3 +48,30 @@ def test_the_debian_package_runs_the_mission(binary, tmp_path):
     share = tmp_path / "root/usr/share/kestrel"
     files = share / "vehicles/kestrel-9.toml", share / "scenarios/mission.toml"
     call("root/usr/bin/kestrel", "run", *files, "--duration", "1", "--out", "mission")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        ".".join(['","'] * 200_000) + " = 1",
+        "[" + ".".join(["'='"] * 200_000) + "]",
+        'a = ["""x"""", {' + ".".join(['"#"'] * 200_000) + " = 1}]",
+        "a = " + ("[\n{" + ".".join("a" * 400) + " = ") * 120 + "1" + "}]" * 120,
+        "a = " + ("{" + ".".join("a" * 16) + " = ") * 255 + "1" + "}" * 255,
+        "a = " + "[" * 200_000,
+    ],
+    ids=["key", "header", "after-a-long-string", "nested-and-long", "nested-to-the-limit", "arrays"],
+)
+def test_no_depth_of_a_file_crashes_its_reader(kestrel, six, tmp_path, text):
+    (tmp_path / "deep.toml").write_text(text)
+    assert "deep.toml:" in kestrel("analyze", tmp_path / "deep.toml", status=2).stderr
+    refused = kestrel("run", six, tmp_path / "deep.toml", "--out", tmp_path / "run", status=2)
+    assert "deep.toml:" in refused.stderr
+
+
+@pytest.mark.parametrize("quote", ['"', "'", '"""', "'''"])
+def test_dots_in_comments_and_strings_are_no_keys(kestrel, six, tmp_path, quote):
+    dots = "." * 501
+    role = f"role = {quote}{dots}#{dots}{quote}  # it's {dots}\n"
+    (tmp_path / "dots.toml").write_text(f'# {dots}\n{six.read_text()}\n[[node]]\nname = "a\\"."\n{role}')
+    kestrel("run", tmp_path / "dots.toml", "--duration", 0.05, "--out", tmp_path / "run")

@@ -8,6 +8,8 @@ from xml.etree import ElementTree
 import pytest
 from junitparser import Error, Failure, JUnitXml, Skipped
 from running import Running, eventually
+from stored import changed
+
 
 CHECK_FAILS = "def on_view(self, view): self.node.check(False, '<b> & \\x1b[31m ]]> é')"
 
@@ -166,3 +168,20 @@ def test_gdb_holds_a_cpp_program_and_the_history_is_the_same(kestrel, binary, ro
         run.process.communicate(b"continue\nquit\n")
         run.wait()
     assert kestrel("history", out).stdout == kestrel("history", tmp_path / "plain").stdout
+
+
+@pytest.mark.parametrize("command", [["run"], ["fleet", "--vehicles", 1], ["campaign"]])
+@pytest.mark.parametrize("mistake", ["key", "option"])
+def test_earlier_results_do_not_outlast_a_mistake(kestrel, six, tmp_path, command, mistake):
+    junit = tmp_path / "junit.xml"
+    kestrel("run", six, "--duration", 0.1, "--out", tmp_path / "first", "--junit", junit)
+    words = [changed(six, tmp_path / "v.toml", "bitrate", "bitrat")] if mistake == "key" else [six, "--sed"]
+    kestrel(*command, *words, "--out", tmp_path / "second", "--junit", junit, status=2)
+    assert not junit.exists()
+
+
+def test_junit_goes_through_a_pipe(kestrel, six, tmp_path):
+    assert (
+        "<testsuites"
+        in kestrel("run", six, "--duration", 0.1, "--out", tmp_path, "--junit", "/dev/stdout").stdout
+    )

@@ -7,11 +7,13 @@ import os
 import shutil
 
 import pytest
+from runs import page_data
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
+
 
 MARKUP = "</script><img src=x onerror=document.body.remove()><!--"
 
@@ -257,3 +259,12 @@ def test_a_message_is_explained_by_the_faults_in_force_and_no_others(kestrel, si
     kestrel("run", six, tmp_path / "faults.toml", "--in-process", "--out", tmp_path / "run", status=None)
     why = show(tmp_path / "run", "--why", "imu.rates#40")("why").text
     assert "noise, both buses" in why and "sync fail, fc-c" in why and "pause" not in why
+
+
+def test_the_page_gives_no_bound_for_a_retired_stream(kestrel, six, tmp_path):
+    renamed = tmp_path / "renamed.toml"
+    renamed.write_text(six.read_text().replace("fc-c.thrust", "fc-c.push"))
+    kestrel("run", six, "--duration", 0.1, "--out", tmp_path / "run")
+    kestrel("run", renamed, "--duration", 0.1, "--resume", "--out", tmp_path / "run")
+    for proof in page_data(kestrel, tmp_path / "run")["designs"][0]["proofs"]:
+        assert {"fc-c.thrust", "fc-c.push"} & {one["name"] for one in proof["streams"]} == {"fc-c.push"}
