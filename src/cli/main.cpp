@@ -6,13 +6,13 @@
 #include <cmath>
 #include <cstdio>
 
+#include <fstream>
 #include "cli/command.hpp"
 #include "junit/junit.hpp"
 #include "os/fd.hpp"
 #include "os/inheritance.hpp"
 #include "os/output.hpp"
 #include "provenance/provenance.hpp"
-#include <fstream>
 
 namespace kestrel::cli {
 

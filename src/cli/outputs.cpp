@@ -9,6 +9,7 @@
 
 #include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
+#include "shard/ledger.hpp"
 #include "store/run_folder.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -18,10 +19,8 @@ namespace {
 namespace fs = std::filesystem;
 
 bool is_our_folder(const fs::path& folder) {
-  std::error_code unreadable;
-  return std::ranges::any_of(std::array{"run", "node", "shards"}, [&](const char* kind) {
-    return exists(store::mark_of(folder, kind), unreadable);
-  });
+  return store::is_folder_of(folder, "run") || store::is_folder_of(folder, "node") ||
+         shard::is_claimed(folder);
 }
 
 // What it is, if Kestrel keeps data in it or would.

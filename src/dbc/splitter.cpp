@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "dbc/pasted.hpp"
+
 namespace kestrel::dbc {
 namespace {
 
@@ -40,6 +42,8 @@ class Splitter {
         closed_ |= text_[at_] == ';';
         after_comma_ |= text_[at_] == ',';
         advance_to(at_ + 1);
+      } else if (const std::size_t length = pasted_space_at(text_, at_)) {
+        advance_to(at_ + length);
       } else {
         read_word();
       }
@@ -57,9 +61,15 @@ class Splitter {
   [[nodiscard]] bool starts_comment(std::size_t at) const {
     return rest(at).starts_with('#') || rest(at).starts_with("//") || rest(at).starts_with("/*");
   }
-  [[nodiscard]] std::size_t skip_blanks(std::size_t at) const { return text_.find_first_not_of(" \t", at); }
+  [[nodiscard]] std::size_t skip_blanks(std::size_t at) const {
+    while (const std::size_t length = pasted_space_at(text_, at = text_.find_first_not_of(" \t", at)))
+      at += length;
+    return at;
+  }
   [[nodiscard]] std::string_view word_at(std::size_t at) const {
-    return rest(at).substr(0, rest(at).find_first_of(kBreaks));
+    std::size_t end = at;
+    while (end < text_.size() && kBreaks.find(text_[end]) == kNone && pasted_space_at(text_, end) == 0) ++end;
+    return rest(at).substr(0, end - at);
   }
   [[nodiscard]] std::string_view keyword() const {
     return statements_.empty() ? "" : statements_.back().words[0];
@@ -82,6 +92,8 @@ class Splitter {
 
   void read_word() {
     const std::string_view word = word_at(at_);
+    if (const auto mark = pasted_mark_in(word))
+      throw Mistake{line_, fmt::format("{} holds {}; type it again", shown(word), *mark)};
     // NS_ lists keywords, each alone on its line.
     const bool listed =
         keyword() == "NS_" && !is_line_keyword(word) && ends_line(skip_blanks(at_ + word.size()));

@@ -8,6 +8,7 @@
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
 #include "store/earlier_runs.hpp"
+#include "store/moving.hpp"
 #include "store/run_folder.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -16,9 +17,60 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_run_folder(const fs::path& folder) { return exists(store::mark_of(folder, "run")); }
-
 std::uintmax_t size_of(const fs::path& record) { return exists(record) ? file_size(record) : 0; }
+
+// `shelf` is made when it is first needed.
+void fill_shelf(const Spec& spec, std::span<const std::uint64_t> items, fs::path& shelf) {
+  const auto on_shelf = [&](const fs::path& path) {
+    if (shelf.empty()) shelf = store::make_shelf(spec.folder, "shards");
+    return shelf / path.filename();
+  };
+  for (const std::uint64_t item : items_in(spec.folder)) {
+    const fs::path folder = spec.folder / folder_name(item);
+    const bool surplus = spec.shard && spec.shard->has(item) && std::cmp_greater_equal(item, spec.vehicles);
+    if (!store::is_folder_of(folder, "run") ||
+        (spec.shard && !surplus && !std::ranges::binary_search(items, item)))
+      continue;
+    const os::FileLock lock = store::lock_folder(folder, "run");
+    if (spec.resume && store::holds_run(folder)) {
+      fs::remove(folder / "summary.json");
+    } else if (store::worth_keeping(folder)) {
+      store::claim_folder(on_shelf(folder), "run");
+      store::move_run(folder, on_shelf(folder));
+      store::remove_if_vacant(folder, "run");
+    }
+  }
+  if (!spec.shard) {
+    for (const fs::path& ledger : shard::ledgers_in(spec.folder))
+      store::move_with_links(ledger, on_shelf(ledger));
+  }
+  for (const fs::path& verdict : {spec.folder / "summary.json", spec.folder / "report.html"}) {
+    try {
+      if (shelf.empty() && (spec.resume || spec.shard)) {
+        fs::remove(verdict);  // all that it was made from stays
+      } else if (exists(symlink_status(verdict))) {
+        store::move_with_links(verdict, on_shelf(verdict));
+      }
+    } catch (const std::runtime_error&) {
+      if (exists(verdict)) throw;  // or else another shard has taken it
+    }
+  }
+}
+
+void empty_shelf(const fs::path& folder, const fs::path& shelf) {
+  for (const std::uint64_t item : items_in(shelf)) {
+    const fs::path run = shelf / folder_name(item);
+    store::claim_folder(folder / run.filename(), "run");
+    store::move_run(run, folder / run.filename());
+    store::remove_if_vacant(run, "run");
+  }
+  std::set<fs::path> files = shard::ledgers_in(shelf);
+  files.insert({shelf / "summary.json", shelf / "report.html"});
+  for (const fs::path& file : files) {
+    if (exists(symlink_status(file))) store::move_with_links(file, folder / file.filename());
+  }
+  store::drop_shelf(shelf, "shards");
+}
 
 }  // namespace
 
@@ -38,7 +90,8 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
   for (const std::uint64_t item : found) {
     const fs::path folder = spec.folder / folder_name(item);
     const bool ours = !spec.shard || std::ranges::binary_search(items, item);
-    if (ours && is_run_folder(folder) && !store::try_lock(folder, "run", store::Sharing::alone))
+    if (ours && exists(store::mark_of(folder, "run")) &&
+        !store::try_lock(folder, "run", store::Sharing::alone))
       store::refuse_busy(folder);
     any_run |= exists(folder / record::kRecordFile);  // if only begun, as the fleet was killed
     if (!spec.resume || !store::holds_run(folder)) continue;
@@ -71,36 +124,27 @@ shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> item
 
 fs::path set_aside(const Spec& spec, std::span<const std::uint64_t> items) {
   fs::path shelf;
-  const auto on_shelf = [&](const fs::path& path) {
-    if (shelf.empty()) shelf = store::make_shelf(spec.folder, "shards");
-    return shelf / path.filename();
-  };
-  for (const std::uint64_t item : items_in(spec.folder)) {
-    const fs::path folder = spec.folder / folder_name(item);
-    const bool surplus = spec.shard && spec.shard->has(item) && std::cmp_greater_equal(item, spec.vehicles);
-    if (!is_run_folder(folder) || (spec.shard && !surplus && !std::ranges::binary_search(items, item)))
-      continue;
-    const os::FileLock lock = store::lock_folder(folder, "run");
-    if (spec.resume || !store::holds_run(folder)) {
-      fs::remove(folder / "summary.json");
-      continue;
-    }
-    store::claim_folder(on_shelf(folder), "run");
-    store::move_run(folder, on_shelf(folder));
-    store::remove_if_vacant(folder, "run");
-  }
-  if (!spec.shard) {
-    for (const fs::path& ledger : shard::ledgers_in(spec.folder)) fs::rename(ledger, on_shelf(ledger));
-  }
-  for (const fs::path& verdict : {spec.folder / "summary.json", spec.folder / "report.html"}) {
-    std::error_code taken_by_another_shard;
-    if (!shelf.empty()) fs::rename(verdict, on_shelf(verdict), taken_by_another_shard);
-    fs::remove(verdict);
+  try {
+    fill_shelf(spec, items, shelf);
+  } catch (const std::runtime_error&) {
+    if (!shelf.empty()) empty_shelf(spec.folder, shelf);
+    throw;
   }
   if (shelf.empty()) return {};
   fmt::print(stderr, "kestrel: the earlier {} in {} are set aside in {}\n", spec.resume ? "ledgers" : "runs",
              spec.folder.string(), shelf.string());
   return shelf;
+}
+
+bool bring_back(const Spec& spec, const fs::path& shelf) {
+  const auto has_begun = [&](std::uint64_t item) {
+    return store::worth_keeping(spec.folder / folder_name(item));
+  };
+  if (shelf.empty() || std::ranges::any_of(items_in(spec.folder), has_begun)) return false;
+  for (const std::uint64_t item : items_in(shelf)) store::set_aside(spec.folder / folder_name(item), "run");
+  empty_shelf(spec.folder, shelf);
+  fmt::print(stderr, "kestrel: no vehicle was started, so the earlier runs are back in place\n");
+  return true;
 }
 
 void EarlierVerdicts::Verdicts::keep(const fs::path& file) {
@@ -111,14 +155,16 @@ void EarlierVerdicts::Verdicts::judge(const fs::path& run) {
   records[run / record::kRecordFile] = size_of(run / record::kRecordFile);
 }
 
-bool EarlierVerdicts::Verdicts::put_back() const {
-  if (std::ranges::any_of(records, [](const auto& one) { return size_of(one.first) != one.second; }))
-    return false;
-  for (const auto& [file, text] : files) vehicle::write_text(file, text);
-  return true;
+bool EarlierVerdicts::Verdicts::still_hold() const {
+  return std::ranges::all_of(records, [](const auto& one) { return size_of(one.first) == one.second; });
 }
 
-EarlierVerdicts::EarlierVerdicts(const Spec& spec, std::span<const std::uint64_t> items) {
+void EarlierVerdicts::Verdicts::put_back() const {
+  for (const auto& [file, text] : files) vehicle::write_text(file, text);
+}
+
+EarlierVerdicts::EarlierVerdicts(const Spec& spec, std::span<const std::uint64_t> items)
+    : folder_(spec.folder) {
   for (const std::uint64_t item : items) {
     vehicles_.keep(spec.folder / folder_name(item) / "summary.json");
     vehicles_.judge(spec.folder / folder_name(item));
@@ -131,12 +177,12 @@ EarlierVerdicts::EarlierVerdicts(const Spec& spec, std::span<const std::uint64_t
 }
 
 bool EarlierVerdicts::put_back(const fs::path& shelf) const {
-  if (!vehicles_.put_back()) return false;
-  if (fleet_.put_back() && !shelf.empty()) {
-    fs::remove_all(shelf);  // a resume shelves nothing but these
-    std::error_code holds_others;
-    fs::remove(shelf.parent_path(), holds_others);
+  if (!vehicles_.still_hold()) return false;
+  if (fleet_.still_hold()) {
+    if (!shelf.empty()) empty_shelf(folder_, shelf);
+    fleet_.put_back();
   }
+  vehicles_.put_back();
   fmt::print(stderr, "kestrel: no vehicle was resumed, so the earlier results are back in place\n");
   return true;
 }

@@ -17,6 +17,8 @@ shard::Resumes next_resume(const Spec& spec, std::span<const std::uint64_t> item
 // Moves to DIR/earlier/NNN whatever could pass for a result of the fleet that is to run these vehicles.
 // Returns that folder, if one was needed.
 std::filesystem::path set_aside(const Spec& spec, std::span<const std::uint64_t> items);
+// Undoes that for a new fleet, only if none of its vehicles has begun, and says whether.
+[[nodiscard]] bool bring_back(const Spec& spec, const std::filesystem::path& shelf);
 
 // What a resume withdraws before its vehicles start, any of which may yet be refused.
 class EarlierVerdicts {
@@ -32,9 +34,11 @@ class EarlierVerdicts {
 
     void keep(const std::filesystem::path& file);
     void judge(const std::filesystem::path& run);
-    [[nodiscard]] bool put_back() const;
+    [[nodiscard]] bool still_hold() const;
+    void put_back() const;
   };
 
+  std::filesystem::path folder_;
   Verdicts vehicles_;
   Verdicts fleet_;  // which other shards may have outdated
 };

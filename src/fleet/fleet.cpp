@@ -35,7 +35,8 @@ class Fleet {
     std::iota(items_.begin(), items_.end(), 0);
     if (spec.shard) std::erase_if(items_, [&](std::uint64_t item) { return !spec.shard->has(item); });
     const store::Sharing sharing = spec.shard ? store::Sharing::shared : store::Sharing::alone;
-    if (shard::is_claimed(spec.folder)) lock_ = store::lock_folder(spec.folder, "shards", sharing);
+    if (exists(store::mark_of(spec.folder, "shards")))
+      lock_ = store::lock_folder(spec.folder, "shards", sharing);
     admit_all(spec, items_);
     shard::claim_folder(spec.folder);
     if (!lock_) lock_ = store::lock_folder(spec.folder, "shards", sharing);
@@ -85,7 +86,7 @@ class Fleet {
     for (std::size_t index = started_; index < items_.size(); ++index)
       merged_.missing.push_back(folder_name(items_[index]));
     const bool whole = !spec_.shard || spec_.shard->count == 1;
-    const bool refused = earlier_ && earlier_->put_back(shelf_);
+    const bool refused = earlier_ ? earlier_->put_back(shelf_) : !items_.empty() && bring_back(spec_, shelf_);
     if (report(merged_, whole && !refused ? spec_.folder : "", spec_.junit, spec_.gate, wall_s(),
                failed_without_result_) > 0)
       return 1;

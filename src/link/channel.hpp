@@ -37,9 +37,9 @@ struct Abandoned : LinkError {
 struct Unreachable : LinkError {
   using LinkError::LinkError;
 };
-// The token is wrong, or the handshake was altered on the way. Nothing tells the two apart.
+// The two ends could not set TLS up.
 struct BadHandshake : LinkError {
-  BadHandshake() : LinkError("the token is wrong, or the other end is not this version of Kestrel") {}
+  using LinkError::LinkError;
 };
 
 template <class Kind>

@@ -37,6 +37,10 @@ struct Contents {
   std::uintmax_t ended_bytes = 0;  // up to the last newline
 };
 
+bool is_ledger(const fs::path& path) {
+  return path.filename().string().starts_with("shard-") && path.extension() == ".jsonl";
+}
+
 Header header_of(const Json& line, const fs::path& path) {
   if (line.at("version") != kVersion)
     throw InputError(fmt::format("{}: this program reads only version {}", path.string(), kVersion));
@@ -128,7 +132,8 @@ Shard parse_shard(std::string_view text) {
 void claim_folder(const fs::path& folder) {
   fs::create_directories(folder);
   // In this order, because another shard may be claiming it right now.
-  if (!fs::is_empty(folder) && !fs::exists(folder / kMarker)) {
+  const auto is_volumes_own = [](const fs::path& inside) { return inside.filename() == "lost+found"; };
+  if (!std::all_of(fs::directory_iterator(folder), {}, is_volumes_own) && !is_claimed(folder)) {
     throw InputError(fmt::format("{} holds other files; choose a new or empty folder", folder.string()));
   }
   if (!std::ofstream(folder / kMarker))
@@ -137,14 +142,16 @@ void claim_folder(const fs::path& folder) {
 
 bool is_claimed(const fs::path& folder) {
   std::error_code unreadable;
-  return fs::exists(folder / kMarker, unreadable);
+  // Many ways of copying leave hidden files out.
+  return exists(folder / kMarker, unreadable) || exists(folder / "vehicle-001/record.kr", unreadable) ||
+         std::any_of(fs::directory_iterator(folder, unreadable), {}, is_ledger);
 }
 
 std::set<fs::path> ledgers_in(const fs::path& folder) {
   if (!fs::is_directory(folder)) throw InputError(fmt::format("{}: no such folder", folder.string()));
   std::set<fs::path> found;
   for (const fs::path& path : fs::directory_iterator(folder)) {
-    if (path.filename().string().starts_with("shard-") && path.extension() == ".jsonl") found.insert(path);
+    if (is_ledger(path)) found.insert(path);
   }
   return found;
 }

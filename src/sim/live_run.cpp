@@ -34,23 +34,33 @@ int exit_status_of(int status, const std::filesystem::path& folder) {
   return 128 + WTERMSIG(status);
 }
 
-// Gives a new run's folder back to the earlier one, if the new one ends before it has recorded anything.
+// Leaves a new run's folder as it was, if the run ends before it has recorded anything.
 class Tenancy {
  public:
-  explicit Tenancy(const RunOptions& options)
-      : folder_(options.folder), shelf_(options.resume ? "" : store::set_aside(folder_, "run")) {}
+  Tenancy(const std::filesystem::path& folder, const vehicle::Vehicle& vehicle)
+      : folder_(folder), vehicle_(vehicle), shelf_(store::set_aside(folder, "run")) {}
   Tenancy(const Tenancy&) = delete;
   Tenancy& operator=(const Tenancy&) = delete;
   ~Tenancy() {
     try {
-      if (!shelf_.empty() && !store::holds_run(folder_)) store::bring_back(folder_, "run", shelf_);
+      if (!store::holds_run(folder_)) move_out();
     } catch (const std::exception& error) {
       std::fprintf(stderr, "kestrel: %s\n", error.what());
     }
   }
 
  private:
+  void move_out() const {
+    // What its programs printed has been passed on.
+    for (const vehicle::Node& node : vehicle_.nodes) remove(link::log_file(folder_, node.name));
+    remove(link::log_file(folder_, std::string(vehicle::kPlantName)));
+    remove(folder_ / kPlantLog);
+    store::set_aside(folder_, "run");
+    if (!shelf_.empty()) store::bring_back(folder_, "run", shelf_);
+  }
+
   std::filesystem::path folder_;
+  const vehicle::Vehicle& vehicle_;
   std::filesystem::path shelf_;
 };
 
@@ -59,12 +69,13 @@ class Tenancy {
 int run(const Job& job, const RunOptions& options) {
   const node::Setup setup = job.setup();
   const std::unique_ptr<deploy::Deployment> deployment = deploy::deploy(setup.vehicle, setup.protocol);
+  std::optional<store::Claim> claim;
   // A folder is not even claimed for a run that is refused, nor read while another run writes to it.
   os::FileLock lock = exists(store::mark_of(options.folder, "run"))
                           ? store::lock_folder(options.folder, "run")
                           : os::FileLock();
   const Admission admission = admit(job, options);
-  store::claim_folder(options.folder, "run");
+  claim.emplace(options.folder, "run");
   if (!lock) lock = store::lock_folder(options.folder, "run");
   std::optional<link::Acceptor> acceptor(options.folder);
   std::string token;
@@ -75,7 +86,9 @@ int run(const Job& job, const RunOptions& options) {
               acceptor->open_tcp(options.listen.empty() ? "127.0.0.1:0" : options.listen, token);
   }
 
-  const Tenancy tenancy(options);
+  std::optional<Tenancy> tenancy;
+  if (!options.resume) tenancy.emplace(options.folder, job.vehicle);
+  store::require_fit_for_disks(options.folder, job.vehicle.computers() & ~admission.remote_disks);
   if (!options.resume) store::write_id(options.folder, admission.lineage.front());
   if (!token.empty()) store::keep_token(options.folder, token);
   if (!options.listen.empty()) fmt::print(stderr, "kestrel: listening on {}\n", address);

@@ -150,6 +150,10 @@ NodeSet remote_disks_of(const fs::path& run, const record::RunInfo& info) {
 
 }  // namespace
 
+bool is_mark(const fs::path& file) {
+  return file.native().ends_with(kMarkFile) && !read_mark_file(file).lineage.empty();
+}
+
 bool is_blank(const fs::path& disk) { return used_segments(disk).empty(); }
 
 void mark_disk(const fs::path& disk, const record::Lineage& lineage, bool has_served) {

@@ -17,6 +17,9 @@ enum class Kinship : std::uint8_t {
   foreign,
 };
 
+// Whether the file is a disk's mark or a segment's label, and undamaged.
+bool is_mark(const std::filesystem::path& file);
+
 // Each `disk` is the folder of one.
 bool is_blank(const std::filesystem::path& disk);
 // A failure to write the mark is left for its computer to meet.

@@ -10,6 +10,7 @@
 #include "store/disk_marks.hpp"
 #include "store/moving.hpp"
 #include "store/run_folder.hpp"
+#include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
 namespace kestrel::store {
@@ -33,24 +34,36 @@ std::map<std::uint64_t, fs::path, std::greater<>> numbered_shelves(const fs::pat
   return shelves;
 }
 
-// A run's logs alone are those of one that was refused. A launcher's may be all that it has.
-bool worth_keeping(const fs::path& folder, std::string_view kind) {
-  return holds_run(folder) || exists(folder / kSpareDisks) || (kind == "node" && exists(folder / "logs"));
+// What a run makes before it has anything to record. Nothing else is ever deleted.
+bool is_scaffolding(const fs::path& folder, const fs::path& file) {
+  if (file_size(file) == 0 || file == folder / "token") return true;
+  if (file == folder / "id") return !read_id(folder).empty();
+  if (file == folder / record::kRecordFile) return !record::has_begun(file);
+  return is_mark(file);
+}
+
+}  // namespace
+
+bool worth_keeping(const fs::path& folder) {
+  return !std::ranges::all_of(kRunFiles, [&](const char* name) {
+    return holds_only(folder / name, std::bind_front(is_scaffolding, folder));
+  });
 }
 
 void drop_shelf(const fs::path& shelf, std::string_view kind) {
   remove_if_vacant(shelf, kind);
-  std::error_code holds_others;
-  fs::remove(shelf.parent_path(), holds_others);
+  ::rmdir(shelf.parent_path().c_str());  // unless it holds others, or is a link or a volume
 }
-
-}  // namespace
 
 bool holds_run(const fs::path& folder) {
   return record::has_begun(folder / record::kRecordFile) || !std::ranges::all_of(disks_in(folder), is_blank);
 }
 
 fs::path make_shelf(const fs::path& folder, std::string_view kind) {
+  if (exists(symlink_status(folder / kShelves)) && !is_directory(folder / kShelves)) {
+    throw vehicle::InputError(fmt::format(
+        "{} leads to no folder, so the earlier run cannot be set aside there", (folder / kShelves).string()));
+  }
   fs::create_directories(folder / kShelves);
   const auto shelves = numbered_shelves(folder);
   // A fleet's shards may be at it together.
@@ -86,7 +99,7 @@ void move_run(const fs::path& from, const fs::path& to) {
 }
 
 fs::path set_aside(const fs::path& folder, std::string_view kind) {
-  if (!worth_keeping(folder, kind)) {
+  if (!worth_keeping(folder)) {
     for (const char* name : kRunFiles) clear(folder / name);
     remove_pids(folder);
     return {};

@@ -12,8 +12,12 @@ inline constexpr const char* kSpareDisks = "spare";
 
 // Whether it has a record or a disk, other than empty ones.
 bool holds_run(const std::filesystem::path& folder);
+// Whether a new run would find anything in its way but what a run makes before it begins.
+bool worth_keeping(const std::filesystem::path& folder);
 // Makes the next DIR/earlier/NNN, as a folder of that `kind` (run_folder.hpp).
 std::filesystem::path make_shelf(const std::filesystem::path& folder, std::string_view kind);
+// Removes one that has been emptied.
+void drop_shelf(const std::filesystem::path& shelf, std::string_view kind);
 // The newest first.
 std::vector<std::filesystem::path> shelves_of(const std::filesystem::path& folder);
 // Moves what a run wrote, and nothing that its user added.

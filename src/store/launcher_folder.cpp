@@ -207,6 +207,7 @@ void adopt_disks(const fs::path& folder, NodeSet computers, const record::Lineag
     require_kin(disk, lineage);
     if (!exists(disk)) require_kin(disk::disk_folder(folder / kSpareDisks, node), lineage);
   });
+  require_fit_for_disks(folder, computers);
   if (exists(mark_of(folder, "node"))) sort_disks(folder, computers);
   for_each_node(computers, [&](NodeId node) { mark_disk(disk::disk_folder(folder, node), lineage); });
 }

@@ -31,19 +31,23 @@ std::map<fs::path, fs::path> links_out_of(const fs::path& path) {
   return links;
 }
 
+bool is_mount_point(const fs::path& path) {
+  struct statx about {};
+  ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, 0, &about);
+  return (about.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 // Whether it is a mount point, or a folder with one in it, which must stay where it is.
 bool holds_mount(const fs::path& path) {
   if (!is_directory(symlink_status(path))) return false;
-  struct statx about {};
-  ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, 0, &about);
   std::error_code unreadable;
-  return (about.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 ||
-         std::any_of(fs::directory_iterator(path, unreadable), {}, holds_mount);
+  return is_mount_point(path) || std::any_of(fs::directory_iterator(path, unreadable), {}, holds_mount);
 }
 
+// Less what belongs to the volume itself.
 std::vector<fs::path> contents_of(const fs::path& folder) {
   std::vector<fs::path> contents(fs::directory_iterator(folder), {});
-  std::erase(contents, folder / "lost+found");
+  if (is_mount_point(folder)) std::erase(contents, folder / "lost+found");
   return contents;
 }
 
@@ -54,6 +58,7 @@ void copy_missing(const fs::path& from, const fs::path& to) {
     for (const fs::path& inside : contents_of(from)) copy_missing(inside, to / inside.filename());
   } else if (!exists(symlink_status(to))) {
     fs::copy(from, to, fs::copy_options::copy_symlinks);
+    if (!is_symlink(to)) last_write_time(to, last_write_time(from));
   }
   if (!is_symlink(to)) vehicle::sync_to_disk(to);
 }
@@ -73,7 +78,26 @@ void copy_and_clear(const fs::path& from, const fs::path& to) {
   }
 }
 
+// False if only a copy can get it there, as from one volume to another, or out of a container's image.
+bool try_rename(const fs::path& from, const fs::path& to) {
+  if (holds_mount(from) || holds_mount(to)) return false;
+  std::error_code error;
+  fs::rename(from, to, error);
+  if (error && error != std::errc::cross_device_link)
+    throw std::system_error(error, "cannot move " + from.string() + " to " + to.string());
+  return !error;
+}
+
 }  // namespace
+
+bool holds_only(const fs::path& path, const std::function<bool(const fs::path&)>& is_known) try {
+  const fs::file_status status = symlink_status(path);
+  if (!is_directory(status)) return !exists(status) || (is_regular_file(status) && is_known(path));
+  return std::ranges::all_of(contents_of(path),
+                             [&](const fs::path& one) { return holds_only(one, is_known); });
+} catch (const fs::filesystem_error&) {
+  return false;
+}
 
 void clear(const fs::path& path) {
   if (holds_mount(path)) {
@@ -88,11 +112,9 @@ void move_with_links(const fs::path& from, const fs::path& to) {
   const fs::path source = canonical(from.parent_path()) / from.filename();
   const fs::path destination = canonical(to.parent_path()) / to.filename();
   const std::map<fs::path, fs::path> links = links_out_of(source);
-  if (holds_mount(source) || holds_mount(destination)) {
-    copy_and_clear(source, destination);
-  } else {
-    fs::rename(source, destination);
-  }
+  if (!holds_only(destination, [](const fs::path&) { return false; }))
+    throw std::runtime_error("cannot move " + from.string() + ", since " + to.string() + " is in the way");
+  if (!try_rename(source, destination)) copy_and_clear(source, destination);
   for (const auto& [was, target] : links) {
     const fs::path link = was == source ? destination : destination / was.lexically_relative(source);
     const fs::path fresh = link.string() + ".new";

@@ -9,7 +9,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "disk/medium.hpp"
 #include "link/address.hpp"
+#include "link/disk_lock.hpp"
+#include "record/chunk_file.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/text_file.hpp"
 
@@ -17,6 +20,15 @@ namespace kestrel::store {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t kWordBytes = 16;
+
+// As a new volume is.
+bool is_unused(const fs::path& folder, const fs::path& apart_from = {}) {
+  return std::all_of(fs::directory_iterator(folder), {}, [&](const fs::path& inside) {
+    return inside.filename() == "lost+found" || inside == apart_from;
+  });
+}
 
 // A folder outlasts a power cut only once its name does, and those of the folders that it is in.
 void sync_names(const fs::path& folder) {
@@ -30,6 +42,12 @@ void sync_names(const fs::path& folder) {
     if (device(parent) != device(path)) return;
     if (::access(parent.c_str(), R_OK | W_OK) == 0) vehicle::sync_to_disk(parent);
   }
+}
+
+bool is_locked(const fs::path& mark) try {
+  return !os::FileLock(mark).try_lock(Sharing::alone);
+} catch (const std::system_error&) {
+  return false;  // then nobody else has a lock either
 }
 
 const char* given_token() {
@@ -53,8 +71,18 @@ void mark_folder(const fs::path& folder, std::string_view kind) {
 }
 
 void remove_if_vacant(const fs::path& folder, std::string_view kind) {
-  if (fs::exists(mark_of(folder, kind)) && std::distance(fs::directory_iterator(folder), {}) == 1)
-    fs::remove_all(folder);
+  if (!fs::exists(mark_of(folder, kind)) || std::distance(fs::directory_iterator(folder), {}) != 1) return;
+  fs::remove(mark_of(folder, kind));
+  ::rmdir(folder.c_str());  // unless it is a link or a volume
+}
+
+bool is_folder_of(const fs::path& folder, std::string_view kind) {
+  std::error_code unreadable;
+  if (exists(mark_of(folder, kind), unreadable)) return true;
+  const fs::path record = folder / record::kRecordFile;
+  if (is_regular_file(record, unreadable)) return kind == "run" && record::has_begun(record);
+  return kind == "node" && read_id(folder).size() == 2 * kWordBytes &&
+         !exists(mark_of(folder, "run"), unreadable);
 }
 
 os::FileLock try_lock(const fs::path& folder, std::string_view kind, Sharing sharing) {
@@ -72,18 +100,50 @@ os::FileLock lock_folder(const fs::path& folder, std::string_view kind, Sharing 
   return lock;
 }
 
-void claim_folder(const fs::path& folder, std::string_view kind) {
-  const fs::path mark = mark_of(folder, kind);
+// It delegates so that the destructor tidies up if this throws.
+Claim::Claim(const fs::path& folder, std::string_view kind) : Claim() {
   std::error_code error;
+  for (fs::path above = absolute(folder); !exists(symlink_status(above, error)); above = above.parent_path())
+    made_folders_.push_back(above);
   fs::create_directories(folder, error);
-  if (!error && !fs::exists(mark, error) && !fs::is_empty(folder, error) && !error) {
+  if (error) throw vehicle::InputError(fmt::format("{}: {}", folder.string(), error.message()));
+  // In this order, because another launcher may be claiming it right now.
+  if (!is_unused(folder) && !is_folder_of(folder, kind)) {
     throw vehicle::InputError(
         fmt::format("{}: this folder is not empty and was not made by `kestrel {}`; choose another --out",
                     folder.string(), kind));
   }
-  if (error) throw vehicle::InputError(fmt::format("{}: {}", folder.string(), error.message()));
+  if (!exists(mark_of(folder, kind))) made_mark_ = mark_of(folder, kind);
   mark_folder(folder, kind);
   sync_names(folder);
+}
+
+Claim::~Claim() {
+  try {
+    if (!made_mark_.empty() && is_unused(made_mark_.parent_path(), made_mark_) && !is_locked(made_mark_))
+      fs::remove(made_mark_);
+  } catch (const std::exception&) {
+    return;  // somebody has taken the folder away
+  }
+  for (const fs::path& folder : made_folders_) ::rmdir(folder.c_str());
+}
+
+void claim_folder(const fs::path& folder, std::string_view kind) { Claim(folder, kind).keep(); }
+
+void require_fit_for_disks(const fs::path& folder, NodeSet computers) {
+  for_each_node(computers, [&](NodeId node) {
+    const fs::path disk = disk::disk_folder(folder, node);
+    for (const fs::path& path : {disk.parent_path(), disk}) {
+      try {
+        vehicle::sync_to_disk(path);
+      } catch (const vehicle::CannotSync&) {
+        throw;
+      } catch (const vehicle::InputError&) {
+        continue;  // a disk that is missing or failing is a fault, with which the vehicle flies on
+      }
+    }
+  });
+  if (computers != 0) link::require_disk_locks(folder);
 }
 
 void require_room(const fs::path& folder) {
@@ -94,7 +154,7 @@ void require_room(const fs::path& folder) {
 }
 
 std::string random_word() {
-  std::array<std::uint8_t, 16> bytes{};
+  std::array<std::uint8_t, kWordBytes> bytes{};
   link::checked(::getentropy(bytes.data(), bytes.size()), "getentropy");
   return fmt::format("{:02x}", fmt::join(bytes, ""));
 }

@@ -12,6 +12,26 @@ namespace kestrel::store {
 // Creates the folder or takes an empty one, and marks it as a `kind` ("run", "fleet") of ours. Throws
 // vehicle::InputError unless it is that already.
 void claim_folder(const std::filesystem::path& folder, std::string_view kind);
+// Likewise, but if nothing has been put in the folder by its end, it removes what it made.
+class Claim {
+ public:
+  Claim(const std::filesystem::path& folder, std::string_view kind);
+  Claim(const Claim&) = delete;
+  Claim& operator=(const Claim&) = delete;
+  ~Claim();
+  void keep() {
+    made_mark_.clear();
+    made_folders_.clear();
+  }
+
+ private:
+  Claim() = default;
+
+  std::filesystem::path made_mark_;
+  std::vector<std::filesystem::path> made_folders_;  // the innermost first
+};
+// By its mark, or else by what it holds, since many ways of copying leave hidden files out.
+bool is_folder_of(const std::filesystem::path& folder, std::string_view kind);
 // The file that says so, and the means to take over a folder that is not empty.
 std::filesystem::path mark_of(const std::filesystem::path& folder, std::string_view kind);
 void mark_folder(const std::filesystem::path& folder, std::string_view kind);
@@ -27,6 +47,8 @@ using os::Sharing;
 [[nodiscard]] os::FileLock try_lock(const std::filesystem::path& folder, std::string_view kind,
                                     Sharing sharing);
 [[noreturn]] void refuse_busy(const std::filesystem::path& folder);
+// Throws if these computers' disks could not be synced or locked there.
+void require_fit_for_disks(const std::filesystem::path& folder, NodeSet computers);
 // Throws vehicle::InputError if a resumed run would have no room there to begin.
 void require_room(const std::filesystem::path& folder);
 

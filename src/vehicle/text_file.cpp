@@ -102,7 +102,13 @@ void write_text(const std::filesystem::path& file, std::string_view text) {
 
 void sync_to_disk(const std::filesystem::path& path) {
   const File opened(std::fopen(path.c_str(), "rbe"), std::fclose);
-  if (!opened || fsync(fileno(opened.get())) != 0) fail(path, std::strerror(errno));
+  if (opened && fsync(fileno(opened.get())) == 0) return;
+  const int cause = errno;
+  if (cause != EINVAL && cause != ENOTSUP && cause != ENOSYS)
+    fail(path, fmt::format("cannot sync it: {}", std::strerror(cause)));
+  throw CannotSync(fmt::format(
+      "{}: its file system cannot sync {}, so a power cut could lose what was accepted; use a local disk",
+      path.string(), is_directory(path) ? "folders" : "files"));
 }
 
 }  // namespace kestrel::vehicle

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 #include <string_view>
+#include "vehicle/input_error.hpp"
 
 namespace kestrel::vehicle {
 
@@ -26,6 +27,10 @@ std::string read_text(const std::filesystem::path& file, const std::string& enco
 // Replaces the file in one step, so that a reader or a crash never sees half of it. A symbolic link,
 // pipe or device stays, and is written through.
 void write_text(const std::filesystem::path& file, std::string_view text);
+// The file system has no way to do what follows, as some network shares have not.
+struct CannotSync : InputError {
+  using InputError::InputError;
+};
 // Returns once the content of a file, or the names in a folder, would outlast a power loss.
 void sync_to_disk(const std::filesystem::path& path);
 

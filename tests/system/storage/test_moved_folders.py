@@ -1,0 +1,185 @@
+"""Folders get copied, linked and added to. Nothing unknown is deleted, and a refusal changes nothing."""
+
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from preload import preload
+from running import Running, eventually
+from stored import files_in
+
+NO_PLANT = '\n[plant]\nprogram = ["echo", "no plant"]\nstep_ms = 1\ninputs = ["valve"]\noutputs = ["level"]\n'
+COMMANDS = pytest.mark.parametrize("command", [["run"], ["fleet", "--vehicles", 2]], ids=["run", "fleet"])
+
+
+@pytest.fixture
+def out(tmp_path):
+    return tmp_path / "out"
+
+
+@pytest.fixture
+def fly(kestrel, six, out):
+    def run(command=("run",), *options, vehicle=six, **keywords):
+        return kestrel(*command, vehicle, "--duration", 0.05, "--out", out, *options, **keywords)
+
+    return run
+
+
+@pytest.fixture
+def refused(six, tmp_path):
+    """A vehicle that is refused only after the earlier run has been set aside."""
+    (tmp_path / "refused.toml").write_text(six.read_text() + NO_PLANT)
+    return tmp_path / "refused.toml"
+
+
+@pytest.fixture
+def other_volume(tmp_path):
+    others = [one for one in ("/dev/shm", "/var/tmp") if os.stat(one).st_dev != tmp_path.stat().st_dev]
+    if not others:
+        pytest.skip("no second file system")
+    with tempfile.TemporaryDirectory(dir=others[0]) as folder:
+        yield Path(folder)
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["disks/backup/node-00/00000001.klog", "disks/node-00/log.gz", "disks/node-00/notes.lineage"]
+    + ["logs/imu.log", "summary.json", "report.html", "id"],
+)
+def test_a_new_run_sets_aside_what_it_does_not_recognise(fly, out, name):
+    (out / name).parent.mkdir(parents=True)
+    (out / ".kestrel-run").touch()
+    (out / name).write_text("the only copy")
+    fly()
+    assert (out / "earlier/001" / name).read_text() == "the only copy"
+
+
+def test_a_new_fleet_keeps_the_summary_of_one_whose_vehicles_were_deleted(fly, out):
+    fly(["fleet", "--vehicles", 1])
+    shutil.rmtree(out / "vehicle-001")
+    summary = (out / "summary.json").read_text()
+    fly(["fleet", "--vehicles", 1])
+    assert (out / "earlier/001/summary.json").read_text() == summary
+
+
+@COMMANDS
+def test_earlier_may_lead_to_another_volume(kestrel, fly, out, other_volume, refused, command):
+    fly(command)
+    first = files_in(out)
+    (out / "earlier").symlink_to(other_volume)
+    fly(command, "--seed", 7)
+    assert files_in(other_volume / "001") == first
+
+    before = files_in(out), files_in(other_volume)
+    assert "did not attach" in fly(command, vehicle=refused, status=2).stderr
+    assert (out / "earlier").is_symlink() and (files_in(out), files_in(other_volume)) == before
+
+
+def test_a_refused_run_leaves_no_new_folder(fly, out, refused):
+    fly(vehicle=refused, status=2)
+    assert not out.exists()
+
+
+@COMMANDS
+def test_a_link_to_an_absent_archive_is_named(fly, out, command):
+    fly(command)
+    (out / "earlier").symlink_to("../unplugged")
+    before = files_in(out)
+    assert "earlier leads to no folder" in fly(command, status=2).stderr
+    assert (out / "earlier").is_symlink() and files_in(out) == before
+
+
+@COMMANDS
+@pytest.mark.parametrize("options", [["--resume"], []])
+def test_a_copy_without_hidden_files_serves(fly, out, tmp_path, command, options):
+    fly(command)
+    shutil.copytree(out.rename(tmp_path / "original"), out, ignore=shutil.ignore_patterns(".*"))
+    fly(command, *options)
+    assert (out / "earlier").exists() == (not options)
+
+
+@COMMANDS
+def test_a_new_volume_counts_as_empty(fly, out, command):
+    (out / "lost+found").mkdir(parents=True)
+    fly(command)
+    assert (out / "lost+found").exists()
+
+
+@pytest.fixture(scope="module")
+def share(tmp_path_factory):
+    loaded = os.environ | preload("poor_share", tmp_path_factory.mktemp("share"))
+    return lambda lacks, path: loaded | {"SHARE_LACKS": lacks, "SHARE_PATH": str(path)}
+
+
+@pytest.mark.parametrize(
+    "lacks, cause",
+    [("folder-sync", "cannot sync folders"), ("locks", "cannot lock"), ("byte-locks", "cannot lock")],
+)
+def test_a_file_system_that_cannot_keep_a_log_is_refused_by_name(fly, out, share, tmp_path, lacks, cause):
+    assert cause in fly(env=share(lacks, tmp_path), status=2).stderr
+    assert not out.exists()
+
+
+def test_so_is_one_that_holds_only_a_disk(fly, out, share):
+    fly()
+    before = files_in(out)
+    said = fly(["run"], "--resume", env=share("folder-sync", "node-01"), status=2).stderr
+    assert "node-01: its file system cannot sync folders" in said and files_in(out) == before
+
+
+def test_a_campaign_does_not_write_a_ledger_that_it_cannot_lock(kestrel, out, share):
+    said = kestrel("campaign", "--seeds", 1, "--out", out, env=share("locks", out), status=2).stderr
+    assert "cannot lock" in said
+
+
+def stranger(file, lock):
+    """A process that holds that lock until its input ends."""
+    script = (
+        f"import fcntl, sys; f = open(sys.argv[1], 'r+'); fcntl.lockf(f, {lock}); print(); sys.stdin.read()"
+    )
+    process = subprocess.Popen(
+        [sys.executable, "-uc", script, file], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    )
+    process.stdout.readline()
+    return process
+
+
+def test_a_copier_that_has_locked_the_folder_is_named_and_left_alone(fly, out):
+    fly()
+    with stranger(out / ".kestrel-lives", "fcntl.LOCK_SH") as copier:
+        assert f"process {copier.pid} has locked" in fly(["run"], "--resume", status=2).stderr
+    assert copier.returncode == 0
+
+
+@pytest.fixture
+def without_fc_a(binary, kestrel, six, out, tmp_path):
+    with Running(
+        binary, ["run", six, "--duration", 600, "--realtime", "--out", out], out, tmp_path / "log"
+    ) as run:
+        run.wait_for_view(6)
+        kestrel("inject", out, "crash", "node=fc-a")
+        run.wait_for_view(5)
+        yield run
+
+
+def test_a_stranger_with_a_computers_own_lock_is_not_killed(kestrel, out, without_fc_a):
+    with stranger(out / ".kestrel-lives", "fcntl.LOCK_EX, 1, 0") as holder:
+        kestrel("inject", out, "restart", "node=fc-a")
+        eventually(lambda: f"process {holder.pid} still has the lock" in without_fc_a.output(), "the message")
+    assert holder.returncode == 0
+
+
+def test_a_computer_that_can_get_no_lock_flies_on_and_writes_nothing(kestrel, out, without_fc_a):
+    (out / ".kestrel-lives").unlink()
+    (out / ".kestrel-lives").mkdir()
+    before = files_in(out / "disks/node-00")
+    kestrel("inject", out, "restart", "node=fc-a")
+    without_fc_a.wait_for_view(6)
+    without_fc_a.run_on(0.1)
+    without_fc_a.interrupt()
+    assert files_in(out / "disks/node-00") == before
+    assert "will not be written" in without_fc_a.output() and "sync_fail" in without_fc_a.output()
