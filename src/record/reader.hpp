@@ -28,6 +28,12 @@ struct ResumePoint {
   // The last end of a part at which the nodes' clocks were recorded, or else time 0.
   Nanos last_end{};
   Nanos clock_at_last_end{};
+
+  // When the power may return, if a disk was last written in that second. A backup of a running vehicle can
+  // have disks that were copied long after its record.
+  [[nodiscard]] Nanos restart_after(std::chrono::seconds date) const {
+    return date > at ? std::max<Nanos>(restart, date + std::chrono::seconds(1)) : restart;
+  }
 };
 
 // How much of the file is whole, and how far in bus time that reaches.

@@ -88,13 +88,16 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   Admission admission{info.lineage, by_hand ? info.remote_disks : 0};
   EarlierParts parts;
   std::map<NodeId, std::optional<record::Position>> highest;
-  std::vector<fs::path> marked;
+  std::vector<std::pair<fs::path, store::Reach>> marked;
   for_each_node(info.vehicle.computers() & ~admission.remote_disks, [&](NodeId node) {
     const fs::path disk = disk::disk_folder(options.folder, node);
     highest[node] = store::require_kin(disk, info.lineage);
     const store::Kinship kinship = store::kinship_of(disk, info.lineage);
     if (kinship == store::Kinship::unmarked) parts.add(disk, info.vehicle);
-    if (kinship == store::Kinship::own) marked.push_back(disk);
+    if (kinship == store::Kinship::blank) return;
+    const store::Reach reach = store::reach_of(disk);
+    admission.disks_date = std::max(admission.disks_date, std::chrono::seconds(reach.date_s));
+    if (kinship == store::Kinship::own) marked.emplace_back(disk, reach);
   });
   // Copies that were gathered show a record's age even if their machines come late.
   for_each_node(admission.remote_disks, [&](NodeId node) {
@@ -104,8 +107,8 @@ Admission admit_resume(const record::Reader& reader, const Job& job, const RunOp
   });
   reader.replay(parts);  // the attempts too, which finds any damage
   parts.finish();
-  for (const fs::path& disk : marked) {
-    if (!parts.eras.rules_out(store::reach_of(disk), info.vehicle)) continue;
+  for (const auto& [disk, reach] : marked) {
+    if (!parts.eras.rules_out(reach, info.vehicle)) continue;
     throw InputError(fmt::format(
         "the record is older than some entries on {}; if a backup was unpacked over this folder, unpack it "
         "into an empty one",

@@ -31,9 +31,10 @@ class DiskRoll {
 struct Admission {
   record::Lineage lineage;  // with this part
   NodeSet remote_disks = 0;
-  DiskRoll roll{};             // still to be heard, if launchers are started by hand
-  store::KnownEras eras{};     // to hold their disks against
-  vehicle::Vehicle earlier{};  // likewise
+  DiskRoll roll{};                    // still to be heard, if launchers are started by hand
+  store::KnownEras eras{};            // to hold their disks against
+  vehicle::Vehicle earlier{};         // likewise
+  std::chrono::seconds disks_date{};  // the latest in the run's folder
 };
 
 // Changes nothing. Throws vehicle::InputError or disk::VersionError.

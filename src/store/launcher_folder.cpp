@@ -15,7 +15,7 @@
 namespace kestrel::store {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, first, last, has_messages, sample_at, sample)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reach, streams, last, retained_from)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Reach, streams, last, retained_from, date_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StockedDisk, end, parts, last_part, reach, ends)
 
 namespace {

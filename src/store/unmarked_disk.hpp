@@ -26,6 +26,7 @@ struct Reach {
   std::size_t streams = 0;  // one more than the highest
   record::Position last = 0;
   record::Position retained_from = 0;
+  std::int64_t date_s = 0;  // see disk::DiskLog::date
 };
 
 Reach reach_of(const std::filesystem::path& disk);

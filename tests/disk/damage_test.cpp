@@ -9,7 +9,7 @@
 namespace kestrel::disk {
 namespace {
 
-constexpr LogOptions kSmall{.segment_bytes = 2000};
+const LogOptions kSmall{.segment_bytes = 2000};
 
 bool sync_now(DiskLog& log) {
   log.sync();

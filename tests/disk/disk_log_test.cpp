@@ -21,7 +21,7 @@ namespace {
 using Positions = std::set<Position>;
 
 constexpr Position kSecondEra = Position{1} << 40;
-constexpr LogOptions kSmallSegments{.retain_entries = {}, .segment_bytes = 2000};
+const LogOptions kSmallSegments{.retain_entries = {}, .segment_bytes = 2000};
 
 // What the agreed order holds at each position.
 Entry agreed(Position position) {

@@ -5,9 +5,11 @@ import re
 import sys
 
 import pytest
+from running import eventually
 from sketches import crash, write_scenario
+from spread import Spread
+from stored import spread
 from hosting.test_plant import plant_log, tank  # noqa: F401
-from known import known_breach
 
 COMPUTERS = "".join(f'[[node]]\nname = "{name}"\nrole = "computer"\n' for name in "abc")
 # Poor crystals show in seconds what good ones would in minutes.
@@ -151,11 +153,35 @@ def test_lives_that_a_killed_bus_lost_are_not_numbered_again(killed_parts, histo
     assert history_of(tmp_path / "run", "--event", "view", "--node", "s")[-1]["life"] == 4
 
 
-@pytest.mark.known_failure("a disk does not say how late it was written")
+def keep_a_quarter_of_the_record(run):
+    """As in a backup of a running vehicle that came to the disks much later."""
+    os.truncate(run / "record.kr", (run / "record.kr").stat().st_size // 4)
+
+
 def test_time_goes_on_past_disks_that_were_copied_long_after_the_record(kestrel, six, history_of, tmp_path):
     run = tmp_path / "run"
     kestrel("run", six, "--duration", 3, "--in-process", "--out", run)
-    os.truncate(run / "record.kr", (run / "record.kr").stat().st_size // 4)
-    kestrel("run", six, "--duration", 0.1, "--in-process", "--resume", "--out", run, status=None)
-    with known_breach():
-        assert history_of(run, "--event", "view")[-1]["t"] > 3_000_000
+    keep_a_quarter_of_the_record(run)
+    kestrel("run", six, "--duration", 0.1, "--in-process", "--resume", "--out", run)
+    assert 3_000_000 < history_of(run, "--event", "view")[-1]["t"] < 4_200_000
+
+
+def test_time_goes_on_past_such_disks_on_other_machines(binary, six, history_of, tmp_path):
+    spread(binary, six, tmp_path, duration_s=2.5)
+    keep_a_quarter_of_the_record(tmp_path / "run")
+    spread(binary, six, tmp_path, "--resume")
+    assert 2_500_000 < history_of(tmp_path / "run", "--event", "view")[-1]["t"] < 3_200_000
+
+
+def test_a_late_rig_is_turned_away_while_its_disk_is_of_the_future(kestrel, binary, vehicle, tmp_path):
+    run = tmp_path / "run"
+    vehicle.write_text(VEHICLE.replace("period_ms = 10,", "period_ms = 1000,"))
+    kestrel("run", vehicle, "--duration", 200, "--in-process", "--out", run)
+    keep_a_quarter_of_the_record(run)
+    (tmp_path / "rig").mkdir()
+    (run / "disks").rename(tmp_path / "rig/disks")
+    with Spread(binary, tmp_path, os.environ) as machines:
+        bus, address = machines.bus(vehicle, "--resume", "--wait", 0)
+        eventually(lambda: "starting without" in bus.output(), "a start")
+        late = kestrel("node", address, "a", "--dir", tmp_path / "rig", status=2, env=machines.environment)
+    assert re.search(r"a's disk was written up to \d+ s after", late.stderr)
