@@ -1,6 +1,7 @@
 """The layout that docs/architecture.md describes, and the links between the pages."""
 
 import re
+import runpy
 
 
 def test_folders_include_only_those_above_them(root):
@@ -24,7 +25,7 @@ def anchors(page):
 
 def test_pages_link_to_files_and_headings_that_exist(root):
     pages = [*root.glob("*.md"), *root.glob("docs/*.md"), *root.glob("journal/*.md")]
-    pages += root.glob("*/rounds-core/README.md")
+    pages += [*root.glob("experiments/**/README.md"), root / "journal/rounds-core/README.md"]
     broken = [
         f"{page.relative_to(root)}: {target}#{anchor}"
         for page in pages
@@ -48,3 +49,10 @@ def test_each_journal_entry_has_one_line_in_its_index(root):
             r"^\| \[[^]]+\]\(([^)]+)\)(?: \| [^|]+){2,3} \|$", (folder / "README.md").read_text(), re.M
         )
         assert sorted(listed) == sorted(page.name for page in folder.glob("*.md") if page.name != "README.md")
+
+
+def test_the_index_of_bugs_keeps_up_with_them(root):
+    """It may be a few rows behind, or every two fixes that are made at once would conflict in it."""
+    fresh = runpy.run_path(str(root / "scripts/index_bugs.py"))["index"]()
+    stale = set(fresh.splitlines()) ^ set((root / "journal/bugs/README.md").read_text().splitlines())
+    assert len(stale) <= 30, "Run scripts/index_bugs.py, and commit journal/bugs/README.md."
