@@ -22,7 +22,7 @@ struct LinkDown {
   Nanos until = kNever;
   bool operator==(const LinkDown&) const = default;
 };
-// The node misreads a bit of every frame that it sends.
+// The node misreads a bit of every frame that it sends, and its answers in musters are lost.
 struct BusOff {
   NodeId node = 0;
   Nanos until = kNever;

@@ -32,6 +32,7 @@ class ChannelRig {
         kept(nodes),
         waiting_(nodes) {
     for_each_node(all, [this](NodeId node) { wire.power_on(node); });
+    arm(all);
   }
 
   [[nodiscard]] BitTime now() const { return wire.now() / kBit; }
@@ -90,6 +91,10 @@ class ChannelRig {
   NodeSet were_passive = 0;
 
  private:
+  void arm(NodeSet nodes) {
+    for_each_node(nodes, [this](NodeId node) { wire.arm(node); });
+  }
+
   void take_output() {
     Output& output = wire.output();
     for (const Report& report : output.reports) {
@@ -110,6 +115,7 @@ class ChannelRig {
       if (attempt.on_channel && (lost_at.empty() || lost_at.back() < start)) lost_at.push_back(start);
     }
     for (const Misled& some : output.misled) misled |= some.nodes;
+    for (const Mustered& some : output.musters) arm(some.readers);
     output.clear();
   }
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "channel_rig.hpp"
+#include "variants.hpp"
 #include "vehicle/random.hpp"
 
 namespace kestrel::wire {
@@ -34,28 +35,29 @@ struct Cost {
   bool agreed = true;  // all that the wire has not recorded as misled
 };
 
-can::Frame nth_frame(NodeId node, int count) {
-  can::Frame frame{.id = static_cast<std::uint32_t>(count * kNodes + node), .dlc = 8};
+can::Frame nth_frame(NodeId node, int count, const Variant& channel) {
+  can::Frame frame{.id = channel.muster.first_id + count * kNodes + node, .dlc = 8};
   frame.data.fill(static_cast<std::uint8_t>(count * 37 + node));
   return frame;
 }
 
-BitTime most_wasted(const std::vector<ChannelRig::Kept>& kept) {
+BitTime most_wasted(const std::vector<ChannelRig::Kept>& kept, int muster_bits) {
   BitTime most = 0;
   for (std::size_t first = 1; first < kept.size(); ++first) {
     BitTime wasted = 0;
     for (std::size_t i = first; i < kept.size() && kept[i - 1].at < kept[first - 1].at + kWindow; ++i)
-      wasted += kept[i].started - kept[i - 1].at - 1;
+      wasted += kept[i].started - kept[i - 1].at - 1 - muster_bits;
     most = std::max(most, wasted);
   }
   return most;
 }
 
-Cost play(const Plan& plan, Failure failure, int omissions) {
-  ChannelRig rig(kNodes, 0b00111, {}, 1,
-                 {.blames = omissions + 1, .window = kWindow, .removal = 2 * kWindow});
+Cost play(const Plan& plan, Failure failure, int omissions, const Variant& channel) {
+  ChannelRig rig(
+      kNodes, 0b00111, {}, 1,
+      {.blames = omissions + 1, .window = kWindow, .removal = 2 * kWindow, .muster = channel.muster});
   for (int count = 0; count < kAttempts / kNodes; ++count)
-    for_each_node(kAll, [&](NodeId node) { rig.send(node, nth_frame(node, count)); });
+    for_each_node(kAll, [&](NodeId node) { rig.send(node, nth_frame(node, count, channel)); });
 
   // A flip that never strikes counts each medium's attempts.
   std::array<int, kBusCount> attempts{};
@@ -82,7 +84,7 @@ Cost play(const Plan& plan, Failure failure, int omissions) {
   if (failure == Failure::dead || failure == Failure::stuck)
     rig.wire.inject(bus_bit(plan.bad), BusDown{failure == Failure::stuck, until});
   rig.run_to(kRunBits);
-  const Cost cost{rig.most_lost(kWindow), most_wasted(rig.kept[0])};
+  const Cost cost{rig.most_lost(kWindow), most_wasted(rig.kept[0], channel.muster_bits())};
   return {cost.frames, cost.bits, rig.drain(kAll, 10 * kRunBits) && rig.agree(kAll & ~rig.misled)};
 }
 
@@ -105,9 +107,9 @@ void mutate(Plan& plan, Random& random) {
   }
 }
 
-Cost worst(Failure failure, int omissions) {
+Cost worst(Failure failure, int omissions, const Variant& channel) {
   const char* wanted = std::getenv("KESTREL_WIRE_STEPS");
-  const int steps = wanted != nullptr ? std::stoi(wanted) : 150;
+  const int steps = wanted != nullptr ? std::stoi(wanted) : channel.plain() ? 150 : 15;
   Cost most;
   for (int climb = 0; climb < 4; ++climb) {
     Random random(climb);
@@ -117,7 +119,7 @@ Cost worst(Failure failure, int omissions) {
     for (int step = 0; step < steps; ++step) {
       Plan plan = best;
       mutate(plan, random);
-      const Cost cost = play(plan, failure, omissions);
+      const Cost cost = play(plan, failure, omissions, channel);
       most = {std::max(most.frames, cost.frames), std::max(most.bits, cost.bits), most.agreed && cost.agreed};
       const BitTime score = climb < 2 ? cost.frames : cost.bits;
       if (score >= best_score) std::tie(best, best_score) = std::tie(plan, score);
@@ -126,12 +128,12 @@ Cost worst(Failure failure, int omissions) {
   return most;
 }
 
-class OneFailureOfAMedium : public testing::TestWithParam<std::tuple<Failure, int>> {};
+class OneFailureOfAMedium : public testing::TestWithParam<std::tuple<Failure, int, Variant>> {};
 
 TEST_P(OneFailureOfAMedium, CostsNoMoreThanTheAnalysisAllows) {
-  const auto [failure, omissions] = GetParam();
-  const Cost cost = worst(failure, omissions);
-  fmt::print("{}, k = {}: at most {} frames and {} bits lost in a window\n",
+  const auto [failure, omissions, channel] = GetParam();
+  const Cost cost = worst(failure, omissions, channel);
+  fmt::print("{}, {}, k = {}: at most {} frames and {} bits lost in a window\n", channel.name,
              std::array{"flips", "dead", "stuck", "cut"}[static_cast<int>(failure)], omissions, cost.frames,
              cost.bits);
   const int allowed = 4 * omissions + 4;
@@ -143,7 +145,7 @@ TEST_P(OneFailureOfAMedium, CostsNoMoreThanTheAnalysisAllows) {
 INSTANTIATE_TEST_SUITE_P(Gates, OneFailureOfAMedium,
                          testing::Combine(testing::Values(Failure::flips, Failure::dead, Failure::stuck,
                                                           Failure::cut),
-                                          testing::Values(1, 2, 3)));
+                                          testing::Values(1, 2, 3), testing::ValuesIn(kVariants)));
 
 }  // namespace
 }  // namespace kestrel::wire

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "channel_rig.hpp"
+#include "variants.hpp"
 #include "vehicle/random.hpp"
 
 namespace kestrel::wire {
@@ -18,7 +19,7 @@ constexpr int kOmissions = 2;
 
 int seeds() {
   const char* wanted = std::getenv("KESTREL_WIRE_SEEDS");
-  return wanted != nullptr ? std::stoi(wanted) : 30;
+  return wanted != nullptr ? std::stoi(wanted) : variant().plain() ? 30 : 4;
 }
 
 // Random frames, each different, at a load drawn from light to nearly full.
@@ -82,7 +83,7 @@ Damage with_one_bad_medium(const char* name, const Trouble& trouble, bool good_e
         return bus == bad && bit > 100 && bit < 4 * kWindow ? trouble.waveform(noise, bit, low) : 0;
       };
     }
-    ChannelRig rig(kNodes, kComputers, waveform, seed);
+    ChannelRig rig(kNodes, kComputers, waveform, seed, {.muster = variant().muster});
     Traffic traffic(rig, random);
     if (trouble.cut) rig.wire.inject(bus_bit(bad), some_cut(random));
     BitTime good_errs_at = good_errs ? random.between(200, 2000) : 1000 * kWindow;
@@ -130,18 +131,25 @@ Trouble lasting(const Fault& fault) {
 // What the analysis allows for a medium that fails in one way, and half as much again for two.
 constexpr std::array kOneWay{4 * kOmissions + 4, 6 * kOmissions + 6};
 
-TEST(OneBadMedium, InABurst) { expect_agreement("burst", lasting(Burst{300}), kOneWay); }
-TEST(OneBadMedium, WithNoise) { expect_agreement("noise", lasting(Noise{0.3, 0.5}), kOneWay); }
-TEST(OneBadMedium, WithABadTransmitter) { expect_agreement("transmitter", lasting(BusOff{2}), kOneWay); }
+using OneBadMedium = VariantTest;
+using TheOnlyMedium = VariantTest;
+using BothMediaCut = VariantTest;
+KESTREL_ON_EACH_VARIANT(OneBadMedium);
+KESTREL_ON_EACH_VARIANT(TheOnlyMedium);
+KESTREL_ON_EACH_VARIANT(BothMediaCut);
 
-TEST(OneBadMedium, WithOneWrongBitInEveryFrame) {
+TEST_P(OneBadMedium, InABurst) { expect_agreement("burst", lasting(Burst{300}), kOneWay); }
+TEST_P(OneBadMedium, WithNoise) { expect_agreement("noise", lasting(Noise{0.3, 0.5}), kOneWay); }
+TEST_P(OneBadMedium, WithABadTransmitter) { expect_agreement("transmitter", lasting(BusOff{2}), kOneWay); }
+
+TEST_P(OneBadMedium, WithOneWrongBitInEveryFrame) {
   const auto flip = [](Wire& wire, BusSet bad, Random& random) {
     if (wire.faults_waiting() == 0) wire.inject(bad, Flip{random.between(-12, 50), some_nodes(random)});
   };
   expect_agreement("one flip", {.fault = flip, .every = 100}, kOneWay);
 }
 
-TEST(OneBadMedium, WithSeveralWrongBitsInEveryFrame) {
+TEST_P(OneBadMedium, WithSeveralWrongBitsInEveryFrame) {
   const auto flips = [](Wire& wire, BusSet bad, Random& random) {
     for (int left = wire.faults_waiting() == 0 ? random.between(2, 5) : 0; left > 0; --left)
       wire.inject(bad, Flip{random.between(-12, 60), some_nodes(random)});
@@ -149,7 +157,7 @@ TEST(OneBadMedium, WithSeveralWrongBitsInEveryFrame) {
   expect_agreement("several flips", {.fault = flips, .every = 100}, kOneWay, false);
 }
 
-TEST(OneBadMedium, ThatDiesAndSticksByTurns) {
+TEST_P(OneBadMedium, ThatDiesAndSticksByTurns) {
   const auto glitch = [](Wire& wire, BusSet bad, Random& random) {
     const Nanos length = random.between(1, random.pick(std::array{8, 30, 300})) * ChannelRig::kBit;
     wire.inject(bad, BusDown{random.chance(0.7), wire.now() + length});
@@ -157,14 +165,14 @@ TEST(OneBadMedium, ThatDiesAndSticksByTurns) {
   expect_agreement("glitches", {.fault = glitch, .every = 700}, {12, 24}, false);
 }
 
-TEST(OneBadMedium, WhoseCutsMove) {
+TEST_P(OneBadMedium, WhoseCutsMove) {
   const auto cut = [](Wire& wire, BusSet bad, Random& random) {
     wire.inject(bad, Split{some_nodes(random), wire.now() + random.between(1, 600) * ChannelRig::kBit});
   };
   expect_agreement("moving cuts", {.fault = cut, .every = 500}, {28, 28}, false);
 }
 
-TEST(OneBadMedium, WithRandomBitsWrongAtRandomNodes) {
+TEST_P(OneBadMedium, WithRandomBitsWrongAtRandomNodes) {
   for (const double share : {0.01, 0.1, 0.5}) {
     const auto waveform = [share](Random& random, BitTime /*bit*/, NodeSet /*low*/) {
       return random.chance(share) ? some_nodes(random) : 0;
@@ -173,7 +181,7 @@ TEST(OneBadMedium, WithRandomBitsWrongAtRandomNodes) {
   }
 }
 
-TEST(OneBadMedium, ThatCarriesASquareWave) {
+TEST_P(OneBadMedium, ThatCarriesASquareWave) {
   for (const int half : {1, 5, 24}) {
     const auto waveform = [half](Random& /*random*/, BitTime bit, NodeSet low) {
       return bit / half % 2 == 0 ? kAll & ~low : 0;
@@ -184,11 +192,11 @@ TEST(OneBadMedium, ThatCarriesASquareWave) {
 }
 
 // Senders take turns, as the protocol has them do in a burst.
-TEST(TheOnlyMedium, IsNeverShutOutHoweverNoisy) {
+TEST_P(TheOnlyMedium, IsNeverShutOutHoweverNoisy) {
   int differ = 0;
   for (int seed = 0; seed < 3 * seeds(); ++seed) {
     Random random(seed);
-    ChannelRig rig(kNodes, kComputers, {}, seed);
+    ChannelRig rig(kNodes, kComputers, {}, seed, {.muster = variant().muster});
     Traffic traffic(rig, random);
     const auto cut = static_cast<BusId>(random.below(kBusCount));
     // In half the runs the cut comes when the other medium has already been shut out.
@@ -209,11 +217,11 @@ NodeSet majority_segment(const Fault& cut) {
   return 2 * std::popcount(side & kComputers) > std::popcount(kComputers) ? side : kAll & ~side;
 }
 
-TEST(BothMediaCut, OneMajoritySegmentGoesOnAndNoNodeOfALargerOneIsLeftOut) {
+TEST_P(BothMediaCut, OneMajoritySegmentGoesOnAndNoNodeOfALargerOneIsLeftOut) {
   int crosswise = 0;
   for (int seed = 0; seed < 6 * seeds(); ++seed) {
     Random random(seed);
-    ChannelRig rig(kNodes, kComputers, {}, seed);
+    ChannelRig rig(kNodes, kComputers, {}, seed, {.muster = variant().muster});
     Traffic traffic(rig, random);
     const std::array cuts{some_cut(random), some_cut(random)};
     const NodeSet a = majority_segment(cuts[0]);

@@ -17,7 +17,7 @@ using namespace kestrel::wire;
 
 constexpr int kNodes = COMPUTERS + 2;
 constexpr int kTested = SEAT < 0 ? COMPUTERS : SEAT;
-constexpr GateRules kRules{BLAMES, WINDOW, REMOVAL, OVERLOADS, MONITOR != 0};
+constexpr GateRules kRules{BLAMES, WINDOW, REMOVAL, OVERLOADS, MONITOR != 0, {SLOTS, FIRST_ID, LAST_ID}};
 
 struct Dice {
   std::mt19937 engine;
@@ -93,12 +93,19 @@ void tick(Vgates& circuit) {
   }
 }
 
+MusterResult result_of(const Vgates& circuit) {
+  return {
+      circuit.sound,
+      {(circuit.sound & 1) != 0 ? circuit.answered_a : 0, (circuit.sound & 2) != 0 ? circuit.answered_b : 0}};
+}
+
 // From power-on. Returns whether the two matched.
 bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
   Dice dice{std::mt19937(seed)};
   std::vector<Gates> models;
   for (int node = 0; node < kNodes; ++node)
-    models.emplace_back(kRules, COMPUTERS, node < COMPUTERS ? node : -1);
+    models.emplace_back(kRules, COMPUTERS, node < COMPUTERS ? node : -1,
+                        node == kTested ? SLOT : SLOTS - 1 - node);
   std::array<Talker, kNodes> talkers{};
   std::array<Medium, 2> media{};
   const unsigned gap = std::array{3, 40, 400}[dice.below(3)];
@@ -130,25 +137,36 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
       const bool drop = reading.verdict == Verdict::drop;
       const bool covers = dice.one_in(100);
       if (keep && covers) model.cover_restart();
+      const unsigned order = SLOTS > 0 ? dice.below(300) : 300;
+      if (order < 4) model.muster().arm(order > 0);
       talkers[node].read(reading.dominant, dice.one_in(gap), dice);
       if (node != kTested) continue;
 
-      circuit.sends = sends[node];
+      circuit.transmit = sends[node];
+      circuit.arm = order > 0 && order < 4;
+      circuit.disarm = order == 0;
       circuit.present = present;
       circuit.dominant = dominant;
       circuit.cover_restart = covers;
       circuit.clock = 0;
       circuit.eval();
-      const std::array<int, 6> wanted{driven[node], trusted, reading.dominant, keep, drop, reading.restart};
-      const std::array<int, 6> got{circuit.driven, circuit.trusted, circuit.shown,
-                                   circuit.keep,   circuit.drop,    circuit.restart};
+      const std::array<int, 7> wanted{driven[node], trusted,         reading.dominant, keep,
+                                      drop,         reading.restart, reading.mustered};
+      const std::array<int, 7> got{circuit.driven, circuit.trusted, circuit.shown,   circuit.keep,
+                                   circuit.drop,   circuit.restart, circuit.mustered};
       if (got != wanted) {
-        std::printf("seed %u, bit %ld: driven, trusted, shown, keep, drop, restart (model/circuit):", seed,
-                    now);
+        std::printf(
+            "seed %u, bit %ld: driven, trusted, shown, keep, drop, restart, mustered (model/circuit):", seed,
+            now);
         for (std::size_t i = 0; i < got.size(); ++i) std::printf(" %d/%d", wanted[i], got[i]);
         return false;
       }
       tick(circuit);
+      if (reading.mustered && result_of(circuit) != model.muster().result()) {
+        std::printf("seed %u, bit %ld: the muster's results differ", seed, now);
+        return false;
+      }
+      if (reading.mustered) ++seen[circuit.sound != 0 ? "mustered" : "abandoned"];
       if (keep) ++seen[covers ? "covered" : "kept"];
       if (drop) ++seen["dropped"];
       if (reading.restart) ++seen["restarted"];
