@@ -199,7 +199,18 @@ def test_the_group_starts_without_a_computer_that_has_another_plan(fly, six):
     assert all("fc-a" not in line["members"] for line in history if line["ev"] == "view")
 
 
-@pytest.mark.parametrize("old, new", [('"imu.', '"gyro.'), ("period_ms = 10\n", "period_ms = 10.001\n")])
+@pytest.mark.parametrize(
+    "old, new",
+    [
+        ('"imu.', '"gyro.'),
+        ("period_ms = 10\n", "period_ms = 10.001\n"),
+        ("omissions = 2", "omissions = 3"),
+        *(
+            ("[classes]", f"[hardware]\n{key}\n[classes]")
+            for key in ("disk_sync_ms = 5.5", "clock_ppm = 90", "reaction_us = 21", "tx_mailboxes = 4")
+        ),
+    ],
+)
 def test_any_change_of_meaning_changes_the_fingerprint(kestrel, six, tmp_path, old, new):
     (tmp_path / "other.toml").write_text(six.read_text().replace(old, new))
     plans = [kestrel("plan", file).stdout for file in (six, tmp_path / "other.toml")]
