@@ -69,3 +69,24 @@ def test_a_babble_that_another_stall_cuts_short_delivers_nothing_twice(
     for seed in range(1, 9):
         summary = simulate(vehicle, write_scenario(tmp_path, 1.5, *faults, seed=seed))
         assert summary["accepted"] > 500
+
+
+@pytest.mark.parametrize(
+    "seed, rx_queue, every_ms, babble_ms, noise, pause",
+    [
+        (18, 2, 27.89, 1.2015, (49.9792, 1.3484, 0.8482), (51.0182, 0.2323)),
+        (220, 4, 23.5497, 1.6644, (50.0657, 1.73, 0.7978), (51.5988, 0.2818)),
+    ],
+)
+def test_a_babble_that_a_short_queue_hides_delivers_nothing_twice(
+    simulate, tmp_path, seed, rx_queue, every_ms, babble_ms, noise, pause
+):
+    head = f"[hardware]\nguardian = false\nrx_queue = {rx_queue}"
+    vehicle = write_vehicle(tmp_path, ["c0", "c1", "c2"], ["s0", "s1"], stream("state", "s0", 1), head=head)
+    faults = [
+        fault("babble", 50, node="s0", own_frames=True, any_recent=True, for_ms=babble_ms),
+        fault("noise", noise[0], for_ms=noise[1], frame_error_rate=noise[2]),
+        fault("pause", pause[0], node="s0", for_ms=pause[1]),
+    ]
+    faults = [one | {"every_ms": every_ms} for one in faults]
+    simulate(vehicle, write_scenario(tmp_path, 1.5, *faults, seed=seed))
