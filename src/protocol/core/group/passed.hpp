@@ -28,6 +28,7 @@ class Passed {
     ++count_;
     return true;
   }
+  [[nodiscard]] Nanos anchored_at() const { return first_at_; }
   void for_each(auto visit) const {
     BitReader in(room_);
     Nanos at = first_at_;
