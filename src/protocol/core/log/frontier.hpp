@@ -45,6 +45,8 @@ class Frontier {
   }
   static bool tells_of_failure(const can::Frame& frame) { return (kAnnouncement.value(frame) & 1) != 0; }
   [[nodiscard]] Position safe() const { return safe_; }
+  // Every entry below it has been on some disk.
+  [[nodiscard]] Position stored() const { return std::max(safe_, std::ranges::max(ends_)); }
   [[nodiscard]] Position first() const { return first_; }
   [[nodiscard]] Range safe_range() const { return {first_, safe_}; }
   // No more is safe before so many more announcements.
