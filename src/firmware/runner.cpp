@@ -29,7 +29,7 @@ void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Pla
   Sleeper sleeper(plan, boot_.store != nullptr ? &board.controllers() : nullptr);
   for (bool woken = true;;) {
     // The stack may tell the application something as it acts, which may then submit.
-    woken = follow_up() || woken || sleeper.ended(now_);
+    woken = follow_up() || woken || sleeper.ended(now_) || stack.alarmed();
     for (; woken && !over_; woken = follow_up()) sleeper.begin(stack.act(now_, reacts));
     if (!over_ && off_by_ && (now_ >= *off_by_ || may_switch_off())) switch_off();
     if (over_) return;

@@ -19,6 +19,7 @@ enum class Topic : std::uint8_t {
 };
 
 constexpr TopicSet bit(Topic topic) { return TopicSet{1} << static_cast<int>(topic); }
+inline constexpr TopicSet kVouches = bit(Topic::vouch) | bit(Topic::beat);
 
 inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
   const IdUse use = plan.use_of(frame);
@@ -27,6 +28,9 @@ inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
       return plan.is_urgent(frame) ? Topic::urgent : Topic::routine;
     case Kind::vouch:
       return Topic::vouch;
+    case Kind::objection:
+    case Kind::veto:
+      return Topic::alarm;
     case Kind::disk:
       return Topic::disk;
     case Kind::beat:

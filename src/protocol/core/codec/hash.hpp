@@ -5,8 +5,10 @@
 
 namespace kestrel::protocol::core {
 
+inline constexpr std::uint64_t kGoldenRatio = 0x9E3779B97F4A7C15U;
+
 [[gnu::always_inline]] constexpr std::uint64_t mix_inline(std::uint64_t digest, std::uint64_t word) {
-  digest = (digest ^ word) * 0x9E3779B97F4A7C15U;
+  digest = (digest ^ word) * kGoldenRatio;
   digest = (digest ^ digest >> 32) * 0xD6E8FEB86659FD93U;
   return digest ^ digest >> 32;
 }
