@@ -23,8 +23,8 @@ struct Rig final : Board, protocol::Stack, node::Application {
     const std::vector<protocol::core::PackedUse> uses{protocol::core::IdUse{protocol::core::Kind::disk},
                                                       protocol::core::IdUse{protocol::core::Kind::vouch}};
     protocol::core::Plan plan;
-    const std::array ids{std::byte{0}, std::byte{1}};
-    plan.ids = ids;
+    plan.ids = 2;
+    plan.use_changes = {0b10};
     plan.uses = uses;
     plan.timing.frame = 160us;
     Runner runner(boot, vehicle, *this, arena);

@@ -82,12 +82,13 @@ TEST_P(Data, TheTimeLeftIsNeverMoreThanTheTruthNorMuchLess) {
     const Nanos period = vehicle.streams[id++].period;
     Claim claim;
     for (Nanos submitted = -1ms; submitted < 30 * period; submitted += random.between(0ns, 2 * period)) {
-      claim = claim.next(stream, {submitted, kError});
-      const Nanos age = random.between(0ns, stamp_lasts(stream));
+      claim = claim.next(stream, plan.cadence(stream), {submitted, kError});
+      const Nanos age = random.between(0ns, stamp_lasts(plan, stream));
       const Nanos read_at = submitted + age + random.between(-kError, kError);
-      const Nanos left = time_left(stream, claim.stamp(stream), {read_at, kError});
+      const Nanos left = time_left(stream, plan.cadence(stream), claim.stamp(stream), {read_at, kError});
       ASSERT_LE(left, stream.deadline - age);
-      ASSERT_GE(left, stream.deadline - age - stream.stale - stream.drift() - 2 * kError);
+      ASSERT_GE(left,
+                stream.deadline - age - plan.cadence(stream).stale - plan.cadence(stream).drift - 2 * kError);
     }
   }
 }
@@ -95,13 +96,13 @@ TEST_P(Data, TheTimeLeftIsNeverMoreThanTheTruthNorMuchLess) {
 TEST_P(Data, APeriodicStreamSoonNeedsNoLongForm) {
   for (StreamId id = 0; const StreamPlan& stream : plan.streams) {
     const vehicle::Stream& declared = vehicle.streams[id++];
-    if (stream.turns == 0 || declared.min_gap || stream.least_steps == 0) continue;
+    if (stream.turns == 0 || declared.min_gap || plan.cadence(stream).least_steps == 0) continue;
     Claim claim;
     int stamped = 0;
     for (int release = 0; release < 1000; ++release) {
       const Nanos submitted = 123us + release * declared.period + random.between(0ns, declared.jitter);
       for (int i = 0; i < declared.burst; ++i)
-        stamped += (claim = claim.next(stream, {submitted, 0ns})).gap ? 0 : 1;
+        stamped += (claim = claim.next(stream, plan.cadence(stream), {submitted, 0ns})).gap ? 0 : 1;
     }
     EXPECT_LE(stamped, 10) << declared.name;
   }
@@ -109,8 +110,12 @@ TEST_P(Data, APeriodicStreamSoonNeedsNoLongForm) {
 
 TEST_P(Data, WithoutAProvedClockAtEitherEndAMessageIsLate) {
   const StreamPlan& stream = plan.streams[0];
-  EXPECT_LT(time_left(stream, Claim{}.next(stream, {1s, kNever}).stamp(stream), {1s, 0ns}), 0ns);
-  EXPECT_LT(time_left(stream, Claim{}.next(stream, {1s, 0ns}).stamp(stream), {1s, kNever}), 0ns);
+  EXPECT_LT(time_left(stream, plan.cadence(stream),
+                      Claim{}.next(stream, plan.cadence(stream), {1s, kNever}).stamp(stream), {1s, 0ns}),
+            0ns);
+  EXPECT_LT(time_left(stream, plan.cadence(stream),
+                      Claim{}.next(stream, plan.cadence(stream), {1s, 0ns}).stamp(stream), {1s, kNever}),
+            0ns);
 }
 
 INSTANTIATE_TEST_SUITE_P(Vehicles, Data,

@@ -69,7 +69,7 @@ TEST_P(Held, AStampIsDroppedBeforeItWraps) {
     bench.run_for(5ms);
   }
   bench.sensor().submit(stream);
-  const Nanos released_at = bench.now() + 2 * stamp_lasts(plan) + plan.deadline / 10;
+  const Nanos released_at = bench.now() + 2 * stamp_lasts(bench.plan(), plan) + plan.deadline / 10;
   bench.holds = [&](const Passage& one) { return one.kind == Kind::data && one.at < released_at; };
   bench.run_for(released_at - bench.now());
   ASSERT_TRUE(bench.run_until([&, all = before + 1] { return std::ssize(bench[0].messages) == all; }));

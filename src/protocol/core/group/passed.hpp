@@ -9,9 +9,12 @@ namespace kestrel::protocol::core {
 
 class Passed {
  public:
-  static constexpr std::size_t kUsualBytes = 11;  // of a frame
+  static constexpr std::size_t kUsualBytes = 10;  // of a frame
 
-  explicit Passed(std::span<std::uint8_t> room) : room_(room), out_(room) {}
+  Passed(const Timing& timing, std::span<std::uint8_t> room)
+      : room_(room),
+        out_(room),
+        short_gap_bits_(std::bit_width(static_cast<std::uint32_t>(timing.frame.count()))) {}
 
   void begin(Nanos at) {
     out_ = BitWriter(room_);
@@ -22,7 +25,10 @@ class Passed {
   bool add(const can::Frame& frame, Nanos at) {
     const auto gap = static_cast<std::uint64_t>((at - std::exchange(last_at_, at)).count());
     if (out_.bits_left() < kMostBits || gap >> kGapBits != 0) return false;
-    out_.put(gap << 6 | frame.dlc << 2 | (frame.remote ? 2 : 0) | (frame.extended ? 1 : 0), kGapBits + 6);
+    const bool after_pause = gap >> short_gap_bits_ != 0;
+    out_.put((after_pause ? 64 : 0) | frame.dlc << 2 | (frame.remote ? 2 : 0) | (frame.extended ? 1 : 0),
+             kHeadBits);
+    out_.put(gap, after_pause ? kGapBits : short_gap_bits_);
     out_.put(frame.id, id_bits(frame));
     out_.put(word_of(frame), 8 * frame.size());
     ++count_;
@@ -33,24 +39,27 @@ class Passed {
     BitReader in(room_);
     Nanos at = first_at_;
     for (std::size_t i = 0; i < count_; ++i) {
-      const std::uint64_t head = in.get(kGapBits + 6);
+      const std::uint64_t head = in.get(kHeadBits);
+      at += Nanos{in.get((head & 64) != 0 ? kGapBits : short_gap_bits_)};
       can::Frame frame{.extended = (head & 1) != 0,
                        .remote = (head & 2) != 0,
                        .dlc = static_cast<std::uint8_t>(head >> 2 & 15)};
       frame.id = static_cast<std::uint32_t>(in.get(id_bits(frame)));
       frame.data = std::bit_cast<can::Bytes>(in.get(8 * frame.size()));
-      visit(frame, at += Nanos{head >> 6});
+      visit(frame, at);
     }
   }
 
  private:
+  static constexpr int kHeadBits = 7;
   static constexpr int kGapBits = 28;
-  static constexpr std::size_t kMostBits = kGapBits + 6 + 29 + 64;
+  static constexpr std::size_t kMostBits = kHeadBits + kGapBits + 29 + 64;
 
   static int id_bits(const can::Frame& frame) { return frame.extended ? 29 : 11; }
 
   std::span<std::uint8_t> room_;
   BitWriter out_;
+  int short_gap_bits_;  // between frames that go back to back
   std::size_t count_ = 0;
   Nanos first_at_{};
   Nanos last_at_{};
