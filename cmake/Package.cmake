@@ -15,5 +15,7 @@ set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Fault-tolerant real-time broadcast on dua
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The protocol stack, a bit-level simulator, a promise checker and timing analysis.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_RECOMMENDS libnats3.4)  # which a pool loads
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS nats-server)
 set(CPACK_STRIP_FILES ON)
 include(CPack)

@@ -78,20 +78,27 @@ void set_limit(decltype(RLIMIT_CPU) resource, rlim_t value) {
   setrlimit(resource, &limit);
 }
 
+bool was_killed_from_outside(int status) {
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP;
+}
+
 }  // namespace
 
 Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit) {
-  const Child child([&] {
-    set_limit(RLIMIT_CPU, limit.count());
-    set_limit(RLIMIT_CORE, 0);
+  for (int tries = 1;; ++tries) {
+    const Child child([&] {
+      set_limit(RLIMIT_CPU, limit.count());
+      set_limit(RLIMIT_CORE, 0);
 #ifndef __SANITIZE_ADDRESS__  // which reserves terabytes
-    set_limit(RLIMIT_DATA, rlim_t{3} << 30);
+      set_limit(RLIMIT_DATA, rlim_t{3} << 30);
 #endif
-    return work();
-  });
-  int status = 0;
-  checked(waitpid(child.pid, &status, 0), "waitpid");
-  return child.outcome(status);
+      return work();
+    });
+    int status = 0;
+    checked(waitpid(child.pid, &status, 0), "waitpid");
+    if (!was_killed_from_outside(status) || tries == kTriesIfDisturbed) return child.outcome(status);
+  }
 }
 
 void for_each_in_parallel(std::span<const std::uint64_t> items, int jobs,

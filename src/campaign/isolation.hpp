@@ -20,7 +20,11 @@ struct Isolated {
   std::string words;  // without a result: what the child wrote to standard error
 };
 
-// The limit is on processor time, so a busy host does not look like a hang.
+// What was disturbed this often in a row has probably done it to itself.
+inline constexpr int kTriesIfDisturbed = 3;
+
+// The limit is on processor time, so a busy host does not look like a hang. A child that is killed from
+// outside says nothing about the work, so it is started again.
 Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit);
 
 // Up to `jobs` children at once. `done` runs in this process, in order of completion.

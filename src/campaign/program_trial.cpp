@@ -49,7 +49,13 @@ Json run_in_folder(const sim::Job& job, const std::optional<sim::Job>& earlier, 
     sim::run(*earlier, options);  // the resumed run's verdict covers it
     options.resume = true;
   }
-  options.on_verdict = [&](const verify::Verdict& verdict) {
+  bool disturbed = false;
+  options.command_for = [&](const sim::Job& as_run) {
+    disturbed = !as_run.injections.empty();
+    return std::string();
+  };
+  options.on_verdict = [&](verify::Verdict verdict) {
+    if (disturbed) verdict.end.counters[kDisturbed] = 1;
     if (observer != nullptr) record::Reader(folder).replay(*observer);
     vehicle::write_text(result, digest(verdict).dump(-1, ' ', false, Json::error_handler_t::replace));
   };

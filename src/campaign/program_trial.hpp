@@ -15,6 +15,9 @@ bool has_programs(const vehicle::Vehicle& vehicle);
 // faults, has everything that is now retired, and lacks the last stream.
 std::optional<sim::Job> earlier_run(const sim::Job& job);
 
+// Among the counters of a run in which a node was killed or stopped from outside.
+inline constexpr const char* kDisturbed = "disturbed";
+
 // For a child process: runs the job, after any earlier one, in a folder under `scratch`, which it then
 // removes, and returns what `digest` makes of the verdict. Throws if the run ends without one. The observer
 // has seen the record by then.

@@ -93,12 +93,8 @@ std::vector<Example> make_examples(const Suite& suite, const std::vector<Failure
   std::vector<std::uint64_t> indexes(failures.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::vector<Example> examples(failures.size());
-  for_each_in_parallel(
-      indexes, options.jobs,
-      [&](std::uint64_t index) {
-        return Json(make_example(suite, failures[index], scratch, options.as_drawn));
-      },
-      [&](std::uint64_t index, const Json& example) { examples[index] = example; });
+  options.workforce.run(suite, {{}, failures, options.as_drawn}, indexes, scratch,
+                        [&](std::uint64_t index, const Json& example) { examples[index] = example; });
   return examples;
 }
 

@@ -4,12 +4,13 @@
 #include <filesystem>
 
 #include "campaign/example.hpp"
+#include "campaign/workforce.hpp"
 #include "junit/gate.hpp"
 
 namespace kestrel::campaign {
 
 struct ReportOptions {
-  int jobs = core_count();
+  Workforce workforce;
   int examples = 2;                      // failures saved for each check that failed
   bool as_drawn = false;                 // save them without shrinking
   std::filesystem::path junit;           // to write, if any

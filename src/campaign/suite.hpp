@@ -8,6 +8,7 @@
 #include "campaign/fault_choice.hpp"
 #include "campaign/placements.hpp"
 #include "campaign/trial.hpp"
+#include "vehicle/programs.hpp"
 
 namespace kestrel::campaign {
 
@@ -41,7 +42,8 @@ class Suite {
  public:
   // Throws InputError for an unknown protocol, a given vehicle that it cannot carry, or faults that
   // cannot be drawn.
-  explicit Suite(Spec spec);
+  // On a pool's machine, `copies` are the programs as they are found there.
+  explicit Suite(Spec spec, const std::optional<vehicle::Programs>& copies = {});
 
   [[nodiscard]] std::uint64_t size() const { return placements_ ? placements_->size() : spec_.seeds; }
   // Keeping to a scope takes trials, for which programs get a folder under `scratch`.
@@ -53,12 +55,16 @@ class Suite {
   [[nodiscard]] std::string name_of(std::uint64_t run) const;
   [[nodiscard]] std::string description() const;
   [[nodiscard]] bool runs_programs() const;
+  [[nodiscard]] vehicle::Programs programs() const;
+  // See campaign::start_programs.
+  [[nodiscard]] std::map<std::string, std::string> start_programs(const std::filesystem::path& scratch) const;
   // A job's vehicle, with its programs named as in the user's file.
   [[nodiscard]] vehicle::Vehicle with_programs_as_written(vehicle::Vehicle vehicle) const;
   [[nodiscard]] const Spec& spec() const { return spec_; }
 
   // Shards deal in batches of runs, which keeps their ledgers short.
   [[nodiscard]] shard::Job shard_job() const;
+  [[nodiscard]] std::string name_of_batch(std::uint64_t batch) const;
   // Empty unless all runs have one vehicle. Throws InputError if they are to keep to a [proof] that fails.
   [[nodiscard]] std::optional<Standing> common_standing() const;
   [[nodiscard]] Tally run_batch(std::uint64_t batch, const std::optional<Standing>& common,
@@ -88,6 +94,7 @@ class Suite {
   [[nodiscard]] std::optional<Nanos> duration() const;
 
   Spec spec_;
+  bool on_pool_;
   std::optional<vehicle::Vehicle> vehicle_;
   std::optional<Placements> placements_;
   std::unique_ptr<deploy::Deployment> deployment_;  // of vehicle_, if there is one

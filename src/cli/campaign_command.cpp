@@ -6,9 +6,11 @@
 #include "campaign/report.hpp"
 #include "cli/command.hpp"
 #include "cli/outputs.hpp"
+#include "cli/pool_arguments.hpp"
 #include "deploy/deployment.hpp"
 #include "fleet/earlier_fleet.hpp"
 #include "junit/junit.hpp"
+#include "os/output.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/programs.hpp"
 #include "vehicle/shell.hpp"
@@ -45,7 +47,10 @@ class CampaignCommand : public Command {
              "With --exhaustive: pairs at every bit, not only the telling ones"},
             {"--shard", &shard_, "I/N: run only this part; `kestrel merge` reports on them all"},
             {"--out", &out_, "Where results go. Running again resumes (default runs/campaign-HASH)"},
-            {"--jobs", &options_.jobs, "Runs at once"},
+            {"--jobs", &options_.workforce.jobs, "Runs at once"},
+            pool_.flag(),
+            pool_.send_argument(),
+            pool_.wait_argument(),
             {"--examples", &options_.examples, "Failures to shrink and save for each check that failed"},
             {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
             min_judged_argument(options_.gate.least_judged),
@@ -55,9 +60,11 @@ class CampaignCommand : public Command {
   }
 
   int run() override {
+    os::outlive_output();
     complete_plan();
     options_.gate.validate();
-    if (options_.jobs < 1 || options_.jobs > 256) throw InputError("--jobs must be from 1 to 256");
+    if (options_.workforce.jobs < 1 || options_.workforce.jobs > 256)
+      throw InputError("--jobs must be from 1 to 256");
     const shard::Shard shard = shard::parse_shard(shard_);
     if (shard.count > 1 &&
         !(options_.junit.empty() && options_.programs_junit.empty() && !options_.gate.least_judged))
@@ -65,6 +72,8 @@ class CampaignCommand : public Command {
     require_harmless("--junit", options_.junit, inputs_);
     require_harmless("--junit-programs", options_.programs_junit, inputs_);
     const campaign::Suite suite(spec_);
+    options_.workforce.pool = pool_.connect(shard);
+    options_.workforce.send = pool_.send;
     if (out_.empty()) {
       const std::string identity = shard::Json{spec_, shard.count, shard::this_program()}.dump();
       out_ =
@@ -78,7 +87,7 @@ class CampaignCommand : public Command {
       junit::prepare(file);
     }
     fmt::print(stderr, "{}; results in {}\n", suite.description(), out_.string());
-    const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_.jobs);
+    const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_.workforce);
     if (shard.count == 1)
       return campaign::report(suite, shard::merge({&out_, 1}), out_, options_) ? kExitOk : kExitBroken;
     fmt::print("Shard {}: {} of {} runs failed. For the report: {}\n", shard.name(), tally.failed_runs,
@@ -123,6 +132,7 @@ class CampaignCommand : public Command {
 
   campaign::Spec spec_;
   campaign::ReportOptions options_;
+  PoolArguments pool_;
   std::filesystem::path vehicle_;
   std::vector<record::Input> inputs_;
   std::optional<std::uint64_t> seeds_;

@@ -1,5 +1,6 @@
 """Fixtures for the tests that drive the built program. KESTREL names another build of it."""
 
+import contextlib
 import fcntl
 import itertools
 import json
@@ -16,6 +17,7 @@ import known_failures
 import pytest
 from breaches import failures_in
 from known import KnownBreach
+from pools import Pool, can_make_networks
 from runs import json_lines, summary_of
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -212,3 +214,16 @@ def heater(root, tmp_path):
         return vehicle
 
     return write
+
+
+@pytest.fixture
+def make_pool(binary, environment, tmp_path):
+    """make_pool(SERVERS) gives a Pool that is yet to be started. All its processes end with the test."""
+    with contextlib.ExitStack() as stack:
+
+        def make(servers=1, network=False):
+            if network and not can_make_networks():
+                pytest.skip("this user cannot make a network of its own")
+            return stack.enter_context(Pool(binary, tmp_path, environment, servers, network))
+
+        yield make

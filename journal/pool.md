@@ -1,0 +1,78 @@
+# The pool
+
+## The problem
+
+Past one machine, a user started a shard on each host, copied ledgers, merged them, and reran a dead host's shard by hand. A million seeds are
+about 30 core-hours.
+
+## The engine
+
+A study ran a campaign of 1,500 seeds through two engines, on three network namespaces with real kills. Both waited 15 s for a silent worker.
+
+| | NATS JetStream 2.9.10 | Slurm 22.05 |
+| --- | --- | --- |
+| no fault (one machine took 48 s) | 45 s | 50 s |
+| idle time for each task | 11 ms | 562 ms |
+| a worker dies: its task runs again after | 16 s | 62 s |
+| the coordinator dies | lost tasks ran again within 18 s | did not finish, twice: the backup reused job numbers and drained nodes |
+| all are killed and restarted | 58 s | 142 s |
+| 500 tasks, and nine deaths with wiped disks | 151 ran again, most of them already finished | not tried |
+
+Others were only read about. Dask and TaskVine lose the job with the coordinator. Ray needs a replicated Redis, and HTCondor shared storage. Nomad
+brings no results back. So NATS hands the work out. But it syncs only every two minutes, and a server that comes back empty votes at once,
+so it can forget what it has confirmed.
+
+## What follows from that
+
+- **Only the submitter's ledger says what is done.** The engine holds copies. Once a second the submitter looks whether the job is posted and its queue is alive.
+  A lost job, a queue that ran dry too soon, and one that hands nothing out although cores are free all have one cure: a new queue with the missing items.
+  We did not try to repair a consumer in place, since it may be ahead of a stream that has lost its end.
+- **Three streams for the whole pool, and a consumer for each job.** A stream of three replicas needs three servers to be created, and a consumer only two.
+  With a stream for each job, a campaign that had lost a server could not have gone on to shrink its failures. With one consumer for all, a machine could not
+  pass over a job that it cannot run.
+- **A task is one batch of the ledger**, where the study proposed 5 to 30 s. That is one seed, about 0.1 s, up to 40,000 seeds. Nothing need be known of a seed's cost,
+  and the last tasks end together. To pay for that, a runner process stays for the whole job, and each core's next task is fetched ahead while tasks take under a second.
+- **A machine must not be able to change a result.** A missing Python library looked like a failure of the user's program in every seed, so a worker first starts
+  the programs and compares with the submitter. A full disk would look like a fault of the vehicle's disks, so work stops at 256 MiB. A machine that is shut down
+  one process at a time would report a crashed node or a killed simulator, so such a run is repeated, and counts only when it ends so three times.
+- **Tries are counted by the workers**, and not by the engine's count of deliveries, which an election or a refusal also raises. From its third try a task runs apart from
+  other such tasks, or the one that shared a machine with a killer would be redelivered with it, and blamed with it.
+- **The program itself does not travel**, although the study proposed it. Users' programs load its library and Python package, which would still be the worker's own.
+- **Certificates come from the token**, through PBKDF2 and an Ed25519 authority, since the server has no pre-shared keys. The servers need a second port for each other.
+
+## Loading the client
+
+Each node is a fork of `kestrel`, and the client brings OpenSSL. Starting and stopping Kestrel-9's 48 nodes, as the median of 40 runs in turn:
+
+| | processor time | page faults |
+| --- | --- | --- |
+| 0.5.0 | 133 ms | 7,146 |
+| with the pool, and the client loaded by `dlopen` on first use | 130 ms | 7,284 |
+| the same, with the client loaded from the start (by `LD_PRELOAD`) | 139 ms | 7,519 |
+
+A second program would have done as well, but each way of installing would have had to find it.
+
+## Under faults
+
+`bench/pool.py --seeds 600`, with three machines on two busy cores. One machine took 58 s, and every summary was the same as its. The lease was then 8 s.
+
+| fault, 5 s in | whole campaign | lost work done after | longest time with no result |
+| --- | --- | --- | --- |
+| none | 62 s | | |
+| the queue's leader dies | 77 s | 7 s | 4 s |
+| it is cut off for 25 s | 75 s | **20.1 s** | 8 s |
+| all die, and keep their disks | 70 s | 19 s | 15 s |
+| all die, and lose their disks | 62 s | 8 s | 7 s |
+| nine deaths in turn, each with its disk | 128 s | 8 s | 27 s |
+
+The cut missed the aim of 20 s, so the lease is now 5 s. A lease that ends too soon only runs a task twice.
+
+## Questions that only real machines can answer
+
+`bench/pool_machines.sh` has the steps for both.
+
+1. **What does a power loss of all three servers leave?** Our kills keep the page cache or remove the whole folder. A real loss leaves torn files, and different ones on each
+   server. The ledger makes any forgetting harmless, but a server that does not start, or a stream that never elects a leader, would need its folder deleted by hand.
+   Four machines of one core answer this: three servers and a submitter.
+2. **Do eight machines run a campaign 7.2 times as fast as one, with cores 95% busy?** Here the servers, the workers and other work shared the same cores, and
+   there was no network. Eight machines of four cores, with 20,000 seeds, answer this.

@@ -1,0 +1,33 @@
+// A command's use of a pool.
+#pragma once
+
+#include "pool/store.hpp"
+
+namespace kestrel::pool {
+
+// Which of a job's items are wanted, and by whom.
+struct Order {
+  std::string title;
+  std::uint64_t items = 0;  // in the whole job
+  std::span<const std::uint64_t> wanted;
+  std::function<std::string(std::uint64_t item)> name_of;  // for messages
+  std::function<void(std::uint64_t item, const Json& result)> done;
+};
+
+class Client {
+ public:
+  // `patience` is how long the pool may be unable to work. Throws InputError if no server accepts it.
+  Client(const Settings& settings, std::chrono::duration<double> patience);
+
+  // Posts the job, unless the pool has it already, and calls `done` exactly once for each item that is
+  // wanted. Throws InputError if the job is cancelled or cannot be finished. The pool then keeps its results.
+  void run(Job job, const Order& order);
+
+  [[nodiscard]] Connection& connection() { return *connection_; }
+
+ private:
+  std::chrono::duration<double> patience_;
+  std::optional<Connection> connection_;
+};
+
+}  // namespace kestrel::pool

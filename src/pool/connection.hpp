@@ -1,0 +1,122 @@
+// A connection to NATS and its JetStream, in the engine's own terms. Threads may share one.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "pool/credentials.hpp"
+
+namespace kestrel::pool {
+
+using Clock = std::chrono::steady_clock;
+
+// What a server takes in one message.
+inline constexpr std::size_t kLongestMessage = 8 << 20;
+
+// The engine did not do what was asked, or did not say so in time. It is worth asking again.
+struct Unavailable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// False if the call threw that.
+bool attempt(const auto& call) {
+  try {
+    call();
+    return true;
+  } catch (const Unavailable&) {
+    return false;
+  }
+}
+
+class Message {
+ public:
+  explicit Message(void* message);
+
+  [[nodiscard]] std::string_view text() const;
+  // The rest is for a consumer's message. None waits for an answer: if it is lost, the message comes again.
+  [[nodiscard]] bool redelivered() const;
+  void still_working() const;
+  void acknowledge() const;
+  void give_back() const;
+
+ private:
+  std::shared_ptr<void> message_;
+};
+
+class Subscription {
+ public:
+  explicit Subscription(void* subscription);
+
+  std::optional<Message> next(std::chrono::milliseconds patience);
+  // From a consumer. Empty if it has nothing just now.
+  std::optional<Message> fetch();
+
+ private:
+  std::shared_ptr<void> subscription_;
+};
+
+enum class Answer : std::uint8_t { none, accepts, wrong_token };
+
+struct StreamShape {
+  const char* name;
+  const char* subjects;  // of each of which it keeps the last message
+};
+
+struct Backlog {
+  std::uint64_t waiting = 0;
+  std::uint64_t handed_out = 0;
+};
+
+// Calls throw Unavailable. Once made, it reconnects by itself for ever.
+class Connection {
+ public:
+  // Throws InputError if more servers turn the token down than accept it.
+  Connection(const Settings& settings, const Credentials& credentials);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();
+
+  // Of each server, when this was made.
+  [[nodiscard]] const std::map<std::string, Answer>& first_answers() const { return first_answers_; }
+  [[nodiscard]] bool connected() const;
+  // Without a receipt.
+  void announce(const std::string& subject, std::string_view text);
+  Subscription listen(const std::string& subjects);
+
+  bool has_stream(const StreamShape& stream);
+  void add_stream(const StreamShape& stream, int replicas, std::chrono::seconds longest_kept);
+  // Returns once a majority of the stream's servers have it.
+  void put(const std::string& subject, std::string_view text);
+  std::optional<std::string> get(const StreamShape& stream, const std::string& subject);
+  // In one round trip, from any replica. So it may leave some out.
+  std::vector<std::string> get_some(const StreamShape& stream, std::span<const std::string> subjects);
+  std::vector<std::string> list(const StreamShape& stream, const std::string& subjects);
+  void purge(const StreamShape& stream, const std::string& subjects);
+
+  // A message that is not acknowledged or renewed within `lease` is handed out again.
+  void add_consumer(const StreamShape& stream, const std::string& name, const std::string& subjects,
+                    std::chrono::seconds lease, std::chrono::seconds longest_unused);
+  void delete_consumer(const StreamShape& stream, const std::string& name);
+  // Empty if there is no such consumer.
+  std::optional<Backlog> backlog(const StreamShape& stream, const std::string& consumer);
+  Subscription pull_from(const StreamShape& stream, const std::string& consumer);
+
+ private:
+  struct Handles;
+  [[nodiscard]] const Handles& live() const;
+
+  std::map<std::string, Answer> first_answers_;
+  std::unique_ptr<Handles> handles_;
+};
+
+// Hexadecimal digits that nothing else in the pool has.
+std::string unique_name();
+
+}  // namespace kestrel::pool

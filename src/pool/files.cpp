@@ -1,0 +1,145 @@
+#include "pool/files.hpp"
+
+#include <fmt/format.h>
+#include <gnutls/crypto.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <sstream>
+
+#include "provenance/provenance.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::pool {
+namespace {
+
+namespace fs = std::filesystem;
+using vehicle::InputError;
+using Paths = std::set<fs::path>;
+
+constexpr std::uint64_t kMostBytes = 1 << 30;
+constexpr std::size_t kMostFiles = 10'000;
+
+bool is_file(const fs::path& path) {
+  std::error_code unreadable;
+  return fs::is_regular_file(path, unreadable);
+}
+
+std::string read_bytes(const fs::path& path) {
+  const std::ifstream input(path, std::ios::binary);
+  if (!input) throw InputError(fmt::format("{}: {}", path.string(), std::strerror(errno)));
+  std::ostringstream bytes;
+  bytes << input.rdbuf();
+  return std::move(bytes).str();
+}
+
+bool belongs_to_system(const fs::path& program) {
+  const std::string real = fs::canonical(program);
+  return real.starts_with("/bin/") || (real.starts_with("/usr/") && !real.starts_with("/usr/local/"));
+}
+
+void add_folder(Paths& paths, const fs::path& folder) {
+  for (fs::recursive_directory_iterator entry(folder), end; entry != end && paths.size() <= kMostFiles;
+       ++entry) {
+    const std::string name = entry->path().filename();
+    // These change while the job runs, and would make the same command another job.
+    if (name.starts_with('.') || name == "__pycache__" || shard::is_claimed(*entry)) {
+      entry.disable_recursion_pending();
+    } else if (is_file(*entry)) {
+      paths.insert(*entry);
+    }
+  }
+}
+
+// Python imports from the folder of its script.
+void add_modules(Paths& paths, const fs::path& script) {
+  for (const fs::path& path : fs::directory_iterator(fs::absolute(script).parent_path())) {
+    if (path.extension() == ".py" && is_file(path)) paths.insert(path);
+    if (is_file(path / "__init__.py")) add_folder(paths, path);
+  }
+}
+
+const File* find_file(const Job& job, const fs::path& path) {
+  const auto found = std::ranges::find(job.files, path.lexically_normal().string(), &File::path);
+  return found == job.files.end() ? nullptr : &*found;
+}
+
+// This machine's own is better, if it is the same, since an interpreter finds its library from its place.
+void put_on_path(const Workplace& place, const Job& job, const std::string& name) {
+  const auto sent = job.on_path.find(name);
+  if (sent == job.on_path.end()) return;
+  const File* file = find_file(job, sent->second);
+  if (file == nullptr || provenance::input("", provenance::on_path(name)).sha256 == file->sha256) return;
+  const char* path = std::getenv("PATH");
+  const std::string folder = place.copy_of(fs::path(file->path).parent_path());
+  ::setenv("PATH", (path == nullptr ? folder : folder + ":" + path).c_str(), 1);
+}
+
+}  // namespace
+
+std::string sha256_of(std::string_view bytes) {
+  std::array<std::uint8_t, 32> digest{};
+  ::gnutls_hash_fast(GNUTLS_DIG_SHA256, bytes.data(), bytes.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+std::string contents_of(const File& file) {
+  std::string bytes = read_bytes(file.path);
+  if (sha256_of(bytes) != file.sha256)
+    throw InputError(fmt::format("{} changed before the pool had it; run the command again", file.path));
+  return bytes;
+}
+
+void add_files(Job& job, const vehicle::Programs& programs, const std::string& vehicle_dir,
+               std::span<const std::string> more) {
+  const auto name_of = [](const fs::path& path) { return fs::absolute(path).lexically_normal().string(); };
+  Paths paths;
+  for (const std::vector<std::string>& words : programs) {
+    if (const std::string program = provenance::on_path(words[0]);
+        is_file(program) && !belongs_to_system(program)) {
+      paths.insert(program);
+      if (program != words[0]) job.on_path[words[0]] = name_of(program);
+    }
+    std::ranges::copy_if(std::span(words).subspan(1), std::inserter(paths, paths.end()), is_file);
+  }
+  for (const fs::path& path : Paths(paths)) {
+    if (path.extension() == ".py") add_modules(paths, path);
+  }
+  for (const std::string& path : more) {
+    if (is_file(path)) {
+      paths.insert(path);
+    } else if (fs::is_directory(path)) {
+      add_folder(paths, path);
+    } else {
+      throw InputError(fmt::format("--send {}: no such file or folder", path));
+    }
+  }
+  std::map<std::string, fs::path> by_name;
+  std::uint64_t total = 0;
+  for (const fs::path& path : paths)
+    total += by_name.emplace(name_of(path), path).second ? fs::file_size(path) : 0;
+  if (total > kMostBytes || paths.size() > kMostFiles)
+    throw InputError(fmt::format(
+        "a job can take {} files and 1 GiB to the pool; install the rest on its machines", kMostFiles));
+  for (const auto& [name, path] : by_name) {
+    const std::string bytes = read_bytes(path);
+    job.files.push_back({name, sha256_of(bytes), bytes.size(), ::access(path.c_str(), X_OK) == 0});
+  }
+  job.folders = {fs::current_path()};
+  if (!vehicle_dir.empty()) job.folders.push_back(vehicle_dir);
+}
+
+vehicle::Programs programs_at(const Workplace& place, const Job& job, vehicle::Programs programs) {
+  for (std::vector<std::string>& words : programs) {
+    put_on_path(place, job, words[0]);
+    // A relative path leads to the copy as it is.
+    for (std::string& word : words) {
+      if (find_file(job, word) != nullptr) word = place.copy_of(word);
+    }
+  }
+  return programs;
+}
+
+}  // namespace kestrel::pool

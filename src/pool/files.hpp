@@ -1,0 +1,24 @@
+// The files that a vehicle's programs need, on their way from the submitter to a worker.
+#pragma once
+
+#include <span>
+
+#include "pool/job.hpp"
+#include "vehicle/programs.hpp"
+
+namespace kestrel::pool {
+
+std::string sha256_of(std::string_view bytes);
+// Throws InputError if it has changed since it was added to the job.
+std::string contents_of(const File& file);
+
+// Adds the programs, the arguments that name files, the modules beside Python scripts, and the files and
+// folders in `more`. The system's own programs, such as interpreters, stay behind. `vehicle_dir` may be
+// empty. Throws InputError.
+void add_files(Job& job, const vehicle::Programs& programs, const std::string& vehicle_dir,
+               std::span<const std::string> more);
+
+// For a runner: the programs, with the paths of their copies. It may add to the PATH.
+vehicle::Programs programs_at(const Workplace& place, const Job& job, vehicle::Programs programs);
+
+}  // namespace kestrel::pool

@@ -1,0 +1,102 @@
+#include "pool/join.hpp"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+#include <thread>
+
+#include "os/file_lock.hpp"
+#include "pool/server.hpp"
+#include "pool/worker.hpp"
+#include "vehicle/input_error.hpp"
+
+namespace kestrel::pool {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using vehicle::InputError;
+
+std::atomic<bool> leaving;
+
+os::FileLock claim_folder(const fs::path& folder) {
+  const fs::path mark = folder / ".kestrel-pool";
+  fs::create_directories(folder);
+  if (!fs::exists(mark) && !fs::is_empty(folder))
+    throw InputError(fmt::format("{} holds other files; choose a new or empty folder", folder.string()));
+  os::FileLock lock(mark);
+  if (!lock.try_lock(os::Sharing::alone))
+    throw InputError(
+        fmt::format("another `kestrel pool join` is using {}; give each its own --dir", folder.string()));
+  return lock;
+}
+
+int run_worker(const Settings& settings, const Credentials& credentials, const WorkerOptions& options) {
+  std::optional<Connection> connection;
+  for (bool told = false; !connection && !leaving;) {
+    try {
+      connection.emplace(settings, credentials);
+    } catch (const Unavailable& error) {
+      if (!std::exchange(told, true)) fmt::print(stderr, "{}; still trying\n", error.what());
+      std::this_thread::sleep_for(500ms);
+    }
+  }
+  if (!connection) return 0;
+  fmt::print(stderr, "joined the pool with {} cores, in {}\n", options.cores, options.folder.string());
+  work(*connection, options, leaving);
+  return 0;
+}
+
+}  // namespace
+
+int join(const Settings& settings, const JoinOptions& options) {
+  WorkerOptions working{fs::weakly_canonical(fs::absolute(options.folder)), options.cores};
+  std::optional<Server> server;
+  if (options.serve) server.emplace(settings, *options.serve, working.folder / "server");
+  const os::FileLock lock = claim_folder(working.folder);
+  const Credentials credentials = make_credentials(settings);
+  if (server) {
+    server->start(credentials);
+    fmt::print(stderr, "serving as {}\n", server->name());
+    // If two asked at once, the engine might make two of a stream.
+    if (server->name() == settings.servers.front().name())
+      working.replicas = std::min<int>(std::ssize(settings.servers), 5);
+  }
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    if (std::signal(signal, [](int) { leaving = true; }) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
+  // In a process of its own, so that a task that kills it costs the pool neither a machine nor a server.
+  const auto start_worker = [&] {
+    return os::Child("worker", [&] { return run_worker(settings, credentials, working); });
+  };
+  os::Child worker = start_worker();
+  bool was_full = false;
+  for (Clock::time_point next_start; !leaving; std::this_thread::sleep_for(100ms)) {
+    if (worker.has_ended()) {
+      const int status = worker.wait();
+      if (WIFEXITED(status)) return WEXITSTATUS(status);
+      fmt::print(stderr, "the worker died ({}); starting another\n", ::strsignal(WTERMSIG(status)));
+      worker = start_worker();
+    }
+    // A server that has met a full disk stores nothing more until it is started again.
+    const bool full = is_nearly_full(working.folder);
+    const bool has_room_again = std::exchange(was_full, full) && !full;
+    if (!server || !(has_room_again || (server->has_ended() && Clock::now() >= next_start)) || leaving)
+      continue;
+    next_start = Clock::now() + 5s;
+    fmt::print(stderr, "starting the server again\n");
+    try {
+      server->start(credentials);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "kestrel: {}\n", error.what());
+    }
+  }
+  ::kill(worker.pid(), SIGTERM);
+  worker.wait();
+  if (server) server->stop();
+  return 0;
+}
+
+}  // namespace kestrel::pool

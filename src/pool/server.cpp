@@ -1,0 +1,156 @@
+#include "pool/server.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netdb.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "pool/connection.hpp"
+#include "provenance/provenance.hpp"
+#include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::pool {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using vehicle::InputError;
+
+bool is_this_machine(const std::string& host) {
+  addrinfo* found = nullptr;
+  if (::getaddrinfo(host.c_str(), nullptr, nullptr, &found) != 0) return false;
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> freed(found, ::freeaddrinfo);
+  for (; found != nullptr; found = found->ai_next) {
+    const os::Fd probe(::socket(found->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (::bind(probe.get(), found->ai_addr, found->ai_addrlen) == 0) return true;
+  }
+  return false;
+}
+
+ServerAddress entry_for(const std::vector<ServerAddress>& servers, const ServerAddress& listen) {
+  auto own = std::ranges::find(servers, listen.name(), &ServerAddress::name);
+  if (own == servers.end()) {
+    own = std::ranges::find_if(servers, [&](const ServerAddress& server) {
+      return server.port == listen.port && is_this_machine(server.host);
+    });
+  }
+  if (own == servers.end())
+    throw InputError(fmt::format("--serve {} is none of the servers in KESTREL_POOL", listen.name()));
+  return *own;
+}
+
+void require_route_ports(const std::vector<ServerAddress>& servers) {
+  for (const ServerAddress& server : servers) {
+    const std::string route = server.at(server.route_port);
+    if (server.route_port >= 1 && server.route_port <= UINT16_MAX &&
+        std::ranges::count(servers, route, &ServerAddress::name) == 0)
+      continue;
+    throw InputError(
+        fmt::format("the servers cannot reach {0} at port {1}; give another in KESTREL_POOL, as {0}/PORT",
+                    server.name(), server.route_port));
+  }
+}
+
+std::string server_program() {
+  // Debian puts it where only root's PATH looks.
+  for (const char* name : {"nats-server", "/usr/sbin/nats-server"}) {
+    if (const std::string file = provenance::on_path(name);
+        file.find('/') != std::string::npos && provenance::can_run(file))
+      return fs::absolute(file);
+  }
+  throw InputError("--serve needs the program nats-server; install the package of that name");
+}
+
+}  // namespace
+
+Server::Server(const Settings& settings, const ServerAddress& listen, fs::path folder)
+    : all_(settings.servers),
+      listen_(listen),
+      own_(entry_for(all_, listen)),
+      folder_(std::move(folder)),
+      program_(server_program()) {
+  if (all_.size() > 1) require_route_ports(all_);
+}
+
+// Whatever is not named here is off: monitoring, gateways, leaf nodes, MQTT and WebSocket.
+std::string Server::configuration() const {
+  constexpr std::string_view kTls =
+      R"(tls { cert_file: "certificate.pem", key_file: "key.pem", ca_file: "authority.pem", verify: true, timeout: 5 })";
+  std::string text = fmt::format(R"(server_name: "{}"
+listen: "{}"
+{}
+max_payload: {}
+ping_interval: "2s"
+write_deadline: "2s"
+jetstream {{ store_dir: ".", max_memory_store: 1MB }}
+)",
+                                 own_.name(), listen_.name(), kTls, kLongestMessage);
+  if (all_.size() == 1) return text;
+  std::vector<std::string> routes;
+  routes.reserve(all_.size());
+  for (const ServerAddress& server : all_)
+    routes.push_back(fmt::format("\"nats://{}\"", server.at(server.route_port)));
+  return text + fmt::format(R"(cluster {{
+  name: kestrel
+  listen: "{}"
+  advertise: "{}"
+  no_advertise: true
+  routes: [{}]
+  {}
+}}
+)",
+                            listen_.at(own_.route_port), own_.at(own_.route_port), fmt::join(routes, ", "),
+                            kTls);
+}
+
+void Server::start(const Credentials& credentials) {
+  stop();
+  fs::create_directories(folder_);
+  fs::permissions(folder_, fs::perms::owner_all);
+  vehicle::write_text(folder_ / "authority.pem", credentials.authority);
+  vehicle::write_text(folder_ / "certificate.pem", credentials.certificate);
+  vehicle::write_text(folder_ / "key.pem", credentials.key);
+  fs::permissions(folder_ / "key.pem", fs::perms::owner_read | fs::perms::owner_write);
+  vehicle::write_text(folder_ / "server.conf", configuration());
+  const fs::path log = folder_ / "server.log";
+  if (fs::exists(log)) fs::rename(log, folder_ / "earlier.log");
+  const os::Fd output(os::checked(::open(log.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600), log.c_str()));
+  process_ = os::Child("nats-server", [&] {
+    fs::current_path(folder_);
+    ::setenv("TMPDIR", folder_.c_str(), 1);
+    ::unsetenv("KESTREL_TOKEN");
+    for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) ::dup2(output.get(), descriptor);
+    return os::checked(::execl(program_.c_str(), "nats-server", "-c", "server.conf", nullptr),
+                       program_.c_str());
+  });
+  for (;; std::this_thread::sleep_for(20ms)) {
+    const bool ended = has_ended();
+    std::string said = vehicle::read_text(log);
+    if (ended) {
+      while (said.ends_with('\n')) said.pop_back();
+      throw InputError(fmt::format("the server did not start; {} ends with: {}", log.string(),
+                                   said.substr(said.rfind('\n') + 1)));
+    }
+    const auto says = [&](const char* words) { return said.find(words) != std::string::npos; };
+    if (says("Listening for client connections") &&
+        (all_.size() == 1 || says("Listening for route connections")))
+      return;
+  }
+}
+
+void Server::stop() {
+  constexpr int kPatienceMs = 5000;
+  if (!has_ended()) {
+    ::kill(process_.pid(), SIGINT);
+    pollfd ended{process_.descriptor(), POLLIN, 0};
+    ::poll(&ended, 1, kPatienceMs);
+  }
+  process_ = {};
+}
+
+}  // namespace kestrel::pool

@@ -1,0 +1,170 @@
+#include "pool/store.hpp"
+
+#include <fmt/format.h>
+
+#include "pool/files.hpp"
+
+namespace kestrel::pool {
+namespace {
+
+constexpr StreamShape kJobs{"JOBS", "jobs.*"};
+constexpr StreamShape kWork{"WORK", "work.>"};
+constexpr StreamShape kKept{"KEPT", "kept.>"};
+// For a job whose submitter never comes back.
+constexpr std::chrono::days kLongestKept{7};
+constexpr std::size_t kPartBytes = 256 << 10;
+// Messages that are sent before an answer is waited for.
+constexpr std::size_t kWindow = 256;
+
+std::vector<std::string> parts_of(const std::string& job, const File& file) {
+  std::vector<std::string> subjects;
+  for (std::size_t part = 0; part * kPartBytes < file.bytes; ++part)
+    subjects.push_back(fmt::format("kept.{}.file.{}.{}", job, file.sha256, part));
+  return subjects;
+}
+
+std::string outcome_subject(const std::string& job, const auto& item) {
+  return fmt::format("kept.{}.outcome.{}", job, item);
+}
+std::string tries_subject(const std::string& job, std::uint64_t item) {
+  return fmt::format("kept.{}.tries.{}", job, item);
+}
+std::string task_subject(const Posting& posting, const auto& item) {
+  return fmt::format("work.{}.{}.{}", posting.id, posting.queue, item);
+}
+
+}  // namespace
+
+bool is_name(std::string_view text) {
+  return !text.empty() && text.size() <= 64 &&
+         text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
+void Store::create_if_absent(int replicas) {
+  // The jobs come last, so whoever can read them finds the rest.
+  for (const StreamShape& stream : {kKept, kWork, kJobs}) {
+    if (!engine_.has_stream(stream)) engine_.add_stream(stream, replicas, kLongestKept);
+  }
+}
+
+std::vector<Posting> Store::postings() {
+  std::vector<Posting> all;
+  for (const std::string& subject : engine_.list(kJobs, kJobs.subjects)) {
+    if (auto found = posting(subject.substr(subject.find('.') + 1))) all.push_back(std::move(*found));
+  }
+  return all;
+}
+
+std::optional<Posting> Store::posting(const std::string& job) {
+  const std::optional<std::string> text = is_name(job) ? engine_.get(kJobs, "jobs." + job) : std::nullopt;
+  std::optional<Posting> found = text ? parse_as<Posting>(*text) : std::nullopt;
+  return found && found->id == job && is_name(found->queue) ? found : std::nullopt;
+}
+
+void Store::post(const Posting& posting) { engine_.put("jobs." + posting.id, text_of(posting)); }
+
+void Store::stop(Posting posting, const std::string& why) {
+  posting.stopped = why;
+  post(posting);
+  close_queue(posting);
+}
+
+void Store::remove(const Posting& posting) {
+  engine_.purge(kKept, fmt::format("kept.{}.>", posting.id));
+  engine_.purge(kJobs, "jobs." + posting.id);
+  if (!posting.queue.empty()) close_queue(posting);
+}
+
+void Store::put_files(const std::string& job, std::span<const File> files,
+                      const std::function<std::string(const File&)>& contents) {
+  const std::vector<std::string> listed = engine_.list(kKept, fmt::format("kept.{}.file.>", job));
+  std::set<std::string> held(listed.begin(), listed.end());
+  for (const File& file : files) {
+    std::string bytes;
+    const std::vector<std::string> parts = parts_of(job, file);
+    for (std::size_t part = 0; part < parts.size(); ++part) {
+      if (!held.insert(parts[part]).second) continue;
+      if (bytes.empty()) bytes = contents(file);
+      engine_.put(parts[part], std::string_view(bytes).substr(part * kPartBytes, kPartBytes));
+    }
+  }
+}
+
+std::string Store::get_file(const std::string& job, const File& file,
+                            const std::function<void()>& meanwhile) {
+  std::string bytes;
+  for (const std::string& part : parts_of(job, file)) {
+    meanwhile();
+    bytes += engine_.get(kKept, part).value_or("");
+  }
+  if (sha256_of(bytes) != file.sha256) throw Unavailable("the pool has lost a file of the job");
+  return bytes;
+}
+
+void Store::open_queue(const Posting& posting) {
+  engine_.add_consumer(kWork, posting.queue, task_subject(posting, "*"), kLease, kLongestKept);
+}
+
+void Store::enqueue(const Posting& posting, std::span<const Task> tasks) {
+  for (std::size_t sent = 0; const Task& task : tasks) {
+    const bool wait = ++sent % kWindow == 0 || sent == tasks.size();
+    (engine_.*(wait ? &Connection::put : &Connection::announce))(task_subject(posting, task.item),
+                                                                 text_of(task));
+  }
+}
+
+void Store::close_queue(const Posting& posting) {
+  engine_.purge(kWork, task_subject(posting, "*"));
+  engine_.delete_consumer(kWork, posting.queue);
+}
+
+std::optional<Backlog> Store::backlog(const Posting& posting) {
+  return engine_.backlog(kWork, posting.queue);
+}
+
+Subscription Store::tasks_of(const Posting& posting) { return engine_.pull_from(kWork, posting.queue); }
+
+void Store::put_outcome(const std::string& job, const Outcome& outcome) {
+  engine_.put(outcome_subject(job, outcome.item), text_of(outcome));
+}
+
+bool Store::has_outcome(const std::string& job, std::uint64_t item) {
+  return engine_.get(kKept, outcome_subject(job, item)).has_value();
+}
+
+std::vector<std::uint64_t> Store::items_with_outcomes(const std::string& job) {
+  std::vector<std::uint64_t> items;
+  for (const std::string& subject : engine_.list(kKept, outcome_subject(job, "*")))
+    items.push_back(std::stoull(subject.substr(subject.rfind('.') + 1)));
+  return items;
+}
+
+void Store::read_outcomes(const std::string& job, std::span<const std::uint64_t> items,
+                          const std::function<void(std::string_view)>& take) {
+  for (std::size_t first = 0; first < items.size(); first += kWindow) {
+    std::vector<std::string> subjects;
+    for (const std::uint64_t item : items.subspan(first, std::min(kWindow, items.size() - first)))
+      subjects.push_back(outcome_subject(job, item));
+    const std::vector<std::string> texts = engine_.get_some(kKept, subjects);
+    if (texts.empty()) return;
+    for (const std::string& text : texts) take(text);
+  }
+}
+
+Subscription Store::new_outcomes(const std::string& job) { return engine_.listen(outcome_subject(job, "*")); }
+
+Subscription Store::new_postings() { return engine_.listen(kJobs.subjects); }
+
+Tries Store::tries(const std::string& job, std::uint64_t item) {
+  return parse_as<Tries>(engine_.get(kKept, tries_subject(job, item)).value_or("")).value_or(Tries{});
+}
+
+void Store::put_tries(const std::string& job, std::uint64_t item, const Tries& tries) {
+  engine_.put(tries_subject(job, item), text_of(tries));
+}
+
+void Store::forget(const std::string& job, std::uint64_t item) {
+  engine_.purge(kKept, fmt::format("kept.{}.*.{}", job, item));
+}
+
+}  // namespace kestrel::pool

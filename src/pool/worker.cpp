@@ -1,0 +1,286 @@
+#include "pool/worker.hpp"
+
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "pool/job_copy.hpp"
+#include "pool/roster.hpp"
+#include "pool/turn.hpp"
+#include "provenance/provenance.hpp"
+
+namespace kestrel::pool {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+// A task is given up after its first try and this many more.
+constexpr std::size_t kMostRetries = 4;
+// While a job's tasks are shorter than this, each core has its next one fetched ahead. Longer ones would only
+// be kept from idle machines.
+constexpr auto kShortTask = 1s;
+constexpr auto kEmptyQueuePause = 200ms;
+constexpr std::uintmax_t kLeastFreeBytes = 256 << 20;
+
+// The worker lets go of a task, through no fault of the task's.
+struct LetGo {};
+
+struct Assignment {
+  Assignment(Store store, const Posting& latest, const fs::path& folder)
+      : posting(latest), copy(store, latest, folder) {}
+
+  Posting posting;
+  JobCopy copy;
+  bool withdrawn = false;
+  std::string refusal;
+  int lanes = 0;
+  bool short_tasks = false;
+  bool was_empty = true;
+  Clock::time_point next_fetch{};
+};
+
+// A lane is a thread that takes one task at a time from its queue to its outcome. There are two for each
+// core, so that a core need not wait for the network.
+class Worker {
+ public:
+  Worker(Connection& connection, const WorkerOptions& options, const std::atomic<bool>& stopping)
+      : connection_(connection),
+        store_(connection),
+        options_(options),
+        stopping_(stopping),
+        cores_{options.cores} {
+    heartbeat_.name = fmt::format("{}:{}", host_name(), options.folder.string());
+    heartbeat_.version = provenance::version();
+    heartbeat_.build = shard::this_program();
+    heartbeat_.cores = options.cores;
+    fs::remove_all(options.folder / "jobs");
+  }
+
+  void run() {
+    std::vector<std::jthread> threads;
+    threads.emplace_back([this] { follow_postings(); });
+    for (int lane = 0; lane < 2 * options_.cores; ++lane) threads.emplace_back([this] { run_lane(); });
+    bool was_connected = true;
+    for (Clock::time_point due; !stopping_; std::this_thread::sleep_for(100ms)) {
+      check_disk();
+      if (Clock::now() < due) continue;
+      due = Clock::now() + kHeartbeatPeriod;
+      const bool connected = attempt([&] { send_heartbeat(connection_, heartbeat()); });
+      if (std::exchange(was_connected, connected) != connected)
+        fmt::print(stderr, "{}\n",
+                   connected ? "back in the pool" : "no server of the pool answers; still trying");
+    }
+  }
+
+ private:
+  Heartbeat heartbeat() {
+    const std::scoped_lock lock(mutex_, cores_.mutex);
+    Heartbeat now = heartbeat_;
+    now.running = cores_.taken;
+    now.busy_s = cores_.spent.count();
+    for (const auto& [id, job] : jobs_) {
+      if (!job->refusal.empty()) now.refusals[job->posting.queue] = job->refusal;
+    }
+    return now;
+  }
+
+  // A run that cannot write would be reported as a failure of the vehicle, so none may come near to that.
+  void check_disk() {
+    const std::string trouble =
+        is_nearly_full(options_.folder)
+            ? fmt::format("its disk is full: under {} MiB is free", kLeastFreeBytes >> 20)
+            : "";
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(heartbeat_.trouble, trouble) != trouble)
+      fmt::print(stderr, "{}: {}\n", options_.folder.string(),
+                 trouble.empty() ? "its disk has room again" : trouble);
+  }
+
+  void follow_postings() {
+    Subscription changes = store_.new_postings();
+    while (!stopping_) {
+      if (options_.replicas != 0) attempt([&] { store_.create_if_absent(options_.replicas); });
+      const bool answered = attempt([&] { adopt(store_.postings()); });
+      changes.next(answered ? 1000ms : 200ms);
+    }
+  }
+
+  void adopt(const std::vector<Posting>& postings) {
+    std::map<std::string, std::shared_ptr<Assignment>> before;  // which ends after the lock does
+    const std::lock_guard lock(mutex_);
+    before.swap(jobs_);
+    for (const Posting& posting : postings) {
+      if (!posting.stopped.empty()) continue;
+      const auto known = before.extract(posting.id);
+      auto& job = jobs_[posting.id];
+      job = known ? known.mapped()
+                  : std::make_shared<Assignment>(store_, posting, options_.folder / "jobs" / unique_name());
+      if (known && job->posting.queue == posting.queue) continue;
+      job->posting = posting;
+      job->refusal.clear();
+      if (!known) fmt::print(stderr, "job {}: {}\n", posting.id, posting.title);
+      if (posting.build != heartbeat_.build) refuse(*job, refusal_of(heartbeat_, posting));
+    }
+    for (const auto& [id, job] : before) job->withdrawn = true;
+    changed_.notify_one();
+  }
+
+  static void refuse(Assignment& job, const std::string& why) {
+    if (std::exchange(job.refusal, why).empty())
+      fmt::print(stderr, "job {} cannot run on this machine: {}\n", job.posting.id, why);
+  }
+
+  void run_lane() {
+    std::map<std::string, Subscription> queues;
+    for (std::unique_lock lock(mutex_); !stopping_;) {
+      std::erase_if(queues, [&](const auto& queue) {
+        return std::ranges::none_of(
+            jobs_, [&](const auto& job) { return job.second->posting.queue == queue.first; });
+      });
+      const std::shared_ptr<Assignment> job = choose();
+      if (!job) {
+        changed_.wait_for(lock, kEmptyQueuePause);
+        continue;
+      }
+      const Posting posting = job->posting;
+      ++job->lanes;
+      ++busy_lanes_;
+      // One lane is enough to ask a queue that was empty.
+      if (job->was_empty) job->next_fetch = Clock::now() + kEmptyQueuePause;
+      lock.unlock();
+      std::optional<Message> message;
+      attempt([&] {
+        if (!queues.contains(posting.queue)) queues.emplace(posting.queue, store_.tasks_of(posting));
+        message = queues.at(posting.queue).fetch();
+      });
+      const std::optional<Task> task = message ? parse_as<Task>(message->text()) : std::nullopt;
+      lock.lock();
+      job->was_empty = !task;
+      job->next_fetch = Clock::now() + (task ? 0ms : kEmptyQueuePause);
+      if (task) {
+        const auto held = heartbeat_.tasks[posting.id].insert(task->item);
+        changed_.notify_one();
+        lock.unlock();
+        handle(*job, posting.id, *task, *message);
+        lock.lock();
+        heartbeat_.tasks[posting.id].erase(held);
+        if (heartbeat_.tasks[posting.id].empty()) heartbeat_.tasks.erase(posting.id);
+      }
+      --job->lanes;
+      --busy_lanes_;
+    }
+  }
+
+  // Jobs share the cores equally.
+  [[nodiscard]] std::shared_ptr<Assignment> choose() const {
+    std::shared_ptr<Assignment> best;
+    if (!heartbeat_.trouble.empty()) return best;
+    for (const auto& [id, job] : jobs_) {
+      const bool ready = job->refusal.empty() && Clock::now() >= job->next_fetch;
+      if (ready && (!best || std::tie(job->lanes, job->next_fetch) < std::tie(best->lanes, best->next_fetch)))
+        best = job;
+    }
+    return best && (busy_lanes_ < options_.cores || best->short_tasks) ? best : nullptr;
+  }
+
+  void handle(Assignment& job, const std::string& id, const Task& task, const Message& message) {
+    Clock::time_point renewed = Clock::now();
+    const std::function<void()> keep_lease = [&] {
+      if (const std::lock_guard lock(mutex_);
+          stopping_ || job.withdrawn || !job.refusal.empty() || !heartbeat_.trouble.empty())
+        throw LetGo();
+      if (Clock::now() - renewed < kHeartbeatPeriod) return;
+      renewed = Clock::now();
+      if (connection_.connected()) message.still_working();
+    };
+    const auto insist = [&](const auto& call) {
+      for (; !attempt(call); std::this_thread::sleep_for(100ms)) keep_lease();
+    };
+    std::optional<Tries> earlier;  // once this try has been noted after them
+    const auto note_try = [&](const std::string& cause) {
+      Tries tries = earlier.value();
+      if (!cause.empty()) tries.push_back(fmt::format("{}: {}", heartbeat_.name, cause));
+      store_.put_tries(id, task.item, tries);
+    };
+    std::string failure;
+    try {
+      Outcome outcome{task.item, {}};
+      std::optional<Turn> alone;
+      // A first try is not noted, which saves nearly all tasks two round trips.
+      if (task.again || message.redelivered()) {
+        bool finished = false;
+        insist([&] { finished = store_.has_outcome(id, task.item); });
+        if (finished) return message.acknowledge();
+        insist([&] { outcome.tries = store_.tries(id, task.item); });
+        if (outcome.tries.size() < kMostRetries) {
+          // A task that kills its worker must not take the same others with it each time.
+          if (!outcome.tries.empty()) alone.emplace(suspects_, keep_lease);
+          earlier = std::exchange(outcome.tries, {});
+          insist([&] { note_try("the worker died or was cut off"); });
+        }
+      }
+      if (outcome.tries.empty()) outcome.result = perform(job, task.item, keep_lease);
+      insist([&] { store_.put_outcome(id, outcome); });
+      return message.acknowledge();
+    } catch (const RunnerFailed& error) {
+      failure = error.what();
+      fmt::print(stderr, "job {}, task {}: {}\n", id, task.item, failure);
+    } catch (const Refused& error) {
+      const std::lock_guard lock(mutex_);
+      refuse(job, error.what());
+    } catch (const Unavailable&) {
+      std::this_thread::sleep_for(kEmptyQueuePause);
+    } catch (const LetGo&) {
+    }
+    if (earlier) attempt([&] { note_try(failure); });
+    message.give_back();
+  }
+
+  Json perform(Assignment& job, std::uint64_t item, const std::function<void()>& keep_lease) {
+    const Clock::time_point fetched = Clock::now();
+    const Turn core(cores_, [&] {
+      keep_lease();
+      if (Clock::now() - fetched < 3 * kShortTask) return;
+      const std::lock_guard lock(mutex_);
+      job.short_tasks = false;
+      throw LetGo();
+    });
+    Json result = job.copy.perform(item, [&] {
+      check_disk();
+      keep_lease();
+    });
+    const std::lock_guard lock(mutex_);
+    job.short_tasks = core.length() < kShortTask;
+    ++heartbeat_.finished;
+    return result;
+  }
+
+  Connection& connection_;
+  Store store_;
+  const WorkerOptions& options_;
+  const std::atomic<bool>& stopping_;
+  Turn::Limit cores_;
+  Turn::Limit suspects_;
+
+  std::mutex mutex_;  // for the rest, and for each Assignment but its copy
+  std::condition_variable changed_;
+  Heartbeat heartbeat_;
+  std::map<std::string, std::shared_ptr<Assignment>> jobs_;
+  int busy_lanes_ = 0;
+};
+
+}  // namespace
+
+bool is_nearly_full(const fs::path& folder) {
+  std::error_code gone;
+  const fs::space_info space = fs::space(folder, gone);
+  return gone || space.available < kLeastFreeBytes;
+}
+
+void work(Connection& connection, const WorkerOptions& options, const std::atomic<bool>& stopping) {
+  Worker(connection, options, stopping).run();
+}
+
+}  // namespace kestrel::pool

@@ -1,0 +1,23 @@
+// Runs the pool's tasks on this machine's cores.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "pool/connection.hpp"
+
+namespace kestrel::pool {
+
+struct WorkerOptions {
+  std::filesystem::path folder;  // absolute
+  int cores = 1;
+  int replicas = 0;  // if it is this machine that creates the streams: the number of servers
+};
+
+// Whether the disk has so little room left that a run might fail for want of it.
+bool is_nearly_full(const std::filesystem::path& folder);
+
+// Until `stopping` is set. It then gives its tasks back.
+void work(Connection& connection, const WorkerOptions& options, const std::atomic<bool>& stopping);
+
+}  // namespace kestrel::pool

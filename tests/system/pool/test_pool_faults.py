@@ -1,0 +1,62 @@
+"""A campaign on three servers gives one machine's results, whichever machines die, pause or are cut off."""
+
+import json
+import os
+import signal
+
+import pytest
+from pools import Rig, can_make_networks, items_done, results_of
+from running import eventually
+
+
+@pytest.mark.parametrize("fault", ["death", "pause", "cut"])
+def test_a_task_that_was_on_a_failed_server_runs_elsewhere_and_counts_once(make_pool, fault):
+    pool = make_pool(3, network=fault == "cut" or can_make_networks())
+    machines = {machine.name: machine.start() for machine in pool.servers}
+    rig = Rig(pool, 12)
+    rig.hold(2, 11)
+    submit = rig.submit()
+    victim = machines[rig.await_start(2)]
+    {"death": victim.die, "pause": victim.pause, "cut": lambda: victim.link("down")}[fault]()
+    rig.hold(11)
+    assert rig.await_start(2, times=2) != victim.name
+    {"death": victim.start, "pause": victim.resume, "cut": lambda: victim.link("up")}[fault]()
+    rig.hold()
+    rig.expect_one_machines_results(submit)
+
+
+def test_a_run_whose_node_is_killed_from_outside_is_run_again(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    rig = Rig(pool, 4)
+    rig.hold(2)
+    submit = rig.submit()
+    rig.await_start(2)
+    (pids,) = machine.folder.glob("jobs/*/scratch/running-*/pids.json")
+    os.kill(json.loads(pids.read_text())["b"], signal.SIGKILL)
+    rig.hold()
+    rig.expect_one_machines_results(submit)
+    assert len(rig.machines_of(2)) == 2
+
+
+@pytest.mark.parametrize("disk", ["kept", "lost"])
+def test_the_loss_of_the_quorum_and_then_of_every_machine_costs_only_time(make_pool, tmp_path, disk):
+    pool = make_pool(3, network=can_make_networks())
+    campaign = "campaign", "--protocol", "totcan", "--seeds", 100, "--examples", 1
+    for machine in pool.servers:
+        machine.start(cores=0)
+    assert pool.kestrel(*campaign, "--jobs", 2, "--out", "alone").returncode == 1
+    worker = pool.add_machine().start()
+    submit = pool.submit(*campaign, "--out", "pooled")
+    eventually(lambda: len(items_done(tmp_path / "pooled")) >= 10, "some results", 300)
+    for machine in pool.servers[:2]:
+        machine.die(disk)
+    submit.says("the pool's servers have no quorum; waiting")
+    status = pool.kestrel("pool", "status")
+    assert status.returncode == 2 and status.stdout.count("no answer") == 2 and "no quorum" in status.stdout
+    for machine in pool.servers[2], worker:
+        machine.die(disk)
+    for machine in pool.servers:
+        machine.start()
+    submit.wait(1)
+    assert results_of(tmp_path / "pooled") == results_of(tmp_path / "alone")
