@@ -5,6 +5,7 @@
 #include "record/history_filter.hpp"
 #include "record/json_lines.hpp"
 #include "record/reader.hpp"
+#include "record/scarce_lines.hpp"
 
 namespace kestrel::cli {
 namespace {
@@ -28,8 +29,9 @@ class HistoryCommand final : public Command {
     const record::HistoryQuery query = chosen_query(vehicle);
     record::HistoryPrinter printer(vehicle, stdout);
     record::HistoryFilter filter(vehicle, query, printer);
+    record::ScarceLines whole(directory_, filter);
     // From the start, since the record says only once which life a node is in.
-    reader.replay(filter, {.attempts = false, .to = query.to});
+    reader.replay(whole, {.attempts = false, .to = query.to});
     printer.flush();
     remark_if_cut_short(reader);
     return kExitOk;

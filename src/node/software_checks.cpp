@@ -17,6 +17,19 @@ Claim& Software::claim(Claim::Kind kind, std::string_view text) {
 
 void Software::tell(Claim::Kind news) { claim(news, {}).at = true_time(); }
 
+void Software::tell_holdings() {
+  for (const record::Holding& one : holdings_.news) {
+    claims_.push_back({.at = one.at,
+                       .position = one.first,
+                       .digest = one.end,
+                       .life = life_,
+                       .node = node_,
+                       .kind = Claim::Kind::holding,
+                       .holding = one.kind});
+  }
+  holdings_.news.clear();
+}
+
 // Every node looks at the same instants, so that the bus can compare them.
 void Software::look_at_clock() {
   constexpr Nanos kPeriod = std::chrono::microseconds(7001);

@@ -18,7 +18,7 @@ namespace kestrel::record {
 
 inline constexpr std::string_view kRecordFile = "record.kr";
 
-enum class ChunkKind : std::uint32_t { info, attempts, history, end, boot, lives };
+enum class ChunkKind : std::uint32_t { info, attempts, history, end, boot, lives, scarce };
 
 // Stored as it is, little-endian.
 struct ChunkHeader {

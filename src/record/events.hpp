@@ -93,6 +93,23 @@ struct Fault {
   }
 };
 
+// A change in what a computer holds of the log, other than by delivering it. Records store these kinds.
+struct Holding {
+  enum class Kind : std::uint8_t {
+    written,
+    synced,
+    dropped,    // under the user's retention limit
+    listed,     // the inventory that follows has these, which the last one may have lacked
+    unlisted,   // it lacks these, unless they are then listed again
+    inventory,  // it holds just what is listed, having started or found damage
+  };
+  Nanos at{};
+  Position first = 0;
+  Position end = 0;
+  NodeId node = 0;
+  Kind kind = Kind::written;
+};
+
 using can::Purpose;
 inline constexpr auto kPurposeNames = std::to_array<std::string_view>(
     {"data", "order", "vote", "life_sign", "membership", "repair", "disk", "transfer", "foreign"});

@@ -6,7 +6,7 @@ namespace kestrel::record {
 namespace {
 
 // The tags below these are the kinds of Event.
-enum class Tag : std::uint8_t { life = kEventNames.size(), fault, entries, reference, body };
+enum class Tag : std::uint8_t { life = kEventNames.size(), fault, entries, reference, body, holding };
 
 constexpr std::size_t kLongestBatch = 1 << 24;
 
@@ -139,6 +139,17 @@ void HistoryCodec::code_fault(Io& io, Fault& fault) {
   if (fault.node != kNoNode) check_nodes(fault.node < kMaxNodes ? only(fault.node) : 0);
 }
 
+template <class Io>
+void HistoryCodec::code_holding(Io& io, Holding& holding) {
+  code_time(io, holding.at);
+  io.plain(Column::rare, holding.kind);
+  io.plain(Column::rare, holding.node);
+  io.plain(Column::rare, holding.first);
+  io.near(Column::rare, holding.end, holding.first);
+  if (holding.kind > Holding::Kind::inventory) throw_damaged("a kind is out of range");
+  check_nodes(holding.node < kMaxNodes ? only(holding.node) : 0);
+}
+
 // Empty unless every one of those positions is known.
 std::span<HistoryEntry> HistoryCodec::known(Position first, std::size_t count) {
   const Position offset = first - known_first_;
@@ -176,6 +187,11 @@ void HistoryCodec::put(ColumnWriter& out, Fault fault) {
   code_fault(out, fault);
 }
 
+void HistoryCodec::put(ColumnWriter& out, Holding holding) {
+  out.plain(Column::tag, Tag::holding);
+  code_holding(out, holding);
+}
+
 void HistoryCodec::put(ColumnWriter& out, const Delivery& delivery) {
   std::size_t count = delivery.entries.size();
   const std::span<const HistoryEntry> earlier = known(delivery.first, count);
@@ -208,6 +224,10 @@ void HistoryCodec::get_all(ColumnReader& in, Observer& observer, std::span<const
       Batch start;
       code_life(in, start.at, start.node, start.life);
       observer.on_life(start.at, start.node, start.life);
+    } else if (tag == Tag::holding) {
+      Holding holding;
+      code_holding(in, holding);
+      observer.on_holding(holding);
     } else if (tag == Tag::fault) {
       Fault fault;
       code_fault(in, fault);

@@ -18,6 +18,7 @@ class HistoryCodec {
   void put(ColumnWriter& out, Event event);
   void put(ColumnWriter& out, const Delivery& delivery);
   void put(ColumnWriter& out, Fault fault);
+  void put(ColumnWriter& out, Holding holding);
   // `classes` renumbers the classes that faults name.
   void get_all(ColumnReader& in, Observer& observer, std::span<const int> classes = {});
 
@@ -47,6 +48,8 @@ class HistoryCodec {
   void code_entry(Io& io, Position position, HistoryEntry& entry);
   template <class Io>
   void code_fault(Io& io, Fault& fault);
+  template <class Io>
+  void code_holding(Io& io, Holding& holding);
 
   StreamState& state_of(StreamId stream);
   void check_nodes(NodeSet nodes) const;

@@ -84,6 +84,17 @@ void Sequencer::add_ahead(const Fault& fault) {
                             .kind = Kind::fault});
 }
 
+// They take no turns among the nodes' lines, so they leave the order of the history alone.
+void Sequencer::add(const Holding& holding) {
+  Turn& turn = holding_turns_.at(holding.node);
+  turn = holding.at > turn.at ? Turn{holding.at, 0} : Turn{turn.at, turn.rank + 1};
+  pending_.items.push_back({.turn = turn,
+                            .at = holding.at,
+                            .nodes = only(holding.node),
+                            .index = append(pending_.holdings, {&holding, 1}),
+                            .kind = Kind::holding});
+}
+
 void Sequencer::add(const Batch& batch, std::span<const HistoryEntry> entries) {
   if (entries.empty()) return;
   Item item{.turn = next_turn(batch.node, batch.life, batch.at),
@@ -155,7 +166,7 @@ void Sequencer::release(Nanos before) {
   // No two items share this key, so the order does not depend on who reported first.
   const auto tie_break = [this](std::uint32_t index) {
     const Item& item = pending_.items[index];
-    return std::tuple(item.nodes != 0, item.turn.rank, item.nodes);
+    return std::tuple(item.nodes != 0, item.kind != Kind::holding, item.turn.rank, item.nodes);
   };
   std::ranges::sort(order_, [&](const auto& left, const auto& right) {
     if (left.first != right.first) return left.first < right.first;
@@ -168,6 +179,7 @@ void Sequencer::release(Nanos before) {
   held_.events.clear();
   held_.entries.clear();
   held_.faults.clear();
+  held_.holdings.clear();
   held_.bodies.clear();
   rebuild_chains();
 }
@@ -189,6 +201,7 @@ void Sequencer::hold(Item item) {
   visit_bodies(item, [&](ByteSpan body) { held_.bodies.add(body); });
   if (item.kind == Kind::event) item.index = append(held_.events, {&pending_.events[item.index], 1});
   if (item.kind == Kind::fault) item.index = append(held_.faults, {&pending_.faults[item.index], 1});
+  if (item.kind == Kind::holding) item.index = append(held_.holdings, {&pending_.holdings[item.index], 1});
   if (item.kind == Kind::delivery) {
     item.index = append(held_.entries, {&pending_.entries[item.index], item.count});
   }
@@ -201,6 +214,9 @@ void Sequencer::emit(const Item& item) {
     switch (item.kind) {
       case Kind::fault:
         observer->on_fault(pending_.faults[item.index]);
+        break;
+      case Kind::holding:
+        observer->on_holding(pending_.holdings[item.index]);
         break;
       case Kind::life:
         observer->on_life(item.at, static_cast<NodeId>(std::countr_zero(item.nodes)),

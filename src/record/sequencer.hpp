@@ -33,6 +33,7 @@ class Sequencer {
   [[nodiscard]] bool follows_lines(const Fault& fault) const;
   // For one that came before the lines that have been added since.
   void add_ahead(const Fault& fault);
+  void add(const Holding& holding);
   void add(const Attempt& attempt) { attempts_.push_back(attempt); }
   void add_boot(std::span<const Attempt> attempts) {
     for (Observer* observer : observers_) observer->on_boot(attempts);
@@ -44,7 +45,7 @@ class Sequencer {
   void cut_short(Nanos at);
 
  private:
-  enum class Kind : std::uint8_t { fault, life, event, delivery };
+  enum class Kind : std::uint8_t { fault, life, event, delivery, holding };
 
   // An item's place among its node's lines.
   struct Turn {
@@ -69,6 +70,7 @@ class Sequencer {
     std::vector<Event> events;
     std::vector<HistoryEntry> entries;
     std::vector<Fault> faults;
+    std::vector<Holding> holdings;
     Bodies bodies;
   };
 
@@ -87,6 +89,7 @@ class Sequencer {
   std::vector<std::uint32_t> chains_;  // of deliveries, to find the same batch from another node
   std::vector<std::pair<Nanos, std::uint32_t>> order_;
   std::array<Turn, kMaxNodes> turns_{};
+  std::array<Turn, kMaxNodes> holding_turns_{};
   std::array<std::uint32_t, kMaxNodes> lives_{};
   std::array<Nanos, kMaxNodes> answered_at_{};  // by leaving
   std::uint32_t fault_count_ = 0;

@@ -35,6 +35,7 @@ struct Writer::State {
   void close_chunks(Nanos to) {
     write_columns(ChunkKind::attempts, to, attempt_columns);
     write_columns(ChunkKind::history, to, history_columns);
+    if (!scarce_columns.empty()) write_columns(ChunkKind::scarce, to, scarce_columns);
     file.flush();
     attempts = AttemptCodec(vehicle);
     history = HistoryCodec(vehicle);
@@ -48,6 +49,7 @@ struct Writer::State {
   HistoryCodec history{vehicle};
   ColumnWriter attempt_columns;
   ColumnWriter history_columns;
+  ColumnWriter scarce_columns;
 };
 
 Writer::Writer(const std::filesystem::path& directory, const RunInfo& info, Mode mode) {
@@ -64,6 +66,11 @@ void Writer::reserve(const Lives& lives) {
                      {reinterpret_cast<const char*>(lives.data()), sizeof lives});
 }
 
+void Writer::note_scarce(Nanos from, Nanos until) {
+  state_->scarce_columns.near(Column::tag, from, Nanos{0});
+  state_->scarce_columns.near(Column::tag, until, from);
+}
+
 Writer::~Writer() = default;
 
 void Writer::on_life(Nanos at, NodeId node, std::uint32_t life) {
@@ -77,6 +84,8 @@ void Writer::on_event(const Event& event) { state_->history.put(state_->history_
 void Writer::on_delivery(const Delivery& delivery) { state_->history.put(state_->history_columns, delivery); }
 
 void Writer::on_fault(const Fault& fault) { state_->history.put(state_->history_columns, fault); }
+
+void Writer::on_holding(const Holding& holding) { state_->history.put(state_->history_columns, holding); }
 
 void Writer::on_attempts(std::span<const Attempt> attempts) {
   constexpr std::size_t kAhead = 4;

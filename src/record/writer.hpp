@@ -24,12 +24,15 @@ class Writer final : public Observer {
   void amend(const RunInfo& info);
   // Before they begin, so that a kill cannot make a later part use their numbers again.
   void reserve(const Lives& lives);
+  // Call when the stretch begins, with kNever, and again when it ends.
+  void note_scarce(Nanos from, Nanos until);
 
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_body(ByteSpan body) override;
   void on_event(const Event& event) override;
   void on_delivery(const Delivery& delivery) override;
   void on_fault(const Fault& fault) override;
+  void on_holding(const Holding& holding) override;
   void on_attempts(std::span<const Attempt> attempts) override;
   void on_boot(std::span<const Attempt> attempts) override;
   void on_progress(Nanos at) override;

@@ -34,12 +34,13 @@ enum class FaultKind : std::uint8_t {
   wrong_plan,    // the node restarts with software that was built from another vehicle file
   plan_refused,  // it has found that out
   misled,        // the wire gave the node another frame, or verdict, than it gave most computers
+  scarce,        // disk faults have left an accepted message on f or fewer computers
 };
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
     {"crash",    "restart",    "pause",        "link_down", "bus_off",      "bus_down", "split",
      "flip",     "last_bit",   "noise",        "burst",     "babble",       "surge",    "power_cycle",
      "omission", "resume",     "disk_full",    "sync_fail", "disk_corrupt", "repair",   "leave",
-     "left",     "wrong_plan", "plan_refused", "misled"});
+     "left",     "wrong_plan", "plan_refused", "misled",    "scarce"});
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultKindNames.at(static_cast<std::size_t>(kind));
 }

@@ -70,6 +70,7 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::left:
     case FaultKind::plan_refused:
     case FaultKind::misled:
+    case FaultKind::scarce:
       break;  // not among kScenarioKinds
   }
   return {};

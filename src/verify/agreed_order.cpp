@@ -132,7 +132,7 @@ void AgreedOrder::on_view(const record::Delivery& delivery, Position position, c
     for_each_node(view.members(), [&](NodeId node) { last_view_with_[node] = position; });
     if (!context_->situation.crosswise().spent_on(position))
       membership_->on_new_view(delivery.at, lowest(delivery.nodes), position, view);
-    limits_.on_new_view(view.members(), entries());
+    limits_.on_new_view(view.members());
     context_->situation.on_new_view(view.members());
   }
   membership_->update();

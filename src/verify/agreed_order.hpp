@@ -19,7 +19,7 @@ class AgreedOrder final : public Deliveries {
 
   void on_delivery(const record::Delivery& delivery) override;
   void on_outcome(const record::Event& event, Message& message) override;
-  void on_fault(const record::Fault& fault) override { limits_.on_fault(fault, entries()); }
+  void on_fault(const record::Fault& fault) override { limits_.on_fault(fault); }
   void on_left(NodeId node) override { joined_ &= ~only(node); }
   void sweep() override;
   void end_part(bool finished) override;
@@ -47,9 +47,6 @@ class AgreedOrder final : public Deliveries {
   void judge_early_accepts(Nanos before);
   void judge_final_position(NodeId node);
   [[nodiscard]] bool had_correct_member(Nanos at) const;
-  [[nodiscard]] std::uint64_t entries() const {
-    return context_->verdict.tally.delivered + context_->verdict.tally.views;
-  }
 
   Slot* find(record::Position position) { return slots_.find(position); }
   // Null if the position has been forgotten.

@@ -20,16 +20,16 @@ std::string millis(Nanos time) {
 }
 
 CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use)
-    : vehicle(std::move(described)),
-      situation(vehicle, buses_in_use),
-      rates(vehicle),
-      load(vehicle.bit_time()),
-      format_(vehicle) {
+    : vehicle(std::move(described)), situation(vehicle, buses_in_use), rates(vehicle), format_(vehicle) {
   lives.fill(1);
   for (const Promise promise : {Promise::timeliness, Promise::membership, Promise::recovery})
     verdict[promise].waived = !vehicle.hardware.monitor;
   verdict.latency.resize(vehicle.classes.size());
   verdict.streams.resize(vehicle.streams.size());
+}
+
+void CheckContext::pass_limit(Nanos at, std::string limit) {
+  if (!verdict.passed_limit || at < verdict.passed_limit->at) verdict.passed_limit = {at, std::move(limit)};
 }
 
 void CheckContext::raise_worst(const TimedMessage& message) {

@@ -6,6 +6,7 @@
 #include "record/json_lines.hpp"
 #include "verify/load_meter.hpp"
 #include "verify/rates.hpp"
+#include "verify/scarcity.hpp"
 #include "verify/situation.hpp"
 #include "verify/verdict.hpp"
 
@@ -38,8 +39,12 @@ struct CheckContext {
 
   // Whether Timeliness is promised to a stream over all of a stretch.
   [[nodiscard]] bool timely(StreamId stream, Nanos from, Nanos to) const {
-    return vehicle.hardware.monitor && situation.timely(from, to) && rates.kept(stream, from, to);
+    return vehicle.hardware.monitor && situation.timely(from, to) && rates.kept(stream, from, to) &&
+           (!scarcity.ever() || !scarcity.excuses(from, to) ||
+            vehicle.is_protected(vehicle.streams[stream].class_index));
   }
+  // The run is past a stated limit of "always" from then on.
+  void pass_limit(Nanos at, std::string limit);
 
   ClassLatency& latencies(StreamId stream) { return verdict.latency[vehicle.streams[stream].class_index]; }
   // These take a delivery into the figures of its stream and its class.
@@ -59,6 +64,7 @@ struct CheckContext {
   vehicle::Vehicle vehicle;
   Situation situation;
   Rates rates;
+  Scarcity scarcity;
   LoadMeter load;
   std::array<std::uint32_t, kMaxNodes> lives{};
   std::vector<std::pair<StreamId, std::uint32_t>> watched;

@@ -31,6 +31,10 @@ Checker::~Checker() = default;
 
 void Checker::watch(StreamId stream, std::uint32_t n) { readings_.front()->watch(stream, n); }
 
+void Checker::tell_of_scarcity(const Scarcity::Listener& listener) {
+  for (const auto& reading : readings_) reading->tell_of_scarcity(listener);
+}
+
 void Checker::advance(Nanos to) {
   if (readings_.size() == 1 && readings_.front()->advance(to)) [[likely]]
     return;
@@ -80,6 +84,11 @@ void Checker::on_fault(const record::Fault& fault) {
   for (const auto& reading : readings_) reading->on_fault(fault);
 }
 
+void Checker::on_holding(const record::Holding& holding) {
+  advance(holding.at);
+  for (const auto& reading : readings_) reading->on_holding(holding);
+}
+
 void Checker::on_attempts(std::span<const record::Attempt> attempts) {
   for (const auto& reading : readings_) reading->on_attempts(attempts);
 }
@@ -91,6 +100,7 @@ void Checker::on_end(const record::RunEnd& end) {
 const Verdict& Checker::so_far() const { return (*std::ranges::min_element(readings_, {}, rank))->verdict(); }
 
 Verdict Checker::finish(const RecoveredLog& log) {
+  tell_of_scarcity({});
   const Reading& any = *readings_.front();
   const bool finished = any.verdict().finished;
   const Nanos end = finished ? any.verdict().end.at : std::max(progress_, any.situation().now());

@@ -6,6 +6,7 @@
 
 #include "record/observer.hpp"
 #include "verify/recovered_log.hpp"
+#include "verify/scarcity.hpp"
 #include "verify/verdict.hpp"
 
 namespace kestrel::verify {
@@ -23,12 +24,15 @@ class Checker final : public record::Observer {
 
   // Asks for Verdict::watched to have message `n` of this stream, of every life. Call before the first event.
   void watch(StreamId stream, std::uint32_t n);
+  // For the record, until finish().
+  void tell_of_scarcity(const Scarcity::Listener& listener);
 
   void on_part(const record::Part& part) override;
   void on_life(Nanos at, NodeId node, std::uint32_t life) override;
   void on_event(const record::Event& event) override;
   void on_delivery(const record::Delivery& delivery) override;
   void on_fault(const record::Fault& fault) override;
+  void on_holding(const record::Holding& holding) override;
   void on_attempts(std::span<const record::Attempt> attempts) override;
   void on_progress(Nanos at) override { progress_ = at; }
   void on_end(const record::RunEnd& end) override;

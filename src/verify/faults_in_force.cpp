@@ -133,6 +133,7 @@ void FaultsInForce::add_lasting(Health& health) const {
       health.surging |= std::uint64_t{1} << fault.class_index;
     if (fault.kind == FaultKind::disk_full || fault.kind == FaultKind::sync_fail)
       health.bad_disks |= node_of(fault);
+    if (fault.kind == FaultKind::disk_full) health.full_disks |= node_of(fault);
     if (fault.kind == FaultKind::bus_down) dead |= fault.buses;
     others |= fault.kind != FaultKind::bus_down && fault.kind != FaultKind::noise &&
               fault.kind != FaultKind::misled;

@@ -22,9 +22,10 @@ struct Health {
   NodeSet babbling = 0;
   NodeSet paused = 0;
   NodeSet misled = 0;
-  NodeSet answering = 0;         // computers that run, and are not paused or babbling
-  NodeSet passed_over = 0;       // on the one of two crosswise segments that was not kept
-  NodeSet bad_disks = 0;         // full, or failing to sync
+  NodeSet answering = 0;    // computers that run, and are not paused or babbling
+  NodeSet passed_over = 0;  // on the one of two crosswise segments that was not kept
+  NodeSet bad_disks = 0;    // full, or failing to sync
+  NodeSet full_disks = 0;
   std::uint64_t surging = 0;     // classes
   BusSet joining = 0;            // the buses that each join all correct nodes
   BusSet broken = 0;             // down or cut

@@ -14,7 +14,7 @@ void LoadMeter::add(std::span<const record::Attempt> attempts) {
   for (const record::Attempt& attempt : attempts) {
     if (attempt.start >= recent_.back().at + kSnapshotEvery) {
       recent_.push_back(
-          {attempt.start - attempt.start % kSnapshotEvery, std::ranges::max(free_from_), busy_, spent_});
+          {attempt.start - attempt.start % kSnapshotEvery, std::ranges::max(free_from_), busy_});
       if (recent_.size() > kSnapshots) recent_.pop_front();
     }
     // The segments of a cut cable carry frames at once; that time counts once.
@@ -23,18 +23,7 @@ void LoadMeter::add(std::span<const record::Attempt> attempts) {
     const Nanos start = std::max(attempt.start, free_from);
     busy_[attempt.bus][use_of(attempt)] += attempt.end - start;
     free_from = attempt.end;
-    if (attempt.end <= channel_free_from_) continue;
-    if (attempt.purpose != can::Purpose::transfer)
-      spent_ += attempt.end - std::max(start - intermission_, channel_free_from_);
-    channel_free_from_ = attempt.end;
   }
-}
-
-// Attempts come in batches, ahead of the history. Going by a snapshot gives the same answer for any batches.
-Nanos LoadMeter::spare_before(Nanos end) const {
-  const Nanos at = std::max(end - end % kSnapshotEvery - kSnapshotEvery, Nanos{0});
-  const auto after = std::ranges::lower_bound(recent_, at, {}, &Snapshot::at);
-  return at - (after != recent_.end() ? after->spent : spent_);
 }
 
 Load LoadMeter::until(Nanos end) const {

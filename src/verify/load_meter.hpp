@@ -25,26 +25,17 @@ using Load = ByBusAndUse<double>;
 
 class LoadMeter {
  public:
-  explicit LoadMeter(Nanos bit_time) : intermission_(can::kIntermissionBits * bit_time) {}
-
   void add(std::span<const record::Attempt> attempts);
   // `end` must be within two seconds of the last attempt, or after it.
   [[nodiscard]] Load until(Nanos end) const;
-  // What the channel had left for copying the log, up to a few milliseconds before that: the time of
-  // transfers, and all idle time.
-  [[nodiscard]] Nanos spare_before(Nanos end) const;
 
  private:
   struct Snapshot {
     Nanos at{};
     Nanos busy_until{};  // a frame that began before `at` may end after it
     ByBusAndUse<Nanos> busy{};
-    Nanos spent{};
   };
 
-  Nanos intermission_;
-  Nanos spent_{};  // all that was not spare
-  Nanos channel_free_from_{};
   ByBusAndUse<Nanos> busy_{};
   std::array<Nanos, kBusCount> free_from_{};
   std::deque<Snapshot> recent_{{}};  // the end of submitting is known only afterwards

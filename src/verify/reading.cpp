@@ -36,7 +36,8 @@ bool keeps_log(std::string_view protocol) { return published(protocol) == nullpt
 
 Reading::Reading(const vehicle::Vehicle& vehicle, std::string protocol)
     : protocol_(std::move(protocol)),
-      context_(vehicle, keeps_log(protocol_) ? kBothBuses : 1),
+      keeps_log_(keeps_log(protocol_)),
+      context_(vehicle, keeps_log_ ? kBothBuses : 1),
       next_sweep_(kSweepEvery) {
   const PublishedClaims* claims = published(protocol_);
   if (claims == nullptr) {
@@ -52,7 +53,8 @@ Reading::Reading(const vehicle::Vehicle& vehicle, std::string protocol)
 bool Reading::advance(Nanos to) {
   Situation& situation = context_.situation;
   for (;;) {
-    const Nanos stop = std::min({situation.next_change(), membership_.next_due(), next_sweep_});
+    const Nanos stop =
+        std::min({situation.next_change(), membership_.next_due(), refill_.next_due(), next_sweep_});
     // The choice waits for the last line of its instant, so that several cuts at once need only one.
     if (situation.crosswise().must_choose() && std::min(stop, to) > situation.now()) return false;
     situation.move_to(std::min(stop, to));
@@ -62,9 +64,12 @@ bool Reading::advance(Nanos to) {
       submits_.sweep();
       // A stretch with no lines at all needs no sweeps.
       next_sweep_ = std::max(next_sweep_, to - to % kSweepEvery - 10 * kSweepEvery) + kSweepEvery;
+    } else if (stop < std::min(situation.next_change(), membership_.next_due())) {
+      refill_.update();
     } else {
       situation.refresh();
       membership_.update();
+      refill_.update();
     }
   }
 }
@@ -75,6 +80,7 @@ std::unique_ptr<Reading> Reading::fork() {
   other->submits_ = submits_;
   other->membership_ = membership_;
   other->leavers_ = leavers_;
+  other->refill_ = refill_;
   dynamic_cast<AgreedOrder&>(*other->deliveries_) = dynamic_cast<const AgreedOrder&>(*deliveries_);
   other->next_sweep_ = next_sweep_;
   keep(0);
@@ -86,6 +92,7 @@ void Reading::keep(BusId bus) {
   context_.situation.crosswise().keep(bus);
   context_.situation.refresh();
   membership_.update();
+  refill_.update();
 }
 
 void Reading::on_part(const record::Part& part) {
@@ -125,18 +132,21 @@ void Reading::on_event(const record::Event& event) {
     situation.on_excluded(event.node);
     membership_.update();
   } else if (Message* message = submits_.on_outcome(event)) {
+    if (event.kind == record::EventKind::accept && keeps_log_) refill_.on_accept(event);
     leavers_.on_outcome(event, *message);
     deliveries_->on_outcome(event, *message);
   }
 }
 
 void Reading::on_delivery(const record::Delivery& delivery) {
+  if (keeps_log_) refill_.on_delivery(delivery);
   leavers_.on_delivery(delivery);
   deliveries_->on_delivery(delivery);
 }
 
 void Reading::on_fault(const record::Fault& fault) {
   using vehicle::FaultKind;
+  if (fault.kind == FaultKind::scarce) return refill_.on_scarce_line(fault);
   if (fault.kind == FaultKind::omission) ++context_.verdict.tally.omissions;
   if (fault.kind == FaultKind::misled) ++context_.verdict.tally.misled;
   if (fault.kind == FaultKind::power_cycle) end_part(fault.at);
@@ -151,6 +161,7 @@ void Reading::on_fault(const record::Fault& fault) {
   context_.situation.on_fault(fault);
   deliveries_->on_fault(fault);
   membership_.on_fault(fault);
+  if (keeps_log_) refill_.on_fault(fault);
 }
 
 // A resume begins with a power cycle, which must not excuse what the part before it left undone.
@@ -193,6 +204,7 @@ void Reading::finish(Nanos end, const RecoveredLog& log) {
   verdict[Promise::durability].tested = verdict.had_disks && tally.accepted != 0;
   verdict[Promise::membership].tested |= situation.time_guarded() >= context_.vehicle.bound.grace();
   verdict.load = context_.load.until(verdict.end.submits_end);
+  verdict.refills.scarce = context_.scarcity.time_before(situation.now());
   verdict.quorum_lost_at = situation.quorum_lost_at();
   verdict.beyond_bound = situation.beyond_bound();
   if (situation.now() > Nanos{0}) {

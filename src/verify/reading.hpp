@@ -6,6 +6,7 @@
 #include "verify/deliveries.hpp"
 #include "verify/leavers.hpp"
 #include "verify/membership.hpp"
+#include "verify/refill.hpp"
 
 namespace kestrel::verify {
 
@@ -20,11 +21,13 @@ class Reading {
   std::unique_ptr<Reading> fork();
 
   void watch(StreamId stream, std::uint32_t n) { context_.watched.emplace_back(stream, n); }
+  void tell_of_scarcity(Scarcity::Listener listener) { context_.scarcity.listener = std::move(listener); }
   void on_part(const record::Part& part);
   void on_life(NodeId node, std::uint32_t life);
   void on_event(const record::Event& event);
   void on_delivery(const record::Delivery& delivery);
   void on_fault(const record::Fault& fault);
+  void on_holding(const record::Holding& holding) { refill_.on_holding(holding); }
   void on_attempts(std::span<const record::Attempt> attempts);
   void on_end(const record::RunEnd& end);
   void finish(Nanos end, const RecoveredLog& log);
@@ -38,10 +41,12 @@ class Reading {
   void keep(BusId bus);
 
   std::string protocol_;
+  bool keeps_log_;
   CheckContext context_;
   Submits submits_{context_};
   Membership membership_{context_};
   Leavers leavers_{context_, submits_};
+  Refill refill_{context_};
   std::unique_ptr<Deliveries> deliveries_;
   Nanos next_sweep_;
 };

@@ -26,6 +26,7 @@ Situation::Situation(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
       faults_(vehicle, buses_in_use),
       buses_{BusWindow(vehicle), BusWindow(vehicle)},
       behind_(vehicle),
+      spare_(vehicle),
       grace_(vehicle.bound.grace()),
       own_grace_(vehicle.bound.grace()),
       removal_grace_(vehicle.bound.grace()) {
@@ -69,7 +70,8 @@ void Situation::on_attempts(std::span<const record::Attempt> attempts) {
                    attempt.senders,
                    attempt.bus,
                    attempt.error != record::WireError::none,
-                   attempt.accepted && !copy};
+                   attempt.accepted && !copy,
+                   SpareCapacity::use_of(attempt)};
     frames_.push_back(last_frame_);
   }
   next_change_ = std::min(next_change_, next_telling_frame());
@@ -79,6 +81,7 @@ void Situation::take_frames() {
   for (; frames_taken_ < frames_.size() && frames_[frames_taken_].end <= now_; ++frames_taken_) {
     const Frame& frame = frames_[frames_taken_];
     if (frame.kept) behind_.on_frame(frame.start, frame.end, frame.senders);
+    spare_.on_frame(frame.start, frame.end, frame.senders, frame.use, health_);
     const bool of_outcasts = frame.senders != 0 && (frame.senders & ~outcasts()) == 0;
     if (!of_outcasts) buses_[frame.bus].add_attempt(frame.end, frame.senders, frame.failed);
   }
@@ -121,6 +124,7 @@ void Situation::on_excluded(NodeId node) {
 
 void Situation::on_new_view(NodeSet members) {
   take_frames();
+  spare_.on_removed(now_, view_ & ~members & ~wronged_);
   view_ = members;
   put_out_ |= ~members;
   refresh();
@@ -270,6 +274,8 @@ void Situation::refresh() {
   const bool cannot_restart = must_restart && std::popcount(health_.correct & writable) < copies;
   removal_clock_.runs = !outage && !quorum_lost_at_;
   rejoin_clock_.runs = removal_clock_.runs && !cannot_restart;
+  const NodeSet joining = faulted_ ? health_.correct & ~conditions.entitled : 0;
+  spare_.follow(now_, health_, !outage && majority(health_.connected, computers_), joining, !stands);
   timeline_.set(now_, conditions);
   timeline_.forget_before(remembered_from());
 }

@@ -8,6 +8,7 @@
 #include "verify/faults_in_force.hpp"
 #include "verify/grace.hpp"
 #include "verify/link.hpp"
+#include "verify/spare_capacity.hpp"
 #include "verify/timeline.hpp"
 #include "verify/verdict.hpp"
 
@@ -61,7 +62,12 @@ class Situation {
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] const Health& health() const { return health_; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
-  [[nodiscard]] NodeSet overdue() const { return overdue_; }
+  [[nodiscard]] NodeSet needlessly_out() const { return wronged_ | overdue_; }
+  // The spare capacity's time so far.
+  Nanos spare_time() {
+    take_frames();
+    return spare_.before(now_);
+  }
   [[nodiscard]] NodeSet view() const { return view_; }
   // When the node delivered its joining view, unless it has since crashed or reported `excluded`.
   [[nodiscard]] std::optional<Nanos> member_since(NodeId node) const {
@@ -103,6 +109,7 @@ class Situation {
     BusId bus = 0;
     bool failed = false;
     bool kept = false;  // by some receiver; only on the first of its lines, if both buses carried it
+    SpareCapacity::Use use{};
   };
 
   void take_frames();
@@ -130,6 +137,7 @@ class Situation {
   std::size_t frames_taken_ = 0;
   Frame last_frame_;
   Behind behind_;
+  SpareCapacity spare_;
   Health health_;
   Timeline timeline_;
   NodeSet view_ = 0;

@@ -124,12 +124,20 @@ std::string figures_text(const record::RunInfo& info, const Verdict& verdict) {
   }
   text += fmt::format("  views     {}; ", tally.views);
   text += verdict.max_removal > Nanos{0} ? "slowest removal " + millis(verdict.max_removal)
-                                         : "no node was removed while it was still faulty";
+                                         : "no failed node was removed";
   if (verdict.max_removal > verdict.max_owed_removal) {
     text += ", of a babbler, which has no time limit";
   } else if (verdict.max_removal_paused > Nanos{0}) {
     text += fmt::format(", {} of it in an outage or without a quorum", millis(verdict.max_removal_paused));
   }
+  if (const Refills& refills = verdict.refills; refills.replaced != 0) {
+    text += fmt::format("\n  disks     {} replaced, and {} of those refilled before the run ended",
+                        refills.replaced, refills.whole);
+    if (refills.whole != 0) text += "; the slowest took " + millis(refills.slowest);
+  }
+  if (verdict.refills.scarce != Nanos{0})
+    text += fmt::format("\n  scarce    for {}, an accepted message was on f or fewer computers",
+                        millis(verdict.refills.scarce));
   text += "\n\n";
   constexpr std::string_view kRow = "  {:<14} {:>11} {:>11} {:>11} {:>14} {:>11}\n";
   text += fmt::format(kRow, "delivery time", "median", "99%", "worst", "worst in bound", "deadline");
@@ -261,6 +269,12 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
                {"max_clock_error_us", micros(verdict.max_clock_error)},
                {"max_removal_us", micros(verdict.max_removal)},
                {"max_removal_within_bound_us", micros(verdict.max_removal_within_bound)}};
+  summary["refills"] = {{"replaced", verdict.refills.replaced},
+                        {"whole", verdict.refills.whole},
+                        {"slowest_us", micros(verdict.refills.slowest)},
+                        {"scarce_us", micros(verdict.refills.scarce)}};
+  const auto& passed = verdict.passed_limit;
+  summary["passed_limit"] = passed ? Json{{"t", micros(passed->at)}, {"limit", passed->limit}} : Json();
   add_latency(summary, info.vehicle, verdict);
   for (std::size_t bus = 0; bus < kBusCount; ++bus) {
     summary["bus_load"][kBusNames[bus]] = rounded(total(verdict.load[bus]));

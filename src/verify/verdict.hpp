@@ -76,6 +76,13 @@ struct PassedLimit {
   std::string limit;
 };
 
+struct Refills {
+  std::uint64_t replaced = 0;  // disks, by old or empty ones
+  std::uint64_t whole = 0;     // of those
+  Nanos slowest{};             // from the fault until the disk was whole
+  Nanos scarce{};              // for how long some accepted message was
+};
+
 struct Verdict {
   std::array<Finding, kPromiseNames.size()> findings;
   Tally tally;
@@ -92,6 +99,7 @@ struct Verdict {
   std::vector<Stretch> beyond_bound;    // if there are many, close ones are merged
   std::optional<Nanos> quorum_lost_at;  // for good
   std::optional<PassedLimit> passed_limit;
+  Refills refills;
   bool had_disks = false;
   NodeSet plans_refused = 0;  // nodes that found that the group has another plan
   Load load{};

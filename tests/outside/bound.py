@@ -42,6 +42,8 @@ class Bound:
         a, b = (unfit[bus] | self._lossy(bus, self._harmless_bursts(bus)) for bus in BUSES)
         self._no_good_bus_but_for_bursts = a & b
         self._over_rate = {name: self._too_fast(stream) for name, stream in self.vehicle.streams.items()}
+        scarce = (fault for fault in self.history.faults if fault["kind"] == "scarce")
+        self._yielding = Spans((f["t"], 2 * f.get("until", f["t"]) - f["t"]) for f in scarce)
         self.out_of_view = {node: self._out_of_view(node) for node in self.vehicle.computers}
         self.discount(dict.fromkeys(self.vehicle.nodes, Spans()))
 
@@ -65,6 +67,8 @@ class Bound:
         self.no_deadline = {
             name: self.unsettled | spans.extended(RECOVERY_US) for name, spans in self._over_rate.items()
         }
+        for name in self.vehicle.streams.keys() - self.vehicle.protected:
+            self.no_deadline[name] |= self._yielding
 
     def short_of(self, count: int, useless: dict[str, Spans], jammed: dict[str, Spans]) -> dict[str, Spans]:
         """For each node, while it reaches fewer than so many computers of use. A jammed bus reaches none."""

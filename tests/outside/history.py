@@ -24,6 +24,7 @@ class Vehicle:
         for later in resumed_as:
             tables = {key: toml.get(key, []) + later.get(key, []) for key in ("node", "stream")}
             toml = toml | tables | {"classes": toml["classes"] | later["classes"]}
+        protect = [toml, *resumed_as][-1].get("bound", {}).get("protect")
         bound = {"omissions": 2, "window_ms": 10, "crashes": 2, "removal_ms": 20} | toml.get("bound", {})
         hardware = {
             "guardian": True,
@@ -50,6 +51,11 @@ class Vehicle:
         self.classes = frozenset(toml["classes"])
         self.deadline_us = {name: round(toml["classes"][s["class"]] * MS) for name, s in self.streams.items()}
         self.shortest_deadline_us = min(self.deadline_us.values(), default=0)
+        named_us = round(toml["classes"].get(protect, 0) * MS)
+        # The streams that never yield to a refill.
+        self.protected = {
+            s for s, us in self.deadline_us.items() if us <= named_us or us < 5000 * self.bit_us
+        }
 
 
 class Entry(NamedTuple):

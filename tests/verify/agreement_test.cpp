@@ -207,7 +207,8 @@ TEST_F(Order, CatchesPositionsUsedAgainAfterAPowerCycle) {
 TEST_F(Durability, CatchesAnAcceptedMessageMissingFromTheDisks) {
   log.erase(4);
   EXPECT_THAT(breaches(), ElementsAre("durability/lost"));
-  EXPECT_THAT(judge()[Promise::durability].first.front().what, testing::EndsWith("at position 4"));
+  EXPECT_THAT(judge()[Promise::durability].first.front().what,
+              testing::EndsWith("at position 4 (the run was inside the stated limits)"));
 }
 
 TEST_F(Durability, CatchesAViewMissingFromTheDisks) {

@@ -167,6 +167,7 @@ class Story {
     std::multimap<Nanos, std::function<void()>> lines;
     for (const record::Fault& one : faults) sink.add(one);
     for (const record::Attempt& one : attempts) sink.add(one);
+    for (const record::Holding& one : holdings) sink.add(one);
     for (const record::Event& one : events) lines.emplace(one.at, [&] { sink.add(one); });
     for (const Delivered& one : deliveries)
       lines.emplace(one.by.at, [&] { sink.add(one.by, {&one.entry, 1}); });
@@ -202,6 +203,7 @@ class Story {
   std::vector<Delivered> deliveries;
   std::vector<record::Fault> faults;
   std::vector<record::Attempt> attempts;
+  std::vector<record::Holding> holdings;
   std::map<Position, HistoryEntry> log;
   std::optional<Position> disks_differ_at;
   Position retained_from = 0;

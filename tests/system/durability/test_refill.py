@@ -274,7 +274,7 @@ def test_a_loss_on_buses_with_nothing_to_spare_is_a_breach_and_names_the_limit(k
     run = kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=1)
     for verdict in (run, kestrel("check", tmp_path / "run", status=1)):
         assert "the disks lack the message that was accepted" in verdict.stdout
-        assert "more than f disks were lost before the channel could have refilled them" in verdict.stdout
+        assert "more than f disks were lost or old at once" in verdict.stdout
 
 
 def test_inventories_leave_a_slow_bus_time_for_the_refill(simulate, root):

@@ -36,16 +36,11 @@ def swap_slowly(swap_in_turn, monkeypatch):  # noqa: F811
     return swap_in_turn
 
 
-@pytest.mark.parametrize(
-    "name",
-    ["six-nodes", "long-messages"]
-    + [pytest.param(name, marks=LATE) for name in ("kestrel-9", "hot-senders", "loop-rates")],
-)
+@pytest.mark.parametrize("name", ["six-nodes", "long-messages", "kestrel-9", "hot-senders", "loop-rates"])
 def test_slow_swaps(swap_slowly, root, name):
     swap_slowly(root / f"vehicles/{name}.toml")
 
 
-@LATE
 @pytest.mark.parametrize("seed", [2, 7303, 7305])
 def test_slow_swaps_beside_mostly_prompt_messages(swap_slowly, tmp_path, seed):
     (tmp_path / "station.toml").write_text(cases.to_toml(cases.make_vehicle("station")))
@@ -57,7 +52,6 @@ def test_slow_swaps_beside_only_urgent_and_prompt_messages(swap_slowly, tmp_path
     swap_slowly(test_refill.prompt_station(tmp_path, 0.55), seed)
 
 
-@LATE
 def test_five_swaps_in_five_seconds(simulate, tmp_path):
     vehicle, file = files_of("disk-refill-48")
     scenario = tomllib.loads(file.read_text()) | {"duration_s": 6.45}
@@ -72,7 +66,6 @@ def test_an_old_and_an_empty_disk_in_the_middle_of_a_refill(simulate, tmp_path):
     test_refill.run_script(simulate, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
 
 
-@LATE
 def test_inventories_on_a_slow_bus(simulate, root):
     case = root / "tests/resumed/inventories-on-a-slow-bus"
     simulate(case / "earlier-vehicle.toml", case / "earlier-scenario.toml")

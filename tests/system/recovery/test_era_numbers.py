@@ -117,7 +117,7 @@ def test_a_majority_goes_on_if_the_blank_disk_dies_during_the_skip(simulate, tmp
     assert simulate(vehicle, write_scenario(tmp_path, 1, *faults))["group_restarts"] == 2
 
 
-@pytest.mark.known_failure("six of nine disks can be hidden", "recovery/rejoin-time")
+@pytest.mark.known_failure("six of nine disks can be hidden", "recovery/rejoin-time", "recovery/refill-time")
 def test_five_of_nine_computers_start_beside_a_blank_disk(simulate, tmp_path):
     nine = [f"c{n}" for n in range(9)]
     vehicle = write_vehicle(tmp_path, nine, ["imu"], stream("rate", "imu", 10))
@@ -126,7 +126,9 @@ def test_five_of_nine_computers_start_beside_a_blank_disk(simulate, tmp_path):
         assert summary["promises"]["recovery"]["breaches"] == 0
 
 
-@pytest.mark.known_failure("a skip past a block of eras needs four disks", "recovery/rejoin-time")
+@pytest.mark.known_failure(
+    "a skip past a block of eras needs four disks", "recovery/rejoin-time", "recovery/refill-time"
+)
 def test_five_computers_start_with_one_dead_one_blank_and_one_failing(simulate, tmp_path):
     five = [f"c{n}" for n in range(5)]
     vehicle = write_vehicle(tmp_path, five, ["imu"], stream("rate", "imu", 5))

@@ -111,7 +111,9 @@ def test_a_disk_is_not_blank_after_a_reboot_at_its_late_first_join(simulate, his
     assert simulate(vehicle, write_scenario(tmp_path, 0.5, *faults))["group_restarts"] == 1
 
 
-@pytest.mark.known_failure("it is a member before its era is synced", "recovery/rejoin-time")
+@pytest.mark.known_failure(
+    "it is a member before its era is synced", "recovery/rejoin-time", "recovery/refill-time"
+)
 def test_a_new_disk_is_not_blank_after_a_reboot_just_after_its_join(simulate, history_of, tmp_path):
     vehicle = write_vehicle(tmp_path, COMPUTERS, ["imu"], stream("rate", "imu", 5))
     swap = crash("fc-b", 100, restart_after_ms=20, disk="empty")

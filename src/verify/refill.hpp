@@ -1,0 +1,74 @@
+// Follows what the disks hold, beside what they would hold after a refill that used all the spare capacity.
+// That tells when a message is scarce, how long a disk counts as lost, and whether a new one is whole in
+// time.
+#pragma once
+
+#include "record/observer.hpp"
+#include "verify/check_context.hpp"
+#include "verify/copies.hpp"
+#include "verify/refill_pace.hpp"
+
+namespace kestrel::verify {
+
+class Refill {
+ public:
+  explicit Refill(CheckContext& context);
+
+  void on_delivery(const record::Delivery& delivery);
+  void on_accept(const record::Event& accept);
+  void on_holding(const record::Holding& holding);
+  // Call after the situation has taken note.
+  void on_fault(const record::Fault& fault);
+  void on_scarce_line(const record::Fault& line);
+  // Call whenever the situation has changed, and at next_due().
+  void update();
+  [[nodiscard]] Nanos next_due() const { return next_due_; }
+
+ private:
+  using Position = record::Position;
+  struct Pending {
+    Position first = 0;
+    Position end = 0;
+  };
+
+  void take_delivered(NodeId node);
+  void take_accepted(Position first, Position end);
+  // Brings copies_ up to now, as things stood until now.
+  void catch_up();
+  // What the ideal refill takes next, if there is anything.
+  [[nodiscard]] std::optional<Position> next_to_copy() const;
+  // A full disk refuses the write, so the entry only waits for it in memory.
+  [[nodiscard]] NodeSet refused_by(const Holders& holders) const {
+    return full_disks_ & holders.real & ~holders.synced;
+  }
+  [[nodiscard]] Nanos time_of_an_entry() const;
+  // Draws the conclusions from copies_, and notes how things stand from now on.
+  void assess();
+
+  Link<CheckContext> context_;
+  NodeSet computers_;
+  Copies copies_;
+  RefillPace pace_;
+
+  // Deliveries and accepts are many, so they reach copies_ in batches.
+  std::array<Pending, kMaxNodes> delivered_{};
+  Pending accepted_;
+  std::set<Position> era_starts_{0};
+  Position used_ = 0;  // one past the highest delivered
+  Position retained_from_ = 0;
+  std::vector<double> plain_bits_;  // by stream
+  double accepted_bits_ = 0;
+  std::uint64_t accepts_ = 0;
+
+  NodeSet correct_ = 0;  // computers, at the last assessment
+  NodeSet bad_disks_ = 0;
+  NodeSet full_disks_ = 0;
+  Nanos spare_used_{};
+  NodeSet lost_ = 0;  // computers whose disks count as lost or old
+  std::array<Position, kMaxNodes> lost_below_{};
+  bool disk_faults_ = false;  // there have been some
+  bool reported_ = false;     // disks say what they hold. They did not up to 0.5.0, and do not in a history.
+  Nanos next_due_ = kNever;
+};
+
+}  // namespace kestrel::verify

@@ -1,0 +1,41 @@
+// With no further fault, a replaced disk is whole within 1 s plus 1.25 times what the spare capacity needs to
+// copy the log.
+#pragma once
+
+#include "verify/check_context.hpp"
+#include "verify/copies.hpp"
+
+namespace kestrel::verify {
+
+class RefillPace {
+ public:
+  explicit RefillPace(CheckContext& context) : context_(context) {}
+
+  void on_replaced(NodeSet nodes);
+  // A further fault gives each disk all of its time again.
+  void start_over();
+  // Returns the disks that have become whole.
+  NodeSet judge(const Copies& copies, Nanos time_of_an_entry);
+  // Whether some disk's time is running out.
+  [[nodiscard]] bool running() const { return running_; }
+
+ private:
+  // Those that could be refilled now.
+  [[nodiscard]] NodeSet fit() const;
+  void report(NodeId node, const Copies& copies);
+
+  Link<CheckContext> context_;
+  NodeSet replaced_ = 0;  // and not yet whole
+  NodeSet late_ = 0;
+  std::array<Nanos, kMaxNodes> replaced_at_{};
+  NodeSet correct_ = 0;
+  NodeSet fit_ = 0;
+  bool running_ = false;
+
+  Nanos since_{};
+  Nanos spare_then_{};
+  std::optional<Nanos> needed_;  // of the spare time, to copy the log as it was then
+  Nanos copied_at_ = kNever;     // by the spare capacity
+};
+
+}  // namespace kestrel::verify

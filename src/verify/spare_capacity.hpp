@@ -1,0 +1,54 @@
+// The channel's time that is left for copying the log. docs/promises.md defines it, and publishes the
+// allowances.
+#pragma once
+
+#include "verify/faults_in_force.hpp"
+
+namespace kestrel::verify {
+
+class SpareCapacity {
+ public:
+  enum class Use : std::uint8_t {
+    spare,
+    regular,       // a message, or overhead that a run without faults has too
+    announcement,  // the same, but a failing disk makes them more frequent
+    injected,      // destroyed or sent by a fault
+  };
+  static Use use_of(const record::Attempt& attempt);
+
+  explicit SpareCapacity(const vehicle::Vehicle& vehicle);
+
+  void on_frame(Nanos start, Nanos end, NodeSet senders, Use use, const Health& health);
+  // `audible`: a majority of the computers is. `joining`: correct nodes that a fault has left outside the
+  // group. `restarting`: faults have ended the group itself.
+  void follow(Nanos now, const Health& health, bool audible, NodeSet joining, bool restarting);
+  // Of nodes that a fault has put out.
+  void on_removed(Nanos now, NodeSet nodes);
+  // Since time 0. It falls just after the instant at which an allowance is granted.
+  [[nodiscard]] Nanos before(Nanos now) const;
+
+ private:
+  void allow(Nanos now, Nanos time);
+  // How many of them have not had this allowance lately. They now have.
+  static int grant(std::array<Nanos, kMaxNodes>& granted_at, NodeSet nodes, Nanos now);
+
+  Nanos removal_;
+  Nanos rejoin_;
+  Nanos restart_;
+  std::array<Nanos, kMaxNodes> removal_granted_at_{};
+  std::array<Nanos, kMaxNodes> rejoin_granted_at_{};
+  Nanos restart_granted_at_ = kLongAgo;
+  NodeSet joining_ = 0;
+  Nanos allowed_at_{};
+  Nanos allowed_{};  // then, and not yet taken from `spare_`
+
+  Nanos spare_{};  // until `followed_`, less the frames since
+  Nanos followed_{};
+  Nanos free_from_{};
+  bool audible_ = false;
+  bool disk_fails_ = false;
+  Nanos sound_time_{};  // with no disk failing
+  Nanos sound_announcements_{};
+};
+
+}  // namespace kestrel::verify
