@@ -1,11 +1,11 @@
 #include "campaign/program_trial.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <algorithm>
 
-#include <fcntl.h>
 #include "sim/live_run.hpp"
 #include "vehicle/text_file.hpp"
 

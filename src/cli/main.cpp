@@ -5,8 +5,8 @@
 #include <charconv>
 #include <cmath>
 #include <cstdio>
-
 #include <fstream>
+
 #include "cli/command.hpp"
 #include "junit/junit.hpp"
 #include "os/fd.hpp"

@@ -16,14 +16,37 @@ std::string controller_text(const json& controller) {
                      controller.at("transmit_errors").get<int>(), controller.at("receive_errors").get<int>());
 }
 
+std::string health_text(const json& status) {
+  fleet::Line line{.broken = status.at("broken"),
+                   .program_failed = status.at("program_failed"),
+                   .troubles = status.at("troubles")};
+  if (!status.at("held_by").is_null()) line.troubles.emplace_back("held up");
+  return line.verdict(true);
+}
+
+std::string bus_text(const json& status, const char* bus) {
+  return fmt::format("{} {:.1f}% ({})", bus, 100 * status.at("bus_load").at(bus).get<double>(),
+                     status.at("bus_state").at(bus).get<std::string>());
+}
+
+std::string standing_fault_text(const json& fault) {
+  std::string text = fault.at("kind");
+  for (const char* key : {"node", "bus"}) {
+    if (fault.contains(key)) text += fmt::format(" {}={}", key, fault[key].get<std::string>());
+  }
+  return fmt::format("{} since {:.3f} s", text, fault.at("since_s").get<double>());
+}
+
 void print(const json& status) {
   const json& nodes = status.at("nodes");
-  fmt::print("{} with {} at {:.3f} s\nleader: {}\nview:   {} of {} nodes\nload:   a {:.1f}%, b {:.1f}%\n",
+  fmt::print("{} with {} at {:.3f} s\nhealth: {}\nleader: {}\nview:   {} of {} nodes\nload:   {}, {}\n",
              status.at("vehicle").get<std::string>(), status.at("protocol").get<std::string>(),
-             status.at("time_s").get<double>(),
+             status.at("time_s").get<double>(), health_text(status),
              status.at("leader").is_null() ? "none" : status.at("leader").get<std::string>(),
-             status.at("view").size(), nodes.size(), 100 * status.at("bus_load").at("a").get<double>(),
-             100 * status.at("bus_load").at("b").get<double>());
+             status.at("view").size(), nodes.size(), bus_text(status, "a"), bus_text(status, "b"));
+  for (const json& fault : status.at("faults")) fmt::print("fault:  {}\n", standing_fault_text(fault));
+  fmt::print("so far: {} messages accepted, {} refused\n", status.at("accepted").dump(),
+             status.at("refused").dump());
   fmt::print("log:    {} entries short of f+1 copies, {} still to refill\n\n",
              status.at("log").at("short_of_copies").get<std::uint64_t>(),
              status.at("log").at("to_refill").get<std::uint64_t>());

@@ -6,6 +6,7 @@
 
 #include "fleet/earlier_fleet.hpp"
 #include "link/acceptor.hpp"
+#include "sim/console.hpp"
 #include "store/earlier_runs.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -14,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using shard::Json;
+
+constexpr Seconds kWorthNaming{2};
 
 // Empty if no fleet process listens there, or if it ends meanwhile.
 Roll ask_for_roll(const fs::path& desk) {
@@ -45,11 +48,12 @@ std::optional<std::vector<std::string>> missing_in_summary(const fs::path& folde
 
 std::string name_of(State state) { return Json(state); }
 
-std::string Line::verdict() const {
+std::string Line::verdict(bool with_troubles) const {
   std::vector<std::string> parts;
   if (!broken.empty()) parts.push_back(fmt::format("BROKEN: {}", fmt::join(broken, ", ")));
   if (program_failed) parts.emplace_back("PROGRAM FAILED");
   if (state == State::cut_short) parts.emplace_back("INCOMPLETE");
+  if (with_troubles) std::ranges::copy(troubles, std::back_inserter(parts));
   return parts.empty() ? "ok" : fmt::to_string(fmt::join(parts, "; "));
 }
 
@@ -63,15 +67,23 @@ Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& 
             .state = holding_up != 0 ? State::held : State::running,
             .time_s = Seconds(Nanos{progress.elapsed_ns}).count(),
             .accepted = progress.accepted,
+            .refused = progress.refused,
             .violations = progress.violations,
+            .broken = sim::promises_in(progress.broken),
             .program_failed = progress.program_failed,
+            .troubles = progress.health.load().troubles(progress.last_accept),
             .members = std::popcount(progress.view.load()),
             .nodes = static_cast<int>(job.vehicle.nodes.size()),
             .leader = name(progress.leader),
             .held_by = name(std::countr_zero(holding_up))};
-  for (int bit = 0; const std::string_view promise : verify::kPromiseNames) {
-    if ((progress.broken >> bit++ & 1) != 0) line.broken.emplace_back(promise);
+  const Seconds silence = link::WallClock::now() - progress.heard_at.load();
+  const Seconds lag = Nanos{progress.lag_ns};
+  if (holding_up != 0) {
+    line.troubles.push_back(line.held_by + " holds up the bus");
+  } else if (silence > kWorthNaming) {
+    line.troubles.push_back(fmt::format("not heard from for {:.0f} s", silence.count()));
   }
+  if (lag > kWorthNaming) line.troubles.push_back(fmt::format("{:.0f} s behind the wall clock", lag.count()));
   return line;
 }
 
@@ -80,11 +92,17 @@ Line finished_line(std::uint64_t item, const Json& summary) {
             .state = summary.at("counters").contains("interrupted") ? State::cut_short : State::finished,
             .time_s = summary.at("simulated_s"),
             .accepted = summary.at("accepted"),
+            .refused = summary.at("refused"),
             .violations = summary.at("violations"),
             .program_failed = !summary.at("program_failures").empty()};
   for (const std::string_view promise : verify::kPromiseNames) {
     if (summary.at("promises").at(promise).at("verdict") == "broken") line.broken.emplace_back(promise);
   }
+  // No promise is broken by a vehicle that has stopped. Each crash, though, costs a few messages.
+  const std::uint64_t submitted = summary.at("submitted");
+  if (100 * line.accepted < 99 * submitted)
+    line.troubles.push_back(
+        fmt::format("{} of {} messages not accepted", submitted - line.accepted, submitted));
   return line;
 }
 
@@ -157,9 +175,8 @@ std::string roll_text(std::span<const Line> lines) {
                                   ? fmt::format("view {} of {}, leader {}", line.members, line.nodes,
                                                 line.leader.empty() ? "none" : line.leader)
                                   : "";
-    text += fmt::format("{}  {:<8} {:>9.3f} s {:>9} accepted  {:<28}  {}{}\n", name, name_of(line.state),
-                        line.time_s, line.accepted, group, line.verdict(),
-                        line.held_by.empty() ? "" : fmt::format("; {} holds up the bus", line.held_by));
+    text += fmt::format("{}  {:<8} {:>9.3f} s {:>9} accepted  {:<28}  {}\n", name, name_of(line.state),
+                        line.time_s, line.accepted, group, line.verdict(true));
   }
   return text;
 }

@@ -21,9 +21,11 @@ struct Line {
   State state = State::waiting;
   double time_s = 0;
   std::uint64_t accepted = 0;
+  std::uint64_t refused = 0;
   std::uint64_t violations = 0;
   std::vector<std::string> broken{};  // promises
   bool program_failed = false;
+  std::vector<std::string> troubles{};  // whatever else is amiss
   // Only while it is under way.
   int members = 0;
   int nodes = 0;
@@ -32,10 +34,10 @@ struct Line {
 
   [[nodiscard]] bool under_way() const { return state == State::running || state == State::held; }
   [[nodiscard]] bool failed() const { return !broken.empty() || program_failed; }
-  [[nodiscard]] std::string verdict() const;
+  [[nodiscard]] std::string verdict(bool with_troubles = false) const;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, item, state, time_s, accepted, violations, broken, program_failed,
-                                   members, nodes, leader, held_by)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, item, state, time_s, accepted, refused, violations, broken,
+                                   program_failed, troubles, members, nodes, leader, held_by)
 
 Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& progress);
 Line finished_line(std::uint64_t item, const shard::Json& summary);

@@ -20,93 +20,128 @@ std::string_view state_of(const Engine& engine, NodeId node) {
   return engine.status(node).member ? "member" : "joining";
 }
 
-Json describe_node(Simulation& simulation, const Job& job, NodeId node) {
-  Json described{{"name", job.vehicle.nodes[node].name},
-                 {"state", state_of(simulation.engine(), node)},
-                 {"life", simulation.life(node)}};
-  for (BusId bus = 0; bus < kBusCount; ++bus) {
-    const wire::ErrorCounters counters = simulation.engine().wire().counters(node, bus);
-    described[kBusNames[bus]] = {{"state", kErrorStateNames[static_cast<int>(counters.state)]},
-                                 {"transmit_errors", counters.transmit},
-                                 {"receive_errors", counters.receive}};
-  }
+Json describe_fault(const record::Fault& fault, const vehicle::Vehicle& vehicle) {
+  Json described{{"kind", name_of(fault.kind)}};
+  if (fault.node != kNoNode) described["node"] = vehicle.nodes[fault.node].name;
+  if (fault.buses != 0)
+    described["bus"] = fault.buses == kBothBuses ? "both" : kBusNames[std::countr_zero(fault.buses)];
+  described["since_s"] = Seconds(fault.at).count();
+  if (fault.until != kNever) described["until_s"] = Seconds(fault.until).count();
   return described;
 }
 
-// Each computer counts what its own disk holds, so the fullest knows best.
-// A count holds only while every computer of its view runs.
-Json describe_log(const Engine& engine, NodeSet computers) {
-  const NodeSet counted = engine.group_status().view & computers;
-  const bool known = counted != 0 && (counted & ~engine.running()) == 0;
-  protocol::Shortfall most = known ? protocol::Shortfall{} : protocol::at_least_one({});
-  for_each_node(engine.running(), [&](NodeId node) {
-    most.short_of_copies = std::max(most.short_of_copies, engine.status(node).shortfall.short_of_copies);
-    most.to_refill = std::max(most.to_refill, engine.status(node).shortfall.to_refill);
-  });
-  return {{"short_of_copies", most.short_of_copies}, {"to_refill", most.to_refill}};
-}
-
-Json status(Simulation& simulation, const Job& job) {
-  const protocol::Status group = simulation.engine().group_status();
-  Json report{{"vehicle", job.vehicle.name},
-              {"protocol", job.protocol},
-              {"time_s", Seconds(simulation.vehicle_time()).count()},
-              {"leader",
-               group.leader < job.vehicle.nodes.size() ? Json(job.vehicle.nodes[group.leader].name) : Json()},
-              {"view", Json::array()},
-              {"held_by", Json()}};
-  for (BusId bus = 0; bus < kBusCount; ++bus)
-    report["bus_load"][kBusNames[bus]] = simulation.recent_load(bus);
-  report["log"] = describe_log(simulation.engine(), job.vehicle.computers());
-  for_each_node(job.vehicle.all_nodes(), [&](NodeId node) {
-    if (contains(group.view, node)) report["view"].push_back(job.vehicle.nodes[node].name);
-    report["nodes"].push_back(describe_node(simulation, job, node));
-  });
-  return report;
-}
-
-std::string inject(Simulation& simulation, const Job& job, const std::string& text) {
-  const vehicle::Fault fault = vehicle::parse_fault(text, job.vehicle);
-  if (const auto miss = simulation.intrude(fault))
-    return fmt::format("{} had no effect: {}", vehicle::name_of(fault.kind), *miss);
-  return fmt::format("{} injected at {:.3f} s", vehicle::name_of(fault.kind),
-                     Seconds(simulation.vehicle_time() + std::max(fault.at, Nanos{0})).count());
+// A bit for each verify::Promise.
+std::uint32_t broken_in(const verify::Verdict& verdict) {
+  std::uint32_t broken = 0;
+  for (int promise = 0; const verify::Finding& finding : verdict.findings)
+    broken |= (finding.claimed && finding.breaches != 0 ? 1U : 0U) << promise++;
+  return broken;
 }
 
 }  // namespace
 
-void answer_requests(link::Acceptor& acceptor, Simulation& simulation, const Job& job) {
-  while (std::optional<link::Client> client = acceptor.next(link::Role::inject, link::Role::status)) {
+std::vector<std::string> promises_in(std::uint32_t bits) {
+  std::vector<std::string> names;
+  for (int bit = 0; const std::string_view promise : verify::kPromiseNames) {
+    if ((bits >> bit++ & 1) != 0) names.emplace_back(promise);
+  }
+  return names;
+}
+
+Json Console::describe_node(NodeId node, std::span<const record::Fault> faults) const {
+  Engine& engine = simulation_.engine();
+  Json described{{"name", job_.vehicle.nodes[node].name},
+                 {"state", state_of(engine, node)},
+                 {"life", simulation_.life(node)}};
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    const auto cuts_off = [&](const record::Fault& fault) {
+      return contains(fault.buses, bus) &&
+             (fault.kind == vehicle::FaultKind::bus_down ||
+              (fault.kind == vehicle::FaultKind::link_down && fault.node == node));
+    };
+    const wire::ErrorCounters counters = engine.error_counters(node, bus);
+    std::string_view state = kErrorStateNames[static_cast<int>(counters.state)];
+    if (std::ranges::any_of(faults, cuts_off)) state = "down";
+    if (!contains(engine.alive(), node)) state = "off";
+    described[kBusNames[bus]] = {
+        {"state", state}, {"transmit_errors", counters.transmit}, {"receive_errors", counters.receive}};
+  }
+  return described;
+}
+
+Json Console::status() const {
+  const vehicle::Vehicle& vehicle = job_.vehicle;
+  const Nanos now = simulation_.vehicle_time();
+  const Standing standing = vitals_.standing(simulation_.engine(), now);
+  const verify::Verdict& so_far = checker_.so_far();
+  Json report{{"vehicle", vehicle.name},
+              {"protocol", job_.protocol},
+              {"time_s", Seconds(now).count()},
+              {"leader", standing.leader != kNoNode ? Json(vehicle.nodes[standing.leader].name) : Json()},
+              {"view", Json::array()},
+              {"held_by", Json()},
+              {"broken", promises_in(broken_in(so_far))},
+              {"program_failed", simulation_.program_failed()},
+              {"troubles", standing.health.troubles(standing.last_accept)},
+              {"accepted", so_far.tally.accepted},
+              {"refused", so_far.tally.refused},
+              {"faults", Json::array()}};
+  for (BusId bus = 0; bus < kBusCount; ++bus) {
+    report["bus_state"][kBusNames[bus]] = name_of(standing.health.buses[bus]);
+    report["bus_load"][kBusNames[bus]] = standing.load[bus];
+  }
+  report["log"] = {{"short_of_copies", standing.shortfall.short_of_copies},
+                   {"to_refill", standing.shortfall.to_refill}};
+  const std::vector<record::Fault> faults = vitals_.faults_in_force(simulation_.engine(), now);
+  for (const record::Fault& fault : faults) report["faults"].push_back(describe_fault(fault, vehicle));
+  for_each_node(vehicle.all_nodes(), [&](NodeId node) {
+    if (contains(standing.view, node)) report["view"].push_back(vehicle.nodes[node].name);
+    report["nodes"].push_back(describe_node(node, faults));
+  });
+  return report;
+}
+
+std::string Console::inject(const std::string& text) {
+  const vehicle::Fault fault = vehicle::parse_fault(text, job_.vehicle);
+  if (const auto miss = simulation_.intrude(fault))
+    return fmt::format("{} had no effect: {}", vehicle::name_of(fault.kind), *miss);
+  return fmt::format("{} injected at {:.3f} s", vehicle::name_of(fault.kind),
+                     Seconds(simulation_.vehicle_time() + std::max(fault.at, Nanos{0})).count());
+}
+
+void Console::answer_requests() {
+  while (std::optional<link::Client> client = acceptor_.next(link::Role::inject, link::Role::status)) {
     try {
-      if (client->hello.role == link::Role::status) simulation.engine().survey();
-      client->answer({.text = client->hello.role == link::Role::status
-                                  ? status(simulation, job).dump()
-                                  : inject(simulation, job, client->hello.text)});
+      if (client->hello.role == link::Role::status) simulation_.engine().survey();
+      client->answer(
+          {.text = client->hello.role == link::Role::status ? status().dump() : inject(client->hello.text)});
     } catch (const vehicle::InputError& error) {
       client->answer({.error = error.what()});
     }
   }
 }
 
-void publish(Progress& progress, Simulation& simulation, Nanos elapsed, const verify::Verdict& so_far) {
-  std::uint32_t broken = 0;
-  for (int promise = 0; const verify::Finding& finding : so_far.findings)
-    broken |= (finding.claimed && finding.breaches != 0 ? 1U : 0U) << promise++;
-  const protocol::Status group = simulation.engine().group_status();
+void Console::publish(Progress& progress, Nanos elapsed) const {
+  const Standing standing = vitals_.standing(simulation_.engine(), simulation_.vehicle_time());
+  const verify::Verdict& so_far = checker_.so_far();
   progress.elapsed_ns = elapsed.count();
   progress.accepted = so_far.tally.accepted;
+  progress.refused = so_far.tally.refused;
   progress.violations = so_far.violations();
-  progress.broken = broken;
-  progress.program_failed = simulation.program_failed();
-  progress.view = group.view;
-  progress.leader = group.leader;
+  progress.broken = broken_in(so_far);
+  progress.program_failed = simulation_.program_failed();
+  progress.health = standing.health;
+  progress.last_accept = standing.last_accept;
+  progress.view = standing.view;
+  progress.leader = standing.leader;
   progress.holding_up = 0;
+  progress.heard_at = link::WallClock::now();
   progress.under_way = true;
 }
 
-void answer_while_held(link::Acceptor& acceptor, Simulation& simulation, const Job& job, Hold hold) {
-  while (std::optional<link::Client> client = acceptor.next(link::Role::status, link::Role::status)) {
-    Json report = status(simulation, job);
+void Console::answer_while_held(Hold hold) {
+  while (std::optional<link::Client> client = acceptor_.next(link::Role::status, link::Role::status)) {
+    Json report = status();
     report["held_by"] = {{"node", hold.name}, {"wall_s", Seconds(hold.waited).count()}};
     client->answer({.text = report.dump()});
   }

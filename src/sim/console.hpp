@@ -1,22 +1,47 @@
 // The running bus's side of `kestrel inject` and `kestrel status`.
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "link/acceptor.hpp"
 #include "sim/live_run.hpp"
+#include "sim/vitals.hpp"
+#include "verify/checker.hpp"
 
 namespace kestrel::sim {
 
-// Answers whoever has greeted the bus with either request.
-void answer_requests(link::Acceptor& acceptor, Simulation& simulation, const Job& job);
-
-// What a fleet's `status` and progress line show of this vehicle. It asks no node.
-void publish(Progress& progress, Simulation& simulation, Nanos elapsed, const verify::Verdict& so_far);
+// The names, from a bit for each verify::Promise.
+std::vector<std::string> promises_in(std::uint32_t bits);
 
 struct Hold {
   std::string_view name;  // of a node, or the plant
   link::WallClock::duration waited{};
 };
-// In the middle of that node's turn: answers `status` alone, and asks no node.
-void answer_while_held(link::Acceptor& acceptor, Simulation& simulation, const Job& job, Hold hold);
+
+class Console {
+ public:
+  Console(link::Acceptor& acceptor, Simulation& simulation, const Job& job, const Vitals& vitals,
+          verify::Checker& checker)
+      : acceptor_(acceptor), simulation_(simulation), job_(job), vitals_(vitals), checker_(checker) {}
+
+  // Answers whoever has greeted the bus with either request.
+  void answer_requests();
+  // In the middle of that node's turn: answers `status` alone, and asks no node.
+  void answer_while_held(Hold hold);
+  // What a fleet's `status` and progress line show of this vehicle. It asks no node.
+  void publish(Progress& progress, Nanos elapsed) const;
+
+ private:
+  [[nodiscard]] nlohmann::ordered_json status() const;
+  [[nodiscard]] nlohmann::ordered_json describe_node(NodeId node,
+                                                     std::span<const record::Fault> faults) const;
+  std::string inject(const std::string& text);
+
+  link::Acceptor& acceptor_;
+  Simulation& simulation_;
+  const Job& job_;
+  const Vitals& vitals_;
+  verify::Checker& checker_;
+};
 
 }  // namespace kestrel::sim

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "sim/affinity.hpp"
+#include "sim/health.hpp"
 #include "sim/simulation.hpp"
 #include "verify/verdict.hpp"
 
@@ -23,15 +24,21 @@ struct Progress {
   std::atomic<std::int64_t> elapsed_ns;
   std::atomic<std::int64_t> lag_ns;
   std::atomic<std::uint64_t> accepted;
+  std::atomic<std::uint64_t> refused;
   std::atomic<std::uint64_t> violations;
   std::atomic<std::uint32_t> broken;  // a bit for each verify::Promise
   std::atomic<bool> program_failed;
   std::atomic<bool> under_way;  // the rest means nothing until then
+  std::atomic<link::WallClock::time_point> heard_at;
+  std::atomic<Health> health;
+  std::atomic<Nanos> last_accept;
   std::atomic<NodeSet> view;
   std::atomic<NodeId> leader;
   std::atomic<NodeSet> holding_up;  // the node for which the bus has long been waiting, if any
   CoreGrant core;
 };
+
+static_assert(std::atomic<Health>::is_always_lock_free);
 
 struct RunOptions {
   std::filesystem::path folder;
