@@ -35,12 +35,13 @@ enum class FaultKind : std::uint8_t {
   plan_refused,  // it has found that out
   misled,        // the wire gave the node another frame, or verdict, than it gave most computers
   scarce,        // disk faults have left an accepted message on f or fewer computers
+  garbled,       // flips made most computers keep a frame with other contents than were sent
 };
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>(
     {"crash",    "restart",    "pause",        "link_down", "bus_off",      "bus_down", "split",
      "flip",     "last_bit",   "noise",        "burst",     "babble",       "surge",    "power_cycle",
      "omission", "resume",     "disk_full",    "sync_fail", "disk_corrupt", "repair",   "leave",
-     "left",     "wrong_plan", "plan_refused", "misled",    "scarce"});
+     "left",     "wrong_plan", "plan_refused", "misled",    "scarce",       "garbled"});
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultKindNames.at(static_cast<std::size_t>(kind));
 }

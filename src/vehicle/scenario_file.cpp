@@ -71,6 +71,7 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::plan_refused:
     case FaultKind::misled:
     case FaultKind::scarce:
+    case FaultKind::garbled:
       break;  // not among kScenarioKinds
   }
   return {};

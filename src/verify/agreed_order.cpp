@@ -106,14 +106,15 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
     if (jumped && entry.is_view()) limits_.on_restart(position, entry.members());
     const bool restarted = jumped && restart_excused(position, slot, used_at_);
     if (restarted) unknowns_.on_restart(position, at);
-    if (restarted && context_->situation.crosswise().spent_on(position)) free_holes_[position] = used_;
+    if (restarted && context_->situation.free_restarts().spent_on(position) == FreeRestarts::Cause::crosswise)
+      free_holes_[position] = used_;
     used_at_ = at;
     context_->situation.on_newest_position();
     membership_->on_progress(restarted);
   } else {
     unknowns_.on_gap_closed(position + 1);
     limits_.on_gap_closed(position + 1);
-    context_->situation.crosswise().refund(position + 1);
+    context_->situation.free_restarts().refund(position + 1);
   }
   used_ = std::max(used_, position + 1);
   if (position < settled_) durability_.on_delivered(position, entry);
@@ -123,6 +124,7 @@ void AgreedOrder::fill(Slot& slot, Nanos at, NodeId node, Position position, con
   });
   // A settled position may be forgotten at any time.
   if (!entry.is_view()) matching_.add(position, slot, position >= settled_);
+  if (slot.matched) context_->situation.free_restarts().on_new_message(slot.submitted);
 }
 
 void AgreedOrder::on_view(const record::Delivery& delivery, Position position, const HistoryEntry& view) {
@@ -130,7 +132,7 @@ void AgreedOrder::on_view(const record::Delivery& delivery, Position position, c
   if (position >= view_end_) {
     view_end_ = position + 1;
     for_each_node(view.members(), [&](NodeId node) { last_view_with_[node] = position; });
-    if (!context_->situation.crosswise().spent_on(position))
+    if (!context_->situation.free_restarts().spent_on(position))
       membership_->on_new_view(delivery.at, lowest(delivery.nodes), position, view);
     limits_.on_new_view(view.members());
     context_->situation.on_new_view(view.members());
@@ -216,7 +218,7 @@ bool AgreedOrder::restart_excused(Position position, const Slot& slot, Nanos fro
   if (!situation.timeline().throughout(from, slot.first_at - Nanos{1}).group_stands) return true;
   return slot.entry.is_view() &&
          (!context_->vehicle.hardware.monitor ||
-          situation.crosswise().excuse_restart(position, slot.entry.members(), from, slot.first_at));
+          situation.free_restarts().excuse_restart(position, slot.entry.members(), from, slot.first_at));
 }
 
 void AgreedOrder::settle_hole(Position position, const Slot& slot) {

@@ -73,6 +73,9 @@ void FaultsInForce::add(const Fault& fault) {
       lasting_.push_back(fault);
       lasting_.back().until = std::max(fault.until == kNever ? fault.at : fault.until, fault.at + Nanos{1});
       break;
+    case FaultKind::garbled:
+      free_restarts_.grant(fault.at, FreeRestarts::Cause::garbled);
+      break;
     default:  // the others count only through the omissions that they cause
       break;
   }
@@ -168,7 +171,7 @@ void FaultsInForce::find_correct(Nanos now, Health& health) {
   const Cuts cuts = find_cuts(health);
   const std::array quorate{quorate_in(cuts[0], health), quorate_in(cuts[1], health)};
   const bool crosswise = (quorate[0] & ~quorate[1]) != 0 && (quorate[1] & ~quorate[0]) != 0;
-  health.next_change = std::min(health.next_change, crosswise_.follow(now, crosswise, cuts));
+  health.next_change = std::min(health.next_change, crosswise_.follow(now, crosswise, cuts, free_restarts_));
 
   NodeSet kept = 0;
   for (BusId bus = 0; bus < kBusCount; ++bus) {

@@ -54,6 +54,8 @@ class FaultsInForce {
   Health health_at(Nanos now);
   Crosswise& crosswise() { return crosswise_; }
   [[nodiscard]] const Crosswise& crosswise() const { return crosswise_; }
+  FreeRestarts& free_restarts() { return free_restarts_; }
+  [[nodiscard]] const FreeRestarts& free_restarts() const { return free_restarts_; }
 
  private:
   [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet without) const;
@@ -74,6 +76,7 @@ class FaultsInForce {
   NodeSet wrong_plan_ = 0;  // to the group, these are as good as crashed
   std::vector<record::Fault> lasting_;
   Crosswise crosswise_;
+  FreeRestarts free_restarts_;
 };
 
 }  // namespace kestrel::verify

@@ -177,14 +177,14 @@ void Membership::on_excluded(const record::Event& event) {
 
 void Membership::on_wrong(NodeSet nodes, Wrong wrong) {
   held_.push_back(std::move(wrong));
-  if (context_->situation.may_be_restarting_crosswise()) return;
+  if (context_->situation.may_be_restarting_freely()) return;
   context_->situation.on_wronged(nodes);
   judge_held(false);
 }
 
 void Membership::judge_held(bool restart_excused) {
   if (restart_excused) held_.clear();
-  if (context_->situation.may_be_restarting_crosswise()) return;
+  if (context_->situation.may_be_restarting_freely()) return;
   for (const Wrong& wrong : std::exchange(held_, {}))
     context_->breach(Promise::membership, wrong.check, wrong.at, [&] { return wrong.description; });
 }

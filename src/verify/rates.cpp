@@ -8,6 +8,8 @@ namespace {
 
 // Releases follow each node's idea of vehicle time, which starts up to a frame late and is then corrected.
 constexpr int kClockSlackBits = 180;
+// Clocks may start so long before the first view, and a release that falls due meanwhile goes at that view.
+constexpr int kEarlyStartBits = 300;
 // In a surge, an early release is what it seems.
 constexpr Nanos kSurgeSlack = std::chrono::microseconds(1);
 
@@ -32,7 +34,10 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
     meter.drained_at = kLongAgo;
     meter.spoilt = false;
   }
-  const Nanos filled = std::max(meter.drained_at, at) + share - drift;
+  const bool held_for_first_view = submit.life == 1 && situation.member_since(submit.node) == submit.at &&
+                                   at <= kEarlyStartBits * vehicle_->bit_time();
+  const Nanos due = held_for_first_view ? -kEarlyStartBits * vehicle_->bit_time() : at;
+  const Nanos filled = std::max(meter.drained_at, due) + share - drift;
   const Nanos brim =
       at + gap + stream.jitter + (surging ? kSurgeSlack : kClockSlackBits * vehicle_->bit_time());
   // An excess starts the count afresh. A bucket left full would overflow at the stream's next jitter.

@@ -116,7 +116,7 @@ void Situation::on_joined(NodeSet nodes) {
 }
 
 void Situation::on_excluded(NodeId node) {
-  crosswise().on_excluded(now_, node);
+  free_restarts().on_excluded(now_, node);
   if (!timeline_.throughout(now_ - vehicle_->bound.grace(), now_).group_stands) put_out_ |= only(node);
   joined_ &= ~only(node);
   refresh();
@@ -270,7 +270,7 @@ void Situation::refresh() {
       .calm = booting || (other.empty() && good_but_for_a_burst),
       .group_stands = stands};
   const bool must_restart =
-      !stands || view_ == 0 || (!majority(in_group, computers_) && may_be_restarting_crosswise());
+      !stands || view_ == 0 || (!majority(in_group, computers_) && may_be_restarting_freely());
   const bool cannot_restart = must_restart && std::popcount(health_.correct & writable) < copies;
   removal_clock_.runs = !outage && !quorum_lost_at_;
   rejoin_clock_.runs = removal_clock_.runs && !cannot_restart;

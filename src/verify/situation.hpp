@@ -80,8 +80,9 @@ class Situation {
   [[nodiscard]] NodeSet awaiting_deliveries() const { return grace_.catching_up() | behind_.nodes(); }
   [[nodiscard]] const Crosswise& crosswise() const { return faults_.crosswise(); }
   Crosswise& crosswise() { return faults_.crosswise(); }
-  [[nodiscard]] bool may_be_restarting_crosswise() const {
-    return crosswise().may_be_restarting(now_, progress_);
+  FreeRestarts& free_restarts() { return faults_.free_restarts(); }
+  [[nodiscard]] bool may_be_restarting_freely() const {
+    return faults_.free_restarts().may_be_restarting(now_, progress_);
   }
   // For how long a node of a crosswise segment that was not kept has been in the view.
   [[nodiscard]] Nanos time_passed_over() const { return time_passed_over_; }

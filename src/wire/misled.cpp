@@ -42,8 +42,12 @@ void MisledWatch::judge_open(Nanos now, std::vector<Misled>& misled) {
                          [&](const Event& event) { return event.at >= frame.start && event.at < until; });
     NodeSet audience = frame.audience;
     for (const Event& event : events) audience &= ~event.switched;
-    const NodeSet nodes = differing(frame, audience) & excusable(frame, events);
-    if (nodes != 0) misled.push_back({frame.end, nodes});
+    const NodeSet few = differing(frame, audience);
+    const NodeSet nodes = few & excusable(frame, events);
+    NodeSet keepers = 0;
+    for (const Version& version : frame.versions) keepers |= version.keepers;
+    const bool garbled = (nodes & keepers & frame.senders) != 0 && (audience & ~few & keepers) != 0;
+    if (nodes != 0) misled.push_back({frame.end, nodes, garbled});
     return true;
   });
 }

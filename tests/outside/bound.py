@@ -13,6 +13,7 @@ from wiring import BUSES, on
 RECOVERY_US = 500 * MS
 LONGEST_HARMLESS_BURST = 50
 LONGEST_ATTEMPT_BITS = 180  # a full frame with a 29-bit identifier, and an error frame
+EARLY_START_BITS = 300
 ERROR_PASSIVE = 128
 
 
@@ -197,7 +198,9 @@ class Bound:
         jitter_us = stream.get("jitter_ms", 0) * MS
         # Outside a surge, a slightly early release is taken for a clock that has just been set.
         step_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
-        due: dict[tuple[int, int], float] = defaultdict(float)
+        due: dict[tuple[int, int], float] = defaultdict(lambda: -NEVER)
+        early_us = EARLY_START_BITS * self.vehicle.bit_us
+        joined = next((stint.times[0] for stint in self.history.stints[stream["sender"]]), NEVER)
         pairs = []
         forgiven, last = NEVER, -NEVER
         least_us = gap_us - jitter_us
@@ -212,5 +215,7 @@ class Bound:
             if early > jitter_us + (1 if message.t in surges else step_us):
                 pairs.append((message.t, message.t + 1))
                 due[lane], forgiven = message.t, message.t + RECOVERY_US
-            due[lane] = max(due[lane], message.t) + gap_us
+            # A release that fell due before the first view has waited for it.
+            held = message.life == 1 and message.t == joined <= early_us
+            due[lane] = max(due[lane], -early_us if held else message.t) + gap_us
         return Spans(pairs)

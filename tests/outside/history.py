@@ -44,6 +44,7 @@ class Vehicle:
         self.sync_us = round(hardware["disk_sync_ms"] * MS)
         self.retention_us = hardware.get("disk_retention_s", NEVER) * 1000 * MS
         self.nodes = frozenset(node["name"] for node in toml["node"])
+        self.node_order = list(dict.fromkeys(node["name"] for node in toml["node"]))
         self.unfitted = self.nodes - fitted  # at the first power-on
         self.computers = frozenset(node["name"] for node in toml["node"] if node.get("role") == "computer")
         self.majority = len(self.computers) // 2 + 1

@@ -8,8 +8,10 @@ import argparse
 import json
 import os
 import shlex
+import shutil
 import subprocess
 import sys
+import tempfile
 import tomllib
 from collections import Counter
 from collections.abc import Iterator
@@ -17,6 +19,7 @@ from itertools import combinations, islice
 from pathlib import Path
 
 import changes
+import disks
 import membership
 import safety
 import timeliness
@@ -70,7 +73,7 @@ class Verdict:
     def _judge(self, health: Health) -> None:
         history, log = self.history, self.log
         self.bound = bound = Bound(health)
-        standing = Standing(bound)
+        self.standing = standing = Standing(bound)
         safety.check_stints(history)
         safety.check_outcomes(history, standing)
         safety.check_late_flags(history, health)
@@ -83,6 +86,7 @@ class Verdict:
         changes.check_leavers(history, health)
         changes.check_leaves(history, bound)
         changes.check_wrong_plans(history, bound)
+        disks.check_scarce_lines(history)
         safety.check_holes(history, standing)
         if not history.vehicle.monitor:
             self.findings[:] = [one for one in self.findings if one.promise not in NEED_A_MONITOR]
@@ -139,7 +143,30 @@ def judge_folder(folder: Path, *vehicle_files: Path) -> Verdict:
         raise ValueError(history.stderr.strip())
     # Whatever its exit status, what `log` does not print is lost.
     log = [json.loads(line) for line in kestrel("log", folder).stdout.splitlines()]
-    return Verdict(vehicle, history.stdout.splitlines(), log)
+    verdict = Verdict(vehicle, history.stdout.splitlines(), log)
+    if vehicle.monitor and (folder / "summary.json").exists() and (folder / "disks").exists():
+        disks.check_refills(
+            verdict.history,
+            verdict.standing,
+            spare_share(folder, verdict),
+            lambda node: disk_alone(folder, vehicle.node_order.index(node)),
+        )
+    return verdict
+
+
+def spare_share(folder: Path, verdict: Verdict) -> float:
+    """At the least: as if all that was not a transfer had been sent within the bound."""
+    summary, end = json.loads((folder / "summary.json").read_text()), verdict.history.end
+    busy = max(summary["bus_load"][bus] - summary["load_by_purpose"][bus]["transfer"] for bus in BUSES)
+    stood = sum(to - start for start, to in (Spans([(0, end)]) & ~verdict.bound.beyond).pairs)
+    return 1 - busy * end / max(stood, 1)
+
+
+def disk_alone(folder: Path, index: int) -> list[Line]:
+    with tempfile.TemporaryDirectory() as copy:
+        shutil.copy(folder / "record.kr", copy)
+        shutil.copytree(folder / f"disks/node-{index:02}", f"{copy}/disks/node-{index:02}")
+        return [json.loads(line) for line in kestrel("log", copy).stdout.splitlines()]
 
 
 def broken_by_summary(summary: Line) -> set[str]:

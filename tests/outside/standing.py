@@ -56,10 +56,11 @@ class Standing:
         self._unsupported = {node: spans | self.quorum_lost for node, spans in alone.items()}
 
     def _find_excused_holes(self) -> None:
-        """Each time that the buses become crosswise excuses one restart, beside those for a lost quorum."""
+        """Crosswise buses and a garbled frame each excuse one restart, beside those for a lost quorum."""
         history, unspent = self.history, [start for start, _ in self.health.wiring.crosswise.pairs]
+        garbled = [fault["t"] for fault in history.faults if fault["kind"] == "garbled"]
         self.excused_holes: list[Hole] = []
-        self.restarting_crosswise = Spans()
+        self.restarting_crosswise = self.restarting = Spans()
         # The run may end in the middle of a restart.
         unfinished = Hole(max(history.first_seen.values(), default=0), NEVER, Entry(None, self.vehicle.nodes))
         for hole in [*history.holes(), unfinished]:
@@ -67,12 +68,26 @@ class Standing:
             begun = [t for t in lines if hole.before <= t <= hole.after] if hole.is_restart else []
             starts = [s for s in unspent if any(s <= t <= s + RESTART_BEGINS_US for t in begun)][:1]
             self.restarting_crosswise |= Spans((start, hole.after + 1) for start in starts)
+            # A frame that the group has gone on past was void, or has been delivered.
+            frames = [
+                s
+                for s in garbled
+                if any(s <= t <= s + RESTART_BEGINS_US for t in begun)
+                and not any(
+                    s < m.t and history.first_seen[pos] <= hole.before
+                    for pos, m in history.message_at.items()
+                )
+            ][:1]
+            self.restarting |= Spans((start, hole.after + 1) for start in starts + frames)
             if self.quorum_lost.touches(hole.before, hole.after - 1) or (
                 hole.is_restart and not self.vehicle.monitor
             ):
                 self.excused_holes.append(hole)
             elif starts:
                 unspent.remove(starts[0])
+                self.excused_holes.append(hole)
+            elif frames:
+                garbled.remove(frames[0])
                 self.excused_holes.append(hole)
 
     def _resigned(self, node: str) -> Spans:
@@ -89,7 +104,7 @@ class Standing:
     def _wrong_departures(self) -> Iterator[Stint]:
         for stint in self.history.all_stints if self.vehicle.monitor else ():
             node, t = stint.node, stint.left
-            if t in self.restarting_crosswise:
+            if t in self.restarting:
                 continue
             if t == NEVER or self.removable(node, t) or t - 1 in self.bound.beyond_but_for_bursts:
                 continue
@@ -102,7 +117,7 @@ class Standing:
         unwritable = (health.incorrect[node] | health.bad_disk[node] for node in computers)
         few_disks = more_than(len(computers) - self.vehicle.f - 1, unwritable)
         booting = Spans([(0, min((view.t for view in history.views), default=NEVER))])
-        paused = self.bound.outage | ((self.quorum_lost | booting | self.restarting_crosswise) & few_disks)
+        paused = self.bound.outage | ((self.quorum_lost | booting | self.restarting) & few_disks)
         for node, outside in health.outside.items():
             # It was back even if it left again at once, but not if it was removed before it knew of it.
             joins = (stint.times[0] for stint in history.stints[node] if stint.left >= stint.times[0])

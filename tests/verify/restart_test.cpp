@@ -240,6 +240,29 @@ TEST(Crosswise, ExcusesOneRestartThatBeginsWithinFiftyMilliseconds) {
   EXPECT_THAT(twice.breaches(), Contains(kNeedless));
 }
 
+TEST(Garbled, ExcusesOneRestartAndNoLoss) {
+  Story story = begun();
+  story.fault(FaultKind::garbled);
+  story.wait(1ms);
+  Story went_on = story;
+  went_on.traffic(10ms);
+  went_on.restart_group(kAll);
+  EXPECT_THAT(went_on.breaches(), Contains(kNeedless));
+
+  const record::Event message = story.submit(kAngle);
+  const Position skipped = story.next;
+  story.wait(1ms);
+  story.restart_group(kAll);
+  Story lossy = story;
+  lossy.outcome(message, EventKind::accept, skipped);
+  EXPECT_THAT(lossy.breaches(), Contains("durability/accepted-undelivered"));
+
+  story.outcome(message, EventKind::unknown);
+  EXPECT_THAT(story.breaches(), IsEmpty());
+  story.restart_group(kAll);
+  EXPECT_THAT(story.breaches(), Contains(kNeedless));
+}
+
 TEST(Crosswise, ExcusesNoRestartThatWasOverBefore) {
   Story story = begun();
   story.restart_group(kAll);

@@ -170,7 +170,7 @@ class Story {
     for (const record::Holding& one : holdings) sink.add(one);
     for (const record::Event& one : events) lines.emplace(one.at, [&] { sink.add(one); });
     for (const Delivered& one : deliveries)
-      lines.emplace(one.by.at, [&] { sink.add(one.by, {&one.entry, 1}); });
+      lines.emplace(one.by.at - Nanos{deliveries_first ? 1 : 0}, [&] { sink.add(one.by, {&one.entry, 1}); });
     for (const auto& [at, add] : lines) add();
     sink.finish({.at = now, .submits_end = now, .marks = {}, .counters = counters});
     const auto scan = [&](const RecoveredLog::Visit& visit) {
@@ -196,6 +196,7 @@ class Story {
 
   Nanos now{};
   std::map<std::string, std::uint64_t> counters;
+  bool deliveries_first = false;  // within an instant
   Position next = 0;
   NodeSet members = 0;
   std::vector<record::Part> parts;

@@ -491,5 +491,17 @@ TEST_F(Unknown, IsAllowedAfterARestartOfTheGroup) {
       << "the group went on where it was";
 }
 
+TEST(FirstView, AReleaseThatWaitedForItIsNoExcess) {
+  for (const Nanos early : {290us, 500us}) {
+    Story story;
+    story.now = 0ns;
+    story.deliveries_first = true;
+    story.send(kRate);
+    story.now -= early;
+    story.send(kRate, 3ms, true);
+    EXPECT_EQ(story.breaches().contains("timeliness/deadline"), early <= 300us);
+  }
+}
+
 }  // namespace
 }  // namespace kestrel::verify

@@ -123,6 +123,23 @@ def test_only_a_node_that_is_faulty_at_the_end_may_stay_behind(story, until, bro
     expect(story, broken, "member-stops", "member-lacks", "undelivered")
 
 
+@edge("at", 109.5, 90)
+def test_a_garbled_frame_excuses_a_restart_unless_the_group_has_gone_on(story, at, broken):
+    story.fault("garbled", at).restart_group(110, 150).write()
+    assert ("needless-restart" in story.checks(), bool(story.checks())) == (broken, broken)
+
+
+@edge("until", 151, 149)
+def test_a_scarce_stretch_excuses_an_unprotected_class_for_twice_its_length(story, until, broken):
+    story.fault("disk_corrupt", 90, node="a").fault("scarce", 100, until)
+    expect(story.write().delay("w", "slow", 200, 0), broken, "flagged-late")
+
+
+def test_a_scarce_stretch_needs_a_disk_fault_and_excuses_no_protected_class(story):
+    story.fault("scarce", 90, 200).write().delay("w", "urgent", 100, 2)
+    assert story.checks() == {"unfounded-scarce", "deadline"}
+
+
 @edge("crashed", "ab", "a")
 def test_positions_jump_only_after_the_quorum_was_lost(story, crashed, broken):
     for node in crashed:

@@ -12,7 +12,6 @@ from breaches import failures_in, pin
 from cases import to_toml
 from inputs import CORPUS, TESTS, files_of
 from judge import broken_by_summary, describe, judge_folder
-from known import known_breach
 from runs import json_lines
 
 
@@ -76,17 +75,11 @@ def test_it_comes_out_as_expected(name, result, expect_known):
     expect_known("case", {name: {check: failed[check] for check in failed.keys() - bound_to_fail}})
 
 
-DISPUTED = {
-    "slow-attitude": pytest.mark.known_failure("they differ on a message whose sender babbles, then crashes")
-}
-
-
 @pytest.mark.may_be_known
-@pytest.mark.parametrize("name", [pytest.param(name, marks=DISPUTED.get(name, ())) for name in CORPUS])
+@pytest.mark.parametrize("name", CORPUS)
 def test_the_checkers_and_the_exit_statuses_agree(result):
     assert result["statuses"] == [int(bool(result["checks"]))] * 2, result["details"]
-    with known_breach():
-        assert result["own"] == result["outside"], result["details"]
+    assert result["own"] == result["outside"], result["details"]
 
 
 @pytest.mark.parametrize("name", [name for name in CORPUS if CORPUS[name]["reaches"]])
