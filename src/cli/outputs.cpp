@@ -38,8 +38,8 @@ std::string_view stored_data_in(const fs::path& file) {
     if (above.filename() == "disks" && is_our_folder(above.parent_path())) return "part of a disk";
   }
   if (name.starts_with("shard-") && name.ends_with(".jsonl")) return "a shard's ledger";
-  const bool kept = name == "id" || name == "token" || name == "summary.json" || name == "pids.json" ||
-                    name.starts_with(".kestrel-");
+  const bool kept = name == "id" || name == store::kJournalFile || name == "token" ||
+                    name == "summary.json" || name == "pids.json" || name.starts_with(".kestrel-");
   return kept && is_our_folder(folder) ? "one of a run's own files" : "";
 }
 

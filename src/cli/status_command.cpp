@@ -50,6 +50,7 @@ void print(const json& status) {
   fmt::print("log:    {} entries short of f+1 copies, {} still to refill\n\n",
              status.at("log").at("short_of_copies").get<std::uint64_t>(),
              status.at("log").at("to_refill").get<std::uint64_t>());
+  if (status.at("stopped")) fmt::print("It is stopped here, until `kestrel step` or `kestrel continue`.\n\n");
   if (const json& held = status.at("held_by"); !held.is_null()) {
     fmt::print("{} has held up the bus for {:.0f} s.\n\n", held.at("node").get<std::string>(),
                held.at("wall_s").get<double>());

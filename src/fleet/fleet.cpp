@@ -166,7 +166,7 @@ class Fleet {
     const link::Welcome refusal{.error =
                                     "this is a fleet; each vehicle has a folder in it, such as vehicle-001"};
     while (auto client = desk_->next(link::Role::node, link::Role::launcher)) client->answer(refusal);
-    while (auto client = desk_->next(link::Role::inject, link::Role::inject)) client->answer(refusal);
+    while (auto client = desk_->next(link::Role::inject, link::Role::step)) client->answer(refusal);
   }
 
   void notice_failures() {

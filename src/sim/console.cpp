@@ -69,7 +69,7 @@ Json Console::describe_node(NodeId node, std::span<const record::Fault> faults) 
   return described;
 }
 
-Json Console::status() const {
+Json Console::status(bool stopped) const {
   const vehicle::Vehicle& vehicle = job_.vehicle;
   const Nanos now = simulation_.vehicle_time();
   const Standing standing = vitals_.standing(simulation_.engine(), now);
@@ -80,6 +80,7 @@ Json Console::status() const {
               {"leader", standing.leader != kNoNode ? Json(vehicle.nodes[standing.leader].name) : Json()},
               {"view", Json::array()},
               {"held_by", Json()},
+              {"stopped", stopped},
               {"broken", promises_in(broken_in(so_far))},
               {"program_failed", simulation_.program_failed()},
               {"troubles", standing.health.troubles(standing.last_accept)},
@@ -109,12 +110,12 @@ std::string Console::inject(const std::string& text) {
                      Seconds(simulation_.vehicle_time() + std::max(fault.at, Nanos{0})).count());
 }
 
-void Console::answer_requests() {
+void Console::answer_requests(bool stopped) {
   while (std::optional<link::Client> client = acceptor_.next(link::Role::inject, link::Role::status)) {
     try {
-      if (client->hello.role == link::Role::status) simulation_.engine().survey();
-      client->answer(
-          {.text = client->hello.role == link::Role::status ? status().dump() : inject(client->hello.text)});
+      if (client->hello.role == link::Role::status && !stopped) simulation_.engine().survey();
+      client->answer({.text = client->hello.role == link::Role::status ? status(stopped).dump()
+                                                                       : inject(client->hello.text)});
     } catch (const vehicle::InputError& error) {
       client->answer({.error = error.what()});
     }
@@ -141,7 +142,7 @@ void Console::publish(Progress& progress, Nanos elapsed) const {
 
 void Console::answer_while_held(Hold hold) {
   while (std::optional<link::Client> client = acceptor_.next(link::Role::status, link::Role::status)) {
-    Json report = status();
+    Json report = status(false);
     report["held_by"] = {{"node", hold.name}, {"wall_s", Seconds(hold.waited).count()}};
     client->answer({.text = report.dump()});
   }

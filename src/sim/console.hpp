@@ -25,14 +25,15 @@ class Console {
       : acceptor_(acceptor), simulation_(simulation), job_(job), vitals_(vitals), checker_(checker) {}
 
   // Answers whoever has greeted the bus with either request.
-  void answer_requests();
+  // A run that is `stopped` has asked its nodes already, and a debugger may have one of them by now.
+  void answer_requests(bool stopped = false);
   // In the middle of that node's turn: answers `status` alone, and asks no node.
   void answer_while_held(Hold hold);
   // What a fleet's `status` and progress line show of this vehicle. It asks no node.
   void publish(Progress& progress, Nanos elapsed) const;
 
  private:
-  [[nodiscard]] nlohmann::ordered_json status() const;
+  [[nodiscard]] nlohmann::ordered_json status(bool stopped) const;
   [[nodiscard]] nlohmann::ordered_json describe_node(NodeId node,
                                                      std::span<const record::Fault> faults) const;
   std::string inject(const std::string& text);

@@ -50,8 +50,9 @@ struct RunOptions {
   std::chrono::milliseconds muster{60'000};  // how long to wait for nodes that are started by hand
   std::chrono::milliseconds stall_limit{30'000};
   NodeSet debugged = 0;    // these may hold up the bus for as long as they like
+  Nanos stop_at = kNever;  // the vehicle time at which to hold it
   bool scheduled = false;  // run only when and where `progress` grants
-  // A shell command that runs that job, if there is one.
+  // A shell command that runs that job from its files, if it has any.
   std::function<std::string(const Job&)> command_for;
   record::Provenance provenance;
   Progress* progress = nullptr;                            // instead of printing progress and the verdict

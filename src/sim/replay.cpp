@@ -1,12 +1,17 @@
 #include "sim/replay.hpp"
 
 #include "provenance/provenance.hpp"
+#include "vehicle/shell.hpp"
 
 namespace kestrel::sim {
 namespace {
 
 constexpr std::string_view kRough =
     "  # inexact: a signal, disk, client or changed file had a part in this run";
+constexpr std::string_view kFromFolder = "kestrel replay ";
+// The record gets a copy of the whole command each time that it changes.
+constexpr std::size_t kLongestCommand = 2000;
+constexpr std::size_t kMostFaultsInCommand = 8;
 
 bool has_changed(const record::Input& was) {
   std::error_code elsewhere;
@@ -28,18 +33,30 @@ void Replay::follow(const record::Reader& earlier, const vehicle::Vehicle& vehic
 }
 
 std::string Replay::command(Nanos duration, std::span<const Intrusion> intrusions) const {
-  if (!options_.command_for) return {};
+  std::string text = from_files(duration, intrusions);
+  if (text.empty()) text = vehicle::shell_command({"kestrel", "replay", options_.folder, "--out", "replay"});
+  const auto is_real = [](const Intrusion& one) { return one.mishap_in_life.has_value(); };
+  return rough_ || std::ranges::any_of(intrusions, is_real) ? text.append(kRough) : text;
+}
+
+std::string Replay::from_files(Nanos duration, std::span<const Intrusion> intrusions) const {
+  constexpr Nanos kLatestInCommand = std::chrono::days(10);  // --inject takes little more
+  if (!options_.command_for || earlier_.starts_with(kFromFolder) ||
+      intrusions.size() > kMostFaultsInCommand ||
+      (!intrusions.empty() && intrusions.back().fault.at > kLatestInCommand))
+    return {};
   Job job = job_;
   job.scenario.duration = duration;
   job.injections.clear();
-  bool rough = rough_;
-  for (const Intrusion& one : intrusions) {
-    job.injections.push_back(one.fault);
-    rough |= one.mishap_in_life.has_value();
-  }
+  for (const Intrusion& one : intrusions) job.injections.push_back(one.fault);
   std::string text = options_.command_for(job);
   if (!earlier_.empty()) text = earlier_ + "; " + text + " --resume";
-  return rough ? text.append(kRough) : text;
+  return text.size() <= kLongestCommand ? text : "";
+}
+
+bool Replay::may_inject(std::string_view command) {
+  const std::size_t last_part = command.rfind("kestrel run ");
+  return command.starts_with(kFromFolder) || command.find(" --inject ", last_part) != std::string_view::npos;
 }
 
 }  // namespace kestrel::sim

@@ -13,10 +13,17 @@ class Replay {
   void follow(const record::Reader& earlier, const vehicle::Vehicle& vehicle);
   // Something has happened that no command can repeat.
   void roughen() { rough_ = true; }
+  // While it is short, it needs only the input files, and after that only the folder.
   // It ends in a comment if no command can give the very same history.
   [[nodiscard]] std::string command(Nanos duration, std::span<const Intrusion> intrusions) const;
 
+  // Whether such a command may inject a fault into the run's last part.
+  static bool may_inject(std::string_view command);
+
  private:
+  // Empty if it would be long.
+  [[nodiscard]] std::string from_files(Nanos duration, std::span<const Intrusion> intrusions) const;
+
   const Job& job_;
   const RunOptions& options_;
   std::string earlier_;

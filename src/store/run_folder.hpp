@@ -9,6 +9,8 @@
 
 namespace kestrel::store {
 
+inline constexpr const char* kJournalFile = "injections.jsonl";
+
 // Creates the folder or takes an empty one, and marks it as a `kind` ("run", "fleet") of ours. Throws
 // vehicle::InputError unless it is that already.
 void claim_folder(const std::filesystem::path& folder, std::string_view kind);

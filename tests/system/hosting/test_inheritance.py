@@ -59,7 +59,7 @@ print("out"), print("error", file=sys.stderr)
 
 
 @pytest.mark.parametrize("parent", PARENTS)
-@pytest.mark.parametrize("command", ["run", "fleet --vehicles 2"])
+@pytest.mark.parametrize("command", ["run", "fleet --vehicles 2", "campaign --seeds 1 --no-shrink"])
 def test_the_result_is_the_same_under_any_parent(kestrel, heater, environment, tmp_path, command, parent):
     vehicle, junit = heater("pass", before=PROBE, after="os._exit(3)"), tmp_path / "results.xml"
     arguments = *command.split(), vehicle, "--duration", 0.2, "--out", tmp_path / "out", "--junit", junit

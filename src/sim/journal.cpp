@@ -1,0 +1,73 @@
+#include "sim/journal.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "store/run_folder.hpp"
+#include "vehicle/scenario_file.hpp"
+
+namespace kestrel::sim {
+
+Journal::Journal(const std::filesystem::path& folder, std::string part, const Job& job)
+    : path_(folder / store::kJournalFile),
+      file_(
+          os::checked(::open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666), path_.c_str())),
+      part_(std::move(part)),
+      vehicle_(job.vehicle),
+      duration_(job.scenario.duration) {
+  // New lines must not run on from one that a power cut tore.
+  off_t whole = 0;
+  std::ifstream lines(path_);
+  for (std::string line; std::getline(lines, line).good();) whole += std::ssize(line) + 1;
+  if (lines.eof()) os::checked(::ftruncate(file_.get(), whole), path_.c_str());
+  append({{"duration_ns", duration_.count()}}, false);
+}
+
+void Journal::add(const Intrusion& intrusion) {
+  vehicle::Fault fault = intrusion.fault;
+  const Nanos at = std::exchange(fault.at, {});  // which may be later than a scenario can say
+  nlohmann::ordered_json line{{"at_ns", at.count()}, {"fault", vehicle::to_toml(fault, vehicle_)}};
+  if (intrusion.mishap_in_life) line["real_in_life"] = *intrusion.mishap_in_life;
+  append(std::move(line), true);
+}
+
+void Journal::set_duration(Nanos duration) {
+  if (std::exchange(duration_, duration) != duration) append({{"duration_ns", duration.count()}}, true);
+}
+
+void Journal::set_inexact() {
+  if (!std::exchange(inexact_, true)) append({{"inexact", true}}, true);
+}
+
+void Journal::append(nlohmann::ordered_json line, bool synced) {
+  line["part"] = part_;
+  os::checked(::dprintf(file_.get(), "%s\n", line.dump().c_str()), path_.c_str());
+  if (synced) os::checked(::fdatasync(file_.get()), path_.c_str());
+}
+
+std::map<std::string, JournalPart> read_journal(const std::filesystem::path& folder) {
+  std::map<std::string, JournalPart> parts;
+  std::ifstream lines(folder / store::kJournalFile);
+  std::size_t number = 1;
+  try {
+    for (std::string text; std::getline(lines, text); ++number) {
+      if (lines.eof() && !nlohmann::json::accept(text)) break;  // it is torn, so its fault never struck
+      const auto line = nlohmann::json::parse(text);
+      JournalPart& part = parts[line.at("part")];
+      part.duration = Nanos{line.value("duration_ns", part.duration.count())};
+      part.inexact |= line.contains("inexact");
+      if (!line.contains("fault")) continue;
+      part.entries.push_back({line.at("fault"), Nanos{line.at("at_ns").get<std::int64_t>()}, {}});
+      if (line.contains("real_in_life")) part.entries.back().mishap_in_life = line["real_in_life"];
+    }
+  } catch (const nlohmann::json::exception&) {
+    throw vehicle::InputError(
+        fmt::format("{}:{}: this line is damaged", (folder / store::kJournalFile).string(), number));
+  }
+  return parts;
+}
+
+}  // namespace kestrel::sim

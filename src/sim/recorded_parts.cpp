@@ -1,0 +1,92 @@
+#include "sim/recorded_parts.hpp"
+
+#include <fmt/format.h>
+
+#include "record/chunk_file.hpp"
+#include "record/run_json.hpp"
+#include "sim/journal.hpp"
+#include "sim/replay.hpp"
+#include "store/run_folder.hpp"
+#include "vehicle/scenario_file.hpp"
+
+namespace kestrel::sim {
+namespace {
+
+struct PartChunks {
+  record::RunInfo info;  // as last amended
+  std::optional<record::RunEnd> end;
+  Nanos from{};
+  Nanos to{};
+};
+
+std::vector<PartChunks> chunks_by_part(const std::filesystem::path& folder) {
+  std::vector<PartChunks> parts;
+  const std::uintmax_t whole = record::Reader(folder).extent().bytes;
+  record::ChunkReader chunks(folder / record::kRecordFile);
+  const auto text = [&] {
+    const ByteSpan bytes = chunks.columns()[0];
+    return std::string(bytes.begin(), bytes.end());
+  };
+  for (auto header = chunks.next(); header && chunks.offset() <= whole; header = chunks.next()) {
+    if (header->kind == record::ChunkKind::info) {
+      record::RunInfo info = record::parse_run_info(text());
+      const Nanos from = parts.empty() ? Nanos{0} : parts.back().to;
+      if (parts.empty() || parts.back().end || parts.back().info.lineage != info.lineage)
+        parts.push_back({{}, {}, from, from});
+      parts.back().info = std::move(info);
+    }
+    if (header->kind == record::ChunkKind::end) parts.back().end = record::parse_run_end(text());
+    parts.back().to = std::max(parts.back().to, header->to);
+  }
+  return parts;
+}
+
+RecordedPart part_of(const PartChunks& part, const JournalPart& journal) {
+  const record::RunInfo& info = part.info;
+  std::string_view scenario = info.scenario;
+  // --duration can be longer than a scenario file may say.
+  const bool has_duration = journal.duration > Nanos{0};
+  if (has_duration && scenario.starts_with("duration_s")) scenario.remove_prefix(scenario.find('\n'));
+  Job job{info.vehicle, vehicle::parse_scenario(scenario, info.vehicle, "the record's scenario"),
+          info.protocol};
+  Nanos& duration = job.scenario.duration;
+  if (has_duration) duration = journal.duration;
+  if (!part.end) {
+    duration = std::min(duration, part.to - part.from + kNoticeOfEnd);
+  } else if (!has_duration) {
+    duration = std::min(duration, part.end->submits_end - part.from);
+  }
+  duration = std::max<Nanos>(duration, std::chrono::milliseconds(1));
+  bool inexact = journal.inexact;
+  for (const JournalPart::Entry& entry : journal.entries) {
+    Intrusion intrusion{vehicle::parse_fault(entry.fault, job.vehicle), entry.mishap_in_life};
+    intrusion.fault.at = entry.at;
+    if (intrusion.recurs(job.vehicle, part.end ? part.end->program_failures : info.program_failures))
+      continue;
+    job.injections.push_back(intrusion.fault);
+    inexact |= intrusion.mishap_in_life.has_value();
+  }
+  return {std::move(job), info.provenance, part.to, part.end.has_value(), inexact};
+}
+
+}  // namespace
+
+std::vector<RecordedPart> recorded_parts(const std::filesystem::path& folder) {
+  const std::vector<PartChunks> recorded = chunks_by_part(folder);
+  std::map<std::string, JournalPart> journal = read_journal(folder);
+  std::vector<RecordedPart> parts;
+  for (const PartChunks& part : recorded) {
+    const std::string word = part.info.lineage.empty() ? "" : part.info.lineage.back();
+    if (!journal.contains(word) && Replay::may_inject(part.info.replay_command)) {
+      throw vehicle::InputError(
+          fmt::format("{} is missing or lacks a part of the run, so the faults that were injected are not "
+                      "known; for a run "
+                      "of 0.5.0 or earlier, use the `replay` command in its summary.json",
+                      (folder / store::kJournalFile).string()));
+    }
+    parts.push_back(part_of(part, journal[word]));
+  }
+  return parts;
+}
+
+}  // namespace kestrel::sim
