@@ -33,3 +33,19 @@ and six that broke promises without a pin.
 Each input was meant to prove that it reaches its bug's branch. But most were found on the rounds core, whose branches are gone. So each names the rarest mechanisms that it takes
 today, read from `summary.json`, and rehearsals delay its faults once it no longer does. That is coarse. Counters on single branches would be exact, and are worth adding with each new input.
 No input was deleted for reaching little, since they are cheap.
+
+## Invariants
+
+The core had one assertion. More inside it would cost flash, and could not compare nodes. So a subclass of each stack checks it after every frame and timer, and only a simulation that asks gets that subclass.
+Logs are compared by their digests, not by era and length, since a vehicle that has lost every disk may use an era's number again.
+
+The first rule, that a majority of voters had held the very log that is confirmed, was wrong in 3 of 600 seeds. A vouch also counts for every prefix of its log, including one from before the computer had a vote.
+With that mended, none of 8,600 campaign runs broke an invariant, 4,000 of them relentless. The histories of 308 runs were the same with and without them.
+
+| mutant | first seed with a wrong answer | first that breaks an invariant |
+| --- | --- | --- |
+| A minority confirms. | 38 | 1 |
+| Entries are delivered before they are confirmed. | 26 | 1 |
+
+They add nothing for the mutants of era numbers, and say nothing about disks or outcomes yet. A campaign of 150 seeds takes 16.5 s of processor time against 14.9.
+`kestrel adversary` searches for delays, and goes without them.

@@ -59,7 +59,8 @@ std::string first_beaten(const vehicle::Vehicle& vehicle, const verify::Verdict&
 Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget,
                 const Bounds* bounds) {
   Tape tape;
-  const verify::Verdict verdict = sim::run_in_memory(job, {{&tape}, {}, &deployment});
+  const verify::Verdict verdict = sim::run_in_memory(
+      job, {.observers = {&tape}, .make_application = {}, .deployment = &deployment, .invariants = false});
   Trial trial{.scenario = std::move(job.scenario), .attempts = std::move(tape.attempts)};
   trial.power_on = -std::chrono::microseconds(verdict.end.counters.at("boot_us"));
   // A record has no times before the first view, and gives 0 for what was injected at power-on.

@@ -8,7 +8,9 @@ verify::Verdict run_in_memory(const Job& job, Extras extras) {
   const node::Setup setup = job.setup();
   const auto deployed =
       extras.deployment != nullptr ? nullptr : deploy::deploy(setup.vehicle, setup.protocol);
-  const deploy::Deployment& deployment = deployed ? *deployed : *extras.deployment;
+  const deploy::Deployment& plain = deployed ? *deployed : *extras.deployment;
+  const auto checked = extras.invariants ? plain.with_invariants(setup.vehicle) : nullptr;
+  const deploy::Deployment& deployment = checked ? *checked : plain;
 
   verify::Checker checker(job.info());
   extras.observers.push_back(&checker);

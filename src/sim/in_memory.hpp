@@ -12,6 +12,7 @@ struct Extras {
   link::MakeApplication make_application;
   const deploy::Deployment* deployment = nullptr;  // in place of deploying the job's protocol afresh
   Attendant attendant{};
+  bool invariants = true;  // throw as soon as a stack breaks one
 };
 
 // The verdict's `end` holds the marks and the counters.

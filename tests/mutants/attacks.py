@@ -6,6 +6,7 @@ product, and hunt.py on each deliberate bug.
 """
 
 import json
+import os
 import random
 import subprocess
 from collections.abc import Iterator
@@ -185,14 +186,17 @@ class Attack:
 FAMILIES = [name for name in vars(Attack) if not name.startswith("_")]
 
 
-def harm_done(kestrel: Path, family: str, seed: int, folder: Path) -> dict[str, str]:
+def harm_done(kestrel: Path, family: str, seed: int, folder: Path, invariants: bool = True) -> dict[str, str]:
     """The checks for a wrong answer, lost data or a crash that the run fails. It leaves its files there."""
     attack = Attack(family, seed)
     files = folder / "vehicle.toml", folder / "scenario.toml"
     for file, document in zip(files, (attack.vehicle, attack.scenario)):
         file.write_text(to_toml(document))
     command: list[str | Path] = [kestrel, "run", *files, "--in-process", "--out", folder / "run"]
-    result = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    checked = os.environ | {"KESTREL_INVARIANTS": str(int(invariants))}
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120, env=checked)
+    if "broke the invariant" in result.stderr:
+        return {"invariant": result.stderr}
     if result.returncode < 0:
         return {"program/signal": result.stderr}
     if result.returncode > 1:

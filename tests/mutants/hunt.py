@@ -13,7 +13,9 @@ import subprocess
 import sys
 import tempfile
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from os import sched_getaffinity
 from pathlib import Path
 from typing import Any
@@ -75,14 +77,18 @@ class Build:
                 program, tests = bug["test"].split()
                 test = failing_test(self.make(program, bug, scratch), tests)
                 return [test] if test and not failing_test(self.folder / program, test) else []
-            mutant, family, found = self.make("kestrel", bug, scratch), bug["attack"], []
-            for seed in SEEDS:
-                harm = harm_done(mutant, family, seed, scratch)
-                if harm and not harm_done(self.folder / "kestrel", family, seed, scratch):
-                    found.append(f"{family} {seed} ({min(harm)})")
-                    if not every_seed:
-                        break
-            return found
+            mutant, family = self.make("kestrel", bug, scratch), bug["attack"]
+            checked = self.harms(mutant, family, invariants=True)
+            if bug.get("invariant") and not any("invariant" in harm for _, harm in checked):
+                return []
+            harms = islice(self.harms(mutant, family, invariants=False), None if every_seed else 1)
+            return [f"{family} {seed} ({min(harm)})" for seed, harm in harms]
+
+    def harms(self, mutant: Path, family: str, invariants: bool) -> Iterator[tuple[int, dict[str, str]]]:
+        for seed in SEEDS:
+            harm = harm_done(mutant, family, seed, mutant.parent, invariants)
+            if harm and not harm_done(self.folder / "kestrel", family, seed, mutant.parent):
+                yield seed, harm
 
 
 def main() -> int:

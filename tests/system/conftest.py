@@ -28,6 +28,10 @@ FATAL_SIGNALS = signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, sig
 CRASHED = {status for number in FATAL_SIGNALS for status in (-number, 128 + number)}
 
 
+def pytest_configure():
+    os.environ["KESTREL_INVARIANTS"] = "1"
+
+
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     for item in items:

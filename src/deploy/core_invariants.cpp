@@ -1,0 +1,73 @@
+#include "deploy/core_invariants.hpp"
+
+#include <fmt/format.h>
+
+namespace kestrel::deploy {
+namespace {
+
+using protocol::core::Chain;
+using protocol::core::Length;
+
+// About 50 MB, and two minutes of a full bus. After that, each stack is only checked by itself.
+constexpr std::size_t kMostLogs = 1'000'000;
+
+}  // namespace
+
+void CoreInvariants::fail(NodeId node, const char* invariant) const {
+  throw BrokenInvariant(fmt::format("{} broke the invariant that {}", vehicle_.nodes[node].name, invariant));
+}
+
+void CoreInvariants::check(const State& now, Seen& seen) {
+  const Chain& chain = now.chain;
+  require(!now.member || (now.has_log && chain.trusted() && contains(now.view, now.node)), now.node,
+          "a member is in the confirmed view of its log");
+  require(!now.votes || now.has_log, now.node, "a voter has a log");
+  if (!now.has_log) {
+    seen = {};
+    return;
+  }
+  const Seen before = std::exchange(seen, {now.machine.era(), chain.length(), chain.confirmed(),
+                                           now.machine.digest(), now.votes, chain.trusted()});
+  require(seen.length == now.machine.length() && seen.digest == chain.digest(seen.length), now.node,
+          "the chain and the state machine hold one log");
+  require(seen.confirmed <= seen.length, now.node, "no more is confirmed than the log holds");
+  require(!chain.trusted() || chain.given() <= chain.position(seen.confirmed), now.node,
+          "only what is confirmed is delivered");
+
+  const bool extends =
+      before.era == seen.era && before.length <= seen.length && chain.digest(before.length) == before.digest;
+  require(extends || !before.voted || !now.votes || before.era != seen.era, now.node,
+          "a voter's log only grows");
+  if (logs_.size() >= kMostLogs) return;
+  if (contains(computers_, now.node) && (before.digest != seen.digest || before.voted != seen.voted))
+    note_held(now, extends ? before.length : chain.term_from());
+  if (chain.trusted() && (!extends || before.confirmed != seen.confirmed))
+    check_confirmed(now, extends && before.trusted ? before.confirmed : seen.confirmed);
+}
+
+void CoreInvariants::note_held(const State& now, Length from) {
+  Log* log = &logs_[now.chain.digest(from)];
+  for (Length length = from + 1; length <= now.chain.length(); ++length) {
+    Log* const shorter = std::exchange(log, &logs_[now.chain.digest(length)]);
+    log->shorter = shorter;
+  }
+  if (!now.votes) return;
+  for (; log != nullptr && !contains(log->voters, now.node); log = log->shorter)
+    log->voters |= only(now.node);
+}
+
+void CoreInvariants::check_confirmed(const State& now, Length from) {
+  const Chain& chain = now.chain;
+  Log& log = logs_[chain.digest(chain.confirmed())];
+  if (log.checked) return;
+  log.checked = from < chain.confirmed();
+  require(2 * std::popcount(log.voters) > std::popcount(computers_), now.node,
+          "a majority of the computers has held each confirmed log, with a vote");
+  for (Length length = from; length < chain.confirmed(); ++length) {
+    const std::uint64_t next = chain.digest(length + 1);
+    const std::uint64_t known = std::exchange(logs_[chain.digest(length)].next, next);
+    require(known == 0 || known == next, now.node, "a confirmed log goes on in only one way");
+  }
+}
+
+}  // namespace kestrel::deploy
