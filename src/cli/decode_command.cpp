@@ -6,6 +6,10 @@
 namespace kestrel::cli {
 namespace {
 
+class LinePrinter final : public trace::DecodeSink {
+  void on_lines(std::string_view lines) override { fmt::print("{}", lines); }
+};
+
 class DecodeCommand final : public Command {
  public:
   std::vector<Argument> arguments() override {
@@ -16,9 +20,10 @@ class DecodeCommand final : public Command {
   }
 
   int run() override {
+    LinePrinter printer;
     trace::decode_capture(std::filesystem::is_directory(vehicle_) ? record::Reader(vehicle_).info().vehicle
                                                                   : vehicle::load_vehicle(vehicle_),
-                          capture_, interfaces_, stdout);
+                          capture_, interfaces_, printer);
     return kExitOk;
   }
 

@@ -143,6 +143,16 @@ Suite suite_of_run(std::string name, const json& summary) {
   return suite;
 }
 
+Suite suite_of_capture(const json& summary) {
+  Suite suite = empty_suite(summary.at("vehicle"), summary);
+  suite.class_name += ".capture";
+  for (const char* group : {"promises", "checks"}) {
+    for (const auto& [name, finding] : summary.at(group).items())
+      suite.cases.push_back(case_of_promise(name, finding, ""));
+  }
+  return suite;
+}
+
 Suite unfinished_suite(std::string name) {
   return {std::move(name), {{"finished", error, "it left no result"}}};
 }

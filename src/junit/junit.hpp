@@ -32,6 +32,8 @@ Suite empty_suite(std::string name, const nlohmann::json& summary);
 // A case for each promise, and one for the programs, from a run's summary.json. Its class name has the
 // vehicle, the scenario, the protocol and the seed.
 Suite suite_of_run(std::string name, const nlohmann::json& summary);
+// A case for each promise, and for each check that a listener can make.
+Suite suite_of_capture(const nlohmann::json& summary);
 // For a run or a shard that left no result, so that its absence cannot pass for success.
 Suite unfinished_suite(std::string name);
 

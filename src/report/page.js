@@ -142,7 +142,9 @@ function showFleet() {
 
 byId("zoom-in").onclick = () => frameChart.zoom(1 / 2);
 byId("zoom-out").onclick = () => frameChart.zoom(2);
-if (data.campaign) {
+if (data.capture) {
+  showCapture(data.capture);
+} else if (data.campaign) {
   showCampaign(data.campaign, data.designs[0]);
   showInputs(data.campaign, data.version);
 } else if (runs.length > 1 || data.no_result) {

@@ -46,6 +46,12 @@ std::string inert(const Json& data) {
   return text;
 }
 
+std::string page_with(Json data) {
+  data["version"] = provenance::version();
+  std::string page(kPage);
+  return page.replace(page.find(kDataMark), kDataMark.size(), inert(data));
+}
+
 Json data_of_runs(const fs::path& directory, std::span<const std::string> why) {
   const std::vector<fs::path> folders = runs_in(directory);
   if (folders.size() > 1 && !why.empty()) throw vehicle::InputError("--why needs the folder of one vehicle");
@@ -109,9 +115,9 @@ std::string page_for(const fs::path& directory, std::span<const std::string> why
   if (data && !why.empty()) throw vehicle::InputError("--why needs the folder of a run, not of a campaign");
   if (!data) data = data_of_runs(directory, why);
   if (!gaps.empty()) (*data)["no_result"] = gaps;
-  (*data)["version"] = provenance::version();
-  std::string page(kPage);
-  return page.replace(page.find(kDataMark), kDataMark.size(), inert(*data));
+  return page_with(std::move(*data));
 }
+
+std::string page_of_capture(const Json& summary) { return page_with({{"capture", summary}}); }
 
 }  // namespace kestrel::report

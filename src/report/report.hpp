@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <span>
 #include <string>
 
@@ -12,5 +13,7 @@ namespace kestrel::report {
 // vehicle::InputError.
 std::string page_for(const std::filesystem::path& directory, std::span<const std::string> why,
                      std::span<const std::string> gaps);
+// From the verdict on a capture.
+std::string page_of_capture(const nlohmann::ordered_json& summary);
 
 }  // namespace kestrel::report

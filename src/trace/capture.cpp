@@ -9,6 +9,7 @@
 #include <deque>
 #include <fstream>
 #include <optional>
+#include <utility>
 
 #include "trace/merger.hpp"
 #include "trace/sighting.hpp"
@@ -21,6 +22,8 @@ namespace {
 using vehicle::InputError;
 
 constexpr std::size_t kLongestLine = 4096;
+// A file that has no whole line of a frame this near its start is no capture.
+constexpr std::size_t kLongestPreamble = 1 << 20;
 // A repeat may wait for the bus for this many frames.
 constexpr std::size_t kWindow = 64;
 
@@ -62,10 +65,12 @@ class Attempts {
     });
     if (first != recent_.rend() && first->seen.frame == seen.frame) first->failed = first->seen.before_error;
     recent_.push_back({seen, bus});
+    recent_.back().seen.errors_before = std::exchange(errors_[bus], 0);
     pass_on(kBusCount * kWindow);
   }
 
   void on_error(BusId bus) {
+    ++errors_[bus];
     const auto last = latest(bus, [](const can::Frame& /*frame*/) { return true; });
     if (last != recent_.rend()) last->seen.before_error = true;
   }
@@ -95,38 +100,58 @@ class Attempts {
 
   Merger merger_;
   std::deque<Attempt> recent_;
+  std::array<int, kBusCount> errors_{};
 };
 
 class LineReader {
  public:
-  LineReader(std::vector<std::string> interfaces, Attempts& attempts)
-      : chosen_(!interfaces.empty()), interfaces_(std::move(interfaces)), attempts_(attempts) {}
+  LineReader(std::string file, std::vector<std::string> interfaces, Attempts& attempts)
+      : file_(std::move(file)),
+        chosen_(!interfaces.empty()),
+        interfaces_(std::move(interfaces)),
+        attempts_(attempts) {}
 
-  void read(std::string_view text, std::size_t line) {
+  // Returns why the line cannot be used, if so.
+  std::optional<std::string> read(std::string_view text, std::size_t line) {
     if (text.find('\0') != std::string_view::npos)
-      throw InputError("this is UTF-16 or not text at all; save it as UTF-8");
+      return has_frames_ ? "this line has zero bytes" : "this is UTF-16 or not text at all; save it as UTF-8";
     if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
     const std::string_view stamp = take_word(text);
-    if (stamp.empty() || stamp.starts_with('#')) return;
-    if (stamp == "DROPCOUNT:") return on_drop(text, line);
+    if (stamp == "DROPCOUNT:") on_drop(text, line);
+    if (stamp.empty() || stamp.starts_with('#') || stamp == "DROPCOUNT:") return std::nullopt;
     const auto at = parse_timestamp(stamp);
     const std::string_view interface = take_word(text);
     const std::string_view frame = take_word(text);
     const std::size_t mark = frame.find('#');
     const std::string_view direction = take_word(text);
     if (!at || mark == std::string_view::npos || direction.size() > 1 || !take_word(text).empty())
-      throw InputError("this is not a line as `candump -L` writes them: (1700000000.000100) can0 123#0102");
-    const auto bus = bus_of(interface);
-    if (!bus || frame.substr(mark).starts_with("##")) return;  // no node sends CAN FD
-    if (mark == 8 && (parse_digits(frame.substr(0, mark), 16).value_or(0) & CAN_ERR_FLAG) != 0)
-      return attempts_.on_error(*bus);
-    attempts_.on_frame(*bus, {*at, wire::parse_frame(frame), line});
+      return "this is not a line as `candump -L` writes them: (1700000000.000100) can0 123#0102";
+    const bool error = mark == 8 && (parse_digits(frame.substr(0, mark), 16).value_or(0) & CAN_ERR_FLAG) != 0;
+    const bool flexible = frame.substr(mark).starts_with("##");  // no node sends CAN FD
+    Captured seen{*at, {}, line};
+    try {
+      if (!error && !flexible) seen.frame = wire::parse_frame(frame);
+    } catch (const InputError& flaw) {
+      if (!chosen_ || bus_of(interface, line)) return flaw.what();
+    }
+    has_frames_ = true;
+    if (const auto bus = bus_of(interface, line); bus && !flexible)
+      error ? attempts_.on_error(*bus) : attempts_.on_frame(*bus, seen);
+    return std::nullopt;
   }
 
-  void report_drops(const std::filesystem::path& file) const {
+  // A logger that loses power leaves part of a line, or zeros, and appends its next line to that.
+  void salvage(std::string_view damaged, std::size_t line) {
+    const std::size_t start = damaged.rfind('(');
+    if (start != std::string_view::npos && start != 0 && has_frames_) read(damaged.substr(start), line);
+  }
+
+  [[nodiscard]] bool has_frames() const { return has_frames_; }
+
+  void report_drops(const Remark& remark) const {
     if (drops_ == 0) return;
-    fmt::print(stderr, "kestrel: {}:{}: candump says that it dropped frames here{}\n", file.string(),
-               first_drop_, drops_ == 1 ? "" : fmt::format(", and in {} more places", drops_ - 1));
+    remark(fmt::format("{}:{}: candump says that it dropped frames here{}", file_, first_drop_,
+                       drops_ == 1 ? "" : fmt::format(", and in {} more places", drops_ - 1)));
   }
 
  private:
@@ -139,54 +164,83 @@ class LineReader {
     if (drops_++ == 0) first_drop_ = line;
   }
 
-  std::optional<BusId> bus_of(std::string_view name) {
+  std::optional<BusId> bus_of(std::string_view name, std::size_t line) {
     const auto index = static_cast<std::size_t>(std::ranges::find(interfaces_, name) - interfaces_.begin());
     if (index < interfaces_.size()) return static_cast<BusId>(index);
     if (chosen_ || std::ranges::count(kCutInterfaceNames, name) != 0) return std::nullopt;
     if (index == kBusCount)
-      throw InputError(fmt::format("{:?} is a third interface; name the vehicle's with --interface", name));
+      throw InputError(fmt::format("{}:{}: {:?} is a third interface; name the vehicle's with --interface",
+                                   file_, line, name));
     interfaces_.emplace_back(name);
     return static_cast<BusId>(index);
   }
 
+  std::string file_;
   bool chosen_;
+  bool has_frames_ = false;
   std::vector<std::string> interfaces_;
   Attempts& attempts_;
   std::size_t drops_ = 0;
   std::size_t first_drop_ = 0;
 };
 
+// Of a line that is too long, it keeps only the end.
+class Lines {
+ public:
+  explicit Lines(std::istream& in) : in_(in) {}
+
+  // It stops early once `most` bytes of the file have been read.
+  std::optional<std::string_view> next(std::size_t most) {
+    too_long_ = false;
+    for (std::size_t kept = 0;; kept = kLongestLine / 2) {
+      const bool whole =
+          static_cast<bool>(in_.getline(&text_[kept], static_cast<std::streamsize>(text_.size() - kept)));
+      const auto count = static_cast<std::size_t>(in_.gcount());
+      bytes_ += count;
+      if (count + kept == 0 || in_.bad()) return std::nullopt;
+      if (whole || in_.eof() || bytes_ >= most)
+        return std::string_view(text_.data(), kept + count - (in_.good() ? 1 : 0));
+      too_long_ = true;
+      std::memcpy(text_.data(), &text_[kLongestLine / 2], kLongestLine / 2);
+      in_.clear();
+    }
+  }
+
+  [[nodiscard]] bool too_long() const { return too_long_; }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
+
+ private:
+  std::istream& in_;
+  std::array<char, kLongestLine + 1> text_{};
+  std::size_t bytes_ = 0;
+  bool too_long_ = false;
+};
+
 }  // namespace
 
 void read_capture(const std::filesystem::path& file, const std::vector<std::string>& interfaces,
-                  const std::function<void(const Captured&)>& visit) {
+                  const std::function<void(const Captured&)>& visit, const Remark& remark) {
   if (interfaces.size() > kBusCount)
     throw InputError("a vehicle has two buses, so give two interfaces at most");
   std::ifstream in(file, std::ios::binary);
   Attempts attempts(visit);
-  LineReader reader(interfaces, attempts);
-  std::array<char, kLongestLine> text{};
-  std::size_t line = 1;
-  for (; in.getline(text.data(), text.size()); ++line) {
-    try {
-      reader.read({text.data(), static_cast<std::size_t>(in.gcount() - (in.eof() ? 0 : 1))}, line);
-    } catch (const InputError& error) {
-      // A capture that was stopped may end in the middle of a line.
-      if (in.eof() && line > 1) {
-        fmt::print(stderr, "kestrel: {}:{}: the last line is cut short\n", file.string(), line);
-        break;
-      }
-      attempts.finish();
-      throw InputError(fmt::format("{}:{}: {}", file.string(), line, error.what()));
-    }
+  LineReader reader(file.string(), interfaces, attempts);
+  Lines lines(in);
+  BadLines bad(file.string(), remark);
+  for (std::size_t line = 1; reader.has_frames() || lines.bytes() < kLongestPreamble; ++line) {
+    const auto text = lines.next(reader.has_frames() ? SIZE_MAX : kLongestPreamble);
+    if (!text) break;
+    const auto flaw = lines.too_long() ? fmt::format("no line feed within {} bytes", kLongestLine)
+                                       : reader.read(*text, line);
+    if (!flaw) continue;
+    bad.add(line, in.eof() && reader.has_frames() ? "the last line is cut short" : *flaw);
+    reader.salvage(*text, line);
   }
   if (!in.is_open() || in.bad()) throw InputError(fmt::format("{}: {}", file.string(), std::strerror(errno)));
+  if (!reader.has_frames() && !bad.named().empty()) throw InputError(bad.named().front());
+  bad.finish();
   attempts.finish();
-  reader.report_drops(file);
-  if (!in.eof()) {
-    throw InputError(fmt::format("{}:{}: no line feed within {} bytes, so this is no candump log",
-                                 file.string(), line, kLongestLine));
-  }
+  reader.report_drops(remark);
 }
 
 }  // namespace kestrel::trace

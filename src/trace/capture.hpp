@@ -8,6 +8,7 @@
 
 #include "can/frame.hpp"
 #include "can/units.hpp"
+#include "trace/bad_lines.hpp"
 
 namespace kestrel::trace {
 
@@ -16,11 +17,13 @@ struct Captured {
   can::Frame frame;
   std::size_t line = 0;
   bool before_error = false;  // an error frame came next
+  int errors_before = 0;      // since that interface's last frame
 };
 
 // A frame counts once however many of the interfaces show it, and not at all if an error made its sender
-// repeat it. `interfaces`: those to read, or else all, of which there may be two. Throws vehicle::InputError.
+// repeat it. `interfaces`: those to read, or else all, of which there may be two. A damaged line counts as a
+// lost frame, and gets a remark. Throws vehicle::InputError.
 void read_capture(const std::filesystem::path& file, const std::vector<std::string>& interfaces,
-                  const std::function<void(const Captured&)>& visit);
+                  const std::function<void(const Captured&)>& visit, const Remark& remark);
 
 }  // namespace kestrel::trace

@@ -10,6 +10,7 @@
 #include "trace/late_flags.hpp"
 #include "trace/lost_vouches.hpp"
 #include "trace/sighting.hpp"
+#include "trace/signs.hpp"
 #include "trace/stamps.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -34,20 +35,23 @@ class Unplugged final : public can::Controllers {
 };
 
 vehicle::Vehicle with_listener(vehicle::Vehicle vehicle) {
-  vehicle.nodes.emplace_back().name = "listener";
+  std::string name = listener_name(vehicle);
+  vehicle.nodes.emplace_back().name = std::move(name);
   return vehicle;
 }
 
 class Decoder final : protocol::Listener, protocol::Pulse {
  public:
-  Decoder(const vehicle::Vehicle& vehicle, std::string file, std::FILE* out)
+  Decoder(const vehicle::Vehicle& vehicle, std::string file, DecodeSink& sink)
       : file_(std::move(file)),
+        sink_(sink),
+        signs_(vehicle, sink),
         self_(static_cast<NodeId>(vehicle.nodes.size())),
         pulsed_(vehicle.hardware.time_source == vehicle::TimeSource::pulse),
         drift_((3 * vehicle.hardware.clock_ppm + kHostPpm) / 1e6),
         format_(with_listener(vehicle)),
         stamps_(vehicle.bit_time()),
-        flags_(vehicle.bit_time(), out),
+        flags_(vehicle.bit_time(), sink),
         deployment_(deploy::deploy(vehicle, deploy::kDefaultProtocol)),
         stack_(deployment_->make_tap({controllers_, *this, nullptr, pulsed_ ? this : nullptr})),
         tap_(dynamic_cast<const protocol::core::Tap&>(*stack_)),
@@ -91,6 +95,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
                 "while capturing" +
                     hint()));
     }
+    if (founded_ || now_ - tap_.patience() > unconfirmed_since_) sink_.on_undecoded();
     if (lost_ && restarted_) {
       remark(fmt::format("the group has restarted, and nothing follows; {}", old_era()));
     } else if (lost_ || founded_) {
@@ -128,6 +133,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     founded_ |= founding_;
     heard_messages_ |= label.stream.has_value();
     if (!exported_ || (lost_ && !restarted_)) lost_vouches_.stop_presuming();
+    signs_.on_frame(time(), seen, label);
     lost_vouches_.on_frame(now_, seen, label);
     stack_->on_event(now_, {.at = now_, .started = now_, .frame = seen.frame});
     if (!next_ || lost_) return;
@@ -189,6 +195,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     if (!next_ && from_snapshot_) {
       remark(fmt::format("it begins at position {}, with a snapshot", first));
     } else if (!next_ && skipped_) {
+      sink_.on_undecoded();
       remark(fmt::format(
           "it begins at position {}, with a restart; earlier messages lack their group's start, or "
           "have another plan",
@@ -205,6 +212,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     const bool overdue = now_ - tap_.patience() > std::exchange(unconfirmed_since_, kNever);
     if (overdue && !lost_) belated_ = Belated{first, now_, tap_.confirmed(), {}};
     if (!next_ || lost_) {
+      signs_.on_start(from_snapshot_ ? tap_.view() : 0);
       bounded_.reset();
       if (from_snapshot_ && !pulsed_) flags_.doubt(now_, kUntimedSnapshot, line_);
       watch_clock();
@@ -215,6 +223,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     for (const Entry& entry : entries) {
       record::HistoryEntry told{.stream = entry.stream, .late = entry.late};
       record::set_payload(told, entry.bytes());
+      if (told.is_view()) signs_.on_view(time(), told.members());
       if (entry.is_long()) format_.bodies.add(entry.bytes());
       const bool unsettled = entry.late && lost_vouches_.may_have_delayed(first);
       if (unsettled) print();
@@ -253,10 +262,12 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     if (const auto held = std::exchange(belated_, std::nullopt)) flags_.print(held->at, held->lines);
   }
   void remark(const std::string& text, std::optional<std::size_t> line = {}) const {
-    fmt::print(stderr, "kestrel: {}:{}: {}\n", file_, line.value_or(line_), text);
+    sink_.on_remark(fmt::format("{}:{}: {}", file_, line.value_or(line_), text));
   }
 
   std::string file_;
+  DecodeSink& sink_;
+  Signs signs_;
   NodeId self_;
   bool pulsed_;
   double drift_;  // between the capture's clock and the vehicle's, at the most
@@ -296,11 +307,21 @@ class Decoder final : protocol::Listener, protocol::Pulse {
 
 }  // namespace
 
+void DecodeSink::on_remark(const std::string& text) { fmt::print(stderr, "kestrel: {}\n", text); }
+
+std::string listener_name(const vehicle::Vehicle& vehicle) {
+  std::string name = "listener";
+  while (vehicle.find_node(name)) name += '_';
+  return name;
+}
+
 void decode_capture(const vehicle::Vehicle& vehicle, const std::filesystem::path& capture,
-                    const std::vector<std::string>& interfaces, std::FILE* out) {
-  Decoder decoder(vehicle, capture.string(), out);
+                    const std::vector<std::string>& interfaces, DecodeSink& sink) {
+  Decoder decoder(vehicle, capture.string(), sink);
   try {
-    read_capture(capture, interfaces, [&](const Captured& seen) { decoder.on_frame(seen); });
+    read_capture(
+        capture, interfaces, [&](const Captured& seen) { decoder.on_frame(seen); },
+        [&](const std::string& text) { sink.on_remark(text); });
   } catch (const vehicle::InputError&) {
     decoder.flush();
     throw;

@@ -7,7 +7,7 @@
 namespace kestrel::trace {
 
 // A clock is set by two readings that agree, and one may be lost.
-LateFlags::LateFlags(Nanos bit_time, std::FILE* out)
+LateFlags::LateFlags(Nanos bit_time, DecodeSink& out)
     : span_(2 * protocol::core::kClockLease * bit_time), out_(out) {}
 
 void LateFlags::print(Nanos now, std::string lines) {
@@ -39,8 +39,7 @@ void LateFlags::doubt_these(std::string& lines, std::string_view cause, std::siz
 }
 
 void LateFlags::print_before(Nanos time) {
-  for (; !held_.empty() && held_.front().at < time; held_.pop_front())
-    fmt::print(out_, "{}", held_.front().lines);
+  for (; !held_.empty() && held_.front().at < time; held_.pop_front()) out_.on_lines(held_.front().lines);
 }
 
 // The flag ends its line, and JSON has no line break within a string.

@@ -2,18 +2,17 @@
 // show only when the listener next sets its clock, so lines are held back for that long.
 #pragma once
 
-#include <cstdio>
 #include <deque>
 #include <string>
 #include <string_view>
 
-#include "can/units.hpp"
+#include "trace/decode.hpp"
 
 namespace kestrel::trace {
 
 class LateFlags {
  public:
-  LateFlags(Nanos bit_time, std::FILE* out);
+  LateFlags(Nanos bit_time, DecodeSink& out);
 
   void print(Nanos now, std::string lines);
   // Until the listener's clock has been set anew. `cause` is a literal, and `line` the capture's.
@@ -39,7 +38,7 @@ class LateFlags {
   void blank(std::string& lines);
 
   Nanos span_;
-  std::FILE* out_;
+  DecodeSink& out_;
   std::deque<Held> held_;
   Nanos doubted_until_ = kLongAgo;
   std::size_t unknown_ = 0;

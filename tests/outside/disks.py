@@ -34,7 +34,7 @@ def plain_bits(size: int) -> float:
 def check_refills(
     history: History, standing: Standing, spare: float, disk_of: Callable[[str], list[Line]]
 ) -> None:
-    """A disk shows only what it holds at the end, so this needs a run that lasts long enough after its faults.
+    """A disk shows only what it holds at the end, so the run must last long enough after its faults.
 
     `spare` is the share of the bus that messages and their overhead leave.
     """

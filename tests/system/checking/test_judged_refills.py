@@ -1,4 +1,4 @@
-"""What the checker says of a refill, held against the disks themselves and against the other ways to judge it."""
+"""What the checker says of a refill, held against the disks and the other ways to judge it."""
 
 import json
 
