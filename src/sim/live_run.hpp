@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "sim/affinity.hpp"
+#include "sim/health.hpp"
 #include "sim/simulation.hpp"
 #include "verify/verdict.hpp"
 
@@ -23,15 +24,21 @@ struct Progress {
   std::atomic<std::int64_t> elapsed_ns;
   std::atomic<std::int64_t> lag_ns;
   std::atomic<std::uint64_t> accepted;
+  std::atomic<std::uint64_t> refused;
   std::atomic<std::uint64_t> violations;
   std::atomic<std::uint32_t> broken;  // a bit for each verify::Promise
   std::atomic<bool> program_failed;
   std::atomic<bool> under_way;  // the rest means nothing until then
+  std::atomic<link::WallClock::time_point> heard_at;
+  std::atomic<Health> health;
+  std::atomic<Nanos> last_accept;
   std::atomic<NodeSet> view;
   std::atomic<NodeId> leader;
   std::atomic<NodeSet> holding_up;  // the node for which the bus has long been waiting, if any
   CoreGrant core;
 };
+
+static_assert(std::atomic<Health>::is_always_lock_free);
 
 struct RunOptions {
   std::filesystem::path folder;
@@ -43,8 +50,9 @@ struct RunOptions {
   std::chrono::milliseconds muster{60'000};  // how long to wait for nodes that are started by hand
   std::chrono::milliseconds stall_limit{30'000};
   NodeSet debugged = 0;    // these may hold up the bus for as long as they like
+  Nanos stop_at = kNever;  // the vehicle time at which to hold it
   bool scheduled = false;  // run only when and where `progress` grants
-  // A shell command that runs that job, if there is one.
+  // A shell command that runs that job from its files, if it has any.
   std::function<std::string(const Job&)> command_for;
   record::Provenance provenance;
   Progress* progress = nullptr;                            // instead of printing progress and the verdict

@@ -70,6 +70,8 @@ Grammar grammar_of(FaultKind kind) {
     case FaultKind::left:
     case FaultKind::plan_refused:
     case FaultKind::misled:
+    case FaultKind::scarce:
+    case FaultKind::garbled:
       break;  // not among kScenarioKinds
   }
   return {};

@@ -22,9 +22,10 @@ struct Health {
   NodeSet babbling = 0;
   NodeSet paused = 0;
   NodeSet misled = 0;
-  NodeSet answering = 0;         // computers that run, and are not paused or babbling
-  NodeSet passed_over = 0;       // on the one of two crosswise segments that was not kept
-  NodeSet bad_disks = 0;         // full, or failing to sync
+  NodeSet answering = 0;    // computers that run, and are not paused or babbling
+  NodeSet passed_over = 0;  // on the one of two crosswise segments that was not kept
+  NodeSet bad_disks = 0;    // full, or failing to sync
+  NodeSet full_disks = 0;
   std::uint64_t surging = 0;     // classes
   BusSet joining = 0;            // the buses that each join all correct nodes
   BusSet broken = 0;             // down or cut
@@ -53,6 +54,8 @@ class FaultsInForce {
   Health health_at(Nanos now);
   Crosswise& crosswise() { return crosswise_; }
   [[nodiscard]] const Crosswise& crosswise() const { return crosswise_; }
+  FreeRestarts& free_restarts() { return free_restarts_; }
+  [[nodiscard]] const FreeRestarts& free_restarts() const { return free_restarts_; }
 
  private:
   [[nodiscard]] std::vector<NodeSet> segments(BusId bus, NodeSet without) const;
@@ -73,6 +76,7 @@ class FaultsInForce {
   NodeSet wrong_plan_ = 0;  // to the group, these are as good as crashed
   std::vector<record::Fault> lasting_;
   Crosswise crosswise_;
+  FreeRestarts free_restarts_;
 };
 
 }  // namespace kestrel::verify

@@ -26,6 +26,7 @@ Situation::Situation(const vehicle::Vehicle& vehicle, BusSet buses_in_use)
       faults_(vehicle, buses_in_use),
       buses_{BusWindow(vehicle), BusWindow(vehicle)},
       behind_(vehicle),
+      spare_(vehicle),
       grace_(vehicle.bound.grace()),
       own_grace_(vehicle.bound.grace()),
       removal_grace_(vehicle.bound.grace()) {
@@ -69,7 +70,8 @@ void Situation::on_attempts(std::span<const record::Attempt> attempts) {
                    attempt.senders,
                    attempt.bus,
                    attempt.error != record::WireError::none,
-                   attempt.accepted && !copy};
+                   attempt.accepted && !copy,
+                   SpareCapacity::use_of(attempt)};
     frames_.push_back(last_frame_);
   }
   next_change_ = std::min(next_change_, next_telling_frame());
@@ -79,6 +81,7 @@ void Situation::take_frames() {
   for (; frames_taken_ < frames_.size() && frames_[frames_taken_].end <= now_; ++frames_taken_) {
     const Frame& frame = frames_[frames_taken_];
     if (frame.kept) behind_.on_frame(frame.start, frame.end, frame.senders);
+    spare_.on_frame(frame.start, frame.end, frame.senders, frame.use, health_);
     const bool of_outcasts = frame.senders != 0 && (frame.senders & ~outcasts()) == 0;
     if (!of_outcasts) buses_[frame.bus].add_attempt(frame.end, frame.senders, frame.failed);
   }
@@ -113,7 +116,7 @@ void Situation::on_joined(NodeSet nodes) {
 }
 
 void Situation::on_excluded(NodeId node) {
-  crosswise().on_excluded(now_, node);
+  free_restarts().on_excluded(now_, node);
   if (!timeline_.throughout(now_ - vehicle_->bound.grace(), now_).group_stands) put_out_ |= only(node);
   joined_ &= ~only(node);
   refresh();
@@ -121,6 +124,7 @@ void Situation::on_excluded(NodeId node) {
 
 void Situation::on_new_view(NodeSet members) {
   take_frames();
+  spare_.on_removed(now_, view_ & ~members & ~wronged_);
   view_ = members;
   put_out_ |= ~members;
   refresh();
@@ -266,10 +270,12 @@ void Situation::refresh() {
       .calm = booting || (other.empty() && good_but_for_a_burst),
       .group_stands = stands};
   const bool must_restart =
-      !stands || view_ == 0 || (!majority(in_group, computers_) && may_be_restarting_crosswise());
+      !stands || view_ == 0 || (!majority(in_group, computers_) && may_be_restarting_freely());
   const bool cannot_restart = must_restart && std::popcount(health_.correct & writable) < copies;
   removal_clock_.runs = !outage && !quorum_lost_at_;
   rejoin_clock_.runs = removal_clock_.runs && !cannot_restart;
+  const NodeSet joining = faulted_ ? health_.correct & ~conditions.entitled : 0;
+  spare_.follow(now_, health_, !outage && majority(health_.connected, computers_), joining, !stands);
   timeline_.set(now_, conditions);
   timeline_.forget_before(remembered_from());
 }

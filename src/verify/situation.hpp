@@ -8,6 +8,7 @@
 #include "verify/faults_in_force.hpp"
 #include "verify/grace.hpp"
 #include "verify/link.hpp"
+#include "verify/spare_capacity.hpp"
 #include "verify/timeline.hpp"
 #include "verify/verdict.hpp"
 
@@ -61,7 +62,12 @@ class Situation {
   [[nodiscard]] Nanos now() const { return now_; }
   [[nodiscard]] const Health& health() const { return health_; }
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
-  [[nodiscard]] NodeSet overdue() const { return overdue_; }
+  [[nodiscard]] NodeSet needlessly_out() const { return wronged_ | overdue_; }
+  // The spare capacity's time so far.
+  Nanos spare_time() {
+    take_frames();
+    return spare_.before(now_);
+  }
   [[nodiscard]] NodeSet view() const { return view_; }
   // When the node delivered its joining view, unless it has since crashed or reported `excluded`.
   [[nodiscard]] std::optional<Nanos> member_since(NodeId node) const {
@@ -74,8 +80,9 @@ class Situation {
   [[nodiscard]] NodeSet awaiting_deliveries() const { return grace_.catching_up() | behind_.nodes(); }
   [[nodiscard]] const Crosswise& crosswise() const { return faults_.crosswise(); }
   Crosswise& crosswise() { return faults_.crosswise(); }
-  [[nodiscard]] bool may_be_restarting_crosswise() const {
-    return crosswise().may_be_restarting(now_, progress_);
+  FreeRestarts& free_restarts() { return faults_.free_restarts(); }
+  [[nodiscard]] bool may_be_restarting_freely() const {
+    return faults_.free_restarts().may_be_restarting(now_, progress_);
   }
   // For how long a node of a crosswise segment that was not kept has been in the view.
   [[nodiscard]] Nanos time_passed_over() const { return time_passed_over_; }
@@ -103,6 +110,7 @@ class Situation {
     BusId bus = 0;
     bool failed = false;
     bool kept = false;  // by some receiver; only on the first of its lines, if both buses carried it
+    SpareCapacity::Use use{};
   };
 
   void take_frames();
@@ -130,6 +138,7 @@ class Situation {
   std::size_t frames_taken_ = 0;
   Frame last_frame_;
   Behind behind_;
+  SpareCapacity spare_;
   Health health_;
   Timeline timeline_;
   NodeSet view_ = 0;

@@ -13,6 +13,7 @@ from wiring import BUSES, on
 RECOVERY_US = 500 * MS
 LONGEST_HARMLESS_BURST = 50
 LONGEST_ATTEMPT_BITS = 180  # a full frame with a 29-bit identifier, and an error frame
+EARLY_START_BITS = 300
 ERROR_PASSIVE = 128
 
 
@@ -42,6 +43,8 @@ class Bound:
         a, b = (unfit[bus] | self._lossy(bus, self._harmless_bursts(bus)) for bus in BUSES)
         self._no_good_bus_but_for_bursts = a & b
         self._over_rate = {name: self._too_fast(stream) for name, stream in self.vehicle.streams.items()}
+        scarce = (fault for fault in self.history.faults if fault["kind"] == "scarce")
+        self._yielding = Spans((f["t"], 2 * f.get("until", f["t"]) - f["t"]) for f in scarce)
         self.out_of_view = {node: self._out_of_view(node) for node in self.vehicle.computers}
         self.discount(dict.fromkeys(self.vehicle.nodes, Spans()))
 
@@ -65,6 +68,8 @@ class Bound:
         self.no_deadline = {
             name: self.unsettled | spans.extended(RECOVERY_US) for name, spans in self._over_rate.items()
         }
+        for name in self.vehicle.streams.keys() - self.vehicle.protected:
+            self.no_deadline[name] |= self._yielding
 
     def short_of(self, count: int, useless: dict[str, Spans], jammed: dict[str, Spans]) -> dict[str, Spans]:
         """For each node, while it reaches fewer than so many computers of use. A jammed bus reaches none."""
@@ -193,7 +198,9 @@ class Bound:
         jitter_us = stream.get("jitter_ms", 0) * MS
         # Outside a surge, a slightly early release is taken for a clock that has just been set.
         step_us = LONGEST_ATTEMPT_BITS * self.vehicle.bit_us
-        due: dict[tuple[int, int], float] = defaultdict(float)
+        due: dict[tuple[int, int], float] = defaultdict(lambda: -NEVER)
+        early_us = EARLY_START_BITS * self.vehicle.bit_us
+        joined = next((stint.times[0] for stint in self.history.stints[stream["sender"]]), NEVER)
         pairs = []
         forgiven, last = NEVER, -NEVER
         least_us = gap_us - jitter_us
@@ -208,5 +215,7 @@ class Bound:
             if early > jitter_us + (1 if message.t in surges else step_us):
                 pairs.append((message.t, message.t + 1))
                 due[lane], forgiven = message.t, message.t + RECOVERY_US
-            due[lane] = max(due[lane], message.t) + gap_us
+            # A release that fell due before the first view has waited for it.
+            held = message.life == 1 and message.t == joined <= early_us
+            due[lane] = max(due[lane], -early_us if held else message.t) + gap_us
         return Spans(pairs)

@@ -24,6 +24,7 @@ class Vehicle:
         for later in resumed_as:
             tables = {key: toml.get(key, []) + later.get(key, []) for key in ("node", "stream")}
             toml = toml | tables | {"classes": toml["classes"] | later["classes"]}
+        protect = [toml, *resumed_as][-1].get("bound", {}).get("protect")
         bound = {"omissions": 2, "window_ms": 10, "crashes": 2, "removal_ms": 20} | toml.get("bound", {})
         hardware = {
             "guardian": True,
@@ -43,6 +44,7 @@ class Vehicle:
         self.sync_us = round(hardware["disk_sync_ms"] * MS)
         self.retention_us = hardware.get("disk_retention_s", NEVER) * 1000 * MS
         self.nodes = frozenset(node["name"] for node in toml["node"])
+        self.node_order = list(dict.fromkeys(node["name"] for node in toml["node"]))
         self.unfitted = self.nodes - fitted  # at the first power-on
         self.computers = frozenset(node["name"] for node in toml["node"] if node.get("role") == "computer")
         self.majority = len(self.computers) // 2 + 1
@@ -50,6 +52,11 @@ class Vehicle:
         self.classes = frozenset(toml["classes"])
         self.deadline_us = {name: round(toml["classes"][s["class"]] * MS) for name, s in self.streams.items()}
         self.shortest_deadline_us = min(self.deadline_us.values(), default=0)
+        named_us = round(toml["classes"].get(protect, 0) * MS)
+        # The streams that never yield to a refill.
+        self.protected = {
+            s for s, us in self.deadline_us.items() if us <= named_us or us < 5000 * self.bit_us
+        }
 
 
 class Entry(NamedTuple):

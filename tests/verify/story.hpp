@@ -167,9 +167,10 @@ class Story {
     std::multimap<Nanos, std::function<void()>> lines;
     for (const record::Fault& one : faults) sink.add(one);
     for (const record::Attempt& one : attempts) sink.add(one);
+    for (const record::Holding& one : holdings) sink.add(one);
     for (const record::Event& one : events) lines.emplace(one.at, [&] { sink.add(one); });
     for (const Delivered& one : deliveries)
-      lines.emplace(one.by.at, [&] { sink.add(one.by, {&one.entry, 1}); });
+      lines.emplace(one.by.at - Nanos{deliveries_first ? 1 : 0}, [&] { sink.add(one.by, {&one.entry, 1}); });
     for (const auto& [at, add] : lines) add();
     sink.finish({.at = now, .submits_end = now, .marks = {}, .counters = counters});
     const auto scan = [&](const RecoveredLog::Visit& visit) {
@@ -195,6 +196,7 @@ class Story {
 
   Nanos now{};
   std::map<std::string, std::uint64_t> counters;
+  bool deliveries_first = false;  // within an instant
   Position next = 0;
   NodeSet members = 0;
   std::vector<record::Part> parts;
@@ -202,6 +204,7 @@ class Story {
   std::vector<Delivered> deliveries;
   std::vector<record::Fault> faults;
   std::vector<record::Attempt> attempts;
+  std::vector<record::Holding> holdings;
   std::map<Position, HistoryEntry> log;
   std::optional<Position> disks_differ_at;
   Position retained_from = 0;
