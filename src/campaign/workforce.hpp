@@ -27,6 +27,12 @@ struct Workforce {
            const std::function<void(std::uint64_t, const Json&)>& done) const;
 };
 
+// A program that lacks a library on one of the pool's machines would be blamed for failing there. So each
+// compares what start_programs() gives with the nodes that failed for the submitter.
+std::vector<std::string> nodes_in(const std::map<std::string, std::string>& failures);
+void require_submitters_start(const std::map<std::string, std::string>& failures,
+                              const std::vector<std::string>& expected);
+
 // The other end, on each of the pool's machines.
 inline constexpr const char* kPoolKind = "campaign";
 pool::Perform prepare_on_pool(const pool::Job& job, const pool::Workplace& place);

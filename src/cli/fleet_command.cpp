@@ -2,8 +2,10 @@
 
 #include <charconv>
 
-#include "cli/run_arguments.hpp"
+#include "cli/fleet_on_pool.hpp"
+#include "cli/pool_arguments.hpp"
 #include "fleet/earlier_fleet.hpp"
+#include "fleet/pooled/submit.hpp"
 #include "os/output.hpp"
 #include "provenance/provenance.hpp"
 #include "record/chunk_file.hpp"
@@ -29,6 +31,11 @@ class FleetCommand final : public Command {
          {"--vehicle-file", &vehicle_files_, "I=FILE gives vehicle I its own vehicle file"},
          {"--scenario-file", &scenario_files_, "I=FILE gives vehicle I its own scenario"},
          {"--at-once", &at_once_, "The most that run at the same time"},
+         pool_.flag(),
+         pool_.send_argument(),
+         pool_.wait_argument(),
+         {"--standby", &standby_,
+          "With --pool and --realtime: keep a second copy of each vehicle ready on another machine"},
          {"--shard", &shard_, "I/N runs only every Nth vehicle, and skips those it has finished before"}});
     return all;
   }
@@ -42,6 +49,12 @@ class FleetCommand final : public Command {
                                             kMostVehicles, kMostAtOnce));
     }
     if (shard_) spec.shard = shard::parse_shard(*shard_);
+    if (standby_ && !(pool_.wanted && given_.realtime))
+      throw vehicle::InputError("--standby needs --pool and --realtime");
+    if (pool_.wanted && given_.resume)
+      throw vehicle::InputError("--pool takes no --resume: the disks are on this machine");
+    const std::shared_ptr<pool::Client> client = pool_.connect(spec.shard.value_or(shard::Shard{}));
+    if (client) spec.shard.reset();
     kinds_.emplace(kEveryOther, Kind{given_, {}});
     override_files(vehicle_files_, &RunArguments::vehicle);
     override_files(scenario_files_, &RunArguments::scenario);
@@ -70,16 +83,13 @@ class FleetCommand final : public Command {
     spec.pinned = !given_.in_process && !given_.any_core;
     spec.paced = given_.realtime;
     spec.member = [this](int item) { return member(item); };
-    return fleet::run(spec);
+    if (!client) return fleet::run(spec);
+    return fleet::pooled::run(spec, client, standby_,
+                              [&] { return pool_job_of(kinds_, pool_.send, given_.out); });
   }
 
  private:
-  static constexpr int kEveryOther = -1;
-  struct Kind {
-    RunArguments given;
-    sim::Job job;
-    sim::RunOptions options{};
-  };
+  using Kind = FleetKind;
 
   void override_files(const std::vector<std::string>& words, std::filesystem::path RunArguments::*file) {
     for (const std::string& word : words) {
@@ -123,14 +133,10 @@ class FleetCommand final : public Command {
   }
 
   [[nodiscard]] fleet::Member member(int item) const {
-    const Kind& kind = kind_of(item);
-    sim::Job job = kind.job;
-    job.scenario.seed = (job.scenario.seed + item) & INT64_MAX;
-    sim::RunOptions options = kind.options;
-    options.folder = folder_of(item);
-    options.resume = resumed_.contains(item);
-    options.began = link::WallClock::now();
-    return {job, options};
+    fleet::Member member = member_of(kinds_, item);
+    member.options.folder = folder_of(item);
+    member.options.resume = resumed_.contains(item);
+    return member;
   }
 
   RunArguments given_;
@@ -139,7 +145,9 @@ class FleetCommand final : public Command {
   std::vector<std::string> vehicle_files_;
   std::vector<std::string> scenario_files_;
   std::optional<std::string> shard_;
-  std::map<int, Kind> kinds_;  // by item
+  PoolArguments pool_;
+  bool standby_ = false;
+  FleetKinds kinds_;
   std::set<int> resumed_;
 };
 

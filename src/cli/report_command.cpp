@@ -3,6 +3,7 @@
 
 #include "cli/command.hpp"
 #include "cli/outputs.hpp"
+#include "fleet/pooled/control.hpp"
 #include "fleet/roll.hpp"
 #include "record/chunk_file.hpp"
 #include "report/report.hpp"
@@ -21,7 +22,7 @@ class ReportCommand final : public Command {
 
   int run() override {
     if (out_.empty()) out_ = directory_ / "report.html";
-    const std::string page = report::page_for(directory_, why_, fleet::gaps_in(directory_));
+    const std::string page = make_page();
     require_harmless_later("--out", out_, inputs());
     vehicle::write_text(out_, page);
     std::cout << out_.string() << '\n';
@@ -29,6 +30,14 @@ class ReportCommand final : public Command {
   }
 
  private:
+  [[nodiscard]] std::string make_page() const {
+    if (!fleet::pooled::is_on_pool(directory_))
+      return report::page_for(directory_, why_, fleet::gaps_in(directory_));
+    std::vector<std::string> gaps;
+    const std::filesystem::path gathered = fleet::pooled::Control(directory_).gather(gaps);
+    return report::page_for(gathered, why_, gaps);
+  }
+
   // Those that the page is about.
   [[nodiscard]] std::vector<record::Input> inputs() const {
     if (exists(directory_ / record::kRecordFile)) return record::Reader(directory_).info().provenance.inputs;

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "fleet/pooled/papers.hpp"
 #include "record/chunk_file.hpp"
 #include "record/reader.hpp"
 #include "sim/admission.hpp"
@@ -40,6 +41,8 @@ void fill_shelf(const Spec& spec, std::span<const std::uint64_t> items, fs::path
       store::remove_if_vacant(folder, "run");
     }
   }
+  if (pooled::is_on_pool(spec.folder))
+    fs::rename(pooled::papers_in(spec.folder), on_shelf(pooled::papers_in(spec.folder)));
   if (!spec.shard) {
     for (const fs::path& ledger : shard::ledgers_in(spec.folder))
       store::move_with_links(ledger, on_shelf(ledger));
@@ -65,7 +68,7 @@ void empty_shelf(const fs::path& folder, const fs::path& shelf) {
     store::remove_if_vacant(run, "run");
   }
   std::set<fs::path> files = shard::ledgers_in(shelf);
-  files.insert({shelf / "summary.json", shelf / "report.html"});
+  files.insert({shelf / "summary.json", shelf / "report.html", pooled::papers_in(shelf)});
   for (const fs::path& file : files) {
     if (exists(symlink_status(file))) store::move_with_links(file, folder / file.filename());
   }
@@ -101,6 +104,8 @@ void admit_all(const Spec& spec, std::span<const std::uint64_t> items) {
                                                 folder_name(*found.rbegin()), spec.vehicles));
   }
   if (!spec.resume) return;
+  if (pooled::is_on_pool(spec.folder))
+    sim::refuse_resume(spec.folder, "some of its vehicles are on the pool; `kestrel pool fetch` brings them");
   if (!any_run) sim::refuse_resume(spec.folder, "it holds no vehicle's run");
   for (const std::uint64_t item : items) {
     const Member member = spec.member(static_cast<int>(item));

@@ -20,14 +20,6 @@
 namespace kestrel::fleet {
 namespace {
 
-// Shared with every process that is forked from now on.
-std::span<sim::Progress> shared_progress(std::size_t count) {
-  void* memory = ::mmap(nullptr, (count + 1) * sizeof(sim::Progress), PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) link::checked(-1, "mmap");
-  return {static_cast<sim::Progress*>(memory), count};
-}
-
 class Fleet {
  public:
   explicit Fleet(const Spec& spec) : spec_(spec), items_(spec.vehicles) {
@@ -232,6 +224,13 @@ class Fleet {
 };
 
 }  // namespace
+
+std::span<sim::Progress> shared_progress(std::size_t count) {
+  void* memory = ::mmap(nullptr, std::max<std::size_t>(count, 1) * sizeof(sim::Progress),
+                        PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) link::checked(-1, "mmap");
+  return {static_cast<sim::Progress*>(memory), count};
+}
 
 std::string folder_name(std::uint64_t item) { return fmt::format("vehicle-{:03}", item + 1); }
 

@@ -28,6 +28,9 @@ struct Spec {
   link::WallClock::time_point began;
 };
 
+// Mapped, and shared with every process that is forked from now on.
+std::span<sim::Progress> shared_progress(std::size_t count);
+
 std::string folder_name(std::uint64_t item);
 // From "vehicle-007" or "7".
 std::optional<std::uint64_t> item_named(std::string_view name);

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "fleet/pooled/control.hpp"
 #include "fleet/roll.hpp"
 #include "link/acceptor.hpp"
 #include "vehicle/input_error.hpp"
@@ -57,12 +58,15 @@ bool inject(const std::filesystem::path& folder, std::span<const std::string> ch
   }
   const Items items = targets(lines, chosen);
   await_start(folder, items);
+  std::optional<pooled::Control> on_pool;
+  if (pooled::is_on_pool(folder)) on_pool.emplace(folder);
+  const auto inject_into = [&](std::uint64_t item) {
+    return on_pool ? on_pool->inject(item, fault)
+                   : link::ask(folder / folder_name(item), {.role = link::Role::inject, .text = fault});
+  };
   // All at once, so that a vehicle that is held up does not delay the others' faults.
   std::map<std::uint64_t, std::future<std::string>> answers;
-  for (const std::uint64_t item : items) {
-    answers[item] = std::async(std::launch::async, link::ask, (folder / folder_name(item)).string(),
-                               link::Hello{.role = link::Role::inject, .text = fault});
-  }
+  for (const std::uint64_t item : items) answers[item] = std::async(std::launch::async, inject_into, item);
   bool all_took_it = true;
   for (auto& [item, answer] : answers) {
     try {

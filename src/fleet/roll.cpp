@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "fleet/earlier_fleet.hpp"
+#include "fleet/pooled/control.hpp"
 #include "link/acceptor.hpp"
 #include "sim/console.hpp"
 #include "store/earlier_runs.hpp"
@@ -134,6 +135,7 @@ std::vector<std::string> gaps_in(const fs::path& folder) {
 }
 
 std::vector<Line> call_roll(const fs::path& folder) {
+  if (pooled::is_on_pool(folder)) return pooled::Control(folder).call_roll();
   std::map<std::uint64_t, Line> by_item;
   std::set<fs::path> desks = shard::ledgers_in(folder);
   desks.insert(folder);
@@ -175,8 +177,10 @@ std::string roll_text(std::span<const Line> lines) {
                                   ? fmt::format("view {} of {}, leader {}", line.members, line.nodes,
                                                 line.leader.empty() ? "none" : line.leader)
                                   : "";
-    text += fmt::format("{}  {:<8} {:>9.3f} s {:>9} accepted  {:<28}  {}\n", name, name_of(line.state),
-                        line.time_s, line.accepted, group, line.verdict(true));
+    text += fmt::format("{}  {:<8} {:>9.3f} s {:>9} accepted  {:<28}  {}{}{}\n", name, name_of(line.state),
+                        line.time_s, line.accepted, group, line.verdict(true),
+                        line.machine.empty() ? "" : "; on " + line.machine,
+                        line.standby.empty() ? "" : ", standby on " + line.standby);
   }
   return text;
 }

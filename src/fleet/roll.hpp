@@ -31,13 +31,17 @@ struct Line {
   int nodes = 0;
   std::string leader{};
   std::string held_by{};
+  // Only on a pool.
+  std::string machine{};
+  std::string standby{};
 
   [[nodiscard]] bool under_way() const { return state == State::running || state == State::held; }
   [[nodiscard]] bool failed() const { return !broken.empty() || program_failed; }
   [[nodiscard]] std::string verdict(bool with_troubles = false) const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, item, state, time_s, accepted, refused, violations, broken,
-                                   program_failed, troubles, members, nodes, leader, held_by)
+                                   program_failed, troubles, members, nodes, leader, held_by, machine,
+                                   standby)
 
 Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& progress);
 Line finished_line(std::uint64_t item, const shard::Json& summary);

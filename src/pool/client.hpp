@@ -11,15 +11,22 @@ struct Order {
   std::uint64_t items = 0;  // in the whole job
   std::span<const std::uint64_t> wanted;
   std::function<std::string(std::uint64_t item)> name_of;  // for messages
-  std::function<void(std::uint64_t item, const Json& result)> done;
+  // If it returns false, the item is run again.
+  std::function<bool(std::uint64_t item, const Json& result)> accept;
+  int copies = 1;
+  int standing = 0;                             // see Posting
+  std::function<void(Store&)> restore_notes{};  // every few seconds, and before anything is queued
+  std::function<void()> meanwhile{};
 };
+
+std::string id_of(Job job);
 
 class Client {
  public:
   // `patience` is how long the pool may be unable to work. Throws InputError if no server accepts it.
   Client(const Settings& settings, std::chrono::duration<double> patience);
 
-  // Posts the job, unless the pool has it already, and calls `done` exactly once for each item that is
+  // Posts the job, unless the pool has it already, and has one result accepted for each item that is
   // wanted. Throws InputError if the job is cancelled or cannot be finished. The pool then keeps its results.
   void run(Job job, const Order& order);
 

@@ -90,6 +90,11 @@ std::string_view Message::text() const {
           static_cast<std::size_t>(NATS(natsMsg_GetDataLength)(as_message(message_)))};
 }
 
+std::string Message::reply_to() const {
+  const char* subject = NATS(natsMsg_GetReply)(as_message(message_));
+  return subject == nullptr ? "" : subject;
+}
+
 bool Message::redelivered() const {
   jsMsgMetaData* data = nullptr;
   check_nats(NATS(natsMsg_GetMetaData)(&data, as_message(message_)));
@@ -173,6 +178,13 @@ void Connection::announce(const std::string& subject, std::string_view text) {
                                           static_cast<int>(text.size())));
 }
 
+std::string Connection::request(const std::string& subject, std::string_view text) {
+  natsMsg* reply = nullptr;
+  check_nats(NATS(natsConnection_Request)(&reply, live().connection.get(), subject.c_str(), text.data(),
+                                          static_cast<int>(text.size()), kAnswerMs));
+  return std::string(Message(reply).text());
+}
+
 Subscription Connection::listen(const std::string& subjects) {
   natsSubscription* made = nullptr;
   check_nats(NATS(natsConnection_SubscribeSync)(&made, handles_->connection.get(), subjects.c_str()));
@@ -208,14 +220,29 @@ void Connection::put(const std::string& subject, std::string_view text) {
                               static_cast<int>(text.size()), nullptr, nullptr));
 }
 
-std::optional<std::string> Connection::get(const StreamShape& stream, const std::string& subject) {
+std::optional<std::uint64_t> Connection::replace(const std::string& subject, const Stored& stored) {
+  jsPubOptions options{};
+  options.ExpectLastSubjectSeq = stored.sequence;
+  options.ExpectNoMessage = stored.sequence == 0;
+  jsPubAck* receipt = nullptr;
+  jsErrCode code{};
+  const natsStatus status =
+      NATS(js_Publish)(&receipt, live().streams.get(), subject.c_str(), stored.text.data(),
+                       static_cast<int>(stored.text.size()), &options, &code);
+  if (code == JSStreamWrongLastSequenceErr) return std::nullopt;
+  check_nats(status);
+  return Owned<jsPubAck>(receipt, NATS(jsPubAck_Destroy))->Sequence;
+}
+
+Stored Connection::get(const StreamShape& stream, const std::string& subject) {
   natsMsg* message = nullptr;
   jsErrCode code{};
   const natsStatus status =
       NATS(js_GetLastMsg)(&message, live().streams.get(), stream.name, subject.c_str(), nullptr, &code);
-  if (status == NATS_NOT_FOUND && code != JSStreamNotFoundErr) return std::nullopt;
+  if (status == NATS_NOT_FOUND && code != JSStreamNotFoundErr) return {};
   check_nats(code == JSStreamNotFoundErr ? NATS_NOT_FOUND : status);
-  return std::string(Message(message).text());
+  const Message owner(message);
+  return {std::string(owner.text()), NATS(natsMsg_GetSequence)(message)};
 }
 
 std::vector<std::string> Connection::get_some(const StreamShape& stream,

@@ -40,6 +40,7 @@ class Message {
   explicit Message(void* message);
 
   [[nodiscard]] std::string_view text() const;
+  [[nodiscard]] std::string reply_to() const;
   // The rest is for a consumer's message. None waits for an answer: if it is lost, the message comes again.
   [[nodiscard]] bool redelivered() const;
   void still_working() const;
@@ -69,6 +70,12 @@ struct StreamShape {
   const char* subjects;  // of each of which it keeps the last message
 };
 
+// A subject's last message. If there is none, its sequence number is 0.
+struct Stored {
+  std::string text;
+  std::uint64_t sequence = 0;
+};
+
 struct Backlog {
   std::uint64_t waiting = 0;
   std::uint64_t handed_out = 0;
@@ -88,13 +95,16 @@ class Connection {
   [[nodiscard]] bool connected() const;
   // Without a receipt.
   void announce(const std::string& subject, std::string_view text);
+  std::string request(const std::string& subject, std::string_view text);
   Subscription listen(const std::string& subjects);
 
   bool has_stream(const StreamShape& stream);
   void add_stream(const StreamShape& stream, int replicas, std::chrono::seconds longest_kept);
   // Returns once a majority of the stream's servers have it.
   void put(const std::string& subject, std::string_view text);
-  std::optional<std::string> get(const StreamShape& stream, const std::string& subject);
+  // Likewise, but only in place of the message with that sequence number. Gives the new number.
+  std::optional<std::uint64_t> replace(const std::string& subject, const Stored& stored);
+  Stored get(const StreamShape& stream, const std::string& subject);
   // In one round trip, from any replica. So it may leave some out.
   std::vector<std::string> get_some(const StreamShape& stream, std::span<const std::string> subjects);
   std::vector<std::string> list(const StreamShape& stream, const std::string& subjects);

@@ -92,8 +92,7 @@ std::string contents_of(const File& file) {
   return bytes;
 }
 
-void add_files(Job& job, const vehicle::Programs& programs, const std::string& vehicle_dir,
-               std::span<const std::string> more) {
+void add_files(Job& job, const vehicle::Programs& programs, std::span<const std::string> more) {
   const auto name_of = [](const fs::path& path) { return fs::absolute(path).lexically_normal().string(); };
   Paths paths;
   for (const std::vector<std::string>& words : programs) {
@@ -128,7 +127,13 @@ void add_files(Job& job, const vehicle::Programs& programs, const std::string& v
     job.files.push_back({name, sha256_of(bytes), bytes.size(), ::access(path.c_str(), X_OK) == 0});
   }
   job.folders = {fs::current_path()};
-  if (!vehicle_dir.empty()) job.folders.push_back(vehicle_dir);
+  // A path may lead through a folder that has none of the files, and back.
+  for (const fs::path& path : paths) {
+    for (fs::path so_far; const fs::path& step : fs::absolute(path)) {
+      if (step == "..") job.folders.push_back(name_of(so_far));
+      so_far /= step;
+    }
+  }
 }
 
 vehicle::Programs programs_at(const Workplace& place, const Job& job, vehicle::Programs programs) {

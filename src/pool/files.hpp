@@ -13,10 +13,8 @@ std::string sha256_of(std::string_view bytes);
 std::string contents_of(const File& file);
 
 // Adds the programs, the arguments that name files, the modules beside Python scripts, and the files and
-// folders in `more`. The system's own programs, such as interpreters, stay behind. `vehicle_dir` may be
-// empty. Throws InputError.
-void add_files(Job& job, const vehicle::Programs& programs, const std::string& vehicle_dir,
-               std::span<const std::string> more);
+// folders in `more`. The system's own programs, such as interpreters, stay behind. Throws InputError.
+void add_files(Job& job, const vehicle::Programs& programs, std::span<const std::string> more);
 
 // For a runner: the programs, with the paths of their copies. It may add to the PATH.
 vehicle::Programs programs_at(const Workplace& place, const Job& job, vehicle::Programs programs);

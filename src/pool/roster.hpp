@@ -16,12 +16,13 @@ struct Heartbeat {
   std::string trouble;                                        // which keeps it from all work, if any does
   std::map<std::string, std::multiset<std::uint64_t>> tasks;  // that it has, by job
   std::map<std::string, std::string> refusals;                // why it cannot run a job, by queue
-  int running = 0;
+  int running = 0;                                            // on a core each
+  int standing = 0;
   std::uint64_t finished = 0;
   double busy_s = 0;  // summed over its cores
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, name, version, build, cores, trouble, tasks, refusals, running,
-                                   finished, busy_s)
+                                   standing, finished, busy_s)
 
 void send_heartbeat(Connection& connection, const Heartbeat& heartbeat);
 

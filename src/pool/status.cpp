@@ -56,8 +56,8 @@ void print_survey(const Json& survey) {
     fmt::print("server {}: {}\n", text(server["name"]), text(server["state"]));
   fmt::print("\n{:>5} {:>5} {:>9}  {:<8}  machine\n", "cores", "busy", "finished", "build");
   for (const Heartbeat machine : survey["machines"]) {
-    fmt::print("{:5} {:5} {:9}  {:.8}  {}\n", machine.cores, machine.running, machine.finished, machine.build,
-               machine.name);
+    fmt::print("{:5} {:5} {:9}  {:.8}  {}\n", machine.cores, machine.running + machine.standing,
+               machine.finished, machine.build, machine.name);
     if (!machine.trouble.empty()) fmt::print("      {}\n", machine.trouble);
   }
   if (!survey["trouble"].is_null())

@@ -29,6 +29,9 @@ std::string outcome_subject(const std::string& job, const auto& item) {
 std::string tries_subject(const std::string& job, std::uint64_t item) {
   return fmt::format("kept.{}.tries.{}", job, item);
 }
+std::string note_subject(const std::string& job, const std::string& name) {
+  return fmt::format("kept.{}.note.{}", job, name);
+}
 std::string task_subject(const Posting& posting, const auto& item) {
   return fmt::format("work.{}.{}.{}", posting.id, posting.queue, item);
 }
@@ -56,8 +59,8 @@ std::vector<Posting> Store::postings() {
 }
 
 std::optional<Posting> Store::posting(const std::string& job) {
-  const std::optional<std::string> text = is_name(job) ? engine_.get(kJobs, "jobs." + job) : std::nullopt;
-  std::optional<Posting> found = text ? parse_as<Posting>(*text) : std::nullopt;
+  const std::optional<Posting> found =
+      is_name(job) ? parse_as<Posting>(engine_.get(kJobs, "jobs." + job).text) : std::nullopt;
   return found && found->id == job && is_name(found->queue) ? found : std::nullopt;
 }
 
@@ -95,7 +98,7 @@ std::string Store::get_file(const std::string& job, const File& file,
   std::string bytes;
   for (const std::string& part : parts_of(job, file)) {
     meanwhile();
-    bytes += engine_.get(kKept, part).value_or("");
+    bytes += engine_.get(kKept, part).text;
   }
   if (sha256_of(bytes) != file.sha256) throw Unavailable("the pool has lost a file of the job");
   return bytes;
@@ -108,8 +111,8 @@ void Store::open_queue(const Posting& posting) {
 void Store::enqueue(const Posting& posting, std::span<const Task> tasks) {
   for (std::size_t sent = 0; const Task& task : tasks) {
     const bool wait = ++sent % kWindow == 0 || sent == tasks.size();
-    (engine_.*(wait ? &Connection::put : &Connection::announce))(task_subject(posting, task.item),
-                                                                 text_of(task));
+    (engine_.*(wait ? &Connection::put : &Connection::announce))(
+        task_subject(posting, fmt::format("{}-{}", task.item, task.copy)), text_of(task));
   }
 }
 
@@ -129,7 +132,7 @@ void Store::put_outcome(const std::string& job, const Outcome& outcome) {
 }
 
 bool Store::has_outcome(const std::string& job, std::uint64_t item) {
-  return engine_.get(kKept, outcome_subject(job, item)).has_value();
+  return engine_.get(kKept, outcome_subject(job, item)).sequence != 0;
 }
 
 std::vector<std::uint64_t> Store::items_with_outcomes(const std::string& job) {
@@ -141,6 +144,14 @@ std::vector<std::uint64_t> Store::items_with_outcomes(const std::string& job) {
 
 void Store::read_outcomes(const std::string& job, std::span<const std::uint64_t> items,
                           const std::function<void(std::string_view)>& take) {
+  // The last few come from the leader, which is never a server that has failed.
+  if (constexpr std::size_t kFew = 16; items.size() <= kFew) {
+    for (const std::uint64_t item : items) {
+      if (const Stored outcome = engine_.get(kKept, outcome_subject(job, item)); outcome.sequence != 0)
+        take(outcome.text);
+    }
+    return;
+  }
   for (std::size_t first = 0; first < items.size(); first += kWindow) {
     std::vector<std::string> subjects;
     for (const std::uint64_t item : items.subspan(first, std::min(kWindow, items.size() - first)))
@@ -156,11 +167,24 @@ Subscription Store::new_outcomes(const std::string& job) { return engine_.listen
 Subscription Store::new_postings() { return engine_.listen(kJobs.subjects); }
 
 Tries Store::tries(const std::string& job, std::uint64_t item) {
-  return parse_as<Tries>(engine_.get(kKept, tries_subject(job, item)).value_or("")).value_or(Tries{});
+  return parse_as<Tries>(engine_.get(kKept, tries_subject(job, item)).text).value_or(Tries{});
 }
 
 void Store::put_tries(const std::string& job, std::uint64_t item, const Tries& tries) {
   engine_.put(tries_subject(job, item), text_of(tries));
+}
+
+Stored Store::note(const std::string& job, const std::string& name) {
+  return engine_.get(kKept, note_subject(job, name));
+}
+
+void Store::put_note(const std::string& job, const std::string& name, std::string_view text) {
+  engine_.put(note_subject(job, name), text);
+}
+
+std::optional<std::uint64_t> Store::replace_note(const std::string& job, const std::string& name,
+                                                 const Stored& note) {
+  return engine_.replace(note_subject(job, name), note);
 }
 
 void Store::forget(const std::string& job, std::uint64_t item) {

@@ -7,6 +7,7 @@
 
 #include "pool/job_copy.hpp"
 #include "pool/roster.hpp"
+#include "pool/shelf.hpp"
 #include "pool/turn.hpp"
 #include "provenance/provenance.hpp"
 
@@ -22,14 +23,16 @@ constexpr std::size_t kMostRetries = 4;
 // be kept from idle machines.
 constexpr auto kShortTask = 1s;
 constexpr auto kEmptyQueuePause = 200ms;
+// For each core. Taking standing tasks at this pace spreads them over the machines by their cores.
+constexpr auto kStandingPause = 600ms;
 constexpr std::uintmax_t kLeastFreeBytes = 256 << 20;
 
 // The worker lets go of a task, through no fault of the task's.
 struct LetGo {};
 
 struct Assignment {
-  Assignment(Store store, const Posting& latest, const fs::path& folder)
-      : posting(latest), copy(store, latest, folder) {}
+  Assignment(Store store, const Posting& latest, const Workplace& place)
+      : posting(latest), copy(store, latest, place) {}
 
   Posting posting;
   JobCopy copy;
@@ -42,7 +45,7 @@ struct Assignment {
 };
 
 // A lane is a thread that takes one task at a time from its queue to its outcome. There are two for each
-// core, so that a core need not wait for the network.
+// core, so that a core need not wait for the network, and one more for each standing task.
 class Worker {
  public:
   Worker(Connection& connection, const WorkerOptions& options, const std::atomic<bool>& stopping)
@@ -61,10 +64,16 @@ class Worker {
   void run() {
     std::vector<std::jthread> threads;
     threads.emplace_back([this] { follow_postings(); });
-    for (int lane = 0; lane < 2 * options_.cores; ++lane) threads.emplace_back([this] { run_lane(); });
+    threads.emplace_back([this] {
+      for (ShelfKeeper keeper(connection_, heartbeat_.name, options_.folder); !stopping_;)
+        keeper.answer_one(200ms);
+    });
+    int lanes = 0;
     bool was_connected = true;
     for (Clock::time_point due; !stopping_; std::this_thread::sleep_for(100ms)) {
       check_disk();
+      for (; lanes < 2 * options_.cores + standing_lanes_; ++lanes)
+        threads.emplace_back([this] { run_lane(); });
       if (Clock::now() < due) continue;
       due = Clock::now() + kHeartbeatPeriod;
       const bool connected = attempt([&] { send_heartbeat(connection_, heartbeat()); });
@@ -79,8 +88,11 @@ class Worker {
     const std::scoped_lock lock(mutex_, cores_.mutex);
     Heartbeat now = heartbeat_;
     now.running = cores_.taken;
+    now.finished = finished_;
     now.busy_s = cores_.spent.count();
     for (const auto& [id, job] : jobs_) {
+      if (job->posting.standing != 0 && now.tasks.contains(id))
+        now.standing += static_cast<int>(now.tasks[id].size());
       if (!job->refusal.empty()) now.refusals[job->posting.queue] = job->refusal;
     }
     return now;
@@ -115,8 +127,7 @@ class Worker {
       if (!posting.stopped.empty()) continue;
       const auto known = before.extract(posting.id);
       auto& job = jobs_[posting.id];
-      job = known ? known.mapped()
-                  : std::make_shared<Assignment>(store_, posting, options_.folder / "jobs" / unique_name());
+      job = known ? known.mapped() : std::make_shared<Assignment>(store_, posting, place_for(posting));
       if (known && job->posting.queue == posting.queue) continue;
       job->posting = posting;
       job->refusal.clear();
@@ -125,6 +136,11 @@ class Worker {
     }
     for (const auto& [id, job] : before) job->withdrawn = true;
     changed_.notify_one();
+  }
+
+  [[nodiscard]] Workplace place_for(const Posting& posting) const {
+    const fs::path folder = options_.folder / "jobs" / unique_name();
+    return {posting.id, heartbeat_.name, options_.folder, folder / "files", folder / "scratch"};
   }
 
   static void refuse(Assignment& job, const std::string& why) {
@@ -146,30 +162,35 @@ class Worker {
       }
       const Posting posting = job->posting;
       ++job->lanes;
-      ++busy_lanes_;
+      std::atomic<int>& lanes_of_its_kind = posting.standing != 0 ? standing_lanes_ : busy_lanes_;
+      ++lanes_of_its_kind;
       // One lane is enough to ask a queue that was empty.
-      if (job->was_empty) job->next_fetch = Clock::now() + kEmptyQueuePause;
+      if (job->was_empty || posting.standing != 0) job->next_fetch = Clock::now() + kEmptyQueuePause;
       lock.unlock();
       std::optional<Message> message;
       attempt([&] {
         if (!queues.contains(posting.queue)) queues.emplace(posting.queue, store_.tasks_of(posting));
         message = queues.at(posting.queue).fetch();
       });
-      const std::optional<Task> task = message ? parse_as<Task>(message->text()) : std::nullopt;
+      std::optional<Task> task = message ? parse_as<Task>(message->text()) : std::nullopt;
       lock.lock();
       job->was_empty = !task;
       job->next_fetch = Clock::now() + (task ? 0ms : kEmptyQueuePause);
-      if (task) {
+      if (task && posting.standing != 0) job->next_fetch += kStandingPause / options_.cores;
+      if (task && posting.standing != 0 && heartbeat_.tasks[posting.id].contains(task->item)) {
+        message->give_back();
+      } else if (task) {
+        task->again |= message->redelivered();
         const auto held = heartbeat_.tasks[posting.id].insert(task->item);
         changed_.notify_one();
         lock.unlock();
-        handle(*job, posting.id, *task, *message);
+        handle(*job, posting, *task, *message);
         lock.lock();
         heartbeat_.tasks[posting.id].erase(held);
         if (heartbeat_.tasks[posting.id].empty()) heartbeat_.tasks.erase(posting.id);
       }
       --job->lanes;
-      --busy_lanes_;
+      --lanes_of_its_kind;
     }
   }
 
@@ -179,13 +200,16 @@ class Worker {
     if (!heartbeat_.trouble.empty()) return best;
     for (const auto& [id, job] : jobs_) {
       const bool ready = job->refusal.empty() && Clock::now() >= job->next_fetch;
-      if (ready && (!best || std::tie(job->lanes, job->next_fetch) < std::tie(best->lanes, best->next_fetch)))
+      if (ready && job->lanes < job->posting.standing) return job;
+      if (ready && job->posting.standing == 0 &&
+          (!best || std::tie(job->lanes, job->next_fetch) < std::tie(best->lanes, best->next_fetch)))
         best = job;
     }
     return best && (busy_lanes_ < options_.cores || best->short_tasks) ? best : nullptr;
   }
 
-  void handle(Assignment& job, const std::string& id, const Task& task, const Message& message) {
+  void handle(Assignment& job, const Posting& posting, const Task& task, const Message& message) {
+    const std::string& id = posting.id;
     Clock::time_point renewed = Clock::now();
     const std::function<void()> keep_lease = [&] {
       if (const std::lock_guard lock(mutex_);
@@ -209,19 +233,24 @@ class Worker {
       Outcome outcome{task.item, {}};
       std::optional<Turn> alone;
       // A first try is not noted, which saves nearly all tasks two round trips.
-      if (task.again || message.redelivered()) {
+      if (task.again) {
         bool finished = false;
         insist([&] { finished = store_.has_outcome(id, task.item); });
         if (finished) return message.acknowledge();
         insist([&] { outcome.tries = store_.tries(id, task.item); });
         if (outcome.tries.size() < kMostRetries) {
           // A task that kills its worker must not take the same others with it each time.
-          if (!outcome.tries.empty()) alone.emplace(suspects_, keep_lease);
+          if (!outcome.tries.empty() && posting.standing == 0) alone.emplace(suspects_, keep_lease);
           earlier = std::exchange(outcome.tries, {});
           insist([&] { note_try("the worker died or was cut off"); });
         }
       }
-      if (outcome.tries.empty()) outcome.result = perform(job, task.item, keep_lease);
+      if (outcome.tries.empty()) {
+        outcome.result = posting.standing != 0 ? job.copy.perform(task, keep_lease)
+                                               : perform_on_a_core(job, task, keep_lease);
+        if (outcome.result.is_null()) return earlier ? insist([&] { note_try(""); }) : void();
+        ++finished_;
+      }
       insist([&] { store_.put_outcome(id, outcome); });
       return message.acknowledge();
     } catch (const RunnerFailed& error) {
@@ -238,7 +267,7 @@ class Worker {
     message.give_back();
   }
 
-  Json perform(Assignment& job, std::uint64_t item, const std::function<void()>& keep_lease) {
+  Json perform_on_a_core(Assignment& job, const Task& task, const std::function<void()>& keep_lease) {
     const Clock::time_point fetched = Clock::now();
     const Turn core(cores_, [&] {
       keep_lease();
@@ -247,13 +276,12 @@ class Worker {
       job.short_tasks = false;
       throw LetGo();
     });
-    Json result = job.copy.perform(item, [&] {
+    Json result = job.copy.perform(task, [&] {
       check_disk();
       keep_lease();
     });
     const std::lock_guard lock(mutex_);
     job.short_tasks = core.length() < kShortTask;
-    ++heartbeat_.finished;
     return result;
   }
 
@@ -263,12 +291,14 @@ class Worker {
   const std::atomic<bool>& stopping_;
   Turn::Limit cores_;
   Turn::Limit suspects_;
+  std::atomic<std::uint64_t> finished_ = 0;
 
   std::mutex mutex_;  // for the rest, and for each Assignment but its copy
   std::condition_variable changed_;
   Heartbeat heartbeat_;
   std::map<std::string, std::shared_ptr<Assignment>> jobs_;
-  int busy_lanes_ = 0;
+  std::atomic<int> busy_lanes_ = 0;
+  std::atomic<int> standing_lanes_ = 0;
 };
 
 }  // namespace

@@ -102,12 +102,15 @@ Json Console::status(bool stopped) const {
   return report;
 }
 
-std::string Console::inject(const std::string& text) {
-  const vehicle::Fault fault = vehicle::parse_fault(text, job_.vehicle);
-  if (const auto miss = simulation_.intrude(fault))
+std::string inject_by_hand(Simulation& simulation, const vehicle::Fault& fault) {
+  if (const auto miss = simulation.intrude(fault))
     return fmt::format("{} had no effect: {}", vehicle::name_of(fault.kind), *miss);
   return fmt::format("{} injected at {:.3f} s", vehicle::name_of(fault.kind),
-                     Seconds(simulation_.vehicle_time() + std::max(fault.at, Nanos{0})).count());
+                     Seconds(simulation.vehicle_time() + std::max(fault.at, Nanos{0})).count());
+}
+
+std::string Console::inject(const std::string& text) {
+  return inject_by_hand(simulation_, vehicle::parse_fault(text, job_.vehicle));
 }
 
 void Console::answer_requests(bool stopped) {

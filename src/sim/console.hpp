@@ -45,4 +45,7 @@ class Console {
   verify::Checker& checker_;
 };
 
+// Says what came of it.
+std::string inject_by_hand(Simulation& simulation, const vehicle::Fault& fault);
+
 }  // namespace kestrel::sim

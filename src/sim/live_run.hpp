@@ -7,6 +7,7 @@
 #include "sim/affinity.hpp"
 #include "sim/health.hpp"
 #include "sim/simulation.hpp"
+#include "vehicle/programs.hpp"
 #include "verify/verdict.hpp"
 
 namespace kestrel::sim {
@@ -42,6 +43,12 @@ static_assert(std::atomic<Health>::is_always_lock_free);
 
 struct RunOptions {
   std::filesystem::path folder;
+  // For a run that is made for another machine: the names there, which its record is to have.
+  struct Home {
+    std::filesystem::path folder;
+    vehicle::Programs programs;
+  };
+  std::optional<Home> home;
   Nodes nodes = Nodes::shared_memory;
   bool resume = false;
   bool realtime = false;
@@ -59,6 +66,12 @@ struct RunOptions {
   std::function<void(const verify::Verdict&)> on_verdict;  // in the bus process
   // Called in the bus process. Its visits come each millisecond of a run that is paced.
   std::function<Attendant()> make_guest;
+  // In place of a guest: one that does nothing that a replay would not. The run is not paced while its visits
+  // return false.
+  struct {
+    Tap tap;
+    std::function<bool(Simulation&)> visit;
+  } escort;
   link::WallClock::time_point began = link::WallClock::now();
 };
 

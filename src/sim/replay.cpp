@@ -21,6 +21,8 @@ bool has_changed(const record::Input& was) {
 
 }  // namespace
 
+bool is_exact(std::string_view command) { return !command.ends_with(kRough); }
+
 Replay::Replay(const Job& job, const RunOptions& options)
     : job_(job), options_(options), rough_(options.make_guest != nullptr) {}
 
@@ -34,7 +36,8 @@ void Replay::follow(const record::Reader& earlier, const vehicle::Vehicle& vehic
 
 std::string Replay::command(Nanos duration, std::span<const Intrusion> intrusions) const {
   std::string text = from_files(duration, intrusions);
-  if (text.empty()) text = vehicle::shell_command({"kestrel", "replay", options_.folder, "--out", "replay"});
+  const std::filesystem::path& folder = options_.home ? options_.home->folder : options_.folder;
+  if (text.empty()) text = vehicle::shell_command({"kestrel", "replay", folder, "--out", "replay"});
   const auto is_real = [](const Intrusion& one) { return one.mishap_in_life.has_value(); };
   return rough_ || std::ranges::any_of(intrusions, is_real) ? text.append(kRough) : text;
 }

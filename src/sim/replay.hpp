@@ -5,6 +5,9 @@
 
 namespace kestrel::sim {
 
+// Whether that command gives the very same history.
+bool is_exact(std::string_view command);
+
 class Replay {
  public:
   Replay(const Job& job, const RunOptions& options);

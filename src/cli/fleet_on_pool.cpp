@@ -1,0 +1,69 @@
+#include "cli/fleet_on_pool.hpp"
+
+#include "campaign/workforce.hpp"
+#include "cli/outputs.hpp"
+#include "fleet/pooled/copy.hpp"
+#include "pool/files.hpp"
+#include "record/run_json.hpp"
+#include "vehicle/scenario_file.hpp"
+#include "vehicle/vehicle_file.hpp"
+
+namespace kestrel::cli {
+
+// Those that a sim::Job does not have already.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunArguments, vehicle, scenario, protocol, realtime, eager, every_bit,
+                                   stall_limit_s, in_process, transport, any_core)
+
+fleet::Member member_of(const FleetKinds& kinds, int item) {
+  const FleetKind& kind = kinds.at(kinds.contains(item) ? item : kEveryOther);
+  fleet::Member member{kind.job, kind.options};
+  member.job.scenario.seed = (member.job.scenario.seed + item) & INT64_MAX;
+  member.options.began = link::WallClock::now();
+  if (member.options.home) member.options.home->folder /= fleet::folder_name(item);
+  return member;
+}
+
+pool::Job pool_job_of(const FleetKinds& kinds, std::span<const std::string> send,
+                      const std::filesystem::path& scratch) {
+  pool::Job job{kFleetPoolKind, {}};
+  vehicle::Programs programs;
+  for (const auto& [item, kind] : kinds) {
+    const vehicle::Vehicle& vehicle = kind.job.vehicle;
+    std::ranges::copy(programs_in(vehicle), std::back_inserter(programs));
+    job.plan["kinds"].push_back({{"item", item},
+                                 {"given", kind.given},
+                                 {"vehicle", to_toml(vehicle)},
+                                 {"scenario", to_toml(kind.job.scenario, vehicle)},
+                                 {"provenance", record::fields_of(kind.options.provenance)},
+                                 {"start", campaign::nodes_in(campaign::start_programs(kind.job, scratch))}});
+  }
+  if (!programs.empty()) pool::add_files(job, programs, send);
+  return job;
+}
+
+pool::Perform prepare_fleet(const pool::Job& job, const pool::Workplace& place) {
+  FleetKinds kinds;
+  for (const pool::Json& plan : job.plan.at("kinds")) {
+    FleetKind& kind = kinds[plan.at("item").get<int>()];
+    kind.given = plan.at("given");
+    kind.job.vehicle = vehicle::parse_vehicle(plan.at("vehicle").get<std::string>());
+    const vehicle::Programs programs = programs_in(kind.job.vehicle);
+    set_programs(kind.job.vehicle, pool::programs_at(place, job, programs));
+    kind.job.scenario = vehicle::parse_scenario(plan.at("scenario").get<std::string>(), kind.job.vehicle,
+                                                "the job's scenario");
+    kind.job.protocol = kind.given.protocol;
+    kind.job.eager = kind.given.eager;
+    kind.job.every_bit = kind.given.every_bit;
+    kind.options = kind.given.options(kind.job);
+    kind.options.home = {job.plan.at("folder").get<std::string>(), programs};
+    kind.options.provenance.inputs = inputs_in(plan.at("provenance"));
+    campaign::require_submitters_start(campaign::start_programs(kind.job, place.scratch), plan.at("start"));
+  }
+  const auto client = std::make_shared<pool::Client>(place.settings, std::chrono::minutes(1));
+  return [=](const pool::Task& task) {
+    return fleet::pooled::fly_copy(client->connection(), place, task,
+                                   member_of(kinds, static_cast<int>(task.item)));
+  };
+}
+
+}  // namespace kestrel::cli

@@ -1,0 +1,209 @@
+#include "fleet/pooled/control.hpp"
+
+#include <thread>
+
+#include "record/chunk_file.hpp"
+#include "store/earlier_runs.hpp"
+#include "store/run_folder.hpp"
+#include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::fleet::pooled {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using pool::Clock;
+using vehicle::InputError;
+
+Control::Control(fs::path folder, std::shared_ptr<pool::Client> client)
+    : folder_(std::move(folder)),
+      charter_(read_charter(folder_)),
+      client_(client ? std::move(client)
+                     : std::make_shared<pool::Client>(pool::settings_from_environment(), 0s)),
+      beacons_(client_->connection().listen(beacon_subject(charter_.job, "*"))) {}
+
+void Control::listen_long_enough() { std::this_thread::sleep_until(listening_since_ + 2 * kBeaconPeriod); }
+
+std::vector<Beacon> Control::copies_of(std::uint64_t item) {
+  const Clock::time_point now = Clock::now();
+  while (const std::optional<pool::Message> message = beacons_.next(0ms)) {
+    if (const auto beacon = pool::parse_as<Beacon>(message->text()))
+      heard_[beacon->line.item][beacon->id] = {*beacon, now};
+  }
+  std::vector<Beacon> copies;
+  if (!heard_.contains(item)) return copies;
+  std::erase_if(heard_[item], [&](const auto& one) { return now - one.second.second > 8 * kBeaconPeriod; });
+  for (const auto& [id, one] : heard_[item]) copies.push_back(one.first);
+  std::ranges::sort(copies, std::greater{},
+                    [](const Beacon& one) { return std::pair(one.owner, one.line.time_s); });
+  return copies;
+}
+
+std::map<std::uint64_t, Line> Control::in_flight() {
+  std::map<std::uint64_t, Line> lines;
+  copies_of(0);
+  for (const auto& [item, beacons] : heard_) {
+    const std::vector<Beacon> copies = copies_of(item);
+    if (copies.empty()) continue;
+    Line& line = lines[item] = copies[0].line;
+    line.machine = copies[0].folder.machine;
+    if (!copies[0].owner && line.under_way())
+      line.troubles = {copies[0].caught_up ? "taking over" : "being replayed"};
+    if (!charter_.standby) continue;
+    if (copies.size() > 1 && copies[1].diverged) {
+      line.troubles.emplace_back("its standby gave another history");
+    } else if (copies.size() > 1 && copies[1].caught_up) {
+      line.standby = copies[1].folder.machine;
+    } else {
+      line.troubles.emplace_back("no standby is ready");
+    }
+  }
+  return lines;
+}
+
+std::vector<Line> Control::call_roll() {
+  State unheard = State::waiting;
+  pool::attempt([&] {
+    const std::optional<pool::Posting> posting = pool::Store(client_->connection()).posting(charter_.job);
+    if (posting && !posting->stopped.empty()) unheard = State::no_result;
+  });
+  listen_long_enough();
+  const std::map<std::uint64_t, Line> flying = in_flight();
+  std::vector<Line> lines;
+  for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
+    const std::optional<Landing> landing = read_logbook(folder_, item).landing;
+    if (!landing) {
+      lines.push_back(flying.contains(item) ? flying.at(item) : Line{item, unheard});
+    } else if (landing->lost.empty()) {
+      lines.emplace_back(finished_line(item, landing->summary)).machine =
+          is_home(item) ? "" : landing->folder.machine;
+    } else {
+      lines.push_back({item, State::no_result});
+    }
+  }
+  // Those that have landed while no command was following the fleet.
+  pool::attempt([&] {
+    pool::Store store(client_->connection());
+    std::vector<std::uint64_t> items = store.items_with_outcomes(charter_.job);
+    std::erase_if(items, [&](std::uint64_t item) { return lines.at(item).state != State::waiting; });
+    store.read_outcomes(charter_.job, items, [&](std::string_view text) {
+      const pool::Outcome outcome = Json::parse(text);
+      const bool whole = outcome.result.contains("summary") && !outcome.result["summary"].is_null();
+      lines.at(outcome.item) = whole ? finished_line(outcome.item, outcome.result["summary"])
+                                     : Line{outcome.item, State::no_result};
+    });
+  });
+  return lines;
+}
+
+std::string Control::inject(std::uint64_t item, const std::string& fault) const {
+  const auto ask_owner = [&](const Request& request) {
+    std::string text;
+    pool::attempt([&] {
+      text = client_->connection().request(owner_subject(charter_.job, item), pool::text_of(request));
+    });
+    return pool::parse_as<Answer>(text);
+  };
+  // Long enough for a standby to take over.
+  for (const Clock::time_point end = Clock::now() + 30s; Clock::now() < end;
+       std::this_thread::sleep_for(200ms)) {
+    OpenLogbook logbook(folder_, item);
+    if (logbook.landing) throw InputError(fmt::format("{} is not running: it has ended", folder_name(item)));
+    const std::optional<Answer> held = ask_owner({logbook.journal, fault});
+    if (!held) continue;
+    if (held->refused) throw InputError(fmt::format("{}: {}", folder_name(item), held->text));
+    logbook.journal.push_back({held->at_ns, fault});
+    logbook.save();
+    // If this fails, the fleet's own command makes up for it.
+    pool::attempt([&] {
+      pool::Store(client_->connection())
+          .put_note(charter_.job, journal_note(item), pool::text_of(logbook.journal));
+    });
+    if (const std::optional<Answer> applied = ask_owner({logbook.journal})) return applied->text;
+    return fmt::format("journalled at {:.3f} s; its machine did not answer, so a replay may have to apply it",
+                       Seconds(Nanos{held->at_ns}).count());
+  }
+  throw InputError(fmt::format(
+      "{} was not injected: it is cut off or being replayed, or the pool has no quorum", folder_name(item)));
+}
+
+// The record comes first. The disks of a flying vehicle then hold at least what it says that they do.
+void Control::copy_run(const pool::RemoteFolder& from, const fs::path& to) const {
+  fs::remove_all(to);
+  pool::fetch_file(client_->connection(), from, std::string(record::kRecordFile), to);
+  for (const auto& [file, bytes] : pool::list_files(client_->connection(), from)) {
+    if (file != record::kRecordFile && !file.starts_with("pids.json"))
+      pool::fetch_file(client_->connection(), from, file, to);
+  }
+}
+
+bool Control::is_home(std::uint64_t item) const {
+  return fs::exists(folder_ / folder_name(item) / record::kRecordFile) && !fs::exists(draft_of(item));
+}
+
+fs::path Control::draft_of(std::uint64_t item) const {
+  return papers_in(folder_) / (folder_name(item) + ".part");
+}
+
+void Control::bring_home(std::uint64_t item, const pool::RemoteFolder& from) const {
+  const fs::path draft = draft_of(item);
+  copy_run(from, draft);
+  store::set_aside(folder_ / folder_name(item), "run");
+  store::claim_folder(folder_ / folder_name(item), "run");
+  store::move_run(draft, folder_ / folder_name(item));
+  vehicle::sync_to_disk(folder_ / folder_name(item));
+  fs::remove_all(draft);
+}
+
+fs::path Control::fetch(std::uint64_t item) {
+  const std::string name = folder_name(item);
+  try {
+    if (const OpenLogbook logbook(folder_, item); logbook.landing) {
+      if (!logbook.landing->lost.empty())
+        throw InputError(fmt::format("{} is lost: {}", name, logbook.landing->lost));
+      if (is_home(item)) return folder_ / name;
+      bring_home(item, logbook.landing->folder);
+      pool::attempt([&] { pool::clear_from_shelf(client_->connection(), logbook.landing->folder); });
+      return folder_ / name;
+    }
+    listen_long_enough();
+    const std::vector<Beacon> copies = copies_of(item);
+    if (copies.empty() || !copies[0].line.under_way())
+      throw InputError(
+          fmt::format("{} is not flying; if it has ended, the fleet's own command collects it", name));
+    copy_run(copies[0].folder, papers_in(folder_) / "so-far" / name);
+    return papers_in(folder_) / "so-far" / name;
+  } catch (const pool::Unavailable& error) {
+    throw InputError(fmt::format("{} cannot be fetched: {}", name, error.what()));
+  }
+}
+
+fs::path Control::gather(std::vector<std::string>& gaps) {
+  fs::path all = papers_in(folder_) / "so-far";
+  fs::remove_all(all);
+  fs::create_directory(all);
+  for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
+    const fs::path place = all / folder_name(item);
+    try {
+      if (fetch(item) != place) {
+        fs::create_directory_symlink("../../" + folder_name(item), place);
+        continue;
+      }
+    } catch (const InputError& error) {
+      fmt::print(stderr, "kestrel: {}\n", error.what());
+      fs::remove_all(place);
+    }
+    gaps.push_back(folder_name(item));
+  }
+  return all;
+}
+
+void Control::close_if_whole() const {
+  if (!fs::exists(folder_ / "summary.json")) return;
+  for (std::uint64_t item = 0; item < charter_.vehicles; ++item) {
+    if (!is_home(item)) return;
+  }
+  fs::remove_all(papers_in(folder_));
+}
+
+}  // namespace kestrel::fleet::pooled

@@ -1,0 +1,50 @@
+// A fleet on the pool, as its folder's machine reaches it. The command that submitted it need not be running.
+#pragma once
+
+#include "fleet/pooled/papers.hpp"
+#include "pool/client.hpp"
+
+namespace kestrel::fleet::pooled {
+
+// Calls throw InputError.
+class Control {
+ public:
+  // By KESTREL_POOL and KESTREL_TOKEN, unless there is a client already.
+  explicit Control(std::filesystem::path folder, std::shared_ptr<pool::Client> client = {});
+
+  // Waits until it has listened for long enough.
+  std::vector<Line> call_roll();
+  // Of the vehicles that have been heard lately.
+  std::map<std::uint64_t, Line> in_flight();
+
+  // Returns what came of it, once it is in the journal. Threads may call this at once.
+  [[nodiscard]] std::string inject(std::uint64_t item, const std::string& fault) const;
+
+  // Moves a finished vehicle's folder into the fleet's, or copies what a flying one has so far. Returns where
+  // it is.
+  std::filesystem::path fetch(std::uint64_t item);
+  // Fetches all that can be. Returns a folder that has them all, and adds the others to `gaps`.
+  std::filesystem::path gather(std::vector<std::string>& gaps);
+  // Throws pool::Unavailable.
+  void bring_home(std::uint64_t item, const pool::RemoteFolder& from) const;
+  [[nodiscard]] bool is_home(std::uint64_t item) const;
+  // If the fleet has ended and every record is here, makes the folder that of an ordinary fleet.
+  void close_if_whole() const;
+
+ private:
+  [[nodiscard]] std::filesystem::path draft_of(std::uint64_t item) const;
+  void listen_long_enough();
+  // Its copies, with the one that speaks for it first.
+  std::vector<Beacon> copies_of(std::uint64_t item);
+  void copy_run(const pool::RemoteFolder& from, const std::filesystem::path& to) const;
+
+  std::filesystem::path folder_;
+  Charter charter_;
+  std::shared_ptr<pool::Client> client_;
+  pool::Subscription beacons_;
+  pool::Clock::time_point listening_since_ = pool::Clock::now();
+  std::map<std::uint64_t, std::map<std::string, std::pair<Beacon, pool::Clock::time_point>>>
+      heard_;  // by item and id
+};
+
+}  // namespace kestrel::fleet::pooled

@@ -1,0 +1,109 @@
+#include "fleet/pooled/escort.hpp"
+
+#include <xxhash.h>
+
+#include "sim/console.hpp"
+#include "vehicle/scenario_file.hpp"
+
+namespace kestrel::fleet::pooled {
+
+using namespace std::chrono_literals;
+using pool::Clock;
+
+void Escort::tap(const record::Attempt& attempt) {
+  const std::array<std::int64_t, 2> head{attempt.start.count(), attempt.frame.id};
+  digest_ = XXH3_64bits_withSeed(head.data(), sizeof head, digest_);
+  digest_ = XXH3_64bits_withSeed(attempt.frame.data.data(), attempt.frame.size(), digest_);
+}
+
+bool Escort::visit(sim::Simulation& simulation) {
+  constexpr auto kNewsPeriod = 100ms;
+  const Checkpoint here{simulation.elapsed().count(), news_.applied, digest_};
+  // No other copy could reach a checkpoint that comes after a disturbance.
+  const bool sound = !may_be_disturbed(simulation);
+  if (sound) news_.reached = here;
+  for (auto patience = 0ms;; patience = kNewsPeriod) {
+    for (; const auto message = channel_.receive(patience); patience = 0ms)
+      obey(pool::json_in(*message), simulation);
+    if (sound) compare(here);
+    apply_journal(simulation);
+    if (Clock::now() >= next_news_) {
+      next_news_ = Clock::now() + kNewsPeriod;
+      tell();
+    }
+    const bool may_go_on = orders_.owner || here.at_ns < orders_.horizon.at_ns || !sound;
+    if (may_go_on && Clock::now() >= held_until_)
+      return orders_.owner && news_.applied == orders_.request.journal.size();
+  }
+}
+
+void Escort::obey(const Orders& orders, sim::Simulation& simulation) {
+  orders_ = orders;
+  to_compare_[orders.horizon.at_ns] = orders.horizon;
+  apply_journal(simulation);
+  // Whoever asks one that is still catching up will ask again.
+  if (orders.reply_to.empty() || news_.applied < orders.request.journal.size()) return;
+  tell(orders.reply_to,
+       orders.request.fault.empty() ? Answer{0, last_effect_} : hold_for(orders.request.fault, simulation));
+}
+
+void Escort::apply_journal(sim::Simulation& simulation) {
+  const Journal& journal = orders_.request.journal;
+  while (news_.applied < journal.size() && Nanos{journal[news_.applied].at_ns} <= simulation.elapsed()) {
+    const Injection& injection = journal[news_.applied++];
+    if (Nanos{injection.at_ns} < simulation.elapsed()) give_up(News::Setback::missed_injection);
+    last_effect_ = sim::inject_by_hand(simulation, vehicle::parse_fault(injection.fault, vehicle_));
+    held_until_ = {};
+    tell();
+  }
+}
+
+// If the injection is journalled later than this, it costs a replay.
+Answer Escort::hold_for(const std::string& fault, const sim::Simulation& simulation) {
+  try {
+    simulation.require_time_for(vehicle::parse_fault(fault, vehicle_));
+  } catch (const vehicle::InputError& error) {
+    return {0, error.what(), true};
+  }
+  held_until_ = Clock::now() + 10s;
+  return {simulation.elapsed().count()};
+}
+
+void Escort::compare(const Checkpoint& here) {
+  while (!to_compare_.empty() && to_compare_.begin()->first <= here.at_ns) {
+    const Checkpoint theirs = to_compare_.extract(to_compare_.begin()).mapped();
+    // An owner that had missed an injection counts for nothing.
+    const bool comparable =
+        theirs.at_ns != 0 && theirs.at_ns == here.at_ns && theirs.injections == here.injections;
+    if (comparable && theirs.digest != here.digest) give_up(News::Setback::diverged);
+  }
+}
+
+// A program that fails by itself looks the same at first, and does so in every copy.
+bool Escort::may_be_disturbed(const sim::Simulation& simulation) {
+  const std::vector<sim::Intrusion>& intrusions = simulation.intrusions();
+  for (; !bears_disturbance_ && intrusions_explained_ < intrusions.size(); ++intrusions_explained_) {
+    const sim::Intrusion& one = intrusions[intrusions_explained_];
+    if (one.mishap_in_life && !one.recurs(vehicle_, simulation.program_failures())) {
+      if (!unexplained_since_) unexplained_since_ = Clock::now();
+      if (Clock::now() - *unexplained_since_ > 1s) give_up(News::Setback::disturbed);
+      return true;
+    }
+    unexplained_since_.reset();
+  }
+  return false;
+}
+
+void Escort::tell(const std::string& reply_to, const Answer& answer) {
+  news_.reply_to = reply_to;
+  news_.answer = answer;
+  channel_.send(pool::text_of(news_));
+}
+
+void Escort::give_up(News::Setback setback) {
+  news_.setback = setback;
+  tell();
+  for (;;) channel_.receive(link::Channel::kForever);
+}
+
+}  // namespace kestrel::fleet::pooled

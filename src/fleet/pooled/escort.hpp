@@ -1,0 +1,63 @@
+// The part of a copy that is inside its bus process. It applies the journal, holds the vehicle where it must
+// wait, and compares its frames with those of earlier copies.
+#pragma once
+
+#include "fleet/pooled/messages.hpp"
+
+namespace kestrel::fleet::pooled {
+
+// To the escort.
+struct Orders {
+  bool owner = false;
+  Checkpoint horizon{};
+  Request request{};
+  std::string reply_to{};  // if the request is to be answered
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, owner, horizon, request, reply_to)
+
+// From it. After a setback it only waits to be killed.
+struct News {
+  enum class Setback : std::uint8_t { none, missed_injection, disturbed, diverged };
+
+  Checkpoint reached{};
+  std::size_t applied = 0;
+  Setback setback = Setback::none;
+  std::string reply_to{};
+  Answer answer{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(News, reached, applied, setback, reply_to, answer)
+
+class Escort {
+ public:
+  // Unless it `bears_disturbance`, a node that is killed or stopped from outside is a setback.
+  Escort(link::Channel& channel, const vehicle::Vehicle& vehicle, bool bears_disturbance)
+      : channel_(channel), vehicle_(vehicle), bears_disturbance_(bears_disturbance) {}
+
+  void tap(const record::Attempt& attempt);
+  // Returns whether the vehicle is to keep to the wall clock.
+  bool visit(sim::Simulation& simulation);
+
+ private:
+  void obey(const Orders& orders, sim::Simulation& simulation);
+  void apply_journal(sim::Simulation& simulation);
+  Answer hold_for(const std::string& fault, const sim::Simulation& simulation);
+  void compare(const Checkpoint& here);
+  bool may_be_disturbed(const sim::Simulation& simulation);
+  void tell(const std::string& reply_to = "", const Answer& answer = {});
+  [[noreturn]] void give_up(News::Setback setback);
+
+  link::Channel& channel_;
+  const vehicle::Vehicle& vehicle_;
+  bool bears_disturbance_;
+  Orders orders_;
+  News news_;
+  std::uint64_t digest_ = 0;
+  std::map<std::int64_t, Checkpoint> to_compare_;  // by time
+  std::string last_effect_;
+  std::size_t intrusions_explained_ = 0;
+  std::optional<pool::Clock::time_point> unexplained_since_;
+  pool::Clock::time_point held_until_;
+  pool::Clock::time_point next_news_;
+};
+
+}  // namespace kestrel::fleet::pooled

@@ -1,0 +1,61 @@
+// One copy's dealings with the pool's store: the vehicle's deed, and its journal.
+#pragma once
+
+#include <future>
+
+#include "fleet/pooled/messages.hpp"
+#include "pool/store.hpp"
+
+namespace kestrel::fleet::pooled {
+
+class Ownership {
+ public:
+  Ownership(pool::Store store, std::string job, std::uint64_t item)
+      : store_(store), job_(std::move(job)), item_(item) {}
+
+  // Never waits, so a vehicle flies on while the pool cannot be reached. Returns whether anything may have
+  // changed.
+  bool poll(bool may_take_over);
+  // As the owner.
+  void advance(const Checkpoint& checkpoint) { horizon_ = checkpoint; }
+  void resign() { owner_ = false; }
+  void learn(const Journal& journal) {
+    if (journal.size() > journal_.size()) journal_ = journal;
+  }
+
+  [[nodiscard]] const std::string& id() const { return id_; }
+  // As far as it knows.
+  [[nodiscard]] bool is_owner() const { return owner_; }
+  // No other copy can have taken the deed yet.
+  [[nodiscard]] bool is_sure() const;
+  [[nodiscard]] bool has_landed_elsewhere() const { return landed_; }
+  [[nodiscard]] const Checkpoint& horizon() const { return horizon_; }
+  [[nodiscard]] const Journal& journal() const { return journal_; }
+
+ private:
+  struct Findings {
+    bool written = false;
+    bool landed = false;
+    pool::Stored deed;
+    Journal journal;
+  };
+  Findings consult(const std::optional<pool::Stored>& to_write, bool taking_over);
+  void take_in(const Findings& found, bool may_take_over);
+
+  pool::Store store_;
+  const std::string job_;
+  const std::uint64_t item_;
+  const std::string id_ = pool::unique_name();
+  bool owner_ = false;
+  bool vacant_ = false;  // the deed is this copy's already, or there is none
+  bool landed_ = false;
+  Checkpoint horizon_;
+  Journal journal_;
+  std::uint64_t sequence_ = 0;
+  int times_unchanged_ = 0;
+  pool::Clock::time_point asked_;
+  pool::Clock::time_point renewed_;
+  std::future<Findings> findings_;  // last, since its thread uses the rest
+};
+
+}  // namespace kestrel::fleet::pooled

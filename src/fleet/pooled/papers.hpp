@@ -1,0 +1,47 @@
+// DIR/pool, on the submitter's machine: all that is known there of a fleet that is on the pool, or whose
+// records still are.
+#pragma once
+
+#include "fleet/pooled/messages.hpp"
+#include "os/file_lock.hpp"
+
+namespace kestrel::fleet::pooled {
+
+inline std::filesystem::path papers_in(const std::filesystem::path& folder) { return folder / "pool"; }
+bool is_on_pool(const std::filesystem::path& folder);
+
+struct Charter {
+  std::string job;
+  std::string nonce;   // in the job's plan, so that two folders never share a fleet
+  std::string folder;  // as the first command named it
+  std::uint64_t vehicles = 0;
+  bool standby = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Charter, job, nonce, folder, vehicles, standby)
+
+// Throws InputError.
+Charter read_charter(const std::filesystem::path& folder);
+void write_charter(const std::filesystem::path& folder, const Charter& charter);
+
+struct Logbook {
+  Journal journal;
+  std::optional<Landing> landing;
+};
+
+// Throws InputError if it is damaged.
+Logbook read_logbook(const std::filesystem::path& folder, std::uint64_t item);
+
+// No other process changes the logbook meanwhile. So an injection is never added to a vehicle that has
+// landed.
+class OpenLogbook : public Logbook {
+ public:
+  OpenLogbook(const std::filesystem::path& folder, std::uint64_t item);
+  // Returns once it is on the disk.
+  void save() const;
+
+ private:
+  std::filesystem::path file_;
+  os::FileLock lock_;
+};
+
+}  // namespace kestrel::fleet::pooled

@@ -1,0 +1,14 @@
+// `kestrel fleet --pool`.
+#pragma once
+
+#include "fleet/fleet.hpp"
+#include "pool/client.hpp"
+
+namespace kestrel::fleet::pooled {
+
+// `make_job` is called once the folder exists. If that holds the same job, unfinished, this follows it.
+// Returns the exit status.
+int run(const Spec& spec, const std::shared_ptr<pool::Client>& client, bool standby,
+        const std::function<pool::Job()>& make_job);
+
+}  // namespace kestrel::fleet::pooled

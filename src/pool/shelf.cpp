@@ -1,0 +1,111 @@
+#include "pool/shelf.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "pool/files.hpp"
+#include "vehicle/input_error.hpp"
+#include "vehicle/text_file.hpp"
+
+namespace kestrel::pool {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::size_t kPieceBytes = 512 << 10;
+// An answer begins with one of these.
+constexpr char kGranted = '+';
+constexpr char kDenied = '-';
+
+std::string shelf_subject(const std::string& machine) { return "shelf." + sha256_of(machine); }
+
+fs::path beneath(const fs::path& folder, const fs::path& path) {
+  if (path.empty() || path.is_absolute() || std::count(path.begin(), path.end(), "..") != 0)
+    throw Unavailable(fmt::format("{:?} leads out of its folder", path.string()));
+  return folder / path.lexically_normal();
+}
+
+std::string ask_keeper(Connection& connection, const RemoteFolder& folder, Json request) {
+  request["folder"] = folder.path;
+  std::string answer;
+  // Either end may be on its way to another server.
+  for (const Clock::time_point end = Clock::now() + 6s; answer.empty();
+       std::this_thread::sleep_for(answer.empty() ? 200ms : 0ms)) {
+    if (Clock::now() > end) throw Unavailable(fmt::format("{} does not answer", folder.machine));
+    attempt([&] { answer = connection.request(shelf_subject(folder.machine), text_of(request)); });
+  }
+  if (answer[0] != kGranted) throw Unavailable(fmt::format("{}: {}", folder.machine, answer.substr(1)));
+  return answer.erase(0, 1);
+}
+
+}  // namespace
+
+ShelfKeeper::ShelfKeeper(Connection& connection, const std::string& machine, fs::path folder)
+    : connection_(connection),
+      requests_(connection.listen(shelf_subject(machine))),
+      folder_(std::move(folder)) {}
+
+void ShelfKeeper::answer_one(std::chrono::milliseconds patience) {
+  const std::optional<Message> request = requests_.next(patience);
+  if (!request) return;
+  std::string text;
+  try {
+    text = kGranted + answer(Json::parse(request->text()));
+  } catch (const std::exception& error) {
+    text = kDenied + std::string(error.what());
+  }
+  attempt([&] { connection_.announce(request->reply_to(), text); });
+}
+
+std::string ShelfKeeper::answer(const Json& request) const {
+  const fs::path path = request.at("folder").get<std::string>();
+  const fs::path folder = beneath(folder_, path);
+  const bool on_shelf = *path.begin() == kShelf;
+  if (!on_shelf && *path.begin() != "jobs") throw std::runtime_error("that folder holds no results");
+  if (request.contains("file")) {
+    const fs::path file = beneath(folder, request["file"].get<std::string>());
+    std::ifstream input(file, std::ios::binary);
+    std::string piece(kPieceBytes, '\0');
+    piece.resize(
+        input.seekg(request.at("offset").get<std::streamoff>()).read(piece.data(), kPieceBytes).gcount());
+    if (!input && !input.eof()) throw std::system_error(errno, std::generic_category(), file);
+    return piece;
+  }
+  if (request.contains("clear")) return std::to_string(on_shelf ? fs::remove_all(folder) : 0);
+  Json sizes = Json::object();
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
+    if (std::error_code gone; entry.is_regular_file(gone))
+      sizes[entry.path().lexically_relative(folder).string()] = entry.file_size(gone);
+  }
+  return text_of(sizes);
+}
+
+std::map<std::string, std::uint64_t> list_files(Connection& connection, const RemoteFolder& from) {
+  return Json::parse(ask_keeper(connection, from, {}));
+}
+
+void fetch_file(Connection& connection, const RemoteFolder& from, const std::string& file,
+                const fs::path& to_folder) {
+  const fs::path copy = beneath(to_folder, file);
+  fs::create_directories(copy.parent_path());
+  std::ofstream output(copy, std::ios::binary);
+  for (std::uint64_t offset = 0;; offset += kPieceBytes) {
+    const std::string piece = ask_keeper(connection, from, {{"file", file}, {"offset", offset}});
+    if (!output.write(piece.data(), std::ssize(piece)).flush())
+      throw vehicle::InputError(fmt::format("{}: {}", copy.string(), std::strerror(errno)));
+    if (piece.size() < kPieceBytes) break;
+  }
+  vehicle::sync_to_disk(copy);
+  for (fs::path folder = copy; folder != to_folder;) vehicle::sync_to_disk(folder = folder.parent_path());
+}
+
+void clear_from_shelf(Connection& connection, const RemoteFolder& folder) {
+  ask_keeper(connection, folder, {{"clear", true}});
+}
+
+}  // namespace kestrel::pool

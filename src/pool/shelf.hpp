@@ -1,0 +1,39 @@
+// Results that are too large for the engine stay on the worker that made them, until they are fetched.
+#pragma once
+
+#include "pool/connection.hpp"
+#include "pool/job.hpp"
+
+namespace kestrel::pool {
+
+// In a worker's folder. What a task moves there outlasts its job.
+inline constexpr const char* kShelf = "shelf";
+
+struct RemoteFolder {
+  std::string machine;  // as its heartbeat names it
+  std::string path;     // from the worker's folder, on its shelf or among a job's files
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteFolder, machine, path)
+
+// The worker's side.
+class ShelfKeeper {
+ public:
+  ShelfKeeper(Connection& connection, const std::string& machine, std::filesystem::path folder);
+  void answer_one(std::chrono::milliseconds patience);
+
+ private:
+  [[nodiscard]] std::string answer(const Json& request) const;
+
+  Connection& connection_;
+  Subscription requests_;
+  std::filesystem::path folder_;
+};
+
+// These throw Unavailable. The first gives the files' sizes, by their paths from the folder.
+std::map<std::string, std::uint64_t> list_files(Connection& connection, const RemoteFolder& from);
+// Returns once the copy is on the disk. Throws InputError if it cannot be written.
+void fetch_file(Connection& connection, const RemoteFolder& from, const std::string& file,
+                const std::filesystem::path& to_folder);
+void clear_from_shelf(Connection& connection, const RemoteFolder& folder);
+
+}  // namespace kestrel::pool
