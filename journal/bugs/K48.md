@@ -14,3 +14,5 @@ Test: `test_a_computer_that_missed_nothing_in_a_cut_does_not_stand_for_anothers_
 
 **The test's scenario, traced.** It now takes 3.9 ms. A computer babbles for 0.1 ms just after a submit, so that message goes as a stray. No round of vouches follows a stray, so it waits for the next beat, and a burst beside aimed flips holds that up for 1 ms.
 A round for a stray that is still on time would cure this input. But every computer would have to wake for strays, and the analysis count a round for each, on a vehicle that has no room for one. It was not built.
+
+**That scenario was a false alarm,** since its late message was the babbler's own. The bug remains: in `tests/corpus/time/attitude-behind-lost-frames` a correct sender's message takes 3.8 ms, and the test now holds that one too.
