@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct ClockOnly final : protocol::Stack {
+struct ClockOnly final : protocol::Stack, LocalTime {
   void start(Nanos /*now*/) override {}
   void on_event(Nanos /*now*/, const can::Event& /*event*/) override {}
   void on_timer(Nanos /*now*/) override {}
@@ -15,19 +15,15 @@ struct ClockOnly final : protocol::Stack {
   void submit(Nanos /*now*/, StreamId /*stream*/, protocol::Serial /*serial*/, ByteSpan /*data*/) override {}
   void stop(Nanos /*now*/) override {}
   [[nodiscard]] protocol::Status status() const override { return {}; }
-  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override {
-    return {local + offset, error};
-  }
+  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos now) const override { return {now + offset, error}; }
 
   Nanos offset{};
   Nanos error = 30us;
 };
 
 TEST(ApplicationClock, ATimerFollowsEveryCorrectionAndOnlyALeapShowsAsLateness) {
-  const Clock clock(1, 0, 1, 0);
   ClockOnly stack;
-  stack.offset = -clock.local(0ns);
-  ApplicationClock application(clock, 10us);
+  ApplicationClock application(stack, 10us);
   application.follow(stack);
   application.on_correction(0ms);
   application.set_timer(0ms, 10ms);
@@ -48,10 +44,8 @@ TEST(ApplicationClock, ATimerFollowsEveryCorrectionAndOnlyALeapShowsAsLateness) 
 }
 
 TEST(ApplicationClock, ALeapPastATimerShowsAtOnce) {
-  const Clock clock(1, 0, 1, 0);
   ClockOnly stack;
-  stack.offset = -clock.local(0ns);
-  ApplicationClock application(clock, 10us);
+  ApplicationClock application(stack, 10us);
   application.follow(stack);
   application.set_timer(0ms, 10ms);
   stack.offset += 400us;  // and the stack delivers before its host has seen that
@@ -59,10 +53,8 @@ TEST(ApplicationClock, ALeapPastATimerShowsAtOnce) {
 }
 
 TEST(ApplicationClock, ATimerThatFiresAfterALeapHasShownTakesNoTimeBack) {
-  const Clock clock(1, 0, 1, 0);
   ClockOnly stack;
-  stack.offset = -clock.local(0ns);
-  ApplicationClock application(clock, 10us);
+  ApplicationClock application(stack, 10us);
   application.follow(stack);
   application.set_timer(10ms, 9995us);
   stack.offset += 7us;  // a node that sleeps does not aim its timer anew
