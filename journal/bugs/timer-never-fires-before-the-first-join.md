@@ -12,4 +12,6 @@
 
 **Rejected.** Letting `now` run on the node's own clock. It never steps back, so a sensor that was powered ten seconds before the computers would then stand still for ten seconds. Without the wait, timers would fire during every ordinary boot.
 
-**Test.** `test_a_node_that_never_learns_the_time_still_gets_its_timer` and `Runner.WithoutVehicleTimeATimerRunsOnTheBoardsClock`.
+**Since then** that callback has become [`on_no_time`](timer-fires-early-after-a-slow-start.md), which removes the cost.
+
+**Test.** `test_a_node_that_never_learns_the_time_is_told_so` and `Runner.WithoutVehicleTimeTheBoardsClockSaysSo`.

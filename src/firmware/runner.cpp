@@ -18,8 +18,8 @@ Runner::Runner(const Boot& boot, const vehicle::Vehicle& vehicle, node::Applicat
 
 void Runner::run(Board& board, protocol::Stack& stack, const protocol::core::Plan& plan) {
   stack_ = &stack;
-  const Nanos bit = vehicle_.bit_time();
-  application_clock_.follow(stack, now_ + node::kBitsToLearnTheTime * bit, node::kBitsBetweenOwnTimers * bit);
+  application_clock_.start(now_, vehicle_.bit_time());
+  application_clock_.follow(stack);
   application_.on_start(*this);
   const bool reacts = application_.reacts();
   stack.start(now_);

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "protocol/stack.hpp"
+#include "node/application.hpp"
 
 namespace kestrel::node {
 
@@ -19,16 +19,18 @@ class LocalTime {
 // Freestanding. Arguments named `now` are the host's time.
 class ApplicationClock {
  public:
-  // `leeway`: a timer that a correction has left no further behind than this is still on time.
+  enum class Due : std::uint8_t { nothing, timer, no_time };
+
+  // `leeway`: a timer that a correction has moved by no more than this is still on time.
   ApplicationClock(const LocalTime& clock, Nanos leeway) : clock_(clock), leeway_(leeway) {}
 
-  // Until this is called, vehicle time is the host's time since `zero`. While the stack has no time, a timer
-  // counts from when it was set, but fires no sooner than `patient_until`, or `least_gap` after the last.
-  void follow(const protocol::Stack& stack, Nanos patient_until = kNever, Nanos least_gap = {}) {
-    stack_ = &stack;
-    patient_until_ = patient_until;
-    least_gap_ = least_gap;
+  // The node starts, on a bus with that bit time.
+  void start(Nanos now, Nanos bit) {
+    patient_until_ = now + kBitsToLearnTheTime * bit;
+    least_gap_ = kBitsBetweenOwnTimers * bit;
   }
+  // Until this is called, vehicle time is the host's time since `zero`.
+  void follow(const protocol::Stack& stack) { stack_ = &stack; }
   void set_zero(Nanos zero);
   // Ask after each call into the stack, and if so call on_correction.
   [[nodiscard]] bool corrected() const { return stack_ != nullptr && stack_->clock_changes() != changes_; }
@@ -39,23 +41,30 @@ class ApplicationClock {
   [[nodiscard]] Nanos shown(Nanos now) const;
 
   void set_timer(Nanos now, Nanos at);
-  void fire(Nanos now);
+  // At due() or later. It says which callback that calls for.
+  Due fire(Nanos now);
   [[nodiscard]] Nanos timer() const { return timer_; }
   // In the host's time.
-  [[nodiscard]] Nanos due() const { return due_; }
+  [[nodiscard]] Nanos due() const { return std::min(due_, no_time_due_); }
+  [[nodiscard]] Nanos no_time_due() const { return no_time_due_; }
 
  private:
-  [[nodiscard]] Nanos aim(Nanos now) const;
+  // What aiming a timer may miss it by.
+  static constexpr Nanos kRounding = std::chrono::microseconds(1);
+  static constexpr Nanos kLongestLook = std::chrono::hours(1);
+
+  void aim(Nanos now);
+  [[nodiscard]] Nanos reaches_timer(Nanos now, Nanos time) const;
 
   const LocalTime& clock_;
   Nanos leeway_;
   const protocol::Stack* stack_ = nullptr;
   Nanos zero_ = kNever;
   Nanos timer_ = kNever;  // vehicle time
-  Nanos set_at_{};
   Nanos patient_until_ = kNever;
   Nanos least_gap_{};
   Nanos due_ = kNever;
+  Nanos no_time_due_ = kNever;
   mutable Nanos floor_{};  // the latest vehicle time that it has shown
   Nanos fired_at_ = kNever;
   std::uint32_t changes_ = 0;
@@ -63,7 +72,7 @@ class ApplicationClock {
 
 inline void ApplicationClock::set_zero(Nanos zero) {
   zero_ = zero;
-  if (stack_ == nullptr) due_ = aim(zero);
+  if (stack_ == nullptr) aim(zero);
 }
 
 inline protocol::VehicleTime ApplicationClock::read(Nanos now) const {
@@ -80,33 +89,48 @@ inline Nanos ApplicationClock::shown(Nanos now) const {
 inline void ApplicationClock::set_timer(Nanos now, Nanos at) {
   floor_ = shown(now);
   timer_ = at;
-  set_at_ = now;
-  due_ = aim(now);
+  no_time_due_ = at == kNever ? kNever : std::max(now + at, patient_until_);
+  aim(now);
 }
 
-// A timer that a pause or a leap of the clock made late does not hide that.
-inline void ApplicationClock::fire(Nanos now) {
+inline ApplicationClock::Due ApplicationClock::fire(Nanos now) {
   const Nanos time = read(now).now;
-  floor_ = std::max(now == due_ && time != kLongAgo ? timer_ : time, floor_);
-  fired_at_ = now;
-  patient_until_ = std::max(patient_until_, now + least_gap_);
-  timer_ = due_ = kNever;
+  if (time + std::max(leeway_, kRounding) >= timer_) {
+    // A timer that a pause or a leap of the clock made late does not hide that.
+    floor_ = std::max({now == due_ ? timer_ : time, timer_, floor_});
+    fired_at_ = now;
+    timer_ = due_ = no_time_due_ = kNever;
+    return Due::timer;
+  }
+  aim(now);
+  due_ = std::max(due_, now + Nanos{1});
+  if (now < no_time_due_) return Due::nothing;
+  no_time_due_ = kNever;
+  patient_until_ = now + least_gap_;
+  return Due::no_time;
 }
 
 inline void ApplicationClock::on_correction(Nanos now) {
   changes_ = stack_->clock_changes();
-  due_ = aim(now);
+  aim(now);
+}
+
+inline void ApplicationClock::aim(Nanos now) {
+  due_ = kNever;
+  if (timer_ == kNever) return;
+  const Nanos time = read(now).now;
+  if (time >= Nanos{0}) no_time_due_ = kNever;
+  if (time != kLongAgo) due_ = stack_ == nullptr ? zero_ + timer_ : reaches_timer(now, time);
 }
 
 // The two clocks run at almost the same rate, so each guess is better than the last by that much.
-inline Nanos ApplicationClock::aim(Nanos now) const {
-  if (timer_ == kNever) return kNever;
-  if (stack_ == nullptr) return zero_ == kNever ? kNever : zero_ + timer_;
-  const Nanos time = read(now).now;
-  if (time == kLongAgo) return std::max({set_at_ + timer_, patient_until_, now});
+inline Nanos ApplicationClock::reaches_timer(Nanos now, Nanos time) const {
   if (time >= timer_) return time - timer_ <= leeway_ ? now : now - Nanos{1};
-  const Nanos guess = now + (timer_ - time);
-  return std::max(guess + (timer_ - read(guess).now), now);
+  Nanos wait = timer_ - time;
+  Nanos then = read(now + wait).now;
+  // A correction backwards holds the clock still, so look past that.
+  while (then == time && wait < kLongestLook) then = read(now + (wait *= 2)).now;
+  return std::max(now + wait + (timer_ - then), now);
 }
 
 }  // namespace kestrel::node

@@ -51,6 +51,10 @@ struct Rig final : Board, protocol::Stack, node::Application {
     next_timer_ = kNever;
     on_stack_timer();
   }
+  void learn_the_time() {
+    has_time = true;
+    ++clock_changes_;
+  }
   void wake_at(Nanos time) { next_timer_ = kAhead + time; }
   void on_synced(Nanos /*now*/, bool /*ok*/) override {}
   void submit(Nanos /*now*/, StreamId /*stream*/, node::Serial n, ByteSpan data) override {
@@ -76,6 +80,10 @@ struct Rig final : Board, protocol::Stack, node::Application {
   }
   void on_timer() override {
     fired.push_back(host->now());
+    on_fired();
+  }
+  void on_no_time() override {
+    notes += "no_time ";
     on_fired();
   }
   void on_refuse(StreamId /*stream*/, node::Serial n, node::Refusal /*reason*/) override {
@@ -129,13 +137,14 @@ TEST(Runner, ATimerThatACallbackMovesAsItComesDueFiresAtItsNewTime) {
   EXPECT_EQ(rig.fired, std::vector<Nanos>{500ms});
 }
 
-TEST(Runner, WithoutVehicleTimeATimerRunsOnTheBoardsClock) {
+TEST(Runner, WithoutVehicleTimeTheBoardsClockSaysSo) {
   for (const auto& [asked, fired] : {std::pair<Nanos, Nanos>{5ms, 100ms}, {300ms, 300ms}}) {
     Rig rig;
     rig.has_time = false;
     rig.begin = [&] { rig.host->set_timer(asked); };
     rig.fly();
-    EXPECT_EQ(rig.fired, std::vector{0ns});
+    EXPECT_TRUE(rig.fired.empty());
+    EXPECT_EQ(rig.notes, "no_time ");
     EXPECT_EQ(rig.acted.at(1), fired);
   }
 }
@@ -143,12 +152,28 @@ TEST(Runner, WithoutVehicleTimeATimerRunsOnTheBoardsClock) {
 TEST(Runner, WithoutVehicleTimeATimerForTimeZeroCanBeSetAgain) {
   Rig rig;
   rig.has_time = false;
+  int set = 0;
   rig.begin = rig.on_fired = [&] {
-    if (rig.fired.size() < 3) rig.host->set_timer(0ms);
+    if (set++ < 3) rig.host->set_timer(0ms);
   };
   rig.fly();
   rig.acted.resize(4);
   EXPECT_EQ(rig.acted, (std::vector<Nanos>{0ms, 100ms, 100'100us, 100'200us}));
+}
+
+TEST(Runner, ATimerWaitsForVehicleTime) {
+  for (const auto& [learnt, fired] : {std::pair<Nanos, Nanos>{50ms, 200ms}, {300ms, 300ms}}) {
+    Rig rig;
+    rig.has_time = false;
+    rig.begin = [&] {
+      rig.host->set_timer(200ms);
+      rig.wake_at(learnt);
+    };
+    rig.on_stack_timer = [&] { rig.learn_the_time(); };
+    rig.fly();
+    EXPECT_EQ(rig.fired, std::vector{fired});
+    EXPECT_EQ(rig.notes, learnt > 200ms ? "no_time " : "");
+  }
 }
 
 TEST(Runner, SwitchingOffWaitsForTheOutcomesForASecondAtMost) {

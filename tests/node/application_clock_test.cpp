@@ -15,9 +15,12 @@ struct ClockOnly final : protocol::Stack, LocalTime {
   void submit(Nanos /*now*/, StreamId /*stream*/, protocol::Serial /*serial*/, ByteSpan /*data*/) override {}
   void stop(Nanos /*now*/) override {}
   [[nodiscard]] protocol::Status status() const override { return {}; }
-  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos now) const override { return {now + offset, error}; }
+  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos now) const override {
+    return {std::max(now + offset, held_at), error};
+  }
 
   Nanos offset{};
+  Nanos held_at = kLongAgo;
   Nanos error = 30us;
 };
 
@@ -61,6 +64,24 @@ TEST(ApplicationClock, ATimerThatFiresAfterALeapHasShownTakesNoTimeBack) {
   EXPECT_EQ(application.shown(10ms), 10007us);
   application.fire(10ms);
   EXPECT_EQ(application.shown(10ms), 10007us);
+}
+
+TEST(ApplicationClock, ATimerWaitsForAClockThatIsHeldStill) {
+  for (const bool noticed : {true, false}) {
+    ClockOnly stack;
+    ApplicationClock application(stack, 10us);
+    application.follow(stack);
+    application.set_timer(0ms, 10ms);
+    stack.held_at = 9ms;
+    stack.offset = -5s;
+    if (noticed) {
+      application.on_correction(9ms);
+    } else {
+      EXPECT_EQ(application.fire(10ms), ApplicationClock::Due::nothing);
+    }
+    EXPECT_EQ(application.due(), 5010ms);
+    EXPECT_EQ(application.fire(5010ms), ApplicationClock::Due::timer);
+  }
 }
 
 }  // namespace

@@ -4,7 +4,6 @@ import re
 import tomllib
 
 import pytest
-from known import known_breach
 from runs import summary_of
 
 
@@ -37,11 +36,13 @@ def test_releases_are_counted_from_the_first_view(simulate, history_of, root, tm
     assert errors and max(errors) < 100
 
 
-def test_a_node_that_never_learns_the_time_still_gets_its_timer(printed, heater, tmp_path):
+def test_a_node_that_never_learns_the_time_is_told_so(printed, heater):
     program = """
         def on_start(self):
             self.node.set_timer(150 * kestrel.MS)
         def on_timer(self):
+            print("early")
+        def on_no_time(self):
             print(self.node.now_ns, self.node.clock_error_ns)
             self.node.submit("heater.state", b"1")
         """
@@ -55,13 +56,35 @@ def test_a_timer_can_be_set_again_until_the_node_knows_the_time(printed, heater,
     program = f"""
         def on_start(self):
             self.node.set_timer({at_ns})
+        on_no_time = on_start
         def on_timer(self):
-            if self.node.now_ns == 0 and self.node.clock_error_ns is None:
-                return self.on_start()
             print(self.node.now_ns > 140 * kestrel.MS)
         """
     cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 150}'
     assert printed(heater(program), cut, "--duration", 0.3) == [["True"]]
+
+
+@pytest.mark.parametrize("time_source", ["bus", "pulse"])
+@pytest.mark.parametrize("reacts", [False, True])
+def test_a_safe_mode_can_loop_until_the_group_starts(printed, heater, time_source, reacts):
+    program = f"""
+        reacts = {reacts}
+        def on_start(self):
+            self.node.set_timer(self.node.now_ns + 90 * kestrel.MS)
+        def on_no_time(self):
+            print("alone", self.node.now_ns)
+            self.node.submit("heater.state", b"1")
+            self.on_start()
+        def on_refuse(self, stream, n, reason):
+            print(reason)
+        def on_timer(self):
+            print("timer", self.node.now_ns)
+        """
+    vehicle = heater(program)
+    vehicle.write_text(f'hardware = {{time_source = "{time_source}"}}\n' + vehicle.read_text())
+    slow = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 200}'
+    alone = [["alone", "0"], ["not_member"]]  # at 100 and 190 ms
+    assert printed(vehicle, slow, "--duration", 0.2) == [*alone, *alone, ["timer", "90000000"]]
 
 
 def test_a_program_that_retries_from_on_refuse_is_told_so(printed, heater, tmp_path):
@@ -109,7 +132,6 @@ def test_a_held_submit_is_made(printed, heater, tmp_path, protocol):
     assert summary["submitted"] == summary["accepted"] + summary["refused"] == 6
 
 
-@pytest.mark.known_failure("a node that hears nobody cannot know when time 0 is")
 def test_a_timer_is_not_early_at_a_node_that_is_cut_off_through_a_slow_start(printed, heater):
     program = """
         def on_start(self):
@@ -119,8 +141,7 @@ def test_a_timer_is_not_early_at_a_node_that_is_cut_off_through_a_slow_start(pri
         """
     slow = '{kind = "bus_down", bus = "both", at_power_on = true, for_ms = 300}'
     cut = '{kind = "link_down", node = "heater", at_power_on = true, for_ms = 380}'
-    with known_breach():
-        assert printed(heater(program), f"{slow}, {cut}", "--duration", 0.4) == [["200"]]
+    assert printed(heater(program), f"{slow}, {cut}", "--duration", 0.4) == [["200"]]
 
 
 def test_a_node_that_restarts_before_a_very_late_first_view_keeps_time(printed, heater):
