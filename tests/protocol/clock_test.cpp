@@ -48,7 +48,7 @@ class Clocks : public testing::TestWithParam<int> {
     ++length;
     for (Keeper& node : nodes) {
       node.clock.begin(1, true);
-      node.clock.on_first_view(0, stamp(node), length, true);
+      node.clock.on_first_view(0, stamp(node), length, true, 0);
     }
     confirm();
   }
@@ -117,10 +117,10 @@ TEST_P(Clocks, AReadingBeforeTheFirstViewIsConfirmedProvesAllButAFailedAttempt) 
     nodes[node].shown = kLongAgo;
   }
   for (Keeper& node : nodes) node.clock.begin(2, true);
-  odd.clock.on_first_view(0, stamp(odd), ++length, true);
+  odd.clock.on_first_view(0, stamp(odd), ++length, true, 0);
   pass(105us);
   for (NodeId node = 0; node <= kListener; ++node)
-    nodes[node].clock.on_first_view(0, stamp(nodes[node]), length, false);
+    nodes[node].clock.on_first_view(0, stamp(nodes[node]), length, false, 0);
   ASSERT_TRUE(nodes[0].clock.doubts_first_view());
   mark(0);
   send(0, nodes[0].clock.reading());

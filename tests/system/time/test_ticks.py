@@ -58,3 +58,20 @@ def test_every_node_makes_its_release_at_time_zero(
         assert json.loads((tmp_path / "run/summary.json").read_text())["max_latency_us"]["control"] <= 15_000
         if protocol == "kestrel":
             assert json.loads((tmp_path / "run/summary.json").read_text())["share_judged"] == 1
+
+
+@pytest.mark.parametrize("fault", ['kind = "burst", frames = 2', 'kind = "last_bit", rejected_by = 10'])
+def test_errors_around_the_first_view_cost_no_release(kestrel, history_of, root, tmp_path, fault):
+    scenario, out = tmp_path / "scenario.toml", tmp_path / "run"
+    run = "run", root / "vehicles/kestrel-9.toml", "--duration", 0.006, "--in-process", "--out", out
+    boot = kestrel(*run, "--trace").stdout.split("vehicle time 0 is")[0]
+    frames = sum(" a " in line for line in boot.splitlines())
+    # The last beat and the vouches take seven.
+    for skip in range(frames - 9, frames):
+        scenario.write_text(f'fault = [{{{fault}, bus = "both", at_power_on = true, skip = {skip}}}]')
+        kestrel(*run, scenario)
+        assert any(
+            line["kind"] == "omission" and line["t"] <= 0 for line in history_of(out, "--event", "fault")
+        )
+        first, second = (line["t"] for line in history_of(out, "--stream", "imu-a.rate", "--event", "submit"))
+        assert first <= 100 and 4700 <= second <= 5100, skip
