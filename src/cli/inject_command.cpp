@@ -4,6 +4,7 @@
 #include "fleet/injection.hpp"
 #include "fleet/roll.hpp"
 #include "link/acceptor.hpp"
+#include "os/output.hpp"
 #include "vehicle/input_error.hpp"
 #include "vehicle/scenario_file.hpp"
 
@@ -20,6 +21,7 @@ class InjectCommand final : public Command {
   }
 
   int run() override {
+    os::outlive_output();  // a failure would be taken to mean that the fault did not strike
     if (fleet::is_fleet(address_))
       return fleet::inject(address_, vehicles_, vehicle::fault_text(words_)) ? kExitOk : kExitBadInput;
     if (!vehicles_.empty())

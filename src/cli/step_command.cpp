@@ -2,6 +2,7 @@
 
 #include "cli/bus_address.hpp"
 #include "cli/run_arguments.hpp"
+#include "os/output.hpp"
 #include "sim/brake.hpp"
 #include "vehicle/input_error.hpp"
 
@@ -10,6 +11,7 @@ namespace {
 
 // The answer comes when the run has got there, however long that takes.
 int request_step(const std::string& address, sim::StepRequest request) {
+  os::outlive_output();
   const link::Hello hello{.role = link::Role::step, .token = bus_token(), .text = request.text()};
   try {
     fmt::print("{}\n", link::greet_bus(address, hello, link::Channel::kForever).second.text);

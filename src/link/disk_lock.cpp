@@ -5,7 +5,6 @@
 #include <sys/syscall.h>
 
 #include <csignal>
-#include <functional>
 #include <thread>
 
 #include "can/units.hpp"
@@ -59,13 +58,13 @@ void require_disk_locks(const fs::path& folder) {
   }
 }
 
-DiskLock::DiskLock(const fs::path& folder, int node, const Channel& bus)
+DiskLock::DiskLock(const fs::path& folder, int node, const std::function<bool()>& is_dropped)
     : badge_(checked(::memfd_create(kBadge, MFD_CLOEXEC), "memfd_create")) {
   try {
     fs::create_directories(folder);
     os::FileLock lock(folder / kLivesFile);
     const std::string holder = await_byte(lock, node, [&](pid_t pid) {
-      if (bus.hung_up()) std::raise(SIGKILL);  // this is the earlier life
+      if (is_dropped()) std::raise(SIGKILL);
       kill_if_a_life(pid, lock, node);
     });
     if (!holder.empty()) {

@@ -1,6 +1,8 @@
 // Keeps two lives of a computer from sharing its disk, where no one launcher is the parent of both.
 #pragma once
 
+#include <functional>
+
 #include "link/channel.hpp"
 #include "os/file_lock.hpp"
 
@@ -16,8 +18,8 @@ void require_disk_locks(const std::filesystem::path& folder);
 class DiskLock {
  public:
   // Kills an earlier life that still has the disk, and no other process. Throws LinkError if the lock does
-  // not come free.
-  DiskLock(const std::filesystem::path& folder, int node, const Channel& bus);
+  // not come free. If this life `is_dropped` meanwhile, it is the earlier one, and dies.
+  DiskLock(const std::filesystem::path& folder, int node, const std::function<bool()>& is_dropped);
 
   // If not, no lock could be had, as on a failing file system, and this life must not write its disk.
   [[nodiscard]] bool is_held() const { return static_cast<bool>(lock_); }

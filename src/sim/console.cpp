@@ -125,8 +125,8 @@ void Console::answer_requests(bool stopped) {
   }
 }
 
-void Console::publish(Progress& progress, Nanos elapsed) const {
-  const Standing standing = vitals_.standing(simulation_.engine(), simulation_.vehicle_time());
+void Console::publish(Progress& progress, Nanos elapsed, bool stopped) const {
+  Standing standing = vitals_.standing(simulation_.engine(), simulation_.vehicle_time());
   const verify::Verdict& so_far = checker_.so_far();
   progress.elapsed_ns = elapsed.count();
   progress.accepted = so_far.tally.accepted;
@@ -134,6 +134,7 @@ void Console::publish(Progress& progress, Nanos elapsed) const {
   progress.violations = so_far.violations();
   progress.broken = broken_in(so_far);
   progress.program_failed = simulation_.program_failed();
+  standing.health.stopped = stopped;
   progress.health = standing.health;
   progress.last_accept = standing.last_accept;
   progress.view = standing.view;

@@ -30,7 +30,7 @@ class Console {
   // In the middle of that node's turn: answers `status` alone, and asks no node.
   void answer_while_held(Hold hold);
   // What a fleet's `status` and progress line show of this vehicle. It asks no node.
-  void publish(Progress& progress, Nanos elapsed) const;
+  void publish(Progress& progress, Nanos elapsed, bool stopped = false) const;
 
  private:
   [[nodiscard]] nlohmann::ordered_json status(bool stopped) const;

@@ -28,6 +28,7 @@ struct alignas(8) Health {
   bool has_group = false;
   bool accepts = false;  // what is submitted
   bool log_is_whole = false;
+  bool stopped = false;  // by `kestrel step`, while the rest of its fleet runs
 
   // In words. Empty only if all has been seen to be well.
   [[nodiscard]] std::vector<std::string> troubles(Nanos last_accept) const;

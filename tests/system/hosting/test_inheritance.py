@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import termios
+import tomllib
 
 import pytest
 from running import Running, eventually, process_state
@@ -66,6 +67,22 @@ def test_the_result_is_the_same_under_any_parent(kestrel, heater, environment, t
     kestrel(*arguments, env=environment, preexec_fn=PARENTS[parent], close_fds=False, status=1)
     assert "exited with status 3" in junit.read_text() and junit.stat().st_mode & 0o600 == 0o600
     assert not any(mark.read_bytes() for mark in tmp_path.rglob(".kestrel-*"))
+
+
+def test_a_program_that_is_started_by_hand_may_have_no_output(binary, heater, environment, tmp_path):
+    vehicle = heater("def on_deliver(self, message):\n    for output in 1, 2: os.write(output, b'delivered')")
+    out = tmp_path / "run"
+    others = [node["name"] for node in tomllib.loads(vehicle.read_text())["node"] if node["name"] != "heater"]
+    with (
+        Running(binary, ["bus", vehicle, "--duration", 0.2, "--out", out], out, tmp_path / "bus.log") as bus,
+        Running(binary, ["node", out, *others], out, tmp_path / "node.log", environment),
+    ):
+        attached = environment | {"KESTREL_BUS": str(out), "KESTREL_NODE": "heater"}
+        subprocess.run(
+            tmp_path / "heater.py", env=attached, preexec_fn=PARENTS["closed descriptors"], check=True
+        )
+        bus.wait()
+    assert summary_of(out)["accepted"] > 0 and "dropped" not in bus.output()
 
 
 @pytest.fixture

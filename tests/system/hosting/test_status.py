@@ -89,6 +89,8 @@ def test_a_fleet_calls_only_the_sound_vehicle_ok(kestrel, start):
         assert "leader none" in await_line(1, "NO GROUP; nothing accepted since")
         await_line(2, "not heard from")
         assert "NO GROUP" not in await_line(0, "view 6 of 6")
+        kestrel("step", fleet.folder / "vehicle-001")
+        await_line(0, "stopped until")
 
 
 def test_a_vehicle_that_stopped_is_not_ok_once_it_has_finished(kestrel, six, tmp_path):

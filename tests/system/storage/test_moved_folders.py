@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from preload import preload
 from running import Running, eventually
-from stored import files_in
+from stored import files_in, spread
 
 NO_PLANT = '\n[plant]\nprogram = ["echo", "no plant"]\nstep_ms = 1\ninputs = ["valve"]\noutputs = ["level"]\n'
 COMMANDS = pytest.mark.parametrize("command", [["run"], ["fleet", "--vehicles", 2]], ids=["run", "fleet"])
@@ -102,6 +102,15 @@ def test_a_copy_without_hidden_files_serves(fly, out, tmp_path, command, options
     assert (out / "earlier").exists() == (not options)
 
 
+@pytest.mark.parametrize("options", [["--resume"], []])
+def test_so_do_the_folders_of_rigs(binary, six, tmp_path, options):
+    spread(binary, six, tmp_path)
+    for hidden in list(tmp_path.rglob(".*")):
+        hidden.unlink()
+    spread(binary, six, tmp_path, *options)
+    assert (tmp_path / "rig-1/earlier").exists() == (not options)
+
+
 @COMMANDS
 def test_a_new_volume_counts_as_empty(fly, out, command):
     (out / "lost+found").mkdir(parents=True)
@@ -153,6 +162,14 @@ def test_a_copier_that_has_locked_the_folder_is_named_and_left_alone(fly, out):
     with stranger(out / ".kestrel-lives", "fcntl.LOCK_SH") as copier:
         assert f"process {copier.pid} has locked" in fly(["run"], "--resume", status=2).stderr
     assert copier.returncode == 0
+
+
+def test_nodes_in_the_bus_process_respect_a_computers_lock_too(fly, out):
+    fly()
+    before = files_in(out)
+    with stranger(out / ".kestrel-lives", "fcntl.LOCK_EX, 1, 0"):
+        assert "still has the lock" in fly(["run"], "--resume", "--in-process", status=2).stderr
+    assert files_in(out) == before
 
 
 @pytest.fixture
