@@ -1,25 +1,23 @@
 #include "campaign/isolation.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstring>
-#include <map>
-#include <system_error>
+#include <list>
+
+#include "os/child.hpp"
 
 namespace kestrel::campaign {
 namespace {
 
-int checked(int result, const char* call) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), call);
-  return result;
-}
+using os::checked;
 
 // Unlike a pipe it never fills, so the parent need only wait.
 class MemoryFile {
@@ -38,24 +36,11 @@ class MemoryFile {
   const int descriptor = checked(memfd_create("kestrel-child", MFD_CLOEXEC), "memfd_create");
 };
 
-class Child {
+class Worker {
  public:
-  explicit Child(const std::function<Json()>& work) {
-    std::fflush(nullptr);
-    const pid_t parent = getpid();
-    pid = checked(fork(), "fork");
-    if (pid != 0) return;
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != parent) _exit(1);
-    dup2(errors_.descriptor, STDERR_FILENO);
-    try {
-      const std::string text = work().dump(-1, ' ', false, Json::error_handler_t::replace);
-      _exit(write(result_.descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
-    } catch (const std::exception& error) {
-      std::fputs(error.what(), stderr);
-      _exit(1);
-    }
-  }
+  explicit Worker(const std::function<Json()>& work) : process_("kestrel", [&] { return run(work); }) {}
+
+  [[nodiscard]] os::Child& process() { return process_; }
 
   [[nodiscard]] Isolated outcome(int status) const {
     if (status == 0) return {Json::parse(result_.text()), {}, {}};
@@ -64,11 +49,21 @@ class Child {
     return {std::nullopt, cause, errors_.text().substr(0, 500)};
   }
 
-  pid_t pid = 0;
-
  private:
+  [[nodiscard]] int run(const std::function<Json()>& work) const {
+    dup2(errors_.descriptor, STDERR_FILENO);
+    try {
+      const std::string text = work().dump(-1, ' ', false, Json::error_handler_t::replace);
+      return write(result_.descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1;
+    } catch (const std::exception& error) {
+      std::fputs(error.what(), stderr);
+      return 1;
+    }
+  }
+
   MemoryFile result_;
   MemoryFile errors_;
+  os::Child process_;
 };
 
 void set_limit(decltype(RLIMIT_CPU) resource, rlim_t value) {
@@ -87,7 +82,7 @@ bool was_killed_from_outside(int status) {
 
 Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit) {
   for (int tries = 1;; ++tries) {
-    const Child child([&] {
+    Worker child([&] {
       set_limit(RLIMIT_CPU, limit.count());
       set_limit(RLIMIT_CORE, 0);
 #ifndef __SANITIZE_ADDRESS__  // which reserves terabytes
@@ -95,8 +90,7 @@ Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit) 
 #endif
       return work();
     });
-    int status = 0;
-    checked(waitpid(child.pid, &status, 0), "waitpid");
+    const int status = child.process().wait();
     if (!was_killed_from_outside(status) || tries == kTriesIfDisturbed) return child.outcome(status);
   }
 }
@@ -104,22 +98,23 @@ Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit) 
 void for_each_in_parallel(std::span<const std::uint64_t> items, int jobs,
                           const std::function<Json(std::uint64_t)>& work,
                           const std::function<void(std::uint64_t, const Json&)>& done) {
-  std::map<pid_t, std::pair<std::uint64_t, std::unique_ptr<Child>>> running;
+  std::list<std::pair<std::uint64_t, Worker>> running;
   while (!items.empty() || !running.empty()) {
-    for (; !items.empty() && std::ssize(running) < jobs; items = items.subspan(1)) {
-      auto child = std::make_unique<Child>([&] { return work(items.front()); });
-      const pid_t pid = child->pid;
-      running[pid] = {items.front(), std::move(child)};
-    }
-    int status = 0;
-    const auto finished = running.extract(checked(wait(&status), "wait"));
-    if (finished.empty()) continue;
-    const Isolated outcome = finished.mapped().second->outcome(status);
+    for (; !items.empty() && std::ssize(running) < jobs; items = items.subspan(1))
+      running.emplace_back(items.front(), [&] { return work(items.front()); });
+    std::vector<pollfd> ends;
+    for (auto& [item, worker] : running) ends.push_back({worker.process().descriptor(), POLLIN, 0});
+    if (poll(ends.data(), ends.size(), -1) <= 0) continue;
+    const auto ended =
+        std::next(running.begin(), std::ranges::find_if(ends, &pollfd::revents) - ends.begin());
+    const std::uint64_t item = ended->first;
+    const Isolated outcome = ended->second.outcome(ended->second.process().wait());
+    running.erase(ended);
     if (!outcome.result) {
       throw std::runtime_error(fmt::format("a worker died ({} {}); run the same command again to resume",
                                            outcome.cause, outcome.words));
     }
-    done(finished.mapped().first, *outcome.result);
+    done(item, *outcome.result);
   }
 }
 
