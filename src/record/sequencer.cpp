@@ -136,10 +136,15 @@ void Sequencer::rebuild_chains() {
 }
 
 void Sequencer::watermark(Nanos at) {
-  if (at < released_until_ + kReleaseEvery) return;
-  release(at);
-  released_until_ = at;
-  for (Observer* observer : observers_) observer->on_progress(at);
+  watermark_ = at;
+  if (at >= released_until_ + kReleaseEvery) flush();
+}
+
+void Sequencer::flush() {
+  if (watermark_ <= released_until_) return;
+  release(watermark_);
+  released_until_ = watermark_;
+  for (Observer* observer : observers_) observer->on_progress(watermark_);
 }
 
 void Sequencer::cut_short(Nanos at) {

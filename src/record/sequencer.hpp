@@ -40,6 +40,8 @@ class Sequencer {
   }
   // Every event, batch and fault before `at` has been added. Call every 10 to 100 ms of bus time.
   void watermark(Nanos at);
+  // Passes on everything before the last watermark, without waiting for more.
+  void flush();
   void finish(const RunEnd& end);
   // In its place, for a run that was killed.
   void cut_short(Nanos at);
@@ -93,6 +95,7 @@ class Sequencer {
   std::array<std::uint32_t, kMaxNodes> lives_{};
   std::array<Nanos, kMaxNodes> answered_at_{};  // by leaving
   std::uint32_t fault_count_ = 0;
+  Nanos watermark_ = kLongAgo;
   Nanos released_until_ = kLongAgo;
   std::vector<Attempt> attempts_;
 };

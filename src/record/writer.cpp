@@ -45,6 +45,7 @@ struct Writer::State {
   vehicle::Vehicle vehicle;
   ChunkWriter file;
   Nanos from;
+  Nanos passed_on = kLongAgo;
   AttemptCodec attempts{vehicle};
   HistoryCodec history{vehicle};
   ColumnWriter attempt_columns;
@@ -69,6 +70,10 @@ void Writer::reserve(const Lives& lives) {
 void Writer::note_scarce(Nanos from, Nanos until) {
   state_->scarce_columns.near(Column::tag, from, Nanos{0});
   state_->scarce_columns.near(Column::tag, until, from);
+}
+
+void Writer::flush() {
+  if (state_->passed_on > state_->from) state_->close_chunks(state_->passed_on);
 }
 
 Writer::~Writer() = default;
@@ -103,6 +108,7 @@ void Writer::on_boot(std::span<const Attempt> attempts) {
 }
 
 void Writer::on_progress(Nanos at) {
+  state_->passed_on = at;
   if (at >= state_->from + kChunkLength) state_->close_chunks(at);
 }
 

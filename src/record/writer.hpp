@@ -24,6 +24,8 @@ class Writer final : public Observer {
   void amend(const RunInfo& info);
   // Before they begin, so that a kill cannot make a later part use their numbers again.
   void reserve(const Lives& lives);
+  // Lets readers have all that has been passed on so far.
+  void flush();
   // Call when the stretch begins, with kNever, and again when it ends.
   void note_scarce(Nanos from, Nanos until);
 

@@ -76,6 +76,7 @@ def test_stopping_and_stepping_change_no_history(kestrel, recorded, again, held,
 
 def test_another_fault_can_be_tried_from_the_stop(kestrel, history_of, recorded, again, held, tmp_path):
     with held(recorded, 0.2003) as run:
+        assert 199_000 < history_of(again)[-1]["t"] <= 200_300
         kestrel("inject", again, "bus_down", "bus=b", "for_ms=30")
         assert run.status()["bus_state"]["b"] == "down"
         assert "ended first" in kestrel("step", again, 5).stdout
