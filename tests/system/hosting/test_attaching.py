@@ -11,12 +11,15 @@ import struct
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 from running import Running, eventually, process_state
 
 TOKEN = {"KESTREL_TOKEN": "correct horse"}
 OTHERS = ["fc-a", "fc-b", "fc-c", "imu", "thruster"]
+MESSAGES = Path(__file__).parents[3] / "src/link/messages.hpp"
+LINK_VERSION = int(re.findall(r"kLinkVersion = (\d+)", MESSAGES.read_text())[0])
 
 
 @pytest.fixture
@@ -52,7 +55,7 @@ def framed(body):
 
 
 def hello(name):
-    return framed(json.dumps({"kestrel": 6, "role": "node", "names": [name]}).encode())
+    return framed(json.dumps({"kestrel": LINK_VERSION, "role": "node", "names": [name]}).encode())
 
 
 def read_message(stream):
