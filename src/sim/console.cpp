@@ -102,12 +102,15 @@ Json Console::status(bool stopped) const {
   return report;
 }
 
-std::string Console::inject(const std::string& text) {
-  const vehicle::Fault fault = vehicle::parse_fault(text, job_.vehicle);
-  if (const auto miss = simulation_.intrude(fault))
+std::string inject_by_hand(Simulation& simulation, const vehicle::Fault& fault) {
+  if (const auto miss = simulation.intrude(fault))
     return fmt::format("{} had no effect: {}", vehicle::name_of(fault.kind), *miss);
   return fmt::format("{} injected at {:.3f} s", vehicle::name_of(fault.kind),
-                     Seconds(simulation_.vehicle_time() + std::max(fault.at, Nanos{0})).count());
+                     Seconds(simulation.vehicle_time() + std::max(fault.at, Nanos{0})).count());
+}
+
+std::string Console::inject(const std::string& text) {
+  return inject_by_hand(simulation_, vehicle::parse_fault(text, job_.vehicle));
 }
 
 void Console::answer_requests(bool stopped) {
@@ -122,8 +125,8 @@ void Console::answer_requests(bool stopped) {
   }
 }
 
-void Console::publish(Progress& progress, Nanos elapsed) const {
-  const Standing standing = vitals_.standing(simulation_.engine(), simulation_.vehicle_time());
+void Console::publish(Progress& progress, Nanos elapsed, bool stopped) const {
+  Standing standing = vitals_.standing(simulation_.engine(), simulation_.vehicle_time());
   const verify::Verdict& so_far = checker_.so_far();
   progress.elapsed_ns = elapsed.count();
   progress.accepted = so_far.tally.accepted;
@@ -131,6 +134,7 @@ void Console::publish(Progress& progress, Nanos elapsed) const {
   progress.violations = so_far.violations();
   progress.broken = broken_in(so_far);
   progress.program_failed = simulation_.program_failed();
+  standing.health.stopped = stopped;
   progress.health = standing.health;
   progress.last_accept = standing.last_accept;
   progress.view = standing.view;

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct ClockOnly final : protocol::Stack {
+struct ClockOnly final : protocol::Stack, LocalTime {
   void start(Nanos /*now*/) override {}
   void on_event(Nanos /*now*/, const can::Event& /*event*/) override {}
   void on_timer(Nanos /*now*/) override {}
@@ -15,19 +15,18 @@ struct ClockOnly final : protocol::Stack {
   void submit(Nanos /*now*/, StreamId /*stream*/, protocol::Serial /*serial*/, ByteSpan /*data*/) override {}
   void stop(Nanos /*now*/) override {}
   [[nodiscard]] protocol::Status status() const override { return {}; }
-  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos local) const override {
-    return {local + offset, error};
+  [[nodiscard]] protocol::VehicleTime vehicle_time(Nanos now) const override {
+    return {std::max(now + offset, held_at), error};
   }
 
   Nanos offset{};
+  Nanos held_at = kLongAgo;
   Nanos error = 30us;
 };
 
 TEST(ApplicationClock, ATimerFollowsEveryCorrectionAndOnlyALeapShowsAsLateness) {
-  const Clock clock(1, 0, 1, 0);
   ClockOnly stack;
-  stack.offset = -clock.local(0ns);
-  ApplicationClock application(clock, 10us);
+  ApplicationClock application(stack, 10us);
   application.follow(stack);
   application.on_correction(0ms);
   application.set_timer(0ms, 10ms);
@@ -48,10 +47,8 @@ TEST(ApplicationClock, ATimerFollowsEveryCorrectionAndOnlyALeapShowsAsLateness) 
 }
 
 TEST(ApplicationClock, ALeapPastATimerShowsAtOnce) {
-  const Clock clock(1, 0, 1, 0);
   ClockOnly stack;
-  stack.offset = -clock.local(0ns);
-  ApplicationClock application(clock, 10us);
+  ApplicationClock application(stack, 10us);
   application.follow(stack);
   application.set_timer(0ms, 10ms);
   stack.offset += 400us;  // and the stack delivers before its host has seen that
@@ -59,16 +56,32 @@ TEST(ApplicationClock, ALeapPastATimerShowsAtOnce) {
 }
 
 TEST(ApplicationClock, ATimerThatFiresAfterALeapHasShownTakesNoTimeBack) {
-  const Clock clock(1, 0, 1, 0);
   ClockOnly stack;
-  stack.offset = -clock.local(0ns);
-  ApplicationClock application(clock, 10us);
+  ApplicationClock application(stack, 10us);
   application.follow(stack);
   application.set_timer(10ms, 9995us);
   stack.offset += 7us;  // a node that sleeps does not aim its timer anew
   EXPECT_EQ(application.shown(10ms), 10007us);
   application.fire(10ms);
   EXPECT_EQ(application.shown(10ms), 10007us);
+}
+
+TEST(ApplicationClock, ATimerWaitsForAClockThatIsHeldStill) {
+  for (const bool noticed : {true, false}) {
+    ClockOnly stack;
+    ApplicationClock application(stack, 10us);
+    application.follow(stack);
+    application.set_timer(0ms, 10ms);
+    stack.held_at = 9ms;
+    stack.offset = -5s;
+    if (noticed) {
+      application.on_correction(9ms);
+    } else {
+      EXPECT_EQ(application.fire(10ms), ApplicationClock::Due::nothing);
+    }
+    EXPECT_EQ(application.due(), 5010ms);
+    EXPECT_EQ(application.fire(5010ms), ApplicationClock::Due::timer);
+  }
 }
 
 }  // namespace
