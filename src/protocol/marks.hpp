@@ -12,7 +12,6 @@ enum class Mark : std::uint8_t {
   carry,     // a computer carries a stuck group's log on
   stall,     // a node gives up a log that nobody vouches for
   mismatch,  // a node finds that its log differs from the vouched one
-  veto,      // a node gives up a log in which it has misread a message
   removal,   // a member delivers a view without itself; in CANELy, without any node
   rejoin,    // a node is admitted
   snapshot,  // a computer sends its state to those who would join
@@ -21,7 +20,7 @@ enum class Mark : std::uint8_t {
 };
 
 inline constexpr auto kMarkNames = std::to_array<std::string_view>(
-    {"founding", "carry", "stall", "mismatch", "veto", "removal", "rejoin", "snapshot", "refill", "relay"});
+    {"founding", "carry", "stall", "mismatch", "removal", "rejoin", "snapshot", "refill", "relay"});
 
 struct Marks {
   std::array<std::uint32_t, kMarkNames.size()> counts{};

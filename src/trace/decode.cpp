@@ -64,6 +64,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
 
   void flush() {
     if (const auto last = std::exchange(waiting_, std::nullopt)) take(*last, std::nullopt);
+    deliver_by(now_ + tap_.patience());
     if (const auto held = std::exchange(belated_, std::nullopt)) {
       next_ = held->first;
       remark(fmt::format("positions from {} on are left out, since the members may have given up on them",
@@ -122,6 +123,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
       exported_ = std::chrono::abs(at - kEpoch) < kExportedSpan;
       stack_->start(now_);
     }
+    deliver_by(at - *first_);
     now_ = at - *first_;
     line_ = seen.line;
     on_stamp(flaw);
@@ -140,6 +142,10 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     watch_clock();
     if (belated_ && belated_->confirmed != tap_.confirmed()) print_belated();
     if (tap_.end() > *next_) unconfirmed_since_ = std::min(unconfirmed_since_, now_);
+  }
+
+  void deliver_by(Nanos time) {
+    if (tap_.delivers_at() <= time) stack_->on_timer(now_ = std::max(now_, tap_.delivers_at()));
   }
 
   void on_stamp(Stamps::Flaw flaw) {

@@ -37,11 +37,13 @@ struct Played : record::Observer {
   }
   void on_fault(const record::Fault& fault) override {
     if (fault.kind == vehicle::FaultKind::misled) misled |= only(fault.node);
+    garbled |= fault.kind == vehicle::FaultKind::garbled;
   }
 
   verify::Verdict verdict;
   std::vector<record::Attempt> attempts;
   NodeSet misled = 0;
+  bool garbled = false;  // most computers kept a frame with wrong contents
 };
 
 // The first undisturbed attempt of each distinct frame, in order.
@@ -72,6 +74,16 @@ inline Played misread(sim::Job job, const record::Attempt& attempt, std::span<co
       std::min<Nanos>(job.scenario.duration, attempt.start + std::chrono::milliseconds(100));
   flip_both(job, attempt.start, flips, seen_by & ~attempt.senders);
   return Played(job, std::move(observers));
+}
+
+// The sender stalls just after that attempt, for longer than the next round takes, and so cannot veto it.
+inline sim::Job without_veto(sim::Job job, const record::Attempt& attempt) {
+  vehicle::Fault& pause = job.scenario.faults.emplace_back();
+  pause.kind = vehicle::FaultKind::pause;
+  pause.node = static_cast<NodeId>(std::countr_zero(attempt.senders));
+  pause.at = attempt.end;
+  pause.length = std::chrono::milliseconds(5);
+  return job;
 }
 
 // "promise/check: what", for each breach that the verdict keeps.

@@ -3,12 +3,14 @@
 #include <gmock/gmock.h>
 
 #include "deploy/core_layout.hpp"
+#include "protocol/core/codec/data.hpp"
 #include "rehearsal.hpp"
 
 namespace kestrel::campaign {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::IsEmpty;
 
 constexpr NodeSet kEveryNode = ~NodeSet{0};
 
@@ -49,14 +51,8 @@ TEST_P(Vetoes, KeepAMajoritysWrongBytesFromEveryApplication) {
     const auto flips = misreading(layout.plan(), attempt.frame);
     if (!flips) continue;
     const Played run = misread(job, attempt, *flips, misreaders.nodes & job.vehicle.all_nodes());
-    const NodeSet computers = job.vehicle.computers();
-    if (run.verdict.end.marks.at("veto") == 0 && !delivered_wrong_data(run.verdict)) {
-      // Not all that passes the CRC is kept on the wire, and a computer does not misread its own frame.
-      EXPECT_TRUE(run.misled == 0 || (attempt.senders & computers) != 0)
-          << job.vehicle.streams[attempt.stream].name;
-      continue;
-    }
-    EXPECT_THAT(breaches(run.verdict), testing::Each(testing::Not(testing::HasSubstr("agreement"))))
+    if (!run.garbled) continue;  // not all that passes the CRC is kept, and no sender misreads its own frame
+    EXPECT_THAT(wrong_or_lost(run.verdict), IsEmpty())
         << job.vehicle.streams[attempt.stream].name << " at " << attempt.start.count();
     if (++played == aims_wanted()) break;
   }
@@ -71,6 +67,64 @@ INSTANTIATE_TEST_SUITE_P(
                     Misreaders{"six-nodes", kEveryNode}, Misreaders{"six-nodes", 0b011},
                     Misreaders{"six-nodes", 0b110}, Misreaders{"six-nodes", kEveryNode, 0b001},
                     Misreaders{"long-messages", kEveryNode}, Misreaders{"nodes-64", kEveryNode}));
+
+std::ptrdiff_t frames_of(const Played& run, std::string_view kind) {
+  return std::ranges::count_if(run.attempts,
+                               [&](const record::Attempt& one) { return one.kind.data() == kind; });
+}
+
+// The flips that turn one frame into another that is as long on the wire.
+std::optional<Misreading> flips_between(const can::Frame& sent, const can::Frame& read) {
+  const can::WireBits from = can::encode(sent);
+  const can::WireBits to = can::encode(read);
+  if (from.size != to.size) return std::nullopt;
+  Misreading flips;
+  for (int bit = 0; bit < from.size; ++bit) {
+    if (from.levels[bit] != to.levels[bit]) flips.push_back(bit);
+  }
+  return flips;
+}
+
+// It is read as the frame that another sender is going to send next.
+TEST(Veto, AFrameThatIsReadAsAnothersIsDisowned) {
+  sim::Job job = job_of("kestrel-9", "campaign/one_bus.toml");
+  job.scenario.duration = 200ms;
+  std::vector<record::Attempt> data = distinct_frames(job);
+  std::erase_if(
+      data, [](const record::Attempt& one) { return one.purpose != can::Purpose::data || one.start < 40ms; });
+  int played = 0;
+  for (std::size_t i = 0; i + 1 < data.size() && played < 5; ++i) {
+    const auto flips = flips_between(data[i].frame, data[i + 1].frame);
+    // After an idle bus, that sender did not contend with the first.
+    if (!flips || data[i].senders == data[i + 1].senders || data[i + 1].start < data[i].end + 30us) continue;
+    const Played run = misread(job, data[i], *flips, job.vehicle.all_nodes());
+    if (!run.garbled) continue;
+    ++played;
+    EXPECT_THAT(wrong_or_lost(run.verdict), IsEmpty()) << data[i].start.count();
+    EXPECT_EQ(run.verdict.tally.group_restarts, 1) << data[i].start.count();
+  }
+  EXPECT_EQ(played, 5);
+}
+
+TEST(Veto, ASenderThatAloneMisreadsHarmsNobodyElse) {
+  for (const char* name : {"kestrel-9", "six-nodes"}) {
+    sim::Job job = job_of(name, "campaign/one_bus.toml");
+    job.scenario.duration = 100ms;
+    const deploy::CoreLayout layout(job.vehicle);
+    std::ptrdiff_t vetoes = 0;
+    for (NodeSet last_sender = 0; const record::Attempt& attempt : distinct_frames(job)) {
+      if (attempt.purpose != can::Purpose::data || attempt.start < 40ms || vetoes >= 8) continue;
+      const NodeSet misled = std::exchange(last_sender, attempt.senders) & ~attempt.senders;
+      const auto flips = misreading(layout.plan(), attempt.frame);
+      if (!flips || misled == 0) continue;
+      const Played run = misread(job, attempt, *flips, misled);
+      vetoes += frames_of(run, "veto");
+      EXPECT_THAT(breaches(run.verdict), IsEmpty()) << name << " at " << attempt.start.count();
+      EXPECT_LE(run.verdict.tally.exclusions, 1);
+    }
+    EXPECT_GE(vetoes, 8) << name;
+  }
+}
 
 }  // namespace
 }  // namespace kestrel::campaign

@@ -36,3 +36,32 @@ def counts(pool, offers, off=None):
             yield "it rejoins", (0, 0, 0, True, tuple(rinsed), True)
 
     return search((0, 0, 0, True, (None,) * pool, False), steps, lambda state: state == wrong)
+
+
+def rations(pool, offers, ration, off=None):
+    """The same for a member that babbles now and then, which makes the repeated frames recent again.
+
+    The state is (the next number that the majority expects, the attempts, the rinse frames that the sender
+    owes, the number that it may not offer while it owes any). The last is None if it owes none.
+    """
+    lap, wrong = pool + offers + ration, ()
+    allowed = lap if off == "a rinse rations the data" else ration
+
+    def steps(state):
+        expected, tried, owed, limit = state
+
+        def attempts(frame, owed, limit):
+            after = (*tried[1:], frame), owed, limit
+            yield f"{frame} fails or is void", (expected, *after)
+            if (frame - expected) % lap == 0:
+                yield f"{frame} is taken for {expected}", (expected + 1, *after) if frame == expected else wrong
+
+        for frame in range(expected, min(expected + offers, limit if owed else lap + pool)):
+            yield from attempts(frame, owed, limit)
+        renewed = not owed or off == "a second babble gives no new ration"
+        for frame in set(tried) - {None}:
+            yield from attempts(frame, pool, min(expected + allowed, lap + pool) if renewed else limit)
+        if owed:
+            yield "a rinse frame", (expected, (*tried[1:], None), owed - 1, limit if owed > 1 else None)
+
+    return search((0, (None,) * pool, 0, None), steps, lambda state: state == wrong)

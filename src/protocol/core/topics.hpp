@@ -28,7 +28,6 @@ inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
       return plan.is_urgent(frame) ? Topic::urgent : Topic::routine;
     case Kind::vouch:
       return Topic::vouch;
-    case Kind::objection:
     case Kind::veto:
       return Topic::alarm;
     case Kind::disk:

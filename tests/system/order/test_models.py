@@ -4,7 +4,7 @@ import os
 
 import pytest
 from models.carrying import carrying
-from models.counts import counts
+from models.counts import counts, rations
 from models.eras import eras
 from models.upholding import upholding
 from models.vouching import vouching
@@ -35,6 +35,8 @@ SEARCHES: list[tuple] = [
     (eras, (3, 2, 2), ["founding names nonces", "blank is no quorum", "stated limit"]),
     (eras, (5, 1, 2), ["founding names nonces"]),
     (counts, (3, 2), [*LAPS, "rinse"]),
+    (rations, (3, 2, 2), ["a rinse rations the data", "a second babble gives no new ration"]),
+    (rations, (3, 3, 3), []),
 ]
 # These take minutes and gigabytes each. Run them after a change to the carry.
 if "KESTREL_LARGE_MODELS" in os.environ:

@@ -188,8 +188,8 @@ def test_a_submit_from_on_accept_is_dated_from_its_call(fly, heater, history_of,
     assert len(answers) > 30 and set(answers) <= {line["t"] for line in lines if line["ev"] == "accept"}
     assert wrong_answers(summary) == []
     if reacts:
-        # A frame and its round, behind one other frame. Waiting for a wake would add to that.
-        assert summary["max_latency_us"]["attitude"] < 500 and summary["violations"] == 0
+        # A frame and its round, behind one other frame, and 60 us for an objection. A wake would add to that.
+        assert summary["max_latency_us"]["attitude"] < 500 + 60 and summary["violations"] == 0
 
 
 def test_with_a_pulse_a_submit_from_the_first_view_is_on_time(fly, heater, tmp_path):

@@ -201,8 +201,8 @@ def test_what_is_retired_takes_no_round_and_no_slot(analyze):
 
 def test_a_time_that_needs_members_to_fail_seldom_is_not_shown_as_proved(kestrel, root):
     text = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=1).stdout
-    assert re.findall(r"(?m)^(\w+) .*  ok$", text) == ["attitude", "removal"]
-    assert re.search(r"are not proved: if members fail at most 2 times in any 500 ms.* control 9\.", text)
+    assert re.findall(r"(?m)^(\w+) .*  ok$", text) == ["attitude", "control", "telemetry", "removal"]
+    assert re.search(r"are not proved: if members fail at most 2 times in any 500 ms.* bulk \d+\.", text)
 
 
 @pytest.mark.known_failure("K8: members that keep failing can fill the bus")
