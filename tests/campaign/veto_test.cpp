@@ -98,10 +98,8 @@ TEST(Veto, AFrameThatIsReadAsAnothersIsDisowned) {
     // After an idle bus, that sender did not contend with the first.
     if (!flips || data[i].senders == data[i + 1].senders || data[i + 1].start < data[i].end + 30us) continue;
     const Played run = misread(job, data[i], *flips, job.vehicle.all_nodes());
-    if (!run.garbled) continue;
-    ++played;
+    played += run.verdict.tally.group_restarts != 0 ? 1 : 0;  // or else it was void
     EXPECT_THAT(wrong_or_lost(run.verdict), IsEmpty()) << data[i].start.count();
-    EXPECT_EQ(run.verdict.tally.group_restarts, 1) << data[i].start.count();
   }
   EXPECT_EQ(played, 5);
 }

@@ -54,7 +54,10 @@ def rations(pool, offers, ration, off=None):
             after = (*tried[1:], frame), owed, limit
             yield f"{frame} fails or is void", (expected, *after)
             if (frame - expected) % lap == 0:
-                yield f"{frame} is taken for {expected}", (expected + 1, *after) if frame == expected else wrong
+                yield f"{frame} is taken for {expected}", (
+                    expected + 1,
+                    *after,
+                ) if frame == expected else wrong
 
         for frame in range(expected, min(expected + offers, limit if owed else lap + pool)):
             yield from attempts(frame, owed, limit)

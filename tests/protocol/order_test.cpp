@@ -9,6 +9,7 @@
 
 #include "deploy/core_layout.hpp"
 #include "protocol/core/codec/control.hpp"
+#include "protocol/core/group/snapshot.hpp"
 #include "vehicle/vehicle_file.hpp"
 
 namespace kestrel::protocol::core {
@@ -235,6 +236,59 @@ TEST(Machine, EachOfAStreamsLastFramesIsVoidInEitherForm) {
     sent.push_back(log.next_frame());
     ASSERT_TRUE(log.take(sent.back()).taken);
   }
+}
+
+TEST(Machine, AWarningTakesTheStampsOffSoManyMessagesAtAJoinerToo) {
+  Log log;
+  log.admit(kSensor);
+  log.admit(0);
+  const can::Frame warning = log.machine.warning(0, 2);
+  ASSERT_TRUE(log.take(warning).taken);
+  EXPECT_FALSE(log.take(warning).taken);
+  std::vector<std::uint8_t> bytes(snapshot_room(plan()));
+  BitWriter out(bytes);
+  log.machine.save(out);
+  Log joiner;
+  BitReader in(bytes);
+  joiner.machine.load(in);
+  for (Log* one : {&log, &joiner}) {
+    std::vector<int> stamps;
+    for (int frames = 3 * one->stream.parts; frames > 0; --frames) {
+      Part part = one->next_part();
+      part.stamp = 5;
+      if (const Step step = one->take(long_frame(one->stream, part)); step.has_entry)
+        stamps.push_back(step.stamp);
+    }
+    EXPECT_EQ(stamps, (std::vector<int>{kUndated, kUndated, 5}));
+    EXPECT_FALSE(one->take(warning).taken);
+  }
+}
+
+TEST(Machine, ADismissalRemovesOnlyTheOverdueAndItsRepeatIsVoid) {
+  Log log;
+  const auto dismiss = [&](const can::Frame& frame) { return log.machine.take({Kind::dismissal}, frame); };
+  const auto call_for_the_last_time = [&] {
+    log.admit(kSensor);
+    for (int i = 1; i < plan().quiet_beats; ++i) {
+      log.take(frame_of(plan().id(Kind::time)));
+      ASSERT_FALSE(dismiss(log.machine.dismissal()).taken);
+      log.beat();
+    }
+    EXPECT_FALSE(dismiss(log.machine.dismissal()).taken) << "no life-sign can have been loaded yet";
+    log.take(frame_of(plan().id(Kind::time)));
+  };
+  call_for_the_last_time();
+  const can::Frame first = log.machine.dismissal();
+  EXPECT_TRUE(dismiss(first).is_view());
+  EXPECT_EQ(log.machine.roster().view(), 0);
+
+  // So that the beats' count comes round.
+  for (int i = plan().quiet_beats; i % kBeatCounts != 0; ++i) log.beat();
+  call_for_the_last_time();
+  ASSERT_EQ(log.machine.dismissal().id, first.id);
+  EXPECT_FALSE(dismiss(first).taken);
+  ASSERT_TRUE(log.take(plan().life_sign(kSensor)).taken);
+  EXPECT_FALSE(dismiss(log.machine.dismissal()).taken);
 }
 
 TEST(Machine, ARequestToJoinIsVoidOnceTheViewHasChanged) {

@@ -57,6 +57,31 @@ TEST_F(Group, ADiskAnnouncesNothingBeyondAHole) {
   EXPECT_TRUE(bench.run_until([&] { return bench.sensor().accepts == 2; }));
 }
 
+// Computer 2 follows the log but cannot join. It alone hears both vouches, so no member delivers the message.
+TEST_F(Group, AComputerThatIsNoMemberStoresNothingThatNoMemberHasDelivered) {
+  bench[2].crash();
+  bench.run_for(30ms);
+  bench.holds = [](const Passage& one) { return one.kind == Kind::member; };
+  bench[2].start();
+  bench.run_for(200ms);
+  bench.holds = [](const Passage& one) { return one.kind == Kind::member || one.kind == Kind::carry; };
+  bench.hides = [](const Passage& one, NodeId node) {
+    return one.is_vouch() && node != 2 && node != one.from;
+  };
+  bench.sensor().submit(0);
+  bench.run_for(20ms);
+  for (const NodeId member : {0, 1}) {
+    bench[member].crash();
+    bench[member].start();
+  }
+  bench.holds = [](const Passage&) { return false; };
+  bench.hides = [](const Passage&, NodeId) { return false; };
+  bench.run_for(1s);
+  ASSERT_EQ(bench.eras.size(), 2);
+  for (NodeId node = 0; node < 4; ++node) ASSERT_TRUE(bench[node].messages.empty());
+  EXPECT_EQ(bench.sensor().accepts, 0);
+}
+
 // The stream, and how many messages it has sent before, which decides the form of the frame.
 class Held : public Group, public testing::WithParamInterface<std::tuple<int, int>> {};
 

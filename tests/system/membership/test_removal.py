@@ -85,3 +85,14 @@ def test_a_short_outage_in_a_burst_costs_a_lone_computer_no_member(
     summary = simulate(vehicle, write_scenario(tmp_path, 0.2, *faults, seed=seed), judged=False)
     with known_breach():
         assert summary["violations"] == 0
+
+
+def test_a_dismissal_saves_the_round_that_would_confirm_a_removal(kestrel, root, tmp_path):
+    crashes = [crash(f"thruster-{n + 1}", 50 + 21.3 * n) for n in range(12)]
+    options = "--in-process", "--trace", "--out", tmp_path / "run"
+    scenario = write_scenario(tmp_path, 0.35, *crashes)
+    trace = kestrel("run", root / "vehicles/kestrel-9.toml", scenario, *options).stdout
+    rows = [line.split() for line in trace.splitlines() if " a " in line and "#" in line]
+    kinds = [row[4] for row in rows]
+    kinds = kinds[kinds.index("dismissal") :]
+    assert (kinds.count("dismissal"), kinds.count("vouch")) == (12, 0)

@@ -117,18 +117,13 @@ def rejoin(after_ms):
         (5, 1047, 65, outage(117.7775, 21.7866), 136.2874),
         (8, 1070, 137, outage(139.023, 26.3071), 164.9404),
         (7, 1064, 242, rejoin(115.6723), 156.7492),
-        pytest.param(
-            *(9, 2271, 132, outage(137.4065, 32.5677), 165.3453),
-            marks=pytest.mark.known_failure(
-                "a joiner that sees no void frame of the babbler", "no_silent_failure/late-flag"
-            ),
-        ),
+        (9, 2271, 132, outage(137.4065, 32.5677), 165.3453),
     ],
 )
 def test_a_wrapped_stamp_is_flagged_after_an_outage_or_a_rejoin(
     simulate, tmp_path, deadline_ms, seed, flips, other, babble_ms
 ):
-    """The alarm fails until its sender babbles, and a receiver misses some of the warnings."""
+    """The alarm fails until its sender babbles, and a receiver misses the warning or the babble's start."""
     vehicle = (VEHICLES / "wrapped-stamp.toml").read_text()
     for old, new in [
         ("alarm = 5", f"alarm = {deadline_ms}"),
@@ -139,12 +134,18 @@ def test_a_wrapped_stamp_is_flagged_after_an_outage_or_a_rejoin(
     (tmp_path / "vehicle.toml").write_text(vehicle)
     faults = [{"kind": "flip", "bit": 50, "class": "alarm", "at_ms": 99, "skip": n} for n in range(flips)]
     faults += [other, REPEATS | {"at_ms": babble_ms, "for_ms": 35}]
-    (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.22, "seed": seed, "fault": faults}))
-    summary = simulate(tmp_path / "vehicle.toml", tmp_path / "faults.toml", judged=False)
-    if not 8000 * deadline_ms < (summary["max_latency_anywhere_us"]["alarm"] or 0) < 9000 * deadline_ms:
-        pytest.fail("the alarm no longer arrives a round of its stamp late")
-    with known_breach():
+    wrapped = 0
+    # Which frames the babbler draws moves with the protocol, so it goes on until five seeds have hit.
+    for one in range(seed, seed + 300):
+        (tmp_path / "faults.toml").write_text(to_toml({"duration_s": 0.22, "seed": one, "fault": faults}))
+        summary = simulate(tmp_path / "vehicle.toml", tmp_path / "faults.toml", judged=False)
         assert wrong_answers(summary) == []
+        wrapped += (
+            8000 * deadline_ms < (summary["max_latency_anywhere_us"]["alarm"] or 0) < 9000 * deadline_ms
+        )
+        if wrapped == 5:
+            return
+    pytest.fail("the alarm no longer arrives a round of its stamp late")
 
 
 @pytest.mark.known_failure("a babbler is under suspicion for a while after", "timeliness/flagged-late")
