@@ -50,16 +50,16 @@ void await_start(const std::filesystem::path& folder, const Items& items) {
 
 bool inject(const std::filesystem::path& folder, std::span<const std::string> chosen,
             const std::string& fault) {
-  const std::vector<Line> lines = call_roll(folder);
+  std::optional<pooled::Control> on_pool;
+  if (pooled::is_on_pool(folder)) on_pool.emplace(folder);
+  const std::vector<Line> lines = on_pool ? on_pool->call_roll() : call_roll(folder);
   if (chosen.empty()) {
     throw InputError(
         fmt::format("{} is a fleet: add --vehicle N or --vehicle all, or name a folder such as {}",
                     folder.string(), (folder / folder_name(lines[0].item)).string()));
   }
   const Items items = targets(lines, chosen);
-  await_start(folder, items);
-  std::optional<pooled::Control> on_pool;
-  if (pooled::is_on_pool(folder)) on_pool.emplace(folder);
+  if (!on_pool) await_start(folder, items);
   const auto inject_into = [&](std::uint64_t item) {
     return on_pool ? on_pool->inject(item, fault)
                    : link::ask(folder / folder_name(item), {.role = link::Role::inject, .text = fault});

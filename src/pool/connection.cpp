@@ -134,25 +134,30 @@ struct Connection::Handles {
   Owned<jsCtx> streams{nullptr, NATS(jsCtx_Destroy)};
 };
 
-Connection::Connection(const Settings& settings, const Credentials& credentials) {
-  std::vector<std::future<Answer>> answers;
-  answers.reserve(settings.servers.size());
+Answers greet_servers(const Settings& settings, const Credentials& credentials) {
+  std::map<std::string, std::future<Answer>> greetings;
   for (const ServerAddress& server : settings.servers)
-    answers.push_back(std::async(greet, server, credentials));
-  std::map<Answer, std::vector<std::string>> by_answer;
-  for (std::size_t index = 0; index < answers.size(); ++index) {
-    const std::string name = settings.servers[index].name();
-    by_answer[first_answers_[name] = answers[index].get()].push_back(name);
-  }
-  if (by_answer[Answer::wrong_token].size() > by_answer[Answer::accepts].size()) {
+    greetings[server.name()] = std::async(greet, server, credentials);
+  Answers answers;
+  std::map<Answer, std::vector<std::string>> names;
+  for (auto& [name, greeting] : greetings) names[answers[name] = greeting.get()].push_back(name);
+  if (names[Answer::wrong_token].size() > names[Answer::accepts].size()) {
     throw vehicle::InputError(fmt::format("the token is wrong: KESTREL_TOKEN is not that of {}",
-                                          fmt::join(by_answer[Answer::wrong_token], ", ")));
+                                          fmt::join(names[Answer::wrong_token], ", ")));
   }
-  natsConnection* connection = nullptr;
-  if (by_answer[Answer::accepts].empty() ||
-      NATS(natsConnection_Connect)(&connection, options_for(settings.servers, credentials).get()) != NATS_OK)
+  if (names[Answer::accepts].empty())
     throw Unavailable(
-        fmt::format("no server of the pool answers ({})", fmt::join(by_answer[Answer::none], ", ")));
+        fmt::format("no server of the pool answers ({})", fmt::join(names[Answer::none], ", ")));
+  return answers;
+}
+
+Connection::Connection(const Settings& settings, const Credentials& credentials) {
+  natsConnection* connection = nullptr;
+  if (NATS(natsConnection_Connect)(&connection, options_for(settings.servers, credentials).get()) !=
+      NATS_OK) {
+    greet_servers(settings, credentials);
+    throw Unavailable("no server of the pool answers");
+  }
   handles_ = std::make_unique<Handles>(Handles{{connection, NATS(natsConnection_Destroy)}});
   jsOptions options{};
   options.Wait = kAnswerMs;

@@ -64,6 +64,9 @@ class Subscription {
 };
 
 enum class Answer : std::uint8_t { none, accepts, wrong_token };
+using Answers = std::map<std::string, Answer>;  // by server
+// Throws InputError if more of them turn the token down than accept it, and Unavailable if none answers.
+Answers greet_servers(const Settings& settings, const Credentials& credentials);
 
 struct StreamShape {
   const char* name;
@@ -84,14 +87,12 @@ struct Backlog {
 // Calls throw Unavailable. Once made, it reconnects by itself for ever.
 class Connection {
  public:
-  // Throws InputError if more servers turn the token down than accept it.
+  // If no server accepts it, it throws as greet_servers() does.
   Connection(const Settings& settings, const Credentials& credentials);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection();
 
-  // Of each server, when this was made.
-  [[nodiscard]] const std::map<std::string, Answer>& first_answers() const { return first_answers_; }
   [[nodiscard]] bool connected() const;
   // Without a receipt.
   void announce(const std::string& subject, std::string_view text);
@@ -122,7 +123,6 @@ class Connection {
   struct Handles;
   [[nodiscard]] const Handles& live() const;
 
-  std::map<std::string, Answer> first_answers_;
   std::unique_ptr<Handles> handles_;
 };
 

@@ -37,6 +37,7 @@ int run_worker(const Settings& settings, const Credentials& credentials, const W
   std::optional<Connection> connection;
   for (bool told = false; !connection && !leaving;) {
     try {
+      greet_servers(settings, credentials);  // its own server would accept any token
       connection.emplace(settings, credentials);
     } catch (const Unavailable& error) {
       if (!std::exchange(told, true)) fmt::print(stderr, "{}; still trying\n", error.what());

@@ -29,14 +29,16 @@ Json describe_job(Store& store, const Posting& posting, const std::vector<Heartb
 }  // namespace
 
 Json survey(const Settings& settings) {
-  Connection connection(settings, make_credentials(settings));
+  const Credentials credentials = make_credentials(settings);
+  const Answers answers = greet_servers(settings, credentials);
+  Connection connection(settings, credentials);
   Roster roster(connection);
   std::this_thread::sleep_for(1.5 * kHeartbeatPeriod);
   const std::vector<Heartbeat> machines = roster.machines();
   Json found{
       {"servers", Json::array()}, {"machines", machines}, {"jobs", Json::array()}, {"trouble", nullptr}};
   constexpr auto kStates = std::to_array<const char*>({"no answer", "up", "another token"});
-  for (const auto& [server, answer] : connection.first_answers())
+  for (const auto& [server, answer] : answers)
     found["servers"].push_back({{"name", server}, {"state", kStates.at(static_cast<std::size_t>(answer))}});
   try {
     Store store(connection);

@@ -151,7 +151,14 @@ void Control::bring_home(std::uint64_t item, const pool::RemoteFolder& from) con
   store::set_aside(folder_ / folder_name(item), "run");
   store::claim_folder(folder_ / folder_name(item), "run");
   store::move_run(draft, folder_ / folder_name(item));
+  // What its programs have written there.
+  for (const fs::path& rest : std::vector<fs::path>(fs::directory_iterator(draft), {})) {
+    fs::path place = folder_ / folder_name(item) / rest.filename();
+    while (fs::exists(place) && place != store::mark_of(place.parent_path(), "run")) place += ".new";
+    fs::rename(rest, place);
+  }
   vehicle::sync_to_disk(folder_ / folder_name(item));
+  vehicle::sync_to_disk(folder_);
   fs::remove_all(draft);
 }
 

@@ -185,6 +185,26 @@ def test_an_injection_outlives_every_disk_of_the_pool(make_pool):
     fleet.expect_exact_histories(0, 1)
 
 
+def test_a_large_folder_stays_on_its_machine_until_it_is_fetched(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    payload = "open(os.environ['KESTREL_DIR'] + '/dump', 'a').truncate(257 << 20) and bytes(4)"
+    fleet = Fleet(pool, "--vehicles", 1, payload=payload)
+    fleet.slow.unlink()
+    fleet.command.wait(0)
+    assert "pool fetch" in fleet.command.output() and not (fleet.out / "vehicle-001").exists()
+    assert "are on the pool" in pool.kestrel(*fleet.arguments, "--resume").stderr
+    machine.die(disk="kept")
+    assert pool.kestrel("pool", "fetch", fleet.out).returncode == 2
+    machine.start()
+    fleet.await_roll(lambda vehicle: vehicle["state"] == "finished" and fleet.machine(vehicle["machine"]))
+    assert pool.kestrel("pool", "fetch", fleet.out).returncode == 0
+    assert (fleet.out / "vehicle-001/dump").stat().st_size == 257 << 20
+    (fleet.out / "vehicle-001/dump").unlink()
+    assert not list(machine.folder.glob("shelf/*")) and not (fleet.out / "pool").exists()
+    fleet.expect_exact_histories(0)
+
+
 def test_a_vehicle_that_cannot_be_replayed_is_lost_and_has_not_passed(make_pool):
     pool = make_pool()
     pool.servers[0].start(cores=0)
