@@ -55,9 +55,12 @@ Json save_example(const Suite& suite, const Failure& failure, const Example& exa
     vehicle::write_text(folder / place / (prefix + "vehicle.toml"), run.vehicle + origin);
     vehicle::write_text(folder / place / (prefix + "scenario.toml"), run.scenario);
   }
-  return {{"folder", place.string()}, {"resumed", example.runs.size() > 1},
-          {"what", example.what},     {"faults", example.faults},
-          {"nodes", example.nodes},   {"streams", example.streams}};
+  Json entry{{"folder", place.string()}, {"resumed", example.runs.size() > 1},
+             {"what", example.what},     {"faults", example.faults},
+             {"nodes", example.nodes},   {"streams", example.streams}};
+  for (const Variation& variation : suite.spec().variations)
+    entry["varied"][variation.name] = variation.value_for(suite.number_of(failure.run));
+  return entry;
 }
 
 }  // namespace kestrel::campaign

@@ -19,20 +19,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kRunsListed = 20;
-constexpr std::size_t kListWidth = 80;
 constexpr auto kColumnKeys = std::to_array<const char*>({"in_proof", "proved", "unproved"});
-
-// "3 7-9 12", for rising numbers.
-std::string as_ranges(const std::vector<std::uint64_t>& numbers) {
-  std::vector<std::string> ranges;
-  for (auto first = numbers.begin(); first != numbers.end();) {
-    auto last = first;
-    while (last + 1 != numbers.end() && last[1] == *last + 1) ++last;
-    ranges.push_back(last == first ? std::to_string(*first) : fmt::format("{}-{}", *first, *last));
-    first = last + 1;
-  }
-  return fmt::to_string(fmt::join(ranges, " "));
-}
 
 // The runs in which the chosen failures came, by column.
 template <class Chosen>
@@ -75,6 +62,7 @@ Json verdicts(const Tally& tally, const Json& failed) {
 record::Provenance provenance_of(const Spec& spec) {
   record::Provenance made{provenance::version(), {}};
   if (!spec.vehicle.empty()) made.inputs.push_back({"vehicle", "", spec.vehicle_sha256});
+  if (!spec.scenario.empty()) made.inputs.push_back({"scenario", "", spec.scenario_sha256});
   for (const auto& [file, sha256] : spec.program_sha256) made.inputs.push_back({"program", file, sha256});
   return made;
 }
@@ -100,9 +88,13 @@ std::vector<Example> make_examples(const Suite& suite, const std::vector<Failure
 
 Json describe_failures(const Suite& suite, const Tally& tally, const fs::path& folder,
                        const ReportOptions& options) {
-  // A failure on a vehicle that is proved says more, so those are the first examples.
+  // The first examples are new failures, and then those on a vehicle that is proved, which say more.
   std::vector<Failure> failures = tally.failures;
-  std::ranges::stable_sort(failures, {}, &Failure::column);
+  std::ranges::stable_sort(failures, {}, [&](const Failure& failure) {
+    const bool is_new =
+        options.baseline && options.baseline->is_new(failure.group(), suite.number_of(failure.run));
+    return std::pair(!is_new, failure.column);
+  });
   Json groups = Json::object();
   std::map<std::string, int> seen;
   std::vector<Failure> chosen;
@@ -154,16 +146,18 @@ std::string describe_check(const Suite& suite, const std::string& name, const Js
                            const fs::path& folder) {
   std::string text = fmt::format("BROKEN {} in {} runs\n", name, group["count"].get<int>());
   for (const char* vehicles : kColumnKeys) {
-    std::string runs = group[vehicles]["runs"];
-    if (runs.size() > kListWidth) runs = runs.substr(0, runs.rfind(' ', kListWidth)) + " ...";
+    const std::string runs = abridged(group[vehicles]["runs"]);
     if (!runs.empty()) text += fmt::format("  {}, {}s {}\n", vehicles, suite.unit(), runs);
   }
   if (group["examples"].empty()) text += fmt::format("  {}\n", group["what"].get<std::string>());
   for (const Json& example : group["examples"]) {
-    text += fmt::format("  {}\n    {} faults, {} nodes and {} streams. Replay:\n    {}\n",
-                        example["what"].get<std::string>(), example["faults"].get<int>(),
-                        example["nodes"].get<int>(), example["streams"].get<int>(),
-                        replay_command(suite, folder, example));
+    text += fmt::format("  {}\n", example["what"].get<std::string>());
+    const Json varied = example.value("varied", Json::object());
+    for (const auto& [input, value] : varied.items())
+      text += fmt::format("    {} = {:g}\n", input, value.get<double>());
+    text += fmt::format("    {} faults, {} nodes and {} streams. Replay:\n    {}\n",
+                        example["faults"].get<int>(), example["nodes"].get<int>(),
+                        example["streams"].get<int>(), replay_command(suite, folder, example));
   }
   return text;
 }
@@ -269,6 +263,7 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
                {"failures", failures},
                {"missing_shards", merged.missing},
                {"plan", suite.spec()}};
+  if (options.baseline) summary["baseline"] = options.baseline->compare(suite, tally);
   summary.update(record::fields_of(provenance_of(suite.spec())));
   vehicle::write_text(folder / "summary.json",
                       summary.dump(2, ' ', false, Json::error_handler_t::replace) + '\n');
@@ -285,7 +280,13 @@ bool report(const Suite& suite, const shard::Merged& merged, const fs::path& fol
 
   fmt::print("Campaign: {}\n{} runs, {:.2f} vehicle-hours ({:.0f}% within the bound), {} messages\n",
              suite.description(), tally.runs, tally.hours(), 100 * share, tally.messages);
-  for (const auto& [check, group] : failures.items()) fmt::print("\n{}", describe(check));
+  if (options.baseline) fmt::print("\n{}", comparison_text(summary["baseline"], suite.unit()));
+  for (const bool is_new : {true, false}) {
+    for (const auto& [check, group] : failures.items()) {
+      if (is_new == (options.baseline && summary["baseline"]["new"].contains(check)))
+        fmt::print("\n{}", describe(check));
+    }
+  }
   print_table(suite, tally, promises, failures);
   print_counts("Faults scripted", tally.faults);
   print_counts("Rare paths taken", tally.marks);

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "campaign/baseline.hpp"
 #include "campaign/example.hpp"
 #include "campaign/workforce.hpp"
 #include "junit/gate.hpp"
@@ -16,6 +17,7 @@ struct ReportOptions {
   std::filesystem::path junit;           // to write, if any
   std::filesystem::path programs_junit;  // likewise, with only what says whether the programs passed
   junit::Gate gate;
+  std::optional<Baseline> baseline;
 };
 
 // Prints the report, and writes FOLDER/summary.json and the examples under FOLDER/failures.

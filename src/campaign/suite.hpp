@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "campaign/base.hpp"
 #include "campaign/fault_choice.hpp"
 #include "campaign/placements.hpp"
 #include "campaign/trial.hpp"
@@ -33,10 +34,15 @@ struct Spec {
   bool no_guardian = false;
   bool no_monitor = false;
   bool any_recent = false;
+  std::string scenario;  // a scenario file's text, or empty
+  std::string scenario_sha256;
+  std::vector<Variation> variations;
+  bool no_random_faults = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
                                    vehicle, vehicle_dir, vehicle_sha256, program_sha256, duration_ns, scope,
-                                   kinds, no_guardian, no_monitor, any_recent)
+                                   kinds, no_guardian, no_monitor, any_recent, scenario, scenario_sha256,
+                                   variations, no_random_faults)
 
 class Suite {
  public:
@@ -89,6 +95,8 @@ class Suite {
     return spec_.scope == Scope::anything && spec_.kinds == every_kind();
   }
   void strip(vehicle::Hardware& hardware) const;
+  // What goes with any faults that have been drawn.
+  void complete(sim::Job& job, std::uint64_t seed) const;
   void draw_any_faults(sim::Job& job, vehicle::Random& random, std::uint64_t seed) const;
   void draw_chosen_faults(sim::Job& job, vehicle::Random& random) const;
   [[nodiscard]] std::optional<Nanos> duration() const;
@@ -96,6 +104,7 @@ class Suite {
   Spec spec_;
   bool on_pool_;
   std::optional<vehicle::Vehicle> vehicle_;
+  std::optional<vehicle::Scenario> base_;
   std::optional<Placements> placements_;
   std::unique_ptr<deploy::Deployment> deployment_;  // of vehicle_, if there is one
 };

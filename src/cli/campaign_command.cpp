@@ -13,6 +13,7 @@
 #include "os/output.hpp"
 #include "provenance/provenance.hpp"
 #include "vehicle/programs.hpp"
+#include "vehicle/scenario_file.hpp"
 #include "vehicle/shell.hpp"
 #include "vehicle/vehicle_file.hpp"
 
@@ -28,12 +29,18 @@ class CampaignCommand : public Command {
   std::vector<Argument> arguments() override {
     return {{"VEHICLE", &vehicle_,
              "A vehicle file, programs included, for every run; otherwise each seed draws its own"},
+            {"SCENARIO", &scenario_, "A scenario for every run, to which the random faults are added"},
             {"--seeds", &seeds_, "How many runs (default 1000)"},
             {"--seed", &first_seed_, "The first seed (default 1)"},
-            {"--duration", &duration_s_, "Seconds of each run, filled with faults; otherwise about 1.5"},
+            {"--duration", &duration_s_,
+             "Seconds of each run, filled with faults; otherwise the scenario's, or about 1.5"},
             {"--protocol", &spec_.protocol, "The protocol on trial, judged on what it claims"},
             {"--relentless", &spec_.relentless, "Many more faults, with no time to recover between them"},
             {"--kinds", &kinds_, "Only these kinds of fault, such as crash,pause"},
+            {"--no-random-faults", &spec_.no_random_faults, "Only the scenario and --vary, with each seed"},
+            {"--vary", &variations_,
+             "NAME=LOW..HIGH: each run holds that input of the plant at a value from the range"},
+            baseline_argument(baseline_),
             {"--no-guardian", &spec_.no_guardian, "Every vehicle has guardian = false"},
             {"--no-monitor", &spec_.no_monitor, "Every vehicle has monitor = false"},
             {"--any-recent", &spec_.any_recent, "Every run has babblers that repeat any recent frame"},
@@ -72,6 +79,8 @@ class CampaignCommand : public Command {
     require_harmless("--junit", options_.junit, inputs_);
     require_harmless("--junit-programs", options_.programs_junit, inputs_);
     const campaign::Suite suite(spec_);
+    // Now, since it may be in the folder that this campaign is about to use.
+    if (!baseline_.empty()) options_.baseline.emplace(baseline_, spec_);
     options_.workforce.pool = pool_.connect(shard);
     options_.workforce.send = pool_.send;
     if (out_.empty()) {
@@ -109,16 +118,19 @@ class CampaignCommand : public Command {
         (spec_.exhaustive || within_bound_ || proof_))
       throw InputError(
           "--no-guardian, --no-monitor and --any-recent take no --exhaustive, --within-bound or --proof");
+    if (spec_.no_random_faults &&
+        (spec_.relentless || spec_.any_recent || within_bound_ || proof_ || !kinds_.empty()))
+      throw InputError(
+          "--no-random-faults takes no --kinds, --relentless, --any-recent, --within-bound or --proof");
+    if (vehicle_.empty() && (spec_.no_random_faults || !variations_.empty()))
+      throw InputError("--no-random-faults and --vary need a vehicle file");
     if (within_bound_) spec_.scope = campaign::Scope::bound;
     if (proof_) spec_.scope = campaign::Scope::proof;
     spec_.kinds = campaign::kinds_named(kinds_);
     spec_.seeds = seeds_.value_or(spec_.seeds);
     spec_.first_seed = first_seed_.value_or(spec_.first_seed);
     if (spec_.seeds < 1 || spec_.seeds > kMostSeeds) throw InputError("--seeds must be from 1 to 10^9");
-    if (duration_s_ && (*duration_s_ < 0.01 || *duration_s_ > 3600)) {
-      throw InputError("--duration must be from 0.01 to 3600 seconds");
-    }
-    spec_.duration_ns = std::llround(duration_s_.value_or(0) * 1e9);
+    if (duration_s_) set_duration(*duration_s_, "--duration");
     if (vehicle_.empty()) return;
     const vehicle::PortableVehicle portable = vehicle::load_portable_vehicle(vehicle_);
     const vehicle::Vehicle vehicle = portable.located();
@@ -128,12 +140,28 @@ class CampaignCommand : public Command {
     inputs_ = provenance::programs_of(vehicle);
     for (const record::Input& program : inputs_) spec_.program_sha256[program.file] = program.sha256;
     spec_.vehicle_sha256 = inputs_.emplace_back(provenance::input("vehicle", vehicle_)).sha256;
+    spec_.variations = campaign::parse_variations(variations_, vehicle);
+    if (scenario_.empty()) return;
+    const vehicle::Scenario base = vehicle::load_scenario(scenario_, vehicle);
+    if (!duration_s_)
+      set_duration(Seconds(base.duration).count(), "the scenario's duration_s, or --duration,");
+    spec_.scenario = to_toml(base, vehicle);
+    spec_.scenario_sha256 = inputs_.emplace_back(provenance::input("scenario", scenario_)).sha256;
+  }
+
+  void set_duration(double seconds, std::string_view source) {
+    if (seconds < 0.01 || seconds > 3600)
+      throw InputError(fmt::format("{} must be from 0.01 to 3600 seconds", source));
+    spec_.duration_ns = std::llround(seconds * 1e9);
   }
 
   campaign::Spec spec_;
   campaign::ReportOptions options_;
   PoolArguments pool_;
   std::filesystem::path vehicle_;
+  std::filesystem::path scenario_;
+  std::filesystem::path baseline_;
+  std::vector<std::string> variations_;
   std::vector<record::Input> inputs_;
   std::optional<std::uint64_t> seeds_;
   std::optional<std::uint64_t> first_seed_;

@@ -34,6 +34,11 @@ inline Argument min_judged_argument(std::optional<double>& share) {
           "Exit with 1 unless this share (0 to 1) of the messages was held to its deadline"};
 }
 
+inline Argument baseline_argument(std::filesystem::path& earlier) {
+  return {"--baseline", &earlier,
+          "An earlier campaign's folder or summary.json: show first what is new since"};
+}
+
 class Command {
  public:
   virtual ~Command() = default;

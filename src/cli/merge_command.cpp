@@ -48,6 +48,7 @@ class MergeCommand : public Command {
             {"--out", &out_, "Where the report goes (default: the first DIR)"},
             {"--examples", &options_.examples, "Failures of a campaign to save for each check that failed"},
             {"--no-shrink", &options_.as_drawn, "Save those failures as they were drawn"},
+            baseline_argument(baseline_),
             min_judged_argument(options_.gate.least_judged),
             {"--junit", &options_.junit, "Also write the results to this file as JUnit XML"},
             {"--junit-programs", &options_.programs_junit,
@@ -66,6 +67,9 @@ class MergeCommand : public Command {
     require_harmless_later("--junit-programs", options_.programs_junit, inputs);
     if (merged.job.kind == "fleet" && !options_.programs_junit.empty())
       throw vehicle::InputError("--junit-programs is for campaigns");
+    if (merged.job.kind == "fleet" && !baseline_.empty())
+      throw vehicle::InputError("--baseline is for campaigns");
+    if (!baseline_.empty()) options_.baseline.emplace(baseline_, spec_of(merged));
     if (out_.empty()) {
       out_ = folders[0];
     } else {
@@ -86,6 +90,7 @@ class MergeCommand : public Command {
  private:
   std::vector<std::string> folders_;
   std::filesystem::path out_;
+  std::filesystem::path baseline_;
   campaign::ReportOptions options_;
 };
 

@@ -1,0 +1,34 @@
+// Compares a campaign with an earlier one, so that a nightly job's reader sees first what has changed.
+#pragma once
+
+#include <filesystem>
+
+#include "campaign/suite.hpp"
+
+namespace kestrel::campaign {
+
+// "3 7-9 12", for rising numbers.
+std::string as_ranges(const std::vector<std::uint64_t>& numbers);
+// To fit on a line.
+std::string abridged(const std::string& ranges);
+
+class Baseline {
+ public:
+  // From a campaign's folder or its summary.json, for a campaign of that spec. Throws InputError.
+  Baseline(const std::filesystem::path& path, const Spec& spec);
+
+  // The check failed in no run of the baseline, or this same run passed it there.
+  [[nodiscard]] bool is_new(const std::string& check, std::uint64_t number) const;
+  // The `baseline` of summary.json.
+  [[nodiscard]] Json compare(const Suite& suite, const Tally& tally) const;
+
+ private:
+  // Of those that it drew as this campaign does.
+  std::uint64_t first_ = 0;
+  std::uint64_t runs_ = 0;
+  std::map<std::string, std::set<std::uint64_t>> failed_;  // the runs' numbers, by check
+};
+
+std::string comparison_text(const Json& comparison, std::string_view unit);
+
+}  // namespace kestrel::campaign
