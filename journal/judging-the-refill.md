@@ -37,6 +37,13 @@ A removal added 180 to 370 bit times of vouches and 280 of banners.
 With the protocol unchanged, eight pinned runs stopped failing, since all their late messages were of unprotected classes in scarce stretches, and three kept fewer breaches.
 Three runs in which the group never restarts now also break the refill's pace.
 
+## What it costs
+
+Checking ten faultless seconds of Kestrel-9 takes 624 million instructions, against 611 million. With a power cycle every 90 ms and a disk that is never whole, checking 20 s takes 0.10 s and 80 s takes 0.35 s.
+With a computer that drops out ten times a second, they take 0.30 s and 1.17 s.
+
+That first run also showed that the checker had always kept 64 kB for each era, for two blocks of hashes. They now have room only for the positions in use, and 889 eras take 22 MB in all, against 75 MB.
+
 ## A wrong guess
 
 The disks' reports first came last within their instant. The first view is delivered at time 0, which is also the time of every boot, so the empty first list wiped it out, and position 0 looked scarce.

@@ -1,5 +1,7 @@
 #include "verify/block_digests.hpp"
 
+#include <utility>
+
 #include "vehicle/random.hpp"
 
 namespace kestrel::verify {
@@ -42,7 +44,7 @@ bool BlockDigests::insert(Runs& runs, Position position) {
 BlockDigests::Digest& BlockDigests::digest_of(Position position) {
   if (!digests_.empty() && digests_.rbegin()->first == position / kBlock) return digests_.rbegin()->second;
   const auto [block, fresh] = digests_.try_emplace(position / kBlock);
-  if (fresh) block->second.hashes.resize(kBlock);
+  if (fresh) block->second = {.hashes = {0}, .first = position};
   return block->second;
 }
 
@@ -51,7 +53,11 @@ bool BlockDigests::add(Position position, const record::HistoryEntry& entry) {
   Digest& digest = digest_of(position);
   const std::uint64_t hash = hash_of(position, entry);
   digest.add(position, hash, 1);
-  if (!digest.hashes.empty()) digest.hashes[position % kBlock] = hash;
+  if (digest.hashes.empty()) return true;
+  if (position < digest.first)
+    digest.hashes.insert(digest.hashes.begin(), std::exchange(digest.first, position) - position, 0);
+  if (position - digest.first >= digest.hashes.size()) digest.hashes.resize(position - digest.first + 1);
+  digest.hashes[position - digest.first] = hash;
   return true;
 }
 
@@ -70,7 +76,7 @@ void BlockDigests::compare(Position position, const record::HistoryEntry& entry)
   Digest& digest = digest_of(position);
   const std::uint64_t hash = hash_of(position, entry);
   if (digest.hashes.empty()) return digest.add(position, hash, -1);
-  if (digest.hashes[position % kBlock] != hash && changed_.count++ == 0) changed_.first = position;
+  if (digest.hashes[position - digest.first] != hash && changed_.count++ == 0) changed_.first = position;
 }
 
 BlockDigests::Discrepancy BlockDigests::missing(Position from) const {

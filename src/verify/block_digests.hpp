@@ -40,7 +40,10 @@ class BlockDigests {
     std::uint64_t plain = 0;
     std::uint64_t weighted = 0;
     int count = 0;
-    std::vector<std::uint64_t> hashes;  // by offset, until it is folded
+    // Until it is folded. Each era leaves such a block for good, so it has room only for the positions in
+    // use.
+    std::vector<std::uint64_t> hashes;
+    record::Position first = 0;  // of those
     void add(record::Position position, std::uint64_t hash, int sign);
   };
 
