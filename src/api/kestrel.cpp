@@ -1,8 +1,6 @@
 #include "kestrel.hpp"
 
-#include <cerrno>
-#include <cstdio>
-
+#include "failure.hpp"
 #include "link/node_process.hpp"
 #include "link/plant_process.hpp"
 
@@ -10,13 +8,7 @@ namespace kestrel {
 namespace {
 
 int exit_status_of(const std::function<void()>& serve) {
-  try {
-    serve();
-    return 0;
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "%s: %s\n", program_invocation_short_name, error.what());
-    return 2;
-  }
+  return api::report_failure_of(serve) ? api::kExitFailed : 0;
 }
 
 }  // namespace

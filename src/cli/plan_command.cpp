@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cgen/header.hpp"
 #include "cli/command.hpp"
 #include "deploy/core.hpp"
 #include "deploy/core_layout.hpp"
@@ -35,12 +36,19 @@ class PlanCommand final : public Command {
     return {{"VEHICLE", &vehicle_file_, "Vehicle file", kRequired},
             {"--guardians", &guardians_, "Print each node's bus guardian table instead, as JSON"},
             {"--vehicle", &tables_,
-             "Print the vehicle's names and streams instead, for an application in firmware"}};
+             "Print the vehicle's names and streams instead, for an application in firmware"},
+            {"--c", &c_,
+             "Print a C header instead, with the streams and functions that pack and unpack their signals"}};
   }
 
   int run() override {
-    if (tables_ && guardians_) throw vehicle::InputError("give either --vehicle or --guardians");
+    if (int{tables_} + int{guardians_} + int{c_} > 1)
+      throw vehicle::InputError("give either --vehicle or --guardians or --c");
     const vehicle::Vehicle declared = vehicle::load_vehicle(vehicle_file_);
+    if (c_) {
+      fmt::print("{}", cgen::header_for(declared));
+      return kExitOk;
+    }
     deploy::require_room(declared, deploy::kDefaultProtocol);
     if (tables_) {
       fmt::print("{}", deploy::to_source(declared));
@@ -58,10 +66,11 @@ class PlanCommand final : public Command {
   std::filesystem::path vehicle_file_;
   bool guardians_ = false;
   bool tables_ = false;
+  bool c_ = false;
 };
 
 const bool kPlanListed =
-    list<PlanCommand>("plan", "Print the protocol's constant tables as C++, for firmware",
+    list<PlanCommand>("plan", "Print the protocol's constant tables as C++ for firmware, or the streams as C",
                       "kestrel plan vehicles/kestrel-9.toml > plan.hpp");
 
 }  // namespace

@@ -95,15 +95,6 @@ bool is_64_bit_whole(SignalValue number) {
   return number == std::trunc(number) && number >= INT64_MIN && number <= UINT64_MAX;
 }
 
-// value = (raw * scale + offset) / power. A scale of 0.1 means a tenth, not the double nearest to it, so that
-// 401 * 0.1 - 40 is 0.1.
-struct Scaling {
-  SignalValue scale;
-  SignalValue offset;
-  SignalValue power = 1;
-  int decimals = 0;
-};
-
 Scaling scaling_of(const Signal& signal) {
   const auto shifted = [](SignalValue number, double power) -> std::optional<SignalValue> {
     if (number == std::trunc(number)) return number * power;
@@ -189,6 +180,10 @@ bool Signal::holds_raw(SignalValue raw) const {
 bool Signal::is_wide() const {
   return type != SignalType::ieee_float && raw_count(*this) + std::abs(offset / scale) > 0x1p48;
 }
+
+int Signal::lowest_bit() const { return place_of(*this, 0); }
+
+Scaling Signal::scaling() const { return scaling_of(*this); }
 
 RawRange Signal::raw_range() const { return {lowest_raw(*this), highest_raw(*this)}; }
 

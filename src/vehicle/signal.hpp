@@ -30,6 +30,15 @@ struct RawRange {
   bool operator==(const RawRange&) const = default;
 };
 
+// value = (raw * scale + offset) / power. A scale of 0.1 means a tenth, not the double nearest to it, so that
+// 401 * 0.1 - 40 is 0.1.
+struct Scaling {
+  SignalValue scale;
+  SignalValue offset;
+  SignalValue power = 1;
+  int decimals = 0;
+};
+
 // value = raw * scale + offset
 struct Signal {
   std::string name;
@@ -54,6 +63,9 @@ struct Signal {
   [[nodiscard]] bool is_whole() const;
   // A whole raw value, with steps so fine that a double might not tell two of its values apart.
   [[nodiscard]] bool is_wide() const;
+  // Where in the message its least significant bit is.
+  [[nodiscard]] int lowest_bit() const;
+  [[nodiscard]] Scaling scaling() const;
   [[nodiscard]] RawRange raw_range() const;
   [[nodiscard]] bool holds_raw(SignalValue raw) const;
   // Files often give a signed signal's raw value as its bit pattern, such as 255 for -1.

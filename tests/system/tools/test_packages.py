@@ -100,6 +100,20 @@ def test_the_manuals_commands_build_and_run_a_cpp_node_from_pip_alone(root, bina
     assert f"{tmp_path}/venv/lib/libkestrel.so" in libraries
 
 
+def run_the_c_example(root, prefix, home):
+    commands = (root / "docs/c.md").read_text().partition("```sh\n")[2].partition("```")[0]
+    found = {"PATH": f"{prefix}/bin:{BARE['PATH']}", "PKG_CONFIG_PATH": f"{prefix}/lib/pkgconfig"}
+    folder = shutil.copytree(prefix / "share/kestrel/examples/c", home / "tank")
+    succeed("bash", "-ec", commands, env=found, cwd=folder)
+    *_, last = csv.DictReader((folder / "run/logs/plant.csv").read_text().splitlines())
+    assert float(last["celsius"]) == pytest.approx(20, abs=0.3)
+
+
+def test_the_manuals_commands_build_and_run_c_programs_from_pip_alone(root, binary, tmp_path):
+    pip_install(binary, root, tmp_path / "venv")
+    run_the_c_example(root, tmp_path / "venv", tmp_path)
+
+
 def test_a_source_archive_needs_no_clone_and_is_whole(root, tmp_path):
     def pack(tree):
         code = f"import kestrel_build; print(kestrel_build.build_sdist({str(tmp_path)!r}))"
@@ -119,7 +133,7 @@ def test_a_source_archive_needs_no_clone_and_is_whole(root, tmp_path):
         assert set(succeed("git", "ls-files", "-z", cwd=root).split("\0")[:-1]) <= set(files)
 
 
-def test_the_debian_package_runs_a_python_program(binary, tmp_path):
+def test_the_debian_package_runs_python_and_c_programs(root, binary, tmp_path):
     succeed("cpack", "--config", binary.parent / "CPackConfig.cmake", "-B", tmp_path)
     (package,) = tmp_path.glob("kestrel_*.deb")
     succeed("dpkg-deb", "--extract", package, tmp_path / "root")
@@ -132,6 +146,7 @@ def test_the_debian_package_runs_a_python_program(binary, tmp_path):
         usr / "bin/kestrel", "run", vehicle, "--duration", 0.2, "--out", tmp_path / "run", env=environment
     )
     assert '"stream":"heater.state"' in succeed(usr / "bin/kestrel", "log", tmp_path / "run")
+    run_the_c_example(root, usr, tmp_path)
 
 
 def test_debians_python_finds_the_package_after_an_install_for_the_system(binary, tmp_path):
