@@ -48,7 +48,6 @@ inline Topic topic_of(const Plan& plan, const can::Frame& frame) {
     case Kind::ask:
       return Topic::summons;
     case Kind::pressing_reply:
-    case Kind::rescue:
     case Kind::reply:
     case Kind::refill:
       return Topic::reply;

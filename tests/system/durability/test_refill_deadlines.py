@@ -6,11 +6,8 @@ import cases
 import pytest
 import test_refill
 from inputs import files_of
-from known import HELD_UP, known_breach
 from runs import summary_of
 from test_refill import copy_ms, swap_in_turn  # noqa: F401
-
-LATE = pytest.mark.known_failure("the refill holds up the slowest class", *HELD_UP)
 
 
 @pytest.fixture
@@ -20,9 +17,7 @@ def simulate(kestrel, failures_of, tmp_path):
     def run(*arguments, judged=True):
         result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
         failed = failures_of(result, tmp_path / "run")
-        assert all(check.startswith("timeliness/") for check in failed), failed
-        with known_breach():
-            assert not (judged and failed), result.stdout
+        assert not (judged and failed), result.stdout
         return summary_of(tmp_path / "run")
 
     return run
@@ -61,7 +56,6 @@ def test_five_swaps_in_five_seconds(simulate, tmp_path):
     simulate(vehicle, tmp_path / "swaps.toml")
 
 
-@LATE
 def test_an_old_and_an_empty_disk_in_the_middle_of_a_refill(simulate, tmp_path):
     test_refill.run_script(simulate, tmp_path, cases.make_vehicle("cubesat"), "crashes", 41004)
 

@@ -84,7 +84,8 @@ def test_a_refill_ends_at_0_on_every_computer(watch):
 def test_a_computer_that_is_back_from_a_cut_does_not_say_0_before_its_refill(watch, node):
     seen = watch(f'{{kind = "link_down", node = "{node}", bus = "both", at_ms = 200, for_ms = 300}}')
     figures = [to_refill for ms, _, to_refill in seen[COMPUTERS.index(node)] if ms >= 200]
-    assert max(figures) > 50 and figures.index(0) == len(figures) - 1
+    # It has missed 60 entries, and has a first page of them before it is a member again.
+    assert max(figures) > 40 and figures.index(0) == len(figures) - 1
 
 
 def test_what_a_new_disk_cannot_write_is_still_to_refill(watch):

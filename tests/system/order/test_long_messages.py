@@ -212,9 +212,6 @@ def test_a_program_sends_gets_and_fetches_them(kestrel, example, copier, environ
 BEHIND_A_CARRY = pytest.mark.known_failure(
     "a carry waits for a snapshot, which has room for each long message"
 )
-BEHIND_A_REFILL = pytest.mark.known_failure(
-    "a lost disk's refill may hold up so patient a stream for any time"
-)
 
 
 @pytest.mark.parametrize(
@@ -240,7 +237,6 @@ def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_
         return json.loads(kestrel("analyze", vehicle, "--json", *narrowing).stdout)["streams"][0]["worst_us"]
 
     def calm_us(size, *narrowing):
-        """A lost disk's refill may hold up so patient a stream for any time."""
         vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
         (stream,) = json.loads(kestrel("analyze", vehicle, "--json", *narrowing, status=None).stdout)[
             "streams"
@@ -266,12 +262,14 @@ def test_the_longest_message_is_proved_for_crashes(kestrel, tmp_path):
     kestrel("analyze", write(tmp_path / "vehicle.toml", tracker(256, 100)), "--faults", "crashes")
 
 
-@BEHIND_A_REFILL
-@pytest.mark.parametrize("size", [8, 16, 256])
-@pytest.mark.parametrize("narrowing", [[], ["--omissions", 0]], ids=["k = 2", "k = 0"])
-def test_a_patient_message_is_proved_for_the_whole_bound(kestrel, tmp_path, narrowing, size):
-    result = kestrel("analyze", write(tmp_path / "vehicle.toml", tracker(size, 100)), *narrowing, status=None)
-    assert result.returncode == int("no bound" in result.stdout), result.stdout + result.stderr
+@pytest.mark.parametrize(
+    "omissions, size",
+    [(0, 8), (0, 16), (0, 256), (2, 8), (2, 16), pytest.param(2, 256, marks=BEHIND_A_CARRY)],
+)
+def test_a_patient_message_is_proved_for_the_whole_bound(kestrel, tmp_path, omissions, size):
+    vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
+    result = kestrel("analyze", vehicle, "--omissions", omissions, status=None)
+    assert "no bound" not in result.stdout
     with known_breach():
         assert result.returncode == 0
 

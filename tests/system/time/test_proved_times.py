@@ -273,8 +273,9 @@ def test_the_manuals_table_of_what_can_be_proved_is_exact(analyze, root):
                     analyze(text, "--faults", "crashes", status=status)
 
 
-def test_data_that_a_lost_disks_refill_may_hold_up_has_no_bound(kestrel, analyze, fly, tmp_path):
-    """Its bound was 146 ms, and it took 268."""
+def test_a_bound_holds_beside_lost_disks_and_says_that_it_leaves_scarce_stretches_out(
+    kestrel, analyze, fly, tmp_path
+):
     text = kestrel("generate", "--shape", "random", "--seed", 105).stdout
     bulk = [one for one in analyze(text, status=1)["streams"] if one["class"] == "bulk"]
     swap = (
@@ -283,12 +284,18 @@ def test_data_that_a_lost_disks_refill_may_hold_up_has_no_bound(kestrel, analyze
     (tmp_path / "swaps.toml").write_text(f"duration_s = 2\nfault = [{swap(1, 1000)}, {swap(2, 1250)}]")
     summary = fly(tmp_path / "swaps.toml")
     assert summary["share_within_bound"] == 1
-    assert summary["max_latency_us"]["bulk"] <= max(one["worst_us"] for one in bulk)
-    assert all(not one["bounded"] and "lost disk" in one["why_none"] for one in bulk)
-    assert all(one["bounded"] for one in analyze(text, "--crashes", 0, status=None)["streams"])
+    assert all(one["bounded"] for one in bulk)
+    assert 0 < summary["max_latency_within_bound_us"]["bulk"] <= max(one["worst_us"] for one in bulk)
+
+    def left_out(text, *narrowing):
+        return analyze(text, *narrowing, status=None)["faults"]["not_covered_while_scarce"]
+
+    assert left_out(text) == ["control", "telemetry", "bulk"]
+    assert left_out(text, "--crashes", 0) == left_out(text, "--faults", "crashes") == []
+    assert left_out(text.replace("[bound]", '[bound]\nprotect = "telemetry"')) == ["bulk"]
+    assert "not protected (bulk)" in kestrel("analyze", tmp_path / "vehicle.toml", status=None).stdout
 
 
-@pytest.mark.known_failure("a mend is counted as one page")
 def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, history_of, tmp_path):
     (vehicle, scenario), name = files_of("long-mend"), "sensor-6.bulk-23"
     streams = json.loads(kestrel("analyze", vehicle, "--json", "--faults", "crashes").stdout)["streams"]
@@ -298,5 +305,4 @@ def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, hist
     ]
     submits, deliveries = ([line["t"] for line in lines if line["ev"] == ev] for ev in ("submit", "deliver"))
     slowest = max(delivered - submitted for submitted, delivered in zip(submits, deliveries))
-    with known_breach():
-        assert slowest <= next(one["if_calm_us"] for one in streams if one["name"] == name)
+    assert slowest <= next(one["if_calm_us"] for one in streams if one["name"] == name)

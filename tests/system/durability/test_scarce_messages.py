@@ -1,0 +1,39 @@
+"""Data makes room for a refill only while accepted messages are scarce, and only if it is not protected."""
+
+import pytest
+from sketches import crash, fault, write_scenario
+
+
+def swap(node, at_ms):
+    return crash(node, at_ms, restart_after_ms=5, disk="empty")
+
+
+@pytest.fixture
+def harmed(simulate, root, tmp_path):
+    """harmed(PROTECT, FAULTS...) gives the classes of Kestrel-9 that were late. Every promise must hold."""
+
+    def run(protect, *faults):
+        text = (root / "vehicles/kestrel-9.toml").read_text()
+        (tmp_path / "nine.toml").write_text(text.replace('protect = "control"', f'protect = "{protect}"'))
+        summary = simulate(tmp_path / "nine.toml", write_scenario(tmp_path, 2, *faults))
+        assert summary["marks"]["refill"] > 0
+        times = summary["max_latency_us"]
+        return {name for name, us in times.items() if us > summary["latency_us"][name]["deadline"]}
+
+    return run
+
+
+def test_a_lost_disk_beside_absent_holders_harms_nothing(harmed):
+    assert harmed("attitude", swap("fc-a", 500), swap("fc-b", 500), crash("dh-a", 800)) == set()
+
+
+def test_what_the_absent_have_missed_is_copied_at_the_cost_of_the_slowest_class(harmed):
+    away = [fault("link_down", 100, node=node, for_ms=500) for node in ("dh-a", "dh-b")]
+    assert harmed("attitude", *away, swap("fc-a", 800)) == {"bulk"}
+
+
+@pytest.mark.parametrize(
+    "protect, late", [("control", {"telemetry", "bulk"}), ("telemetry", {"bulk"}), ("bulk", set())]
+)
+def test_more_than_f_lost_disks_cost_every_class_that_is_not_protected(harmed, protect, late):
+    assert harmed(protect, swap("fc-a", 500), swap("fc-b", 500), swap("fc-c", 800)) == late
