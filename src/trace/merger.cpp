@@ -46,7 +46,8 @@ void Merger::pass_one() {
   const std::optional<Twin> of_second = later_twin(1);
   if (oldest.run != 0 && oldest >= std::max(of_first, of_second)) {
     // Among frames that recur, only the order of the lines can show that the clocks differ.
-    const bool skewed = (oldest.run == kSureRun || !skew_) && lines_contradict_times();
+    const bool skewed = ((oldest.run == kSureRun || !skew_) && lines_contradict_times()) ||
+                        (skew_ && !anchored_ && landmark(0, 1));
     if (skewed) measure_skew(0);
     if (skewed || oldest.timely || -oldest.nearness <= kLongestDelay + drift(0) || (!skew_ && landmark(0, 1)))
       return pass_pair();
@@ -57,6 +58,11 @@ void Merger::pass_one() {
 
 void Merger::measure_skew(std::size_t index) {
   const Nanos skew = waiting_[1][index].at - waiting_[0][index].at;
+  // A guess may be out by the period of the frames that it came from, which is no jitter.
+  if (!anchored_ && landmark(0, index + 1) == index) {
+    anchored_ = true;
+    skew_.reset();
+  }
   const Nanos change = std::chrono::abs(skew - skew_.value_or(skew));
   largest_change_ = std::max(largest_change_, change);
   jitter_ = std::max(jitter_ - jitter_ / kJitterMemory, std::min(change, kLongestDelay));
@@ -103,7 +109,7 @@ bool Merger::are_copies(std::size_t first, std::size_t second, std::size_t mark)
   const Nanos step = apart(first + mark, second + mark);
   const Nanos slack = 2 * largest_change_ + kLongestDelay;
   if (std::chrono::abs(apart(first, second) - step) > slack) return false;
-  return !skew_ || std::chrono::abs(step) <= slack + drift(first) || lines_contradict_times() ||
+  return !anchored_ || std::chrono::abs(step) <= slack + drift(first) || lines_contradict_times() ||
          run_of(first, second, kLongRun) == kLongRun;
 }
 
@@ -161,7 +167,7 @@ std::optional<Merger::Twin> Merger::later_twin(BusId bus) const {
     const std::size_t second = index - first;
     const Twin twin = rate(first, second);
     // Until the skew is known no time can speak against a run, so a short one with a landmark will do.
-    const bool marked = mark && twin.run > (skew_ ? kSureRun - 1 : *mark);
+    const bool marked = mark && twin.run > (anchored_ ? kSureRun - 1 : *mark);
     if (twin.timely || (marked && are_copies(first, second, *mark)))
       best = std::max(best, std::optional(twin));
   }

@@ -51,7 +51,8 @@ class Merger {
   Nanos largest_change_{};     // ever
   Nanos measured_at_{};
   Nanos last_stamp_{};
-  bool sorted_ = true;  // by timestamp, so that the order of the lines tells nothing
+  bool anchored_ = false;  // the skew has been measured at a frame that does not recur, and is no guess
+  bool sorted_ = true;     // by timestamp, so that the order of the lines tells nothing
 };
 
 }  // namespace kestrel::trace
