@@ -185,3 +185,17 @@ Testers of the later fixes, which are models that wrote none of them, ruled on t
 | `test_decode_times`, two tests of lost vouches | As strict. They were aimed again, and cut more. |
 | `test_one_of_five_computers_answers_a_plea…` | Stricter, but it no longer showed that only one answers. **Restored** as a test of its own. |
 | `test_a_leavers_open_fetch_ends_as_provisional` | **Gentler.** A leave now outlasts a short fetch, so fetches that end sooner are allowed. A first version checked only the last four lines; it now matches all of them. |
+
+## After the veto and the new refill
+
+Each change was read by someone who had not written it.
+
+| test | change | ruling |
+| --- | --- | --- |
+| `Misread.NoTripleThatPassesTheCrc…`, and the two that expected wrong bytes | None may be delivered. | Stricter. |
+| `Misread.ASenderWhoseBytesLose…` | The sender is paused for 5 ms, so that it cannot veto. Some run must end `corrupted`. | As strict. Only a sender that fails to veto can still reach that outcome, and the test now shows that it does. |
+| `Misread.AMajoritysBytesAreVoid…` | At first, a restart and an `unknown` could stand in for the refusal. | Not as strict, and sent back. The veto would have passed these tests with the frame's checks removed. |
+| `unguarded` | The sender is paused. | As strict. It must show that wrong data gets through without the search for escapes, and the veto would hide that. |
+| `test_a_wrapped_stamp_is_flagged…` | It goes on from its seed until five runs have hit their aim. | Stricter. The first seed is still run, and every run must have no wrong answer. Only the aim is tried again, never the verdict. |
+| `test_a_submit_from_on_accept_is_dated…` | 560 µs in place of 500. | Gentler, by the wait for an objection, which is a real cost. It injects no fault and 500 µs was no promise. Another test still requires that no command waits for a wake. |
+| `test_refill_deadlines`, eight expected failures, and eight pinned runs | They pass with the protocol unchanged. | By the clause on scarce messages. They are excused, not cured. |
