@@ -43,7 +43,11 @@ streams let through one in 40 or 48, 58 one in 256, 39 one in 8 and two one in 4
 **Wrong first rules.** Wide frames up to 60% of the channel left refills too little time, and accepted messages were lost in `test_swaps_follow_each_other_quickly_on_a_slow_bus`. Up to 45%
 they still filled the slots of 48 nodes, and halved some cells of the table in docs/proving.md. Room is now judged with the slots, and the table is as it was.
 
-**Still open.** The original check now passes, but only since its one misreading fails the count. Of its 200 shortest misreadings 5 are delivered, the least with six flips.
+**Left then.** The original check now passes, but only since its one misreading fails the count. Of its 200 shortest misreadings 5 are delivered, the least with six flips.
 `Misread.AMajoritysBytesAreStillDelivered...` aim past the count, and stay expected failures.
 
-**Tests.** `Data.FewFramesWithOtherBytesAreRead`, `Misread.FewTriplesThatPassTheCrcAreDeliveredOnKestrel9`, `Misread.AMajoritysBytesAreVoidWhereThePlanHasRoomForAWideFrame`.
+**Tests.** `Data.FewFramesWithOtherBytesAreRead`, `Misread.NoTripleThatPassesTheCrcIsDeliveredOnKestrel9`, `Misread.AMajoritysBytesAreVoidWhereThePlanHasRoomForAWideFrame`.
+
+## The veto
+
+We were wrong that a veto comes too late. [The sender's veto](../sender-veto.md) closes both expected failures.

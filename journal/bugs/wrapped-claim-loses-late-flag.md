@@ -47,11 +47,14 @@ A node that has just begun its log takes one void frame for a run of any length.
 
 **Test.** `test_a_wrapped_stamp_is_flagged_after_an_outage_or_a_rejoin`.
 
-**Still open,** as that test's last case: a node rejoins just after the outage, and the alarm is the first data that it sees of the babbler. It alone gives no flag.
+**Left then,** as that test's last case: a node rejoins just after the outage, and the alarm is the first data that it sees of the babbler. It alone gives no flag.
 That was one of about 1,200 runs with a drawn outage, where 8 of 100 failed before.
 
 **Tried.** A node without a log took a gap in the frames for a standstill. That cured the case, but it cannot tell an outage from its own link being down:
 17 of 1,500 campaign seeds newly flagged timely messages, and a node that starts during the outage would still not know. The snapshot would have to carry its server's standstill and runs.
+
+**Closed** by just that. A snapshot ends with both, in two bits if there are none, and the joiner's guess from one void frame is gone. Of 4,000 drawn runs with outages and rejoins, 510 had a
+message a whole round late, and none lacked its flag. Before, 1 of 341 did.
 
 ## A timely message between two babbles (open)
 

@@ -1,0 +1,56 @@
+# The sender's veto
+
+**Problem.** Flips that pass the CRC and a frame's own check alike at most computers were delivered: 60 of 60 aimed ones on Kestrel-9. Vouches prove
+that computers read alike, and only the sender knows what was sent. We had ruled a veto out, since it cannot precede the second vouch. It can precede the third.
+
+## Options
+
+The hard part is which sender speaks. When a vouch differs, about 15 senders have unconfirmed frames, and none knows whether its own was misread.
+
+| option | aimed misreadings delivered | cost | verdict |
+| --- | --- | --- | --- |
+| Every sender vetoes any vouch that differs (a study's first try) | not counted | One computer's misreading held attitude for 3.76 ms. | No. |
+| Half of the vouch's hash is a sum that points at the sender (that study's patch) | 5 of 837 | Logs that differ in one frame collide once in 2²⁴, for 2³². Wakes double. Nothing with three computers. | No: `experiments/` keeps it. |
+| The same with a sixth byte (not built) | about the same | 1 point of load, 0.03 ms of attitude, and control's proof, which has 0.13 ms to spare. | No. |
+| A linear hash, whose differences show the sender (not built) | none | A wrong log that collides once collides at every vouch, where three independent collisions are needed today. | No. |
+| **One shared objection, a wait, and then the vetoes** | **0 of 2,400** | No load and no hash. | Chosen. |
+
+The objection is empty and its identifier names the disputed computer, so every sender's copy merges into one frame of 50 bits, as in CANELy's
+diffusion. Only nodes with the disputed log wait. A single wrong computer therefore costs that one frame, and no veto is sent, since a sender vetoes only
+once a majority has differed. If all 15 veto, a majority of the computers is misled, which is beyond the bound.
+
+The wait ends at the first deadline, so it can break neither a promise nor a proof. The same wait serves three computers, one computer and slow
+software: `Timing::objection` is how long after the majority an objection may still end. It is 0 on Kestrel-9.
+
+The veto hashes frames and not messages, since the first part of a long message is confirmed before its last is sent. It hashes their
+contents and not their bits, since one message has several forms, and a sender that was cut off may have sent two.
+
+## The short cut
+
+A sender must wake at a vouch that differs, which is no interrupt mask. Waking at every vouch doubled the study's turns. The bus instead gives a turn
+at a vouch only to nodes that have lately heard other frames than its sender did (`sim/parted_logs.hpp`). A turn too many changes nothing, so the history
+is that of `--eager`: 0 of 700 campaign seeds and 0 of 500 relentless ones differ.
+
+## What it gains and costs, by itself
+
+| | before | after |
+| --- | --- | --- |
+| campaign runs that fail, of 3,000 from 610000000 | 53 | 51 (7 cured, 5 new) |
+| restarts of the group in those | 1,385 | 1,385 |
+| Kestrel-9's load and bounds | | unchanged |
+| each delivery with three computers | | 60 µs later |
+
+With the other changes of that day it took a sensor to 67,060 bytes of flash and 32,960 of RAM. Sharing the streams' times, a bitmap of the identifiers
+and shorter gaps in the joiner's buffer brought both back under 64,000 and 32,000.
+
+## Wrong guesses
+
+- **"A message that is due ends the wait."** One misreading in eight was then delivered. Wrong bytes also change the claim, so the misread message itself
+  looked overdue. Now only one that may still be on time ends it.
+- **A node disowns a frame when it hears an objection.** If that node sends again first, the true sender's log is shorter, and it never objects. Now the node vetoes at once.
+- **A veto of a long message is good at any time.** A paused sender then restarted the group after the fact, for nothing. It must meet a frame that is not yet delivered, and its sender stops sending.
+- **A stalled node has heard nothing.** The short cut then took a paused computer and a cut-off sensor for alike, and missed a turn in 1 of 48 harsh runs.
+
+## Left
+
+A caught misreading restarts the group, since a log cannot be undone. docs/corruption.md lists what is still delivered. CAN FD has room for a real check.
