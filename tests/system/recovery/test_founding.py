@@ -59,9 +59,13 @@ def cuts_around_a_carry(seed):
 
 @pytest.mark.parametrize("seed", [82, 266, 380, 526, 623, 678, 840, 852, 910, 1273, 1296, 1335, 1370, 4426])
 def test_heirs_that_are_no_members_confirm_no_message_that_nobody_delivers(simulate, root, tmp_path, seed):
-    scenario = write_scenario(tmp_path, 0.2, *cuts_around_a_carry(seed), seed=seed)
-    summary = simulate(root / "vehicles/nodes-3.toml", scenario, judged=False)
-    assert summary["marks"]["carry"] > 0 and summary["promises"]["durability"]["verdict"] == "held"
+    for phases in range(seed, seed + 20):  # until the same cuts cause a carry
+        scenario = write_scenario(tmp_path, 0.2, *cuts_around_a_carry(seed), seed=phases)
+        summary = simulate(root / "vehicles/nodes-3.toml", scenario, judged=False)
+        assert summary["promises"]["durability"]["verdict"] == "held"
+        if summary["marks"]["carry"] > 0:
+            return
+    pytest.fail("no log was carried")
 
 
 @pytest.mark.parametrize(

@@ -202,7 +202,7 @@ def test_only_options_narrow_the_faults_and_the_output_names_them(kestrel, root,
         False,
     )
     proof = json.loads(kestrel("analyze", vehicle, "--json", "--proof").stdout)
-    narrowed = {"model": "crashes", "omissions": 0, "crashes": 0}
+    narrowed = {"model": "crashes", "omissions": 0, "crashes": 0, "not_covered_while_scarce": []}
     assert proof["faults"] == whole | narrowed | {"not_covered": proof["faults"]["not_covered"]}
     spelled_out = ["--faults", "crashes", "--omissions", 0, "--crashes", 0]
     assert json.loads(kestrel("analyze", vehicle, "--json", *spelled_out).stdout) == proof
