@@ -27,7 +27,7 @@ the checksums that slows it by 2%.
 - The plan's figure for the spare share was up to 4 points too high, so the share is measured.
 - Counting a standstill as spare time, and a long absence as a lost disk, failed 41 more of the 2,000 seeds, with two faults of the ledger.
 
-**Open.** Bulk's deadlines at the limit, which have an expected failure in that file. See plain-swaps-outrun-the-refill for the rest.
+**Left until [the refill was replaced](../pulling-refill.md).** Bulk's deadlines at the limit, which have an expected failure in that file. See plain-swaps-outrun-the-refill for the rest.
 
 **Test.** `test_refill_pace.py`: `test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class` and
 `test_the_start_of_a_page_outlives_its_sender`. `test_refill.py` and `disk-refill-48` have their first pace again.

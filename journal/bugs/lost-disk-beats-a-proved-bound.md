@@ -11,4 +11,4 @@
 **Cost.** No vehicle with such a class, of 100,000 bit times or 150 ms, is proved for `all`. `crashes` is as it was. No bound can be derived instead: a refill presses for as long as it is behind,
 which grows with the log.
 
-**Test.** `test_data_that_a_lost_disks_refill_may_hold_up_has_no_bound`. `test_the_analysis_counts_every_frame…` compared such bounds with each other, and now compares the calm figures.
+**Test.** `test_a_bound_holds_beside_lost_disks_and_says_that_it_leaves_scarce_stretches_out`. `test_the_analysis_counts_every_frame…` compared such bounds with each other, and now compares the calm figures.

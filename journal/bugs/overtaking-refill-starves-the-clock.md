@@ -1,4 +1,4 @@
-# overtaking-refill-starves-the-clock (open)
+# overtaking-refill-starves-the-clock
 
 **Found by** a tester of this round's fixes (a model). The refill's third rank caused it.
 
@@ -15,6 +15,8 @@ Kestrel-9 has no such rank.
 
 Identifiers that are free, and so would move none, outrank the vouches. Sharing the ask's would add to every reply, which is within 1% of its limit.
 
-The third rank stays, since it keeps accepted messages, and `late` means only "not provably on time".
+The third rank stayed in 0.5.0, since it kept accepted messages, and `late` means only "not provably on time".
 
-**Test.** `test_a_refill_of_last_copies_leaves_the_clocks_their_bound`, expected to fail.
+**Fix.** No refill outranks the clock any more: see [pulling-refill](../pulling-refill.md).
+
+**Test.** `test_a_refill_of_last_copies_leaves_the_clocks_their_bound`.

@@ -20,6 +20,6 @@ Of 6,000 fresh seeds from 97000000, 95 fail, against 106 at cb807c0b and 72 on 0
 
 **Tried.** Paying only what exceeds the usual debt spares five more of the 121, but Kestrel-9 was then 84,000 bit times behind as four disks went. No lead while a holder is away spares three, and three more plans of swaps lose data.
 
-**Open.** The rest is real debt, or the lead while a holder is away. The refill cannot know that the next swap will be late, so swaps a tenth slower than the limit still cost bulk its deadline: test_refill_deadlines.py.
+**Left until [the refill was replaced](../pulling-refill.md).** The rest is real debt, or the lead while a holder is away. The refill cannot know that the next swap will be late, so swaps a tenth slower than the limit still cost bulk its deadline: test_refill_deadlines.py.
 
 **Tests,** in test_refill_pace.py: `test_a_second_fault_in_a_refill_costs_no_deadline`, `test_a_refill_presses_for_no_debt_that_it_does_not_owe`. The split of a need has no test of its own.

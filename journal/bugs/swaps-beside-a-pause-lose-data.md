@@ -23,5 +23,5 @@ Pressing after any lost disk's last page cured 8 for 6, but changed 482 of the c
 In `last-holder-restarts` (12 of 12 seeds; 6 of 10 before this round's fixes) the holder of the last copies is away for 56 of its last 73 ms.
 In `new-disk-flaps-slowly` (6 of 12; 1 of 10 before) the first new disk rejoins every 800 ms at 125 kbit/s.
 
-**Tests.** `test_the_last_holder_is_paused_between_two_swaps`, `test_the_last_holder_goes_on_where_the_sender_died`, `test_the_census_between_two_lists_of_needs_waits_for_no_backlog`.
+**Tests.** `test_the_last_holder_is_paused_between_two_swaps`, `test_another_holder_goes_on_where_the_sender_died`, `test_the_census_between_two_lists_of_needs_waits_for_no_backlog`.
 Expected to fail: `test_a_computer_keeps_dropping_out_while_every_disk_goes`.
