@@ -64,8 +64,13 @@ def main() -> None:
                     runs[language].append(fly(build / "kestrel", Path(scratch), vehicle, duration_s))
                 if len({log for each in runs.values() for _, log in each}) != 1:
                     raise SystemExit("the two programs did not do the same work")
-                c, cpp = (statistics.median(seconds for seconds, _ in each) for each in runs.values())
-                print(f"{name} for {duration_s} s, {kind}: C {c:.2f} s, C++ {cpp:.2f} s, {c / cpp:.2f} times")
+                c, cpp = ([seconds for seconds, _ in each] for each in runs.values())
+                # Each pair of runs met about the same load on the machine.
+                low, middle, high = statistics.quantiles(one / other for one, other in zip(c, cpp))
+                print(
+                    f"{name} for {duration_s} s, {kind}: at best C {min(c):.2f} s and C++ {min(cpp):.2f} s; "
+                    f"median ratio {middle:.2f}, quartiles {low:.2f} and {high:.2f}"
+                )
 
 
 if __name__ == "__main__":

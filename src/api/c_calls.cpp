@@ -18,7 +18,7 @@ struct Thread {
   CPlant* plant = nullptr;
   const char* error = "";
 };
-constinit thread_local Thread thread;
+[[gnu::tls_model("initial-exec")]] constinit thread_local Thread thread;
 constinit std::atomic_flag started;
 
 int fail(kestrel_result result, const char* why) {
@@ -155,7 +155,8 @@ int kestrel_sleep_until(std::int64_t until_ns) {
   });
 }
 
-int kestrel_receive(kestrel_event* event, std::int64_t until_ns) {
+// A processor mispredicts each return after a change of stacks, so both sides of it are kept flat.
+[[gnu::flatten]] int kestrel_receive(kestrel_event* event, std::int64_t until_ns) {
   return guarded([&] { return received(node().receive(*required(event), Nanos{until_ns})); });
 }
 

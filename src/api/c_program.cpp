@@ -100,7 +100,7 @@ void CNode::on_no_time() {
   tell(KESTREL_EVENT_NO_TIME);
 }
 
-void CNode::on_deliver(node::Position position, const node::Entry& message) {
+[[gnu::flatten]] void CNode::on_deliver(node::Position position, const node::Entry& message) {
   if (!ignored_[message.stream]) tell_entry(KESTREL_EVENT_MESSAGE, position, message);
 }
 
