@@ -34,7 +34,9 @@ void Software::tell_holdings() {
 void Software::look_at_clock() {
   constexpr Nanos kPeriod = std::chrono::microseconds(7001);
   const protocol::VehicleTime time = application_clock_.read(now_);
-  if (now_ == next_look_ && time.error != kNever) looks_.push_back({true_time(), time});
+  // All of the boot has the time 0, so its looks could not be told apart.
+  if (now_ == next_look_ && time.error != kNever && true_time() > Nanos{0})
+    looks_.push_back({true_time(), time});
   next_look_ = now_ - now_ % kPeriod + kPeriod;
   refresh_own_timer();
 }

@@ -4,7 +4,7 @@ import json
 import re
 
 import pytest
-from inputs import files_of
+from inputs import VEHICLES, files_of
 
 
 FAULTS = """fault = [
@@ -138,4 +138,10 @@ def test_clocks_keep_the_bound_that_they_give(kestrel, six, tmp_path, attack, ha
     kestrel("run", *files, "--in-process", "--out", tmp_path / "run", status=None)
     summary = json.loads((tmp_path / "run/summary.json").read_text())
     assert 0 < summary["max_clock_error_us"] <= (300 if "ppm" in hardware else 30)
+    assert "clock-error" not in json.dumps(summary["promises"])
+
+
+def test_clocks_are_not_compared_across_different_instants_of_a_slow_boot(simulate):
+    """At this seed an era fails before the first view, so the clocks have a bound before time 0."""
+    summary = simulate(VEHICLES / "slow-replies.toml", "--seed", 241515546, "--duration", 0.001, judged=False)
     assert "clock-error" not in json.dumps(summary["promises"])
