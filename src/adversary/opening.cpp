@@ -81,7 +81,7 @@ Setting draw_setting(const vehicle::Vehicle& vehicle, const Budget& budget, int 
     });
   }
   // Any other nodes may be absent too. A tick then lacks frames.
-  if (pair % 6 == 1 && pair > 1 && budget.absent > 0) {
+  if (pair % 6 == 1 && pair > 1 && budget.absent > 0 && !budget.faults.counts_until_rejoin()) {
     const NodeSet others = vehicle.all_nodes() & ~vehicle.computers() & ~vehicle.retired_nodes();
     NodeSet urgent = 0;
     for (const vehicle::Stream& stream : vehicle.streams)

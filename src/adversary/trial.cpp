@@ -57,7 +57,7 @@ std::string first_beaten(const vehicle::Vehicle& vehicle, const verify::Verdict&
 }  // namespace
 
 Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget,
-                const Bounds* bounds) {
+                const analysis::Analysis* bounds) {
   Tape tape;
   const verify::Verdict verdict = sim::run_in_memory(
       job, {.observers = {&tape}, .make_application = {}, .deployment = &deployment, .invariants = false});
@@ -71,9 +71,7 @@ Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target targe
   const bool in_model = budget.in_model(trial.scenario);
   if (!in_model && !budget.whole_bound) return trial;
   trial.violations = verdict.violations();
-  if (bounds != nullptr && in_model)
-    trial.beaten =
-        first_beaten(job.vehicle, verdict, budget.is_calm(tape.faults) ? bounds->calm : bounds->any);
+  if (bounds != nullptr && in_model) trial.beaten = first_beaten(job.vehicle, verdict, *bounds);
   if (target.class_index) {
     trial.worst = verdict.latency[*target.class_index].worst_within_bound;
     trial.from = verdict.latency[*target.class_index].worst_within_bound_from;

@@ -27,14 +27,9 @@ struct Trial {
   std::vector<record::Attempt> attempts;
 };
 
-struct Bounds {
-  analysis::Analysis any;
-  analysis::Analysis calm;  // for a run in which few nodes fail
-};
-
 // Whatever the target, every time in the run is held to `bounds`.
 Trial run_trial(sim::Job job, const deploy::Deployment& deployment, Target target, const Budget& budget,
-                const Bounds* bounds = nullptr);
+                const analysis::Analysis* bounds = nullptr);
 
 // The frames of its slowest stretch, as comment lines.
 std::string describe_frames(const vehicle::Vehicle& vehicle, const deploy::Deployment& deployment,

@@ -328,9 +328,11 @@ std::optional<Faults> largest_proof(Analyzer& analyzer, const Faults& faults, bo
   for (int f = faults.crashes; f >= 0; --f) {
     const auto with = [&](int k, FaultModel model) { return Faults{k, f, model, faults.one_bus_out}; };
     const auto tried = std::views::iota(0, faults.omissions + 1);
-    const auto proved = [&](int k) { return proves(with(k, FaultModel::crashes)); };
+    const auto proved = [&](int k) { return proves(with(k, FaultModel::few_crashes)); };
     const int k = static_cast<int>(std::ranges::partition_point(tried, proved) - tried.begin()) - 1;
-    if (k >= 0) return with(k, proves(with(k, faults.model)) ? faults.model : FaultModel::crashes);
+    for (const FaultModel model : {FaultModel::all, FaultModel::crashes, FaultModel::few_crashes}) {
+      if (k >= 0 && model >= faults.model && proves(with(k, model))) return with(k, model);
+    }
   }
   return std::nullopt;
 }

@@ -26,11 +26,6 @@ Faults faults_of(const vehicle::Vehicle& vehicle, const Narrowing& narrowing) {
           narrowing.model.value_or(start.faults), narrowing.one_bus_out};
 }
 
-Faults when_calm(Faults faults) {
-  faults.calm = true;
-  return faults;
-}
-
 std::string describe(const vehicle::Vehicle& vehicle, const Faults& faults) {
   const std::string counts = fmt::format("k = {} in {:g} ms and f = {}", faults.omissions,
                                          Seconds(vehicle.bound.window).count() * 1e3, faults.crashes);

@@ -10,18 +10,14 @@ namespace kestrel::analysis {
 
 using vehicle::FaultModel;
 
-inline constexpr int kCalmBits = 500'000;
-
 struct Faults {
   int omissions = 0;  // in each window
-  int crashes = 0;    // failed nodes in the view at once
+  int crashes = 0;    // failed nodes at once, as the model counts them
   FaultModel model = FaultModel::all;
   bool one_bus_out = false;  // from power-on; or else it fails at the worst moment, as the model allows
-  // Members fail at most f times in kCalmBits, no disk is lost, and no refill is starved. The models set no
-  // such limit, so what holds only then is not proved for them.
-  bool calm = false;
 
-  [[nodiscard]] bool crashes_only() const { return model == FaultModel::crashes; }
+  [[nodiscard]] bool crashes_only() const { return model != FaultModel::all; }
+  [[nodiscard]] bool counts_until_rejoin() const { return model == FaultModel::few_crashes; }
   auto operator<=>(const Faults&) const = default;
 };
 
@@ -37,8 +33,6 @@ struct Narrowing {
 // The model "all" with the bound's k and f, unless it is narrowed.
 // Throws vehicle::InputError if the result is no part of the bound.
 Faults faults_of(const vehicle::Vehicle& vehicle, const Narrowing& narrowing = {});
-
-Faults when_calm(Faults faults);
 
 // As in: faults "crashes" with k = 1 in 10 ms and f = 1
 std::string describe(const vehicle::Vehicle& vehicle, const Faults& faults);

@@ -19,7 +19,7 @@ constexpr Nanos kLongestWait = 100ms;
 
 Targets targets_inside(const vehicle::Vehicle& vehicle, const vehicle::Proof& limits,
                        vehicle::Random& random) {
-  if (limits.faults == FaultModel::crashes) return {.exposed = vehicle.all_nodes()};
+  if (limits.faults != FaultModel::all) return {.exposed = vehicle.all_nodes()};
   return Targets::draw(vehicle, random.pick_nodes(vehicle.computers(), limits.crashes), true, random);
 }
 
@@ -34,7 +34,8 @@ class BoundedMixer {
         draw_(vehicle, random, Severity::gentle, targets_, kinds),
         spare_bus_(random.chance(0.5) ? BusChoice::a : BusChoice::b),
         good_bus_(spare_bus_ == BusChoice::a ? BusChoice::b : BusChoice::a),
-        spare_computers_(vehicle.bound.crashes - limits.crashes) {}
+        spare_computers_(limits.faults == FaultModel::few_crashes ? 0
+                                                                  : vehicle.bound.crashes - limits.crashes) {}
 
   vehicle::Scenario mix(std::optional<Nanos> duration) {
     scenario_ = blank_scenario(random_);
@@ -53,7 +54,7 @@ class BoundedMixer {
   }
 
  private:
-  [[nodiscard]] bool crashes_only() const { return limits_.faults == FaultModel::crashes; }
+  [[nodiscard]] bool crashes_only() const { return limits_.faults != FaultModel::all; }
 
   std::optional<FaultKind> one_of(std::vector<FaultKind> kinds) {
     std::erase_if(kinds, [&](FaultKind kind) { return !draw_.allows(kind); });
@@ -171,7 +172,7 @@ Kinds kinds_inside(const vehicle::Vehicle& vehicle, const vehicle::Proof& limits
   const bool fails = limits.crashes > 0;
   Kinds kinds{bus_down};
   if (omits) kinds.insert({flip, last_bit, burst});
-  if (limits.faults == FaultModel::crashes) {
+  if (limits.faults != FaultModel::all) {
     if (fails) kinds.insert(crash);
     return kinds;
   }

@@ -11,7 +11,7 @@ std::vector<Argument> FaultArguments::after(std::vector<Argument> others) {
                 {{"--proof", &narrowing_.proof, "Cover the vehicle's [proof], in place of its whole [bound]"},
                  {"--omissions", &narrowing_.omissions, "Cover this many in a window, up to the declared k"},
                  {"--crashes", &narrowing_.crashes, "Cover this many failed nodes, up to the declared f"},
-                 {"--faults", &model_, "The fault model: all, or crashes"},
+                 {"--faults", &model_, "The fault model: all, crashes or few-crashes"},
                  {"--one-bus-out,--long-dead-bus", &narrowing_.one_bus_out,
                   "One bus is dead from power-on, and does not fail at the worst moment"}});
   return others;

@@ -88,12 +88,12 @@ TEST(Adversary, ReportsTheBoundOfAStreamThatIsNotItsTarget) {
   const Budget budget{.faults = {2, 1, vehicle::FaultModel::crashes}, .absent = 1, .window = 10ms};
   const auto deployment = deploy::deploy(vehicle, deploy::kDefaultProtocol);
   const analysis::Analysis proof = analysis::analyze(vehicle, deploy::kDefaultProtocol, {.proof = true});
-  Bounds bounds{proof, proof};
+  analysis::Analysis bounds = proof;
   const auto beaten = [&] {
     return run_trial({vehicle, {.duration = 40ms, .faults = {}}}, *deployment, {0}, budget, &bounds).beaten;
   };
   EXPECT_EQ(beaten(), "");
-  bounds.calm.streams.back().worst = proof.streams.back().flag_margin + 1ms;
+  bounds.streams.back().worst = proof.streams.back().flag_margin + 1ms;
   EXPECT_TRUE(beaten().starts_with(vehicle.streams.back().name));
 }
 
@@ -169,6 +169,18 @@ TEST(Budget, AFailedNodeCountsUntilAViewLeavesItOut) {
                            record::Fault{.at = 9ms, .kind = crash, .node = 1}};
   EXPECT_TRUE(budget.covers(crashes, std::array{ViewChange{8ms, only(1)}}));
   EXPECT_FALSE(budget.covers(crashes, std::array{ViewChange{10ms, only(1)}}));
+}
+
+TEST(Budget, UnderFewCrashesANodeCountsUntilItIsAMemberAgain) {
+  const Budget budget{.faults = {0, 1, vehicle::FaultModel::few_crashes}};
+  const std::vector<ViewChange> views{{0ms, 0b111}, {20ms, 0b110}, {50ms, 0b111}};
+  const auto covers = [&](NodeId second, Nanos at) {
+    return budget.covers(std::vector<record::Fault>{{.at = 5ms, .node = 0}, {.at = at, .node = second}},
+                         views);
+  };
+  EXPECT_TRUE(covers(0, 49ms));
+  EXPECT_FALSE(covers(1, 49ms));
+  EXPECT_TRUE(covers(1, 51ms));
 }
 
 TEST(Budget, ANodeThatIsOutsideTheViewCanFailAgainForNothing) {

@@ -21,14 +21,14 @@ Analysis proof_of(const vehicle::Vehicle& vehicle) {
 
 TEST(Proof, Kestrel9sAttitudeAndRemovalAreProvedThroughTwoOmissionsAndTwoCrashes) {
   const auto vehicle = shipped("kestrel-9");
-  EXPECT_EQ(vehicle.proof, (vehicle::Proof{2, 2, FaultModel::crashes}));
+  EXPECT_EQ(vehicle.proof, (vehicle::Proof{2, 2, FaultModel::few_crashes}));
   EXPECT_LE(worst_of_class(vehicle, proof_of(vehicle), 0), 2ms);
   EXPECT_LE(proof_of(vehicle).removal.value().worst, 20ms);
 }
 
-TEST(Proof, AllOfKestrel9IsInTimeIfMembersFailSeldomOrNever) {
+TEST(Proof, AllOfKestrel9IsProvedUnderFewCrashesOrNone) {
   Analyzer analyzer(shipped("kestrel-9"), deploy::kDefaultProtocol);
-  EXPECT_TRUE(analyzer.proves(when_calm({2, 2, FaultModel::crashes})));
+  EXPECT_TRUE(analyzer.proves({2, 2, FaultModel::few_crashes}));
   EXPECT_TRUE(analyzer.proves({2, 0, FaultModel::crashes}));
 }
 
@@ -41,10 +41,9 @@ TEST(Proof, Kestrel9sAttitudeBearsFourOmissions) {
 
 TEST(Proof, TheTermsAddUpAndAreNeverBelowPlainCan) {
   const auto vehicle = shipped("kestrel-9");
-  const Analysis analysis =
-      Analyzer(vehicle, deploy::kDefaultProtocol).under(when_calm(faults_of(vehicle, {.proof = true})));
+  const Analysis analysis = proof_of(vehicle);
   for (const StreamBound& bound : analysis.streams) EXPECT_EQ(total(bound.terms), bound.worst);
-  const Analysis proof = proof_of(vehicle);
+  const Analysis proof = analyze(vehicle, deploy::kDefaultProtocol, {.model = FaultModel::crashes});
   for (const StreamBound& bound : proof.streams)
     EXPECT_EQ(bound.terms.empty() ? kNever : total(bound.terms), bound.worst);
   const Analysis plain = analyze(vehicle, "native", {.proof = true});
@@ -65,9 +64,10 @@ TEST(Proof, EachFaultCostsTime) {
   }
 }
 
-TEST(Proof, NoneAssumesThatFewMembersFail) {
+TEST(Proof, TheModelCrashesDoesNotAssumeThatFewMembersFail) {
   EXPECT_TRUE(schedulable(shipped("six-nodes"), proof_of(shipped("six-nodes"))));
-  const auto vehicle = shipped("kestrel-9");
+  auto vehicle = shipped("kestrel-9");
+  vehicle.proof = {2, 2, FaultModel::crashes};
   EXPECT_EQ(worst_of_class(vehicle, proof_of(vehicle), 3), kNever);
 }
 

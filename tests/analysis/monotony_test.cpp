@@ -34,7 +34,7 @@ TEST_P(Monotony, FewerFaultsNeverRaiseABound) {
       no_higher(faults, {k, 1, FaultModel::crashes});
       no_higher(faults, {k, f, FaultModel::all});
       no_higher({k, f, FaultModel::crashes, true}, faults);
-      no_higher(when_calm(faults), faults);
+      no_higher({k, f, FaultModel::few_crashes}, faults);
     }
   }
 }

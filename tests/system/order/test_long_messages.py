@@ -236,17 +236,12 @@ def test_the_analysis_counts_every_frame_and_a_run_keeps_within_it(kestrel, tmp_
         vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
         return json.loads(kestrel("analyze", vehicle, "--json", *narrowing).stdout)["streams"][0]["worst_us"]
 
-    def calm_us(size, *narrowing):
-        vehicle = write(tmp_path / "vehicle.toml", tracker(size, 100))
-        (stream,) = json.loads(kestrel("analyze", vehicle, "--json", *narrowing, status=None).stdout)[
-            "streams"
-        ]
-        assert stream["if_calm_us"] <= stream["deadline_us"]
-        return stream["if_calm_us"]
+    def few_us(size, *narrowing):
+        return bound_us(size, "--faults", "few-crashes", *narrowing)
 
-    assert calm_us(8) >= calm_us(8, "--omissions", 0)
+    assert few_us(8) >= few_us(8, "--omissions", 0)
     # A message of one frame may wait for its sender's slot, so two frames are the base.
-    assert calm_us(16, "--omissions", 0) + 30 * 111 < calm_us(256, "--omissions", 0)
+    assert few_us(16, "--omissions", 0) + 30 * 111 < few_us(256, "--omissions", 0)
     # The run below has no crash, so it must keep to this tighter bound.
     assert bound_us(16, "--crashes", 0) + 30 * 111 < (bound := bound_us(256, "--crashes", 0))
     faults = [{"kind": "bus_down", "bus": "b"}]

@@ -199,15 +199,24 @@ def test_what_is_retired_takes_no_round_and_no_slot(analyze):
     ]
 
 
-def test_a_time_that_needs_members_to_fail_seldom_is_not_shown_as_proved(kestrel, root):
-    text = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=1).stdout
+def test_a_model_that_fails_names_the_narrower_one_that_holds(kestrel, root):
+    text = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--faults", "crashes", status=1).stdout
     assert re.findall(r"(?m)^(\w+) .*  ok$", text) == ["attitude", "control", "telemetry", "removal"]
-    assert re.search(r"are not proved: if members fail at most 2 times in any 500 ms.* bulk \d+\.", text)
+    assert 'As it is, the vehicle is proved for faults "few-crashes" with k = 2 in 10 ms and f = 2.' in text
+    whole = json.loads(kestrel("analyze", root / "vehicles/kestrel-9.toml", "--json", status=1).stdout)
+    assert whole["proved_for"] == {"model": "few-crashes", "omissions": 2, "crashes": 2}
+
+
+def test_kestrel_9_is_proved_for_the_model_that_it_declares(kestrel, root):
+    text = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof").stdout
+    assert all(
+        'faults "few-crashes" with k = 2 in 10 ms and f = 2' in text.splitlines()[at] for at in (0, -1)
+    )
 
 
 @pytest.mark.known_failure("K8: members that keep failing can fill the bus")
 def test_every_class_of_kestrel_9_is_proved_however_often_members_fail(kestrel, root):
-    result = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--proof", status=None)
+    result = kestrel("analyze", root / "vehicles/kestrel-9.toml", "--faults", "crashes", status=None)
     assert result.returncode == int("NOT PROVED" in result.stdout), result.stdout + result.stderr
     with known_breach():
         assert result.returncode == 0
@@ -296,13 +305,13 @@ def test_a_bound_holds_beside_lost_disks_and_says_that_it_leaves_scarce_stretche
     assert "not protected (bulk)" in kestrel("analyze", tmp_path / "vehicle.toml", status=None).stdout
 
 
-def test_a_restarted_computers_mend_beats_no_calm_figure(kestrel, simulate, history_of, tmp_path):
+def test_a_restarted_computers_mend_beats_no_bound(kestrel, simulate, history_of, tmp_path):
     (vehicle, scenario), name = files_of("long-mend"), "sensor-6.bulk-23"
-    streams = json.loads(kestrel("analyze", vehicle, "--json", "--faults", "crashes").stdout)["streams"]
+    streams = json.loads(kestrel("analyze", vehicle, "--json", "--faults", "few-crashes").stdout)["streams"]
     simulate(vehicle, scenario)
     lines = [
         line for line in history_of(tmp_path / "run", "--node", "sensor-6") if line.get("stream") == name
     ]
     submits, deliveries = ([line["t"] for line in lines if line["ev"] == ev] for ev in ("submit", "deliver"))
     slowest = max(delivered - submitted for submitted, delivered in zip(submits, deliveries))
-    assert slowest <= next(one["if_calm_us"] for one in streams if one["name"] == name)
+    assert slowest <= next(one["worst_us"] for one in streams if one["name"] == name)
