@@ -194,8 +194,18 @@ Each change was read by someone who had not written it.
 | --- | --- | --- |
 | `Misread.NoTripleThatPassesTheCrc…`, and the two that expected wrong bytes | None may be delivered. | Stricter. |
 | `Misread.ASenderWhoseBytesLose…` | The sender is paused for 5 ms, so that it cannot veto. Some run must end `corrupted`. | As strict. Only a sender that fails to veto can still reach that outcome, and the test now shows that it does. |
-| `Misread.AMajoritysBytesAreVoid…` | At first, a restart and an `unknown` could stand in for the refusal. | Not as strict, and sent back. The veto would have passed these tests with the frame's checks removed. |
+| `Misread.AMajoritysBytesAreVoid…` | At first, a restart and an `unknown` could stand in for the refusal. | Not as strict, and sent back. The veto would have passed these tests with the frame's checks removed. **Restored,** and they now forbid a restart too. |
 | `unguarded` | The sender is paused. | As strict. It must show that wrong data gets through without the search for escapes, and the veto would hide that. |
 | `test_a_wrapped_stamp_is_flagged…` | It goes on from its seed until five runs have hit their aim. | Stricter. The first seed is still run, and every run must have no wrong answer. Only the aim is tried again, never the verdict. |
 | `test_a_submit_from_on_accept_is_dated…` | 560 µs in place of 500. | Gentler, by the wait for an objection, which is a real cost. It injects no fault and 500 µs was no promise. Another test still requires that no command waits for a wake. |
 | `test_refill_deadlines`, eight expected failures, and eight pinned runs | They pass with the protocol unchanged. | By the clause on scarce messages. They are excused, not cured. |
+| `test_heirs_that_are_no_members…` | It goes on from its seed until a log is carried. | As strict, for the same reason as the wrapped stamps. |
+| `test_every_rejoin_is_in_time_while…` | Two seeds pass now, and another shows the failure. | As strict. The failure is not cured. |
+| `test_no_seed_of_repeated_bursts…` | Its expected failure may now break Membership. | **Gentler.** Before, it was only an exclusion that the checker excused. |
+| `verdicts/restart-past-a-limit` | A computer stays down 50 ms longer. | As strict. It tests the verdict's words. |
+| `test_every_disk_is_replaced…`, three plans with a flapping node, and `test_swaps_follow_each_other_quickly…[slow-bus]` | They kept their data on 0.5.0, and are now expected to lose some. | **A regression, and no replacement.** All four lose more than f disks at once, so no promise covers them. 0.5.0 saved them by going ahead of data before any message was scarce. |
+| `test_the_last_holder_goes_on…` | It became `test_another_holder_goes_on…`. | Not as strict, and sent back: 50 ms for a plain refill, in place of 16 ms for last copies. |
+| `test_a_loss_on_buses_with_nothing_to_spare…` | The last disk goes at 1.2 s, not 2 s. | As strict. It tests how a loss is reported, and the old input no longer loses anything. |
+| `test_a_computer_that_is_back_from_a_cut…` | The figure must peak over 40, not 50. | As strict. That only shows that it hit its aim, and it must still never say 0 early. |
+| `test_data_that_a_lost_disks_refill_may_hold_up…` | The same run is held to a finite bound. | Stricter. |
+| `parcel_test`, and two tests of the blank disk's notice | What tested the old ranks and the notice is gone with them. | As strict. |

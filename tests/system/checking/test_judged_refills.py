@@ -39,13 +39,14 @@ def test_a_scarce_stretch_is_the_same_however_the_run_is_made_or_judged(kestrel,
 
 
 def test_a_stretch_that_outlasts_the_run_goes_on_after_a_resume(kestrel, six, tmp_path):
-    swaps = scenario(tmp_path, 0.86, SWAP.format("fc-a", 750), SWAP.format("fc-b", 850))
+    loss = SWAP.replace("restart_after_ms = 5, ", "")
+    swaps = scenario(tmp_path, 0.36, loss.format("fc-a", 250), loss.format("fc-b", 350))
     kestrel("run", six, swaps, "--in-process", "--out", tmp_path / "run", status=None)
     [(start, until)] = scarce_lines(kestrel, tmp_path / "run")
     assert until == pytest.approx(summary_of(tmp_path / "run")["simulated_s"] * 1e6, abs=1)
     kestrel("run", six, "--duration", 1.5, "--in-process", "--resume", "--out", tmp_path / "run", status=None)
     [(same_start, later)] = scarce_lines(kestrel, tmp_path / "run")
-    assert same_start == start and until < later < 2_300_000
+    assert same_start == start and until < later < until + 1_000_000
     assert summary_of(tmp_path / "run")["refills"]["whole"] == 2
 
 
