@@ -24,6 +24,8 @@ We changed three things on review.
 - Only computers that can be the first regular wake to look for the overdue: f of them, where all five did, for 17% more wakes.
 - It needs f of 2 or more. With f = 1 removals are seven beats apart, and it cost a cell of the table in docs/proving.md (18 streams to 17). With f = 2 that cell rose from 12.
 
+A tester (a model) then saw a dismissal remove three correct nodes. Made-up beats had called them twice within 5 ms, and their guardians still held the second life-sign. No dismissal now follows a made-up beat for a cycle of slots.
+
 ## Why attitude waited 13 ms
 
 A member that has babbled must rinse, since old frames are recent again. It held all its data meanwhile, and a rinse has a low rank.

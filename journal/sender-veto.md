@@ -51,6 +51,12 @@ and shorter gaps in the joiner's buffer brought both back under 64,000 and 32,00
 - **A veto of a long message is good at any time.** A paused sender then restarted the group after the fact, for nothing. It must meet a frame that is not yet delivered, and its sender stops sending.
 - **A stalled node has heard nothing.** The short cut then took a paused computer and a cut-off sensor for alike, and missed a turn in 1 of 48 harsh runs.
 
+A tester (a model that wrote none of the code) then found two more.
+
+- **A babbler has heard its own frames.** It is never told of them, so its log can differ, and 2 of about 200 runs differed from `--eager`. Every stalled node now counts as parted from all.
+- **A frame that is read as another node's is rare enough to leave.** Aimed at identifiers, 13 of 126 were delivered, since that node had read it rightly and had nothing to veto. After an
+  objection, a member with nothing on offer now says that it has sent no more. Of 398 aimed at the data, none was delivered.
+
 ## Left
 
 A caught misreading restarts the group, since a log cannot be undone. docs/corruption.md lists what is still delivered. CAN FD has room for a real check.

@@ -85,24 +85,32 @@ std::optional<Misreading> flips_between(const can::Frame& sent, const can::Frame
   return flips;
 }
 
-// It is read as the frame that another sender is going to send next.
-TEST(Veto, AFrameThatIsReadAsAnothersIsDisowned) {
+// It is read as the frame that another, quiet sender is going to send next.
+void read_as_anothers(bool by_that_sender_too) {
   sim::Job job = job_of("kestrel-9", "campaign/one_bus.toml");
   job.scenario.duration = 200ms;
   std::vector<record::Attempt> data = distinct_frames(job);
   std::erase_if(
       data, [](const record::Attempt& one) { return one.purpose != can::Purpose::data || one.start < 40ms; });
   int played = 0;
-  for (std::size_t i = 0; i + 1 < data.size() && played < 5; ++i) {
-    const auto flips = flips_between(data[i].frame, data[i + 1].frame);
-    // After an idle bus, that sender did not contend with the first.
-    if (!flips || data[i].senders == data[i + 1].senders || data[i + 1].start < data[i].end + 30us) continue;
-    const Played run = misread(job, data[i], *flips, job.vehicle.all_nodes());
+  for (std::size_t i = 0; i + 100 < data.size() && played < 10; i += 7) {
+    NodeSet busy = 0;
+    const auto other = std::ranges::find_if(std::span(data).subspan(i), [&](const record::Attempt& one) {
+      const bool quiet = (std::exchange(busy, busy | one.senders) & one.senders) == 0;
+      return quiet && one.start > data[i].start + 8ms && flips_between(data[i].frame, one.frame);
+    });
+    if (other == std::span(data).end()) continue;
+    const NodeSet misled = job.vehicle.all_nodes() & ~(by_that_sender_too ? 0 : other->senders);
+    const Played run = misread(job, data[i], *flips_between(data[i].frame, other->frame), misled);
     played += run.verdict.tally.group_restarts != 0 ? 1 : 0;  // or else it was void
     EXPECT_THAT(wrong_or_lost(run.verdict), IsEmpty()) << data[i].start.count();
   }
-  EXPECT_EQ(played, 5);
+  EXPECT_EQ(played, 10);
 }
+
+TEST(Veto, AFrameThatIsReadAsAnothersIsDisowned) { read_as_anothers(true); }
+
+TEST(Veto, SoIsOneThatThisOtherReadsRightly) { read_as_anothers(false); }
 
 TEST(Veto, ASenderThatAloneMisreadsHarmsNobodyElse) {
   for (const char* name : {"kestrel-9", "six-nodes"}) {
