@@ -103,7 +103,8 @@ void read_as_anothers(bool by_that_sender_too) {
     const NodeSet misled = job.vehicle.all_nodes() & ~(by_that_sender_too ? 0 : other->senders);
     const Played run = misread(job, data[i], *flips_between(data[i].frame, other->frame), misled);
     played += run.verdict.tally.group_restarts != 0 ? 1 : 0;  // or else it was void
-    EXPECT_THAT(wrong_or_lost(run.verdict), IsEmpty()) << data[i].start.count();
+    EXPECT_THAT(wrong_or_lost(run.verdict), IsEmpty())
+        << job.vehicle.streams[data[i].stream].name << " read as " << job.vehicle.streams[other->stream].name;
   }
   EXPECT_EQ(played, 10);
 }
