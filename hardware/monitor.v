@@ -3,6 +3,7 @@ module monitor #(
     parameter FITTED = 1
 ) (
     input clock, reset,
+    input sample, fast,  // this tick ends a bit time, or is a bit of a data phase
     input heard, overload, error_frame,
     input [1:0] dominant, failed,
     output passed, mutes, holds, idle, in_flags, flag_seen,
@@ -17,7 +18,7 @@ module monitor #(
   reg [3:0] run;
   reg [4:0] last, next_last, next_position;
   reg [1:0] votes, next_votes, voted, next_voted;
-  reg level, looks, next_looks, kept, next_kept, ends;
+  reg level, broken, looks, next_looks, kept, next_kept, ends;
 
   assign idle = position == IDLE;
   assign mutes = disputed && position <= HOLD_ENDS;
@@ -29,7 +30,7 @@ module monitor #(
   assign in_flags = level && run >= FLAG_BITS;
   assign flag_seen = level && run == FLAG_BITS;
 
-  wire [3:0] next_run = passed != level ? 1 : run + (run < LONG_RUN);
+  wire [3:0] next_run = passed != level || broken ? 1 : run + (run < LONG_RUN);
   assign next_idle = next_position == IDLE;
   assign next_rose = passed && next_run == 1;
   assign next_flag_seen = passed && next_run == FLAG_BITS;
@@ -69,7 +70,8 @@ module monitor #(
     end
   end
 
-  always @(posedge clock) begin
+  always @(posedge clock) broken <= !reset && !sample && (broken || (fast && passed != level));
+  always @(posedge clock) if (sample || reset) begin
     run <= reset ? LONG_RUN : next_run;
     level <= passed && !reset;
     {position, last, votes, voted} <= {next_position, next_last, next_votes, next_voted};

@@ -6,6 +6,8 @@ module muster #(
     parameter LAST_ID = 0
 ) (
     input clock, reset,
+    input sample,  // this tick ends a bit time
+    input fast,  // or else an edge in it breaks a run
     input arm, disarm,
     input sends,
     input [1:0] dominant,
@@ -22,7 +24,7 @@ module muster #(
   localparam FLAG_BITS = 6, REST_BITS = 10, STUFFED_RUN = 5, EXTRA = (BODY_BITS - FLAG_BITS) % 16 / 2;
   localparam OWN_BIT = SLOT / 4 * 6 + SLOT % 4 + 2, LAST_SLOT_BIT = (SLOTS - 1) / 4 * 6 + (SLOTS - 1) % 4 + 2;
 
-  reg running, ordered, order, armed, answers, level;
+  reg running, ordered, order, armed, answers, level, broken;
   reg [1:0] forged;
   reg [3:0] run;
   reg [6:0] at;  // the bit of the muster
@@ -36,7 +38,7 @@ module muster #(
   assign drives = at_sync || (answers && SLOT >= 0 && at == OWN_BIT);
   assign holds_off = at < BODY_BITS && (at + 1 <= EXTRA || at >= BODY_BITS - EXTRA || in_overload <= FLAG_BITS);
 
-  wire [3:0] next_run = line != level ? 1 : run + (run < REST_BITS);
+  wire [3:0] next_run = line != level || broken ? 1 : run + (run < REST_BITS);
   wire starts = !active && line && !level && run == REST_BITS;
   wire reads = !active && header != 0 && run != STUFFED_RUN && next_run <= STUFFED_RUN;
   wire [11:0] past_first = header[11:1] - FIRST_ID;
@@ -45,17 +47,21 @@ module muster #(
   assign begins = designated && !disputed;
   assign flag_seen = active && line && next_run == FLAG_BITS;
   wire abandons = flag_seen || (!active && !begins && (running || designated));
-  assign ends = abandons || (active && at == BITS - 1);
+  assign ends = sample && (abandons || (active && at == BITS - 1));
   assign next_forged = at_sync || at_slot ? forged : &dominant ? 0 : dominant;
 
   always @(posedge clock) begin
+    broken <= !reset && !sample && (broken || (fast && line != level));
+    ordered <= !reset && (arm || disarm || (ordered && !(starts && sample)));
+    if (arm || disarm) order <= !disarm;
+  end
+
+  always @(posedge clock) if (sample || reset) begin
     {level, run} <= reset ? 0 : {line, next_run};
     if (reset || starts || next_run > STUFFED_RUN || (reads && header[12])) header <= starts && !reset;
     else if (reads) header <= {header[11:0], !line};
     due <= reset || (now_due && !takes_due);
 
-    ordered <= !reset && (arm || disarm || (ordered && !starts));
-    if (arm || disarm) order <= !disarm;
     armed <= !reset && !designated && (starts && ordered ? order : armed);
     answers <= designated ? armed : answers && (at != 0 || sends);
 

@@ -4,12 +4,13 @@ module roll_call #(
     parameter SEAT = -1
 ) (
     input clock, reset, dominant,
+    input sample,  // this tick ends a bit time
     input says_caller, says_seat, says_central, says_lost, says_needs, says_prefers,
     output answers, was_dominant, flag_long, stuck, in_slots, signed_for, majority,
     output reg central,
     output reg [5:0] slot,
     output ends, next_out, next_in_slots, next_called, next_majority, next_central, next_lost, next_needed,
-    output next_preferred
+    output next_preferred, next_stuck
 );
   localparam STUCK_BITS = 27, FIRST_SEAT = 9, LEAST_NEEDS = 5;
   localparam PAST_SEATS = FIRST_SEAT + COMPUTERS, LAST = PAST_SEATS + 13;
@@ -40,7 +41,7 @@ module roll_call #(
                 || (at_prefer && says_prefers);
 
   wire [4:0] next_run = dominant ? run + !stuck : 0;
-  wire next_stuck = next_run == STUCK_BITS;
+  assign next_stuck = next_run == STUCK_BITS;
   wire forgets = next_stuck || reset;
   wire counts = in_slots && dominant;
   wire [5:0] next_slot = forgets || ends ? 0 : slot + (in_slots || stuck);
@@ -59,9 +60,9 @@ module roll_call #(
   assign next_preferred = next_prefers == 2;
   assign next_needed = next_needs >= LEAST_NEEDS;
 
-  always @(posedge clock) begin
+  always @(posedge clock) if (sample || reset) begin
     run <= reset ? 0 : next_run;
     {slot, seats, needs, wrong} <= {next_slot, next_seats, next_needs, next_wrong};
     {central, lost, prefers} <= {next_central, next_lost, next_prefers};
-  end
+  end else if (!dominant && !stuck) run <= 0;
 endmodule

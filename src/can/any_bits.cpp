@@ -41,6 +41,18 @@ AnyBits encode(FrameView frame) {
   return bits;
 }
 
+Waveform sampled_waveform(FrameView frame, int ratio) {
+  if (!frame.fd()) return waveform(frame.head());
+  const AnyBits bits = encode(frame);
+  const Shape shape = fd_shape(frame);
+  Waveform wave;
+  for (int bit = 0; bit < bits.size && shape.bit_time_of(bit, ratio) < Waveform::kBits; ++bit) {
+    const bool sampled = !shape.is_fast(bit) || shape.tick_of(bit, ratio) == ratio - 1;
+    if (sampled && !bits.levels[bit]) wave.set_dominant(shape.bit_time_of(bit, ratio));
+  }
+  return wave;
+}
+
 // No CRC is needed, since its stuff bits are fixed.
 Shape fd_shape(FrameView frame) {
   const int before_fdf = frame.extended ? 33 : 14;

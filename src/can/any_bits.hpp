@@ -40,6 +40,8 @@ struct Shape {
 
 // Start of frame to the last end-of-frame bit, stuffed and acknowledged.
 AnyBits encode(FrameView frame);
+// As sampled once in each nominal bit time, at its last tick.
+Waveform sampled_waveform(FrameView frame, int ratio);
 Shape fd_shape(FrameView frame);
 // Much quicker than encoding it.
 inline Shape shape_of(FrameView frame) {

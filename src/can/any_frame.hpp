@@ -71,8 +71,7 @@ class AnyFrame : public Header {
   // Copies only eight bytes of a classic frame.
   constexpr AnyFrame& operator=(FrameView frame) {
     static_cast<Header&>(*this) = frame;
-    const Bytes first = frame.head().data;
-    std::copy(first.begin(), first.end(), data.begin());
+    std::copy_n(frame.data, 8, data.begin());
     if (frame.fd()) std::copy_n(frame.data, frame.size(), data.begin());
     return *this;
   }

@@ -1,6 +1,7 @@
 #include "wire/controller.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace kestrel::wire {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr int kAckSlot = 1;  // within the tail
 constexpr int kAckDelimiter = 2;
 constexpr int kLastTailBit = can::kTailBits - 1;
+constexpr int kRounding = -1;  // as a phase's count: the rest of the bit time in which a data phase ended
 constexpr int kIdleRun = 11;
 constexpr int kRecoveryRuns = 128;
 constexpr int kReceiveErrorsAfterPassive = 119;  // rule 8 allows 119 to 127
@@ -17,15 +19,29 @@ constexpr int kReceiveErrorsAfterPassive = 119;  // rule 8 allows 119 to 127
 bool Controller::output() const {
   switch (phase_) {
     case Phase::stuffed:
-      return transmitter_ ? decoder_.next_bit_of(sending_) : kRecessive;
+      return transmitter_ ? next_own_bit() : kRecessive;
     case Phase::tail:
-      return count_ != kAckSlot || transmitter_ || !decoder_.crc_matches();
+      return count_ != kAckSlot || transmitter_ || !crc_matches();
     case Phase::active_flag:
     case Phase::overload_flag:
       return kDominant;
     default:
       return kRecessive;
   }
+}
+
+bool Controller::next_own_bit() const {
+  return sending_.fd() ? fd_.parser().next_bit_of(sending_) : decoder_.next_bit_of(sending_.view().head());
+}
+
+// After the data phase it waits for the next bit time. After an error it flags at once, and counts from
+// there.
+Outcome Controller::tick(bool level) {
+  if (sidelined() && level == kDominant) return read(level);
+  if (!fast()) return Outcome::nothing;
+  const Outcome outcome = read(level);
+  if (!fast() && !sidelined()) count_ = kRounding;
+  return outcome;
 }
 
 Outcome Controller::read(bool level) {
@@ -44,6 +60,7 @@ Outcome Controller::read(bool level) {
     case Phase::stuffed:
       return read_stuffed(level);
     case Phase::tail:
+      if (in_fd_frame() && stretches_tail(level)) break;
       return transmitter_ ? read_tail_as_transmitter(level) : read_tail(level);
     case Phase::active_flag:
     case Phase::overload_flag:
@@ -69,13 +86,12 @@ Outcome Controller::read(bool level) {
   return Outcome::nothing;
 }
 
-void Controller::start(const can::Frame& frame) {
-  decoder_ = {};
-  enter(Phase::stuffed);
+void Controller::start(can::FrameView frame) {
+  begin_frame();
   join(frame);
 }
 
-void Controller::join(const can::Frame& frame) {
+void Controller::join(can::FrameView frame) {
   sending_ = frame;
   transmitter_ = true;
 }
@@ -88,9 +104,33 @@ Outcome Controller::read_stuffed(bool level) {
     transmitter_ = false;
     outcome = Outcome::lost_arbitration;
   }
+  // Both decoders read up to FDF, which says whose frame it is.
+  const bool past_fdf = in_fd_frame();
+  if (fd_.parser().running()) {
+    if (const Error error = decode_fd(level); error != Error::none) return detect(error);
+    if (past_fdf) return outcome;
+  }
   if (!decoder_.push(level)) return detect(Error::stuff);
   if (decoder_.done()) enter(Phase::tail);
   return outcome;
+}
+
+Error Controller::decode_fd(bool level) {
+  const bool dynamic_stuff_bit = fd_.parser().stuff_bit_due() && !fd_.parser().past_data();
+  if (!fd_.push(level)) return dynamic_stuff_bit ? Error::stuff : Error::form;
+  if (fd_.done()) enter(Phase::tail);
+  return Error::none;
+}
+
+// Whether this is an extra bit in an FD frame's tail. The sender takes a CRC delimiter of two bits, and every
+// node an ACK of two. A receiver that has found a wrong CRC always allows for the second.
+bool Controller::stretches_tail(bool level) {
+  if (count_ == kRounding) {
+    count_ = kAckSlot;
+    return true;
+  }
+  if (count_ == kAckSlot) return transmitter_ && level == kRecessive && !std::exchange(long_delimiter_, true);
+  return count_ == kAckDelimiter && (level == kDominant || !crc_matches()) && !std::exchange(long_ack_, true);
 }
 
 Outcome Controller::read_tail(bool level) {
@@ -100,10 +140,10 @@ Outcome Controller::read_tail(bool level) {
     return Outcome::received;
   }
   if (bit != kAckSlot) {
-    if (bit == kAckDelimiter && !decoder_.crc_matches()) return detect(Error::crc);
+    if (bit == kAckDelimiter && !crc_matches()) return detect(Error::crc);
     return level == kDominant ? detect(Error::form) : Outcome::nothing;
   }
-  if (!decoder_.crc_matches()) return Outcome::nothing;
+  if (!crc_matches()) return Outcome::nothing;
   if (level == kRecessive) return detect(Error::bit);
   count_reception();
   return Outcome::nothing;
@@ -135,7 +175,7 @@ Outcome Controller::read_dominant_flag(bool level) {
 }
 
 void Controller::read_passive_flag(bool level) {
-  count_ = 1;
+  if (std::exchange(count_, 1) == kRounding) return;
   flag_run_.push(level);
   if (flag_run_.length == can::kFlagBits) {
     flagged_error_ = true;
@@ -184,11 +224,17 @@ void Controller::enter(Phase phase) {
   count_ = 0;
 }
 
+void Controller::begin_frame() {
+  decoder_ = {};
+  if (takes_fd_) fd_.start();
+  long_delimiter_ = long_ack_ = false;
+  enter(Phase::stuffed);
+}
+
 void Controller::begin_receiving() {
   transmitter_ = false;
-  decoder_ = {};
-  decoder_.push(kDominant);
-  enter(Phase::stuffed);
+  begin_frame();
+  read_stuffed(kDominant);
 }
 
 Outcome Controller::detect(Error error, int penalty) {
@@ -250,6 +296,7 @@ void Controller::rest(std::int64_t recessive_bits, bool was_transmitter) {
 }
 
 void Controller::skip_to_ack_slot() {
+  begin_frame();
   transmitter_ = true;
   phase_ = Phase::tail;
   count_ = kAckSlot;

@@ -11,7 +11,7 @@ namespace kestrel::wire {
 
 inline constexpr NodeSet kEveryNode = ~NodeSet{0};
 
-// Which frames a fault may aim at. Empty means any.
+// Which frames a fault may aim at. Empty means any. It is given an FD frame's head().
 using FrameFilter = std::function<bool(const can::Frame&)>;
 
 // Standing faults last until `until`, end by themselves, may overlap, and outlive a node's restart.

@@ -14,7 +14,6 @@ class FdDecoder {
     parser_ = can::FdParser::started();
     frame_ = can::Frame{};
   }
-  void stop() { parser_ = {}; }
 
   // As can::FdParser::push.
   bool push(bool level) {

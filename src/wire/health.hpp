@@ -32,6 +32,7 @@ class Health {
       const NodeSet wrong = contains(spoilt, bus) ? keepers : missed[bus];
       int& in_a_row = medium.spoilt_in_a_row[sender];
       in_a_row = contains(spoilt, bus) ? std::min(in_a_row + 1, kMostSpoilt) : 0;
+      if ((before | wrong | in_a_row) == 0) continue;
       medium.down |= in_a_row == kMostSpoilt ? keepers : missed[bus];
       medium.on_trial &= ~wrong;
       for_each_node(before & keepers & ~wrong, [&](NodeId node) {

@@ -8,7 +8,7 @@
 namespace kestrel::wire {
 namespace {
 
-constexpr int kMemoryBits = 400;
+constexpr int kMemoryBits = 1000;
 
 }  // namespace
 
@@ -25,12 +25,14 @@ void MisledWatch::on_event(const Event& event) {
   }
 }
 
-void MisledWatch::on_kept(const can::Frame& frame, const Passage& passage, NodeSet keepers) {
+void MisledWatch::on_kept(can::FrameView frame, const Passage& passage, NodeSet keepers) {
   const auto same = std::ranges::find_if(
       open_, [&](const Open& open) { return passage.start < open.end && (open.audience & keepers) != 0; });
   Open& open = same != open_.end() ? *same : open_.emplace_back(Open{passage, {}});
-  const auto version = std::ranges::find(open.versions, frame, &Version::frame);
-  (version != open.versions.end() ? *version : open.versions.emplace_back(Version{frame})).keepers |= keepers;
+  const auto version =
+      std::ranges::find_if(open.versions, [&](const Version& one) { return one.frame == frame; });
+  (version != open.versions.end() ? *version : open.versions.emplace_back(Version{can::AnyFrame(frame)}))
+      .keepers |= keepers;
 }
 
 void MisledWatch::judge_open(Nanos now, std::vector<Misled>& misled) {

@@ -41,14 +41,14 @@ class MisledWatch {
 
   void on_event(const Event& event);
   // Those who keep an undisturbed frame need not be told.
-  void on_kept(const can::Frame& frame, const Passage& passage, NodeSet keepers);
+  void on_kept(can::FrameView frame, const Passage& passage, NodeSet keepers);
   void judge(Nanos now, std::vector<Misled>& misled) {
     if (!open_.empty()) judge_open(now, misled);
   }
 
  private:
   struct Version {
-    can::Frame frame;
+    can::AnyFrame frame;
     NodeSet keepers = 0;
   };
   struct Open : Passage {

@@ -21,6 +21,11 @@ struct Taps {
     holding = mailboxes[node].empty() ? holding & ~only(node) : holding | only(node);
   }
 
+  void begin_attempt(NodeId node, Nanos at) {
+    mailboxes[node].begin_attempt(at);
+    if (mailboxes[node].attempt().fd()) mailboxes[node].set_esi(controllers[node].passive());
+  }
+
   [[nodiscard]] NodeSet passive(NodeSet nodes) const {
     NodeSet found = 0;
     for_each_node(nodes, [&](NodeId node) { found |= controllers[node].passive() ? only(node) : 0; });

@@ -20,8 +20,9 @@ class ChannelRig {
   using Waveform = std::function<NodeSet(BitTime, BusId, NodeSet low)>;
 
   ChannelRig(int nodes, NodeSet computers, Waveform waveform = {}, std::uint64_t seed = 1,
-             const GateRules& rules = {})
+             const GateRules& rules = {}, int data_ratio = 0)
       : wire({.nodes = nodes,
+              .data_ratio = data_ratio,
               .seed = seed,
               .every_bit = waveform != nullptr,
               .joined = true,
@@ -36,9 +37,9 @@ class ChannelRig {
   }
 
   [[nodiscard]] BitTime now() const { return wire.now() / kBit; }
-  void send(NodeId node, const can::Frame& frame) {
+  void send(NodeId node, can::FrameView frame) {
     if (waiting_[node].empty()) wire.load(node, 0, 0, frame);
-    waiting_[node].push_back(frame);
+    waiting_[node].emplace_back(frame);
   }
   void run_to(BitTime bit) {
     while (wire.now() < bit * kBit) {
@@ -56,16 +57,16 @@ class ChannelRig {
   // They have kept the same frames, each once. `from`: since that bit.
   [[nodiscard]] bool agree(NodeSet nodes, BitTime from = 0) const {
     const auto since = [&](NodeId node) {
-      std::vector<can::Frame> frames;
+      std::vector<can::AnyFrame> frames;
       for (const Kept& one : kept[node]) {
         if (one.at >= from) frames.push_back(one.frame);
       }
       return frames;
     };
-    std::vector<can::Frame> first = since(std::countr_zero(nodes));
+    std::vector<can::AnyFrame> first = since(std::countr_zero(nodes));
     bool same = true;
     for_each_node(nodes, [&](NodeId node) { same &= since(node) == first; });
-    std::ranges::sort(first, {}, [](const can::Frame& frame) { return std::pair(frame.id, frame.data); });
+    std::ranges::sort(first, {}, [](const can::AnyFrame& frame) { return std::pair(frame.id, frame.data); });
     return same && std::ranges::adjacent_find(first) == first.end();
   }
 
@@ -80,7 +81,7 @@ class ChannelRig {
   struct Kept {
     BitTime at = 0;
     BitTime started = 0;
-    can::Frame frame;
+    can::AnyFrame frame;
   };
 
   Wire wire;
@@ -103,7 +104,7 @@ class ChannelRig {
         were_passive |= report.senders;
       if (event.kind != can::EventKind::received) continue;
       for_each_node(report.receivers | report.senders, [&](NodeId node) {
-        kept[node].push_back({now(), event.started / kBit, event.frame});
+        kept[node].push_back({now(), event.started / kBit, can::AnyFrame(output.whole(event.frame))});
       });
       for_each_node(report.senders, [this](NodeId node) {
         waiting_[node].pop_front();
@@ -119,7 +120,7 @@ class ChannelRig {
     output.clear();
   }
 
-  std::vector<std::deque<can::Frame>> waiting_;
+  std::vector<std::deque<can::AnyFrame>> waiting_;
 };
 
 }  // namespace kestrel::wire

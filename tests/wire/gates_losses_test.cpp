@@ -35,10 +35,10 @@ struct Cost {
   bool agreed = true;  // all that the wire has not recorded as misled
 };
 
-can::Frame nth_frame(NodeId node, int count, const Variant& channel) {
+can::AnyFrame nth_frame(NodeId node, int count, const Variant& channel) {
   can::Frame frame{.id = channel.muster.first_id + count * kNodes + node, .dlc = 8};
   frame.data.fill(static_cast<std::uint8_t>(count * 37 + node));
-  return frame;
+  return channel.frame(frame, channel.data_ratio * 3 / 4);  // which takes about as long
 }
 
 BitTime most_wasted(const std::vector<ChannelRig::Kept>& kept, int muster_bits) {
@@ -55,7 +55,8 @@ BitTime most_wasted(const std::vector<ChannelRig::Kept>& kept, int muster_bits) 
 Cost play(const Plan& plan, Failure failure, int omissions, const Variant& channel) {
   ChannelRig rig(
       kNodes, 0b00111, {}, 1,
-      {.blames = omissions + 1, .window = kWindow, .removal = 2 * kWindow, .muster = channel.muster});
+      {.blames = omissions + 1, .window = kWindow, .removal = 2 * kWindow, .muster = channel.muster},
+      channel.data_ratio);
   for (int count = 0; count < kAttempts / kNodes; ++count)
     for_each_node(kAll, [&](NodeId node) { rig.send(node, nth_frame(node, count, channel)); });
 

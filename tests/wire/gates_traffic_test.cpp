@@ -2,6 +2,8 @@
 // KESTREL_WIRE_SEEDS=2000 makes longer runs.
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "channel_rig.hpp"
 #include "variants.hpp"
 #include "vehicle/random.hpp"
@@ -19,7 +21,7 @@ constexpr int kOmissions = 2;
 
 int seeds() {
   const char* wanted = std::getenv("KESTREL_WIRE_SEEDS");
-  return wanted != nullptr ? std::stoi(wanted) : variant().plain() ? 30 : 4;
+  return wanted != nullptr ? std::stoi(wanted) : variant().plain() ? 30 : variant().ticks() > 2 ? 2 : 4;
 }
 
 // Random frames, each different, at a load drawn from light to nearly full.
@@ -36,7 +38,8 @@ class Traffic {
                        .dlc = static_cast<std::uint8_t>(random_.between(2, 8))};
       for (int i = 0; i < frame.dlc; ++i) frame.data[i] = i < 2 ? count_ >> 8 * i : random_.below(256);
       ++count_;
-      rig_.send(node, frame);
+      // An FD bus carries classic frames too.
+      rig_.send(node, count_ % 5 == 0 ? can::AnyFrame(frame) : variant().frame(frame, variant().data_ratio));
     }
   }
 
@@ -79,11 +82,12 @@ Damage with_one_bad_medium(const char* name, const Trouble& trouble, bool good_e
     const auto bad = static_cast<BusId>(random.below(kBusCount));
     ChannelRig::Waveform waveform;
     if (trouble.waveform) {
-      waveform = [&, noise = Random(seed, 1)](BitTime bit, BusId bus, NodeSet low) mutable {
-        return bus == bad && bit > 100 && bit < 4 * kWindow ? trouble.waveform(noise, bit, low) : 0;
+      waveform = [&, noise = Random(seed, 1)](BitTime tick, BusId bus, NodeSet low) mutable {
+        const BitTime bit = tick / variant().ticks();
+        return bus == bad && bit > 100 && bit < 4 * kWindow ? trouble.waveform(noise, tick, low) : 0;
       };
     }
-    ChannelRig rig(kNodes, kComputers, waveform, seed, {.muster = variant().muster});
+    ChannelRig rig(kNodes, kComputers, waveform, seed, {.muster = variant().muster}, variant().data_ratio);
     Traffic traffic(rig, random);
     if (trouble.cut) rig.wire.inject(bus_bit(bad), some_cut(random));
     BitTime good_errs_at = good_errs ? random.between(200, 2000) : 1000 * kWindow;
@@ -181,12 +185,27 @@ TEST_P(OneBadMedium, WithRandomBitsWrongAtRandomNodes) {
   }
 }
 
-TEST_P(OneBadMedium, ThatCarriesASquareWave) {
-  for (const int half : {1, 5, 24}) {
-    const auto waveform = [half](Random& /*random*/, BitTime bit, NodeSet low) {
-      return bit / half % 2 == 0 ? kAll & ~low : 0;
+using OneBadFdMedium = VariantTest;
+INSTANTIATE_TEST_SUITE_P(, OneBadFdMedium, testing::ValuesIn(kVariants.begin() + 2, kVariants.end()),
+                         testing::PrintToStringParamName());
+
+// Ringing spares slow bits.
+TEST_P(OneBadFdMedium, WithOnlyFastBitsWrong) {
+  for (const double share : {0.01, 0.1, 0.5}) {
+    const auto waveform = [share](Random& random, BitTime tick, NodeSet /*low*/) {
+      return (tick + 1) % variant().ticks() != 0 && random.chance(share) ? some_nodes(random) : 0;
     };
-    expect_agreement(fmt::format("square wave of {} bits", 2 * half), {.waveform = waveform}, {16, 30},
+    expect_agreement(fmt::format("{} of the fast bits", share), {.waveform = waveform}, kOneWay, false);
+  }
+}
+
+TEST_P(OneBadMedium, ThatCarriesASquareWave) {
+  const int ticks = variant().ticks();
+  for (const int half : std::set{1, 5, 24, ticks, 5 * ticks, 24 * ticks}) {
+    const auto waveform = [half](Random& /*random*/, BitTime tick, NodeSet low) {
+      return tick / half % 2 == 0 ? kAll & ~low : 0;
+    };
+    expect_agreement(fmt::format("square wave of {} ticks", 2 * half), {.waveform = waveform}, {16, 30},
                      false);
   }
 }
@@ -196,7 +215,7 @@ TEST_P(TheOnlyMedium, IsNeverShutOutHoweverNoisy) {
   int differ = 0;
   for (int seed = 0; seed < 3 * seeds(); ++seed) {
     Random random(seed);
-    ChannelRig rig(kNodes, kComputers, {}, seed, {.muster = variant().muster});
+    ChannelRig rig(kNodes, kComputers, {}, seed, {.muster = variant().muster}, variant().data_ratio);
     Traffic traffic(rig, random);
     const auto cut = static_cast<BusId>(random.below(kBusCount));
     // In half the runs the cut comes when the other medium has already been shut out.
@@ -221,7 +240,7 @@ TEST_P(BothMediaCut, OneMajoritySegmentGoesOnAndNoNodeOfALargerOneIsLeftOut) {
   int crosswise = 0;
   for (int seed = 0; seed < 6 * seeds(); ++seed) {
     Random random(seed);
-    ChannelRig rig(kNodes, kComputers, {}, seed, {.muster = variant().muster});
+    ChannelRig rig(kNodes, kComputers, {}, seed, {.muster = variant().muster}, variant().data_ratio);
     Traffic traffic(rig, random);
     const std::array cuts{some_cut(random), some_cut(random)};
     const NodeSet a = majority_segment(cuts[0]);

@@ -3,11 +3,13 @@
 #include <array>
 #include <cstdio>
 #include <map>
+#include <optional>
 #include <random>
 #include <string>
 #include <vector>
 
 #include "Vgates.h"
+#include "wire/controller.hpp"
 #include "wire/gates.hpp"
 
 namespace {
@@ -17,7 +19,8 @@ using namespace kestrel::wire;
 
 constexpr int kNodes = COMPUTERS + 2;
 constexpr int kTested = SEAT < 0 ? COMPUTERS : SEAT;
-constexpr GateRules kRules{BLAMES, WINDOW, REMOVAL, OVERLOADS, MONITOR != 0, {SLOTS, FIRST_ID, LAST_ID}};
+constexpr GateRules kRules{BLAMES, WINDOW, REMOVAL, OVERLOADS, MONITOR != 0, {SLOTS, FIRST_ID, LAST_ID},
+                           FD != 0};
 
 struct Dice {
   std::mt19937 engine;
@@ -30,6 +33,7 @@ class Talker {
  public:
   [[nodiscard]] bool sends() const { return flag_ > 0 || (left_ > 0 && level_) || acknowledges_; }
 
+  void tick(bool /*dominant*/) {}
   void read(bool dominant, bool starts, Dice& dice) {
     const bool sent = sends();
     run_ = dominant == last_ ? run_ + 1 : 1;
@@ -60,6 +64,29 @@ class Talker {
   bool acknowledges_ = false;
 };
 
+// FD frames must be right to get past the gates' parsers, so this is the model's own controller.
+class FdTalker {
+ public:
+  [[nodiscard]] bool sends() const { return controller_.output() == kDominant; }
+
+  void tick(bool dominant) { controller_.tick(!dominant); }
+  void read(bool dominant, bool starts, Dice& dice) {
+    controller_.read(!dominant);
+    if (controller_.passive() && dice.one_in(200)) controller_.reset();
+    if (!starts || controller_.phase() != Phase::idle) return;
+    kestrel::can::AnyFrame frame;
+    frame.extended = dice.one_in(3);
+    frame.id = dice.below(frame.extended ? 1U << 29 : 1U << 11);
+    frame.flags = std::array{0, 4, 5, 5, 5, 7}[dice.below(6)];
+    frame.dlc = dice.below(dice.one_in(3) ? 16 : 3);
+    for (int i = 0; i < frame.size(); ++i) frame.data[i] = dice.below(dice.one_in(2) ? 256 : 1);
+    controller_.start(frame);
+  }
+
+ private:
+  Controller controller_{true};
+};
+
 struct Medium {
   unsigned side = 0;   // the nodes beyond a cut
   unsigned flips = 0;  // odds, for each node and bit
@@ -75,9 +102,9 @@ struct Medium {
   }
 
   // Who reads it dominant.
-  unsigned carry(unsigned drivers, Dice& dice) {
+  unsigned carry(unsigned drivers, int ticks, Dice& dice) {
     if (jam > 0) --jam;
-    if (dice.one_in(jams)) jam = dice.below(60);
+    if (dice.one_in(jams * ticks)) jam = dice.below(60 * ticks);
     unsigned low = ((drivers & side) != 0 ? side : 0) | ((drivers & ~side) != 0 ? ~side : 0);
     if (dead) low = 0;
     if (jam > 0) low = ~0U;
@@ -99,6 +126,51 @@ MusterResult result_of(const Vgates& circuit) {
       {(circuit.sound & 1) != 0 ? circuit.answered_a : 0, (circuit.sound & 2) != 0 ? circuit.answered_b : 0}};
 }
 
+// What the tested node's gates get at one tick.
+struct Inputs {
+  bool last_tick = true;
+  bool sends = false;
+  bool present = true;
+  BusSet dominant = 0;
+  bool covers = false;
+  std::optional<bool> arms{};
+};
+
+// Returns whether the circuit gives the model's outputs.
+bool compare(Vgates& circuit, const Inputs& in, BusSet driven, BusSet trusted, Gates::Reading reading,
+             Gates& model) {
+  circuit.last_tick = in.last_tick;
+  circuit.transmit = in.sends;
+  circuit.present = in.present;
+  circuit.dominant = in.dominant;
+  circuit.cover_restart = in.covers;
+  circuit.arm = in.arms == true;
+  circuit.disarm = in.arms == false;
+  circuit.clock = 0;
+  circuit.eval();
+  // The circuit shows the dominant bit before a muster for a whole bit time, and the model only where it is
+  // sampled.
+  if (!in.last_tick && model.muster().due() && !model.fast()) reading.dominant |= circuit.shown != 0;
+  const std::array<int, 7> wanted{driven,
+                                  trusted,
+                                  reading.dominant,
+                                  reading.verdict == Verdict::keep,
+                                  reading.verdict == Verdict::drop,
+                                  reading.restart,
+                                  reading.mustered};
+  const std::array<int, 7> got{circuit.driven, circuit.trusted, circuit.shown,   circuit.keep,
+                               circuit.drop,   circuit.restart, circuit.mustered};
+  if (got != wanted) {
+    std::printf("driven, trusted, shown, keep, drop, restart, mustered (model/circuit):");
+    for (std::size_t i = 0; i < got.size(); ++i) std::printf(" %d/%d", wanted[i], got[i]);
+    return false;
+  }
+  tick(circuit);
+  if (!reading.mustered || result_of(circuit) == model.muster().result()) return true;
+  std::printf("the muster's results differ");
+  return false;
+}
+
 // From power-on. Returns whether the two matched.
 bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
   Dice dice{std::mt19937(seed)};
@@ -106,15 +178,18 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
   for (int node = 0; node < kNodes; ++node)
     models.emplace_back(kRules, COMPUTERS, node < COMPUTERS ? node : -1,
                         node == kTested ? SLOT : SLOTS - 1 - node);
-  std::array<Talker, kNodes> talkers{};
+  std::array<std::conditional_t<FD != 0, FdTalker, Talker>, kNodes> talkers{};
   std::array<Medium, 2> media{};
   const unsigned gap = std::array{3, 40, 400}[dice.below(3)];
   const unsigned garbles = std::array{0, 0, 0, 200, 2}[dice.below(5)];
+  const int ticks = FD != 0 ? std::array{1, 2, 4, 5, 8}[dice.below(5)] : 1;
   circuit.reset = 1;
   tick(circuit);
   circuit.reset = 0;
 
-  for (BitTime now = 0; now < 40'000; ++now) {
+  for (BitTime time = 0; time < 40'000; ++time) {
+    const BitTime now = time / ticks;
+    const bool last_tick = time % ticks == ticks - 1;
     std::array<bool, kNodes> sends{};
     std::array<BusSet, kNodes> driven{};
     std::array<unsigned, 2> low{};
@@ -125,51 +200,36 @@ bool play(unsigned seed, Vgates& circuit, std::map<std::string, long>& seen) {
       for (int bus = 0; bus < 2; ++bus) low[bus] |= (driven[node] >> bus & 1U) << node;
     }
     for (int bus = 0; bus < 2; ++bus) {
-      if (dice.one_in(WINDOW)) media[bus].change(dice);
-      low[bus] = media[bus].carry(low[bus], dice);
+      if (dice.one_in(WINDOW * ticks)) media[bus].change(dice);
+      low[bus] = media[bus].carry(low[bus], ticks, dice);
     }
     for (int node = 0; node < kNodes; ++node) {
       Gates& model = models[node];
       const auto dominant = static_cast<BusSet>((low[0] >> node & 1U) | (low[1] >> node & 1U) << 1U);
+      Inputs inputs{last_tick, sends[node], present, dominant, dice.one_in(100)};
+      if (SLOTS > 0 && dice.one_in(75)) inputs.arms = !dice.one_in(4);
       const BusSet trusted = model.trusted(now);
-      const Gates::Reading reading = model.clock(sends[node], driven[node], dominant, now);
+      const Gates::Reading reading = last_tick ? model.clock(sends[node], driven[node], dominant, now)
+                                               : Gates::Reading{model.tick(sends[node], dominant, now)};
       const bool keep = reading.verdict == Verdict::keep;
-      const bool drop = reading.verdict == Verdict::drop;
-      const bool covers = dice.one_in(100);
-      if (keep && covers) model.cover_restart();
-      const unsigned order = SLOTS > 0 ? dice.below(300) : 300;
-      if (order < 4) model.muster().arm(order > 0);
-      talkers[node].read(reading.dominant, dice.one_in(gap), dice);
+      if (keep && inputs.covers) model.cover_restart();
+      if (inputs.arms) model.muster().arm(*inputs.arms);
+      if (last_tick) {
+        talkers[node].read(reading.dominant, dice.one_in(gap), dice);
+      } else {
+        talkers[node].tick(reading.dominant);
+      }
       if (node != kTested) continue;
 
-      circuit.transmit = sends[node];
-      circuit.arm = order > 0 && order < 4;
-      circuit.disarm = order == 0;
-      circuit.present = present;
-      circuit.dominant = dominant;
-      circuit.cover_restart = covers;
-      circuit.clock = 0;
-      circuit.eval();
-      const std::array<int, 7> wanted{driven[node], trusted,         reading.dominant, keep,
-                                      drop,         reading.restart, reading.mustered};
-      const std::array<int, 7> got{circuit.driven, circuit.trusted, circuit.shown,   circuit.keep,
-                                   circuit.drop,   circuit.restart, circuit.mustered};
-      if (got != wanted) {
-        std::printf(
-            "seed %u, bit %ld: driven, trusted, shown, keep, drop, restart, mustered (model/circuit):", seed,
-            now);
-        for (std::size_t i = 0; i < got.size(); ++i) std::printf(" %d/%d", wanted[i], got[i]);
-        return false;
-      }
-      tick(circuit);
-      if (reading.mustered && result_of(circuit) != model.muster().result()) {
-        std::printf("seed %u, bit %ld: the muster's results differ", seed, now);
+      if (!compare(circuit, inputs, driven[node], trusted, reading, model)) {
+        std::printf(" in seed %u, bit %ld, tick %ld of %d", seed, now, time % ticks, ticks);
         return false;
       }
       if (reading.mustered) ++seen[circuit.sound != 0 ? "mustered" : "abandoned"];
-      if (keep) ++seen[covers ? "covered" : "kept"];
-      if (drop) ++seen["dropped"];
+      if (keep) ++seen[inputs.covers ? "covered" : "kept"];
+      if (reading.verdict == Verdict::drop) ++seen["dropped"];
       if (reading.restart) ++seen["restarted"];
+      if (model.fast()) ++seen["fast"];
       if (model.alone(now) != 0) ++seen[model.crosswise(now) ? "crosswise" : "alone"];
     }
   }
