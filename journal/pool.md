@@ -65,14 +65,44 @@ A second program would have done as well, but each way of installing would have 
 | all die, and lose their disks | 62 s | 8 s | 7 s |
 | nine deaths in turn, each with its disk | 128 s | 8 s | 27 s |
 
-The cut missed the aim of 20 s, so the lease is now 5 s. A lease that ends too soon only runs a task twice.
+The cut missed the aim of 20 s. **Our guess was the lease, and it was wrong.** With 5 s, a pause took 31 s. The tasks had run in time, but the submitter had missed their results
+while it changed servers. It asked any replica for them, the failed one included, and then not again for 15 s. It now asks again at once, and asks the leader for the last few.
+The shorter lease stayed, since one that ends too soon only runs a task twice. The [manual](../docs/pool.md#figures) has the present figures.
+
+The three servers together took about 7 ms of processor time for each task, and the workers 2 ms, against 130 ms for the seed. Tasks of several seeds would save most of that, but
+lengthen the end of a short campaign. Past 40,000 seeds the batches grow anyway.
+
+## Fleets
+
+The study compared four ways to recover a vehicle whose machine has died.
+
+| | same history | cost |
+| --- | --- | --- |
+| replay of the seed and the injections | yes | It ran at 2.2 to 3.7 times real time, so a day's flight takes hours. |
+| a standby | yes | Twice the cores. |
+| `--resume` from copied files | no: it adds a power cycle | 0.47 MB/s for each vehicle. |
+| a checkpoint of memory | yes | Users' programs cannot be saved. |
+
+We built the first two as one mechanism (`fleet/pooled/messages.hpp`). A standby is just a replay that has caught up, and a copy that learns of an injection in its past starts again.
+
+- **The engine's lease does not say who owns a vehicle.** It would give a dead owner's task to any machine, and not to the standby, and it lapses in every election. So a lease only
+  sees to it that a copy exists, and a second copy of one task leaves when it hears the first. The owner is whoever last wrote the deed, by compare-and-set.
+- **The journal that counts is on the submitter's disk**, since the engine can forget what it has confirmed. A result with fewer injections is refused. The submitter keeps the deeds too.
+- **The vehicle stops while an injection is journalled.** Dating it a little ahead would need no stop, but an unpaced vehicle would overrun any margin, and pay a replay.
+- **Copies compare a hash of their frames.** The mark `inexact` does not know of a program that reads the clock, whose replay could pass where the first flight had failed.
+
+**A wrong guess: that a deposed owner may finish, since the submitter refuses its result.** The test of a cut failed 10 times in 20 under load. The old owner flew to the end while it was cut off,
+and its result displaced the true owner's, so the vehicle was flown a third time. The histories were right, but the standby had gained nothing. A copy must now write the deed after its
+end before it reports. The same test, unchanged, then passed 25 times in 25.
 
 ## Questions that only real machines can answer
 
-`bench/pool_machines.sh` has the steps for both.
+`bench/pool_machines.sh` has the steps for the first two.
 
 1. **What does a power loss of all three servers leave?** Our kills keep the page cache or remove the whole folder. A real loss leaves torn files, and different ones on each
    server. The ledger makes any forgetting harmless, but a server that does not start, or a stream that never elects a leader, would need its folder deleted by hand.
    Four machines of one core answer this: three servers and a submitter.
 2. **Do eight machines run a campaign 7.2 times as fast as one, with cores 95% busy?** Here the servers, the workers and other work shared the same cores, and
    there was no network. Eight machines of four cores, with 20,000 seeds, answer this.
+3. **Do deeds and leases hold beside hundreds of full vehicles that sync real disks?** A false takeover costs no result, but may cost a replay.
+4. **Do different processors give the same history for users' floating-point programs?** If not, a vehicle that moves between them is reported as lost.

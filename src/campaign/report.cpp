@@ -78,6 +78,7 @@ Json count_by_source(const Suite& suite, const Tally& tally) {
 
 std::vector<Example> make_examples(const Suite& suite, const std::vector<Failure>& failures,
                                    const fs::path& scratch, const ReportOptions& options) {
+  if (failures.empty()) return {};
   std::vector<std::uint64_t> indexes(failures.size());
   std::iota(indexes.begin(), indexes.end(), 0);
   std::vector<Example> examples(failures.size());

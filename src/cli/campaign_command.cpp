@@ -97,8 +97,11 @@ class CampaignCommand : public Command {
     }
     fmt::print(stderr, "{}; results in {}\n", suite.description(), out_.string());
     const campaign::Tally tally = campaign::run_shard(suite, shard, out_, options_.workforce);
-    if (shard.count == 1)
-      return campaign::report(suite, shard::merge({&out_, 1}), out_, options_) ? kExitOk : kExitBroken;
+    if (shard.count == 1) {
+      const bool passed = campaign::report(suite, shard::merge({&out_, 1}), out_, options_);
+      if (options_.workforce.pool) options_.workforce.pool->remove_finished();
+      return passed ? kExitOk : kExitBroken;
+    }
     fmt::print("Shard {}: {} of {} runs failed. For the report: {}\n", shard.name(), tally.failed_runs,
                tally.runs, vehicle::shell_command({"kestrel", "merge", out_}));
     return tally.failed_runs == 0 ? kExitOk : kExitBroken;

@@ -29,12 +29,15 @@ class Client {
   // Posts the job, unless the pool has it already, and has one result accepted for each item that is
   // wanted. Throws InputError if the job is cancelled or cannot be finished. The pool then keeps its results.
   void run(Job job, const Order& order);
+  // Until this, the same command finds their results on the pool. After it, that runs them afresh.
+  void remove_finished();
 
   [[nodiscard]] Connection& connection() { return *connection_; }
 
  private:
   std::chrono::duration<double> patience_;
   std::optional<Connection> connection_;
+  std::vector<Posting> finished_;
 };
 
 }  // namespace kestrel::pool

@@ -20,12 +20,17 @@ bool Ownership::poll(bool may_take_over) {
     return true;
   }
   const bool taking_over = !owner_ && may_take_over && (vacant_ || times_unchanged_ >= kRenewalsMissed);
-  if (Clock::now() < asked_ + (taking_over ? 100ms : kRenewalPeriod)) return false;
+  if (asked_ >= wanted_since_ && Clock::now() < asked_ + (taking_over ? 100ms : kRenewalPeriod)) return false;
   asked_ = Clock::now();
   std::optional<pool::Stored> to_write;
   if (owner_ || taking_over) to_write = {pool::text_of(Deed{id_, horizon_}), sequence_};
   findings_ = std::async(std::launch::async, &Ownership::consult, this, to_write, taking_over);
   return false;
+}
+
+bool Ownership::confirm_since(Clock::time_point time) {
+  wanted_since_ = time;
+  return owner_ && renewed_ >= time;
 }
 
 bool Ownership::is_sure() const {

@@ -18,6 +18,8 @@ class Ownership {
   bool poll(bool may_take_over);
   // As the owner.
   void advance(const Checkpoint& checkpoint) { horizon_ = checkpoint; }
+  // Whether it has written the deed, and read the journal, since then. If not, it hurries to.
+  bool confirm_since(pool::Clock::time_point time);
   void resign() { owner_ = false; }
   void learn(const Journal& journal) {
     if (journal.size() > journal_.size()) journal_ = journal;
@@ -28,6 +30,10 @@ class Ownership {
   [[nodiscard]] bool is_owner() const { return owner_; }
   // No other copy can have taken the deed yet.
   [[nodiscard]] bool is_sure() const;
+  // An answer is likely at any moment.
+  [[nodiscard]] bool is_asking() const {
+    return findings_.valid() && pool::Clock::now() - asked_ < std::chrono::milliseconds(50);
+  }
   [[nodiscard]] bool has_landed_elsewhere() const { return landed_; }
   [[nodiscard]] const Checkpoint& horizon() const { return horizon_; }
   [[nodiscard]] const Journal& journal() const { return journal_; }
@@ -55,6 +61,7 @@ class Ownership {
   int times_unchanged_ = 0;
   pool::Clock::time_point asked_;
   pool::Clock::time_point renewed_;
+  pool::Clock::time_point wanted_since_;
   std::future<Findings> findings_;  // last, since its thread uses the rest
 };
 

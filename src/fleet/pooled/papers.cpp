@@ -11,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 fs::path charter_file(const fs::path& folder) { return papers_in(folder) / "fleet.json"; }
+fs::path deeds_file(const fs::path& folder) { return papers_in(folder) / "deeds.json"; }
 fs::path logbook_file(const fs::path& folder, std::uint64_t item) {
   return papers_in(folder) / (folder_name(item) + ".json");
 }
@@ -47,6 +48,13 @@ void write_charter(const fs::path& folder, const Charter& charter) {
   write_paper(charter_file(folder), charter);
   vehicle::sync_to_disk(folder);
 }
+
+Deeds read_deeds(const fs::path& folder) {
+  if (!fs::exists(deeds_file(folder))) return {};
+  return read_paper(deeds_file(folder), [](const Json& paper) { return paper.get<Deeds>(); });
+}
+
+void write_deeds(const fs::path& folder, const Deeds& deeds) { write_paper(deeds_file(folder), deeds); }
 
 Logbook read_logbook(const fs::path& folder, std::uint64_t item) {
   if (!fs::exists(logbook_file(folder, item))) return {};

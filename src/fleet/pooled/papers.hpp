@@ -23,6 +23,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Charter, job, nonce, folder, vehicles, standb
 Charter read_charter(const std::filesystem::path& folder);
 void write_charter(const std::filesystem::path& folder, const Charter& charter);
 
+// Of the vehicles in flight, by item, for when the pool has forgotten how far they had come.
+using Deeds = std::map<std::uint64_t, Deed>;
+Deeds read_deeds(const std::filesystem::path& folder);
+void write_deeds(const std::filesystem::path& folder, const Deeds& deeds);
+
 struct Logbook {
   Journal journal;
   std::optional<Landing> landing;

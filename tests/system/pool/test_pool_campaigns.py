@@ -92,8 +92,12 @@ def test_a_job_outlives_its_submitter_and_a_cancellation_and_no_seed_runs_twice(
     assert f"job {job['id']} was cancelled" in submit.output()
     eventually(lambda: pool.status()["machines"][0]["running"] == 0, "the task stops")
     assert re.search(f"{job['id']} +cancelled", pool.kestrel("pool", "status").stdout)
+    rig.hold(4)
+    submit = rig.submit(name="third")
+    rig.await_start(4, times=2)  # to shrink it
+    submit.kill()
     rig.hold()
-    rig.expect_one_machines_results(rig.submit(name="third"))
+    rig.expect_one_machines_results(rig.submit(name="fourth"))
     assert [len(rig.machines_of(seed)) for seed in (1, 2, 3, 5, 7)] == [1] * 5
     assert pool.status()["jobs"] == []
 

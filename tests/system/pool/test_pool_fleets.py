@@ -220,3 +220,20 @@ def test_a_vehicle_that_cannot_be_replayed_is_lost_and_has_not_passed(make_pool)
     assert "vehicle-001: LOST: its replay gave another history" in fleet.command.output()
     assert (summary_of(fleet.out)["missing"], summary_of(fleet.out)["finished"]) == (["vehicle-001"], 0)
     assert "<error" in (pool.folder / "fleet.xml").read_text()
+
+
+def test_such_a_vehicle_is_lost_even_if_the_pool_forgets_how_far_it_had_come(make_pool):
+    pool = make_pool()
+    machine = pool.servers[0].start()
+    fleet = Fleet(pool, "--vehicles", 1, payload="os.urandom(4)")
+    deeds = fleet.out / "pool/deeds.json"
+    eventually(
+        lambda: deeds.exists() and json.loads(deeds.read_text())[0][1]["checkpoint"]["at_ns"] > 1e8,
+        "a checkpoint",
+        300,
+    )
+    machine.die()
+    fleet.slow.unlink()
+    machine.start()
+    fleet.command.wait(2)
+    assert "vehicle-001: LOST" in fleet.command.output()
