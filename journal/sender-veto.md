@@ -60,3 +60,7 @@ A tester (a model that wrote none of the code) then found two more.
 ## Left
 
 A caught misreading restarts the group, since a log cannot be undone. docs/corruption.md lists what is still delivered. CAN FD has room for a real check.
+
+At first a view was due at once, which cut the wait short. But a misread frame is no sign of its true sender's life, so that sender can be dismissed in the very round
+that it vetoes. A view now waits for an objection and three vetoes, and the removal's bound has that term. An objection is no life-sign either: a member that
+slept as if it had been heard missed its call in 5 of 40 runs with two babbling computers. It now wakes once the objection is out, and none of the 40 fails.

@@ -90,3 +90,15 @@ def test_a_babble_that_a_short_queue_hides_delivers_nothing_twice(
     ]
     faults = [one | {"every_ms": every_ms} for one in faults]
     simulate(vehicle, write_scenario(tmp_path, 1.5, *faults, seed=seed))
+
+
+@pytest.mark.parametrize("seed", [5, 10, 19, 23, 28])
+def test_a_member_that_objects_to_a_babbled_vouch_still_answers_its_call(simulate, root, tmp_path, seed):
+    faults = [
+        {"kind": "bus_down", "bus": "b", "stuck": "recessive", "at_power_on": True},
+        fault("flip", 2.642999, bus="a", bit=-2),
+        fault("last_bit", 2.604999, bus="a", rejected_by=["thruster-2"]),
+        fault("babble", 4.215, node="fc-a", bus="both", own_frames=True),
+        fault("babble", 2.171693, node="fc-b", bus="both", own_frames=True, newest=True),
+    ]
+    simulate(root / "vehicles/kestrel-9.toml", write_scenario(tmp_path, 0.016427663, *faults, seed=seed))
