@@ -95,6 +95,28 @@ def test_status_answers_while_a_debugger_has_a_node_and_ctrl_c_ends_the_stop(rec
     assert summary_of(run.folder)["simulated_s"] < 0.3
 
 
+@pytest.mark.parametrize("hangs", [False, True])
+def test_a_restart_that_falls_due_after_ctrl_c_is_replayed_unless_it_hangs(
+    kestrel, binary, history_of, heater, environment, again, tmp_path, hangs
+):
+    run, hang = tmp_path / "run", tmp_path / "hang"
+    vehicle = heater("pass", f"import time\nwhile os.path.exists({str(hang)!r}): time.sleep(1)")
+    arguments = ["run", vehicle, "--duration", 3600, "--realtime", "--out", run]
+    with Running(binary, arguments, run, tmp_path / "log", environment) as running:
+        running.run_on(0.01)
+        kestrel("step", run)
+        kestrel("inject", run, "crash", "node=heater", "restart_after_ms=4")
+        if hangs:
+            hang.touch()
+        running.interrupt()
+    hang.unlink(missing_ok=True)
+    assert ("restart" in [line["kind"] for line in history_of(run, "--event", "fault")]) != hangs
+    assert ("may differ" in kestrel("replay", run, "--out", again, env=environment).stderr) == hangs
+    kestrel("diff", run, again, status=int(hangs))
+    assert ("# inexact" in summary_of(run)["replay"]) == hangs
+    subprocess.run(summary_of(run)["replay"], shell=True, check=True, cwd=tmp_path, env=environment)
+
+
 def test_bad_input_gets_its_cause_and_changes_nothing(kestrel, recorded, again, tmp_path):
     def refusal(*arguments):
         return kestrel("replay", *arguments, "--out", again, status=2).stderr
