@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "deploy/deployment.hpp"
 #include "vehicle/input_error.hpp"
@@ -14,6 +15,7 @@ namespace {
 constexpr int kStreamsSearched = 30'000;
 constexpr int kMostDrafts = 600;
 constexpr int kMostGroups = 8;
+constexpr int kLargestBatch = 6;
 constexpr Nanos kOffsetStep = std::chrono::microseconds(10);
 
 // How far a vehicle is from its proof, where 0 is proved. The most urgent class weighs most, since the others
@@ -99,6 +101,11 @@ class OffsetSearch {
       if (groups > 1 && !proved())
         attempt(in_groups(groups, common_period() / groups / kOffsetStep * kOffsetStep));
     }
+    // Only streams of one period share a round, so a beat is best left to a batch of those.
+    for (int batch = 2, tried = 0; batch <= std::min<int>(kLargestBatch, movable.size()); ++batch) {
+      for (int groups = 2; groups <= kMostGroups && !proved() && tried++ < drafts(); ++groups)
+        attempt(in_groups(groups, beat_, batch));
+    }
     vehicle::Random random(1);
     for (int draft = 0; draft < drafts() && !proved(); ++draft) {
       const bool chains = !given_.chains.empty() && draft % 4 == 0;
@@ -116,7 +123,7 @@ class OffsetSearch {
 
   // Streams that are released together share one round of vouches, but wait for each other. So each joins the
   // lightest of so many groups, which begin with an urgent stream that cannot be moved if there is one.
-  [[nodiscard]] vehicle::Vehicle in_groups(int groups, Nanos apart) const {
+  [[nodiscard]] vehicle::Vehicle in_groups(int groups, Nanos apart, int batch = 1) const {
     vehicle::Vehicle draft = given_;
     apart = std::max(apart, kOffsetStep);
     std::vector<int> frames(groups);
@@ -131,11 +138,15 @@ class OffsetSearch {
       phase = phase.value_or(*stream.offset);
       book(stream, ((*stream.offset - *phase) % stream.period + stream.period) % stream.period);
     }
-    for (const StreamId id : movable_) {
+    Nanos after_phase{};
+    Nanos period{};
+    for (int in_batch = 0; const StreamId id : movable_) {
       vehicle::Stream& stream = draft.streams[id];
-      const auto reached = std::clamp<std::int64_t>(stream.period / apart, 1, groups);
-      const Nanos after_phase =
-          (std::min_element(frames.begin(), frames.begin() + reached) - frames.begin()) * apart;
+      if (std::exchange(period, stream.period) != stream.period || ++in_batch == batch) {
+        const auto reached = std::clamp<std::int64_t>(period / apart, 1, groups);
+        after_phase = (std::min_element(frames.begin(), frames.begin() + reached) - frames.begin()) * apart;
+        in_batch = 0;
+      }
       book(stream, after_phase);
       stream.offset = (phase.value_or(Nanos{0}) + after_phase) % stream.period;
     }

@@ -13,7 +13,7 @@ function showCapture(summary) {
   showPromises(summary, name => note(summary.promises[name]));
   showBreaches(whole);
   showFigures({
-    delivered: count(summary.delivered), late: count(summary.late), "could not be timed": count(summary.untimed),
+    decoded: share(summary.share_read), delivered: count(summary.delivered), late: count(summary.late), "could not be timed": count(summary.untimed),
     "deadlines judged": share(summary.share_judged), views: count(summary.views), gaps: count(summary.gaps),
     "slowest removal": summary.max_removal_us ? ms(summary.max_removal_us) : "none" });
   byId("heard-checks").replaceChildren(...Object.entries(summary.checks).map(([name, check]) =>

@@ -97,6 +97,7 @@ class Decoder final : protocol::Listener, protocol::Pulse {
                     hint()));
     }
     if (founded_ || now_ - tap_.patience() > unconfirmed_since_) sink_.on_undecoded();
+    sink_.on_end(now_, data_frames_read_ / std::max(data_frames_, 1.0));
     if (lost_ && restarted_) {
       remark(fmt::format("the group has restarted, and nothing follows; {}", old_era()));
     } else if (lost_ || founded_) {
@@ -138,7 +139,10 @@ class Decoder final : protocol::Listener, protocol::Pulse {
     signs_.on_frame(time(), seen, label);
     lost_vouches_.on_frame(now_, seen, label);
     stack_->on_event(now_, {.at = now_, .started = now_, .frame = seen.frame});
+    const int data = label.stream ? 1 : 0;
+    data_frames_ += data;
     if (!next_ || lost_) return;
+    if (now_ - tap_.patience() <= unconfirmed_since_) data_frames_read_ += data;
     watch_clock();
     if (belated_ && belated_->confirmed != tap_.confirmed()) print_belated();
     if (tap_.end() > *next_) unconfirmed_since_ = std::min(unconfirmed_since_, now_);
@@ -298,6 +302,8 @@ class Decoder final : protocol::Listener, protocol::Pulse {
   std::size_t line_ = 0;
   std::size_t delivered_line_ = 0;
   std::size_t steps_ = 0;
+  double data_frames_ = 0;
+  double data_frames_read_ = 0;
   bool exported_ = false;  // its timestamps are vehicle time
   bool set_back_ = false;
   bool founding_ = false;  // the frame at hand

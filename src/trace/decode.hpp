@@ -21,6 +21,8 @@ class DecodeSink {
   virtual void on_disturbance(Nanos /*from*/, Nanos /*to*/) {}
   // The capture has messages before the first line or after the last, which could not be decoded.
   virtual void on_undecoded() {}
+  // At the end. `share_read`: of its data frames, those that passed while the listener was following a log.
+  virtual void on_end(Nanos /*length*/, double /*share_read*/) {}
   // A view has left out a node, so long after its last frame.
   virtual void on_removal(Nanos /*since_heard*/) {}
 };

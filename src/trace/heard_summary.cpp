@@ -1,5 +1,7 @@
 #include "trace/heard_summary.hpp"
 
+#include <cmath>
+
 #include "record/run_json.hpp"
 #include "verify/check_context.hpp"
 
@@ -95,14 +97,18 @@ Json summary_of(const Heard& heard, const vehicle::Vehicle& vehicle, const recor
   const Heard::Breaches deadlines = timed ? heard.deadlines : Heard::Breaches{};
   const std::string no_monitor = "the vehicle has no monitor";
   const std::uint64_t judged = timed ? all.delivered - all.untimed - all.late + deadlines.count : 0;
+  // Decoded lines do not say how much a gap hides.
+  const double share_read = heard.share_read.value_or(heard.gaps == 0 ? 1 : 0);
+  const Nanos span = heard.last_at - std::min(heard.first_at, heard.last_at);
   const Json order = finding(heard.order, doubt_of_order(heard, all));
   Json summary{
       {"vehicle", vehicle.name},
       {"first_t", heard.first_at.count() / 1000},
-      {"heard_s", Seconds(heard.last_at - std::min(heard.first_at, heard.last_at)).count()},
+      {"heard_s", Seconds(heard.length.value_or(span)).count()},
+      {"share_read", share_read},
       {"violations", heard.order.count + deadlines.count},
-      {"share_judged",
-       static_cast<double>(judged) / static_cast<double>(std::max<std::uint64_t>(all.delivered, 1))},
+      {"share_judged", share_read * static_cast<double>(judged) /
+                           static_cast<double>(std::max<std::uint64_t>(all.delivered, 1))},
       {"delivered", all.delivered},
       {"late", all.late},
       {"untimed", all.untimed},
@@ -133,6 +139,9 @@ std::string text_of_summary(const Json& summary) {
   const auto number = [&](const char* key) { return summary[key].get<std::uint64_t>(); };
   std::string text = fmt::format("{}: {:.3f} s, as a listener heard it\n",
                                  summary["vehicle"].get<std::string>(), summary["heard_s"].get<double>());
+  if (const double share = summary["share_read"]; share < 1)
+    text += fmt::format("  read      only {:.1f}% of it is known to have been decoded\n",
+                        std::floor(1000 * share) / 10);
   text += fmt::format("  messages  {} delivered, {} late, {} that could not be timed\n", number("delivered"),
                       number("late"), number("untimed"));
   text += fmt::format("  views     {}", number("views"));

@@ -41,6 +41,8 @@ struct Heard {
   std::uint64_t gaps = 0;  // in the positions, where frames or lines are missing or the group restarted
   std::uint64_t removals = 0;
   Nanos slowest_removal{};
+  std::optional<Nanos> length{};  // these two only of a capture itself
+  std::optional<double> share_read{};
   Nanos first_at = kNever;
   Nanos last_at = kLongAgo;
 };
@@ -54,6 +56,10 @@ class Hearing final : public DecodeSink {
   void on_disturbance(Nanos from, Nanos to) override;
   void on_removal(Nanos since_heard) override;
   void on_undecoded() override { heard_.gaps += in_gap_ ? 0 : 1; }
+  void on_end(Nanos length, double share_read) override {
+    heard_.length = length;
+    heard_.share_read = share_read;
+  }
   // In place of those. It carries on past a line that it cannot use, and says so.
   void read(std::istream& lines, const std::string& file);
   [[nodiscard]] Heard finish();

@@ -79,6 +79,12 @@ def test_a_capture_that_lost_frames_has_nothing_green(bench):
     )
 
 
+def test_the_gate_counts_what_follows_a_gap_as_not_judged(bench):
+    at = len(bench.lines) * 6 // 10
+    summary = bench.check("--min-judged", 0.9, lines=bench.lines[:at] + bench.lines[at + 20 :], status=1)
+    assert 0.5 < summary["share_judged"] < 0.7 and summary["heard_s"] > 0.2
+
+
 @pytest.mark.parametrize(
     "damage",
     [

@@ -1,5 +1,6 @@
 """`kestrel analyze --fix` changes only offsets, and what it prints is proved."""
 
+import re
 import tomllib
 
 import pytest
@@ -51,6 +52,15 @@ def test_the_printed_vehicle_is_proved_and_differs_only_in_offsets(kestrel, simu
     kestrel("analyze", fixed, *MODEL)
     assert kestrel("analyze", fixed, *MODEL, "--fix").stdout == printed
     assert not any(chain["past_deadline"] for chain in simulate(fixed, "--duration", 0.1)["chains"])
+
+
+def test_it_finds_offsets_for_kestrel_9(kestrel, root, tmp_path):
+    text = (root / "vehicles/kestrel-9.toml").read_text()
+    (tmp_path / "given.toml").write_text(re.sub(r"offset_ms = .*", "", text))
+    (tmp_path / "fixed.toml").write_text(
+        kestrel("analyze", tmp_path / "given.toml", "--proof", "--fix").stdout
+    )
+    kestrel("analyze", tmp_path / "fixed.toml", "--proof")
 
 
 def test_nothing_is_printed_if_no_offsets_help(kestrel, tmp_path):
