@@ -204,7 +204,7 @@ Each change was read by someone who had not written it.
 | `test_no_seed_of_repeated_bursts…` | Its expected failure may now break Membership. | **Gentler.** Before, it was only an exclusion that the checker excused. |
 | `verdicts/restart-past-a-limit` | A computer stays down 50 ms longer. | As strict. It tests the verdict's words. |
 | `test_every_disk_is_replaced…`, three plans with a flapping node, and `test_swaps_follow_each_other_quickly…[slow-bus]` | They kept their data on 0.5.0, and are now expected to lose some. | **A regression, and no replacement.** All four lose more than f disks at once, so no promise covers them. 0.5.0 saved them by going ahead of data before any message was scarce. |
-| `test_the_last_holder_goes_on…` | It became `test_another_holder_goes_on…`. | Not as strict, and sent back: 50 ms for a plain refill, in place of 16 ms for last copies. |
+| `test_the_last_holder_goes_on…` | It became `test_another_holder_goes_on…`. | Not as strict, and sent back: 50 ms for a plain refill, in place of 16 ms for last copies. **Restored** with its input and its 16 ms, though any other holder may now go on. |
 | `test_a_loss_on_buses_with_nothing_to_spare…` | The last disk goes at 1.2 s, not 2 s. | As strict. It tests how a loss is reported, and the old input no longer loses anything. |
 | `test_a_computer_that_is_back_from_a_cut…` | The figure must peak over 40, not 50. | As strict. That only shows that it hit its aim, and it must still never say 0 early. |
 | `test_data_that_a_lost_disks_refill_may_hold_up…` | The same run is held to a finite bound. | Stricter. |
