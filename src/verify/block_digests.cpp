@@ -9,7 +9,8 @@ namespace {
 
 using record::Position;
 
-constexpr Position kBlock = 4096;
+constexpr Position kBlock = Shelf::kPageWords;
+constexpr std::size_t kBlocksInMemory = 32;
 
 std::uint64_t hash_of(Position position, const record::HistoryEntry& entry) {
   return vehicle::Random(entry.members(), std::uint64_t{entry.stream} << 8 | entry.size, position).next();
@@ -42,10 +43,24 @@ bool BlockDigests::insert(Runs& runs, Position position) {
 }
 
 BlockDigests::Digest& BlockDigests::digest_of(Position position) {
-  if (!digests_.empty() && digests_.rbegin()->first == position / kBlock) return digests_.rbegin()->second;
-  const auto [block, fresh] = digests_.try_emplace(position / kBlock);
-  if (fresh) block->second = {.hashes = {0}, .first = position};
-  return block->second;
+  const Position block = position / kBlock;
+  const bool is_last = !digests_.empty() && digests_.rbegin()->first == block;
+  const auto [found, fresh] =
+      is_last ? std::pair(std::prev(digests_.end()), false) : digests_.try_emplace(block);
+  Digest& digest = found->second;
+  if (!fresh && !digest.shelved) return digest;
+  make_room_for(block);
+  if (fresh) return digest = {.hashes = {0}, .first = position};
+  digest.hashes = std::exchange(digest.shelved, nullptr)->read();
+  return digest;
+}
+
+void BlockDigests::make_room_for(Position block) {
+  in_memory_.push_back(block);
+  if (in_memory_.size() <= kBlocksInMemory) return;
+  Digest& oldest = digests_.at(in_memory_.front());
+  in_memory_.pop_front();
+  if (!oldest.folded()) oldest.shelved = shelf_.put(oldest.hashes);
 }
 
 bool BlockDigests::add(Position position, const record::HistoryEntry& entry) {
@@ -64,7 +79,8 @@ bool BlockDigests::add(Position position, const record::HistoryEntry& entry) {
 void BlockDigests::fold_before(Position position, Position spared) {
   for (Position block = (position - std::min(position, spared)) / kBlock; block-- > 0;) {
     const auto found = digests_.find(block);
-    if (found == digests_.end() || found->second.hashes.empty()) return;
+    if (found == digests_.end() || found->second.folded()) return;
+    found->second.shelved.reset();
     found->second.hashes = std::vector<std::uint64_t>{};
   }
 }
@@ -102,7 +118,7 @@ BlockDigests::Discrepancy BlockDigests::missing(Position from) const {
 BlockDigests::Discrepancy BlockDigests::changed() const {
   Discrepancy result = changed_;
   for (const auto& [block, digest] : digests_) {
-    if (!digest.hashes.empty() || digest.count != 0 || digest.plain == 0) continue;
+    if (!digest.folded() || digest.count != 0 || digest.plain == 0) continue;
     if (result.count++ != 0 && result.first < block * kBlock) continue;
     Position offset = 0;
     while (offset < kBlock && digest.plain * offset != digest.weighted) ++offset;

@@ -1,11 +1,13 @@
 // Remembers what many positions hold, to compare with the disks later. A block of them that the disks must
-// hold whole, or not at all, is folded into one digest.
+// hold whole, or not at all, is folded into one digest. Of the other blocks, only the last few are in memory.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
 #include "record/events.hpp"
+#include "verify/shelf.hpp"
 
 namespace kestrel::verify {
 
@@ -43,17 +45,23 @@ class BlockDigests {
     // Until it is folded. Each era leaves such a block for good, so it has room only for the positions in
     // use.
     std::vector<std::uint64_t> hashes;
-    record::Position first = 0;  // of those
+    record::Position first = 0;                    // of those
+    std::shared_ptr<const Shelf::Page> shelved{};  // in their place
+
+    [[nodiscard]] bool folded() const { return hashes.empty() && !shelved; }
     void add(record::Position position, std::uint64_t hash, int sign);
   };
 
   static bool insert(Runs& runs, record::Position position);
   Digest& digest_of(record::Position position);
+  void make_room_for(record::Position block);
 
   Runs held_;
   Runs found_;  // of those, the ones in the log
   std::map<record::Position, Digest> digests_;
-  Discrepancy changed_;  // in blocks that are not folded
+  Shelf shelf_;
+  std::deque<record::Position> in_memory_;  // blocks, in the order that they came there
+  Discrepancy changed_;                     // in blocks that are not folded
 };
 
 }  // namespace kestrel::verify

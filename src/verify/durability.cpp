@@ -3,7 +3,6 @@
 namespace kestrel::verify {
 namespace {
 
-constexpr Nanos kSampleEvery = std::chrono::milliseconds(10);
 // Disks drop whole segments, so their log begins up to a few of those before the span does.
 constexpr record::Position kPositionsPastTheSpan = record::Position{1} << 19;
 
@@ -11,7 +10,7 @@ constexpr record::Position kPositionsPastTheSpan = record::Position{1} << 19;
 
 // The disks may hold only part of the block in which an era ends, or their log begins.
 void Durability::fold_before(BlockDigests& digests, record::Position accepted) const {
-  digests.fold_before(young_.empty() ? accepted : std::min(accepted, young_.begin()->second),
+  digests.fold_before(std::min(accepted, young_.first_from(Nanos::min()).value_or(accepted)),
                       context_->vehicle.hardware.disk_retention ? kPositionsPastTheSpan : 0);
 }
 
@@ -23,9 +22,8 @@ void Durability::on_delivered(record::Position position, const record::HistoryEn
 void Durability::on_accept(const record::Event& accept, const record::HistoryEntry& content,
                            Nanos submitted) {
   if (const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention) {
-    if (young_.empty() || submitted >= young_.rbegin()->first + kSampleEvery)
-      young_[submitted] = accept.position;
-    young_.erase(young_.begin(), young_.lower_bound(accept.at - *retention));
+    young_.add(submitted, accept.position);
+    young_.forget_before(accept.at - *retention);
   }
   fold_before(accepted_, accept.position);
   if (accepted_.add(accept.position, content)) return;
@@ -47,10 +45,9 @@ record::Position Durability::first_promised(const RecoveredLog& log) const {
   const std::optional<Nanos> retention = context_->vehicle.hardware.disk_retention;
   if (!retention) return 0;
   const auto oldest =
-      young_.lower_bound(std::max(context_->situation.now(), context_->ran_until) - *retention);
-  const bool kept =
-      oldest == young_.end() || log.retained_earlier.value_or(log.retained_from) <= oldest->second;
-  return kept ? log.retained_from : oldest->second;
+      young_.first_from(std::max(context_->situation.now(), context_->ran_until) - *retention);
+  const bool kept = !oldest || log.retained_earlier.value_or(log.retained_from) <= *oldest;
+  return kept ? log.retained_from : *oldest;
 }
 
 void Durability::finish(const RecoveredLog& log) {

@@ -1,11 +1,10 @@
 // Every accepted message is on the disks at its position, and the disks hold nothing else there.
 #pragma once
 
-#include <map>
-
 #include "verify/block_digests.hpp"
 #include "verify/check_context.hpp"
 #include "verify/recovered_log.hpp"
+#include "verify/young_accepts.hpp"
 
 namespace kestrel::verify {
 
@@ -26,8 +25,7 @@ class Durability {
   Link<CheckContext> context_;
   BlockDigests accepted_;
   BlockDigests delivered_;
-  // A sample of the accepted messages that the retention limit does not yet let go, by time of submit.
-  std::map<Nanos, record::Position> young_;
+  YoungAccepts young_;
 };
 
 }  // namespace kestrel::verify

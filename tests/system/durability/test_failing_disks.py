@@ -1,5 +1,7 @@
 """Messages go on while too few disks can be written."""
 
+import shutil
+
 import pytest
 from known import known_breach
 from sketches import fault, write_scenario
@@ -18,3 +20,11 @@ def test_nothing_is_refused_while_most_disks_are_full_for_under_a_second(kestrel
 def test_nothing_is_refused_while_most_disks_stay_full(simulate, six, tmp_path):
     with known_breach():
         assert simulate(six, two_full_disks(tmp_path, 2000), judged=False)["violations"] == 0
+
+
+def test_a_disk_that_failed_for_longer_than_its_backlog_is_refilled(kestrel, simulate, six, tmp_path):
+    failing = fault("disk_full", 10, node="fc-a", for_ms=50_000)
+    accepted = simulate(six, write_scenario(tmp_path, 150, failing))["accepted"]
+    for other in ("node-01", "node-02"):
+        shutil.rmtree(tmp_path / "run/disks" / other)
+    assert kestrel("log", tmp_path / "run").stdout.count("\n") > accepted
