@@ -60,7 +60,29 @@ Wrong guesses:
 
 ## Searches
 
-Every search of the gates also runs at ratios of 2, 4, 5 and 8, the third with musters.
+Every search of the gates also runs at ratios of 2, 4, 5 and 8, the third with musters. These are even samples, summed over the four ratios
+(`KESTREL_WIRE_CASES=200000` for the first two, and 120000 for the others). Wherever nodes differ, the wire has recorded them as misled.
+
+| faults | cases played | nodes differ |
+| --- | --- | --- |
+| one flip at either rate, any cut, any mix of shut cables | 583,509 | 0 |
+| a glitch of one tick, any cut | all 288,000 | 0 |
+| one flip, the sender's crash at any bit, any cut | 562,610 | 0 |
+| a crash or a cut at any bit | 680,700 | 0 |
+| two flips in the last two bits | 1,073,526 | 0 |
+| two flips on one cable, with or without a cut of it | 1,226,058 | 0 |
+| three or four flips on one cable, around the frame's end | 1,204,378 | 0 |
+| a pulse on one cable | 540,266 | 0 |
+| two flips near the end, on either or both cables | 596,794 | 0 |
+| two flips on the only cable, which can split nodes with classic frames | 464,313 | 0 |
+| one or two flips, and a cable that fails near the end | 561,576 | 318, about as often as with classic frames |
+
+Climbs of 500 steps lost at most 5, 7 and 10 frames in a window at k = 1, 2 and 3, and 4, 9 and 10 with classic frames. Under random traffic beside one bad cable, nodes agreed
+in all 4,500 runs. They lost at most 11 frames in a window, or 33 under dense noise and square waves. That 33 is over its test's limit of 30, at a ratio of 4 and a seed that only longer runs reach.
+Classic frames pass the same limit in 200 seeds, with 38.
+
+The short cuts equalled `every_bit` in 8,000 random runs, and the circuit equals the model over 12 million ticks. Of six faults that we put into the circuit's FD logic, that test found five.
+It misses a lost check of the stuff count, which the CRC also covers. Classic frames, histories and disks are those of 0.5.0 in all 409 runs compared.
 
 ## An older gap that this showed
 
