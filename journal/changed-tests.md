@@ -209,3 +209,53 @@ Each change was read by someone who had not written it.
 | `test_a_computer_that_is_back_from_a_cut…` | The figure must peak over 40, not 50. | As strict. That only shows that it hit its aim, and it must still never say 0 early. |
 | `test_data_that_a_lost_disks_refill_may_hold_up…` | The same run is held to a finite bound. | Stricter. |
 | `parcel_test`, and two tests of the blank disk's notice | What tested the old ranks and the notice is gone with them. | As strict. |
+
+### The rest of that release's changes
+
+A model that wrote none of them compared every test that lost a line since e82b3fe3. It ran 0.5.0 beside the new build where reading could not decide.
+Where it differs from the table above, this one is in force.
+
+| test | change | ruling |
+| --- | --- | --- |
+| `test_refill`, `test_refill_deadlines`, `test_refill_pace` | None, but the checker now excuses unprotected classes while messages are scarce. | **Gentler,** by a clause, and it hides a real loss: see below. **Restored** for two vehicles in `test_refill_cost`, as an expected failure. |
+| 62 expected failures | `known_failure` in place of `xfail`. | Stricter. Inputs and limits are the same, and only one assertion and the named checks may fail. |
+| The corpus | Cases, regressions and aims became one set. | Stricter. Every old vehicle, scenario, aim and further seed is there with equal values. The regressions now meet both checkers, and each input must reach its paths. |
+| `slow-attitude`, `slow-eras` | They must now pass, and other inputs show K48 and K41. | As strict. |
+| `test_heirs_that_are_no_members…` | Up to 20 seeds, until a log is carried. | As strict. The first run is the old one, and Durability must hold in each. |
+| `test_no_seed_of_repeated_bursts…` | Its mark names two checks of Membership. | As strict, against the ruling above. The old mark excused any check. Of its 120 runs, 5 break a promise on 0.5.0 and 4 now. |
+| `verdicts/restart-past-a-limit` | A longer absence and run. | As strict. The test forges the breach, and the run need only restart past the limit, which it asserts. |
+| `test_a_stretch_that_outlasts_the_run…` | New, and then aimed twice. The two computers now stay down. | As strict. It tests the record of a stretch across a resume. That must now end within 1 s of the first part's end, where it had to end by 1.8 s. |
+| `test_a_member_that_has_babbled_sends_its_attitude…` | New, and then aimed three times. It now has no guardian. | As strict about the rinse. It no longer shows one with a guardian, though the corpus keeps those two inputs. |
+| Tests of the calm figure | They use the bounds of `few-crashes`. | As strict for runs, which are held to those bounds. Kestrel-9's proof passes because its model is narrower. The old claim is still an expected failure in `test_proved_times`. |
+| Both checkers: `garbled`, `scarce`, and a release that waited for the first view | Two new excuses, and one fewer. | Gentler by two clauses, whose edges are tested. The third is stricter. |
+| Three marks in `test_era_numbers` and `test_founding` | They also name `refill-time`. | As strict. The check is new, and a group that never starts refills nothing. |
+| `test_a_node_that_never_learns_the_time…` and the other tests of a timer without time | `on_no_time` comes where `on_timer` did. | Stricter. The instants are the same, and an early timer now fails. |
+| `tests/wire` | Each test has variants. | As strict. The classic variant keeps its cases, seeds and limits. The new ones run a tenth to a third as many cases. |
+| `mutants/hunt.py`, `test_frame`, `test_packages`, `test_changes`, `test_circuit`, `agreement_test` | More is checked. | Stricter. |
+| `data_test`, `clock_test`, `application_clock_test`, `log_bench.hpp`, `test_attaching` | They follow a signature or a version. | As strict. |
+
+Of 151 runs in the three refill files, 21 that had no late or refused message on 0.5.0 now have some. Most whose pins were removed got worse, and not better.
+These are the refusals of correct members' messages, with the same scenario on both builds:
+
+| run | 0.5.0 | now |
+| --- | --- | --- |
+| `test_slow_swaps`, `six-nodes` | 0 | 1,189 |
+| `test_the_oldest_entries_are_copied…`, `loop-rates` | 0 | 12,369 |
+| the same, `kestrel-9` | 273 | 4,082 |
+| the same, `hot-senders` | 48 | 9,543 |
+| `test_a_vehicle_of_mostly_prompt_messages…`, seed 2 | 85 | 6,283 |
+
+These lines of `tests/known_failures.toml` are new or worse. The counts are the seeds from 1 to 60 on which the input, without its aims, breaks a promise.
+
+| input | 0.5.0 | now | ruling |
+| --- | --- | --- | --- |
+| `restart-on-a-slow-bus`, which is also `run.nor_on_a_slow_bus` | 0 | 40 | **Gentler: a regression that was pinned.** Messages are refused or late within the bound. |
+| `two-verdicts` | 32 | 32 | As strict. Its old test asked only that the checkers agree. |
+| `slow-restart` | 48 | 43 | As strict. Two more turns fail, and its own seed passes, by chance. |
+| `list-that-is-never-sent` | 60 | 60 | As strict. One more turn fails. |
+| `flickering-buses` | 59 | 59 | As strict. It was an expected failure, and is now pinned too. |
+| `mute-needs-a` | 60 | 60 | Likewise. |
+| `attitude-behind-lost-frames` | | | Stricter. It is a new input for K48. |
+| `a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time` | | | **Gentler.** Its slowest judged message takes 388 ms, where it took 26, and its swaps follow the measured spare capacity. |
+| `refill.never-on-three-disks` | | | Slightly gentler. Its pin now also has telemetry at 201 ms and bulk at 357 ms. |
+| `campaign.seed-104`, `campaign.seed-140`, `a_vehicle_at_72_percent…` and smaller moves | | | Some figures rose and others fell, and two other seeds now pass. None was traced. |
