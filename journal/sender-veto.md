@@ -64,3 +64,6 @@ A caught misreading restarts the group, since a log cannot be undone. docs/corru
 At first a view was due at once, which cut the wait short. But a misread frame is no sign of its true sender's life, so that sender can be dismissed in the very round
 that it vetoes. A view now waits for an objection and three vetoes, and the removal's bound has that term. An objection is no life-sign either: a member that
 slept as if it had been heard missed its call in 5 of 40 runs with two babbling computers. It now wakes once the objection is out, and none of the 40 fails.
+
+With these changes the stored input `dead-era` has a late rejoin on its own seed. That is chance: 5 of its 24 seeds have one, against 7 before and 3 in 0.5.0.
+Of 3,000 campaign seeds from 610,000,000, 44 now fail, against 48 in 0.5.0: 18 are cured and 14 are new. None loses data or gives a wrong answer.
