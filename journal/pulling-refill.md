@@ -57,9 +57,14 @@ in 87 of 146 plans. Dropping only the accounts lost 73 of 374, against 31.
 - An absent computer was first counted as lacking everything. That saves 8 of 73 tight plans, but breaks deadlines while no message is scarce. Lists now say since when each computer has been away.
 - A blank disk's round of lists went ahead of the slowest data, which made 2 of 141 single swaps late on a nearly full bus. It now does only if the others cannot count f+1 whole disks.
 - Giving a computer its snapshot at once during a refill lost 19 tight plans, against 17 without. The rule is gone.
-- Pages that take every gap, and wait for no lull, saved 2 of 23 tight plans. The analysis does not count those frames, so they are gone too.
+- Pages that take every gap, and wait for no lull, were taken out for fear of the proofs. The analysis already counts such a frame in every gap, so a lost disk has them again. Without them, 46 of 628 tight plans lose, against 41.
 - Tables drift apart whenever a computer misses a page. Two computers then took turns to cancel each other's pages, and one held back data for entries that it alone thought scarce.
   An ask now tells the others what its sender has, and only a computer that lacks something may raise what yields.
+- Lists of different ages made entries look scarce with no disk fault at all, in 95 of 300 runs with rolling restarts. Now a disk must say that it is lost or failing, or else one round's fresh lists must prove it.
+  That leaves 9 of 400, each just after a power cycle, where nobody can tell which of the last entries were accepted.
+- A silent bus was taken for a silent server, so buses that kept dying began one page 126 times. A second ask now has to pass first, and does not restart the page. Pages also shrink while they keep failing.
+  That cured 8 of the 9 losses that an outside tester, a model, had found beside repeating faults.
+- Copying without a group made a new state: disks that hold entries but have recorded no era. Once all were like that, the group started again at position 0. A computer now counts the era of its last entry too.
 
 ## Results
 

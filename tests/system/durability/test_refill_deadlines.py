@@ -17,6 +17,7 @@ def simulate(kestrel, failures_of, tmp_path):
     def run(*arguments, judged=True):
         result = kestrel("run", *arguments, "--in-process", "--out", tmp_path / "run", status=None)
         failed = failures_of(result, tmp_path / "run")
+        assert all(check.startswith("timeliness/") for check in failed), failed
         assert not (judged and failed), result.stdout
         return summary_of(tmp_path / "run")
 

@@ -42,6 +42,7 @@ def nine(root):
 def losses(summary):
     durability = summary["promises"]["durability"]
     assert durability["verdict"] != "not judged"
+    assert summary["passed_limit"] or not durability["first"], durability  # no mark excuses that
     return [breach["what"] for breach in durability["first"]]
 
 
@@ -77,9 +78,6 @@ PAST_THE_LIMIT = pytest.mark.known_failure(
     "more than f disks are lost at once, and the last go too soon after the entries became scarce",
     "durability/hole",
     "durability/lost",
-    "recovery/rejoin-time",
-    "timeliness/accept-time",
-    *HELD_UP,
 )
 
 
@@ -168,6 +166,23 @@ def test_what_two_computers_miss_during_a_refill_goes_first(fly, nine):
     assert losses(fly(nine, faults + away)) == []
 
 
+@pytest.mark.parametrize(
+    "name", ["flickering-buses", "rebooting-computer", "slow-software", "new-disk-keeps-losing-its-links"]
+)
+def test_a_refill_gets_on_although_its_pages_keep_being_broken_off(drawn_losses, name):
+    assert drawn_losses(name) == []
+
+
+def test_disks_that_were_refilled_without_a_group_found_a_later_era(simulate, six, tmp_path):
+    """No disk has recorded an era by then, but two hold the first one's entries."""
+    faults = [
+        {"kind": "crash", "node": "fc-c", "at_ms": 200},
+        *swaps(300, 1300),
+        {"kind": "power_cycle", "at_ms": 2300, "for_ms": 20, "nodes": ["fc-c"], "disk": "empty"},
+    ]
+    simulate(six, write_scenario(tmp_path / "faults.toml", 2.6, faults))
+
+
 def test_a_page_outlives_a_power_cut_13_ms_later(drawn_losses):
     assert drawn_losses("unsynced-page") == []
 
@@ -187,6 +202,15 @@ def parts_of(kestrel, tmp_path, *arguments):
     run = kestrel("run", *arguments, "--in-process", "--trace", "--out", tmp_path / "run", status=None)
     lines = [line.split() for line in run.stdout.splitlines()]
     return [(float(line[0]) / 1000, line[5]) for line in lines if line[2:5:2] == ["a", "refill"]]
+
+
+def test_scarce_entries_have_a_new_sender_within_16_ms(kestrel, root, tmp_path):
+    """c2 dies at 429 ms while it sends. Its disk comes back empty, which makes those entries scarce."""
+    files = [root / f"tests/system/quick_swaps/paused-holder{end}.toml" for end in ("", ".swaps")]
+    parts = parts_of(kestrel, tmp_path, *files, "--seed", 2)
+    assert [sender for at, sender in parts if at < 429][-1] == "c2"
+    assert min(at for at, sender in parts if at > 429 and sender != "c2") < 445
+    assert losses(summary_of(tmp_path / "run")) == []
 
 
 def test_another_holder_goes_on_where_the_sender_died(kestrel, nine, tmp_path):

@@ -27,6 +27,23 @@ def test_a_lost_disk_beside_absent_holders_harms_nothing(harmed):
     assert harmed("attitude", swap("fc-a", 500), swap("fc-b", 500), crash("dh-a", 800)) == set()
 
 
+def test_computers_that_keep_restarting_with_their_disks_hold_back_no_telemetry(harmed):
+    """Each pair goes just after the last has rejoined, so no list of a disk stays true for long."""
+    turns = [
+        (63.436, 0.01, "fc-a fc-c"),
+        (96.763, 120, "dh-a dh-b"),
+        (258.309, 0.01, "fc-a fc-b"),
+        (306.816, 120, "dh-a fc-c"),
+        (481.734, 0.01, "dh-b fc-a"),
+        (529.36, 0.01, "fc-b dh-a"),
+        (584.359, 120, "dh-b fc-a"),
+    ]
+    faults = [crash(node, at, restart_after_ms=away) for at, away, pair in turns for node in pair.split()]
+    assert harmed("control", fault("flip", 10, bus="a", bit=-3, every_ms=5.4), *faults) <= {
+        "bulk"
+    }  # beyond the bound
+
+
 def test_what_the_absent_have_missed_is_copied_at_the_cost_of_the_slowest_class(harmed):
     away = [fault("link_down", 100, node=node, for_ms=500) for node in ("dh-a", "dh-b")]
     assert harmed("attitude", *away, swap("fc-a", 800)) == {"bulk"}
