@@ -27,7 +27,7 @@ The seeds are written out as files, so both builds play the same runs even if th
 
 ## One corpus
 
-The 185 stored runs now have one runner, which uses real processes and both checkers. Before, only 71 had that. It showed one input on which the checkers disagree,
+The stored runs, over 200, now have one runner, which uses real processes and both checkers. Before, only 71 had that. It showed one input on which the checkers disagree,
 and six that broke promises without a pin.
 
 Each input was meant to prove that it reaches its bug's branch. But most were found on the rounds core, whose branches are gone. So each names the rarest mechanisms that it takes

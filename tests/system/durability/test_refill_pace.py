@@ -4,8 +4,10 @@ import json
 import sys
 
 import pytest
+from inputs import files_of
 from known import HELD_UP, known_breach
 from runs import json_lines, summary_of
+
 
 COMPUTERS = ["fc-a", "fc-b", "fc-c", "dh-a", "dh-b"]
 
@@ -113,12 +115,9 @@ def test_four_disks_go_at_the_last_moment_of_a_short_refill(fly, root):
 
 
 @pytest.fixture
-def drawn_losses(simulate, root):
+def drawn_losses(simulate):
     """drawn_losses(NAME): of a vehicle and swaps that were drawn just inside Durability's limit."""
-    folder = root / "tests/system/quick_swaps"
-    return lambda name, *options: losses(
-        simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml", *options, judged=False)
-    )
+    return lambda name, *options: losses(simulate(*files_of(f"swaps-{name}"), *options, judged=False))
 
 
 @pytest.mark.parametrize(
@@ -139,9 +138,8 @@ def test_a_swap_in_a_refill_that_a_power_cycle_broke_off_pays_for_no_page_twice(
 
 
 @pytest.mark.parametrize("name", ["one-holder-left", "three-holders-left"])
-def test_one_swap_after_a_restart_costs_no_deadline(simulate, root, name):
-    folder = root / "tests/system/quick_swaps"
-    simulate(folder / f"{name}.toml", folder / f"{name}.swaps.toml")
+def test_one_swap_after_a_restart_costs_no_deadline(simulate, name):
+    simulate(*files_of(f"swaps-{name}"))
 
 
 @pytest.mark.parametrize("name", ["old-disk-flaps", "last-holder-flaps"])
@@ -187,9 +185,8 @@ def test_a_page_outlives_a_power_cut_13_ms_later(drawn_losses):
     assert drawn_losses("unsynced-page") == []
 
 
-def test_a_holder_takes_over_on_a_bus_that_is_never_idle(simulate, root):
-    scenario = root / "tests/system/quick_swaps/silent-asker.swaps.toml"
-    assert losses(simulate(root / "vehicles/sporadic.toml", scenario, judged=False)) == []
+def test_a_holder_takes_over_on_a_bus_that_is_never_idle(simulate):
+    assert losses(simulate(*files_of("swaps-silent-asker"), judged=False)) == []
 
 
 @pytest.mark.parametrize("seed", [1, 2, 4, 5, 6])
@@ -204,9 +201,9 @@ def parts_of(kestrel, tmp_path, *arguments):
     return [(float(line[0]) / 1000, line[5]) for line in lines if line[2:5:2] == ["a", "refill"]]
 
 
-def test_scarce_entries_have_a_new_sender_within_16_ms(kestrel, root, tmp_path):
+def test_scarce_entries_have_a_new_sender_within_16_ms(kestrel, tmp_path):
     """c2 dies at 429 ms while it sends. Its disk comes back empty, which makes those entries scarce."""
-    files = [root / f"tests/system/quick_swaps/paused-holder{end}.toml" for end in ("", ".swaps")]
+    files = files_of("swaps-paused-holder")
     parts = parts_of(kestrel, tmp_path, *files, "--seed", 2)
     assert [sender for at, sender in parts if at < 429][-1] == "c2"
     assert min(at for at, sender in parts if at > 429 and sender != "c2") < 445

@@ -12,6 +12,7 @@ from breaches import failures_in, pin
 from cases import to_toml
 from inputs import CORPUS, TESTS, files_of
 from judge import broken_by_summary, describe, judge_folder
+from known import known_breach
 from runs import json_lines
 
 
@@ -62,17 +63,26 @@ def test_each_input_has_one_entry():
     assert sorted(entry["folder"] for entry in CORPUS.values()) == folders
     for name, entry in CORPUS.items():
         assert (
-            {"reaches"} <= entry.keys() <= {"folder", "reaches", "aims", "turns", "seeds", "loses_data"}
+            {"reaches"}
+            <= entry.keys()
+            <= {"folder", "reaches", "aims", "turns", "seeds", "loses_data", "known_loss"}
         ), name
         has_timed_faults = "at_ms" in files_of(name)[1].read_text()
         assert entry["reaches"] or "aims" in entry or not has_timed_faults, f"{name} needs a path or an aim"
 
 
-@pytest.mark.parametrize("name", CORPUS)
+LOST = {"durability/lost"}
+KNOWN_LOSS = pytest.mark.known_failure("more than f disks are lost at once, and the refill is too slow")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=KNOWN_LOSS if "known_loss" in CORPUS[name] else ()) for name in CORPUS]
+)
 def test_it_comes_out_as_expected(name, result, expect_known):
-    bound_to_fail, failed = {"durability/lost"} if CORPUS[name].get("loses_data") else set(), result["checks"]
-    assert bound_to_fail <= failed.keys(), result["details"]
-    expect_known("case", {name: {check: failed[check] for check in failed.keys() - bound_to_fail}})
+    failed = result["checks"]
+    expect_known("case", {name: {check: failed[check] for check in failed.keys() - LOST}})
+    with known_breach():
+        assert failed.keys() & LOST == (LOST if "loses_data" in CORPUS[name] else set()), result["details"]
 
 
 @pytest.mark.may_be_known
