@@ -43,3 +43,16 @@ Limiting every batch after a failure was the first idea. The first good sync wou
 Its hashes moved to a temporary file. Memory grew by 14 KiB a second between 30 and 130 s with a week's retention, and by 16 without.
 Each folded block of 4,096 positions still keeps about 100 bytes twice, or some 30 MB a day on `six-nodes`.
 With a retention limit, the last 2¹⁹ positions of each era are never folded, so each restart of the group leaves up to 8 MiB in that file.
+
+## Counters and limits
+
+These were found by reading, and none had shown in a run.
+
+| what | fix | test |
+| --- | --- | --- |
+| A paced run that fell ever further behind kept a map node for each 0.1 ms of lag. | Bins widen past 0.1 s, to at most 0.2%. The worst lag stays exact. | `Lags.ThatGrowForADayTakeLittleRoom` |
+| Files refused times over 11.6 days, past which a double lacks nanoseconds. | A scenario's times and the retention time may be three years, in whole microseconds. Periods and deadlines keep the old limit, since the analysis multiplies them. | `ScenarioFile.TimesOfYearsAreReadAndWrittenToTheMicrosecond` |
+| A stream's message number wrapped at 2³². | The record and the checker have 64 bits. The record already stored 64-bit differences, so its format is the same. The stack only compares numbers for equality, so it and the programs keep 32 bits, and no signature changes. | `Record.GivesBackMessageNumbersPast32Bits`, `MessageNumber.MayPass32BitsWhileAnEarlierMessageIsOpen`, `MessageNumbers.GoOnPastEachWrapWithOutcomesFromBeforeIt` |
+| A node's 65,536th launch got the serial 0, which means that no launcher started it. | It skips 0. | None |
+
+No test runs a whole vehicle across the wrap of a message number.

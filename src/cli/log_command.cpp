@@ -46,7 +46,7 @@ class Accepted final : public record::Observer {
 
  private:
   record::Position spared_;
-  std::map<std::tuple<StreamId, std::uint32_t, std::uint32_t>, record::HistoryEntry> open_;
+  std::map<std::tuple<StreamId, std::uint32_t, std::uint64_t>, record::HistoryEntry> open_;
 };
 
 class LogCommand final : public Command {

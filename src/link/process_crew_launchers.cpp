@@ -66,7 +66,7 @@ NodeSet ProcessCrew::ask_launchers(NodeSet nodes) {
     for_each_node(nodes & launcher->nodes & ~asked, [&](NodeId node) {
       if (!contains(launcher->children, node)) have_killed(node);  // two lives must never share a disk
       disown(node);
-      const auto serial = static_cast<std::uint16_t>(launches_[node].serial + 1);
+      const auto serial = static_cast<std::uint16_t>(launches_[node].serial % UINT16_MAX + 1);  // never 0
       launches_[node] = {.serial = serial, .spent = {}};
       launcher->children |= only(node);
       launcher->tell({Notice::Kind::start, node, serial});

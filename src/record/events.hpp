@@ -57,7 +57,7 @@ struct Event {
   Position position = 0;  // accept
   can::Bytes data{};      // submit; zero past `size`
   std::uint32_t life = 1;
-  std::uint32_t n = 0;  // all but excluded: the message's number in its stream, from 0 in each life
+  std::uint64_t n = 0;  // all but excluded: the message's number in its stream, from 0 in each life
   StreamId stream = 0;  // all but excluded
   NodeId node = 0;
   EventKind kind = EventKind::submit;

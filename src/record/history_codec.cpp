@@ -64,9 +64,10 @@ void HistoryCodec::code_event(Io& io, Event& event) {
   io.near(Column::node, event.life, lives_[event.node]);
   lives_[event.node] = event.life;
 
+  // The guess has 32 bits, as the number once had, so that every stored record reads as it was written.
   std::uint32_t& next = event.kind == EventKind::submit ? stream.next_submit : stream.next_outcome;
   io.near(Column::number, event.n, next);
-  next = event.n + 1;
+  next = static_cast<std::uint32_t>(event.n + 1);
   if (event.kind == EventKind::submit) {
     io.near(Column::node, event.size, stream.size);
     code_data(io, event.data, event.size);

@@ -172,7 +172,7 @@ class Parser {
                 .kind = kind};
     if (kind == EventKind::excluded) return event;
     event.stream = stream_of(line);
-    event.n = line.count<std::uint32_t>("n");
+    event.n = line.count<std::uint64_t>("n");
     if (kind == EventKind::submit) read_payload(line, event);
     if (kind == EventKind::refuse) event.reason = line.choice<Refusal>("reason", kRefusalNames);
     if (kind == EventKind::accept) {

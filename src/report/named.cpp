@@ -26,7 +26,7 @@ Named parse_one(std::string_view name, const vehicle::Vehicle& vehicle) {
   if (front.ends_with(' ') && !stream_named(front, vehicle)) front.remove_suffix(1);
   const auto stream = stream_named(front, vehicle);
   if (!stream) throw InputError(fmt::format("--why: the vehicle has no stream {:?}", front));
-  std::uint32_t n = 0;
+  std::uint64_t n = 0;
   const char* end = name.data() + name.size();
   if (const auto parsed = std::from_chars(name.data() + mark + 1, end, n);
       parsed.ec != std::errc{} || parsed.ptr != end)

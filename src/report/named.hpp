@@ -10,7 +10,7 @@ namespace kestrel::report {
 
 struct Named {
   StreamId stream = 0;
-  std::optional<std::uint32_t> n;
+  std::optional<std::uint64_t> n;
 };
 
 // Both throw vehicle::InputError if there is no such message.

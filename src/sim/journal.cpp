@@ -28,7 +28,7 @@ Journal::Journal(const std::filesystem::path& folder, std::string part, const Jo
 
 void Journal::add(const Intrusion& intrusion) {
   vehicle::Fault fault = intrusion.fault;
-  const Nanos at = std::exchange(fault.at, {});  // which may be later than a scenario can say
+  const Nanos at = std::exchange(fault.at, {});  // which may be too late for a scenario to say exactly
   nlohmann::ordered_json line{{"at_ns", at.count()}, {"fault", vehicle::to_toml(fault, vehicle_)}};
   if (intrusion.mishap_in_life) line["real_in_life"] = *intrusion.mishap_in_life;
   append(std::move(line), true);

@@ -167,19 +167,19 @@ Fault read_fault(const TomlTable& table, const Vehicle& vehicle) {
   named.allow_only(allowed);
   named.require(grammar.required);
 
-  fault.at = table.time("at_ms", 1ms).value_or(0ns);
+  fault.at = table.long_time("at_ms", 1ms).value_or(0ns);
   if (table.flag("at_power_on").value_or(false)) {
     if (table.find("at_ms") != nullptr) table.fail("at_ms", "give either at_ms or at_power_on");
     fault.at = kAtPowerOn;
   }
-  fault.every = table.time("every_ms", 1ms, 10us);
-  fault.length = table.time("for_ms", 1ms);
+  fault.every = table.long_time("every_ms", 1ms, 10us);
+  fault.length = table.long_time("for_ms", 1ms);
   fault.node = read_node(table, vehicle);
   fault.bus = read_choice(table, "bus", kBusChoiceNames, fault.bus);
   if (!grammar.node_list.empty()) read_node_list(fault, table, grammar.node_list, vehicle);
   if (table.find("class") != nullptr) fault.class_index = class_named(vehicle, table);
   fault.skip = table.integer("skip", 0, 1'000'000).value_or(0);
-  fault.restart_after = table.time("restart_after_ms", 1ms);
+  fault.restart_after = table.long_time("restart_after_ms", 1ms);
   fault.mid_frame = table.flag("mid_frame").value_or(false);
   fault.disk = read_choice(table, "disk", kDiskFateNames, fault.disk);
   fault.stuck = read_choice(table, "stuck", kStuckNames, fault.stuck);
@@ -263,7 +263,7 @@ Scenario parse_scenario(std::string_view text, const Vehicle& vehicle, std::stri
   const TomlTable root(document, "a scenario file");
   root.allow_only({"duration_s", "seed", "payload", "fault", "force"});
   Scenario scenario;
-  scenario.duration = root.time("duration_s", 1s, 1us).value_or(scenario.duration);
+  scenario.duration = root.long_time("duration_s", 1s, 1us).value_or(scenario.duration);
   scenario.seed = root.integer<std::int64_t>("seed", 0, INT64_MAX).value_or(scenario.seed);
   scenario.payload = read_choice(root, "payload", kPayloadNames, scenario.payload);
   for (const TomlTable& table : root.tables("fault")) scenario.faults.push_back(read_fault(table, vehicle));

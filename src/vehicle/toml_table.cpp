@@ -13,6 +13,8 @@ namespace {
 
 // About 11 days: short enough that a double holds every nanosecond.
 constexpr Nanos kLongestTime = std::chrono::seconds(1'000'000);
+// About three years, of which it holds every microsecond.
+constexpr Nanos kLongestRun = std::chrono::seconds(100'000'000);
 // toml++ recurses once for each part of a dotted key, without a limit of its own, in each of up to 256
 // nested values.
 constexpr int kMostKeyParts = 16;
@@ -155,6 +157,13 @@ std::optional<Nanos> TomlTable::time(std::string_view key, Nanos unit, Nanos lea
   const auto value = number(key, in_units(least, unit), in_units(kLongestTime, unit));
   if (!value) return std::nullopt;
   return Nanos{std::llround(*value * static_cast<double>(unit.count()))};
+}
+
+// Rounded to what a double holds, so that it is the same once it has been written and read again.
+std::optional<Nanos> TomlTable::long_time(std::string_view key, Nanos unit, Nanos least) const {
+  const auto value = number(key, in_units(least, unit), in_units(kLongestRun, unit));
+  if (!value || *value <= in_units(kLongestTime, unit)) return time(key, unit, least);
+  return std::chrono::microseconds(std::llround(*value * in_units(unit, std::chrono::microseconds(1))));
 }
 
 std::optional<std::size_t> TomlTable::choice(std::string_view key,

@@ -42,6 +42,8 @@ class TomlTable {
     return value ? std::optional<Integer>(*value) : std::nullopt;
   }
   [[nodiscard]] std::optional<Nanos> time(std::string_view key, Nanos unit, Nanos least = {}) const;
+  // The same, for one that may be as long as a run.
+  [[nodiscard]] std::optional<Nanos> long_time(std::string_view key, Nanos unit, Nanos least = {}) const;
   // The index of the value in `names`.
   [[nodiscard]] std::optional<std::size_t> choice(std::string_view key,
                                                   std::span<const std::string_view> names) const;

@@ -67,7 +67,7 @@ struct CheckContext {
   Scarcity scarcity;
   LoadMeter load;
   std::array<std::uint32_t, kMaxNodes> lives{};
-  std::vector<std::pair<StreamId, std::uint32_t>> watched;
+  std::vector<std::pair<StreamId, std::uint64_t>> watched;
   Verdict verdict;
   // Until then, the record is of a release that had a controller on each bus, and other rules for who is
   // correct.

@@ -29,7 +29,7 @@ Checker::Checker(const record::RunInfo& info) {
 
 Checker::~Checker() = default;
 
-void Checker::watch(StreamId stream, std::uint32_t n) { readings_.front()->watch(stream, n); }
+void Checker::watch(StreamId stream, std::uint64_t n) { readings_.front()->watch(stream, n); }
 
 void Checker::tell_of_scarcity(const Scarcity::Listener& listener) {
   for (const auto& reading : readings_) reading->tell_of_scarcity(listener);

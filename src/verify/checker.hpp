@@ -23,7 +23,7 @@ class Checker final : public record::Observer {
   ~Checker() override;
 
   // Asks for Verdict::watched to have message `n` of this stream, of every life. Call before the first event.
-  void watch(StreamId stream, std::uint32_t n);
+  void watch(StreamId stream, std::uint64_t n);
   // For the record, until finish().
   void tell_of_scarcity(const Scarcity::Listener& listener);
 

@@ -12,7 +12,7 @@ namespace kestrel::verify {
 struct TimedMessage {
   Nanos submitted{};
   Nanos latency{};
-  std::uint32_t n = 0;
+  std::uint64_t n = 0;
   StreamId stream = 0;
 };
 

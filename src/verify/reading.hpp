@@ -20,7 +20,7 @@ class Reading {
   // This reading keeps the segment of bus a, and the new one that of bus b.
   std::unique_ptr<Reading> fork();
 
-  void watch(StreamId stream, std::uint32_t n) { context_.watched.emplace_back(stream, n); }
+  void watch(StreamId stream, std::uint64_t n) { context_.watched.emplace_back(stream, n); }
   void tell_of_scarcity(Scarcity::Listener listener) { context_.scarcity.listener = std::move(listener); }
   void on_part(const record::Part& part);
   void on_life(NodeId node, std::uint32_t life);

@@ -23,7 +23,7 @@ struct Slot {
   Nanos accepted_at = kNever;
   NodeSet on_time = 0;
   std::uint32_t life = 0;
-  std::uint32_t n = 0;
+  std::uint64_t n = 0;
 
   [[nodiscard]] bool filled() const { return first_node != kNoNode; }
 };

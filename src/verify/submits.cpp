@@ -31,8 +31,10 @@ std::string Submits::line(const Message& message) const {
 void Submits::on_submit(const record::Event& event) {
   ++context_->verdict.tally.submitted;
   Stream& stream = streams_[event.stream];
-  const std::uint32_t expected = event.life == stream.life ? stream.next_n : 0;
-  if (event.n != expected || event.node != context_->vehicle.streams[event.stream].sender) {
+  const std::uint64_t expected = event.life == stream.life ? stream.next_n : 0;
+  // In records of 0.5.0 and earlier, the number wraps at 32 bits.
+  const bool follows = event.n == expected || (event.n == 0 && expected == std::uint64_t{1} << 32);
+  if (!follows || event.node != context_->vehicle.streams[event.stream].sender) {
     context_->breach(Promise::order, "submit-number", event.at, [&]() -> CheckContext::Description {
       return {fmt::format("the stream's next submit should be #{}, by its own sender", expected),
               context_->line(event)};
@@ -52,7 +54,7 @@ void Submits::on_submit(const record::Event& event) {
                              .of_member = context_->situation.member_since(event.node).has_value()});
 }
 
-Message* Submits::find(StreamId stream, std::uint32_t life, std::uint32_t n) {
+Message* Submits::find(StreamId stream, std::uint32_t life, std::uint64_t n) {
   std::vector<Message>& messages = of_stream(stream);
   const auto key = [](const Message& message) { return std::pair(message.life, message.n); };
   // Recent messages have no gaps between them.

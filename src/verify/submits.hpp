@@ -16,7 +16,7 @@ struct Message {
   can::Bytes data{};
   record::Position position = 0;  // where it was delivered or accepted, whichever came first
   std::uint32_t life = 0;
-  std::uint32_t n = 0;
+  std::uint64_t n = 0;
   StreamId stream = 0;
   std::uint8_t size = 0;
   bool of_member = false;  // its sender had delivered its joining view
@@ -52,7 +52,7 @@ class Submits {
   [[nodiscard]] Nanos oldest_open() const;
   // In submit order.
   std::vector<Message>& of_stream(StreamId stream) { return streams_[stream].messages; }
-  Message* find(StreamId stream, std::uint32_t life, std::uint32_t n);
+  Message* find(StreamId stream, std::uint32_t life, std::uint64_t n);
   // "imu-a.rate #12".
   [[nodiscard]] std::string name(const Message& message) const;
   [[nodiscard]] std::string line(const Message& message) const;
@@ -62,7 +62,7 @@ class Submits {
     std::vector<Message> messages;
     Nanos crashed_at = kLongAgo;
     std::uint32_t life = 0;
-    std::uint32_t next_n = 0;
+    std::uint64_t next_n = 0;
   };
 
   void end_lives(NodeSet nodes, Nanos crashed_at);

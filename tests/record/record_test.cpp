@@ -256,6 +256,26 @@ TEST_F(Record, GivesBackLongMessagesThatAreDeliveredChunksAfterTheirSubmits) {
   EXPECT_NE(lines.text.find(R"("data":")" + std::string(2 * 255, 'f') + '"'), std::string::npos);
 }
 
+TEST_F(Record, GivesBackMessageNumbersPast32Bits) {
+  {
+    Writer writer(folder_, info_);
+    Sequencer sink({&writer});
+    std::uint64_t n = (std::uint64_t{1} << 32) - 100;
+    for (Nanos at = 0ms; at < 2s; at += 10ms, ++n) {
+      for (const Event& event :
+           {Event{.at = at, .n = n}, {.at = at, .n = n - 5, .kind = EventKind::accept}}) {
+        truth_.on_event(event);
+        sink.add(event);
+      }
+      sink.watermark(at);
+    }
+    sink.finish({2s, 2s, 1.5, {}, {}});
+  }
+  const Lines lines = read();
+  EXPECT_TRUE(lines.by_node == truth_.by_node);
+  EXPECT_NE(lines.text.find(R"("n":4294967395)"), std::string::npos);
+}
+
 TEST_F(Record, GivesBackEveryNodesOwnLinesAndEveryAttempt) {
   record(1500ms);
   const Lines lines = read();

@@ -151,6 +151,20 @@ TEST(ScenarioFile, ReadsAndWritesTheShippedScenarios) {
   EXPECT_EQ(mission.faults[6].length, 3s);
 }
 
+TEST(ScenarioFile, TimesOfYearsAreReadAndWrittenToTheMicrosecond) {
+  const Vehicle vehicle = parse_vehicle(kSmall + "[hardware]\ndisk_retention_s = 2_592_000\n");
+  EXPECT_EQ(vehicle.hardware.disk_retention, 30 * 24h);
+  Scenario scenario = parse_scenario("duration_s = 31_536_000\n[[fault]]\nkind = 'power_cycle'", vehicle);
+  EXPECT_EQ(scenario.duration, 365 * 24h);
+  for (Nanos time = 999'999s; time < 100'000'000s; time += 98'765'432'109us) {
+    Fault& fault = scenario.faults.at(0);
+    fault.every = fault.length = fault.at = scenario.duration = time;
+    ASSERT_EQ(parse_scenario(to_toml(scenario, vehicle), vehicle), scenario);
+  }
+  EXPECT_THAT([&] { parse_scenario("duration_s = 2e8", vehicle); },
+              ThrowsMessage<InputError>(HasSubstr("to 100000000")));
+}
+
 TEST(ScenarioFile, ErrorsNameTheLineAndCause) {
   const Vehicle vehicle = parse_vehicle(kSmall);
   const std::vector<std::array<std::string_view, 2>> cases{

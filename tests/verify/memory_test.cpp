@@ -39,6 +39,23 @@ TEST_F(LongDeadline, BlamesNoNodeThatWasDead) {
   EXPECT_THAT(breaches(), IsEmpty());
 }
 
+using MessageNumber = StoryTest;
+
+// The only breach is the jump that takes the stream there.
+TEST_F(MessageNumber, MayPass32BitsWhileAnEarlierMessageIsOpen) {
+  const record::Event open = submit(kRate);
+  const Position position = order(open);
+  wait(10ms);
+  traffic(2s);
+  outcome(open, EventKind::accept, position);
+  const auto without_the_jump = breaches();
+  for (record::Event& event : events) event.n += (std::uint64_t{1} << 32) - 5;
+  auto found = breaches();
+  EXPECT_EQ(found.erase("order/submit-number"), 1);
+  EXPECT_EQ(found, without_the_jump);
+  EXPECT_EQ(judge()[Promise::order].breaches, 1);
+}
+
 using Disks = StoryTest;
 
 TEST_F(Disks, ThatHoldOnlyPartOfABlockAreStillCompared) {
