@@ -38,6 +38,16 @@ Most of the rest is the 64 KiB by which a segment's file is grown for each attem
 
 Limiting every batch after a failure was the first idea. The first good sync would then save only part of the backlog, while the stack takes it to have saved all.
 
+Bounding the backlog has a price, since what was in memory had been a spare copy. In these runs of `six-nodes`, which has f = 1, `fc-c`'s syncs fail from 1 s to 61 s.
+
+| what follows | unbounded | bounded at about 40 s |
+| --- | --- | --- |
+| `fc-a` crashes at 61.01 s. | no refusal | no refusal |
+| `fc-a`'s disk is replaced at 61.1 s. | no refusal | The forgotten entries are scarce, and 75,837 messages give way and are refused. Every promise holds. |
+| Both other disks are replaced, at 62 and 64 s, which is past the stated limits. | nothing is lost | 102,983 accepted messages are lost |
+
+Any bound has that price after a long enough failure. Each further minute of `kLongestBacklog` would cost 10 MB.
+
 ## The checker
 
 Its hashes moved to a temporary file. Memory grew by 14 KiB a second between 30 and 130 s with a week's retention, and by 16 without.
@@ -56,3 +66,8 @@ These were found by reading, and none had shown in a run.
 | A node's 65,536th launch got the serial 0, which means that no launcher started it. | It skips 0. | None |
 
 No test runs a whole vehicle across the wrap of a message number.
+
+## An hour under faults
+
+`six-nodes` ran for 3,600 s with 2,400 s of retention, 17 power cycles, a crash of the leader every 97 s, and a minute of `sync_fail`. It peaked at 37 MB, and its disks ended with about 146 segments.
+Every promise held except Timeliness, which first broke when the leader crashed during that minute. A short run of those two faults breaks it in just the same way without these changes: an accept waits for a computer that has been away.
