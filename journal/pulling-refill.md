@@ -65,6 +65,8 @@ in 87 of 146 plans. Dropping only the accounts lost 73 of 374, against 31.
 - A silent bus was taken for a silent server, so buses that kept dying began one page 126 times. A second ask now has to pass first, and does not restart the page. Pages also shrink while they keep failing.
   That cured 8 of the 9 losses that an outside tester, a model, had found beside repeating faults.
 - Copying without a group made a new state: disks that hold entries but have recorded no era. Once all were like that, the group started again at position 0. A computer now counts the era of its last entry too.
+- Data at first yielded only once the new disk could ask. Beside a flapping node its snapshot and its round then came too late. Now the holders have data yield as soon as they hear the notice,
+  and all of it if the refill still starves. Together those took the full plans that lose data from 5 of 498 to 2.
 
 ## Results
 
