@@ -259,3 +259,17 @@ These lines of `tests/known_failures.toml` are new or worse. The counts are the 
 | `a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time` | | | **Gentler.** Its slowest judged message takes 388 ms, where it took 26, and its swaps follow the measured spare capacity. |
 | `refill.never-on-three-disks` | | | Slightly gentler. Its pin now also has telemetry at 201 ms and bulk at 357 ms. |
 | `campaign.seed-104`, `campaign.seed-140`, `a_vehicle_at_72_percent…` and smaller moves | | | Some figures rose and others fell, and two other seeds now pass. None was traced. |
+
+The same model then read what landed up to 8cc6aeee. The refusals above were within 3% of those figures at 00cb7cd8.
+
+| test | ruling |
+| --- | --- |
+| `restart-on-a-slow-bus` | **Cured,** on all 60 seeds, and its pins are gone. |
+| `a_vehicle_of_only_urgent_and_prompt_messages_refills_in_time` | Its slowest message is back to 38 ms. |
+| `test_scarce_entries_have_a_new_sender_within_16_ms` | **Restored,** with the old input, seed and limit. The limit on frames that are sent twice is now only in `test_another_holder_goes_on…`. |
+| The mark for losses in `test_refill_pace` | Stricter. It excuses fewer checks, and no loss inside the limits. |
+| The drawn swaps in the corpus | Stricter. The inputs are equal, and now meet both checkers. The four with `known_loss` were expected failures already. |
+| `Veto.AFrameThatIsReadAsAnothers…` | Stricter for quiet senders, with 20 hits in place of 5. It no longer tries the frame that goes next on the bus. |
+| `bugs.toml`, `circuit_bench.cpp`, `tests/wire`, `test_a_job_outlives_its_submitter…` | As strict or stricter for what 0.5.0 tested. |
+| `harsh.flickering-links-1` | As strict. 0.5.0 had the same pin. |
+| `harsh.stalled-leaders-10` | **Gentler.** This seed passed on 0.5.0, and now has a needless `unknown`. It was not traced, and too few seeds were run to compare the rates. |

@@ -28,7 +28,7 @@ struct Workforce {
 };
 
 // A program that lacks a library on one of the pool's machines would be blamed for failing there. So each
-// compares what start_programs() gives with the nodes that failed for the submitter.
+// compares what start_programs() gives with the nodes that failed for the submitter, and how.
 std::vector<std::string> nodes_in(const std::map<std::string, std::string>& failures);
 void require_submitters_start(const std::map<std::string, std::string>& failures,
                               const std::vector<std::string>& expected);

@@ -124,6 +124,18 @@ def test_machines_that_cannot_run_a_job_say_why_and_leave_it_to_the_others(make_
     rig.expect_one_machines_results(rig.submit(name="second"))
 
 
+def test_a_program_that_fails_everywhere_is_not_blamed_for_a_missing_library(make_pool, tmp_path):
+    pool = make_pool()
+    rig = Rig(pool, 4)
+    with (rig.folder / "tank.py").open("a") as program:
+        program.write("os._exit(3)\n")
+    pool.servers[0].start(PYTHONPATH=str(tmp_path))
+    (tmp_path / "kestrel.py").write_text("import a_missing_library")
+    submit = rig.submit()
+    submit.wait(2)
+    assert "It does not on the submitter's machine" in submit.output() and not items_done(rig.out)
+
+
 def test_a_full_disk_costs_no_result_and_fails_no_run(make_pool, tmp_path):
     alone = ["unshare", "--user", "--map-root-user", "--mount"]
     if subprocess.run([*alone, "mount", "-t", "tmpfs", "small", tmp_path], capture_output=True).returncode:
