@@ -40,16 +40,16 @@ bool belongs_to_system(const fs::path& program) {
   return real.starts_with("/bin/") || (real.starts_with("/usr/") && !real.starts_with("/usr/local/"));
 }
 
-void add_folder(Paths& paths, const fs::path& folder) {
-  for (fs::recursive_directory_iterator entry(folder), end; entry != end && paths.size() <= kMostFiles;
-       ++entry) {
-    const std::string name = entry->path().filename();
+// Adds its folders too, which may be empty. It follows links, but not in a circle.
+void add_folder(Paths& paths, const fs::path& folder, Paths above = {}) {
+  if (paths.size() > kMostFiles || !above.insert(fs::canonical(folder)).second) return;
+  paths.insert(folder);
+  for (const fs::path& path : fs::directory_iterator(folder)) {
+    const std::string name = path.filename();
     // These change while the job runs, and would make the same command another job.
-    if (name.starts_with('.') || name == "__pycache__" || shard::is_claimed(*entry)) {
-      entry.disable_recursion_pending();
-    } else if (is_file(*entry)) {
-      paths.insert(*entry);
-    }
+    if (name.starts_with('.') || name == "__pycache__" || shard::is_claimed(path)) continue;
+    if (is_file(path)) paths.insert(path);
+    if (std::error_code unreadable; fs::is_directory(path, unreadable)) add_folder(paths, path, above);
   }
 }
 
@@ -103,6 +103,11 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
     }
     std::ranges::copy_if(std::span(words).subspan(1), std::inserter(paths, paths.end()), is_file);
   }
+  // A program that is reached by a link looks for its modules beside the link's target.
+  std::map<std::string, std::string> links;
+  for (const fs::path& path : Paths(paths)) {
+    if (fs::is_symlink(path)) paths.insert(links[name_of(path)] = fs::canonical(path));
+  }
   for (const fs::path& path : Paths(paths)) {
     if (path.extension() == ".py") add_modules(paths, path);
   }
@@ -117,16 +122,22 @@ void add_files(Job& job, const vehicle::Programs& programs, std::span<const std:
   }
   std::map<std::string, fs::path> by_name;
   std::uint64_t total = 0;
-  for (const fs::path& path : paths)
-    total += by_name.emplace(name_of(path), path).second ? fs::file_size(path) : 0;
+  job.folders = {fs::current_path()};
+  for (const fs::path& path : paths) {
+    if (fs::is_directory(path)) {
+      job.folders.push_back(name_of(path));
+    } else if (by_name.emplace(name_of(path), path).second) {
+      total += fs::file_size(path);
+    }
+  }
   if (total > kMostBytes || paths.size() > kMostFiles)
     throw InputError(fmt::format(
         "a job can take {} files and 1 GiB to the pool; install the rest on its machines", kMostFiles));
   for (const auto& [name, path] : by_name) {
     const std::string bytes = read_bytes(path);
-    job.files.push_back({name, sha256_of(bytes), bytes.size(), ::access(path.c_str(), X_OK) == 0});
+    job.files.push_back(
+        {name, sha256_of(bytes), bytes.size(), ::access(path.c_str(), X_OK) == 0, links[name]});
   }
-  job.folders = {fs::current_path()};
   // A path may lead through a folder that has none of the files, and back.
   for (const fs::path& path : paths) {
     for (fs::path so_far; const fs::path& step : fs::absolute(path)) {

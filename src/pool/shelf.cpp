@@ -30,6 +30,13 @@ fs::path beneath(const fs::path& folder, const fs::path& path) {
   return folder / path.lexically_normal();
 }
 
+// Unlike JSON, it carries file names that are not UTF-8.
+std::string cbor_of(const Json& value) {
+  std::string bytes;
+  Json::to_cbor(value, bytes);
+  return bytes;
+}
+
 std::string ask_keeper(Connection& connection, const RemoteFolder& folder, Json request) {
   request["folder"] = folder.path;
   std::string answer;
@@ -37,13 +44,26 @@ std::string ask_keeper(Connection& connection, const RemoteFolder& folder, Json 
   for (const Clock::time_point end = Clock::now() + 6s; answer.empty();
        std::this_thread::sleep_for(answer.empty() ? 200ms : 0ms)) {
     if (Clock::now() > end) throw Unavailable(fmt::format("{} does not answer", folder.machine));
-    attempt([&] { answer = connection.request(shelf_subject(folder.machine), text_of(request)); });
+    attempt([&] { answer = connection.request(shelf_subject(folder.machine), cbor_of(request)); });
   }
   if (answer[0] != kGranted) throw Unavailable(fmt::format("{}: {}", folder.machine, answer.substr(1)));
   return answer.erase(0, 1);
 }
 
 }  // namespace
+
+std::uint64_t shelve(const fs::path& folder, const fs::path& place) {
+  fs::create_directories(place.parent_path());
+  fs::rename(folder, place);
+  std::uint64_t bytes = 0;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(place)) {
+    if (entry.is_regular_file()) bytes += entry.file_size();
+    if (!entry.is_symlink() && !entry.is_other()) vehicle::sync_to_disk(entry);
+  }
+  for (const fs::path& above : {place, place.parent_path(), place.parent_path().parent_path()})
+    vehicle::sync_to_disk(above);
+  return bytes;
+}
 
 ShelfKeeper::ShelfKeeper(Connection& connection, const std::string& machine, fs::path folder)
     : connection_(connection),
@@ -55,7 +75,7 @@ void ShelfKeeper::answer_one(std::chrono::milliseconds patience) {
   if (!request) return;
   std::string text;
   try {
-    text = kGranted + answer(Json::parse(request->text()));
+    text = kGranted + answer(Json::from_cbor(request->text()));
   } catch (const std::exception& error) {
     text = kDenied + std::string(error.what());
   }
@@ -82,11 +102,11 @@ std::string ShelfKeeper::answer(const Json& request) const {
     if (std::error_code gone; entry.is_regular_file(gone))
       sizes[entry.path().lexically_relative(folder).string()] = entry.file_size(gone);
   }
-  return text_of(sizes);
+  return cbor_of(sizes);
 }
 
 std::map<std::string, std::uint64_t> list_files(Connection& connection, const RemoteFolder& from) {
-  return Json::parse(ask_keeper(connection, from, {}));
+  return Json::from_cbor(ask_keeper(connection, from, {}));
 }
 
 void fetch_file(Connection& connection, const RemoteFolder& from, const std::string& file,

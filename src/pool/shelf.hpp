@@ -15,6 +15,9 @@ struct RemoteFolder {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RemoteFolder, machine, path)
 
+// Moves a task's folder to its place on the shelf. Returns its files' bytes, once they are on the disk.
+std::uint64_t shelve(const std::filesystem::path& folder, const std::filesystem::path& place);
+
 // The worker's side.
 class ShelfKeeper {
  public:

@@ -70,6 +70,7 @@ struct RunOptions {
   // return false.
   struct {
     Tap tap;
+    std::function<void(const record::Event&)> on_event;
     std::function<bool(Simulation&)> visit;
   } escort;
   link::WallClock::time_point began = link::WallClock::now();

@@ -16,8 +16,17 @@ void Escort::tap(const record::Attempt& attempt) {
   digest_ = XXH3_64bits_withSeed(attempt.frame.data.data(), attempt.frame.size(), digest_);
 }
 
+void Escort::note(const record::Event& event) {
+  const std::array<std::int64_t, 4> fields{event.at.count(), event.node, event.stream,
+                                           static_cast<int>(event.kind)};
+  event_digests_[std::chrono::ceil<Tenths>(event.at)] += XXH3_64bits(fields.data(), sizeof fields);
+}
+
 bool Escort::visit(sim::Simulation& simulation) {
   constexpr auto kNewsPeriod = 100ms;
+  // Nodes may report events late and in any order, which is no part of the history.
+  while (!event_digests_.empty() && event_digests_.begin()->first + 500ms <= simulation.elapsed())
+    digest_ += event_digests_.extract(event_digests_.begin()).mapped();
   const Checkpoint here{simulation.elapsed().count(), news_.applied, digest_};
   // No other copy could reach a checkpoint that comes after a disturbance.
   const bool sound = !may_be_disturbed(simulation);

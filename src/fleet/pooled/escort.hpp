@@ -34,6 +34,7 @@ class Escort {
       : channel_(channel), vehicle_(vehicle), bears_disturbance_(bears_disturbance) {}
 
   void tap(const record::Attempt& attempt);
+  void note(const record::Event& event);
   // Returns whether the vehicle is to keep to the wall clock.
   bool visit(sim::Simulation& simulation);
 
@@ -52,6 +53,8 @@ class Escort {
   Orders orders_;
   News news_;
   std::uint64_t digest_ = 0;
+  using Tenths = std::chrono::duration<std::int64_t, std::deci>;
+  std::map<Tenths, std::uint64_t> event_digests_;  // by time, until they join `digest_`
   std::map<std::int64_t, Checkpoint> to_compare_;  // by time
   std::string last_effect_;
   std::size_t intrusions_explained_ = 0;

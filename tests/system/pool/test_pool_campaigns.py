@@ -248,3 +248,22 @@ def test_bad_usage_is_refused_with_its_cause(make_pool, tmp_path):
     assert "holds other files" in refusal(*join, tmp_path)
     assert "takes no --shard" in refusal("campaign", "--pool", "--shard", "1/2")
     assert "has no machine to run this job" in refusal("campaign", "--pool", "--pool-wait", 0)
+
+
+def test_links_and_empty_folders_travel_and_a_file_left_behind_is_not_blamed_on_the_program(make_pool):
+    pool = make_pool()
+    pool.servers[0].start(cores=2)
+    rig = Rig(pool, 4)
+    for folder in "real", "common", "extra/logs":
+        (rig.folder / folder).mkdir(parents=True)
+    for name in "tank.py", "limits.py":
+        (rig.folder / name).rename(rig.folder / "real" / name)
+    (rig.folder / "common/gains").touch()
+    for link, target in ("tank.py", "real/tank.py"), ("extra/tables", "../common"), ("extra/circle", "."):
+        (rig.folder / link).symlink_to(target)
+    for seed in range(1, 5):
+        rig.have(seed, "open('extra/tables/gains'); open('extra/logs/today', 'w')")
+    submit = rig.submit()
+    submit.wait(2)
+    assert "give it to --send" in submit.output() and not (rig.out / "summary.json").exists()
+    rig.expect_one_machines_results(rig.submit("--send", "extra", name="second"))

@@ -237,3 +237,51 @@ def test_such_a_vehicle_is_lost_even_if_the_pool_forgets_how_far_it_had_come(mak
     machine.start()
     fleet.command.wait(2)
     assert "vehicle-001: LOST" in fleet.command.output()
+
+
+def fly_unfollowed(pool, payload):
+    """Gives a fleet whose vehicle has ended with no command to collect it, and the machine that has it."""
+    pool.servers[0].start(cores=0)
+    machine = pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1, payload=payload)
+    fleet.await_roll(is_flying)
+    fleet.command.kill()
+    fleet.slow.unlink()
+    fleet.await_roll(lambda vehicle: vehicle["state"] == "finished")
+    return fleet, machine
+
+
+def test_a_vehicle_that_ended_with_a_failure_does_not_pass_by_losing_its_folder(make_pool):
+    pool = make_pool()
+    payload = "bytes(4 // (self.ticks < 7900 or os.environ.get('MACHINE') != 'm1'))"
+    fleet, machine = fly_unfollowed(pool, payload)
+    machine.die()
+    pool.add_machine().start()
+    command = pool.submit(*fleet.arguments, name="second")
+    command.wait(1)
+    assert "vehicle-001: LOST" in command.output()
+
+
+def test_a_folder_arrives_whole_although_its_machine_has_torn_it_and_a_name_is_not_utf8(make_pool):
+    pool = make_pool()
+    name = os.fsdecode("höhe.log".encode("latin-1"))
+    payload = f"pathlib.Path(os.environ['KESTREL_DIR'], {name!r}).write_text('high') and bytes(4)"
+    fleet, machine = fly_unfollowed(pool, payload)
+    machine.die(disk="kept")
+    (record,) = machine.folder.glob("shelf/*/record.kr")
+    os.truncate(record, record.stat().st_size // 2)
+    machine.start().join.says("joined")
+    fleet.command = pool.submit(*fleet.arguments, name="second")
+    fleet.expect_exact_histories(0)
+    assert (fleet.out / "vehicle-001" / name).read_text() == "high"
+
+
+def test_another_history_is_noticed_although_its_frames_are_the_same(make_pool, monkeypatch):
+    # A frame waits for its turn, which hides a small change in the time of its submission.
+    jitter = GAUGE.replace("* kestrel.MS", "* kestrel.MS + 999 * os.urandom(1)[0]")
+    monkeypatch.setitem(globals(), "GAUGE", jitter.replace("> 1000", "> 2000"))
+    pool = make_pool()
+    pool.servers[0].start()
+    pool.add_machine().start()
+    fleet = Fleet(pool, "--vehicles", 1, "--realtime", "--standby")
+    fleet.await_roll(lambda vehicle: "its standby gave another history" in vehicle["troubles"])
