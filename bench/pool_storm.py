@@ -9,7 +9,6 @@ each fault, command and answer. The results must be those that one machine gives
 import json
 import os
 import random
-import re
 import shlex
 import shutil
 import signal
@@ -132,10 +131,11 @@ class Storm:
         runs = json.loads((self.pool.folder / "fleet/summary.json").read_text())["runs"]
         for run, wanted in zip(runs, confirmed, strict=True):
             folder, replay = f"fleet/{run['folder']}", run["replay"]
-            applied = Counter(map(int, re.findall(r"frames = (\d+)", replay)))
+            lines = map(json.loads, self.kestrel("history", folder).stdout.splitlines())
+            faults = [line for line in lines if line["ev"] == "fault" and line["kind"] != "omission"]
             self.expect(
                 f"{folder}: its faults are its {wanted.total()} confirmed injections",
-                applied == wanted and replay.count("kind =") == wanted.total(),
+                Counter(fault["kind"] == "burst" and fault["frames"] for fault in faults) == wanted,
             )
             self.kestrel(*shlex.split(replay)[1:], "--in-process")
             same = self.kestrel("diff", "replay", folder).returncode == 0

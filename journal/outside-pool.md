@@ -10,6 +10,10 @@ A model that wrote none of the pool listed its promises, tried to break each, an
 - **Aimed trials**, from reading the code for moments that random faults seldom hit.
 - **The manual**, followed on one server, with about twenty wrong commands and settings.
 
+Eight storms had 100 faults, and 189 confirmed and 100 refused injections. One found a bug, below. The last two, with that seed again and a new one, followed the last fix.
+The storm's own checks were wrong three times. They expected a failure of a campaign that has none, compared relative paths from folders at different depths, and read
+injections from a replay command, which lists only eight. They now read the history.
+
 ## The promises
 
 | promise | result |
@@ -31,6 +35,7 @@ A model that wrote none of the pool listed its promises, tried to break each, an
 | --- | --- | --- |
 | A vehicle ended with a failure, its machine died before it was collected, and the fleet passed. | The last 2 s of a flight never reached the deed, and the submitter dropped a result whose folder was gone. | The last checkpoint and the verdict go into the deed before the result, and into the result for the submitter to keep. |
 | Six of six vehicles with random timers were replayed, and passed. | Only frames were compared, and a frame waits for its turn whenever it was submitted. | The nodes' events are hashed too, half a second late so that the order of reporting cannot matter. |
+| In storm 5, a sound vehicle was given up as a killer of machines, with status 2. | Deaths during its replays counted as its tries. | A try counts only once its copy flies new ground as the owner. |
 | Half a record was collected as the whole. | The shelf was not synced or measured. We truncated its files, in place of a power loss. | It is synced, and a folder of another size is flown again. |
 | A vehicle was replayed for ever. | A program's file had a Latin-1 name, which JSON changed. | The shelf's requests are CBOR. |
 | Every run failed on the pool, and none on one machine. | Linked folders, empty folders and the modules of a linked script did not travel. | They do. |
@@ -42,5 +47,6 @@ Our first guess for the random timers was that the copies stopped at different t
 
 - **A flaky failure in the last seconds before a machine dies in mid-flight is dropped** if the replay passes. A shutdown can cause just such a failure, so keeping it would let
   a machine's death fail a sound vehicle. The command now says what happened.
+- **A large folder with over eight injections has no replay command that works without it.** The submitter still has the injections.
 - **A third kill from outside at about one vehicle time stays in the history**, marked inexact. A program that gets itself killed looks the same.
 - **A file that was not sent is still blamed on the program** in a fleet, or if only some seeds need it. A program that does without the file silently gives another result.

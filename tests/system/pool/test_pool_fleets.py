@@ -285,3 +285,19 @@ def test_another_history_is_noticed_although_its_frames_are_the_same(make_pool, 
     pool.add_machine().start()
     fleet = Fleet(pool, "--vehicles", 1, "--realtime", "--standby")
     fleet.await_roll(lambda vehicle: "its standby gave another history" in vehicle["troubles"])
+
+
+def test_machines_that_die_during_its_replays_do_not_get_a_vehicle_given_up(make_pool, tmp_path):
+    pool = make_pool()
+    pool.servers[0].start(cores=0)
+    machine, crawl = pool.add_machine().start(), tmp_path / "crawl"
+    payload = f"time.sleep(os.path.exists({str(crawl)!r})) or bytes(4)"
+    fleet = Fleet(pool, "--vehicles", 1, "--realtime", payload=payload)
+    fleet.await_roll(lambda vehicle: vehicle["time_s"] > 1.15)
+    crawl.touch()
+    for _ in range(5):
+        machine.die()
+        machine.start()
+        fleet.await_roll(lambda vehicle: vehicle["time_s"] > 0.1)
+    crawl.unlink()
+    fleet.expect_exact_histories(0)
