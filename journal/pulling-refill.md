@@ -70,13 +70,31 @@ in 87 of 146 plans. Dropping only the accounts lost 73 of 374, against 31.
 
 ## Results
 
-The two bugs' inputs lose nothing.
+The two bugs' inputs lose nothing. These 1,048 plans, from seed 95000, had not been used in development. Each cell gives 0.5.0 and then this design.
+
+| kind | plans | lose data | of those, inside the limit | late in a class other than `bulk`, unexcused |
+| --- | --- | --- | --- | --- |
+| single | 175 | 0, 0 | | 0, 0 |
+| stated | 239 | 0, 0 | | 27, 2 |
+| full | 275 | 11, 2 | 9, 2 | 38, 4 |
+| tight | 359 | 24, 24 | 21, 0 | 110, 0 |
+
+Each build was judged by its own checker, and the new one allows for rejoins and scarce stretches. So only the count of losses compares like with like.
+The tight plans lose more messages than before: 12,399 against 7,728. In the 628 tight plans of the development, 42 lose against 54.
+
+One of the two full plans has since been cured. Its new disk's computer flapped, and spent each stay fetching what outcomes were waiting for. That now waits 80 ms if scarce entries have starved.
+The other, seed 95314, has nine computers, a slow bus, and a power cycle in the 244 ms that the new disk has. It loses 103 messages, against 315.
+
+Of 3,000 campaign seeds from 640000, 39 fail against 61. That build also had the veto and the new checker, and lacked the last fixes above.
 
 ## What is left
 
-Four tests that kept their data in 0.5.0 now lose some. Each replaces every disk within one refill, which is past the stated limit. 0.5.0 saved them by holding up data before any message was scarce.
+Three tests that kept their data in 0.5.0 now lose some. Each replaces every disk within one refill, which is past the stated limit. 0.5.0 saved them by holding up data before any message was scarce.
 
-In three, a node of Kestrel-9 flaps, and its snapshots take a quarter of the spare time. Two more disks then go, and the last two 170 ms later. The 3,100 entries need 310 ms of the bus.
+In two, a node of Kestrel-9 flaps, and its snapshots take a quarter of the spare time. Two more disks then go, and the last two 170 ms later. The 3,100 entries need 310 ms of the bus.
 The spare time gives them about 230, and all of the unprotected data about 60 more. Only yielding sooner could make up the rest, and that would break Timeliness after a single swap.
+
+While f disks are full, the others announce every sync. That counts as spare time, so on a slow bus a refill then misses Recovery's pace: 13 of the 275 full plans.
+A computer also cannot tell a full disk from one whose syncs fail. Data yields in both cases, although the promise excuses only the first.
 
 The checker ends a scarce stretch as soon as an ideal refill would have. Ours is a few percent slower, so disks that are replaced exactly at the limit can make data yield for a little longer than is excused.

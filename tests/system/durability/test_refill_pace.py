@@ -84,7 +84,7 @@ PAST_THE_LIMIT = pytest.mark.known_failure(
 
 
 @pytest.mark.parametrize(
-    "plan", [pytest.param(one, marks=PAST_THE_LIMIT) if "last moment, as" in one else one for one in PLANS]
+    "plan", [pytest.param(one, marks=PAST_THE_LIMIT) if "last moment, as a " in one else one for one in PLANS]
 )
 def test_every_disk_is_replaced_at_no_cost_but_to_the_slowest_class(fly, nine, plan):
     """Or to any other that is not protected, while messages are scarce."""
@@ -169,6 +169,14 @@ def test_what_two_computers_miss_during_a_refill_goes_first(fly, nine):
 )
 def test_a_refill_gets_on_although_its_pages_keep_being_broken_off(drawn_losses, name):
     assert drawn_losses(name) == []
+
+
+def test_a_new_disk_that_flaps_beside_f_full_ones_is_refilled(fly, root):
+    full = [{"kind": "disk_full", "node": f"computer-{number}", "at_ms": 10} for number in (2, 3)]
+    order = [f"computer-{number}" for number in (5, 1, 4)]
+    flaps = {"kind": "link_down", "node": order[0], "at_ms": 623, "for_ms": 1, "every_ms": 100}
+    faults = [*full, *swaps(473, 4322, 4322, away_ms=100, order=order), flaps]
+    assert losses(fly(root / "vehicles/nodes-64.toml", faults)) == []
 
 
 def test_disks_that_were_refilled_without_a_group_found_a_later_era(simulate, six, tmp_path):
