@@ -17,6 +17,7 @@ struct Faults {
   bool one_bus_out = false;  // from power-on; or else it fails at the worst moment, as the model allows
 
   [[nodiscard]] bool crashes_only() const { return model != FaultModel::all; }
+  [[nodiscard]] bool logs_may_differ() const { return !crashes_only() && crashes != 0; }
   [[nodiscard]] bool counts_until_rejoin() const { return model == FaultModel::few_crashes; }
   auto operator<=>(const Faults&) const = default;
 };

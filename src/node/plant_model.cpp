@@ -5,7 +5,7 @@
 namespace kestrel::node {
 namespace {
 
-constexpr std::size_t kLongestCheck = 200;
+constexpr std::size_t kLongestCheck = 4000;  // as for an exception: it may quote whole paths
 
 std::size_t place_of(const vehicle::Vehicle& vehicle, std::string_view name, bool input) {
   if (!vehicle.plant) throw std::invalid_argument("the vehicle has no [plant]");

@@ -41,6 +41,10 @@ Json survey(const Settings& settings) {
   for (const auto& [server, answer] : answers)
     found["servers"].push_back({{"name", server}, {"state", kStates.at(static_cast<std::size_t>(answer))}});
   try {
+    // A leader that has just lost the others still answers for some seconds.
+    const auto up =
+        std::ranges::count_if(answers, [](const auto& one) { return one.second == Answer::accepts; });
+    if (2 * up <= std::ssize(answers)) throw Unavailable("the servers that answer are no quorum");
     Store store(connection);
     for (const Posting& posting : store.postings())
       found["jobs"].push_back(describe_job(store, posting, machines));

@@ -76,13 +76,16 @@ inline Played misread(sim::Job job, const record::Attempt& attempt, std::span<co
   return Played(job, std::move(observers));
 }
 
-// The sender stalls just after that attempt, for longer than the next round takes, and so cannot veto it.
-inline sim::Job without_veto(sim::Job job, const record::Attempt& attempt) {
-  vehicle::Fault& pause = job.scenario.faults.emplace_back();
-  pause.kind = vehicle::FaultKind::pause;
-  pause.node = static_cast<NodeId>(std::countr_zero(attempt.senders));
-  pause.at = attempt.end;
-  pause.length = std::chrono::milliseconds(5);
+// The sender and `others` stall just after that attempt, for longer than the next round takes, and so cannot
+// veto it.
+inline sim::Job without_veto(sim::Job job, const record::Attempt& attempt, NodeSet others = 0) {
+  for_each_node((attempt.senders | others) & job.vehicle.all_nodes(), [&](NodeId node) {
+    vehicle::Fault& pause = job.scenario.faults.emplace_back();
+    pause.kind = vehicle::FaultKind::pause;
+    pause.node = node;
+    pause.at = attempt.end;
+    pause.length = std::chrono::milliseconds(5);
+  });
   return job;
 }
 

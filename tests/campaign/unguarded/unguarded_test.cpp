@@ -1,5 +1,5 @@
 // The same protocol, linked with a can::fragile that warns of nothing. It shows that the real one is what
-// keeps wrong data out when the sender cannot veto it.
+// keeps wrong data out when nobody can veto it.
 #include <gmock/gmock.h>
 
 #include "../rehearsal.hpp"
@@ -14,9 +14,9 @@ bool delivers_wrong_data(const EscapeCase& escape_case) {
   for (const record::Attempt& attempt : distinct_frames(escape_case.job)) {
     if (attempt.purpose != can::Purpose::data) continue;
     for (const wire::Escape& escape : wire::escapes(attempt.frame)) {
-      if (delivered_wrong_data(
-              misread(without_veto(escape_case.job, attempt), attempt, escape.flips, escape_case.seen_by)
-                  .verdict))
+      if (delivered_wrong_data(misread(without_veto(escape_case.job, attempt, ~escape_case.seen_by), attempt,
+                                       escape.flips, escape_case.seen_by)
+                                   .verdict))
         return true;
     }
   }
