@@ -10,4 +10,4 @@
 
 - `Founding.ACallYieldsToAHigherEra`: a backer's sync hangs until the one computer that remembers has been heard. It catches `a-call-ignores-a-higher-era`.
 - `Founding.NobodyBacksACallBelowAnEraOnItsDisk` catches `a-lower-call-is-followed`.
-- `Group.ADiskAnnouncesNothingBeyondAHole`: replies are held back until a joiner's probation is over, since withheld writes hide the rule until then. It catches `a-disk-announces-beyond-a-hole`.
+- `Hole.ADiskAnnouncesNothingBeyondAHole`: replies are held back until a joiner has more entries than it can keep in memory, since withheld writes hide the rule until then. It catches `a-disk-announces-beyond-a-hole`.

@@ -37,8 +37,11 @@ TEST_F(Group, AComputerThatStandsVouchesNoMore) {
   EXPECT_EQ(standing, NodeSet{0b11});
 }
 
+// How many messages follow the hole. They reach the disk only once there are too many to keep in memory.
+class Hole : public Group, public testing::WithParamInterface<int> {};
+
 // Only computer 0 has the first message, and computer 2 has joined after it.
-TEST_F(Group, ADiskAnnouncesNothingBeyondAHole) {
+TEST_P(Hole, ADiskAnnouncesNothingBeyondAHole) {
   bench[2].crash();
   bench[1].syncs_hang = true;
   bench.holds = [](const Passage& one) {
@@ -49,13 +52,19 @@ TEST_F(Group, ADiskAnnouncesNothingBeyondAHole) {
   ASSERT_EQ(bench[0].messages.size(), 1);
   bench[2].start();
   ASSERT_TRUE(bench.gather());
-  bench.sensor().submit(0);
-  bench.run_for(200ms);
-  ASSERT_EQ(bench[2].messages.size(), 1);
+  const int later = GetParam();
+  for (int i = 0; i < later; ++i) {
+    bench.sensor().submit(0);
+    bench.run_for(5ms);
+  }
+  bench.run_for(195ms);
+  ASSERT_EQ(bench[2].messages.size(), later);
   EXPECT_EQ(bench.sensor().accepts, 0);
   bench.holds = [](const Passage&) { return false; };
-  EXPECT_TRUE(bench.run_until([&] { return bench.sensor().accepts == 2; }));
+  EXPECT_TRUE(bench.run_until([&] { return bench.sensor().accepts == 1 + later; }));
 }
+
+INSTANTIATE_TEST_SUITE_P(Group, Hole, testing::Values(1, 150));
 
 // Computer 2 follows the log but cannot join. It alone hears both vouches, so no member delivers the message.
 TEST_F(Group, AComputerThatIsNoMemberStoresNothingThatNoMemberHasDelivered) {
@@ -64,6 +73,10 @@ TEST_F(Group, AComputerThatIsNoMemberStoresNothingThatNoMemberHasDelivered) {
   bench.holds = [](const Passage& one) { return one.kind == Kind::member; };
   bench[2].start();
   bench.run_for(200ms);
+  // The message follows a beat. If a hidden beat came first, the logs would fork and nothing be confirmed.
+  const std::size_t from = bench.passed.size();
+  const auto ends_beat = [](const Passage& one) { return one.kind == Kind::beat && one.from == 1; };
+  ASSERT_TRUE(bench.run_until([&] { return bench.count(ends_beat, from) > 0; }));
   bench.holds = [](const Passage& one) { return one.kind == Kind::member || one.kind == Kind::carry; };
   bench.hides = [](const Passage& one, NodeId node) {
     return one.is_vouch() && node != 2 && node != one.from;
