@@ -273,3 +273,18 @@ The same model then read what landed up to 8cc6aeee. The refusals above were wit
 | `bugs.toml`, `circuit_bench.cpp`, `tests/wire`, `test_a_job_outlives_its_submitter…` | As strict or stricter for what 0.5.0 tested. |
 | `harsh.flickering-links-1` | As strict. 0.5.0 had the same pin. |
 | `harsh.stalled-leaders-10` | **Gentler.** This seed passed on 0.5.0, and now has a needless `unknown`. It was not traced, and too few seeds were run to compare the rates. |
+
+## The last changes before 0.6.0
+
+A model that wrote none of these changes read them. It ran only the babbler's test, at both lengths.
+
+| test | change | ruling |
+| --- | --- | --- |
+| `WithoutFragile.TheCasesDeliverWrongData` | It pauses every node that reads the frame rightly, and not only the sender, since quiet members now veto too. | **Gentler,** but it is a control and no promise. It now shows that the sender's search is needed only when all those nodes stall at once. Its guarded twin pauses nobody, but still requires that no data frame has an escape. Other users of `without_veto` pause only the sender, as before. |
+| `test_a_member_that_has_babbled_sends_its_attitude…` | It runs for 5 s in place of 2, after the count of rinses that messages split fell to 22 for `fc-a`, where 24 were needed. | Stricter for the promises, which must hold for longer with the same seed and faults. **Gentler** for that count, whose margin of 10 was not scaled to 25. `fc-a` has a margin of 8.0 in 2 s and 11.6 in 5 s, and `imu-a` has 19.7 and 49.3. The reading did not trace the fall. |
+| The Arm tape's disk | It repeats its last answer about the log's end if the tape has none, where it trapped. | **Slightly gentler.** The closed loop may act more often than the tape did, so the trap was wrong there, and every call is still compared. But `measure.py` shares the disk and replays exact calls, so it loses that trap needlessly. The answer also outlasts writes and restarts. |
+| `pool_storm.py`, a campaign's exit status | It must be that of the same campaign on one machine, where it had to fail. | As strict, and the original was wrong. The campaign with the planted bug must still exit with 1. |
+| `pool_storm.py`, a campaign's files | The compared folders are at the same depth. | As strict. The files' text is compared whole, with no path masked. |
+| `pool_storm.py`, a vehicle's injections | They are read from its history, and not from its replay command. | Stricter, since it counts what was applied. A missing, repeated or refused burst fails, as does any other fault but an omission, which bursts cause. The replay is still run and compared. |
+
+The first two checks of `pool_storm.py` were corrected before its first commit, so their originals are known only from [its author's account](outside-pool.md).
