@@ -50,6 +50,15 @@ TEST(Scrub, FindsDamageInTheNewestSegment) {
   EXPECT_EQ(count_held(log), 60);
 }
 
+TEST(Scrub, ChecksAShortLogAfterEverySync) {
+  const auto medium = memory_medium();
+  DiskLog log(medium);
+  grow(log, 0, 100);
+  spoil(*medium, 0, 300);
+  sync_now(log);
+  EXPECT_EQ(count_held(log), 80);
+}
+
 // A new segment for every five scrubs.
 TEST(Scrub, ComesBackToEverySegmentOfALogThatKeepsGrowing) {
   const auto medium = memory_medium();

@@ -72,7 +72,7 @@ def test_each_input_has_one_entry():
 
 
 LOST = {"durability/lost"}
-KNOWN_LOSS = pytest.mark.known_failure("more than f disks are lost at once, and the refill is too slow")
+KNOWN_LOSS = pytest.mark.known_failure("the next disk is lost before the refill has copied what it held")
 
 
 @pytest.mark.parametrize(
@@ -80,9 +80,10 @@ KNOWN_LOSS = pytest.mark.known_failure("more than f disks are lost at once, and 
 )
 def test_it_comes_out_as_expected(name, result, expect_known):
     failed = result["checks"]
-    expect_known("case", {name: {check: failed[check] for check in failed.keys() - LOST}})
+    lost = LOST | ({"durability/hole"} if CORPUS[name].get("known_loss") == "with a hole" else set())
+    expect_known("case", {name: {check: failed[check] for check in failed.keys() - lost}})
     with known_breach():
-        assert failed.keys() & LOST == (LOST if "loses_data" in CORPUS[name] else set()), result["details"]
+        assert failed.keys() & lost == (LOST if "loses_data" in CORPUS[name] else set()), result["details"]
 
 
 @pytest.mark.may_be_known
