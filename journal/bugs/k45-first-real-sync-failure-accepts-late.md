@@ -16,3 +16,5 @@
 
 **The cost in wall time** is larger than that in processor time. On an idle machine, Kestrel-9 with a process per node ran at 4.3 times real time before this and the fixes beside it, and at 2.5 after; 0.4.0 ran at 5.4.
 The share of the syncs in that was not measured apart.
+
+**Since then,** real syncs are put off again, and a failure is dated back. [speed-patches](../speed-patches.md#putting-off-real-syncs) says how.
