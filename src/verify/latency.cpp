@@ -1,6 +1,7 @@
 #include "verify/latency.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 namespace kestrel::verify {
 namespace {
@@ -25,6 +26,7 @@ void ClassLatency::add(Nanos latency) {
   if (bin >= bins_.size()) bins_.resize(bin + 1);
   ++bins_[bin];
   ++count;
+  total += latency;
 }
 
 void ClassLatency::raise_worst(const TimedMessage& message) {
@@ -54,6 +56,12 @@ Nanos ClassLatency::percentile(double share) const {
       return std::min<Nanos>(top_of(bin), worst);
   }
   return worst;
+}
+
+std::uint64_t ClassLatency::count_within(Nanos limit) const {
+  if (worst <= limit) return count;
+  const std::size_t end = std::min(bin_of(limit / std::chrono::microseconds(1)), bins_.size());
+  return std::reduce(bins_.data(), bins_.data() + end);
 }
 
 }  // namespace kestrel::verify

@@ -19,6 +19,7 @@ struct TimedMessage {
 struct StreamLatency {
   TimedMessage slowest;  // as for its class
   Nanos worst_within_bound{};
+  bool submitted = false;  // ever
 };
 
 struct ChainLatency {
@@ -41,6 +42,8 @@ class ClassLatency {
   }
   // Rounded up, by less than 1%.
   [[nodiscard]] Nanos percentile(double share) const;
+  // How many took at most that long. It may leave out those within 1% of it, if any took longer.
+  [[nodiscard]] std::uint64_t count_within(Nanos limit) const;
 
   Nanos worst{};
   Nanos worst_anywhere{};  // with faulty senders and receivers too
@@ -48,6 +51,7 @@ class ClassLatency {
   Nanos worst_within_bound_from{};  // when that message was submitted
   TimedMessage slowest;
   std::uint64_t count = 0;
+  Nanos total{};  // of those messages' times
   // The worst latency among those submitted in each step of the run. Steps lengthen as the run does.
   std::vector<Nanos> worst_by_step;
   Nanos step = std::chrono::milliseconds(10);

@@ -30,6 +30,7 @@ std::string Submits::line(const Message& message) const {
 
 void Submits::on_submit(const record::Event& event) {
   ++context_->verdict.tally.submitted;
+  context_->verdict.streams[event.stream].submitted = true;
   Stream& stream = streams_[event.stream];
   const std::uint64_t expected = event.life == stream.life ? stream.next_n : 0;
   // In records of 0.5.0 and earlier, the number wraps at 32 bits.

@@ -182,6 +182,17 @@ std::vector<std::string> programs_of(const vehicle::Vehicle& vehicle, NodeSet no
   return names;
 }
 
+// Those on which a user's program never submitted. That breaks no promise, but is seldom meant.
+std::vector<std::string> silent_streams(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
+  const NodeSet programs = vehicle.programmed_nodes() & ~verdict.end.never_started;
+  std::vector<std::string> names;
+  for (std::size_t index = 0; const StreamLatency& seen : verdict.streams) {
+    const vehicle::Stream& stream = vehicle.streams[index++];
+    if (!seen.submitted && !stream.retired && contains(programs, stream.sender)) names.push_back(stream.name);
+  }
+  return names;
+}
+
 // What keeps a verdict from covering the whole of the intended run.
 std::vector<std::string> not_judged(const vehicle::Vehicle& vehicle, const Verdict& verdict) {
   std::vector<std::string> gaps;
@@ -291,6 +302,7 @@ std::string summary_json(const record::RunInfo& info, const Verdict& verdict) {
   summary["programs"] = {{"started", programs_of(info.vehicle, ~verdict.end.never_started)},
                          {"not_started", programs_of(info.vehicle, verdict.end.never_started)}};
   if (info.vehicle.plant) summary["programs"]["started"].push_back(vehicle::kPlantName);
+  summary["silent_streams"] = silent_streams(info.vehicle, verdict);
   summary["program_failures"] = Json::array();
   for (const record::ProgramFailure& one : verdict.program_failures) {
     summary["program_failures"].push_back({{"t", micros(one.at)},
@@ -320,6 +332,12 @@ std::string verdict_text(const record::RunInfo& info, const Verdict& verdict) {
     breached |= finding.breaches != 0;
   }
   text += '\n';
+  if (const std::vector<std::string> silent = silent_streams(info.vehicle, verdict); !silent.empty()) {
+    const std::size_t named = std::min<std::size_t>(silent.size(), 12);
+    text +=
+        fmt::format("Never sent by their programs: {}{}.\n", fmt::join(std::span(silent).first(named), ", "),
+                    named < silent.size() ? fmt::format(" and {} more streams", silent.size() - named) : "");
+  }
   for_each_node(verdict.plans_refused, [&](NodeId node) {
     text += fmt::format("REFUSED: {} could not join, since it was built from another vehicle file\n",
                         info.vehicle.nodes[node].name);

@@ -102,3 +102,11 @@ def test_a_retired_nodes_program_does_not_pass(kestrel, tmp_path):
     for command in ["run", "--duration", 0.1], ["campaign", "--seeds", 1, "--examples", 0]:
         kestrel(*command, vehicle, "--out", tmp_path / command[0], "--junit", junit, status=None)
         assert xml.parse(junit).find(".//testcase[@name='program']/skipped") is not None
+
+
+@pytest.mark.parametrize("sends", [False, True])
+def test_a_stream_that_its_program_never_sent_gets_a_remark(kestrel, heater, environment, tmp_path, sends):
+    vehicle = heater("def on_view(self, view): self.node.submit('heater.state', b'1')" if sends else "pass")
+    printed = kestrel("run", vehicle, "--duration", 0.2, "--out", tmp_path / "run", env=environment).stdout
+    assert summary_of(tmp_path / "run")["silent_streams"] == ([] if sends else ["heater.state"])
+    assert ("Never sent by their programs: heater.state." in printed) != sends
