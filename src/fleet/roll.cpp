@@ -17,8 +17,6 @@ namespace {
 namespace fs = std::filesystem;
 using shard::Json;
 
-constexpr Seconds kWorthNaming{2};
-
 // Empty if no fleet process listens there, or if it ends meanwhile.
 Roll ask_for_roll(const fs::path& desk) {
   try {
@@ -30,12 +28,17 @@ Roll ask_for_roll(const fs::path& desk) {
   }
 }
 
-Line line_from_folder(std::uint64_t item, const fs::path& folder) {
-  try {
-    return finished_line(item, Json::parse(std::ifstream(folder / "summary.json")));
-  } catch (const Json::exception&) {
-    return {item, State::no_result};
+// Adds how it keeps up with the wall clock.
+Line with_pace(Line line, Seconds silence) {
+  line.silence_s = silence.count();
+  if (line.state == State::held) {
+    line.troubles.push_back(line.held_by + " holds up the bus");
+  } else if (silence > kWorthNaming) {
+    line.troubles.push_back(fmt::format("not heard from for {:.0f} s", silence.count()));
   }
+  if (const Seconds lag{line.gauges.at("lag_s").get<double>()}; lag > kWorthNaming)
+    line.troubles.push_back(fmt::format("{:.0f} s behind the wall clock", lag.count()));
+  return line;
 }
 
 // Nothing if there is no fleet's summary.
@@ -73,19 +76,31 @@ Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& 
             .broken = sim::promises_in(progress.broken),
             .program_failed = progress.program_failed,
             .troubles = progress.health.load().troubles(progress.last_accept),
+            .gauges = progress.gauges.load().describe(job.vehicle),
             .members = std::popcount(progress.view.load()),
             .nodes = static_cast<int>(job.vehicle.nodes.size()),
             .leader = name(progress.leader),
             .held_by = name(std::countr_zero(holding_up))};
-  const Seconds silence = link::WallClock::now() - progress.heard_at.load();
-  const Seconds lag = Nanos{progress.lag_ns};
-  if (holding_up != 0) {
-    line.troubles.push_back(line.held_by + " holds up the bus");
-  } else if (silence > kWorthNaming) {
-    line.troubles.push_back(fmt::format("not heard from for {:.0f} s", silence.count()));
-  }
-  if (lag > kWorthNaming) line.troubles.push_back(fmt::format("{:.0f} s behind the wall clock", lag.count()));
-  return line;
+  return with_pace(std::move(line), link::WallClock::now() - progress.heard_at.load());
+}
+
+Line line_from_status(const Json& status, Seconds silence) {
+  const Json& held = status.at("held_by");
+  Line line{.state = held.is_null() ? State::running : State::held,
+            .time_s = status.at("time_s"),
+            .accepted = status.at("accepted"),
+            .refused = status.at("refused"),
+            .violations = status.at("violations"),
+            .broken = status.at("broken"),
+            .program_failed = status.at("program_failed"),
+            .troubles = status.at("troubles"),
+            .gauges = status.at("gauges"),
+            .members = static_cast<int>(status.at("view").size()),
+            .nodes = static_cast<int>(status.at("nodes").size()),
+            .leader = status.at("leader").is_null() ? "" : status["leader"].get<std::string>(),
+            .held_by = held.is_null() ? "" : held.at("node").get<std::string>()};
+  if (status.at("stopped")) line.troubles.emplace_back(sim::kStoppedByHand);
+  return with_pace(std::move(line), silence);
 }
 
 Line finished_line(std::uint64_t item, const Json& summary) {
@@ -99,12 +114,24 @@ Line finished_line(std::uint64_t item, const Json& summary) {
   for (const std::string_view promise : verify::kPromiseNames) {
     if (summary.at("promises").at(promise).at("verdict") == "broken") line.broken.emplace_back(promise);
   }
+  for (const char* figure : {"submitted", "late", "omissions", "group_restarts", "exclusions", "bus_load",
+                             "latency_us", "refills"}) {
+    if (summary.contains(figure)) line.gauges[figure] = summary[figure];
+  }
   // No promise is broken by a vehicle that has stopped. Each crash, though, costs a few messages.
   const std::uint64_t submitted = summary.at("submitted");
   if (100 * line.accepted < 99 * submitted)
     line.troubles.push_back(
         fmt::format("{} of {} messages not accepted", submitted - line.accepted, submitted));
   return line;
+}
+
+Line line_from_folder(std::uint64_t item, const fs::path& folder) {
+  try {
+    return finished_line(item, Json::parse(std::ifstream(folder / "summary.json")));
+  } catch (const Json::exception&) {
+    return {item, State::no_result};
+  }
 }
 
 bool is_fleet(const fs::path& folder) { return shard::is_claimed(folder); }

@@ -16,6 +16,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
 
 std::string name_of(State state);
 
+// A silence or a lag that is longer is a trouble.
+inline constexpr Seconds kWorthNaming{2};
+
 struct Line {
   std::uint64_t item = 0;
   State state = State::waiting;
@@ -25,8 +28,10 @@ struct Line {
   std::uint64_t violations = 0;
   std::vector<std::string> broken{};  // promises
   bool program_failed = false;
-  std::vector<std::string> troubles{};  // whatever else is amiss
+  std::vector<std::string> troubles{};         // whatever else is amiss
+  shard::Json gauges = shard::Json::object();  // see sim::Gauges; once it has ended, those in its summary
   // Only while it is under way.
+  double silence_s = 0;  // since its bus last said how it stands
   int members = 0;
   int nodes = 0;
   std::string leader{};
@@ -40,11 +45,15 @@ struct Line {
   [[nodiscard]] std::string verdict(bool with_troubles = false) const;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Line, item, state, time_s, accepted, refused, violations, broken,
-                                   program_failed, troubles, members, nodes, leader, held_by, machine,
-                                   standby)
+                                   program_failed, troubles, gauges, silence_s, members, nodes, leader,
+                                   held_by, machine, standby)
 
 Line running_line(std::uint64_t item, const sim::Job& job, const sim::Progress& progress);
 Line finished_line(std::uint64_t item, const shard::Json& summary);
+// Of a run that is no part of a fleet, from its answer to `status` that long ago.
+Line line_from_status(const shard::Json& status, Seconds silence);
+// Of a run that has ended.
+Line line_from_folder(std::uint64_t item, const std::filesystem::path& folder);
 
 // A fleet process's answer to `status`. The other vehicles have ended, and their folders say how.
 struct Roll {

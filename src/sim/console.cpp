@@ -11,6 +11,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+constexpr Nanos kGaugePeriod = std::chrono::milliseconds(100);
 constexpr auto kBusNames = std::to_array<const char*>({"a", "b"});
 constexpr auto kErrorStateNames = std::to_array<std::string_view>({"active", "passive", "bus_off"});
 
@@ -86,6 +87,8 @@ Json Console::status(bool stopped) const {
               {"troubles", standing.health.troubles(standing.last_accept)},
               {"accepted", so_far.tally.accepted},
               {"refused", so_far.tally.refused},
+              {"violations", so_far.violations()},
+              {"gauges", Gauges(vehicle, standing, so_far, lag_).describe(vehicle)},
               {"faults", Json::array()}};
   for (BusId bus = 0; bus < kBusCount; ++bus) {
     report["bus_state"][kBusNames[bus]] = name_of(standing.health.buses[bus]);
@@ -116,7 +119,8 @@ std::string Console::inject(const std::string& text) {
 void Console::answer_requests(bool stopped) {
   while (std::optional<link::Client> client = acceptor_.next(link::Role::inject, link::Role::status)) {
     try {
-      if (client->hello.role == link::Role::status && !stopped) simulation_.engine().survey();
+      if (client->hello.role == link::Role::status && !stopped && client->hello.text != kWakeNoNode)
+        simulation_.engine().survey();
       client->answer({.text = client->hello.role == link::Role::status ? status(stopped).dump()
                                                                        : inject(client->hello.text)});
     } catch (const vehicle::InputError& error) {
@@ -125,9 +129,13 @@ void Console::answer_requests(bool stopped) {
   }
 }
 
-void Console::publish(Progress& progress, Nanos elapsed, bool stopped) const {
+void Console::publish(Progress& progress, Nanos elapsed, bool stopped) {
   Standing standing = vitals_.standing(simulation_.engine(), simulation_.vehicle_time());
   const verify::Verdict& so_far = checker_.so_far();
+  if (stopped || elapsed >= gauges_due_) {
+    progress.gauges.store({job_.vehicle, standing, so_far, lag_});
+    gauges_due_ = elapsed + kGaugePeriod;
+  }
   progress.elapsed_ns = elapsed.count();
   progress.accepted = so_far.tally.accepted;
   progress.refused = so_far.tally.refused;

@@ -13,6 +13,9 @@ namespace kestrel::sim {
 // The names, from a bit for each verify::Promise.
 std::vector<std::string> promises_in(std::uint32_t bits);
 
+// As the text of a request for the status: the bus is to wake no node, and go by what they last told it.
+inline constexpr const char* kWakeNoNode = "wake no node";
+
 struct Hold {
   std::string_view name;  // of a node, or the plant
   link::WallClock::duration waited{};
@@ -30,7 +33,8 @@ class Console {
   // In the middle of that node's turn: answers `status` alone, and asks no node.
   void answer_while_held(Hold hold);
   // What a fleet's `status` and progress line show of this vehicle. It asks no node.
-  void publish(Progress& progress, Nanos elapsed, bool stopped = false) const;
+  void publish(Progress& progress, Nanos elapsed, bool stopped = false);
+  void set_lag(Nanos lag) { lag_ = lag; }
 
  private:
   [[nodiscard]] nlohmann::ordered_json status(bool stopped) const;
@@ -43,6 +47,8 @@ class Console {
   const Job& job_;
   const Vitals& vitals_;
   verify::Checker& checker_;
+  Nanos lag_{};
+  Nanos gauges_due_ = kLongAgo;
 };
 
 // Says what came of it.

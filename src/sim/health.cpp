@@ -23,7 +23,7 @@ std::vector<std::string> Health::troubles(Nanos last_accept) const {
   if (failing_disks != 0)
     found.push_back(fmt::format("{} disk{} failing", failing_disks, failing_disks > 1 ? "s" : ""));
   if (has_group && !log_is_whole) found.emplace_back("log not known to be on every disk");
-  if (stopped) found.emplace_back("stopped until `kestrel continue`");
+  if (stopped) found.emplace_back(kStoppedByHand);
   return found;
 }
 

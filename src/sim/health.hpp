@@ -20,6 +20,8 @@ enum class BusState : std::uint8_t {
 };
 std::string_view name_of(BusState state);
 
+inline constexpr const char* kStoppedByHand = "stopped until `kestrel continue`";
+
 // One word, so that a fleet can read it from shared memory in one piece.
 struct alignas(8) Health {
   std::array<BusState, kBusCount> buses{};

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "sim/affinity.hpp"
+#include "sim/gauges.hpp"
 #include "sim/health.hpp"
 #include "sim/simulation.hpp"
 #include "vehicle/programs.hpp"
@@ -36,6 +37,7 @@ struct Progress {
   std::atomic<NodeSet> view;
   std::atomic<NodeId> leader;
   std::atomic<NodeSet> holding_up;  // the node for which the bus has long been waiting, if any
+  SharedGauges gauges;
   CoreGrant core;
 };
 
