@@ -1,7 +1,7 @@
 // Keeps a core stack to its protocol::Sleep on a board, where every event is fed as it comes.
 #pragma once
 
-#include "protocol/core/topics.hpp"
+#include "protocol/core/codec/decode.hpp"
 
 namespace kestrel::firmware {
 

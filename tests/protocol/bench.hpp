@@ -13,6 +13,7 @@
 #include "deploy/deployment.hpp"
 #include "disk/disk_log.hpp"
 #include "protocol/core/codec/control.hpp"
+#include "protocol/core/codec/decode.hpp"
 
 namespace kestrel::protocol::core {
 
@@ -26,8 +27,8 @@ struct Passage {
   can::Frame frame;  // without its veil
   Nanos at{};
 
-  [[nodiscard]] bool is(Kind of, Sealed form) const { return kind == of && frame.dlc == form.size; }
-  [[nodiscard]] bool is_founding() const { return is(Kind::hello, kFounding); }
+  [[nodiscard]] bool is(Format format) const { return format_of(kind, frame) == format; }
+  [[nodiscard]] bool is_founding() const { return is(Format::founding); }
   [[nodiscard]] bool is_vouch() const { return kind == Kind::vouch || kind == Kind::beat; }
 };
 

@@ -71,7 +71,9 @@ class Clocks : public testing::TestWithParam<int> {
     pass(150us);
     ++length;
     for (Keeper& node : nodes) {
-      if (node.follows) node.clock.on_frame(seat, frame, stamp(node), length, hash(0, length));
+      if (node.follows)
+        node.clock.on_frame({{Kind::time, seat}, format_of(Kind::time, frame)}, frame, stamp(node), length,
+                            hash(0, length));
     }
   }
   void confirm() {
@@ -80,7 +82,7 @@ class Clocks : public testing::TestWithParam<int> {
       if (node.follows) node.clock.on_confirmed(length);
     }
   }
-  void mark(Seat seat) { send(seat, frame_of(kestrel_9().id(Kind::time, seat), kMarkerSize)); }
+  void mark(Seat seat) { send(seat, frame_of(kestrel_9().id(Kind::time, seat), kMarker.size)); }
   // Whether it was allowed to.
   bool read(Seat seat) {
     const Keeper& source = nodes[seat];

@@ -30,7 +30,7 @@ struct Log {
     chain.begin(machine);
   }
   Step take(const can::Frame& frame) {
-    const Step step = machine.take(plan().use_of(frame), frame);
+    const Step step = machine.take(decode(plan(), frame), frame);
     if (step.taken) chain.append(machine, step, kNever);
     return step;
   }
@@ -126,7 +126,7 @@ TEST(Chain, NoVouchCountsAcrossACarry) {
   Log log;
   log.admit(kSensor);
   const can::Frame before = log.vouch(0);
-  log.take(kCarry.frame(plan().id(Kind::carry, 1), log.chain.length(), log.machine.digest()));
+  log.take(kCarry.frame(plan().id(Kind::carry, 1), {log.chain.length()}, log.machine.digest()));
   log.chain.begin_term();
   log.chain.on_vouch(0, before);
   log.chain.on_vouch(1, log.vouch(1));
@@ -137,7 +137,7 @@ TEST(Chain, NoVouchCountsAcrossACarry) {
 
 TEST(Machine, AnHeirWhoseVoteLapsesIsNoHeirEvenIfItJoinsAgain) {
   Log log;
-  log.take(kCarry.frame(plan().id(Kind::carry, 1), seat_bit(0) << kPlaceBits, 0));
+  log.take(kCarry.frame(plan().id(Kind::carry, 1), {.heirs = seat_bit(0)}, 0));
   for (int i = 1; i < kLapseBeats; ++i) log.beat();
   EXPECT_EQ(log.machine.heirs(), seat_bit(0));
   log.beat();
@@ -180,7 +180,7 @@ TEST(Machine, PatientDataDoesNotPutOffTheRemovalOfANodeThatIsHeardAnyway) {
   Arena arena(memory);
   Machine machine(loaded, arena);
   machine.begin(1, frame_of(1));
-  const auto take = [&](const can::Frame& frame) { return machine.take(loaded.use_of(frame), frame); };
+  const auto take = [&](const can::Frame& frame) { return machine.take(decode(loaded, frame), frame); };
   const auto beat = [&] {
     for (const Seat seat : {1, 2})
       take(frame_of(loaded.id(Kind::beat, seat * kBeatCounts + machine.roster().next_count()), kVouch.size));
@@ -210,7 +210,7 @@ TEST(Machine, DataIsVoidWhileItsMembersAreFewerThanAMajority) {
   EXPECT_FALSE(log.take(log.next_frame()).taken);
   log.admit(0);
   EXPECT_TRUE(log.take(log.next_frame()).taken);
-  log.take(frame_of(plan().id(Kind::member, 0), kGoodbyeSize));
+  log.take(frame_of(plan().id(Kind::member, 0), kGoodbye.size));
   EXPECT_FALSE(log.take(log.next_frame()).taken);
 }
 
@@ -218,9 +218,9 @@ TEST(Machine, DataIsVoidFromACarryUntilItsRelease) {
   Log log;
   log.admit(0);
   log.admit(kSensor);
-  log.take(kCarry.frame(plan().id(Kind::carry, 1), seat_bit(0) << kPlaceBits, 0));
+  log.take(kCarry.frame(plan().id(Kind::carry, 1), {.heirs = seat_bit(0)}, 0));
   EXPECT_FALSE(log.take(log.next_frame()).taken);
-  log.take(kRelease.frame(plan().id(Kind::carry, 1), 0, log.machine.term()));
+  log.take(kRelease.frame(plan().id(Kind::carry, 1), {}, log.machine.term()));
   EXPECT_TRUE(log.take(log.next_frame()).taken);
 }
 
@@ -266,7 +266,9 @@ TEST(Machine, AWarningTakesTheStampsOffSoManyMessagesAtAJoinerToo) {
 
 TEST(Machine, ADismissalRemovesOnlyTheOverdueAndItsRepeatIsVoid) {
   Log log;
-  const auto dismiss = [&](const can::Frame& frame) { return log.machine.take({Kind::dismissal}, frame); };
+  const auto dismiss = [&](const can::Frame& frame) {
+    return log.machine.take({{Kind::dismissal}, Format::dismissal}, frame);
+  };
   const auto call_for_the_last_time = [&] {
     log.admit(kSensor);
     for (int i = 1; i < plan().quiet_beats; ++i) {

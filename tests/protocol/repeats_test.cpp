@@ -37,9 +37,9 @@ TEST_F(Repeats, OfAQuestionDoNotPutOffANewEra) {
   bench[2].crash();
   bench.run_for(30ms);
   bench.hides = [](const Passage& one, NodeId listener) { return one.kind == Kind::data && listener == 1; };
-  bench.holds = [](const Passage& one) { return one.is(Kind::carry, kCarry); };
+  bench.holds = [](const Passage& one) { return one.is(Format::carry); };
   bench.sensor().submit(0);
-  const Passage question = await([](const Passage& one) { return one.is(Kind::carry, kQuestion); });
+  const Passage question = await([](const Passage& one) { return one.is(Format::question); });
   bench[question.from].crash();
   bench[2].start();
   EXPECT_TRUE(comes_about_in_time([&] { return bench.eras.size() > 1; }, question.frame, 3ms));

@@ -25,13 +25,13 @@ TEST_F(Group, AComputerThatStandsVouchesNoMore) {
   bench[2].crash();
   bench.run_for(30ms);
   bench.hides = [](const Passage& one, NodeId node) { return one.kind == Kind::data && node == 1; };
-  bench.holds = [](const Passage& one) { return one.is(Kind::carry, kCarry) || one.is_founding(); };
+  bench.holds = [](const Passage& one) { return one.is(Format::carry) || one.is_founding(); };
   const std::size_t from = bench.passed.size();
   bench.sensor().submit(0);
   bench.run_for(100ms);
   NodeSet standing = 0;
   for (const Passage& one : std::span(bench.passed).subspan(from)) {
-    if (one.is(Kind::carry, kStand)) standing |= only(one.from);
+    if (one.is(Format::stand)) standing |= only(one.from);
     EXPECT_FALSE(one.is_vouch() && contains(standing, one.from)) << "computer " << int{one.from};
   }
   EXPECT_EQ(standing, NodeSet{0b11});

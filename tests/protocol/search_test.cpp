@@ -70,7 +70,7 @@ TEST(Search, NoTwoOmissionsSpoilACarry) {
     bench[2].crash();
     bench.hides = [](const Passage& one, NodeId node) { return one.kind == Kind::data && node == 1; };
     bench.sensor().submit(0);
-    EXPECT_TRUE(bench.run_until([&] { return bench.passed.back().is(Kind::carry, kStand); }));
+    EXPECT_TRUE(bench.run_until([&] { return bench.passed.back().is(Format::stand); }));
     bench.hides = [](const Passage&, NodeId) { return false; };
     bench[2].start();
   };
@@ -125,7 +125,7 @@ TEST_P(Storm, BreaksNoRuleOfSafety) {
       if (random.chance(0.05)) babble_and_restart(bench, random.pick_node(everyone), fragile, random);
     }
     delivered += static_cast<int>(bench.sensor().messages.size());
-    carries += static_cast<int>(bench.count([](const Passage& one) { return one.is(Kind::carry, kCarry); }));
+    carries += static_cast<int>(bench.count([](const Passage& one) { return one.is(Format::carry); }));
     eras += bench.eras.size();
   }
   // Or it would have searched nothing.

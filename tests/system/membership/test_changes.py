@@ -101,13 +101,16 @@ def sent_by(nodes, after_us, trace):
     }
 
 
+VEILED = set("vouch beat life_sign warning summary testimony stand probe print question release".split())
+
+
 def expect_greetings(frames, missed_founding=False):
     """A node that missed the founding goes on with its own group's frames, under one of the 2,048 veils."""
     greetings = {frame for frame in frames if re.match(r"[0-9A-F]{3}[37BF]F55[46]#", frame[0])}
     assert greetings
     for frame, kind in frames - greetings:
         identifier = frame.partition("#")[0]
-        assert missed_founding and kind in {"vouch", "beat", "life_sign", "stand"}, frames
+        assert missed_founding and kind in VEILED, frames
         assert len(identifier) == 8 and 0 <= int(identifier, 16) % 2**18 - 0x3F557 < 2048, frames
 
 
