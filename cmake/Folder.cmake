@@ -2,6 +2,9 @@
 # Each shard has a results file of its own: GoogleTest's way of choosing a free name is not safe in parallel.
 function(kestrel_test name)
   set(shards 8)
+  if(name MATCHES "^(wire|campaign)$")
+    set(shards 31)  # they are the slowest. A prime keeps a test's slowest parameter from meeting the next test's.
+  endif()
   math(EXPR last "${shards} - 1")
   foreach(shard RANGE ${last})
     add_test(NAME ${name}.${shard}

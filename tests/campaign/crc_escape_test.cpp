@@ -106,9 +106,9 @@ TEST(CrcEscape, TheCasesHaveNoHarmfulEscapeLeftToAimAt) {
 
 // It sends no message, but some of its control frames have escapes.
 TEST(CrcEscape, NoPairOfFlipsAimedAtAnErrorPassiveSenderDoesHarm) {
-  int frames = 0;
-  int pairs = 0;
-  for (const char* name : {"imu", "camera", "fc-a", "fc-b"}) {
+  std::atomic<int> frames = 0;
+  std::atomic<int> pairs = 0;
+  const auto try_sender = [&](const char* name) {
     PassiveCase passive;
     passive.job.scenario.faults.back().node =
         static_cast<NodeId>(std::ranges::find(passive.job.vehicle.nodes, name, &vehicle::Node::name) -
@@ -127,7 +127,11 @@ TEST(CrcEscape, NoPairOfFlipsAimedAtAnErrorPassiveSenderDoesHarm) {
         }
       }
     }
-  }
+  };
+  std::vector<std::future<void>> threads;  // one after another, they take minutes under the sanitizers
+  for (const char* name : {"imu", "camera", "fc-a", "fc-b"})
+    threads.push_back(std::async(std::launch::async, try_sender, name));
+  for (std::future<void>& thread : threads) thread.get();
   EXPECT_GT(frames, 100) << "too few senders were left error-passive";
   EXPECT_GT(pairs, 0) << "no escape was played";
 }

@@ -96,21 +96,23 @@ bool misleads(const can::Frame& frame, Flips flips, NodeSet seen_by) {
   return std::ranges::any_of(bench.received(kX), [&](const can::Frame& got) { return got != frame; });
 }
 
-TEST(Fragility, TheEscapesListedAreThoseThatTheWholeWireAllows) {
-  for (const std::string& text : kRareEscapes) {
-    const can::Frame frame = parse_frame(text);
-    std::vector<Flips> found;
-    for (int first = 0; first < can::wire_length(frame); ++first) {
-      for (int second = first + 1; second < can::wire_length(frame); ++second) {
-        const auto seen_by = {only(kX), only(kX) | only(kY), kEveryNode};
-        if (std::ranges::any_of(seen_by, [&](NodeSet nodes) {
-              return misleads(frame, {first, second}, nodes);
-            }))
-          found.push_back({first, second});
-      }
+// One frame a test, so that the shards share the work.
+using RareEscape = testing::TestWithParam<std::string>;
+INSTANTIATE_TEST_SUITE_P(Fragility, RareEscape, testing::ValuesIn(kRareEscapes));
+
+TEST_P(RareEscape, IsTheOnlyOneThatTheWholeWireAllows) {
+  const can::Frame frame = parse_frame(GetParam());
+  std::vector<Flips> found;
+  for (int first = 0; first < can::wire_length(frame); ++first) {
+    for (int second = first + 1; second < can::wire_length(frame); ++second) {
+      const auto seen_by = {only(kX), only(kX) | only(kY), kEveryNode};
+      if (std::ranges::any_of(seen_by, [&](NodeSet nodes) {
+            return misleads(frame, {first, second}, nodes);
+          }))
+        found.push_back({first, second});
     }
-    EXPECT_THAT(found, testing::ElementsAre(escapes(frame).at(0).flips)) << text;
   }
+  EXPECT_THAT(found, testing::ElementsAre(escapes(frame).at(0).flips));
 }
 
 // As misleads(), from a sender that a burst has made error-passive.

@@ -99,7 +99,8 @@ def test_a_pytest_test_fails_even_if_it_asserts_nothing(heater, environment, tmp
         "def leaves(vehicle):\n    while vehicle.status()['time_s'] < 0.2: pass\n"
         f"def test_it(start_vehicle):\n    {test}\n"
     )
-    command = [sys.executable, "-m", "pytest", "-p", "kestrel.testing"]
+    # With its default folder, pytest would first delete whatever earlier sessions have left there.
+    command = [sys.executable, "-m", "pytest", "-p", "kestrel.testing", "--basetemp", tmp_path / "inner"]
     result = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
     assert result.returncode == 1
     assert "heater (life 1) failed" in result.stdout and "my flight software is wrong" in result.stdout

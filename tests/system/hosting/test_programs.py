@@ -28,8 +28,8 @@ def with_heater(heater, tmp_path, kestrel, environment):
     return run
 
 
-def test_the_python_example_passes_its_own_tests(root, environment):
-    options = ["-p", "kestrel.testing", "-p", "no:cacheprovider"]
+def test_the_python_example_passes_its_own_tests(root, environment, tmp_path):
+    options = ["-p", "kestrel.testing", "-p", "no:cacheprovider", "--basetemp", tmp_path / "inner"]
     succeed(sys.executable, "-m", "pytest", *options, root / "examples/python", env=environment)
 
 
