@@ -1,7 +1,6 @@
 #include "campaign/isolation.hpp"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -13,6 +12,7 @@
 #include <list>
 
 #include "os/child.hpp"
+#include "os/event_loop.hpp"
 
 namespace kestrel::campaign {
 namespace {
@@ -98,16 +98,9 @@ Isolated isolate(const std::function<Json()>& work, std::chrono::seconds limit) 
 void for_each_in_parallel(std::span<const std::uint64_t> items, int jobs,
                           const std::function<Json(std::uint64_t)>& work,
                           const std::function<void(std::uint64_t, const Json&)>& done) {
-  std::list<std::pair<std::uint64_t, Worker>> running;
-  while (!items.empty() || !running.empty()) {
-    for (; !items.empty() && std::ssize(running) < jobs; items = items.subspan(1))
-      running.emplace_back(items.front(), [&] { return work(items.front()); });
-    std::vector<pollfd> ends;
-    for (auto& [item, worker] : running) ends.push_back({worker.process().descriptor(), POLLIN, 0});
-    if (poll(ends.data(), ends.size(), -1) <= 0) continue;
-    const auto ended =
-        std::next(running.begin(), std::ranges::find_if(ends, &pollfd::revents) - ends.begin());
-    const std::uint64_t item = ended->first;
+  os::EventLoop loop;
+  std::list<std::pair<os::EventLoop::Watch, Worker>> running;
+  const auto on_end = [&](auto ended, std::uint64_t item) {
     const Isolated outcome = ended->second.outcome(ended->second.process().wait());
     running.erase(ended);
     if (!outcome.result) {
@@ -115,7 +108,13 @@ void for_each_in_parallel(std::span<const std::uint64_t> items, int jobs,
                                            outcome.cause, outcome.words));
     }
     done(item, *outcome.result);
+  };
+  for (const std::uint64_t item : items) {
+    while (std::ssize(running) >= jobs) loop.run_once();
+    const auto next = running.emplace(running.end(), nullptr, [&] { return work(item); });
+    next->first = loop.on_readable(next->second.process().descriptor(), std::bind_front(on_end, next, item));
   }
+  while (!running.empty()) loop.run_once();
 }
 
 int core_count() {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -47,34 +46,33 @@ Acceptor::Acceptor(const std::filesystem::path& folder)
     : folder_(::open(folder.c_str(), O_PATH | O_CLOEXEC)), local_(listen_for_folder(folder)) {
   if (!local_)
     throw vehicle::InputError(fmt::format("{}: another run is using this folder", folder.string()));
+  listening_[0] = loop_.on_readable(local_.get(), [this] { accept_from(local_); });
 }
 
 std::string Acceptor::open_tcp(const std::string& address, std::string token) {
   token_ = std::move(token);
   tcp_ = listen_tcp(address);
+  listening_[1] = loop_.on_readable(tcp_.get(), [this] { accept_from(tcp_); });
   return bound_address(tcp_);
 }
 
 void Acceptor::attend(std::chrono::milliseconds patience) {
-  std::vector<pollfd> sockets{{local_.get(), POLLIN, 0}, {tcp_.get(), POLLIN, 0}};
-  for (const Client& client : silent_) sockets.push_back({client.channel.fd(), POLLIN, 0});
-  ::poll(sockets.data(), sockets.size(), static_cast<int>(patience.count()));
-  auto socket = sockets.begin() + 2;
-  for (auto next = silent_.begin(); next != silent_.end(); ++socket) {
-    const auto client = next++;
-    try {
-      if (socket->revents != 0 && read_greeting(*client, token_)) {
-        greeted_.splice(greeted_.end(), silent_, client);
-      } else if (WallClock::now() - client->came > kGreetingPatience) {
-        throw LinkError("it stalled before the end of its greeting");
-      }
-    } catch (const LinkError& error) {
-      client->turn_away(error.what());
-      silent_.erase(client);
-    }
+  loop_.run_once(patience);
+  std::erase_if(silent_, [](Stranger& stranger) {
+    if (WallClock::now() - stranger.client.came <= kGreetingPatience) return false;
+    stranger.client.turn_away("it stalled before the end of its greeting");
+    return true;
+  });
+}
+
+void Acceptor::hear(std::list<Stranger>::iterator stranger) {
+  try {
+    if (!read_greeting(stranger->client, token_)) return;
+    greeted_.push_back(std::move(stranger->client));
+  } catch (const LinkError& error) {
+    stranger->client.turn_away(error.what());
   }
-  if (sockets[0].revents != 0) accept_from(local_);
-  if (sockets[1].revents != 0) accept_from(tcp_);
+  silent_.erase(stranger);
 }
 
 void Acceptor::accept_from(const Fd& listener) {
@@ -87,13 +85,15 @@ void Acceptor::accept_from(const Fd& listener) {
       if (&listener == &local_ && !peer.same_user) {
         client.turn_away("it belongs to another user");
       } else {
-        silent_.push_back(std::move(client));
+        const auto stranger = silent_.insert(silent_.end(), {std::move(client)});
+        stranger->watch =
+            loop_.on_readable(stranger->client.channel.fd(), [this, stranger] { hear(stranger); });
       }
     } catch (const Closed&) {
       continue;
     }
     if (silent_.size() > kMostSilent) {
-      silent_.front().turn_away("too many peers are stalled before their greetings");
+      silent_.front().client.turn_away("too many peers are stalled before their greetings");
       silent_.pop_front();
     }
   }

@@ -36,13 +36,22 @@ class Acceptor {
   void put_off_status(const std::string& why);
 
  private:
-  void accept_from(const Fd& listener);
+  // One who has yet to greet.
+  struct Stranger {
+    Client client;
+    os::EventLoop::Watch watch{};
+  };
 
+  void accept_from(const Fd& listener);
+  void hear(std::list<Stranger>::iterator stranger);
+
+  os::EventLoop loop_;
   Fd folder_;  // held open, so that its inode number cannot pass to another folder
   Fd local_;
   Fd tcp_;
+  std::array<os::EventLoop::Watch, 2> listening_;
   std::string token_;
-  std::list<Client> silent_;
+  std::list<Stranger> silent_;
   std::list<Client> greeted_;
 };
 

@@ -105,12 +105,10 @@ std::optional<Message> Channel::receive(std::chrono::milliseconds patience) {
   return Message(inbox_).subspan(sizeof(Length), handed_out_ - sizeof(Length));
 }
 
-bool Channel::hung_up() const {
-  pollfd socket{fd(), POLLRDHUP, 0};
-  return ::poll(&socket, 1, 0) > 0;
-}
+bool Channel::hung_up() const { return os::is_ready(fd(), POLLRDHUP); }
 
 bool Channel::timed_out() const {
+  if (!os::is_ready(fd(), POLLERR)) return false;
   int error = 0;
   socklen_t size = sizeof error;
   ::getsockopt(fd(), SOL_SOCKET, SO_ERROR, &error, &size);
@@ -129,10 +127,7 @@ std::size_t Channel::wanted() const {
 }
 
 bool Channel::read_some(std::chrono::milliseconds patience) {
-  if (patience.count() > 0) {
-    pollfd readable{fd(), POLLIN, 0};
-    if (::poll(&readable, 1, static_cast<int>(patience.count())) <= 0) return false;
-  }
+  if (patience.count() > 0 && !os::is_ready(fd(), POLLIN, patience)) return false;
   inbox_.resize(std::max({inbox_.size(), wanted(), filled_ + kFirstRead}));
   iovec room{inbox_.data() + filled_, inbox_.size() - filled_};
   Control control;

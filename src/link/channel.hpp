@@ -10,6 +10,8 @@
 #include <string>
 #include <utility>
 #include <vector>
+
+#include "os/event_loop.hpp"
 #include "os/fd.hpp"
 
 namespace kestrel::link {
@@ -55,7 +57,7 @@ class Tls;
 
 class Channel {
  public:
-  static constexpr std::chrono::milliseconds kForever{-1};
+  static constexpr std::chrono::milliseconds kForever = os::kForever;
 
   Channel(Fd socket, std::size_t longest_message);
   Channel(Channel&& other) noexcept;

@@ -31,7 +31,6 @@ class PlantProcess final : public node::PlantModel {
 
  private:
   Message await_message(std::chrono::milliseconds stall_limit);
-  void wait_for(int fd, std::chrono::milliseconds patience);
   // False if another follows.
   bool take_reply(Message message);
   // Gives it that long to end by itself, and returns its status.
@@ -39,6 +38,7 @@ class PlantProcess final : public node::PlantModel {
   void blame_exit(int status, std::string_view when);
 
   Options options_;
+  os::EventLoop loop_;
   ProgramLog log_;
   WallClock::duration held_{};  // by the reader of its output
   std::optional<Channel> channel_;

@@ -52,12 +52,11 @@ void ProgramLog::connect() const {
   ::setenv("PYTHONUNBUFFERED", "1", 1);
 }
 
-void ProgramLog::close_inlets() {
-  for (Output& output : outputs_) output.inlet = Fd();
-}
-
-std::array<int, 2> ProgramLog::outlets() const {
-  return {outputs_[0].outlet.get(), outputs_[1].outlet.get()};
+void ProgramLog::follow(os::EventLoop& loop) {
+  for (Output& output : outputs_) {
+    output.inlet = Fd();
+    output.watch = loop.on_readable(output.outlet.get(), [this, &output] { take_from(output); });
+  }
 }
 
 std::optional<Nanos> ProgramLog::time() const {
@@ -66,10 +65,6 @@ std::optional<Nanos> ProgramLog::time() const {
 
 std::string ProgramLog::last_words() const {
   return outputs_[1].written_at == time() ? last_error_line_ : "";
-}
-
-void ProgramLog::drain() {
-  for (Output& output : outputs_) take_from(output);
 }
 
 void ProgramLog::finish() {
@@ -81,12 +76,11 @@ void ProgramLog::finish() {
 
 bool ProgramLog::take_from(Output& output) {
   // In this order: the time stands still from when there is something to read until it has been read.
-  pollfd ready{output.outlet.get(), POLLIN, 0};
-  if (::poll(&ready, 1, 0) <= 0) return false;
+  if (!os::is_ready(output.outlet.get(), POLLIN)) return false;
   const std::optional<Nanos> at = time();
   std::array<char, kPipeBytes> bytes;
   const ssize_t count = ::read(output.outlet.get(), bytes.data(), bytes.size());
-  if (count == 0) output.outlet = Fd();
+  if (count == 0) output.watch.reset();
   if (count <= 0) return false;
 
   echo({bytes.data(), static_cast<std::size_t>(count)}, output.echo);
@@ -100,12 +94,12 @@ bool ProgramLog::take_from(Output& output) {
 }
 
 void ProgramLog::echo(std::string_view bytes, std::FILE* to) const {
-  constexpr int kLongestWaitMs = 50;
+  constexpr std::chrono::milliseconds kLongestWait{50};
+  const int descriptor = to == stderr ? STDERR_FILENO : STDOUT_FILENO;
   while (!bytes.empty()) {
-    pollfd room{to == stderr ? STDERR_FILENO : STDOUT_FILENO, POLLOUT, 0};
-    if (::poll(&room, 1, 0) == 0) {
+    if (!os::is_ready(descriptor, POLLOUT)) {
       const WallClock::time_point began = WallClock::now();
-      ::poll(&room, 1, kLongestWaitMs);
+      os::is_ready(descriptor, POLLOUT, kLongestWait);
       on_held(WallClock::now() - began);
       continue;
     }

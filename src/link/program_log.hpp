@@ -23,13 +23,9 @@ class ProgramLog {
 
   // In the child, before it becomes the program.
   void connect() const;
-  // In the launcher, once the child has its copies.
-  void close_inlets();
-  // To wait on. Negative once the program has closed it.
-  [[nodiscard]] std::array<int, 2> outlets() const;
-  // Takes what has come, without waiting.
-  void drain();
-  // Likewise, and ends any unfinished line.
+  // In the launcher, once the child has its copies. From then on the loop takes the output as it comes.
+  void follow(os::EventLoop& loop);
+  // Takes what is left without waiting, and ends any unfinished line.
   void finish();
 
   // That of its latest callback.
@@ -44,6 +40,7 @@ class ProgramLog {
     std::FILE* echo;
     Fd inlet{};
     Fd outlet{};
+    os::EventLoop::Watch watch{};
     std::string unlogged{};
     std::optional<Nanos> written_at{};  // empty before the program has started
   };

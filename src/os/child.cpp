@@ -8,6 +8,8 @@
 #include <csignal>
 #include <cstdio>
 
+#include "os/event_loop.hpp"
+
 namespace kestrel::os {
 namespace {
 
@@ -50,10 +52,7 @@ Child::~Child() {
   if (pid_ != 0) TEMP_FAILURE_RETRY(::waitpid(pid_, nullptr, 0));
 }
 
-bool Child::has_ended() const {
-  pollfd ended{ended_.get(), POLLIN, 0};
-  return pid_ == 0 || ::poll(&ended, 1, 0) > 0;
-}
+bool Child::has_ended() const { return pid_ == 0 || is_ready(ended_.get(), POLLIN); }
 
 void Child::kill() const {
   if (pid_ != 0) ::kill(group_ == Group::own ? -pid_ : pid_, SIGKILL);

@@ -24,7 +24,7 @@ class Child {
 
   // 0 once it has been waited for. Until then, no other process can have this id.
   [[nodiscard]] pid_t pid() const { return pid_; }
-  // For poll(): readable once it has ended.
+  // For an EventLoop: readable once it has ended.
   [[nodiscard]] int descriptor() const { return ended_.get(); }
   [[nodiscard]] bool has_ended() const;
   void kill() const;

@@ -8,6 +8,7 @@
 #include <ext/stdio_sync_filebuf.h>
 #include <iostream>
 
+#include "os/event_loop.hpp"
 #include "os/fd.hpp"
 
 namespace kestrel::os {
@@ -21,8 +22,7 @@ bool write_all(int descriptor, std::string_view bytes) {
     if (const ssize_t count = ::write(descriptor, bytes.data(), bytes.size()); count >= 0) {
       bytes.remove_prefix(count);
     } else if (errno == EAGAIN) {
-      pollfd room{descriptor, POLLOUT, 0};
-      ::poll(&room, 1, -1);
+      is_ready(descriptor, POLLOUT, kForever);
     } else if (errno != EINTR) {
       return false;
     }

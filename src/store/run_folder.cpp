@@ -171,7 +171,7 @@ void write_id(const fs::path& folder, const std::string& id) {
   vehicle::sync_to_disk(folder);
 }
 
-void write_pids(const fs::path& folder, const vehicle::Vehicle& vehicle, const link::ProcessCrew::Pids& pids,
+void write_pids(const fs::path& folder, const vehicle::Vehicle& vehicle, const link::Supervisor::Pids& pids,
                 pid_t plant) {
   nlohmann::ordered_json named{{"bus", ::getpid()}};
   for_each_node(vehicle.all_nodes(), [&](NodeId node) {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string_view>
 
-#include "link/process_crew.hpp"
+#include "link/supervisor.hpp"
 #include "os/file_lock.hpp"
 
 namespace kestrel::store {
@@ -61,7 +61,7 @@ void write_id(const std::filesystem::path& folder, const std::string& id);
 
 // DIR/pids.json, replaced in one step.
 void write_pids(const std::filesystem::path& folder, const vehicle::Vehicle& vehicle,
-                const link::ProcessCrew::Pids& pids, pid_t plant);
+                const link::Supervisor::Pids& pids, pid_t plant);
 void remove_pids(const std::filesystem::path& folder);
 
 // KESTREL_TOKEN, or else a resumed run's in DIR/token, or else a new one.

@@ -1,10 +1,9 @@
 // How node processes attach to the bus.
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/epoll.h>
 
 #include "link/awake_clock.hpp"
-#include "link/process_crew.hpp"
+#include "link/supervisor.hpp"
 #include "vehicle/input_error.hpp"
 
 namespace kestrel::link {
@@ -26,15 +25,16 @@ void bring_alongside(pid_t pid) {
 
 }  // namespace
 
-ProcessCrew::ProcessCrew(const node::Setup& setup, Acceptor& acceptor, Options options)
+Supervisor::Supervisor(const node::Setup& setup, Acceptor& acceptor, Board& board, News& news,
+                       Options options)
     : setup_(setup),
       acceptor_(acceptor),
+      board_(board),
+      news_(news),
       options_(std::move(options)),
-      exits_(setup.vehicle),
-      board_(event_ring_size(setup.vehicle.hardware.rx_queue)),
-      hangups_(checked(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
+      exits_(setup.vehicle) {}
 
-std::vector<record::ProgramFailure> ProcessCrew::finish() {
+std::vector<record::ProgramFailure> Supervisor::finish() {
   dismiss_launchers();
   AwakeClock clock;
   for (hear_launchers(); (exits_.unexplained() & offered()) != 0; hear_launchers()) {
@@ -53,18 +53,13 @@ std::vector<record::ProgramFailure> ProcessCrew::finish() {
   return exits_.failures();
 }
 
-void ProcessCrew::report(std::map<std::string, std::uint64_t>& counters) const {
+void Supervisor::report(std::map<std::string, std::uint64_t>& counters) const {
   const NodeSet unattached = given_up_ & ~ever_seated_ & setup_.vehicle.programmed_nodes();
   if (unattached != 0) counters["programs_unattached"] = std::popcount(unattached);
   if (unheard_programs() != 0) counters["programs_unheard"] = std::popcount(unheard_programs());
 }
 
-void ProcessCrew::watch(const Channel& channel, NodeId node) {
-  epoll_event event{EPOLLIN | EPOLLRDHUP, {.u32 = node}};
-  checked(::epoll_ctl(hangups_.get(), EPOLL_CTL_ADD, channel.fd(), &event), "epoll_ctl");
-}
-
-void ProcessCrew::muster(std::chrono::milliseconds patience) {
+void Supervisor::muster(std::chrono::milliseconds patience) {
   const WallClock::time_point deadline = WallClock::now() + patience;
   while (away() != 0 && WallClock::now() < deadline && !options_.interrupted()) {
     acceptor_.attend(20ms);
@@ -74,8 +69,7 @@ void ProcessCrew::muster(std::chrono::milliseconds patience) {
   news_ = {};
 }
 
-NodeSet ProcessCrew::launch(NodeSet nodes) {
-  nodes = allowed_of(nodes);
+NodeSet Supervisor::launch(NodeSet nodes) {
   switched_off_ &= ~nodes;
   NodeSet awaited = starting_ = ask_launchers(nodes & ~seated_);
   const WallClock::time_point began = WallClock::now();
@@ -102,13 +96,13 @@ NodeSet ProcessCrew::launch(NodeSet nodes) {
 }
 
 // In processor time and sleep.
-std::chrono::milliseconds ProcessCrew::start_limit(NodeId node) const {
+std::chrono::milliseconds Supervisor::start_limit(NodeId node) const {
   const std::chrono::milliseconds limit = kStallLimitsToRestart * options_.stall_limit;
   if (contains(ever_seated_, node)) return limit + 2 * longest_start_[node];
   return std::max<std::chrono::milliseconds>(limit, kLaunchPatience);
 }
 
-bool ProcessCrew::give_up_on_start(NodeId node, WallClock::duration waited) {
+bool Supervisor::give_up_on_start(NodeId node, WallClock::duration waited) {
   if (!has_parent(node)) {
     news_.arrived |= only(node) & offered();  // another may do what the lost one could not
     return true;
@@ -133,7 +127,7 @@ bool ProcessCrew::give_up_on_start(NodeId node, WallClock::duration waited) {
   return true;
 }
 
-void ProcessCrew::seat_clients() {
+void Supervisor::seat_clients() {
   while (std::optional<Client> client = acceptor_.next(Role::node, Role::launcher)) {
     try {
       if (client->hello.role == Role::node) {
@@ -150,7 +144,7 @@ void ProcessCrew::seat_clients() {
   seat_applicants();
 }
 
-NodeSet ProcessCrew::nodes_named(const std::vector<std::string>& names) const {
+NodeSet Supervisor::nodes_named(const std::vector<std::string>& names) const {
   NodeSet nodes = 0;
   for (const std::string& name : names) {
     const std::optional<NodeId> node = setup_.vehicle.find_node(name);
@@ -160,11 +154,11 @@ NodeSet ProcessCrew::nodes_named(const std::vector<std::string>& names) const {
   return nodes;
 }
 
-Welcome ProcessCrew::welcome(const Hello& hello) const {
+Welcome Supervisor::welcome(const Hello& hello) const {
   return {.text = options_.run_id, .setup = hello.wants_setup ? std::optional(setup_) : std::nullopt};
 }
 
-void ProcessCrew::seat_node(Client& client) {
+void Supervisor::seat_node(Client& client) {
   const Hello& hello = client.hello;
   if (hello.names.size() != 1) throw LinkError("a node has one name");
   const auto node = static_cast<NodeId>(std::countr_zero(nodes_named(hello.names)));
@@ -182,10 +176,10 @@ void ProcessCrew::seat_node(Client& client) {
   client.channel.send(encode(welcome(hello)), std::span(fast_path).first(shared ? 2 : 0));
   if (shared) bring_alongside(client.peer.pid);
   client.channel.allow(kLongestReply);
-  watch(client.channel, node);
-  seats_[node].channel = std::move(client.channel);
+  seats_[node].watch = loop_.on_readable(client.channel.fd(), [this, node] { hear_between_turns(node); });
+  seats_[node].connection =
+      std::make_unique<Connection>(Connection{std::move(client.channel), std::move(bell)});
   seats_[node].local_pid = client.peer.pid;
-  seats_[node].bell = std::move(bell);
   pids_[node] = client.peer.same_user ? client.peer.pid : hello.pid;
   launches_[node].pid = pids_[node];
   longest_start_[node] = std::max(longest_start_[node], launches_[node].spent.total());

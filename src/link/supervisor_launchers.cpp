@@ -1,11 +1,11 @@
 // The bus's dealings with launchers: which has what node, and what they say of their processes.
 #include <fmt/format.h>
 
-#include "link/process_crew.hpp"
+#include "link/supervisor.hpp"
 
 namespace kestrel::link {
 
-void ProcessCrew::Launcher::tell(const Notice& notice) {
+void Supervisor::Launcher::tell(const Notice& notice) {
   try {
     client.channel.send(encode(notice));
   } catch (const LinkError&) {
@@ -13,7 +13,7 @@ void ProcessCrew::Launcher::tell(const Notice& notice) {
   }
 }
 
-void ProcessCrew::seat_applicants() {
+void Supervisor::seat_applicants() {
   if (!applicants_.empty()) hear_launchers();
   std::erase_if(applicants_, [&](Applicant& applicant) {
     try {
@@ -26,7 +26,7 @@ void ProcessCrew::seat_applicants() {
 }
 
 // False while a rival has yet to show whether it is still there.
-bool ProcessCrew::seat_launcher(Applicant& applicant) {
+bool Supervisor::seat_launcher(Applicant& applicant) {
   Client& client = applicant.client;
   NodeSet nodes = applicant.nodes;
   bool stands_by = false;
@@ -46,21 +46,22 @@ bool ProcessCrew::seat_launcher(Applicant& applicant) {
   }
   options_.on_launcher(client, nodes);
   client.channel.send(encode(welcome(client.hello)));
-  watch(client.channel, kNoNode);
+  os::EventLoop::Watch watch = loop_.on_readable(client.channel.fd(), [this] { hear_launchers(); });
   // Starting a launcher is a request for its nodes. Its coming back by itself is not.
   news_.arrived |= client.hello.returning ? nodes & ~switched_off_ : nodes;
-  launchers_.insert(stands_by ? launchers_.begin() : launchers_.end(), {std::move(client), nodes});
+  launchers_.insert(stands_by ? launchers_.begin() : launchers_.end(),
+                    {std::move(client), nodes, std::move(watch)});
   return true;
 }
 
-NodeSet ProcessCrew::offered() const {
+NodeSet Supervisor::offered() const {
   NodeSet nodes = 0;
   for (const Launcher& launcher : launchers_) nodes |= launcher.nodes;
   return nodes;
 }
 
 // Returns the nodes that some launcher was asked for.
-NodeSet ProcessCrew::ask_launchers(NodeSet nodes) {
+NodeSet Supervisor::ask_launchers(NodeSet nodes) {
   NodeSet asked = 0;
   for (auto launcher = launchers_.rbegin(); launcher != launchers_.rend(); ++launcher) {
     for_each_node(nodes & launcher->nodes & ~asked, [&](NodeId node) {
@@ -77,23 +78,23 @@ NodeSet ProcessCrew::ask_launchers(NodeSet nodes) {
   return asked;
 }
 
-bool ProcessCrew::has_parent(NodeId node) const {
+bool Supervisor::has_parent(NodeId node) const {
   return std::ranges::any_of(launchers_,
                              [&](const Launcher& launcher) { return contains(launcher.children, node); });
 }
 
-bool ProcessCrew::has_stopped_parent(NodeId node) const {
+bool Supervisor::has_stopped_parent(NodeId node) const {
   return std::ranges::any_of(launchers_, [&](const Launcher& launcher) {
     return contains(launcher.children, node) && !launcher.remote() &&
            state_of(launcher.client.peer.pid).activity == ProcessState::Activity::stopped;
   });
 }
 
-void ProcessCrew::disown(NodeId node) {
+void Supervisor::disown(NodeId node) {
   for (Launcher& launcher : launchers_) launcher.children &= ~only(node);
 }
 
-void ProcessCrew::tell_parent(NodeId node, Notice::Kind kind) {
+void Supervisor::tell_parent(NodeId node, Notice::Kind kind) {
   for (Launcher& launcher : launchers_) {
     if (contains(launcher.children, node))
       launcher.tell({kind, node, launches_[node].serial, launches_[node].pid});
@@ -101,7 +102,7 @@ void ProcessCrew::tell_parent(NodeId node, Notice::Kind kind) {
 }
 
 // Asks after the processes that the bus cannot see for itself. Cheap unless a round is due.
-void ProcessCrew::call_roll() {
+void Supervisor::call_roll() {
   const WallClock::time_point now = WallClock::now();
   if (now < next_round_) return;
   next_round_ = std::max(next_round_ + kRoundPeriod, now + kRoundPeriod / 2);
@@ -118,7 +119,7 @@ void ProcessCrew::call_roll() {
   }
 }
 
-void ProcessCrew::hear_launchers() {
+void Supervisor::hear_launchers() {
   std::erase_if(launchers_, [&](Launcher& launcher) {
     try {
       while (const std::optional<Message> message = launcher.client.channel.receive({}))
@@ -138,7 +139,7 @@ void ProcessCrew::hear_launchers() {
   });
 }
 
-void ProcessCrew::hear(Launcher& launcher, const Notice& notice) {
+void Supervisor::hear(Launcher& launcher, const Notice& notice) {
   launcher.ready = true;
   if (notice.kind == Notice::Kind::held)
     return take_hold(launcher, std::chrono::floor<std::chrono::milliseconds>(notice.at));
@@ -165,7 +166,7 @@ void ProcessCrew::hear(Launcher& launcher, const Notice& notice) {
   }
 }
 
-void ProcessCrew::take_probe(const Notice& notice, Round asked) {
+void Supervisor::take_probe(const Notice& notice, Round asked) {
   const NodeId node = notice.node;
   if (contains(starting_, node)) return launches_[node].spent.add(notice.state, kRoundPeriod);
   if (notice.pid == 0 || notice.state.activity == ProcessState::Activity::gone) return;
@@ -173,7 +174,7 @@ void ProcessCrew::take_probe(const Notice& notice, Round asked) {
   const bool at_work = notice.phase == Phase::in_turn && !stopped;
   if (exits_.vanished(node) && asked > launches_[node].dropped) watch_vanished(notice, at_work);
   Seat& seat = seats_[node];
-  if (!seat.channel || seat.local_pid != 0) return;
+  if (!seat.connection || seat.local_pid != 0) return;
   if (!seat.stepped && asked > seat.released) {
     seat.seen_stopped = stopped;
     if (!stopped) news_.continued |= only(node) & std::exchange(stopped_, stopped_ & ~only(node));
@@ -184,7 +185,7 @@ void ProcessCrew::take_probe(const Notice& notice, Round asked) {
 }
 
 // The process has outlived its connection. Only that has failed, unless it never ends its turn.
-void ProcessCrew::watch_vanished(const Notice& notice, bool at_work) {
+void Supervisor::watch_vanished(const Notice& notice, bool at_work) {
   const NodeId node = notice.node;
   if (!at_work) {
     exits_.on_drop(node, Unreachable("the network failed"));
@@ -197,7 +198,7 @@ void ProcessCrew::watch_vanished(const Notice& notice, bool at_work) {
   have_killed(node);
 }
 
-void ProcessCrew::take_hold(Launcher& launcher, std::chrono::milliseconds wait) {
+void Supervisor::take_hold(Launcher& launcher, std::chrono::milliseconds wait) {
   launcher.held = round_;
   launcher_held_ = true;
   for_each_node(launcher.children, [&](NodeId node) {
@@ -207,11 +208,11 @@ void ProcessCrew::take_hold(Launcher& launcher, std::chrono::milliseconds wait) 
   });
 }
 
-void ProcessCrew::take_ending(const Notice& notice) {
+void Supervisor::take_ending(const Notice& notice) {
   if (exits_.on_ended(notice)) news_.arrived |= only(notice.node);
 }
 
-void ProcessCrew::dismiss_launchers() {
+void Supervisor::dismiss_launchers() {
   if (std::exchange(dismissed_, true)) return;
   for (Launcher& launcher : launchers_) {
     for_each_node(ever_seated_ & setup_.vehicle.computers() & ~launcher.nodes, [&](NodeId node) {
