@@ -54,13 +54,18 @@ bool Channel::await_handshake(std::chrono::milliseconds patience) {
   return true;
 }
 
+void Channel::queue(Message message) {
+  const Length length = message.size();
+  for (const Message part : {Message(std::as_bytes(std::span(&length, 1))), message})
+    queued_.insert(queued_.end(), part.begin(), part.end());
+}
+
 void Channel::send(Message message, std::span<const int> attached) {
   const Length length = message.size();
-  const Message head = std::as_bytes(std::span(&length, 1));
-  if (!tls_) return write(head, message, attached);
-  std::vector<std::byte> whole(head.begin(), head.end());  // since each record has a cost
-  whole.insert(whole.end(), message.begin(), message.end());
-  tls_->seal(whole);
+  if (!tls_) return write(std::as_bytes(std::span(&length, 1)), message, attached);
+  queue(message);
+  tls_->seal(queued_);
+  queued_.clear();
   write(tls_->take_output(), {});
 }
 

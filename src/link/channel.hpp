@@ -76,6 +76,8 @@ class Channel {
   void send(const std::string& text, std::span<const int> attached = {}) {
     send(std::as_bytes(std::span(text)), attached);
   }
+  // Over TLS: it goes out with the next send(), since each record and each packet has a cost.
+  void queue(Message message);
   // Empty if no whole message has come in time. It is aligned to eight bytes and valid until the next call.
   std::optional<Message> receive(std::chrono::milliseconds patience);
   std::vector<Fd> take_attached() { return std::move(attached_); }
@@ -96,6 +98,7 @@ class Channel {
   std::unique_ptr<Tls> tls_;
   std::vector<Fd> attached_;
   std::size_t longest_;
+  std::vector<std::byte> queued_;
   std::vector<std::byte> inbox_;
   std::size_t filled_ = 0;
   std::size_t handed_out_ = 0;

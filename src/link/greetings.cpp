@@ -43,6 +43,7 @@ std::string encode(const Hello& hello) {
                {"pid", hello.pid},
                {"wants_setup", hello.wants_setup},
                {"wants_shared_memory", hello.wants_shared_memory},
+               {"lines_held", hello.lines_held},
                {"returning", hello.returning}});
 }
 
@@ -58,6 +59,7 @@ Hello decode_hello(Message message) {
         .pid = hello.contains("pid") && hello["pid"].is_number_integer() ? hello["pid"].get<int>() : 0,
         .wants_setup = hello.value("wants_setup", false),
         .wants_shared_memory = hello.value("wants_shared_memory", false),
+        .lines_held = hello.value("lines_held", false),
         .returning = hello.value("returning", false)};
   });
 }
@@ -89,8 +91,9 @@ Message encode(const Notice& notice) { return std::as_bytes(std::span(&notice, 1
 
 Notice decode_notice(Message message) {
   Notice notice;
-  if (message.size() == sizeof notice) std::memcpy(&notice, message.data(), sizeof notice);
-  if (message.size() != sizeof notice || notice.kind > Notice::Kind::ended || notice.node >= kMaxNodes ||
+  if (message.size() >= sizeof notice) std::memcpy(&notice, message.data(), sizeof notice);
+  if ((message.size() != sizeof notice && notice.kind != Notice::Kind::lines) ||
+      notice.kind > Notice::Kind::ended || notice.node >= kMaxNodes ||
       notice.state.activity > ProcessState::Activity::gone) {
     throw LinkError("its notice is malformed");
   }

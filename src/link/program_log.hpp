@@ -31,6 +31,7 @@ class ProgramLog {
   // That of its latest callback.
   [[nodiscard]] std::optional<Nanos> time() const;
   [[nodiscard]] Phase phase() const { return stamp_->phase; }
+  [[nodiscard]] std::shared_ptr<HeldLines> held_lines() const { return {stamp_, &stamp_->lines}; }
   // The last line of standard error, if it is from the latest callback.
   [[nodiscard]] std::string last_words() const;
 

@@ -15,7 +15,9 @@ namespace kestrel::link {
 // The bus's end of a node's link.
 struct Connection {
   Channel channel;
-  Fd bell;  // only if it takes its turns on the board
+  Fd bell;                   // only if it takes its turns on the board
+  bool lines_held = false;   // by its launcher
+  std::uint32_t pieces = 0;  // taken so far
   Asked asked{};
 };
 
@@ -83,6 +85,8 @@ class Supervisor {
   }
   // Again and again while the bus waits for the node, so that `status` is answered.
   void note_wait(NodeId node, WallClock::time_point since) const;
+  // Before a node is dropped in its turn: the pieces that its launcher holds, unless that is lost too.
+  std::optional<std::vector<std::byte>> fetch_held_lines(NodeId node);
   void drop(NodeId node, const LinkError& error);
 
  private:
@@ -100,11 +104,12 @@ class Supervisor {
     TimeSpent spent;                   // in this turn
     std::optional<Notice> ending;      // judged once everything that the process sent has been read
     // Over TCP.
-    Round last_sign = 0;        // of life, in this turn
-    bool seen_stopped = false;  // by its launcher, since it last spoke
-    bool stepped = false;       // likewise, in this turn
-    Round released = 0;         // what the launcher was asked until then is out of date
-    bool orphaned = false;      // its launcher is lost
+    std::optional<std::vector<std::byte>> held_lines;  // once its launcher has handed them over
+    Round last_sign = 0;                               // of life, in this turn
+    bool seen_stopped = false;                         // by its launcher, since it last spoke
+    bool stepped = false;                              // likewise, in this turn
+    Round released = 0;     // what the launcher was asked until then is out of date
+    bool orphaned = false;  // its launcher is lost
   };
   struct Launcher {
     Client client;
@@ -149,14 +154,16 @@ class Supervisor {
   void seat_applicants();
   [[nodiscard]] NodeSet offered() const;
   NodeSet ask_launchers(NodeSet nodes);
-  [[nodiscard]] bool has_parent(NodeId node) const;
+  // The launcher that started its latest process, unless that is lost.
+  Launcher* parent_of(NodeId node);
+  bool has_parent(NodeId node) { return parent_of(node) != nullptr; }
   [[nodiscard]] bool has_stopped_parent(NodeId node) const;
   void disown(NodeId node);
   void tell_parent(NodeId node, Notice::Kind kind);
   void have_killed(NodeId node) { tell_parent(node, Notice::Kind::kill); }
   void call_roll();
   void hear_launchers();
-  void hear(Launcher& launcher, const Notice& notice);
+  void hear(Launcher& launcher, const Notice& notice, Message more);
   void take_probe(const Notice& notice, Round asked);
   void take_hold(Launcher& launcher, std::chrono::milliseconds wait);
   void watch_vanished(const Notice& notice, bool at_work);
@@ -195,7 +202,6 @@ class Supervisor {
   bool dismissed_ = false;
   Pids pids_{};
   Pids published_{};
-  std::vector<std::byte> outbox_;
 };
 
 }  // namespace kestrel::link

@@ -1,5 +1,6 @@
 // The bus's dealings with launchers: which has what node, and what they say of their processes.
 #include <fmt/format.h>
+#include <poll.h>
 
 #include "link/supervisor.hpp"
 
@@ -46,6 +47,7 @@ bool Supervisor::seat_launcher(Applicant& applicant) {
   }
   options_.on_launcher(client, nodes);
   client.channel.send(encode(welcome(client.hello)));
+  client.channel.allow(kLongestReply);
   os::EventLoop::Watch watch = loop_.on_readable(client.channel.fd(), [this] { hear_launchers(); });
   // Starting a launcher is a request for its nodes. Its coming back by itself is not.
   news_.arrived |= client.hello.returning ? nodes & ~switched_off_ : nodes;
@@ -78,9 +80,11 @@ NodeSet Supervisor::ask_launchers(NodeSet nodes) {
   return asked;
 }
 
-bool Supervisor::has_parent(NodeId node) const {
-  return std::ranges::any_of(launchers_,
-                             [&](const Launcher& launcher) { return contains(launcher.children, node); });
+Supervisor::Launcher* Supervisor::parent_of(NodeId node) {
+  for (Launcher& launcher : launchers_) {
+    if (contains(launcher.children, node)) return &launcher;
+  }
+  return nullptr;
 }
 
 bool Supervisor::has_stopped_parent(NodeId node) const {
@@ -95,10 +99,25 @@ void Supervisor::disown(NodeId node) {
 }
 
 void Supervisor::tell_parent(NodeId node, Notice::Kind kind) {
-  for (Launcher& launcher : launchers_) {
-    if (contains(launcher.children, node))
-      launcher.tell({kind, node, launches_[node].serial, launches_[node].pid});
+  if (Launcher* parent = parent_of(node))
+    parent->tell({kind, node, launches_[node].serial, launches_[node].pid});
+}
+
+std::optional<std::vector<std::byte>> Supervisor::fetch_held_lines(NodeId node) {
+  Seat& seat = seats_[node];
+  const Notice request{.kind = Notice::Kind::lines,
+                       .node = node,
+                       .serial = launches_[node].serial,
+                       .pieces = seat.connection->pieces};
+  if (Launcher* parent = parent_of(node)) parent->tell(request);
+  // The roll call gives up on a launcher that falls silent.
+  for (const WallClock::time_point since = WallClock::now(); !seat.held_lines && has_parent(node);) {
+    os::is_ready(parent_of(node)->client.channel.fd(), POLLIN, kCheckPeriod);
+    hear_launchers();
+    call_roll();
+    note_wait(node, since);
   }
+  return std::move(seat.held_lines);
 }
 
 // Asks after the processes that the bus cannot see for itself. Cheap unless a round is due.
@@ -122,8 +141,10 @@ void Supervisor::call_roll() {
 void Supervisor::hear_launchers() {
   std::erase_if(launchers_, [&](Launcher& launcher) {
     try {
-      while (const std::optional<Message> message = launcher.client.channel.receive({}))
-        hear(launcher, decode_notice(*message));
+      while (const std::optional<Message> message = launcher.client.channel.receive({})) {
+        const Notice notice = decode_notice(*message);
+        hear(launcher, notice, message->subspan(sizeof notice));
+      }
       // Until it is ready, it has its disks to see to and the protocol to lay out.
       const Round patience = launcher.ready ? kPatientRounds : kAnswerPatience / kRoundPeriod;
       if (launcher.remote() && round_ - std::max(launcher.pinged.value_or(round_), launcher.held) >= patience)
@@ -139,7 +160,7 @@ void Supervisor::hear_launchers() {
   });
 }
 
-void Supervisor::hear(Launcher& launcher, const Notice& notice) {
+void Supervisor::hear(Launcher& launcher, const Notice& notice, Message more) {
   launcher.ready = true;
   if (notice.kind == Notice::Kind::held)
     return take_hold(launcher, std::chrono::floor<std::chrono::milliseconds>(notice.at));
@@ -148,6 +169,8 @@ void Supervisor::hear(Launcher& launcher, const Notice& notice) {
   const bool latest =
       contains(launcher.children, notice.node) && notice.serial == launches_[notice.node].serial;
   if (notice.kind == Notice::Kind::probe && latest) take_probe(notice, launcher.pinged.value_or(0));
+  if (notice.kind == Notice::Kind::lines && latest)
+    seats_[notice.node].held_lines.emplace(more.begin(), more.end());
   if (notice.kind != Notice::Kind::ended) return;
   if (latest && contains(starting_, notice.node) && notice.phase == Phase::lost) {
     // The bus stands still meanwhile, so a network that lets no node through must not hold it for good.

@@ -178,7 +178,7 @@ void Supervisor::seat_node(Client& client) {
   client.channel.allow(kLongestReply);
   seats_[node].watch = loop_.on_readable(client.channel.fd(), [this, node] { hear_between_turns(node); });
   seats_[node].connection =
-      std::make_unique<Connection>(Connection{std::move(client.channel), std::move(bell)});
+      std::make_unique<Connection>(Connection{std::move(client.channel), std::move(bell), hello.lines_held});
   seats_[node].local_pid = client.peer.pid;
   pids_[node] = client.peer.same_user ? client.peer.pid : hello.pid;
   launches_[node].pid = pids_[node];

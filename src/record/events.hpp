@@ -84,6 +84,7 @@ struct Fault {
   DiskFate disk = DiskFate::kept;     // crash, restart; power_cycle, for the nodes in `side`
   bool dominant = false;              // bus_down
   FaultKind ends = FaultKind::crash;  // repair
+  bool lines_may_be_missing = false;  // crash: those of the last turn of a program whose machine was lost
 
   // A repair ends every fault of the kind `ends` that has no `until`, and has its node, buses, side and
   // class.

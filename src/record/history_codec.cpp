@@ -132,7 +132,7 @@ void HistoryCodec::code_fault(Io& io, Fault& fault) {
   io.plain(Column::rare, fault.node);
   io.plain(Column::rare, fault.buses);
   io.plain(Column::rare, fault.disk);
-  io.plain(Column::rare, fault.dominant);
+  io.plain(Column::rare, fault.kind == FaultKind::crash ? fault.lines_may_be_missing : fault.dominant);
   if (fault.kind == FaultKind::repair) io.plain(Column::rare, fault.ends);
   check_named(fault.kind, vehicle::kFaultKindNames);
   check_named(fault.ends, vehicle::kFaultKindNames);

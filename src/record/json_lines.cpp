@@ -151,6 +151,7 @@ void LineFormat::append(std::string& out, const Fault& fault) const {
   if (fault.disk != DiskFate::kept || fault.kind == FaultKind::crash || fault.kind == FaultKind::restart) {
     fmt::format_to(to, R"(,"disk":"{}")", name_of(fault.disk, vehicle::kDiskFateNames));
   }
+  if (fault.lines_may_be_missing) out += R"(,"lines_may_be_missing":true)";
   out += "}\n";
 }
 

@@ -44,7 +44,9 @@ def test_a_node_whose_connection_fails_comes_back_unblamed(spread, heater, how, 
     assert summary_of(run.folder)["program_failures"] == []
 
 
-def test_an_old_word_that_a_program_lives_does_not_excuse_its_crash(spread, heater, tmp_path):
+@pytest.mark.parametrize("lines_held", [False, True])
+def test_an_old_word_that_a_program_lives_does_not_excuse_its_crash(spread, heater, tmp_path, lines_held):
+    """The word comes after the crash has been recorded, or while the bus waits for the program's lines."""
     order = tmp_path / "die"
     body = f"""
         def on_start(self): self.on_timer()
@@ -52,7 +54,7 @@ def test_an_old_word_that_a_program_lives_does_not_excuse_its_crash(spread, heat
             if os.path.exists("{order}"): os.remove("{order}"); os.abort()
             self.node.set_timer(self.node.now_ns + kestrel.MS)
         """
-    run, address = spread.bus(heater(body))
+    run, address = spread.bus(heater(body, "" if lines_held else "del os.environ['KESTREL_STAMP']"))
     with Proxy(address) as proxy:
         spread.start("node", run.folder, *NEAR)
         spread.start("node", proxy.address, "heater")
@@ -60,9 +62,14 @@ def test_an_old_word_that_a_program_lives_does_not_excuse_its_crash(spread, heat
         launcher = proxy.links[0]
         launcher.listening.clear()
         eventually(lambda: launcher.holding, "an answer on its way")
+        program = run.pids()["heater"]
         order.touch()
-        run.wait_for_view(4)
+        if lines_held:
+            eventually(lambda: not process_state(program), "its end")
+        else:
+            run.wait_for_view(4)
         launcher.listening.set()
+        run.wait_for_view(4)
         run.run_on(0.2)
         os.killpg(run.process.pid, signal.SIGINT)
         run.wait(1)

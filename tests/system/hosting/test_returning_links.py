@@ -175,3 +175,50 @@ def test_the_history_has_what_a_program_was_told_behind_a_dead_link(
     wanted = {"ev": "deliver", "node": "heater", "life": 1}
     history = [line["pos"] for line in history_of(run.folder) if wanted.items() <= line.items()]
     assert history == [int(word) for word in told.read_text().split()]
+
+
+@pytest.fixture
+def held_in_a_delivery(spread, heater, tmp_path):
+    """A remote program stands still as it is told position 400, after many bursts."""
+    body = """
+        reacts = False
+        def on_deliver(self, message):
+            if message.position == 400:
+                open(f"{__file__}.there", "w")
+                os.read(os.pipe()[0], 1)
+        """
+    vehicle = heater(body)
+    bursts = vehicle.read_text().replace("period_ms = 500\noffset_ms = 100", "period_ms = 3\nburst = 8")
+    vehicle.write_text(bursts)
+    run, proxy = behind_proxy(spread, vehicle, ["heater"], "--stall-limit", 3600)
+    eventually((tmp_path / "heater.py.there").exists, "that delivery")
+    return run, proxy
+
+
+def tls_records(stream):
+    count = at = 0
+    while at < len(stream):
+        count, at = count + 1, at + 5 + int.from_bytes(stream[at + 3 : at + 5], "big")
+    return count
+
+
+def test_a_remote_programs_lines_need_no_receipts_and_outlive_it(held_in_a_delivery, history_of):
+    run, proxy = held_in_a_delivery
+    answers = tls_records(proxy.links[-1].heard)
+    os.kill(run.pids()["heater"], signal.SIGKILL)
+    run.wait_for_view(4)
+    run.interrupt()
+    *told, crash = [line for line in history_of(run.folder) if line.get("node") == "heater"]
+    assert [line["pos"] for line in told] == list(range(told[0]["pos"], 401))
+    assert crash["kind"] == "crash" and "lines_may_be_missing" not in crash
+    assert answers < len(told) / 2
+
+
+def test_the_crash_of_a_lost_machines_program_says_that_lines_may_be_missing(held_in_a_delivery, history_of):
+    run, proxy = held_in_a_delivery
+    proxy.cut()
+    await_life(run, "heater", 2)
+    run.interrupt()
+    crash = next(line for line in history_of(run.folder) if line.get("kind") == "crash")
+    assert (crash["node"], crash["lines_may_be_missing"]) == ("heater", True)
+    assert summary_of(run.folder)["violations"] == 0 and causes(run) == []

@@ -107,7 +107,7 @@ def test_what_is_altered_or_repeated_on_the_way_ends_the_connection(spread, six,
 def test_a_launcher_starts_no_node_that_it_did_not_offer(binary, six, tmp_path):
     marker = tmp_path / "ran"
     vehicle = six.read_text().replace('name = "imu"\n', f'name = "imu"\nprogram = ["touch", "{marker}"]\n', 1)
-    start_imu, ping, finished = (struct.pack("<BBH436x", kind, 3, 1) for kind in (0, 4, 2))
+    start_imu, ping, finished = (struct.pack("<BBH444x", kind, 3, 1) for kind in (0, 4, 2))
     with socket.socket(socket.AF_UNIX) as bus:
         bus.bind(f"\0kestrel/{tmp_path.stat().st_dev}/{tmp_path.stat().st_ino}")
         bus.listen()
