@@ -136,7 +136,7 @@ Draft unhurried(Draft draft) {
   const Nanos least = kBits * changed.bit_time();
   for (vehicle::MessageClass& each : changed.classes) each.deadline = std::max(each.deadline, least);
   draft.changes.push_back(fmt::format("raise every deadline to {:g} ms", in_ms(least)));
-  if (const Nanos longest = vehicle::longest_removal(changed.bitrate);
+  if (const Nanos longest = changed.longest_removal();
       std::exchange(changed.bound.removal, longest) != longest)
     draft.changes.push_back(fmt::format("set removal_ms = {:g}", in_ms(longest)));
   return draft;
@@ -289,7 +289,7 @@ class Adviser {
     for (std::size_t i = 0; bounded && i < vehicle.chains.size(); ++i)
       vehicle.chains[i].deadline = enough_for(analysis.chains[i].worst, vehicle.chains[i].deadline);
     if (bounded && analysis.removal && analysis.removal->worst > vehicle.bound.removal)
-      vehicle.bound.removal = vehicle::longest_removal(vehicle.bitrate);
+      vehicle.bound.removal = vehicle.longest_removal();
     return vehicle != before;
   }
 

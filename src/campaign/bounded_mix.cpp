@@ -32,7 +32,7 @@ class BoundedMixer {
         random_(random),
         targets_(targets_inside(vehicle, limits, random)),
         draw_(vehicle, random, Severity::gentle, targets_, kinds),
-        spare_bus_(random.chance(0.5) ? BusChoice::a : BusChoice::b),
+        spare_bus_(draw_spare_bus(vehicle, random)),
         good_bus_(spare_bus_ == BusChoice::a ? BusChoice::b : BusChoice::a),
         spare_computers_(limits.faults == FaultModel::few_crashes ? 0
                                                                   : vehicle.bound.crashes - limits.crashes) {}
@@ -44,10 +44,10 @@ class BoundedMixer {
     for (int left = random_.between(1, 4); duration ? start_ < *duration : left > 0; --left) {
       add_episode();
       start_ = std::max(start_, calm_) + kLongestWait + vehicle_.bound.window + 2 * vehicle_.bound.grace() +
-               200ms + draw_.span(1ms, 400ms);
+               vehicle_.hardware.rejoin_time() + draw_.span(1ms, 400ms);
     }
-    scenario_.duration = duration.value_or(
-        std::chrono::ceil<std::chrono::milliseconds>(calm_ + 250ms + draw_.span(50ms, 500ms)));
+    scenario_.duration =
+        duration.value_or(std::chrono::ceil<std::chrono::milliseconds>(calm_ + draw_.recovery()));
     std::erase_if(scenario_.faults, [&](const Fault& fault) { return fault.at >= scenario_.duration; });
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
     return std::move(scenario_);
@@ -62,6 +62,7 @@ class BoundedMixer {
   }
 
   void add(Fault fault) {
+    if (!can_strike(vehicle_, fault)) return;
     // It would wait into a later episode.
     if (fault.kind != surge && fault.class_index && !comes_often(*fault.class_index))
       fault.class_index.reset();
@@ -170,17 +171,19 @@ vehicle::Proof whole_bound(const vehicle::Vehicle& vehicle) {
 Kinds kinds_inside(const vehicle::Vehicle& vehicle, const vehicle::Proof& limits) {
   const bool omits = limits.omissions > 0;
   const bool fails = limits.crashes > 0;
-  Kinds kinds{bus_down};
+  const bool has_spare_bus = !vehicle.hardware.is_stock();
+  Kinds kinds;
+  if (has_spare_bus) kinds.insert(bus_down);
   if (omits) kinds.insert({flip, last_bit, burst});
   if (limits.faults != FaultModel::all) {
     if (fails) kinds.insert(crash);
     return kinds;
   }
-  kinds.insert({split, burst, noise, link_down, bus_off});
+  if (has_spare_bus) kinds.insert({split, burst, noise, link_down, bus_off});
   // A proof is of the declared rates.
   if (limits == whole_bound(vehicle)) kinds.insert(surge);
   if (fails) kinds.insert({pause, disk_full, sync_fail, disk_corrupt});
-  if (fails && omits) kinds.insert({crash, leave, wrong_plan});
+  if (fails && omits) kinds.insert({crash, link_down, leave, wrong_plan});
   if (fails && omits && vehicle.hardware.guardian) kinds.insert(babble);
   return kinds;
 }

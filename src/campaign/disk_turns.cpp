@@ -13,7 +13,6 @@ namespace kestrel::campaign {
 namespace {
 
 using namespace std::chrono_literals;
-using vehicle::BusChoice;
 using vehicle::Fault;
 using vehicle::FaultKind;
 
@@ -49,7 +48,7 @@ class Turns {
  private:
   Nanos bit_times(int least, int most) { return random_.between(least, most) * vehicle_.bit_time(); }
   // To boot and rejoin, which comes before any copying.
-  Nanos settling() { return bit_times(30'000, 200'000); }
+  Nanos settling() { return bit_times(30'000, 200'000) * (vehicle_.hardware.rejoin_time() / 1ms) / 200; }
 
   NodeSet next_disks(NodeSet harmed) {
     const int most = vehicle_.bound.crashes;
@@ -97,7 +96,8 @@ class Turns {
   Nanos add_episode(FaultDraw& draw, Nanos start) {
     const Nanos spread = draw.spread();
     Nanos calm = start;
-    for (Fault fault : draw.episode_within_bound(random_.chance(0.5) ? BusChoice::a : BusChoice::b)) {
+    for (Fault fault : draw.episode_within_bound(draw_spare_bus(vehicle_, random_))) {
+      if (!can_strike(vehicle_, fault)) continue;
       fault.at = start + draw.within(spread);
       fault.class_index.reset();  // or it might wait for its frame until a later turn
       calm = std::max(calm, end_of(fault));
@@ -122,7 +122,7 @@ double spare_capacity(sim::Job job, const deploy::Deployment* deployment) {
   job.scenario.duration = kRehearsalBits * job.vehicle.bit_time();
   job.scenario.payload = vehicle::Payload::stuffed;
   const auto rehearse = [&] {
-    double spare = kBusCount;
+    double spare = std::popcount(job.vehicle.hardware.buses());
     for (const auto& uses : sim::run_in_memory(job, {{}, {}, deployment}).load)
       spare -= std::reduce(uses.begin(), uses.end());
     return Json(spare);
@@ -133,11 +133,15 @@ double spare_capacity(sim::Job job, const deploy::Deployment* deployment) {
 
 Nanos refill_time(const vehicle::Vehicle& vehicle, Nanos age, double spare) {
   double bits = 0;
+  double frames = 0;
   for (const vehicle::Stream& stream : vehicle.streams) {
     const double releases = Seconds(age) / Seconds(stream.period) + 1;
     bits += releases * stream.burst * can::mean_message_bits(stream.bytes, true);
+    frames += releases * stream.burst * can::frames_for(stream.bytes);
   }
-  return std::llround(bits / spare) * vehicle.bit_time();
+  return std::max<Nanos>(
+      std::llround(bits / spare) * vehicle.bit_time(),
+      vehicle.hardware.is_stock() ? std::lround(2 * frames) * vehicle.hardware.reaction : 0ns);
 }
 
 std::optional<vehicle::Scenario> disks_in_turn(const vehicle::Vehicle& vehicle, double spare,

@@ -20,6 +20,14 @@ Targets Targets::draw(const vehicle::Vehicle& vehicle, NodeSet frail, bool keeps
   return {vehicle.all_nodes() & ~(confined ? vehicle.computers() & ~frail : 0), frail, old_disks};
 }
 
+BusChoice draw_spare_bus(const vehicle::Vehicle& vehicle, vehicle::Random& random) {
+  return random.chance(0.5) && !vehicle.hardware.is_stock() ? BusChoice::a : BusChoice::b;
+}
+
+bool can_strike(const vehicle::Vehicle& vehicle, const Fault& fault) {
+  return fault.bus != BusChoice::b || !vehicle.hardware.is_stock();
+}
+
 vehicle::Scenario blank_scenario(vehicle::Random& random) {
   vehicle::Scenario scenario;
   scenario.seed = random.below(1'000'000'000);
@@ -45,6 +53,10 @@ Nanos FaultDraw::span(Nanos least, Nanos most) {
 Nanos FaultDraw::outage() {
   if (severity_ == Severity::relentless) return span(1ms, 100ms);
   return span(1ms, random_.chance(0.05) ? 4000ms : 400ms);
+}
+
+Nanos FaultDraw::recovery() {
+  return vehicle_.hardware.rejoin_time() * 5 / 4 + span(50ms, vehicle_.hardware.deadline_recovery());
 }
 
 Nanos FaultDraw::spread() {

@@ -45,6 +45,8 @@ class FaultDraw {
   // Each doubling of length is about as likely as any other.
   Nanos span(Nanos least, Nanos most);
   Nanos outage();
+  // After the last fault: long enough for a rejoin to fall due, and often for the deadlines to as well.
+  Nanos recovery();
   // How far apart an episode's faults may fall.
   Nanos spread();
   Nanos within(Nanos spread);
@@ -66,6 +68,10 @@ class FaultDraw {
   Kinds kinds_;
 };
 
+// Within the bound, the bus that may fail altogether. With stock adapters it is the one that is not there.
+vehicle::BusChoice draw_spare_bus(const vehicle::Vehicle& vehicle, vehicle::Random& random);
+// False for a fault on a bus that the vehicle lacks.
+bool can_strike(const vehicle::Vehicle& vehicle, const vehicle::Fault& fault);
 // A seed and a payload, and no faults yet.
 vehicle::Scenario blank_scenario(vehicle::Random& random);
 // When the fault is over, if it does not wait for a frame.

@@ -25,7 +25,7 @@ class Mixer {
                             severity == Severity::gentle, random),
               kinds),
         chosen_(kinds),
-        spare_bus_(random.chance(0.5) ? BusChoice::a : BusChoice::b) {}
+        spare_bus_(draw_spare_bus(vehicle, random)) {}
 
   vehicle::Scenario mix(std::optional<Nanos> duration) {
     scenario_ = blank_scenario(random_);
@@ -42,12 +42,14 @@ class Mixer {
       } else {
         add_episode_beyond_bound();
       }
-      if (!vehicle_.hardware.guardian && random_.chance(0.5)) add_drawn(babble, some_bus());
+      // No stock adapter has a guardian, and so many babblers would leave little of those runs to be judged.
+      if (!vehicle_.hardware.guardian && !vehicle_.hardware.is_stock() && random_.chance(0.5))
+        add_drawn(babble, some_bus());
       start = next_start();
     }
     // Long enough after the last fault, as a rule, for the recovery promise to fall due.
     scenario_.duration = duration.value_or(std::chrono::ceil<std::chrono::milliseconds>(
-        calm_ + (random_.chance(0.85) ? 250ms + draw_.span(50ms, 500ms) : 1ms)));
+        calm_ + (random_.chance(0.85) ? draw_.recovery() : 1ms)));
     if (chosen_ == every_kind() && random_.chance(0.25)) spell_out_ends();
     std::ranges::stable_sort(scenario_.faults, {}, &Fault::at);
     return std::move(scenario_);
@@ -58,10 +60,11 @@ class Mixer {
   Nanos next_start() {
     if (severity_ == Severity::relentless) return start_ + draw_.span(4ms, 150ms);
     if (severity_ == Severity::rough && random_.chance(0.6)) return start_ + draw_.span(5ms, 400ms);
-    return calm_ + vehicle_.bound.grace() + 200ms + draw_.span(1ms, 400ms);
+    return calm_ + vehicle_.bound.grace() + vehicle_.hardware.rejoin_time() + draw_.span(1ms, 400ms);
   }
 
   BusChoice some_bus() {
+    if (vehicle_.hardware.is_stock()) return BusChoice::a;
     return random_.pick(std::array{BusChoice::a, BusChoice::b, BusChoice::both, BusChoice::both});
   }
 
@@ -71,6 +74,7 @@ class Mixer {
   }
 
   void add(const Fault& fault) {
+    if (!can_strike(vehicle_, fault)) return;
     calm_ = std::max(calm_, end_of(fault));
     scenario_.faults.push_back(fault);
   }

@@ -38,11 +38,12 @@ struct Spec {
   std::string scenario_sha256;
   std::vector<Variation> variations;
   bool no_random_faults = false;
+  bool stock = false;  // the random vehicles have stock adapters
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Spec, protocol, exhaustive, every_pair, relentless, first_seed, seeds,
                                    vehicle, vehicle_dir, vehicle_sha256, program_sha256, duration_ns, scope,
                                    kinds, no_guardian, no_monitor, any_recent, scenario, scenario_sha256,
-                                   variations, no_random_faults)
+                                   variations, no_random_faults, stock)
 
 class Suite {
  public:

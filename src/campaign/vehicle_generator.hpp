@@ -11,7 +11,7 @@ namespace kestrel::campaign {
 
 inline constexpr auto kShapeNames =
     std::to_array<std::string_view>({"hot-senders", "loop-rates", "sporadic", "same-tick", "small-frames",
-                                     "nodes-64", "streams-1000", "nodes-3", "slow-bus", "random"});
+                                     "nodes-64", "streams-1000", "nodes-3", "slow-bus", "random", "stock"});
 
 enum class Phases : std::uint8_t {
   urgent_slots,  // attitude streams are released in small groups at known offsets; other phases are unknown
@@ -36,6 +36,7 @@ struct Recipe {
   int most_bytes = 8;
   double long_share = 0;  // of the streams, those with messages of over eight bytes
   int hot_senders = 0;    // if not zero, these send nearly everything
+  vehicle::Hardware hardware{};
 };
 
 // Throws InputError for an unknown shape.

@@ -41,6 +41,7 @@ class CampaignCommand : public Command {
             {"--vary", &variations_,
              "NAME=LOW..HIGH: each run holds that input of the plant at a value from the range"},
             baseline_argument(baseline_),
+            {"--stock", &spec_.stock, "Draw vehicles that have stock adapters"},
             {"--no-guardian", &spec_.no_guardian, "Every vehicle has guardian = false"},
             {"--no-monitor", &spec_.no_monitor, "Every vehicle has monitor = false"},
             {"--any-recent", &spec_.any_recent, "Every run has babblers that repeat any recent frame"},
@@ -127,6 +128,8 @@ class CampaignCommand : public Command {
           "--no-random-faults takes no --kinds, --relentless, --any-recent, --within-bound or --proof");
     if (vehicle_.empty() && (spec_.no_random_faults || !variations_.empty()))
       throw InputError("--no-random-faults and --vary need a vehicle file");
+    if (spec_.stock && (!vehicle_.empty() || spec_.exhaustive || proof_))
+      throw InputError("--stock draws its own vehicles, and takes no vehicle file, --exhaustive or --proof");
     if (within_bound_) spec_.scope = campaign::Scope::bound;
     if (proof_) spec_.scope = campaign::Scope::proof;
     spec_.kinds = campaign::kinds_named(kinds_);

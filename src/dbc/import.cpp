@@ -82,8 +82,7 @@ class Importer {
 
   // Life-signs go as often as the removal time demands, and at the default they would fill a slow bus.
   void choose_removal() {
-    const auto longest =
-        std::chrono::floor<std::chrono::milliseconds>(vehicle::longest_removal(vehicle_.bitrate));
+    const auto longest = std::chrono::floor<std::chrono::milliseconds>(vehicle_.longest_removal());
     if (longest <= vehicle_.bound.removal) return;
     vehicle_.bound.removal = longest;
     remark(0, fmt::format(

@@ -88,6 +88,10 @@ bool Injector::note(const Fault& fault, const Miss& miss, bool missed_before) {
 }
 
 Injector::Miss Injector::strike(Fault fault, vehicle::Random& random) {
+  if (vehicle_.hardware.is_stock()) {
+    if (fault.bus == BusChoice::b && fault.kind != FaultKind::babble) return "stock adapters have no bus b";
+    if (fault.bus == BusChoice::any || fault.bus == BusChoice::b) fault.bus = BusChoice::a;
+  }
   if (fault.bus == BusChoice::any) fault.bus = random.chance(0.5) ? BusChoice::a : BusChoice::b;
   if (fault.kind == FaultKind::restart) return restart(fault, random);
   if (fault.kind == FaultKind::repair) return repair(fault);
@@ -190,7 +194,8 @@ wire::FaultTag Injector::remember(const Fault& fault) {
 }
 
 record::Fault Injector::line(const Fault& fault) const {
-  const bool one_controller = fault.kind == FaultKind::babble && deployment_.joins_buses();
+  const bool one_controller =
+      fault.kind == FaultKind::babble && (deployment_.joins_buses() || vehicle_.hardware.is_stock());
   const BusSet buses = one_controller ? kBothBuses : buses_of(fault.bus);
   return {.at = engine_.now(),
           .until = fault.length ? engine_.now() + *fault.length : kNever,

@@ -93,7 +93,7 @@ Json summary_of(const Heard& heard, const vehicle::Vehicle& vehicle, const recor
                      {"joined", node_names(vehicle, view.joined)},
                      {"left", node_names(vehicle, view.left)}});
 
-  const bool timed = vehicle.hardware.monitor;
+  const bool timed = vehicle.hardware.promises_times();
   const Heard::Breaches deadlines = timed ? heard.deadlines : Heard::Breaches{};
   const std::string no_monitor = "the vehicle has no monitor";
   const std::uint64_t judged = timed ? all.delivered - all.untimed - all.late + deadlines.count : 0;

@@ -69,7 +69,7 @@ void Hearing::on_remark(const std::string& text) {
 
 void Hearing::on_disturbance(Nanos from, Nanos to) {
   // Each excuses 500 ms, so those that are closer than that can be kept as one.
-  const auto near = disturbed_.lower_bound(from - verify::kDeadlineRecovery);
+  const auto near = disturbed_.lower_bound(from - vehicle_.hardware.deadline_recovery());
   if (near != disturbed_.end() && near->second <= to) {
     from = std::min(from, near->second);
     to = std::max(to, near->first);
@@ -143,12 +143,13 @@ void Hearing::judge_late(Nanos now) {
   for (; !late_.empty() && late_.front().at < now - after; late_.pop_front()) {
     const Late& late = late_.front();
     const vehicle::Stream& stream = vehicle_.streams[late.stream];
-    const auto sign = disturbed_.lower_bound(late.at - vehicle_.deadline(stream) - verify::kDeadlineRecovery);
+    const auto sign =
+        disturbed_.lower_bound(late.at - vehicle_.deadline(stream) - vehicle_.hardware.deadline_recovery());
     if (sign != disturbed_.end() && sign->second <= late.at + after) continue;
     add_breach(heard_.deadlines, late.at, "flagged-late",
                stream.name + " was not provably on time, and no sign of a fault explains that", late.line);
   }
-  const Nanos needed = after + vehicle_.classes.back().deadline + verify::kDeadlineRecovery;
+  const Nanos needed = after + vehicle_.classes.back().deadline + vehicle_.hardware.deadline_recovery();
   disturbed_.erase(disturbed_.begin(), disturbed_.lower_bound(now - needed));
 }
 

@@ -202,7 +202,9 @@ void AgreedOrder::settle(Nanos before) {
       Slot& slot = page->second[position - first];
       if (!slot.filled()) continue;
       if (slot.undecided) return;
-      if (std::max(slot.first_at + kAcceptTime, slot.matched ? slot.deadline : kLongAgo) >= before) return;
+      if (std::max(slot.first_at + context_->vehicle.hardware.accept_time(),
+                   slot.matched ? slot.deadline : kLongAgo) >= before)
+        return;
       if (position != settled_ && settled_at_ != kLongAgo) settle_hole(position, slot);
       if (slot.matched) timeliness_.settle(position, slot);
       durability_.on_delivered(position, slot.entry);
@@ -217,7 +219,7 @@ bool AgreedOrder::restart_excused(Position position, const Slot& slot, Nanos fro
   Situation& situation = context_->situation;
   if (!situation.timeline().throughout(from, slot.first_at - Nanos{1}).group_stands) return true;
   return slot.entry.is_view() &&
-         (!context_->vehicle.hardware.monitor ||
+         (!context_->vehicle.hardware.promises_times() ||
           situation.free_restarts().excuse_restart(position, slot.entry.members(), from, slot.first_at));
 }
 

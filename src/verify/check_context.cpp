@@ -23,7 +23,7 @@ CheckContext::CheckContext(vehicle::Vehicle described, BusSet buses_in_use)
     : vehicle(std::move(described)), situation(vehicle, buses_in_use), rates(vehicle), format_(vehicle) {
   lives.fill(1);
   for (const Promise promise : {Promise::timeliness, Promise::membership, Promise::recovery})
-    verdict[promise].waived = !vehicle.hardware.monitor;
+    verdict[promise].waived = !vehicle.hardware.promises_times();
   verdict.latency.resize(vehicle.classes.size());
   verdict.streams.resize(vehicle.streams.size());
 }

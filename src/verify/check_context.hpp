@@ -39,7 +39,7 @@ struct CheckContext {
 
   // Whether Timeliness is promised to a stream over all of a stretch.
   [[nodiscard]] bool timely(StreamId stream, Nanos from, Nanos to) const {
-    return vehicle.hardware.monitor && situation.timely(from, to) && rates.kept(stream, from, to) &&
+    return vehicle.hardware.promises_times() && situation.timely(from, to) && rates.kept(stream, from, to) &&
            (!scarcity.ever() || !scarcity.excuses(from, to) ||
             vehicle.is_protected(vehicle.streams[stream].class_index));
   }

@@ -22,6 +22,7 @@ FaultsInForce::FaultsInForce(const vehicle::Vehicle& vehicle, BusSet buses_in_us
     : all_(vehicle.all_nodes()),
       retired_(vehicle.retired_nodes()),
       computers_(vehicle.computers()),
+      cables_(vehicle.hardware.buses()),
       buses_in_use_(buses_in_use),
       crosswise_(vehicle.bound.grace()) {}
 
@@ -141,7 +142,7 @@ void FaultsInForce::add_lasting(Health& health) const {
     others |= fault.kind != FaultKind::bus_down && fault.kind != FaultKind::noise &&
               fault.kind != FaultKind::misled;
   }
-  health.only_dead_buses = dead == kBothBuses && !others;
+  health.only_dead_buses = (dead & cables_) == cables_ && !others;
 }
 
 // The running nodes of the segment that holds a majority of the computers, if there is one.

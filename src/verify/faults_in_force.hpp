@@ -70,6 +70,7 @@ class FaultsInForce {
   NodeSet all_;
   NodeSet retired_;
   NodeSet computers_;
+  BusSet cables_;
   BusSet buses_in_use_;
   NodeSet crashed_ = 0;
   NodeSet leaving_ = 0;

@@ -106,7 +106,8 @@ void Membership::judge_removal(NodeId node) {
 }
 
 void Membership::judge_return(NodeId node) {
-  if (!expired(waits_[node], context_->situation.rejoin_clock(), kRejoinTime)) return;
+  if (!expired(waits_[node], context_->situation.rejoin_clock(), context_->vehicle.hardware.rejoin_time()))
+    return;
   late_back_ |= only(node);
   context_->situation.on_overdue(node);
   const Nanos due = context_->situation.now() - 1ns;
@@ -151,7 +152,7 @@ NodeSet Membership::beyond_suspicion() const {
   const Timeline& timeline = context_->situation.timeline();
   const Nanos now = context_->situation.now();
   const Conditions conditions = timeline.throughout(now, now);
-  return conditions.calm && context_->vehicle.hardware.monitor
+  return conditions.calm && context_->vehicle.hardware.promises_times()
              ? timeline.now().members() & conditions.established
              : 0;
 }

@@ -12,6 +12,8 @@ constexpr int kClockSlackBits = 180;
 constexpr int kEarlyStartBits = 300;
 // In a surge, an early release is what it seems.
 constexpr Nanos kSurgeSlack = std::chrono::microseconds(1);
+// A stream that has exceeded its rate has no deadlines for this long.
+constexpr Nanos kAfterExcess = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -30,7 +32,7 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
   // starts afresh with a submit that keeps its distance from the last.
   const Nanos least = gap - drift * stream.burst - stream.jitter;
   const Nanos last = std::exchange(meter.last, at);
-  if (meter.spoilt && at > meter.exceeded_at + kDeadlineRecovery && at >= last + least) {
+  if (meter.spoilt && at > meter.exceeded_at + kAfterExcess && at >= last + least) {
     meter.drained_at = kLongAgo;
     meter.spoilt = false;
   }
@@ -52,7 +54,7 @@ void Rates::on_submit(const record::Event& submit, const Situation& situation) {
     meter.exceeded_at = at;
   }
   if (meter.lapses.empty() || meter.lapses.back().to < at) meter.lapses.push_back({at});
-  meter.lapses.back().to = std::max(meter.exceeded_at + kDeadlineRecovery, submit.at + Nanos{1});
+  meter.lapses.back().to = std::max(meter.exceeded_at + kAfterExcess, submit.at + Nanos{1});
   while (meter.lapses.front().to < situation.remembered_from()) meter.lapses.pop_front();
 }
 

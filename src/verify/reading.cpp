@@ -37,7 +37,7 @@ bool keeps_log(std::string_view protocol) { return published(protocol) == nullpt
 Reading::Reading(const vehicle::Vehicle& vehicle, std::string protocol)
     : protocol_(std::move(protocol)),
       keeps_log_(keeps_log(protocol_)),
-      context_(vehicle, keeps_log_ ? kBothBuses : 1),
+      context_(vehicle, keeps_log_ ? vehicle.hardware.buses() : 1),
       next_sweep_(kSweepEvery) {
   const PublishedClaims* claims = published(protocol_);
   if (claims == nullptr) {

@@ -58,6 +58,7 @@ class Refill {
   Position retained_from_ = 0;
   std::vector<double> plain_bits_;  // by stream
   double accepted_bits_ = 0;
+  std::uint64_t accepted_frames_ = 0;
   std::uint64_t accepts_ = 0;
 
   NodeSet correct_ = 0;  // computers, at the last assessment

@@ -14,10 +14,6 @@
 
 namespace kestrel::verify {
 
-// After a return to the bound, or to a stream's declared rate, deadlines need not hold for this long.
-inline constexpr Nanos kDeadlineRecovery = std::chrono::milliseconds(500);
-inline constexpr Nanos kRejoinTime = std::chrono::milliseconds(200);
-
 // Bus time, less the stretches in which a promise lets it pause.
 struct PausingClock {
   Nanos time{};
@@ -68,6 +64,7 @@ class Situation {
     take_frames();
     return spare_.before(now_);
   }
+  [[nodiscard]] double spare_share() const { return spare_.share_left(now_); }
   [[nodiscard]] NodeSet view() const { return view_; }
   // When the node delivered its joining view, unless it has since crashed or reported `excluded`.
   [[nodiscard]] std::optional<Nanos> member_since(NodeId node) const {
@@ -90,7 +87,7 @@ class Situation {
   [[nodiscard]] NodeSet recovering_alone() const { return own_grace_.catching_up(); }
   // Whether the bound lets deadlines be promised over all of a stretch.
   [[nodiscard]] bool timely(Nanos from, Nanos to) const {
-    return timeline_.last_beyond(to) + kDeadlineRecovery < from;
+    return timeline_.last_beyond(to) + vehicle_->hardware.deadline_recovery() < from;
   }
   // Since when there has been no quorum, if there is none.
   [[nodiscard]] std::optional<Nanos> quorum_lost_at() const { return quorum_lost_at_; }

@@ -26,6 +26,8 @@ class SpareCapacity {
   void on_removed(Nanos now, NodeSet nodes);
   // Since time 0. It falls just after the instant at which an allowance is granted.
   [[nodiscard]] Nanos before(Nanos now) const;
+  // Of the time so far in which a majority was audible, what messages and their overhead have left.
+  [[nodiscard]] double share_left(Nanos now) const;
 
  private:
   void allow(Nanos now, Nanos time);
@@ -47,6 +49,8 @@ class SpareCapacity {
   Nanos free_from_{};
   bool audible_ = false;
   bool disk_fails_ = false;
+  Nanos audible_time_{};  // until `followed_`
+  Nanos regular_time_{};
   Nanos sound_time_{};  // with no disk failing
   Nanos sound_announcements_{};
 };

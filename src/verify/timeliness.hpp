@@ -10,8 +10,7 @@
 
 namespace kestrel::verify {
 
-inline constexpr Nanos kAcceptTime = std::chrono::milliseconds(50);
-// Those 50 ms must hold a stretch of so many syncs in which f+1 disks can be reached and written.
+// The time to an accept must hold a stretch of so many syncs in which f+1 disks can be reached and written.
 inline constexpr int kSyncsToAccept = 3;
 
 class Timeliness {

@@ -66,6 +66,10 @@ NodeSet MisledWatch::differing(const Open& frame, NodeSet audience) const {
 }
 
 NodeSet MisledWatch::excusable(const Open& frame, const std::vector<Event>& events) const {
+  const auto in_last_bits = [&](const Event& event) {
+    return event.at >= frame.end - 2 * bit_time_ && event.at < frame.end;
+  };
+  if (stock_ && std::ranges::any_of(events, in_last_bits)) return kEveryNode;
   const bool flipped = std::ranges::any_of(events, [](const Event& event) { return event.flipped != 0; });
   int count = 0;
   Event all{.spare_is_sound = true};
@@ -77,7 +81,7 @@ NodeSet MisledWatch::excusable(const Open& frame, const std::vector<Event>& even
     all.flipped |= event.flipped;
     all.unlinked |= event.unlinked;
     all.spare_is_sound &= event.spare_is_sound;
-    last_bits_only &= event.flipped != 0 && event.at >= frame.end - 2 * bit_time_ && event.at < frame.end;
+    last_bits_only &= event.flipped != 0 && in_last_bits(event);
   }
   if (count == 0 || (all.spare_is_sound && all.flipped != kBothBuses)) return 0;
   if (count == 1) return (all.passive & frame.senders) != 0 ? kEveryNode : all.passive;

@@ -1,4 +1,4 @@
-// Finds, from the wire alone, the nodes that joined media have misled.
+// Finds, from the wire alone, the nodes that it has misled.
 //
 // A node differs if the wire gives it other contents, or another verdict, for one frame than it gives most of
 // the computers that hear it. That counts as *misled* only where the gates do not promise otherwise:
@@ -7,6 +7,8 @@
 //     is error-passive. A flip is one event on however many buses, and includes the sender's crash.
 //   - They are not just flips in the last two bits, unless the node lacks its link to a working bus.
 //   - They are not just flips on one bus, while the other has no fault and every node has both links.
+//
+// Stock adapters have no gates, so with those one event in the last two bits is enough too.
 #pragma once
 
 #include <vector>
@@ -36,8 +38,8 @@ class MisledWatch {
     NodeSet audience = 0;  // senders too
   };
 
-  MisledWatch() = default;
-  MisledWatch(Nanos bit_time, NodeSet computers) : bit_time_(bit_time), computers_(computers) {}
+  MisledWatch(Nanos bit_time, NodeSet computers, bool stock = false)
+      : bit_time_(bit_time), computers_(computers), stock_(stock) {}
 
   void on_event(const Event& event);
   // Those who keep an undisturbed frame need not be told.
@@ -61,6 +63,7 @@ class MisledWatch {
 
   Nanos bit_time_{};
   NodeSet computers_ = 0;
+  bool stock_;
   std::vector<Event> events_;
   std::vector<Open> open_;
 };

@@ -1,0 +1,18 @@
+// The core's times on stock adapters. journal/stock-adapters.md has the measurements behind them.
+#pragma once
+
+#include "protocol/core/plan.hpp"
+#include "vehicle/vehicle.hpp"
+
+namespace kestrel::deploy {
+
+// From one frame of a node's to its next, on an idle bus: it hands a frame over only after the last one's
+// echo.
+Nanos round_trip(const vehicle::Vehicle& vehicle);
+
+protocol::core::Adapters adapters_of(const vehicle::Vehicle& vehicle);
+Nanos stock_beat(const vehicle::Vehicle& vehicle);
+// Lengthens the timeouts, which have been laid out for frames that follow each other at once.
+void pace_for_stock_adapters(const vehicle::Vehicle& vehicle, protocol::core::Timing& timing);
+
+}  // namespace kestrel::deploy
