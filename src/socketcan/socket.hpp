@@ -1,0 +1,42 @@
+// A raw CAN socket that never blocks.
+#pragma once
+
+#include <optional>
+
+#include "can/controller.hpp"
+#include "os/fd.hpp"
+#include "socketcan/interface.hpp"
+
+struct can_frame;
+
+namespace kestrel::socketcan {
+
+// The clock of a Socket's events. It goes on while the machine is suspended, and nobody can set it.
+Nanos steady_now();
+
+// What one of the kernel's frames says, which may be an error frame, without the times. Nothing if it is none
+// of a node's concern, like a lost arbitration. Linux does not say which frame a `send_failed` is of.
+std::optional<can::Event> event_of(const can_frame& frame, bool own);
+
+class Socket {
+ public:
+  // Throws vehicle::InputError with the cause.
+  explicit Socket(const Interface& interface);
+
+  // For poll().
+  [[nodiscard]] int fd() const { return socket_.get(); }
+  // Nothing if none is waiting. A frame of this very socket's is `sent`, and any other `received`. `at` is
+  // when the kernel got it. An `overrun` says that frames were lost, as when the interface goes down. Throws
+  // std::system_error if it is gone for good.
+  std::optional<can::Event> read();
+  // False if the interface cannot take it now. poll() does not say when it can, so try again later.
+  [[nodiscard]] bool write(const can::Frame& frame);
+
+ private:
+  std::string name_;
+  os::Fd socket_;
+  std::uint32_t dropped_ = 0;
+  std::optional<can::Event> after_overrun_;
+};
+
+}  // namespace kestrel::socketcan
