@@ -20,7 +20,7 @@ from unicorn import UcError
 
 VEHICLE, SCENARIO, NODE = ROOT / "examples/closed_loop/vehicle.toml", PORT / "closed_loop.toml", "fc-b"
 TAPE, NOTES, END = 0x1000000, 0x3000000, 0x4000000
-CALL_BYTES, ANSWER_BYTES = 64, 40
+CALL_BYTES, ANSWER_BYTES = 72, 40
 
 
 def build(kestrel: Path, scratch: Path) -> Path:

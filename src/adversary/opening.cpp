@@ -30,8 +30,9 @@ PileUp worst_pile_up(const vehicle::Vehicle& vehicle, int last_class, std::uint6
   for (StreamId id = 0; id < vehicle.streams.size(); ++id) {
     const vehicle::Stream& stream = vehicle.streams[id];
     if (stream.class_index > last_class) continue;
-    const Nanos work = stream.burst * can::frames_for(stream.bytes) *
-                       can::worst_bits(std::min(stream.bytes, 8)) * vehicle.bit_time();
+    const Nanos work = stream.burst * vehicle.framing.frames_for(stream.bytes) *
+                       vehicle.framing.worst_bits(std::min<int>(stream.bytes, vehicle.framing.max_bytes)) *
+                       vehicle.bit_time();
     node::ReleaseSchedule schedule(stream, id, seed);
     schedule.skip_to(from);
     for (; schedule.next() < horizon; schedule.advance()) {

@@ -82,7 +82,7 @@ Draft on_beats(Draft draft) {
     const std::int64_t beats = std::max<std::int64_t>(stream.period / beat, 1);
     const auto first = std::min_element(frames.begin(), frames.begin() + std::min(beats, std::ssize(frames)));
     for (auto at = first - frames.begin(); at < std::ssize(frames); at += beats)
-      frames[at] += stream.burst * can::frames_for(stream.bytes);
+      frames[at] += stream.burst * draft.vehicle.framing.frames_for(stream.bytes);
     stream.period = beats * beat;
     stream.offset = (first - frames.begin()) * beat;
     stream.jitter = std::min(stream.jitter, beat / 50);
@@ -311,7 +311,9 @@ std::optional<StreamId> cause_of(const Vehicle& vehicle, const Analysis& analysi
     const Stream& stream = vehicle.streams[id];
     const auto releases = (span + stream.jitter - 1ns) / stream.min_gap.value_or(stream.period) + 1;
     const bool contends = stream.class_index <= late.class_index || is_urgent(vehicle, stream);
-    return contends ? static_cast<double>(releases) * stream.burst * can::mean_message_bits(stream.bytes) : 0;
+    return contends ? static_cast<double>(releases) * stream.burst *
+                          vehicle.framing.mean_message_bits(stream.bytes)
+                    : 0;
   };
   return std::ranges::max(std::views::iota(StreamId{0}, static_cast<StreamId>(vehicle.streams.size())), {},
                           bits);

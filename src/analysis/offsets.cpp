@@ -130,7 +130,7 @@ class OffsetSearch {
     std::optional<Nanos> phase;
     const auto book = [&](const vehicle::Stream& stream, Nanos after_phase) {
       for (Nanos at = after_phase; at < groups * apart; at += stream.period)
-        frames[at / apart] += stream.burst * can::frames_for(stream.bytes);
+        frames[at / apart] += stream.burst * draft.framing.frames_for(stream.bytes);
     };
     for (StreamId id = 0; id < draft.streams.size(); ++id) {
       const vehicle::Stream& stream = draft.streams[id];

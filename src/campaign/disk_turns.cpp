@@ -136,8 +136,8 @@ Nanos refill_time(const vehicle::Vehicle& vehicle, Nanos age, double spare) {
   double frames = 0;
   for (const vehicle::Stream& stream : vehicle.streams) {
     const double releases = Seconds(age) / Seconds(stream.period) + 1;
-    bits += releases * stream.burst * can::mean_message_bits(stream.bytes, true);
-    frames += releases * stream.burst * can::frames_for(stream.bytes);
+    bits += releases * stream.burst * vehicle.framing.mean_message_bits(stream.bytes, true);
+    frames += releases * stream.burst * vehicle.framing.frames_for(stream.bytes);
   }
   return std::max<Nanos>(
       std::llround(bits / spare) * vehicle.bit_time(),

@@ -15,7 +15,7 @@ using vehicle::Vehicle;
 constexpr double kMostAdapterLoad = 0.5;
 constexpr int kLeastDeadlineMs = 30;  // with adapters of 1 ms or less, at 1 Mbit/s
 
-int frames_of(const Stream& stream) { return stream.burst * can::frames_for(stream.bytes); }
+int frames_of(const Stream& stream) { return stream.burst * can::Framing{}.frames_for(stream.bytes); }
 
 // A stream that is too much for its sender goes to the idlest node, and is slowed if even that has no room.
 void spread_streams(Vehicle& vehicle) {

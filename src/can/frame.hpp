@@ -59,14 +59,4 @@ constexpr int worst_bits(int size, bool extended = false) { return (extended ? 8
 // The mean over random identifiers and payloads.
 constexpr double mean_bits(int size, bool extended = false) { return (extended ? 69.6 : 48.6) + 8.2 * size; }
 
-// How many frames a message of that size fills.
-constexpr int frames_for(int size) { return size <= 8 ? 1 : (size + 7) / 8; }
-// The size of each, if it is spread evenly over them.
-constexpr int part_size(int size) { return (size + frames_for(size) - 1) / frames_for(size); }
-// As mean_bits, of all those frames.
-constexpr double mean_message_bits(int size, bool extended = false) {
-  const int full = frames_for(size) - 1;
-  return full * mean_bits(8, extended) + mean_bits(size - 8 * full, extended);
-}
-
 }  // namespace kestrel::can

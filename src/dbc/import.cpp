@@ -191,8 +191,9 @@ class Importer {
     if (vehicle_.streams.size() == kMaxStreams)
       throw Mistake{message.line, fmt::format("more than {} streams", kMaxStreams)};
     if (message.bytes > sizeof(can::Bytes)) {
-      remark(message.line, fmt::format("{} has {} bytes, and goes whole in {} classic frames", message.name,
-                                       message.bytes, can::frames_for(static_cast<int>(message.bytes))));
+      remark(message.line,
+             fmt::format("{} has {} bytes, and goes whole in {} classic frames", message.name, message.bytes,
+                         can::Framing{}.frames_for(static_cast<int>(message.bytes))));
     } else if (message.attributes.get(kFrameFormat).value.ends_with("_FD")) {
       remark(message.line,
              fmt::format("{} is marked CAN FD, but fits a classic frame and becomes one", message.name));

@@ -34,7 +34,7 @@ StreamPlan with_short_form(StreamPlan s, int tails, int least_turns) {
 
 std::vector<StreamId> CoreLayout::busiest_first(const Vehicle& vehicle) const {
   std::vector<StreamId> busiest = by_priority_;
-  std::ranges::stable_sort(busiest, {}, [&](StreamId id) { return frame_gap(vehicle.streams[id]); });
+  std::ranges::stable_sort(busiest, {}, [&](StreamId id) { return frame_gap(vehicle, vehicle.streams[id]); });
   return busiest;
 }
 
@@ -54,9 +54,9 @@ void CoreLayout::choose_forms(const Vehicle& vehicle) {
     StreamPlan& s = streams_[id];
     const Stream& stream = vehicle.streams[id];
     const int at_once = std::clamp(stream.burst * s.parts, 2, kCounts / 4);
-    const StreamPlan form = with_short_form(s, s.part_size < 8 ? 256 : plan_.is_stock() ? 1 : 8, at_once);
+    const StreamPlan form = with_short_form(s, s.fd() ? kFdTails : s.part_size < 8 ? 256 : plan_.is_stock() ? 1 : 8, at_once);
     const int cost = ids_of(form) + (s.urgent ? -1 : 1);
-    const bool worth_it = s.urgent || frame_gap(stream) <= rarest * plan_.timing.bit;
+    const bool worth_it = s.urgent || frame_gap(vehicle, stream) <= rarest * plan_.timing.bit;
     // A short frame's claim may be as old as the stream's jitter, and has to tell late from on time.
     if (worth_it && cadences_[id].stale <= s.deadline / 4 && cost <= spare_ids_[s.urgent]) {
       spare_ids_[s.urgent] -= cost;
@@ -75,7 +75,7 @@ void CoreLayout::choose_forms(const Vehicle& vehicle) {
 void CoreLayout::lengthen_laps(const Vehicle& vehicle) {
   for (const StreamId id : busiest_first(vehicle)) {
     StreamPlan& s = streams_[id];
-    const Nanos lap = frame_gap(vehicle.streams[id]) * s.turns;
+    const Nanos lap = frame_gap(vehicle, vehicle.streams[id]) * s.turns;
     if (s.urgent || s.rides || s.turns == 0 || lap > kShortLap * plan_.timing.bit) continue;
     const StreamPlan form = with_short_form(s, s.tails, kCounts);
     const int cost = ids_of(form) - ids_of(s);
@@ -89,7 +89,7 @@ void CoreLayout::lengthen_laps(const Vehicle& vehicle) {
 void CoreLayout::drop_tails(const Vehicle& vehicle) {
   for (const StreamId id : busiest_first(vehicle)) {
     StreamPlan& s = streams_[id];
-    if (s.tails <= 8 || s.rides) continue;
+    if (s.tails != 256 || s.rides) continue;
     const StreamPlan form = with_short_form(s, 1, kCounts);
     const int cost = ids_of(form) - ids_of(s);
     if (form.gaps < s.gaps || cost > spare_ids_[s.urgent]) continue;
@@ -104,7 +104,7 @@ void CoreLayout::widen_turns(const Vehicle& vehicle) {
   for (StreamId id = 0; StreamPlan & s : streams_) {
     const Stream& stream = vehicle.streams[id++];
     while (s.turns > 0 && s.turns % 2 == 0 && s.tails == 1 && stream.burst * s.parts == 1 &&
-           (s.urgent || frame_gap(stream) * (s.turns / 2) > kShortLap * plan_.timing.bit)) {
+           (s.urgent || frame_gap(vehicle, stream) * (s.turns / 2) > kShortLap * plan_.timing.bit)) {
       s.turns /= 2;
       s.ids_a_turn *= 2;
     }

@@ -93,7 +93,7 @@ void Traffic::release(Source& source) {
   const int size = source.stream->bytes;
   for (int i = 0; i < source.stream->burst; ++i) {
     std::array<std::uint8_t, kMaxMessageBytes> data;
-    for (int part = 0; part < can::frames_for(size); ++part) {
+    for (int part = 0; part < can::Framing{}.frames_for(size); ++part) {
       can::Bytes bytes{};
       if (options_.payload == vehicle::Payload::random)
         bytes = std::bit_cast<can::Bytes>(source.payloads.next());

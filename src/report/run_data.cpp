@@ -1,5 +1,6 @@
 #include "report/run_data.hpp"
 
+#include "deploy/deployment.hpp"
 #include "report/incidents.hpp"
 #include "report/moments.hpp"
 #include "store/disk_marks.hpp"
@@ -178,7 +179,7 @@ Json detail_of(const CheckedRun& run, std::size_t most_moments) {
       entry["message"] = {{"stream", message->stream},
                           {"n", message->n},
                           {"undelivered", moment.undelivered},
-                          {"parts", can::frames_for(info.vehicle.streams[message->stream].bytes)},
+                          {"parts", deploy::frames_of(info.vehicle, info.vehicle.streams[message->stream])},
                           {"submitted", micros(message->submitted)},
                           {"latency", micros(message->latency)},
                           {"deadline", micros(info.vehicle.deadline(info.vehicle.streams[message->stream]))}};

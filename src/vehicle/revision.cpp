@@ -104,6 +104,7 @@ void drop_needless_ranks(Vehicle& merged) {
 Vehicle carry_over(const Vehicle& earlier, const Vehicle& next) {
   require(next.name == earlier.name, "it holds a run of another vehicle, {:?}", earlier.name);
   require(next.bitrate == earlier.bitrate, "the bitrate has changed");
+  require(next.framing == earlier.framing, "data_bitrate or max_frame_bytes has changed");
   Bound bound = earlier.bound;
   bound.removal = std::max(bound.removal, next.bound.removal);
   bound.protect = next.bound.protect;

@@ -63,7 +63,7 @@ std::optional<int> Vehicle::find_class(std::string_view class_name) const {
 }
 
 double Vehicle::load(const Stream& stream) const {
-  return stream.burst * can::mean_message_bits(stream.bytes) / bitrate / Seconds(stream.period).count();
+  return stream.burst * framing.mean_message_bits(stream.bytes) / bitrate / Seconds(stream.period).count();
 }
 
 double Vehicle::application_load() const {
